@@ -26,6 +26,10 @@ A stretch is not applied by itself when it joins the chain. Rounds simply follow
 
 Anyone can announce, so those stretches fetch on credit. At first only a signed head paid it back. A burst of 2,400 advertisements then spent all of it on the oldest, and the walk had to fetch the rest one by one. Now a stretch that leads to the chain is paid back too.
 
+**Which stretch goes first.** We guessed that whatever is heard of during a round is for the next one, and fetched those oldest first. But a worker that takes over hears of all old announces during its first round. It filled its memory from the bottom while its walk crept down from the top, and acknowledged nothing more in 210 s. A stretch is now due once the walk has reached a newer one. And fewer run at once as memory or credit runs low, so that the nearest are finished.
+
+While the memory is full, few samples are earned, and the next round's stretches are long. Four free samples a second then took a simulated catch-up from 25.8 to 23.4 s, which was not worth another rule.
+
 **Requests at once.** 300 uploads a second are 560 requests, or 45 at once from 80 ms away, so the limit of 32 could never keep up. It now grows with the shortest round trip, and only while answers stay about that quick, which tells a distant server from a slow one.
 
 ## Batches
@@ -44,6 +48,8 @@ A chain took one of 16 turns before it asked for entries, and kept it until its 
 
 Turns bound memory, and the size of a block is unknown until it comes. Now a chain may fetch without a turn. A piece that turns out large is kept if the shared 128 MiB has room, and is otherwise dropped and fetched again with a turn. We weighed leaving the answer half read until a turn is free, but publishers' servers time out.
 
+Our first version let all light steps go without a turn. Any number of backlogs could then queue steps at the catalog, so only a round's first is exempt now. The verdicts on 200 backlogs filled the catalog's queue too, as they did at f9691e9, so a worker judges eight long stretches at a time. Beside 200 backlogs of 700, one new advertisement took at most 3.1 and 4.3 s at f9691e9, and 1.4 s in both runs now.
+
 ## The spool
 
 8 GiB held about 32 million advertisements. Keeping only every 256th CID and fetching the rest again would need no disk, but the rules about gaps read the whole backlog, and a block could go missing between the two passes. So the limit now follows the quota, and segments are compressed: an upload takes 196 bytes, and the largest usual fields 1,285.
@@ -51,3 +57,25 @@ Turns bound memory, and the size of a block is unknown until it comes. Now a cha
 ## Falling behind
 
 We wanted to compare the publisher's rate with ours. But a publisher that limits our requests also limits what we can learn of its rate. The age of the oldest head that is not applied needs no counting, and is what matters for a removal.
+
+## Measurements
+
+**The machine was overloaded** by other work throughout, with a load average of 30 to 150 on the 18 cores used. So no run says whether the lookups' rate holds. All had 6 server cores, the small index of `--quick`, and 2,000 or 10,000 lookups a second. No answer was wrong.
+
+| | f9691e9 | Now |
+|---|---|---|
+| `providers`, p99 | 15.2 s, one run | 2.5 s in the run before it; 2.8 to 5.2 in five others. No announce failed. |
+| `far-backlog`, a million, workers killed half way through the walk | [12 fetched a second](uploads-in-the-lab.md) | 2,819 a second |
+| `far-uploads` for 20 s, p99 | [Unbounded](uploads-in-the-lab.md) | 6.3 s |
+| `far-uploads` for 5 minutes | | 20 s, while the near chains had 17: ingestion was short of CPU. |
+| The same with the workers killed, at a load of 150 | | 208 s and not finished, while the near chains had 153 |
+| Three far chains of 300 a second, announced once a second, with no lookups | | 4 to 8 s for one. The other two lost their worker, reached 80 s, and then gained about 0.7 s each second. |
+
+Whatever is published while no worker samples or takes announces is one stretch. At 300 a second from 80 ms away, each second of that takes 24 s to walk. Only batches avoid it.
+
+| Tried or weighed | Why not |
+|---|---|
+| Start at most 750 new chains a second in a worker; and take at most 1,500 announces | The first second of `providers` fills the cores. But in three runs each its p99 was 92 to 754 ms, against 121 to 201 without, which is noise. It needs a quiet machine. |
+| Less CPU in the worker for each upload | The profile is flat: a quarter is Ed25519, about half is two HTTP requests, and under a tenth is decoding. Batches remove the requests. |
+
+**We did not find blocks that were fetched twice,** which had been reported of f9691e9 for small advertisements. Neither build did that with 1 to 200 chains, released 75 to 60,000 at a time or as a stream, unless a worker was killed. The tests and the lab count fetches.
