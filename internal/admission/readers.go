@@ -13,8 +13,8 @@ type Reader struct {
 	Parent *Reader
 	// Weight is how many shares it has, if more than one.
 	Weight  int
-	shares  [Resources]share
 	account account
+	shares  [Resources]share
 }
 
 // A Network is the readers behind one address. Its connections are its children.

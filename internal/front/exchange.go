@@ -250,6 +250,9 @@ func (x *exchange) take(p *admission.Pass, r lookup.Reply, records *pin) {
 
 // settle gives the reader a result, unless that turns out to need the disk or to be large. Only one that is OK needs a scratch.
 func (x *exchange) settle(p *admission.Pass, sc *serve.Scratch, r *result) {
+	if !x.choosesReplica { // a stream is in constant use
+		x.conn.Prefetch()
+	}
 	if r.Status == lookup.OK && x.conn.Closed() {
 		r.Status = lookup.Unavailable
 	}

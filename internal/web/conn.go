@@ -2,6 +2,7 @@ package web
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/netip"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/platform/prefetch"
 	"github.com/hushdex/hushdex/internal/platform/socket"
 )
 
@@ -75,6 +77,22 @@ func (c *Conn) Peer() bool { return c.peer }
 
 // Siblings returns how many connections the server has, with this one.
 func (c *Conn) Siblings() int64 { return c.server.conns.count.Load() }
+
+// Prefetch may be called while a request is under way, some microseconds before its answer. One
+// of thousands of connections is not in the processor's cache, and its parts would be missed one by one.
+func (c *Conn) Prefetch() {
+	prefetch.Value(c)
+	prefetch.Value(c.socket)
+	if secure, ok := c.stream.(*tls.Conn); ok {
+		prefetch.Value(secure)
+	}
+	switch p := c.protocol.(type) {
+	case *http1Conn:
+		prefetch.Value(p)
+	case *http2Conn:
+		prefetch.Value(p)
+	}
+}
 
 // Abort ends the connection at once. It never blocks.
 func (c *Conn) Abort() {

@@ -64,6 +64,7 @@ var firstReads = sync.Pool{New: func() any { return new([1 << 10]byte) }}
 func (o *socketOwner) Readable() (open bool) {
 	c, buffer := (*Conn)(o), firstReads.Get().(*[1 << 10]byte)
 	defer firstReads.Put(buffer)
+	c.Prefetch()
 	for open = true; open; c.unread = nil {
 		n, err := c.socket.TryRead(c.stream, buffer[:])
 		if err != nil {

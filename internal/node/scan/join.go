@@ -8,6 +8,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/platform/contain"
+	"github.com/hushdex/hushdex/internal/platform/prefetch"
 	"github.com/hushdex/hushdex/internal/platform/yield"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
@@ -99,6 +100,7 @@ func (s *Scanner) join(own *replica.Records, bucket lookup.Bucket, held *lookup.
 			if e.Provider == nil {
 				return ErrMissingRecord
 			}
+			prefetch.Bytes(e.Provider)
 		}
 	}
 	return nil

@@ -182,7 +182,7 @@ func (s *deduper) searchFiles(suspects []int, via *fetch) (onDisk uint64, err er
 			}
 		}
 	}
-	prefetch(s.probes)
+	prefetchProbes(s.probes)
 	for n, p := range s.probes {
 		if s.isTwin(s.askers[n]) || p.size() == 0 {
 			continue

@@ -5,11 +5,12 @@ import (
 	"sync"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/prefetch"
 )
 
 // A lookup spends most of its time waiting for memory, once in a directory and once
 // in a block. Asking for the bytes of many lookups before using
-// any makes those waits overlap. Go has no prefetch instruction, but the processor
+// any makes those waits overlap. The processor
 // overlaps plain loads if they come in a loop that does little else. It looks a few hundred
 // instructions ahead, so addresses are worked out in one loop and loaded in another.
 const (
@@ -51,7 +52,7 @@ func (v *view) Prefetch(ranges []index.Range) {
 				}
 			}
 		}
-		prefetch(probes)
+		prefetchProbes(probes)
 		clear(probes) // or they would keep old files' directories in memory
 		for _, s := range t.mem.segments {
 			s.prefetch(keys)
@@ -88,8 +89,8 @@ func (s *fileSet) touchParts(stripes []int) (sum int) {
 	return sum
 }
 
-// prefetch finds each probe's extent, and starts to bring it closer.
-func prefetch(probes []probe) {
+// prefetchProbes finds each probe's extent, and starts to bring it closer.
+func prefetchProbes(probes []probe) {
 	for some := range slices.Chunk(probes, window) {
 		findExtents(some)
 		prefetchExtents(some)
@@ -166,24 +167,15 @@ func (s *segment) prefetch(ranges []keyRange) (sum uint64) {
 	return sum
 }
 
-// prefetchRecords starts to fetch up to a window of records, if they are in memory.
-//
-//go:noinline
-func (v *view) prefetchRecords(locators []locator) (sum byte) {
-	var records [window][]byte
+// prefetchRecords starts to fetch some records, if they are in memory.
+func (v *view) prefetchRecords(locators []locator) {
 	for i := range locators {
 		l := &locators[i]
 		if l.place == unsaved {
 			continue
 		}
 		if body := v.disk.records[l.place].inMemory(); body != nil {
-			records[i] = l.in(body)
+			prefetch.Bytes(l.in(body))
 		}
 	}
-	for _, record := range records[:len(locators)] {
-		if n := len(record); n > 0 {
-			sum += record[0] + record[n/3] + record[2*n/3] + record[n-1]
-		}
-	}
-	return sum
 }
