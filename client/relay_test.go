@@ -17,6 +17,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	relayserver "github.com/hushdex/hushdex/internal/tools/relay"
 	"github.com/hushdex/hushdex/internal/web"
@@ -41,7 +42,7 @@ func newFakeGateway(t *testing.T) *fakeGateway {
 	for id := range uint8(index.MaxOHTTPKeys) {
 		listed.Keys = append(listed.Keys, index.OHTTPKey{ID: id})
 	}
-	g.keys, _ = ohttp.NewKeyring([32]byte{}, listed)
+	g.keys, _ = ohttp.NewKeyring(auth.Secrets{auth.FirstSet: {}}, listed)
 	g.url = g.network.Serve(g)
 	handler, err := relayserver.New([]string{g.url}, g.network.Transport(), nil)
 	if err != nil {
@@ -66,7 +67,7 @@ func (g *fakeGateway) serveRelay(relay web.Config) string {
 }
 
 func (g *fakeGateway) pin(id, bits uint8) ohttp.Pin {
-	keys, _ := ohttp.NewKeyring([32]byte{}, index.OHTTPKeys{Keys: []index.OHTTPKey{{ID: id}}})
+	keys, _ := ohttp.NewKeyring(auth.Secrets{auth.FirstSet: {}}, index.OHTTPKeys{Keys: []index.OHTTPKey{{ID: id}}})
 	return ohttp.Pin{Key: keys.Offered, PrefixBits: bits}
 }
 

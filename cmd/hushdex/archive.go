@@ -98,7 +98,7 @@ func withArchive(cmd *cobra.Command, url, credentials string, run func(admin.Arc
 	if err != nil {
 		return err
 	}
-	key, err := admin.ArchiveKey(credential)
+	keys, err := admin.ArchiveKeys(credential)
 	if err != nil {
 		return err
 	}
@@ -108,7 +108,7 @@ func withArchive(cmd *cobra.Command, url, credentials string, run func(admin.Arc
 	}
 	defer store.Close()
 	return run(admin.ArchiveRestore{
-		Archive: archive.New(store), Credential: key, OrdersFile: process.AdminFlags{Credentials: credentials}.OrdersFile(), Out: cmd.ErrOrStderr(),
+		Archive: archive.New(store), Credentials: keys, OrdersFile: process.AdminFlags{Credentials: credentials}.OrdersFile(), Out: cmd.ErrOrStderr(),
 	})
 }
 

@@ -93,10 +93,13 @@ func runCatalog(ctx context.Context, common *process.Flags, cfg catalog.Config) 
 		}
 		defer store.Close()
 		cfg.Archive.Archive, cfg.Archive.Context = archive.New(store), p.Loop.Context()
-		if cfg.Archive.Credential, err = admin.ArchiveKey(p.Credential); err != nil {
+		keys, err := admin.ArchiveKeys(p.Credential)
+		if err != nil {
 			return err
 		}
+		cfg.Archive.Credential = keys[0]
 	}
+	cfg.Credentials, cfg.Holders = p.Credential.Current(), p.Holders
 	member, err := catalog.Open(p.Loop, cfg)
 	if err != nil {
 		return err

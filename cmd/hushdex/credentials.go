@@ -1,12 +1,19 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 func init() {
@@ -18,7 +25,7 @@ func init() {
 
 Give each machine only its own role's subfolder, and name the folder above it
 with --credentials. Credentials are tied to no host name and never expire.
-Existing ones are never replaced.`,
+Existing ones are never overwritten: to change them, use rotate and then retire.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := mesh.CreateCredentials(dir); err != nil {
@@ -32,5 +39,70 @@ Existing ones are never replaced.`,
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "`folder` to write to (required)")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cmd.AddCommand(rotateCredentialsCommand(), retireCredentialsCommand())
 	root.AddCommand(cmd)
+}
+
+const copyAndRestart = "Copy each role's subfolder to its machines, and restart the processes in turn, as for an upgrade."
+
+func rotateCredentialsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rotate",
+		Short: "Add new credentials beside the present ones, which go on working",
+		Long: "Add new credentials beside the present ones, in a folder that holds every role's.\n\n" +
+			copyAndRestart + "\nThen run retire. Lookups go on, and pins stay as they are.",
+		Args: cobra.NoArgs,
+	}
+	flags := process.AddAdminFlags(cmd.Flags())
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if (flags.Dir == "") == (flags.Credentials == "") {
+			return errors.New("give either --credentials, or the --dir of a cluster started by `hushdex up`")
+		}
+		set, err := mesh.RotateCredentials(flags.CredentialsDir())
+		if err == nil {
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s has the new credentials %s beside the old ones.\n%s Then run `hushdex credentials retire`.\n",
+				flags.CredentialsDir(), set, copyAndRestart)
+		}
+		return err
+	}
+	return cmd
+}
+
+func retireCredentialsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "retire",
+		Short: "Stop trusting the old credentials, once every process has the new ones",
+		Long: "Take the trust in the old credentials out of a folder that holds every role's.\nIt refuses while a running process lacks the new ones.\n\n" +
+			copyAndRestart + "\nEach process refuses the old credentials from its restart on.",
+		Args: cobra.NoArgs,
+	}
+	flags := process.AddAdminFlags(cmd.Flags())
+	force := cmd.Flags().Bool("force", false, "do not ask the cluster, as when it is stopped, or a thief's process is connected")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if (flags.Dir == "") == (flags.Credentials == "") {
+			return errors.New("name the cluster with either --dir, or --catalog and --credentials")
+		}
+		set, err := mesh.RetireCredentials(flags.CredentialsDir(), func(set auth.SetID) error {
+			if *force {
+				return nil
+			}
+			return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error { return checkAllTrust(ctx, client, set) })
+		})
+		if err == nil {
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s trusts only the credentials %s. Running processes still trust the old ones.\n%s\n", flags.CredentialsDir(), set, copyAndRestart)
+		}
+		return err
+	}
+	return cmd
+}
+
+func checkAllTrust(ctx context.Context, client *control.Client, set auth.SetID) error {
+	status, err := ledger.Promise(client.Status)(ctx)
+	if err != nil {
+		return err
+	}
+	if lacking := auth.DescribeHolders(status.Credentials, func(h auth.Holder) bool { return !slices.Contains(h.Trusts, set) }); lacking != "" {
+		return fmt.Errorf("nothing was retired, since these lack the new credentials and would be cut off: %s. %s", lacking, copyAndRestart)
+	}
+	return nil
 }

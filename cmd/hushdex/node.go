@@ -116,7 +116,7 @@ func (f *nodeFlags) run(ctx context.Context) error {
 		return err
 	}
 	defer p.Close()
-	ohttpSecret, err := p.Credential.Secret(ohttp.SecretPurpose)
+	ohttpSecrets, err := p.Credential.Secrets(ohttp.SecretPurpose)
 	if err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (f *nodeFlags) run(ctx context.Context) error {
 	}
 	local := serve.New(serve.ReplicaOf(shards), p.Queue, p.Metrics)
 	server := front.New(front.Config{
-		Name: p.Name, URL: p.URL, OwnZone: f.ownZone(), Replica: shards, Local: local, Queue: p.Queue, OHTTPSecret: ohttpSecret,
+		Name: p.Name, URL: p.URL, OwnZone: f.ownZone(), Replica: shards, Local: local, Queue: p.Queue, OHTTPSecrets: ohttpSecrets,
 		Dial: new(net.Dialer).DialContext, TLS: p.Credential.LookupTLS(), Metrics: p.Metrics, Log: p.Log,
 		Report: func(v replication.Vitals) {
 			v.CertificateExpiry = p.CertificateExpiry()

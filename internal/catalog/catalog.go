@@ -55,6 +55,9 @@ type Config struct {
 	FS     vfs.FS
 	Dir    string
 	Ledger control.Ledger
+	// Credentials is the set that new keys are derived from. Holders, which may be nil, fills in Status.Credentials.
+	Credentials auth.SetID
+	Holders     func() []auth.Holder
 
 	// Format and Nodes count only when the cluster is made. Its first groups form once Nodes nodes have shown up.
 	Format index.Format

@@ -79,7 +79,8 @@ func newLeader(c *Catalog) *leader {
 		Retention: c.cfg.Retention, RoundTime: c.metrics.roundTime, Withdrawn: c.metrics.withdrawn,
 	})
 	l.planner = reshape.New(log, l.nodes, reshape.Config{
-		Nodes: c.cfg.Nodes, ReplaceAfter: c.cfg.ReplaceAfter, Leased: l.leases.Leased, Disputed: l.rollback.Disputed,
+		Credentials: c.cfg.Credentials,
+		Nodes:       c.cfg.Nodes, ReplaceAfter: c.cfg.ReplaceAfter, Leased: l.leases.Leased, Disputed: l.rollback.Disputed,
 	})
 	l.fronts = fronts.NewRoster(log, l.nodes, &c.frontState, l.leases.Leased, l.announceFronts)
 	l.workers = workers.NewRoster(log, &c.workerState)

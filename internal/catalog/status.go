@@ -72,6 +72,9 @@ func (l *leader) status() control.Status {
 		}
 	}
 	l.workers.FillStatus(&status, clash)
+	if l.cfg.Holders != nil {
+		status.Credentials = l.cfg.Holders()
+	}
 	return status
 }
 

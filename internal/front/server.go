@@ -22,6 +22,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
@@ -56,28 +57,28 @@ type Config struct {
 	// Dial and TLS reach nodes at their mesh addresses.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 	TLS  *tls.Config
-	// OHTTPSecret is the same on every node and front.
-	OHTTPSecret [32]byte
-	Metrics     prometheus.Registerer
-	Log         *slog.Logger
+	// OHTTPSecrets are the same on every node and front.
+	OHTTPSecrets auth.Secrets
+	Metrics      prometheus.Registerer
+	Log          *slog.Logger
 	// Report, if set, is given the process's vitals every second.
 	Report func(replication.Vitals)
 }
 
 // A Server answers readers, and the cluster's other processes.
 type Server struct {
-	name, url   string
-	ownZone     string
-	replica     Replica
-	local       *serve.Server
-	queue       *admission.Scheduler
-	forwarder   *forwarder
-	ohttpSecret [32]byte
-	replays     ohttp.Replays
-	log         *slog.Logger
-	warnings    rate.Sometimes
-	metrics     *metrics
-	prefixes    prefixes
+	name, url    string
+	ownZone      string
+	replica      Replica
+	local        *serve.Server
+	queue        *admission.Scheduler
+	forwarder    *forwarder
+	ohttpSecrets auth.Secrets
+	replays      ohttp.Replays
+	log          *slog.Logger
+	warnings     rate.Sometimes
+	metrics      *metrics
+	prefixes     prefixes
 
 	placement atomic.Pointer[placement]
 	// placing keeps the routers' tables and the placement from following two maps in opposite orders.
@@ -97,7 +98,7 @@ type Server struct {
 // New returns a Server.
 func New(c Config) *Server {
 	s := &Server{
-		name: c.Name, url: c.URL, ownZone: c.OwnZone, replica: c.Replica, local: c.Local, queue: c.Queue, ohttpSecret: c.OHTTPSecret, log: c.Log,
+		name: c.Name, url: c.URL, ownZone: c.OwnZone, replica: c.Replica, local: c.Local, queue: c.Queue, ohttpSecrets: c.OHTTPSecrets, log: c.Log,
 		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
 	}
 	s.metrics = newMetrics(c.Metrics, s)
@@ -189,7 +190,7 @@ func (s *Server) place() *placement {
 	}
 	s.forwarder.follow(m)
 	next := &placement{Map: m, identity: newIdentity(s.replica.Cluster()), group: m.GroupOf(s.name), keyring: sync.OnceValue(func() *ohttp.Keyring {
-		keys, err := ohttp.NewKeyring(s.ohttpSecret, m.OHTTP)
+		keys, err := ohttp.NewKeyring(s.ohttpSecrets, m.OHTTP)
 		if err != nil {
 			s.warn("could not derive the Oblivious HTTP keys", err)
 		}

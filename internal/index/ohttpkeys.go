@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
@@ -15,6 +16,8 @@ const MaxOHTTPKeys = 16
 type OHTTPKey struct {
 	ID   uint8    `json:"id"`
 	Salt [16]byte `json:"-"`
+	// Set says which of the node's credentials.
+	Set auth.SetID `json:"credentials,omitempty"`
 }
 
 // OHTTPKeys says which keys the fronts accept. The zero value is a cluster of release 202b94c or earlier that has never rotated.
@@ -56,14 +59,14 @@ func (k OHTTPKeys) Offered() OHTTPKey {
 var errRotating = errors.New("a new key is on its way to the nodes; try again")
 
 // Stage returns the keys with a new one, which is accepted and not yet offered.
-func (k OHTTPKeys) Stage(salt [16]byte) (OHTTPKeys, error) {
+func (k OHTTPKeys) Stage(salt [16]byte, set auth.SetID) (OHTTPKeys, error) {
 	if k.Staged {
 		return k, errRotating
 	}
 	if len(k.Keys) >= MaxOHTTPKeys {
 		return k, fmt.Errorf("%d keys are accepted already: retire the old ones first", len(k.Keys))
 	}
-	return OHTTPKeys{append(slices.Clone(k.Accepted()), OHTTPKey{k.Offered().ID + 1, salt}), true, k.PlannedBits}, nil
+	return OHTTPKeys{append(slices.Clone(k.Accepted()), OHTTPKey{k.Offered().ID + 1, salt, set}), true, k.PlannedBits}, nil
 }
 
 // Offer returns the keys with the newest offered.
@@ -89,7 +92,11 @@ func (k OHTTPKeys) Retire() (OHTTPKeys, error) {
 }
 
 // append ends with a number that has Staged in its lowest bit, and PlannedBits above it.
+// If any key is of a later set than the first, it starts with an empty list of keys, and the list of their sets.
 func (k OHTTPKeys) append(dst []byte) []byte {
+	if slices.ContainsFunc(k.Keys, func(key OHTTPKey) bool { return key.Set != auth.FirstSet }) {
+		dst = codec.AppendList(codec.AppendCount(dst, 0), k.Keys, func(key OHTTPKey, dst []byte) []byte { return codec.AppendBytes(dst, key.Set) })
+	}
 	last := uint64(k.PlannedBits) << 1
 	if k.Staged {
 		last++
@@ -99,12 +106,24 @@ func (k OHTTPKeys) append(dst []byte) []byte {
 	}), last)
 }
 
+func readOHTTPKey(r *codec.Reader) (key OHTTPKey) {
+	key.ID = codec.Uint[uint8](r)
+	copy(key.Salt[:], r.Fixed(len(key.Salt)))
+	return key
+}
+
 func readOHTTPKeys(r *codec.Reader) OHTTPKeys {
-	k := OHTTPKeys{Keys: codec.List(r, func(r *codec.Reader) (key OHTTPKey) {
-		key.ID = codec.Uint[uint8](r)
-		copy(key.Salt[:], r.Fixed(len(key.Salt)))
-		return key
-	})}
+	k := OHTTPKeys{Keys: codec.List(r, readOHTTPKey)}
+	if len(k.Keys) == 0 {
+		sets := codec.List(r, (*codec.Reader).Text)
+		if k.Keys = codec.List(r, readOHTTPKey); len(k.Keys) != len(sets) {
+			r.Fail()
+			return k
+		}
+		for i, set := range sets {
+			k.Keys[i].Set = auth.SetID(set)
+		}
+	}
 	last := r.Uint64()
 	k.Staged, k.PlannedBits = last&1 != 0, uint8(last>>1)
 	if last>>1 > KeyBits || len(k.Keys) == 0 || len(k.Keys) > MaxOHTTPKeys || k.Staged && len(k.Keys) < 2 {

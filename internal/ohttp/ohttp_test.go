@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 	_ "github.com/hushdex/hushdex/internal/platform/seeded"
 )
@@ -27,7 +28,7 @@ func must[T any](v T, err error) T {
 var someLookup = Request{"POST", "/hushdex/v1/lookup", []byte{1, 1, 22, 0x27, 0xca, 4}}
 
 func TestARequestAndItsResponseGetThrough(t *testing.T) {
-	keys := must(NewKeyring([32]byte{1}, index.OHTTPKeys{}))
+	keys := must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{}))
 	rapid.Check(t, func(t *rapid.T) {
 		asked := Request{"POST", someLookup.Path, rapid.SliceOfN(rapid.Byte(), 1, 15).Draw(t, "query")}
 		sealed, reader, err := keys.Offered.Seal(asked)
@@ -51,7 +52,7 @@ func TestARequestAndItsResponseGetThrough(t *testing.T) {
 }
 
 func TestAnyChangedByteIsNoticed(t *testing.T) {
-	keys := must(NewKeyring([32]byte{1}, index.OHTTPKeys{}))
+	keys := must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{}))
 	sealed, reader, _ := keys.Offered.Seal(someLookup)
 	_, gateway, _ := keys.Open(sealed)
 	for i := range sealed {
@@ -88,9 +89,11 @@ func TestNothingIsSealedToAKeyThatAnyoneCouldOpen(t *testing.T) {
 func TestRotation(t *testing.T) {
 	secret := [32]byte{1}
 	first := index.OHTTPKeys{}
-	staged := must(first.Stage([16]byte{2}))
+	staged := must(first.Stage([16]byte{2}, auth.FirstSet))
 	both := index.OHTTPKeys{Keys: staged.Keys}
-	ring := func(keys index.OHTTPKeys) *Keyring { return must(NewKeyring(secret, keys)) }
+	ring := func(keys index.OHTTPKeys) *Keyring {
+		return must(NewKeyring(auth.Secrets{auth.FirstSet: secret}, keys))
+	}
 	old, next := ring(first).Offered, ring(both).Offered
 	opens := func(k *Keyring, key KeyConfig) bool {
 		sealed, _, _ := key.Seal(someLookup)
@@ -109,21 +112,21 @@ func TestRotation(t *testing.T) {
 			t.Errorf("%s: offers %d, opens the old key %t and the new %t", name, c.ring.Offered.ID, opens(c.ring, old), opens(c.ring, next))
 		}
 	}
-	if opens(must(NewKeyring([32]byte{9}, both)), next) {
+	if opens(must(NewKeyring(auth.Secrets{auth.FirstSet: {9}}, both)), next) {
 		t.Error("the list of keys opens requests without the secret")
 	}
 }
 
 // Readers have pinned the keys that a release derived, so the derivation must never change.
 func TestKeysStayTheSame(t *testing.T) {
-	keys := must(NewKeyring([32]byte{1}, index.OHTTPKeys{Keys: []index.OHTTPKey{{ID: 2, Salt: [16]byte{3}}}}))
+	keys := must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{Keys: []index.OHTTPKey{{ID: 2, Salt: [16]byte{3}}}}))
 	if got := (Pin{keys.Offered, 22}).String(); got != "hdx1.22.AuERXGlqt0U5b_v6VY2HDOJ3VDH-rjfj-IE1gGT_z9ZF" {
 		t.Fatal(got)
 	}
 }
 
 func TestPins(t *testing.T) {
-	pin := Pin{must(NewKeyring([32]byte{1}, index.OHTTPKeys{})).Offered, 22}
+	pin := Pin{must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{})).Offered, 22}
 	text := pin.String()
 	if must(ParsePin(" "+text+"\n")) != pin || must(ParseKeys(pin.Key.Keys())) != pin.Key {
 		t.Fatal("the pin changed")
@@ -158,7 +161,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(someLookup.append(nil))
 	f.Add(append(Response{200, "a", "1", []byte("b")}.appendHead(nil), 'b'))
 	f.Add(KeyConfig{ID: 1}.Keys())
-	keys := must(NewKeyring([32]byte{1}, index.OHTTPKeys{}))
+	keys := must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{}))
 	sealed, _, _ := keys.Offered.Seal(someLookup)
 	f.Add(sealed)
 	f.Add([]byte(Pin{keys.Offered, 22}.String()))
@@ -188,7 +191,7 @@ func FuzzDecoders(f *testing.F) {
 
 // BenchmarkGateway is all that the encapsulation costs a front for one lookup.
 func BenchmarkGateway(b *testing.B) {
-	keys := must(NewKeyring([32]byte{1}, index.OHTTPKeys{}))
+	keys := must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{}))
 	sealed, _, _ := keys.Offered.Seal(someLookup)
 	answer, out := Response{Status: 200, Body: make([]byte, 8200)}, []byte(nil)
 	b.ReportAllocs()
@@ -200,7 +203,7 @@ func BenchmarkGateway(b *testing.B) {
 }
 
 func BenchmarkSeal(b *testing.B) {
-	key := must(NewKeyring([32]byte{1}, index.OHTTPKeys{})).Offered
+	key := must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{})).Offered
 	for b.Loop() {
 		if _, _, err := key.Seal(someLookup); err != nil {
 			b.Fatal(err)

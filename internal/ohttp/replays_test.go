@@ -8,10 +8,11 @@ import (
 	"testing"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
 )
 
 func TestOnlyOneCopyOfARequestIsNew(t *testing.T) {
-	keys := must(NewKeyring([32]byte{1}, index.OHTTPKeys{}))
+	keys := must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{}))
 	sealed, _, _ := keys.Offered.Seal(someLookup)
 	// X25519 ignores the top bit of a public key.
 	recoded := bytes.Clone(sealed)

@@ -133,7 +133,7 @@ func (c *cluster) restoreFromArchive(alsoLost ...*world.Process) {
 	c.w.Run(11 * time.Second) // for messages that were held up
 	var err error
 	restorer := c.w.Add("restorer", auth.Admin, func(env loop.Env, fs vfs.FS, _ *slog.Logger) (world.Program, error) {
-		restore := admin.ArchiveRestore{Archive: c.openArchive(c.bucket, env.Rand()), Credential: archiveCredential, Out: io.Discard}
+		restore := admin.ArchiveRestore{Archive: c.openArchive(c.bucket, env.Rand()), Credentials: []*archive.Key{archiveCredential}, Out: io.Discard}
 		_, err = restore.Run(context.Background(), fs, "catalog")
 		return nil, errors.Join(err, context.Canceled)
 	})

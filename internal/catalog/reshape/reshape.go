@@ -11,6 +11,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
 )
 
 const reshapePeriod = 300 * time.Millisecond
@@ -25,6 +26,8 @@ type Config struct {
 	Leased func(*session.Session) bool
 	// Disputed reports whether nodes contradict the log. None is replaced then, since it may hold the only copy of what the log has lost.
 	Disputed func() bool
+	// Credentials is the set that new Oblivious HTTP keys are derived from.
+	Credentials auth.SetID
 }
 
 // A Planner proposes shard maps for one leader, one at a time.
@@ -97,7 +100,7 @@ func (p *Planner) planFirst(count int, zoning placement.Zoning) (*index.Map, err
 		return nil, err
 	}
 	if first.OHTTP = p.log.RestoredKeys; len(first.OHTTP.Keys) == 0 {
-		first.OHTTP.Keys = []index.OHTTPKey{{ID: 1}}
+		first.OHTTP.Keys = []index.OHTTPKey{{ID: 1, Set: p.cfg.Credentials}}
 		p.log.FillRandom(first.OHTTP.Keys[0].Salt[:])
 	}
 	return first, nil

@@ -1,25 +1,15 @@
 package mesh
 
 import (
-	"crypto/ed25519"
 	"crypto/hkdf"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/pem"
 	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"slices"
+	"strings"
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
-	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
 const (
@@ -27,107 +17,39 @@ const (
 	version = "hushdex-mesh/9"
 	// lookupsVersion names a connection that carries HTTP in place of messages, for lookups between nodes and fronts.
 	lookupsVersion = version + "/lookups"
+	// trustPrefix and a set's ID make a protocol that is offered and never spoken.
+	trustPrefix = "hushdex-trusts/"
 	// serverName is in every certificate, so that a credential works on any host.
 	serverName = "hushdex"
-
-	authorityFile   = "ca.pem"
-	certificateFile = "cert.pem"
-	keyFile         = "key.pem"
 )
 
 // Roles lists every role that has a credential.
 var Roles = []auth.Role{auth.Catalog, auth.Ingest, auth.Node, auth.Admin}
 
-// A Credential proves one role to the other processes of one cluster.
+// A Credential proves one role to the other processes of one cluster. While the cluster's credentials
+// are being replaced it holds two sets, and each connection uses the newest that both ends trust.
 type Credential struct {
-	tls *tls.Config
-}
-
-// CreateCredentials makes a new cluster's credentials, each in dir/ROLE. It
-// never replaces one. The authority's key is not kept, so nobody can make more.
-func CreateCredentials(dir string) error {
-	for _, role := range Roles {
-		if _, err := os.Lstat(filepath.Join(dir, string(role))); err == nil {
-			return fmt.Errorf("%s already holds credentials, which are never replaced: %w", dir, fs.ErrExist)
-		}
-	}
-	authority := template("hushdex cluster")
-	authority.IsCA, authority.KeyUsage = true, x509.KeyUsageCertSign
-	_, signer, _ := ed25519.GenerateKey(nil) // reads crypto/rand, which never fails
-	authorityDER, err := x509.CreateCertificate(rand.Reader, authority, authority, signer.Public(), signer)
-	if err != nil {
-		return err
-	}
-	for _, role := range Roles {
-		leaf := template(string(role))
-		leaf.DNSNames = []string{serverName}
-		leaf.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-		public, private, _ := ed25519.GenerateKey(nil)
-		leafDER, err := x509.CreateCertificate(rand.Reader, leaf, authority, public, signer)
-		if err != nil {
-			return err
-		}
-		keyDER, err := x509.MarshalPKCS8PrivateKey(private)
-		if err != nil {
-			return err
-		}
-		folder := filepath.Join(dir, string(role))
-		if err := wal.MakeDir(vfs.Default, folder); err != nil {
-			return err
-		}
-		if err := errors.Join(
-			writePEM(filepath.Join(folder, authorityFile), "CERTIFICATE", authorityDER),
-			writePEM(filepath.Join(folder, certificateFile), "CERTIFICATE", leafDER),
-			writePEM(filepath.Join(folder, keyFile), "PRIVATE KEY", keyDER),
-			wal.SyncDir(vfs.Default, folder),
-		); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// template describes a certificate that is valid whatever a machine's clock says.
-func template(name string) *x509.Certificate {
-	return &x509.Certificate{
-		Subject:               pkix.Name{CommonName: name},
-		NotBefore:             time.Date(1950, 1, 1, 0, 0, 0, 0, time.UTC),
-		NotAfter:              time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // "no expiry" in RFC 5280
-		KeyUsage:              x509.KeyUsageDigitalSignature,
-		BasicConstraintsValid: true,
-	}
-}
-
-func writePEM(path, kind string, der []byte) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	return errors.Join(pem.Encode(f, &pem.Block{Type: kind, Bytes: der}), f.Sync(), f.Close())
+	tls  *tls.Config
+	sets sets
 }
 
 // LoadCredential reads a role's credential from dir/ROLE.
 func LoadCredential(dir string, role auth.Role) (*Credential, error) {
-	folder := filepath.Join(dir, string(role))
-	pair, err := tls.LoadX509KeyPair(filepath.Join(folder, certificateFile), filepath.Join(folder, keyFile))
-	if err != nil {
-		return nil, fmt.Errorf("load the %s credential, which `hushdex credentials` makes: %w", role, err)
-	}
-	if held := roleOf(pair.Leaf); held != role {
-		return nil, fmt.Errorf("%s holds the credential of role %q, not %q", folder, held, role)
-	}
-	authority, err := os.ReadFile(filepath.Join(folder, authorityFile))
+	all, err := readSets(dir, role)
 	if err != nil {
 		return nil, err
 	}
-	trusted := x509.NewCertPool()
-	if !trusted.AppendCertsFromPEM(authority) {
-		return nil, fmt.Errorf("%s holds no certificate", filepath.Join(folder, authorityFile))
+	c, trusted := &Credential{sets: all}, x509.NewCertPool()
+	var pairs []tls.Certificate
+	for _, s := range slices.Backward(all.trusted()) {
+		trusted.AddCert(s.authority)
+		pairs = append(pairs, s.pair)
 	}
-	return &Credential{tls: &tls.Config{
+	c.tls = &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{version, lookupsVersion},
-		Certificates:                []tls.Certificate{pair},
+		NextProtos:                  c.offer(version, lookupsVersion),
+		Certificates:                pairs,
+		GetCertificate:              c.certificateFor,
 		ServerName:                  serverName,
 		RootCAs:                     trusted,
 		ClientCAs:                   trusted,
@@ -135,13 +57,47 @@ func LoadCredential(dir string, role auth.Role) (*Credential, error) {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol == "" { // TLS lets a peer offer none
+			if !strings.HasPrefix(state.NegotiatedProtocol, version) { // TLS lets a peer offer none
 				return errors.New("the peer does not speak " + version)
 			}
 			return nil
 		},
-	}}, nil
+	}
+	return c, nil
 }
+
+// offer adds the trusted sets to a list of protocols. TLS tells a client which authorities its server trusts, and this tells the server.
+func (c *Credential) offer(protocols ...string) []string {
+	for _, id := range c.Trusted() {
+		protocols = append(protocols, trustPrefix+string(id))
+	}
+	return protocols
+}
+
+// certificateFor notes which sets a client trusts, and returns the certificate of the newest that this end has too.
+func (c *Credential) certificateFor(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	var offered []auth.SetID
+	for _, protocol := range hello.SupportedProtos {
+		if id, found := strings.CutPrefix(protocol, trustPrefix); found {
+			offered = append(offered, auth.SetID(id))
+		}
+	}
+	if s, ours := hello.Conn.(*socket); ours {
+		s.peerTrusts = offered
+	}
+	for _, s := range slices.Backward(c.sets.trusted()) {
+		if slices.Contains(offered, s.id()) {
+			return &s.pair, nil
+		}
+	}
+	return &c.tls.Certificates[0], nil // which the client refuses, and says why
+}
+
+// Sets returns all that the credential holds, retired ones included, oldest first.
+func (c *Credential) Sets() []auth.SetID { return c.sets.ids() }
+
+// Trusted returns the sets whose holders this process talks to, oldest first.
+func (c *Credential) Trusted() []auth.SetID { return c.sets.trusted().ids() }
 
 // TLS returns the configuration for either end of a connection.
 func (c *Credential) TLS() *tls.Config { return c.tls }
@@ -149,7 +105,7 @@ func (c *Credential) TLS() *tls.Config { return c.tls }
 // LookupTLS returns the configuration for asking a node for lookups.
 func (c *Credential) LookupTLS() *tls.Config {
 	config := c.tls.Clone()
-	config.NextProtos = []string{lookupsVersion}
+	config.NextProtos = c.offer(lookupsVersion)
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if roleOf(state.PeerCertificates[0]) != auth.Node {
 			return errors.New("the peer is not a node")
@@ -164,15 +120,22 @@ func PeerRole(conn *tls.Conn) auth.Role { return roleOf(conn.ConnectionState().P
 
 func roleOf(leaf *x509.Certificate) auth.Role { return auth.Role(leaf.Subject.CommonName) }
 
-// Secret derives a secret for one purpose. All holders of this role's credential get the same one, and no other role can.
-func (c *Credential) Secret(purpose string) ([32]byte, error) {
-	private, err := x509.MarshalPKCS8PrivateKey(c.tls.Certificates[0].PrivateKey)
-	if err != nil {
-		return [32]byte{}, err
+// Secrets derives a secret for one purpose from each set, retired ones included. All holders of this role's credential get the same, and no other role can.
+func (c *Credential) Secrets(purpose string) (auth.Secrets, error) {
+	secrets := auth.Secrets{}
+	for _, s := range c.sets {
+		private, err := x509.MarshalPKCS8PrivateKey(s.pair.PrivateKey)
+		if err != nil {
+			return nil, err
+		}
+		secret, err := hkdf.Key(sha256.New, private, nil, purpose, 32)
+		if err != nil {
+			return nil, err
+		}
+		secrets[s.id()] = [32]byte(secret)
 	}
-	secret, err := hkdf.Key(sha256.New, private, nil, purpose, 32)
-	if err != nil {
-		return [32]byte{}, err
-	}
-	return [32]byte(secret), nil
+	return secrets, nil
 }
+
+// Current returns the set that new keys are derived from. It is the oldest that is trusted, since every running process has that one.
+func (c *Credential) Current() auth.SetID { return c.Trusted()[0] }

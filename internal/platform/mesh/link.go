@@ -34,6 +34,8 @@ type link struct {
 	// Guarded by mesh.mu.
 	queue  [][]byte
 	queued int
+	// client is set if the link is an accepted connection.
+	client *auth.Holder
 
 	// writing is held to take from the queue and write, and covers out, which is nil without a connection.
 	writing sync.Mutex

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/hushdex/hushdex/internal/platform/auth"
 )
 
 // A connection proves that it works only when it is used, so an idle one costs no CPU.
@@ -67,6 +69,8 @@ type socket struct {
 	corkedConn
 	// idle is set after the handshake, which has a limit of its own.
 	idle time.Duration
+	// peerTrusts is what a client said in the handshake.
+	peerTrusts []auth.SetID
 
 	mu sync.Mutex
 	// The peer is awaited while messages are being written, and from then until it is heard.

@@ -5,6 +5,7 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -268,12 +269,31 @@ func (m *Mesh) serveAccepted(conn *tls.Conn) {
 	m.mu.Lock()
 	m.accepted++
 	l := m.addLink(route{addr: loop.Addr(acceptedPrefix + strconv.FormatUint(m.accepted, 10))})
+	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String()) // without one, operators see only the role
+	l.client = &auth.Holder{Role: PeerRole(conn), Host: host, Trusts: conn.NetConn().(*socket).peerTrusts}
 	m.mu.Unlock()
 	err := l.serve(conn, 2*idleTimeout)
 	m.log.Debug("mesh connection ended", "peer", conn.RemoteAddr().String(), "error", err)
 	for !m.retire(l) {
 		l.discard()
 	}
+}
+
+// Holders describes this process, which is at a host, and each server that has a connection to it. Those that are alike are listed once.
+func (m *Mesh) Holders(host string) []auth.Holder {
+	holders := []auth.Holder{{Role: roleOf(m.credential.sets[0].pair.Leaf), Host: host, Trusts: m.credential.Trusted()}}
+	m.mu.Lock()
+	for _, l := range m.links {
+		if l.client != nil && l.client.Role != auth.Admin {
+			holders = append(holders, *l.client)
+		}
+	}
+	m.mu.Unlock()
+	compare := func(a, b auth.Holder) int {
+		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Host, b.Host), slices.Compare(a.Trusts, b.Trusts))
+	}
+	slices.SortFunc(holders, compare)
+	return slices.CompactFunc(holders, func(a, b auth.Holder) bool { return compare(a, b) == 0 })
 }
 
 // LastFailure returns why a connection last failed, or nil if none has.
@@ -288,7 +308,7 @@ func (m *Mesh) LastFailure() error {
 func (m *Mesh) report(err error, peer string) {
 	if err != nil && m.ctx.Err() == nil {
 		if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
-			err = errors.New("the peer's certificate is another cluster's: both ends need credentials from one run of `hushdex credentials`")
+			err = errors.New("the peer's certificate is another cluster's, or one end's is retired: both ends need credentials from one run of `hushdex credentials`")
 		} else if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
 			err = fmt.Errorf("%w: the cluster's processes meet at --mesh addresses, and others use --listen", err)
 		}

@@ -61,7 +61,12 @@ func (f AdminFlags) Connect() (*Endpoint, error) {
 
 // OrdersFile returns where the operator's commands keep the cluster's present keys and policy: with the admin credential, to be guarded like it.
 func (f AdminFlags) OrdersFile() string {
-	return filepath.Join(cmp.Or(f.Credentials, filepath.Join(f.Dir, CredentialsFolder)), string(auth.Admin), "orders")
+	return filepath.Join(f.CredentialsDir(), string(auth.Admin), "orders")
+}
+
+// CredentialsDir returns the folder above the admin credential.
+func (f AdminFlags) CredentialsDir() string {
+	return cmp.Or(f.Credentials, filepath.Join(f.Dir, CredentialsFolder))
 }
 
 // Explain adds to err why a connection last failed, if one has. An operator's command keeps no log to tell of that.

@@ -49,6 +49,12 @@ func newEndpoint(role auth.Role, credentials string, catalog []string, log *slog
 	return e, nil
 }
 
+// Holders describes this process's credential, and that of each server that has a connection to it. Any goroutine may call it.
+func (p *Process) Holders() []auth.Holder {
+	host, _, _ := net.SplitHostPort(string(p.Mesh)) // without one, operators see only the role
+	return p.mesh.Holders(host)
+}
+
 // Handle runs f on the loop for each message of a protocol. The payload still
 // starts with the protocol's byte. Call it before Run.
 func (e *Endpoint) Handle(protocol byte, f func(loop.Message)) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
@@ -46,6 +47,8 @@ type Status struct {
 	Unfetched map[string]int `json:"unfetched,omitempty"`
 	// TakingOver lists the new groups that own shards in Map, but none yet in the published map.
 	TakingOver []index.GroupID `json:"taking_over,omitempty"`
+	// Credentials says which sets are trusted by the leader, and by each role on each host that is connected to it.
+	Credentials []auth.Holder `json:"credentials,omitempty"`
 	// Clashes describes each name that two running nodes or fronts, or two running workers, share.
 	Clashes []string `json:"clashes,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/archive"
@@ -12,10 +13,13 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-// ArchiveKey returns the key by which the catalog's credential unlocks an archive.
-func ArchiveKey(catalog *mesh.Credential) (*archive.Key, error) {
-	secret, err := catalog.Secret(archive.KeyPurpose)
-	return (*archive.Key)(&secret), err
+// ArchiveKeys returns the keys by which the catalog's credential may unlock an archive: one for each of its sets, newest first.
+func ArchiveKeys(catalog *mesh.Credential) (keys []*archive.Key, err error) {
+	secrets, err := catalog.Secrets(archive.KeyPurpose)
+	for _, set := range slices.Backward(catalog.Sets()) {
+		keys = append(keys, new(archive.Key(secrets[set])))
+	}
+	return keys, err
 }
 
 // SnapshotArchive has the nodes make a whole new copy of their entries. progress sees each state on the way, and may end the wait.

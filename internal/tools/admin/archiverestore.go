@@ -29,8 +29,8 @@ const takeOverFor = 30 * time.Second
 // An ArchiveRestore makes a member's folder from an archive.
 type ArchiveRestore struct {
 	Archive archive.Archive
-	// Credential unlocks it.
-	Credential *archive.Key
+	// Credentials are tried in turn to unlock it, since no leader may have run with the newest yet.
+	Credentials []*archive.Key
 	// Reindex founds a new cluster for empty nodes. Keep and AcceptRollback go with it, for an archive that was detached.
 	Reindex        bool
 	Keep           *Orders
@@ -70,10 +70,16 @@ func (r ArchiveRestore) Run(ctx context.Context, fs vfs.FS, dir string) (archive
 
 // unlock returns the archive's newest segment.
 func (r *ArchiveRestore) unlock(ctx context.Context) (_ archive.Segment, err error) {
-	if r.Archive, err = r.Archive.Unlock(ctx, r.Credential); err != nil {
-		return archive.Segment{}, err
+	for _, credential := range r.Credentials {
+		unlocked, failure := r.Archive.Unlock(ctx, credential)
+		if failure == nil {
+			r.Archive = unlocked
+			return r.Archive.Tail(ctx)
+		} else if err == nil {
+			err = failure
+		}
 	}
-	return r.Archive.Tail(ctx)
+	return archive.Segment{}, err
 }
 
 var errRehearsed = errors.New("the restore would work")

@@ -33,9 +33,9 @@ func (c *Cluster) Keyring(ctx context.Context) (*ohttp.Keyring, error) {
 	if err != nil {
 		return nil, err
 	}
-	secret, err := credential.Secret(ohttp.SecretPurpose)
+	secrets, err := credential.Secrets(ohttp.SecretPurpose)
 	if err != nil {
 		return nil, err
 	}
-	return ohttp.NewKeyring(secret, keys)
+	return ohttp.NewKeyring(secrets, keys)
 }

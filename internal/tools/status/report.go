@@ -39,7 +39,7 @@ func newReport(cluster control.Status, providers []admin.Summary) Report {
 	return Report{
 		Status: cluster, Providers: providers,
 		Problems: append(problems(cluster), slices.Concat(expired, allSlow, crowding(cluster, providers), fallingBehind(providers))...),
-		Notices:  slices.Concat(slow, outgrownPins(cluster), expiring, silence(providers)),
+		Notices:  slices.Concat(slow, outgrownPins(cluster), expiring, rotation(cluster), silence(providers)),
 	}
 }
 

@@ -1,0 +1,30 @@
+package status
+
+import (
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+// rotation says what is left to do in a change of the cluster's credentials.
+func rotation(s control.Status) []string {
+	hasBoth := func(h auth.Holder) bool { return len(h.Trusts) > 1 }
+	if i := slices.IndexFunc(s.Credentials, hasBoth); i >= 0 {
+		lacksNew := func(h auth.Holder) bool { return !slices.Contains(h.Trusts, s.Credentials[i].Trusts[1]) }
+		if lacking := auth.DescribeHolders(s.Credentials, lacksNew); lacking != "" {
+			return []string{"The credentials are being replaced, and these have yet to restart with the new ones: " + lacking + "."}
+		}
+		return []string{"The old credentials still work until you run `hushdex credentials retire`, and restart these with its files: " + auth.DescribeHolders(s.Credentials, hasBoth) + "."}
+	}
+	retired := func(key index.OHTTPKey) bool {
+		return slices.ContainsFunc(s.Credentials, func(h auth.Holder) bool {
+			return !slices.Contains(h.Trusts, key.Set) && !slices.Contains(h.Trusts, auth.FirstSet)
+		})
+	}
+	if s.Map != nil && slices.ContainsFunc(s.Map.OHTTP.Accepted(), retired) {
+		return []string{"A pin's key is derived from retired credentials. Run `hushdex key rotate`, publish the new pin, and later run `hushdex key retire`."}
+	}
+	return nil
+}
