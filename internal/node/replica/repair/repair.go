@@ -252,8 +252,9 @@ func (r *Repairer) MayFollow() bool {
 }
 
 // MayStoreLog reports whether changes from the log may go into the store now. OnLogWrite must be told of them.
+// The store ignores the entries of contexts that are still to be copied. Another node's pages bring those, but the archive's are too old.
 func (r *Repairer) MayStoreLog() bool {
-	return r.records == nil || r.records.replaying && r.records.page == nil
+	return r.records == nil || r.records.archived == nil && r.records.replaying && r.records.page == nil
 }
 
 // OnLogWrite takes changes from the log that are about to be stored.
@@ -330,6 +331,7 @@ func (r *Repairer) TakeDrop() (_ Write, due bool) {
 	}
 	next := *r.cfg.Stored
 	next.Held, next.Surplus, r.dropAt = next.Held.Without(slots), next.Surplus.Without(slots), now+storeEvery
+	next.Followed = next.Followed.Without(slots)
 	return Write{store.Update{Drop: slots}, next, func() {
 		if wanted := slots.Within(next.Wanted); len(wanted) > 0 {
 			r.cfg.Logger.Warn("dropped damaged slots, to copy them again", "slots", wanted.Len())
