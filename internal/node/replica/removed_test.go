@@ -174,3 +174,28 @@ func TestASmallContextIsFoundByItsAliasThroughEveryChange(t *testing.T) {
 		}
 	}
 }
+
+// Past the map, the node is not sent the aliases of the slots that it has lost.
+func TestAnAliasIsInDoubtOnceItsSlotMayHaveMoved(t *testing.T) {
+	owning := func(version uint64, last index.Slot) *index.Map {
+		return &index.Map{
+			Version: version, Format: index.IPNI,
+			Shards: []index.Shard{{Span: index.Span{Last: last}, Owner: 1}, {Span: index.Span{First: last + 1, Last: index.Slots - 1}, Owner: 2}},
+			Groups: []index.Group{{ID: 1, Nodes: []index.Node{{Name: replicatest.Owner}}}, {ID: 2, Nodes: []index.Node{{Name: "other"}}}},
+		}
+	}
+	c := replicatest.NewWithMap(t, owning(1, 0x7fff))
+	n := c.Start(replicatest.Owner)
+	c.Publish(index.Change{Providers: []index.Provider{{Number: 1, Sealed: []byte("provider")}}})
+	n.Lag()
+	born := index.Context{Generation: 1, Provider: 1, Class: 1, Alias: []byte("a"), Sealed: []byte("born")}
+	c.Publish(index.Change{Map: owning(2, 0xfff)}, index.Change{Small: index.GenerationSet{{First: 1, Last: 1}}, Inline: []index.Context{born}})
+	reading, err := n.Begin()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reading.Release()
+	if _, found, err := reading.Alias(born.Alias, nil); !errors.Is(err, replica.ErrInDoubt) {
+		t.Errorf("found is %v, error %v", found, err)
+	}
+}

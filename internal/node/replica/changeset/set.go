@@ -80,8 +80,8 @@ func (s *Set) TouchesAnswer(r index.Range, matches []store.Match) bool {
 	return false
 }
 
-// TouchesAlias reports whether the changes write a context that has an alias.
-func (s *Set) TouchesAlias(alias []byte) bool { return s.aliases[string(alias)] }
+// TouchesAlias reports whether the changes may write a context that has an alias. A small one's reaches only the nodes that follow its slot.
+func (s *Set) TouchesAlias(alias []byte) bool { return s.Remapped || s.aliases[string(alias)] }
 
 // TouchesProviders reports whether they replace or remove the record of any of some providers.
 func (s *Set) TouchesProviders(list []index.ProviderNumber) bool {

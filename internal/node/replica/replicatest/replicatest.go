@@ -242,13 +242,7 @@ func (e env) Send(to loop.Addr, _ loop.Lane, payload []byte) {
 func (c *Catalog) feed(fetch replication.Fetch) replication.Feed {
 	feed := replication.Feed{Cluster: c.Cluster, After: fetch.After.Position}
 	for _, r := range c.log[fetch.After.Position:fetch.Until] {
-		change := r.Change
-		change.Runs = nil
-		for _, run := range r.Runs {
-			for _, span := range fetch.Slots {
-				change.Runs = append(change.Runs, run.Slice(span))
-			}
-		}
+		change := r.Within(fetch.Slots)
 		feed.Changes, feed.Through = append(feed.Changes, change), replication.Mark{Position: r.Position, Epoch: r.epoch}
 		if r.Map != nil {
 			break
