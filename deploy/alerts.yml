@@ -82,10 +82,22 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} cannot vote until it hears from another member. If that one is lost for good, it needs --gone."}
       - alert: HushdexAcknowledgementsStalled
-        expr: max(hushdex_catalog_round_age_seconds) > 60
+        expr: max(hushdex_catalog_round_age_seconds) > 60 or max(hushdex_catalog_groups_unserved) > 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Nothing has been acknowledged for over a minute"}
+      - alert: HushdexGroupDegraded
+        expr: max(hushdex_catalog_groups_degraded) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "A group lacks a majority, and may be down to one copy. hushdex status names it."}
+      - alert: HushdexLogBudgetRunningOut
+        expr: >
+          (min(predict_linear(hushdex_catalog_log_room_bytes[10m], 3600)) < 0 or min(hushdex_catalog_log_room_bytes) == 0)
+          and max(hushdex_catalog_groups_degraded) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Additions wait for a degraded group, or will within an hour"}
       - alert: HushdexOutcomesDiffer
         expr: max(hushdex_catalog_outcome_mismatch) == 1
         labels: {severity: page}

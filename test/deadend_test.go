@@ -147,7 +147,7 @@ func TestAGroupThatLosesTwoNodesIsMendedAsStatusSays(t *testing.T) {
 	destroy(lost...)
 	p.add("c", "m2", nil)
 	p.announce()
-	awaitStatus(t, c, 1, "nothing is being acknowledged: waiting for a majority of group 1")
+	awaitStatus(t, c, 1, "(?s)group 1 has one node up.*hushdex group replace.*group 1 is degraded.*room for 61[0-9]{2} MiB")
 	for _, node := range lost {
 		succeed(t, "group", "replace", node.Name, "--dir", c.Dir)
 	}

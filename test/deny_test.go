@@ -39,9 +39,9 @@ func TestDenySucceedsOnlyOnceLookupsShowIt(t *testing.T) {
 	r.expect(hashes, p.record("c", "m"))
 
 	var down []*local.Process
-	for _, node := range reportOf(t, c).Map.Groups[0].Nodes[:2] {
+	for _, group := range reportOf(t, c).Map.Groups {
 		for _, process := range c.Role(auth.Node) {
-			if process.Name == node.Name {
+			if process.Name == group.Nodes[0].Name || process.Name == group.Nodes[1].Name {
 				process.Kill()
 				down = append(down, process)
 			}
@@ -50,7 +50,7 @@ func TestDenySucceedsOnlyOnceLookupsShowIt(t *testing.T) {
 	for _, verb := range []string{"deny", "deny", "reset"} {
 		args := map[string][]string{"deny": {p.id.String()}, "reset": {host.id.String(), "--forget"}}[verb]
 		if o := hushdex(t, append([]string{"provider", verb, "--wait", "2s", "--dir", c.Dir}, args...)...); o.code == 0 || !strings.Contains(o.stderr, "lookups do not show it yet") {
-			t.Fatalf("%s with a group down: %+v", verb, o)
+			t.Fatalf("%s with no majority in any group: %+v", verb, o)
 		}
 	}
 	if got := state(); got != "in-progress" {
@@ -77,7 +77,7 @@ func TestRepeatedAllowOfAnExtendedProviderWaitsToo(t *testing.T) {
 	host.add("c", "m", host.hashes(1))
 	host.extendWith("", false, extra, "x")
 	succeed(t, "provider", "deny", extra.id.String(), "--dir", c.Dir)
-	for _, node := range c.Role(auth.Node)[:2] {
+	for _, node := range c.Role(auth.Node) {
 		node.Kill()
 	}
 	for range 2 {

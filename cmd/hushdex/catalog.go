@@ -37,6 +37,7 @@ func init() {
 	format := set.String("format", string(index.DefaultFormat), "how a new cluster seals its entries: compact or ipni")
 	set.IntVar(&cfg.Nodes, "nodes", placement.GroupSize, "how many nodes a new cluster waits for before it forms groups of three")
 	retention := set.Uint16("log-retention", catalog.DefaultRetention>>20, "`MiB` of log to keep for a node that is behind; past that it copies from its group")
+	budget := set.Uint32("log-budget", catalog.DefaultLogBudget>>20, "`MiB` of further log to keep for groups that lack a majority; additions wait once three quarters are used")
 	set.DurationVar(&cfg.ReplaceAfter, "replace-after", catalog.DefaultReplaceAfter, "how long a node may be silent before a spare takes its place")
 	set.DurationVar(&cfg.Outlast, "outlast", 0, fmt.Sprintf("how long lookups go on without the catalog, and changes wait if most nodes of its panel are lost at once; "+
 		"the log keeps what a majority of the members was last given (at first %v)", panel.DefaultTerm))
@@ -54,7 +55,10 @@ func init() {
 		if cfg.Nodes < placement.GroupSize {
 			return fmt.Errorf("--nodes must be %d or more", placement.GroupSize)
 		}
-		cfg.Retention = int64(*retention) << 20
+		cfg.Retention, cfg.LogBudget = int64(*retention)<<20, int64(*budget)<<20
+		if cfg.LogBudget == 0 {
+			return errors.New("--log-budget must be above 0")
+		}
 		if cfg.Retention == 0 || cfg.ReplaceAfter <= 0 {
 			return errors.New("--log-retention and --replace-after must be above 0")
 		}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -23,7 +24,7 @@ func (l *leader) onBackup(from caller, body []byte) {
 		return
 	}
 	serve := func() {
-		l.member.ReadSnapshot(from.addr, id, first, l.withUnpublishedEntries, func(pairs, next []byte, err error) {
+		l.member.ReadSnapshot(from.addr, id, first, l.withUnreplicatedEntries, func(pairs, next []byte, err error) {
 			if err != nil {
 				l.refuse(from, err.Error())
 				return
@@ -49,14 +50,15 @@ func (l *leader) onBackup(from caller, body []byte) {
 	}
 }
 
-// withUnpublishedEntries puts each unpublished step's entries into its outcome. A backup has no log, and
-// no node is sure to have them. It runs off the loop.
-func (c *Catalog) withUnpublishedEntries(t table.Reader) raftlog.Rewrite {
+// withUnreplicatedEntries puts a step's entries into its outcome, if it is unpublished or kept for a degraded group.
+// A backup has no log, and no node is sure to have them. It runs off the loop.
+func (c *Catalog) withUnreplicatedEntries(t table.Reader) raftlog.Rewrite {
 	s, stateErr := logstate.Read(t)
-	first, end := logstate.OutcomeKey(s.Published+1), logstate.OutcomeKey(s.Head+1)
+	degraded, degradedErr := logstate.ReadDegraded(t)
+	first, end := logstate.OutcomeKey(degraded.Replicated(s.Published)+1), logstate.OutcomeKey(s.Head+1)
 	return func(key, row []byte) ([]byte, error) {
 		if bytes.Compare(key, first) < 0 || bytes.Compare(key, end) >= 0 {
-			return row, stateErr
+			return row, cmp.Or(stateErr, degradedErr)
 		}
 		change, err := feed.LoadChange(c.member, logstate.OutcomePosition(key), row)
 		if errors.Is(err, raftlog.ErrTrimmed) {

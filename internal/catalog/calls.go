@@ -113,7 +113,7 @@ func (l *leader) onAwaitPublication(from caller, body []byte) {
 }
 
 func (l *leader) onJoin(from caller, worker control.Joining) {
-	roster := control.Roster{Sealing: control.Sealing{Format: l.state.Sealing.Format}, Published: l.state.Published, Stalled: l.stalled()}
+	roster := control.Roster{Sealing: control.Sealing{Format: l.state.Sealing.Format}, Published: l.state.Published, Acknowledged: l.state.Acknowledged(), Stalled: l.stalled()}
 	roster.Lookups, roster.SlowLookups = l.nodes.Lookups()
 	roster.StepEntries = l.rounds.MaxEntries()
 	if from.role == auth.Ingest {
@@ -151,10 +151,10 @@ func (c *Catalog) runQuery(from caller, query []byte) {
 		var answer []byte
 		var stateErr, refusal error
 		viewErr := c.member.View(func(t table.Reader, applied uint64) {
-			var now logstate.State
-			now, stateErr = logstate.Read(t)
-			if stateErr == nil && applied >= least {
-				answer, refusal = c.cfg.Ledger.Query(t, now.Published, query)
+			now, err := logstate.Read(t)
+			degraded, degradedErr := logstate.ReadDegraded(t)
+			if stateErr = cmp.Or(err, degradedErr); stateErr == nil && applied >= least {
+				answer, refusal = c.cfg.Ledger.Query(t, now.Published, degraded.Acknowledged(now.Published), query)
 				answer = control.Positioned(now.Published, answer)
 			}
 		})

@@ -37,6 +37,8 @@ import (
 const (
 	// DefaultRetention holds seven minutes of a full burst in format compact.
 	DefaultRetention = 1 << 30
+	// DefaultLogBudget lets a full burst go on for 40 minutes while a group is degraded.
+	DefaultLogBudget = 8 << 30
 	// DefaultReplaceAfter lets a machine reboot before its data is copied elsewhere.
 	DefaultReplaceAfter = 10 * time.Minute
 
@@ -65,6 +67,8 @@ type Config struct {
 
 	// Retention is how many bytes of published log are kept for a node that is behind. 0 means DefaultRetention.
 	Retention int64
+	// LogBudget is how many more may be kept for degraded groups. 0 means DefaultLogBudget.
+	LogBudget int64
 	// CacheSize is the bytes of memory for blocks of the table.
 	CacheSize int64
 	// ReplaceAfter is how long a node may be silent before a spare takes its place. 0 means DefaultReplaceAfter.
@@ -131,6 +135,7 @@ type deferred struct {
 // Open loads a member's data and joins the others.
 func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	cfg.Retention = cmp.Or(cfg.Retention, DefaultRetention)
+	cfg.LogBudget = cmp.Or(cfg.LogBudget, DefaultLogBudget)
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, DefaultReplaceAfter)
 	c := &Catalog{env: env, cfg: cfg, startedAt: env.Now(), metrics: newMetrics(cfg.Metrics), rules: cfg.Ledger.Rules()}
 	c.archiveState = archiving.NewMember(cfg.Archive, cfg.Metrics)

@@ -63,7 +63,7 @@ func newLeader(c *Catalog) *leader {
 	l.log, l.nodes = log, session.NewTable(log)
 	l.rollback = rollback.NewDetector(log, l.nodes, c.disputers)
 	l.leases = lease.NewManager(log, l.nodes, &c.leaseState)
-	l.steps = admission.New(log, l.nodes, c.member, admission.Metrics{
+	l.steps = admission.New(log, l.nodes, c.member, c.cfg.LogBudget, admission.Metrics{
 		Bytes: c.metrics.stepBytes, TurnedAway: c.metrics.busy, AcknowledgeTime: c.metrics.acknowledgeTime,
 	})
 	l.agreement = agreement.NewTracker(log, c.cfg.Self, c.rules)
@@ -75,7 +75,7 @@ func newLeader(c *Catalog) *leader {
 		MembersAt: func() index.Position { return index.Position(c.member.MembersChangedAt()) },
 	})
 	l.rounds = publish.New(log, l.nodes, publish.Config{
-		Leases: l.leases, Panels: l.panels, Rollback: l.rollback, Backlog: l.steps, Followers: l.followers, Send: c.tell, Wake: l.reviewIn,
+		Leases: l.leases, Panels: l.panels, Rollback: l.rollback, Backlog: l.steps, Answering: l.answering, Followers: l.followers, Send: c.tell, Wake: l.reviewIn,
 		Retention: c.cfg.Retention, RoundTime: c.metrics.roundTime, Withdrawn: c.metrics.withdrawn,
 	})
 	l.planner = reshape.New(log, l.nodes, reshape.Config{
@@ -144,6 +144,9 @@ func (l *leader) onCommit(record any) {
 		})
 		l.watchers.wake(math.MaxInt64)
 	}
+	if _, changed := record.(logstate.Degraded); changed { // which may acknowledge what is published
+		l.watchers.wake(math.MaxInt64)
+	}
 	if panel.Concerns(record) {
 		l.env.Post(func() {
 			if l.current() {
@@ -175,7 +178,7 @@ func (l *leader) tick() {
 	l.planner.Tick()
 	l.rounds.Tick()
 	l.nodes.FindSlowDisks()
-	l.upkeep.NoteDisks(l.steps.FullGroup() != 0)
+	l.upkeep.NoteDisks(l.steps.AdditionsWait())
 	l.upkeep.Tick()
 	l.steps.Tick()
 	l.watchers.wake(l.env.Now())

@@ -17,6 +17,7 @@ type metrics struct {
 	rules, mismatch                                                                      prometheus.Gauge
 	awaited, groupsDown, frontsDown, nodesSlow                                           prometheus.Gauge
 	outlast, seats, quorum, panelWait                                                    prometheus.Gauge
+	acknowledged, degraded, unserved, logRoom                                            prometheus.Gauge
 	roundTime, acknowledgeTime                                                           prometheus.Histogram
 }
 
@@ -41,10 +42,14 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		mismatch:        gauge("outcome_mismatch", "1 while this member knows that some member or node has had other outcomes than the rest."),
 		withdrawn:       counter("prepares_withdrawn_total", "Times that a node failed to prepare for a publication in time, so that the others' doubt was ended."),
 		leading:         gauge("leading", "1 if this member leads."),
-		published:       gauge("published_position", "The newest acknowledged position."),
+		published:       gauge("published_position", "The newest position that lookups show."),
+		acknowledged:    gauge("acknowledged_position", "The newest acknowledged position."),
+		degraded:        gauge("groups_degraded", "Groups that lack a majority, so that the log is kept for them. Leader only."),
+		unserved:        gauge("groups_unserved", "Degraded groups that no node serves, so that acknowledgements wait. Leader only."),
+		logRoom:         gauge("log_room_bytes", "How much more log can be kept for degraded groups before additions wait."),
 		oldest:          gauge("log_first", "The oldest position from which a node can follow the log."),
 		logBytes:        gauge("log_bytes", "Size of the log that is kept for nodes."),
-		unpublished:     gauge("unpublished_bytes", "Steps in the log and not yet acknowledged. The limit is 4 MiB a group, from 64 to 192 MiB, and less while nodes are slow. Leader only."),
+		unpublished:     gauge("unpublished_bytes", "Steps in the log and not yet published. The limit is 4 MiB a group, from 64 to 192 MiB, and less while nodes are slow. Leader only."),
 		held:            gauge("held_bytes", "Steps waiting for room in the log. The limit is 128 MiB. Leader only."),
 		nodesDown:       gauge("nodes_down", "Nodes in groups that are silent. Leader only."),
 		nodesSlow:       gauge("nodes_slow", "Nodes that take much longer than the rest to write a round to disk. Leader only."),
@@ -58,7 +63,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		quorum:          gauge("panel_quorum", "Seats that lookups need while the catalog is away, or 0 if there is no panel. Leader only."),
 		panelWait:       gauge("panel_wait_seconds", "About how long changes will still wait for a panel that has lost most seats. Leader only."),
 		roundTime:       seconds("round_seconds", "From naming a round's target until the nodes have it."),
-		acknowledgeTime: seconds("acknowledge_seconds", "From a step's arrival until it is acknowledged."),
+		acknowledgeTime: seconds("acknowledge_seconds", "From a step's arrival until it is published, which acknowledges it if every group is served."),
 	}
 }
 
@@ -75,7 +80,10 @@ func (m *metrics) observe(c *Catalog) {
 	var leading, unpublished, held, down, groupsDown, slow, serving, frontsDown, roundAge float64
 	var archive control.ArchiveStatus
 	var panel control.PanelStatus
+	var degraded, unserved float64
+	kept := c.degradedStatus()
 	if l := c.lead; l != nil {
+		degraded, unserved = float64(len(kept.Groups)), float64(len(kept.Unserved))
 		unpublishedBytes, heldBytes := l.steps.Bytes()
 		leading, unpublished, held = 1, float64(unpublishedBytes), float64(heldBytes)
 		for _, g := range c.state.Groups() {
@@ -97,6 +105,10 @@ func (m *metrics) observe(c *Catalog) {
 	}
 	c.archiveState.Observe(archive)
 	m.leading.Set(leading)
+	m.acknowledged.Set(float64(c.state.Acknowledged()))
+	m.degraded.Set(degraded)
+	m.unserved.Set(unserved)
+	m.logRoom.Set(float64(kept.AdditionRoom))
 	m.unpublished.Set(unpublished)
 	m.held.Set(held)
 	m.nodesDown.Set(down)

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
@@ -15,8 +14,9 @@ import (
 // A Replay brings a restored table up to date from an archived log, as a member would.
 type Replay struct {
 	Ledger control.Ledger
-	// unpublished are the steps that no publication has followed yet, oldest first. Admission bounds them.
+	// unpublished are the steps that no publication has followed yet, or that are kept for degraded groups, oldest first. Admission bounds them.
 	unpublished []replayedStep
+	degraded    logstate.Degraded
 }
 
 type replayedStep struct {
@@ -32,7 +32,11 @@ func (r *Replay) Take(draft raftlog.Draft, entries []raftlog.Entry) error {
 		case logstate.Step:
 			r.unpublished = append(r.unpublished, replayedStep{index.Position(e.Index), record.Runs})
 		case logstate.Publication:
-			r.unpublished = slices.DeleteFunc(r.unpublished, func(s replayedStep) bool { return s.at <= record.Published })
+			for len(r.unpublished) > 0 && r.unpublished[0].at <= r.degraded.Replicated(record.Published) {
+				r.unpublished[0], r.unpublished = replayedStep{}, r.unpublished[1:]
+			}
+		case logstate.Degraded:
+			r.degraded = record
 		case control.Rules:
 			err = r.checkRules(record.Version)
 		}
@@ -43,13 +47,14 @@ func (r *Replay) Take(draft raftlog.Draft, entries []raftlog.Entry) error {
 	return draft.Replay(entries, r.apply)
 }
 
-// Check returns an error if this program cannot go on from a table.
+// Check returns an error if this program cannot go on from a table. It must be called before Take.
 func (r *Replay) Check(t table.Writer) error {
 	state, err := logstate.Read(t)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(r.checkRules(state.Rules), r.Ledger.Check(t))
+	r.degraded, err = logstate.ReadDegraded(t)
+	return cmp.Or(err, r.checkRules(state.Rules), r.Ledger.Check(t))
 }
 
 func (r *Replay) checkRules(version uint64) error {

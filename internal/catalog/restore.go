@@ -74,11 +74,12 @@ func Resume(t table.Writer) error {
 		}
 		return err == nil
 	})
-	if err != nil {
+	degraded, degradedErr := logstate.ReadDegraded(t)
+	if err := cmp.Or(err, degradedErr); err != nil {
 		return err
 	}
-	if oldest > s.Published {
-		return errors.New("the backup was taken while advertisements awaited acknowledgement, and lacks their entries, so restoring it takes --reindex")
+	if oldest > degraded.Replicated(s.Published) {
+		return errors.New("the backup was taken while advertisements awaited a majority of some group, and lacks their entries, so restoring it takes --reindex")
 	}
 	logstate.DropOutcomes(t, s.Oldest, oldest)
 	s.Oldest = oldest

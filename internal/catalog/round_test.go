@@ -115,19 +115,27 @@ func TestASlowNodeIsAskedToPrepareFirst(t *testing.T) {
 	s.within(delay/2, "the step is published", published)
 }
 
-func TestAGroupWithoutAMajorityStopsRoundsAndIsNamed(t *testing.T) {
+func TestAGroupWithoutAMajorityIsLoggedBeforeARoundGoesOn(t *testing.T) {
 	for name, harm := range map[string]func(*fakeNode){
 		"down":       func(n *fakeNode) { n.Crash(false) },
 		"incomplete": func(n *fakeNode) { n.report.HoldsOwned = false },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
+			_, l := s.leader()
 			harm(s.nodes[0])
+			s.w.Run(2 * lease.Wait) // Two that fall silent at once are a quorum of the panel.
 			harm(s.nodes[1])
-			s.w.Run(soon)
-			published := s.commit()
-			s.notWithin(3*lease.Wait, "it is published or in doubt", func() bool { return published() || s.nodes[2].inDoubt() })
-			if _, l := s.leader(); !strings.Contains(l.stalled(), "group 1") {
+			before := l.state.Published
+			s.within(2*lease.Wait, "the step is published", s.commit())
+			if l.state.Replicated() != before || l.state.Acknowledged() != l.state.Published {
+				t.Fatalf("%d is published after %d, and the log has %+v", l.state.Published, before, l.state.Degraded)
+			}
+			before = l.state.Published
+			harm(s.nodes[2])
+			s.commit()
+			s.notWithin(3*lease.Wait, "a step is acknowledged without any node", func() bool { return l.state.Acknowledged() > before })
+			if !strings.Contains(l.stalled(), "group 1") {
 				t.Fatalf("the leader says %q", l.stalled())
 			}
 		})
@@ -153,7 +161,9 @@ func TestEmptyNodesCountOnlyInTheRoundThatGivesThemAPlace(t *testing.T) {
 	if _, l := s.leader(); l.state.Published < at {
 		t.Fatalf("the map is not published: %s", l.stalled())
 	}
-	s.notWithin(lease.Wait, "a later step is published", s.commit())
+	s.within(lease.Wait, "a later step is published", s.commit())
+	_, l := s.leader()
+	s.notWithin(lease.Wait, "the group has a majority", func() bool { return l.state.Replicated() > at })
 }
 
 func TestAGroupMustLearnThatItHasLostItsSlots(t *testing.T) {
@@ -163,6 +173,7 @@ func TestAGroupMustLearnThatItHasLostItsSlots(t *testing.T) {
 		successor.Nodes = append(successor.Nodes, s.startNode(name).report.Node)
 	}
 	thaw := old[0].Freeze()
+	s.w.Run(2 * lease.Wait) // Two that fall silent at once are a quorum of the panel.
 	old[1].Freeze()
 	s.remap(func(m *index.Map) *index.Map {
 		return &index.Map{Version: m.Version + 1, Format: m.Format, Groups: []index.Group{successor}, Shards: []index.Shard{{Span: index.Everything, Owner: 2}}}

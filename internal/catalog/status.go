@@ -27,7 +27,7 @@ func (c *Catalog) localStatus() control.Status {
 	status := control.Status{
 		Format: s.Sealing.Format, Committed: s.Head, Published: s.Published, Closed: s.Closed, Rules: s.Rules,
 		Map: s.Shards, Moving: s.Shards != nil && (placement.Moving(s.Shards) || s.MapAt > s.Published), Archive: c.archiveState.LocalStatus(),
-		Panel: control.PanelStatus{Term: c.panelState.Term()},
+		Panel: control.PanelStatus{Term: c.panelState.Term()}, Acknowledged: s.Acknowledged(), Degraded: c.degradedStatus(),
 	}
 	consensus := c.member.Status()
 	for _, member := range consensus.Members {
@@ -97,9 +97,9 @@ func (l *leader) stalled() string {
 	}
 	var reasons []string
 	if !l.rollback.Verified() && l.log.Age() >= publish.StallAfter {
-		reasons = append(reasons, "waiting for a majority of some group to agree with the catalog's log; until then no node answers: start the nodes that are down, or replace them")
+		reasons = append(reasons, "waiting for a majority in half of the groups to agree with the catalog's log; until then no node answers: start the nodes that are down, or replace them")
 	}
-	for _, reason := range []string{l.archive.DescribeStall(), l.rounds.DescribeStall()} {
+	for _, reason := range []string{l.archive.DescribeStall(), l.rounds.DescribeStall(), l.describeUnserved(), l.describeSpentBudget()} {
 		if reason != "" {
 			reasons = append(reasons, reason)
 		}

@@ -47,6 +47,8 @@ type cluster struct {
 
 	// seen is the newest position that any member has known to be published.
 	seen index.Position
+	// seenAcknowledged is the same for the acknowledged position.
+	seenAcknowledged index.Position
 	// acknowledged counts, for each provider, the advertisements up to the last that a worker was told is acknowledged.
 	acknowledged map[*provider]int
 	// status is what the operator last saw.
@@ -82,7 +84,7 @@ type lapse struct {
 type shape struct {
 	Format                 index.Format
 	Members, Nodes, Spares int
-	Retention              int64
+	Retention, LogBudget   int64
 	// Rivals makes every worker follow every chain, which the ledger must fence.
 	Rivals bool
 	// Reshaping has the operator add, drain and mend groups, and cancel moves.
@@ -192,8 +194,12 @@ type member struct {
 
 func (m member) Drain(done func()) { m.HandOver(done) }
 
+func (m member) note() {
+	m.c.seen, m.c.seenAcknowledged = max(m.c.seen, m.Published()), max(m.c.seenAcknowledged, m.State().Acknowledged())
+}
+
 func (m member) Close() error {
-	m.c.seen = max(m.c.seen, m.Published())
+	m.note()
 	return m.Catalog.Close()
 }
 
@@ -201,7 +207,7 @@ func (c *cluster) bootMember(_ int, self loop.Addr) world.Boot {
 	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
 		opened, err := catalog.Open(env, catalog.Config{
 			Self: self, Members: c.catalog, FS: fs, Dir: "catalog", Archive: c.memberArchive(env), Ledger: cmp.Or[control.Ledger](c.ledgers[self], c.history), Log: log,
-			Format: c.shape.Format, Nodes: c.shape.Nodes, Retention: c.shape.Retention, ReplaceAfter: 6 * time.Second, Outlast: c.shape.Outlast,
+			Format: c.shape.Format, Nodes: c.shape.Nodes, Retention: c.shape.Retention, LogBudget: c.shape.LogBudget, ReplaceAfter: 6 * time.Second, Outlast: c.shape.Outlast,
 		})
 		return member{opened, c}, err
 	}
@@ -235,10 +241,15 @@ func (c *cluster) bootNode(n int, self loop.Addr) world.Boot {
 func (c *cluster) published() index.Position {
 	for _, p := range c.members {
 		if m, ok := p.Program().(member); ok {
-			c.seen = max(c.seen, m.Published())
+			m.note()
 		}
 	}
 	return c.seen
+}
+
+func (c *cluster) positions() (published, acknowledged index.Position) {
+	published = c.published()
+	return published, c.seenAcknowledged
 }
 
 func ready(p *world.Process) error {

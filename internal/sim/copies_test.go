@@ -29,6 +29,8 @@ type diskContents struct {
 	position index.Position
 	// everHad are all the slots that it has had.
 	everHad index.Spans
+	// furthest is the newest position that it has had.
+	furthest index.Position
 }
 
 func newCopies() *copies {
@@ -38,7 +40,7 @@ func newCopies() *copies {
 func (c *copies) lose(p *world.Process) {
 	if p.Role == auth.Node {
 		c.harmed = p.Addr
-		c.disks[p.Addr] = diskContents{everHad: c.disks[p.Addr].everHad}
+		c.disks[p.Addr] = diskContents{everHad: c.disks[p.Addr].everHad, furthest: c.disks[p.Addr].furthest}
 	}
 }
 
@@ -74,7 +76,7 @@ func (c *cluster) noteCopy(node loop.Addr, r replication.Report) {
 			c.copies.maps[m.Version] = m
 		}
 	}
-	disk := diskContents{position: r.Durable.Position}
+	disk := diskContents{position: r.Durable.Position, furthest: max(r.Durable.Position, c.copies.disks[node].furthest)}
 	if m := c.copies.maps[r.MapVersion]; m != nil {
 		switch owned, wanted := m.DutiesOf(r.Node.Name); {
 		case r.HoldsAll:
@@ -105,6 +107,7 @@ func (c *copies) spans() (spans []index.Span) {
 }
 
 // keepCheckingCopies fails the test once a slot has fewer than two copies, or none after a fault has harmed a disk.
+// It also fails if a position is acknowledged before some node of each slot has had it.
 func (c *cluster) keepCheckingCopies() {
 	c.w.After(pollPeriod, func() {
 		defer c.keepCheckingCopies()
@@ -114,10 +117,15 @@ func (c *cluster) keepCheckingCopies() {
 		}
 		for _, span := range c.copies.spans() {
 			var holders []loop.Addr
+			served := false
 			for node, disk := range c.copies.disks {
+				served = served || disk.furthest >= state.Acknowledged() && disk.everHad.Includes(index.Spans{span})
 				if disk.position >= state.Oldest && disk.slots.Includes(index.Spans{span}) {
 					holders = append(holders, node)
 				}
+			}
+			if !served {
+				c.Fatalf("ACKNOWLEDGED TOO SOON at %v: no node has had the slots %v through %d\nshape: %+v", c.w.Now(), span, state.Acknowledged(), c.shape)
 			}
 			lost := c.copies.disks[c.copies.harmed].everHad.Includes(index.Spans{span}) && !slices.Contains(holders, c.copies.harmed)
 			if len(holders) == 0 || len(holders) == 1 && !lost {
@@ -136,7 +144,9 @@ func TestAcknowledgedDataOutlivesTheLastNodeThatWasUp(t *testing.T) {
 		c := newCluster(t, w, s)
 		c.await("the first answer", func() bool { return c.status.Map != nil && c.allReady() })
 		c.keepCheckingCopies()
-		crash(c.nodes[1:]...)
+		crash(c.nodes[1])
+		w.Run(2 * pastLease) // Two that fall silent at once are a quorum of the panel, and nothing would be published.
+		crash(c.nodes[2])
 		w.Run(30 * time.Second)
 		crash(c.nodes[0])
 		c.nodes[0].Disk.Restore(world.Image{})

@@ -44,7 +44,12 @@ func wrongInOutage(name, file, rule, broken, test string) shortcut {
 
 const askerFile, seatFile = "node/replica/panel/asker.go", "node/replica/panel/seat.go"
 
-const oneNodeRule = "return complete > 0 && complete+joining >= group.Majority()"
+// whileDegraded is caught by the test that has that name after its prefix.
+func whileDegraded(name, file, rule, broken, test, caught string) shortcut {
+	return shortcut{name, file, rule, broken, ".", degradedTests + test, caught}
+}
+
+const degradedTests, keptLogRule = "ADegradedGroup", "oldest = min(oldest, g.Oldest)"
 
 const closeTooEarly = "close a file under a lookup that waits for the disk"
 
@@ -124,8 +129,21 @@ var shortcuts = []shortcut{
 	wrongInOutage("ignore a panel that only nodes remember", "catalog/panel/keeper.go", "k.unlisted = append(k.unlisted, p)", "", "APanelThatARollbackLost"),
 	wrongInOutage("time a term by one member's clock", "catalog/panel/term.go", "2*len(c.witnesses[q]) >= len(c.renewers(l))", "true", "AMemberThatForgets"),
 	wrongInOutage("renew a closed panel's term", "catalog/panel/state.go", "l.stage < closed && ", "", "TermsThatMembersRenewed"),
-	{"acknowledge what one node of a group has", "catalog/publish/quorum.go", oneNodeRule, "return complete > 0", ".", "RandomFaults", "UNRECOVERABLE"},
-	{"trim what only one node of a group has", "catalog/publish/quorum.go", oneNodeRule, "return complete > 0", ".", "OutlivesTheLastNode", "UNRECOVERABLE"},
+	whileDegraded("trim the log of a degraded group", "catalog/publish/trim.go", keptLogRule, "_ = g", "AmidFaults", "UNRECOVERABLE"),
+	{"trim what only one node of a group has", "catalog/publish/trim.go", keptLogRule, "_ = g", ".", "OutlivesTheLastNode", "UNRECOVERABLE"},
+	whileDegraded("forget the degraded groups in an election", "catalog/publish/rounds.go", " degraded: log.Degraded,", "", "WithNoNode", "TOO SOON|UNRECOVERABLE"),
+	whileDegraded("acknowledge what no node of a group has", "catalog/logstate/degraded.go", "if g.Unserved {", "if false {", "WithNoNode", "TOO SOON"),
+	whileDegraded("acknowledge as soon as a node is back", "catalog/publish/degraded.go",
+		"!r.Behind(s) && r.nodes.Complete(s, m) && (r.leased(s) || !r.cfg.Answering())", "true", "WithNoNode", "TOO SOON"),
+	whileDegraded("call a published advertisement acknowledged", "catalog/ledger/query.go", "ad.CID, acknowledged", "ad.CID, published", "WithNoNode", "TOO SOON"),
+	whileDegraded("have a takedown wait for its acknowledgement", "catalog/ledger/query.go", "p.add(s.shown(published))", "p.add(s.shown(acknowledged))", "WithNoNode", "HELD UP"),
+	whileDegraded("forget a provider's last acknowledged advertisement", "catalog/ledger/provider.go", "m.Position != reported", "reported >= 0", "WithNoNode", "MISREPORTED"),
+	whileDegraded("keep every unacknowledged step in a provider's history", "catalog/ledger/provider.go", "m.Position < shown &&", "m.Position < min(shown, reported) &&", "FillsNo", "HELD UP"),
+	whileDegraded("wait for a last node for ever", "catalog/publish/quorum.go", "waited >= NeededLagLimit", "false", "sLastNode", "HELD UP"),
+	whileDegraded("let additions take the whole budget", "catalog/admission/budget.go", "budget-budget/4-kept", "budget-kept", "sLogLeavesRoom", "HELD UP"),
+	whileDegraded("leave a removal in a step with additions", "ingest/chain/step.go", "errors.Is(err, control.ErrBusy) &&", "false &&", "sLogLeavesRoom", "HELD UP"),
+	whileDegraded("leave the kept log out of a backup", "catalog/logstate/degraded.go", "published = min(published, g.Replicated)", "_ = g", "sLogIsInABackup", "UNRECOVERABLE"),
+	whileDegraded("let any one group vouch for the log", "catalog/rollback/quorum.go", "return 2*majorities >= groups", "return groups > 0 && majorities > 0", "DoesNotVouch", "WRONG ANSWER"),
 	{"dissolve a group behind its back", "catalog/publish/quorum.go", "if !r.groupKnowsTarget(group) {", "if false {",
 		"../catalog", "AGroupMustLearn", "already so that the step is published"},
 	wrongInOutage("take part on the word of a closed catalog", "catalog/nodes.go",
@@ -178,7 +196,7 @@ func TestShortcutsAreCaught(t *testing.T) {
 			defer func() { <-atOnce }()
 			// Each change to the product deals the seeds anew, and the rarest shortcuts take hundreds. The search ends at the first.
 			seeds := "3000"
-			if strings.HasPrefix(s.run, outageTests) { // they are scripted, and leave little to chance
+			if strings.HasPrefix(s.run, outageTests) || strings.HasPrefix(s.run, degradedTests) { // they are scripted, and leave little to chance
 				seeds = "12"
 			} else if s.pkg == readPath { // each must fail on the seeds that it always runs
 				seeds = "0"

@@ -119,9 +119,15 @@ func (p *provider) advertise(w *world.World) {
 	if n == 0 || w.Chance(0.05) {
 		p.addr = fmt.Sprint("/ip4/192.0.2.1/tcp/", n+1)
 	}
+	p.advertiseFor(w, id, id != keptContext && w.Chance(0.35))
+}
+
+// advertiseFor removes a context, or else adds, extends or updates it.
+func (p *provider) advertiseFor(w *world.World, id string, remove bool) {
+	n := len(p.chain)
 	ad := ledger.Ad{
 		CID:      cid.NewCidV1(cid.DagCBOR, hashOf(fmt.Sprint(p.id, n))),
-		Provider: p.id, Signer: p.id, Addrs: []string{p.addr}, ContextID: []byte(id), Remove: id != keptContext && w.Chance(0.35),
+		Provider: p.id, Signer: p.id, Addrs: []string{p.addr}, ContextID: []byte(id), Remove: remove,
 	}
 	if ad.Remove {
 		delete(p.contexts, id)

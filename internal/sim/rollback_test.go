@@ -72,11 +72,11 @@ func (c *cluster) rollBackCatalogBehind(behind []*world.Process) {
 	w.Run(15 * time.Second)
 }
 
-// The members go back to when a round was waiting for the second group, which then stays down. No node remembers the publication.
+// The members go back to when a round was waiting for half of the groups, which then stay down. No node remembers the publication.
 func TestRollbackOfAPublicationThatEveryNodeHasForgottenShowsNoPast(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
-		c := quietCluster(t, w, 6, 0)
-		first, second := c.groupNodes(0), c.groupNodes(1)
+		c := quietCluster(t, w, 12, 0)
+		first, second := c.halves()
 		mend := w.Split(second, c.members)
 		for range 6 {
 			c.change()
@@ -100,7 +100,7 @@ func TestRollbackOfAPublicationThatEveryNodeHasForgottenShowsNoPast(t *testing.T
 		start(slices.Concat(c.members, first)...)
 		for range 2 { // The second leader finds nodes that have leases.
 			w.Run(10 * time.Second)
-			for _, p := range first {
+			for _, p := range c.groupNodes(0) {
 				if _, err := c.ask(p, index.Key{}); err != nil { // Nobody advertises that key.
 					t.Fatalf("%s refuses a lookup that is in no doubt: %v", p.Addr, err)
 				}
@@ -117,9 +117,9 @@ func TestRollbackOfAPublicationThatEveryNodeHasForgottenShowsNoPast(t *testing.T
 // One member is cut off and misses a publication, which the others then lose in a rollback. Removing those brings nothing back.
 func TestRemovingTheMembersThatWereRolledBackEndsNoDoubt(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
-		c := quietCluster(t, w, 6, 0)
-		first := c.groupNodes(0)
-		mend := w.Split(c.groupNodes(1), c.members)
+		c := quietCluster(t, w, 12, 0)
+		first, second := c.halves()
+		mend := w.Split(second, c.members)
 		for range 6 {
 			c.change()
 		}
@@ -159,8 +159,9 @@ func TestRemovingTheMembersThatWereRolledBackEndsNoDoubt(t *testing.T) {
 // Nodes that kept running know that they never prepared for the round, so nothing is in doubt.
 func TestRestartOfEveryMemberWhileARoundWaitsPutsNothingInDoubt(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
-		c := quietCluster(t, w, 6, 0)
-		crash(c.groupNodes(1)...)
+		c := quietCluster(t, w, 12, 0)
+		first, second := c.halves()
+		crash(second...)
 		w.Run(pastLease)
 		for range 6 {
 			c.change()
@@ -170,8 +171,13 @@ func TestRestartOfEveryMemberWhileARoundWaitsPutsNothingInDoubt(t *testing.T) {
 		w.Run(w.Millis(0, 5000))
 		start(c.members...)
 		w.Run(10 * time.Second)
-		c.expectAnswering(c.groupNodes(0)...)
+		c.expectAnswering(first...)
 	})
+}
+
+// halves divides the nodes of four groups. Either half is enough to answer, and too few to publish.
+func (c *cluster) halves() (first, second []*world.Process) {
+	return slices.Concat(c.groupNodes(0), c.groupNodes(1)), slices.Concat(c.groupNodes(2), c.groupNodes(3))
 }
 
 func (c *cluster) groupNodes(i int) []*world.Process {
@@ -182,9 +188,9 @@ func (c *cluster) groupNodes(i int) []*world.Process {
 // go-libipni's reader gets no answer unless the leader says that a worker is up. That has nothing to do with what is published.
 func TestDoubtAboutAPublicationDoesNotHideThatAWorkerIsUp(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
-		c := quietCluster(t, w, 6, 0)
-		first := c.groupNodes(0)
-		crash(c.groupNodes(1)...)
+		c := quietCluster(t, w, 12, 0)
+		first, second := c.halves()
+		crash(second...)
 		for range 6 {
 			c.change()
 		}

@@ -77,7 +77,7 @@ func (w *worker) follow(p *provider) {
 		Publisher: p.id, Session: w.env.Rand().Uint64() | 1, Open: true, Timing: chain.DefaultTiming,
 		Sealer: seal.New(roster.Sealing.Format, roster.Sealing.Secret), Ledger: ledger.Client{Catalog: w},
 		Source: source{p, w.c.w, w.tasks}, Runtime: w.tasks, FS: w.fs, Dir: "/", Leftovers: "/",
-		Published: w.c.published,
+		Positions: w.c.positions,
 	})
 	for {
 		head := p.head()
@@ -92,7 +92,7 @@ func (w *worker) follow(p *provider) {
 	}
 }
 
-// watch asks after p's advertisements, and checks that one called acknowledged is in the published index.
+// watch asks after p's advertisements, and checks that one called acknowledged is in the index at the acknowledged position.
 func (w *worker) watch(p *provider) {
 	for c := w.c; ; w.sleep(c.w.Upto(500 * time.Millisecond)) {
 		if len(p.chain) == 0 {
@@ -101,6 +101,7 @@ func (w *worker) watch(p *provider) {
 		known := c.acknowledged[p]
 		n := world.Pick(c.w, []int{max(known-1, 0), min(known, len(p.chain)-1), len(p.chain) - 1})
 		status, err := ledger.Client{Catalog: w}.Ad(context.Background(), p.chain[n].CID)
+		_, acknowledgedAt := c.positions()
 		switch acknowledged := status.State == ledger.Acknowledged; {
 		case err != nil:
 		case p.reset: // Its acknowledgements are void, and it is checked at the end.
@@ -112,8 +113,8 @@ func (w *worker) watch(p *provider) {
 			p.hidden = true
 		case !acknowledged && n < known:
 			c.Fatalf("at %v: advertisement %d of %s was acknowledged, and now is %s", c.w.Now(), n, p.id, status.State)
-		case acknowledged && !c.history.includes(c.published(), p, p.chain[n]):
-			c.Fatalf("at %v: advertisement %d of %s is acknowledged, but not published", c.w.Now(), n, p.id)
+		case acknowledged && !c.history.includes(acknowledgedAt, p, p.chain[n]):
+			c.Fatalf("ACKNOWLEDGED TOO SOON at %v: advertisement %d of %s is past the acknowledged position", c.w.Now(), n, p.id)
 		case acknowledged:
 			c.acknowledged[p], p.hidden = max(c.acknowledged[p], n+1), false
 		}

@@ -21,6 +21,24 @@ tests:
     alert_rule_test:
       - {alertname: HushdexLookupsUnavailable, eval_time: 5m}
       - {alertname: HushdexLookupsUnavailable, eval_time: 9m, exp_alerts: *unavailable}
+  - name: a group is degraded, and the log fills
+    interval: 1m
+    input_series:
+      - {series: 'hushdex_catalog_groups_degraded{instance="c"}', values: 0x5 1x20}
+      - {series: 'hushdex_catalog_log_room_bytes{instance="c"}', values: 6000x15 6000-500x10}
+    alert_rule_test:
+      - {alertname: HushdexGroupDegraded, eval_time: 5m}
+      - {alertname: HushdexLogBudgetRunningOut, eval_time: 14m}
+      - alertname: HushdexGroupDegraded
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "A group lacks a majority, and may be down to one copy. hushdex status names it."}
+      - alertname: HushdexLogBudgetRunningOut
+        eval_time: 24m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Additions wait for a degraded group, or will within an hour"}
   - name: most seats of the panel lose power
     interval: 1m
     input_series:

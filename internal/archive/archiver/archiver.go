@@ -18,12 +18,14 @@ import (
 type Position struct {
 	// Applied is the newest entry that may be archived. Head is the newest that something waits for, such as its publication.
 	Applied, Head, Published uint64
-	// Base is the position before the log's first entry. Only after a restore is it past Published, and the table then has the entries between.
+	// Replicated is how much of what is published has reached a majority of every group.
+	Replicated uint64
+	// Base is the position before the log's first entry. Only after a restore is it past Replicated, and the table then has the entries between.
 	Base uint64
 }
 
-// neededAfter returns the position after which a new attachment's log begins. A restore takes the entries of unpublished steps from there, since no node is sure to have them.
-func (p Position) neededAfter() uint64 { return max(p.Published, p.Base) }
+// neededAfter returns the position after which a new attachment's log begins. A restore takes the entries of later steps from there, since no node is sure to have them.
+func (p Position) neededAfter() uint64 { return max(p.Replicated, p.Base) }
 
 // A Source is a catalog member. Its methods are called off the loop, and may block.
 type Source interface {

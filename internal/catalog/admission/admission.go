@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// The steps that are in the log but not acknowledged are bounded, and with them the memory of members and nodes.
+	// The steps that are in the log but not published are bounded, and with them the memory of members and nodes.
 	// minUnpublished rides out a dead node's lease during a burst. A large cluster has sharePerGroup for each group,
 	// up to maxUnpublished: a bulk load moves half of that in a round, and a round waits for the slowest of all nodes.
 	minUnpublished = 64 << 20
@@ -71,6 +71,8 @@ type Queue struct {
 	nodes   *session.Table
 	members Members
 	metrics Metrics
+	// logBudget is how many bytes the log may keep for degraded groups.
+	logBudget int64
 
 	sources map[string]*source
 	// turns are the sources with steps held back. The first goes next.
@@ -99,6 +101,7 @@ type heldStep struct {
 	reply         Reply
 	record        []byte
 	size, entries int
+	hasRuns       bool
 	// room is how much may be unpublished when the step goes in.
 	room       int
 	receivedAt time.Duration
@@ -116,8 +119,8 @@ type Step struct {
 }
 
 // New returns the Queue of a new leader. What earlier leaders left unpublished counts as one step.
-func New(log *logstate.Leader, nodes *session.Table, members Members, metrics Metrics) *Queue {
-	q := &Queue{log: log, nodes: nodes, members: members, metrics: metrics, sources: map[string]*source{}}
+func New(log *logstate.Leader, nodes *session.Table, members Members, logBudget int64, metrics Metrics) *Queue {
+	q := &Queue{log: log, nodes: nodes, members: members, logBudget: logBudget, metrics: metrics, sources: map[string]*source{}}
 	if log.Head > log.Published {
 		q.unpublished = int(log.BytesSince(log.Published))
 		q.admitted = []Step{{source: &source{unpublished: q.unpublished}, At: log.Head, Size: q.unpublished, receivedAt: log.Since}}
@@ -137,7 +140,7 @@ func (q *Queue) Unpublished() []Step { return q.admitted }
 // Bytes returns the size of those steps, and of the ones that wait for room.
 func (q *Queue) Bytes() (unpublished, held int) { return q.unpublished, q.held }
 
-// FullGroup returns a group whose disks are too full for bulk data, or 0.
+// FullGroup returns a group whose disks are too full for additions, or 0.
 func (q *Queue) FullGroup() index.GroupID { return q.fullGroup }
 
 // Offer takes an encoded step, and replies once it is applied or turned away. It returns the size of its command, if it is taken.
@@ -152,7 +155,8 @@ func (q *Queue) Offer(by auth.Role, body []byte, reply Reply) (commandBytes int)
 	case step.Size() > control.MaxStepSize || len(body) > control.MaxStepSize+maxFraming:
 		reply(control.Refused, fmt.Appendf(nil, "a step may hold %d bytes", control.MaxStepSize))
 		return 0
-	case q.held+size > maxHeld && size > minCharge || q.held > maxHeld+smallStepReserve:
+	case q.held+size > maxHeld && size > minCharge || q.held > maxHeld+smallStepReserve,
+		q.held > maxHeld/2 && q.lacksDisk(by, len(step.Runs) > 0): // or those would leave no place for a removal to wait
 		q.turnAway(reply)
 		return 0
 	}
@@ -168,7 +172,7 @@ func (q *Queue) Offer(by auth.Role, body []byte, reply Reply) (commandBytes int)
 	if size == minCharge {
 		room += smallStepReserve
 	}
-	held := heldStep{role: by, reply: reply, record: logstate.EncodeStep(q.log.Epoch, by, body), size: size, room: room, receivedAt: q.log.Now()}
+	held := heldStep{role: by, reply: reply, record: logstate.EncodeStep(q.log.Epoch, by, body), size: size, hasRuns: len(step.Runs) > 0, room: room, receivedAt: q.log.Now()}
 	for _, run := range step.Runs {
 		held.entries += run.Len()
 	}
@@ -237,7 +241,8 @@ func (q *Queue) admit() {
 		if bulk {
 			room = min(room, max(2*int(q.paceNow(q.log.Now())), leastPerGroup*len(q.log.Shards.Groups)))
 		}
-		if bulk && q.fullGroup != 0 || s.held[0].waitsFor(q.members.Overrun()) || s.unpublished >= min(shareOfFree*(room-q.unpublished), sharePerGroup*len(q.log.Shards.Groups)) {
+		if q.lacksDisk(s.held[0].role, s.held[0].hasRuns) || s.held[0].waitsFor(q.members.Overrun()) ||
+			s.unpublished >= min(shareOfFree*(room-q.unpublished), sharePerGroup*len(q.log.Shards.Groups)) {
 			q.turns, passed = append(q.turns, s), passed+1
 			continue
 		}

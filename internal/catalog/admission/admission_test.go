@@ -7,15 +7,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
 	"github.com/hushdex/hushdex/internal/catalog/session"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-const stepSize = 1 << 20
+const stepSize, logBudget = 1 << 20, 40 << 10
 
 type fixture struct {
 	*logtest.Log
@@ -30,16 +32,24 @@ func (f *fixture) Overrun() int64 { return f.overrun }
 func newFixture(groups int) *fixture {
 	f := &fixture{Log: logtest.New(groups)}
 	counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "c"})
-	f.Queue = New(f.Leader, session.NewTable(f.Leader), f, Metrics{counter, counter, prometheus.ObserverFunc(func(float64) {})})
+	f.Queue = New(f.Leader, session.NewTable(f.Leader), f, logBudget, Metrics{counter, counter, prometheus.ObserverFunc(func(float64) {})})
 	return f
 }
 
 // offer reports whether a step of about that size is admitted at once.
 func (f *fixture) offer(source string, size int) bool {
-	f.Offer(auth.Ingest, control.Step{Source: source, Command: make([]byte, size-64)}.Append(nil), func(kind control.Kind, _ []byte) {
+	return f.offerStep(auth.Ingest, control.Step{Source: source, Command: make([]byte, size-64)})
+}
+
+func (f *fixture) offerAddition(source string) bool {
+	return f.offerStep(auth.Ingest, control.Step{Source: source, Runs: []index.Run{{ValueSize: 1, Data: make([]byte, len(index.Key{})+1)}}})
+}
+
+func (f *fixture) offerStep(by auth.Role, step control.Step) bool {
+	f.Offer(by, step.Append(nil), func(kind control.Kind, _ []byte) {
 		f.replies = append(f.replies, kind)
 	})
-	return len(f.sources[source].held) == 0
+	return len(f.sources[step.Source].held) == 0
 }
 
 func (f *fixture) hear(name string, edit func(*replication.Report)) {
@@ -76,19 +86,42 @@ func TestOneSourceGetsMostOfTheRoomAndLeavesSomeForOthers(t *testing.T) {
 }
 
 // A full node logs all that comes before a new map, from a reserve that must last for three of them.
-func TestNoBulkDataIsAdmittedWhileAGroupIsFull(t *testing.T) {
+func TestNoAdditionIsAdmittedWhileAGroupIsFull(t *testing.T) {
 	f := newFixture(1)
 	set := func(name string, full bool) { f.hear(name, func(r *replication.Report) { r.Full = full }) }
 	set("b1", false)
 	set("c1", false)
-	if set("a1", true); !f.offer("a", 2*minCharge) {
+	if set("a1", true); !f.offerAddition("a") {
 		t.Fatal("one full node stops ingestion")
 	}
-	if set("b1", true); f.offer("b", 2*minCharge) || !f.offer("c", 100) || f.FullGroup() != 1 {
+	if set("b1", true); f.offerAddition("b") || !f.offer("c", 2*minCharge) || f.FullGroup() != 1 {
 		t.Fatalf("with two full nodes, %d bytes are held", f.held)
 	}
 	if set("b1", false); f.held != 0 {
 		t.Fatal("the held step is not admitted")
+	}
+}
+
+func TestAdditionsAndThenRemovalsWaitAsTheLogsBudgetIsSpent(t *testing.T) {
+	f := newFixture(2)
+	f.Append(logstate.Degraded{{ID: 1, Replicated: f.Head}}.Encode())
+	fill := func(bytes int64) {
+		for f.BytesSince(f.Replicated()) < bytes {
+			f.AppendStep()
+		}
+	}
+	if fill(logBudget / 2); !f.offerAddition("a") {
+		t.Fatal("an addition waits at half the budget")
+	}
+	if fill(logBudget * 3 / 4); f.offerAddition("b") || !f.offer("c", 2*minCharge) {
+		t.Fatal("the last quarter is not kept for removals")
+	}
+	if fill(logBudget); f.offer("d", 100) || !f.offerStep(auth.Admin, control.Step{Source: "operator"}) {
+		t.Fatal("past the budget, it is not just orders that go in")
+	}
+	f.Append(logstate.Degraded{}.Encode())
+	if f.Refill(); f.held != 0 {
+		t.Fatal("steps still wait after the group is whole")
 	}
 }
 

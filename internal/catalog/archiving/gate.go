@@ -133,7 +133,8 @@ func (g *Gate) archived() index.Position {
 // drive keeps an archiver running for the committed attachment, and tells it of the log.
 func (g *Gate) drive() {
 	at := archiver.Position{
-		Applied: uint64(g.log.Applied), Head: uint64(g.awaited), Published: uint64(g.log.Published), Base: g.cfg.Log.First() - 1,
+		Applied: uint64(g.log.Applied), Head: uint64(g.awaited), Published: uint64(g.log.Published), Replicated: uint64(g.log.Replicated()),
+		Base: g.cfg.Log.First() - 1,
 	}
 	want := g.member.Attachment
 	if g.run != nil && g.run.of != want {

@@ -75,9 +75,13 @@ func (s source) CopyTable(begin func(needsAfter, applied uint64) (io.Writer, err
 		if err != nil {
 			return nil, err
 		}
+		degraded, err := logstate.ReadDegraded(t)
+		if err != nil {
+			return nil, err
+		}
 		// The published position would not do: in a quiet cluster, the log since then has expired.
 		needsAfter := applied
-		t.Scan(logstate.OutcomeKey(state.Published+1), logstate.OutcomeKey(state.Head+1), func(key, _ []byte) bool {
+		t.Scan(logstate.OutcomeKey(degraded.Replicated(state.Published)+1), logstate.OutcomeKey(state.Head+1), func(key, _ []byte) bool {
 			needsAfter = uint64(logstate.OutcomePosition(key)) - 1
 			return false
 		})

@@ -18,8 +18,8 @@ type Advance struct {
 	Open      bool
 	// Sealing is the Fingerprint of what sealed the runs.
 	Sealing uint64
-	// Published is any position known to be published. It lets the ledger drop history.
-	Published index.Position
+	// Published and Acknowledged are those positions as they were at any one time. They let the ledger drop history.
+	Published, Acknowledged index.Position
 	// Queued are what a walk has found still to do, newest first. The first is Distance from the head.
 	Queued   []cid.Cid
 	Distance uint64
@@ -76,6 +76,7 @@ func (a *Advance) code(c *coder) {
 	c.flag(&a.Open)
 	number(c, &a.Sealing)
 	number(c, &a.Published)
+	number(c, &a.Acknowledged)
 	list(c, &a.Queued, (*coder).cid)
 	number(c, &a.Distance)
 	c.flag(&a.Waypoint)
@@ -98,7 +99,7 @@ func (a *Advance) apply(x *tx) *Refusal {
 	if refusal := a.checkSizes(x.rules()); refusal != nil {
 		return refusal
 	}
-	x.fingerprint, x.published = a.Sealing, a.Published
+	x.fingerprint, x.published, x.acknowledged = a.Sealing, a.Published, a.Acknowledged
 	switch reading := x.editReading(a.Publisher); {
 	case reading == nil || reading.Token != a.From:
 		return refuse(Outdated, "the chain has been moved by another worker or by the operator")

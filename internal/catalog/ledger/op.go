@@ -259,7 +259,8 @@ func (a *Advance) change(x *tx, reading *Reading, op *Op) *Refusal {
 		return nil
 	}
 	if op.Action != Supersede {
-		if refusal := p.note(ad.CID, x.at, x.now, x.published, x.rules().History); refusal != nil {
+		p.trimHistory(x.published, x.acknowledged)
+		if refusal := p.note(ad.CID, x.at, x.now, x.rules().History); refusal != nil {
 			return refusal
 		}
 	}

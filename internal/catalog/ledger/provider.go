@@ -124,7 +124,7 @@ func (p *provider) code(c *coder) {
 	list(c, &p.Guessed, text)
 }
 
-// A milestone becomes a provider's last advertisement once its position is published.
+// A milestone becomes a provider's last advertisement once its position is acknowledged.
 type milestone struct {
 	Position index.Position
 	Ad       cid.Cid
@@ -140,17 +140,21 @@ func (m *milestone) code(c *coder) {
 	number(c, &m.Count)
 }
 
+// trimHistory keeps the last milestone that is acknowledged, the last that is published, and all later ones. Those between will
+// be acknowledged together. So however long acknowledgements wait for a group, the history does not fill and stop a removal.
+func (p *provider) trimHistory(published, acknowledged index.Position) {
+	reported, shown := p.milestoneAt(acknowledged).Position, p.milestoneAt(published).Position
+	p.History = slices.DeleteFunc(slices.Clone(p.History), func(m milestone) bool { return m.Position < shown && m.Position != reported })
+}
+
 // note records that ad was applied at a position.
-func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, published index.Position, limit uint64) *Refusal {
+func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, limit uint64) *Refusal {
 	p.tick(now)
-	for len(p.History) > 1 && p.History[1].Position <= published {
-		p.History = p.History[1:]
-	}
 	last := p.milestoneAt(at)
 	if last.Position == at {
 		p.History = p.History[:len(p.History)-1]
 	} else if uint64(len(p.History)) >= limit {
-		return refuse(Outdated, "the provider is at its limit of %d unacknowledged steps", limit)
+		return refuse(Outdated, "the provider is at its limit of %d unpublished steps", limit)
 	}
 	p.History = append(p.History, milestone{at, ad, p.Clock, last.Count + 1})
 	return nil

@@ -24,7 +24,7 @@ type Publisher struct {
 	CursorAge Age
 	// AfterSkip means that some chain of one of its providers has skipped a missing advertisement, and never seen those before it.
 	AfterSkip bool
-	// Unpublished is set until lookups show the step with which the chain reached its head.
+	// Unpublished is set until the step with which the chain reached its head is acknowledged.
 	Unpublished bool
 	// Debtors are the providers whose entries it may be able to give again.
 	Debtors []Debtor
@@ -66,12 +66,12 @@ func (p *Publisher) code(c *coder) {
 	number(c, &p.MostAds)
 }
 
-func (s *state) publisher(id peer.ID, open bool, published index.Position) *Publisher {
+func (s *state) publisher(id peer.ID, open bool, acknowledged index.Position) *Publisher {
 	var p *Publisher
 	if s.rebuild != nil || s.listOf != "" {
 		p = s.publisherInScope(id, open)
 	} else {
-		p = s.livePublisher(id, open, published)
+		p = s.livePublisher(id, open, acknowledged)
 	}
 	if !s.resumable(p.Partial) || p.Partial.Resume == nil {
 		p.Partial = Partial{}
@@ -80,7 +80,7 @@ func (s *state) publisher(id peer.ID, open bool, published index.Position) *Publ
 	return p
 }
 
-func (s *state) livePublisher(id peer.ID, open bool, published index.Position) *Publisher {
+func (s *state) livePublisher(id peer.ID, open bool, acknowledged index.Position) *Publisher {
 	p := &Publisher{ID: id, Barred: s.barred(id, open), Chain: *s.chain(id)}
 	p.AfterSkip = slices.ContainsFunc(s.sharingWith(id), func(other peer.ID) bool { return s.chain(other).Blind > 0 })
 	if p.Barred == "" {
@@ -98,8 +98,8 @@ func (s *state) livePublisher(id peer.ID, open bool, published index.Position) *
 	if !p.Refilling() {
 		p.Unfilled = ""
 	}
-	p.Unpublished = max(p.Drained, p.ListClosedAt) > published ||
-		slices.ContainsFunc(s.spokenFor(id), func(provider peer.ID) bool { return s.provider(provider).Refill.WholeAt > published })
+	p.Unpublished = max(p.Drained, p.ListClosedAt) > acknowledged ||
+		slices.ContainsFunc(s.spokenFor(id), func(provider peer.ID) bool { return s.provider(provider).Refill.WholeAt > acknowledged })
 	if p.Cursor.Defined() {
 		p.CursorAge = s.verdict(id, &Ad{CID: p.Cursor}, open).Age
 	}

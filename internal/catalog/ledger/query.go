@@ -106,7 +106,7 @@ func (p *page) fill(s *state, prefix []byte, after string, add func(rest string)
 }
 
 // Query implements control.Ledger.
-func (Ledger) Query(t table.Reader, published index.Position, data []byte) ([]byte, error) {
+func (Ledger) Query(t table.Reader, published, acknowledged index.Position, data []byte) ([]byte, error) {
 	var q query
 	if err := decodeCurrent(data, &q); err != nil {
 		return nil, fmt.Errorf("the query: %w", err)
@@ -123,14 +123,14 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) ([]by
 	}
 	addProvider := func(id string) {
 		if s.provider(peer.ID(id)).Number != 0 {
-			p.add(s.providerStatus(peer.ID(id), published))
+			p.add(s.providerStatus(peer.ID(id), published, acknowledged))
 		}
 	}
 	switch q.Kind {
 	case publisherQuery:
-		p.add(s.publisher(q.Peer, q.Open, published))
+		p.add(s.publisher(q.Peer, q.Open, acknowledged))
 	case publishersQuery:
-		p.fill(s, key(contactSpace), q.After, func(id string) { p.add(s.publisher(peer.ID(id), true, published)) })
+		p.fill(s, key(contactSpace), q.After, func(id string) { p.add(s.publisher(peer.ID(id), true, acknowledged)) })
 	case noticesQuery:
 		p.fill(s, key(noticeSpace), q.After, func(rest string) { p.add(&named{peer.ID(rest[orderedSize:])}) })
 	case verdictsQuery:
@@ -139,7 +139,7 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) ([]by
 		}
 	case adQuery:
 		for _, ad := range q.Ads {
-			p.add(s.adStatus(ad.CID, published))
+			p.add(s.adStatus(ad.CID, acknowledged))
 		}
 	case providerQuery:
 		addProvider(string(q.Peer))

@@ -68,8 +68,8 @@ func (r *refill) pending() bool { return r.emptied() || (r.Owed > 0 || r.Behind)
 func (r *refill) wants() bool { return r.Stage != noStage || r.Owed+r.Resends > 0 }
 
 // lacks reports whether lookups at a position lack entries that the context has ingested.
-func (c *contextRecord) lacks(published index.Position) bool {
-	return c.Owed > 0 || c.PaidAt > published
+func (c *contextRecord) lacks(acknowledged index.Position) bool {
+	return c.Owed > 0 || c.PaidAt > acknowledged
 }
 
 // A debt is an entries link that a context has ingested, and that is to be fetched again. If it has ingested only
@@ -342,18 +342,18 @@ func (s *state) refillProblem(id peer.ID) (problem Problem) {
 }
 
 // refillStatus changes the status of an advertisement that would be acknowledged, if its provider's entries are not all back.
-func (s *state) refillStatus(row *applied, status *AdStatus, published index.Position) {
+func (s *state) refillStatus(row *applied, status *AdStatus, acknowledged index.Position) {
 	p := s.provider(row.Provider)
 	switch r := &p.Refill; {
 	case p.Erased:
 		status.State, status.Reason = InProgress, "its provider is being rebuilt, since an earlier release had dropped its content"
-	case r.pending() || r.WholeAt > published:
+	case r.pending() || r.WholeAt > acknowledged:
 		status.State, status.Reason = InProgress, "its provider's entries are being fetched again"
 		if problem := s.refillProblem(row.Provider); problem.State != "" {
 			status.State, status.Reason = Waiting, problem.Reason
 		}
 	case !r.GivenUp || row.Position > r.WholeAt:
-	case row.Sequence == 0 && r.Owed > 0, row.Generation != 0 && s.context(p.Number, row.ContextID).lacks(published):
+	case row.Sequence == 0 && r.Owed > 0, row.Generation != 0 && s.context(p.Number, row.ContextID).lacks(acknowledged):
 		status.State, status.Reason = Skipped, "entries of its context could not be fetched again, and were given up"
 	}
 }

@@ -68,17 +68,17 @@ func (a *AdStatus) code(c *coder) {
 	number(c, &a.Lag)
 }
 
-func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
+func (s *state) adStatus(ad cid.Cid, acknowledged index.Position) *AdStatus {
 	if a, ok := s.applied(ad); ok && a.Retired {
 		return &AdStatus{State: Unknown}
 	} else if ok {
 		status := &AdStatus{State: Acknowledged, Publisher: a.Publisher, Provider: a.Provider, Since: a.Time, Lag: s.chain(a.Publisher).Outstanding()}
 		switch p, ch := s.provider(a.Provider), s.chain(a.Publisher); {
-		case a.shownAt(p) > published:
+		case a.shownAt(p) > acknowledged:
 			status.State = InProgress
 		case a.Superseded != "":
 			status.State, status.Reason = Superseded, a.Superseded
-		case p.HiddenAt > published:
+		case p.HiddenAt > acknowledged:
 			status.State = InProgress
 		case p.Hidden && s.policy(a.Provider).Standing == Denied && p.Refill.pending():
 			status.State, status.Reason = Rejected, "its provider is denied by the operator, and its entries have been dropped"
@@ -93,7 +93,7 @@ func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
 		case s.removedOffChain(&a):
 			status.State, status.Reason = Superseded, "its context was removed before the chain forked, and a fork undoes no removal"
 		default:
-			s.refillStatus(&a, status, published)
+			s.refillStatus(&a, status, acknowledged)
 		}
 		return status
 	}
@@ -252,16 +252,16 @@ func (p *ProviderStatus) code(c *coder) {
 	c.flag(&p.Held)
 }
 
-func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderStatus {
+func (s *state) providerStatus(id peer.ID, published, acknowledged index.Position) *ProviderStatus {
 	p := s.provider(id)
 	ch := s.chain(p.Publisher)
 	progress := ch.Progress
-	acknowledged, committed := p.milestoneAt(published), p.milestoneAt(^index.Position(0))
+	last, committed := p.milestoneAt(acknowledged), p.milestoneAt(^index.Position(0))
 	changing := p.HiddenAt > s.shown(published).Through
 	status := &ProviderStatus{
 		ID: id, Number: p.Number, Addrs: p.Addrs, Extended: without(p.Extended, p.Withheld), Hidden: p.Hidden && !changing, Changing: changing,
-		LastAd: acknowledged.Ad, LastAdTime: acknowledged.Time,
-		Lag:    progress.Outstanding() + committed.Count - acknowledged.Count,
+		LastAd: last.Ad, LastAdTime: last.Time,
+		Lag:    progress.Outstanding() + committed.Count - last.Count,
 		Hashes: p.Hashes, Contexts: p.Contexts, Quota: s.quotaUnder(id, s.globals()),
 		Publisher: p.Publisher, Progress: progress,
 	}
@@ -276,15 +276,15 @@ func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderSt
 		}
 	}
 	r := &p.Refill
-	status.Refilling, status.Restored, status.Owed = p.Erased || r.pending() || r.WholeAt > published, r.Restored, r.Owed
+	status.Refilling, status.Restored, status.Owed = p.Erased || r.pending() || r.WholeAt > acknowledged, r.Restored, r.Owed
 	status.Resends, status.Recounting = r.Resends, r.Stage == recounting
 	status.Held = r.held() && !p.Hidden
-	status.Behind = ch.CatchUp.Behind && s.behind(p.Publisher) || ch.CatchUp.At > published
+	status.Behind = ch.CatchUp.Behind && s.behind(p.Publisher) || ch.CatchUp.At > acknowledged
 	if status.Refilling {
 		status.LastAd, status.LastAdTime, status.Lag = cid.Undef, time.Time{}, status.Lag+r.Owed
 		status.Problem = cmp.Or(s.refillProblem(id), status.Problem)
 	}
-	if status.LastAd.Defined() && slices.Contains([]State{Skipped, Superseded}, s.adStatus(status.LastAd, published).State) {
+	if status.LastAd.Defined() && slices.Contains([]State{Skipped, Superseded}, s.adStatus(status.LastAd, acknowledged).State) {
 		status.LastAd = cid.Undef // its entries were given up, or release 202b94c noted one that it superseded
 	}
 	if p.ExtendedBytes > 0 {

@@ -23,10 +23,10 @@ type tx struct {
 	// fingerprint is the sealer's, in a step with entries.
 	fingerprint uint64
 	at          index.Position
-	// published is any position known to be published.
-	published index.Position
-	now       time.Time
-	global    globals
+	// published and acknowledged are those of an Advance.
+	published, acknowledged index.Position
+	now                     time.Time
+	global                  globals
 
 	runs []index.Run
 	// owners[i] is the context that runs[i] is for, and generations[i] was then its generation.

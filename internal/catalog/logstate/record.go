@@ -41,6 +41,7 @@ const (
 	KindAttachment
 	KindRoster
 	KindDisputers
+	KindDegraded
 )
 
 // A Founding gives a cluster its identity. Only the first one counts.
@@ -62,7 +63,7 @@ type Remap struct {
 	Map   *index.Map
 }
 
-// A Publication makes everything through Published visible and acknowledged.
+// A Publication makes everything through Published visible. It is acknowledged too, unless a group is Unserved.
 type Publication struct {
 	Published index.Position
 	// Oldest is the oldest position from which a node may still follow the log.
@@ -155,6 +156,8 @@ func Decode(data []byte, others ...Readers) (record any, err error) {
 		record = control.Rules{Version: r.Uint64(), Limits: r.Bytes()}
 	case KindOpening:
 		record = Opening{}
+	case KindDegraded:
+		record = readDegraded(r)
 	case KindResumption:
 		record = codec.Uint[Resumption](r)
 	default:

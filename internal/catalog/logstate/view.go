@@ -9,13 +9,14 @@ import (
 
 // A View is a member's copy in memory. Only the member changes it, as its log commits and applies records.
 type View struct {
-	// The State and the maps are as of Committed, which is ahead of the table.
+	// The State, the maps and the degraded groups are as of Committed, which is ahead of the table.
 	State
 	// Shards is the newest shard map, or nil before the first.
 	Shards     *index.Map
 	superseded []supersededMap // oldest first
 	// RestoredKeys are those of the cluster that a restore replaced. They go into the first shard map.
 	RestoredKeys index.OHTTPKeys
+	Degraded     Degraded
 
 	// Committed and Applied are the newest records that the State and the table reflect.
 	Committed, Applied index.Position
@@ -28,6 +29,9 @@ func (v *View) Load(t table.Reader, applied index.Position) (err error) {
 	if v.State, err = Read(t); err != nil {
 		return err
 	}
+	if v.Degraded, err = ReadDegraded(t); err != nil {
+		return err
+	}
 	v.Committed, v.Applied, v.earlier = applied, applied, loadEarlierEpochs(t)
 	v.Checkpoints = loadCheckpoints(t, &v.State)
 	return v.loadMaps(t)
@@ -38,6 +42,9 @@ func (v *View) Commit(at index.Position, record any) {
 	v.Committed = at
 	if v.Advance(at, record) {
 		v.commitMaps(record)
+	}
+	if degraded, ok := record.(Degraded); ok {
+		v.Degraded = degraded
 	}
 }
 

@@ -1,16 +1,23 @@
 package publish
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/lease"
+	"github.com/hushdex/hushdex/internal/catalog/rollback"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
-// LagLimit is how long a round waits for a node that its group can do without.
-const LagLimit = 2 * time.Second
+const (
+	// LagLimit is how long a round waits for a node that its group can do without.
+	LagLimit = 2 * time.Second
+	// NeededLagLimit is how long it waits for one whose loss leaves its group degraded or unserved.
+	NeededLagLimit = 10 * time.Second
+)
 
 // reachedTarget reports whether s has the target on disk and, if it has been asked to, has prepared for it.
 func (r *Rounds) reachedTarget(s *session.Session) bool {
@@ -52,6 +59,9 @@ func (r *Rounds) obstacle() func() string {
 			}
 		}
 	}
+	if !r.enoughGroups() {
+		return r.describeGroups
+	}
 	if reason := r.cfg.Panels.Obstacle(r.target, r.mustClear); reason != nil {
 		return reason
 	}
@@ -78,7 +88,30 @@ func (r *Rounds) DescribeStall() string {
 	return ""
 }
 
-// groupHasTarget reports whether a majority of a group has its shards on disk through the target. That makes it durable. No answer's truth depends on it.
+// enoughGroups reports whether so many nodes have the target that a later leader would hear of it, even if its log had been rolled back.
+func (r *Rounds) enoughGroups() bool {
+	reached := func(name string) bool { return r.reachedTarget(r.nodes.Latest(name)) }
+	if len(r.growing) > 0 && r.publishedMap != nil && !rollback.EnoughToPublish(r.publishedMap, reached) {
+		return false
+	}
+	// A lone node may be as far in the past as this log.
+	trusted := r.cfg.Rollback.Verified() || slices.ContainsFunc(r.targetMap.Groups, func(g index.Group) bool { return r.groupKnowsTarget(g) && r.targetMap.Owns(g.ID) })
+	return trusted && rollback.EnoughToPublish(r.targetMap, reached)
+}
+
+func (r *Rounds) describeGroups() string {
+	for _, m := range []*index.Map{r.targetMap, cmp.Or(r.publishedMap, r.targetMap)} {
+		for _, group := range m.Groups {
+			if !r.groupKnowsTarget(group) && m.Owns(group.ID) {
+				return r.describeGroup(group) + "; too few other groups have a majority to go on without it"
+			}
+		}
+	}
+	return ""
+}
+
+// groupHasTarget reports whether enough of a group has its shards on disk through the target. No answer's truth depends on it.
+// Even a degraded group gains slots only with a majority, since their last owner deletes them, and nodes only if they have one to copy from.
 func (r *Rounds) groupHasTarget(group index.Group) bool {
 	complete, joining := 0, 0
 	for _, node := range group.Nodes {
@@ -91,10 +124,13 @@ func (r *Rounds) groupHasTarget(group index.Group) bool {
 			joining++
 		}
 	}
-	if r.targetMap == r.publishedMap {
-		joining = 0
+	switch {
+	case r.growing[group.ID]:
+		return complete > 0 && complete+joining >= group.Majority()
+	case r.reseated[group.ID]:
+		return complete > 0 && complete+joining >= r.needed(group)
 	}
-	return complete > 0 && complete+joining >= group.Majority()
+	return complete >= r.needed(group)
 }
 
 // groupKnowsTarget reports whether a majority of a group has followed the log to the target. A group that
@@ -110,15 +146,7 @@ func (r *Rounds) groupKnowsTarget(group index.Group) bool {
 }
 
 func (r *Rounds) describeGroup(group index.Group) string {
-	text := fmt.Sprintf("waiting for a majority of group %d", group.ID)
-	for _, node := range group.Nodes {
-		if s := r.nodes.Latest(node.Name); !r.nodes.Up(s) {
-			text += fmt.Sprintf("; node %q is down", node.Name)
-		} else if s.Trouble != "" {
-			text += fmt.Sprintf("; node %q: %s", node.Name, s.Trouble)
-		}
-	}
-	return text
+	return fmt.Sprintf("waiting for a majority of group %d%s", group.ID, r.nodes.DescribeTroubles(group))
 }
 
 // Behind reports whether s lacks something that may be published without its word. It must have no lease then.
@@ -126,13 +154,22 @@ func (r *Rounds) Behind(s *session.Session) bool {
 	return s.Durable.Position < r.proposed || s.Durable.Position < r.cfg.Rollback.PossiblyPublished()
 }
 
-// Lagging reports whether s has kept the round waiting, while a majority of its group is there and answering.
-// A paced node is waited for: left behind, it would have no lease for as long as the flood lasts.
+// keptWaiting returns how long the open round has been waiting for s, or 0.
+// A paced node does not count: left behind, it would have no lease for as long as the flood lasts.
+func (r *Rounds) keptWaiting(s *session.Session) (waited time.Duration) {
+	if !s.Paced && s.Durable.Position < r.target {
+		waited = r.Waited()
+	}
+	if timing := r.timings[s]; timing.asked != 0 && r.open() {
+		waited = max(waited, r.log.Now()-timing.awaitedSince)
+	}
+	return waited
+}
+
+// Lagging reports whether s has kept the round waiting for so long that it should hand back its lease.
 func (r *Rounds) Lagging(s *session.Session) bool {
-	timing := r.timings[s]
-	unlogged := !s.Paced && s.Durable.Position < r.target && r.Waited() >= LagLimit
-	unprepared := timing.asked != 0 && r.log.Now()-timing.awaitedSince >= LagLimit
-	if !r.open() || !unlogged && !unprepared {
+	waited := r.keptWaiting(s)
+	if waited < LagLimit {
 		return false
 	}
 	group := r.targetMap.Group(r.targetMap.GroupOf(s.Node.Name))
@@ -143,6 +180,8 @@ func (r *Rounds) Lagging(s *session.Session) bool {
 		}
 	}
 	// A node that joins cannot answer yet. But one whose disk fails must not keep the group from being mended.
-	mending := unlogged && s.Trouble != "" && serving > 0 && r.groupHasTarget(group)
-	return serving >= group.Majority() || mending || !r.targetMap.Owns(group.ID)
+	mending := s.Durable.Position < r.target && s.Trouble != "" && serving > 0 && r.groupHasTarget(group)
+	// In the end even a group's last node gives way, if that lets removals show in the other groups.
+	givesWay := waited >= NeededLagLimit && !r.growing[group.ID] && !r.reseated[group.ID] && r.enoughGroups()
+	return serving >= group.Majority() || mending || givesWay || !r.targetMap.Owns(group.ID)
 }

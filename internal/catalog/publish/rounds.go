@@ -3,13 +3,16 @@
 package publish
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hushdex/hushdex/internal/catalog/admission"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/rollback"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -41,6 +44,7 @@ type Panels interface {
 
 // Rollback says how far the log can be trusted. Package rollback implements it.
 type Rollback interface {
+	Verified() bool
 	Disputed() bool
 	DescribeDispute() string
 	PossiblyPublished() index.Position
@@ -59,6 +63,8 @@ type Config struct {
 	Panels   Panels
 	Rollback Rollback
 	Backlog  Backlog
+	// Answering reports whether the leader grants leases at all.
+	Answering func() bool
 	// Followers returns the sessions of the nodes and of the fronts.
 	Followers func() []*session.Session
 	Send      func(to loop.Addr, m replication.Message)
@@ -90,6 +96,9 @@ type Rounds struct {
 	sizing      sizing
 	// Until pausedUntil, no round takes a step.
 	pausedUntil time.Duration
+	// degraded is the newest such record in the log, committed or not. It is at degradedAt, if this leader proposed it.
+	degraded   logstate.Degraded
+	degradedAt index.Position
 }
 
 // A round is the open one, or else the last.
@@ -100,7 +109,9 @@ type round struct {
 	targetMap, publishedMap *index.Map
 	// dissolved are the groups that own slots in publishedMap and none in targetMap.
 	dissolved []index.Group
-	openedAt  time.Duration
+	// growing are the groups that gain slots from one to the other, and reseated those that gain nodes.
+	growing, reseated map[index.GroupID]bool
+	openedAt          time.Duration
 	// cutShort is set if the round left committed steps for the next, which then need not wait.
 	cutShort bool
 	// fetched is set once every node that the round needs has had the target on disk.
@@ -114,7 +125,7 @@ type round struct {
 // New starts from the published position.
 func New(log *logstate.Leader, nodes *session.Table, cfg Config) *Rounds {
 	return &Rounds{
-		log: log, nodes: nodes, cfg: cfg, proposed: log.Published,
+		log: log, nodes: nodes, cfg: cfg, proposed: log.Published, degraded: log.Degraded,
 		round: round{target: log.Published, targetDigest: log.Digest}, timings: map[*session.Session]prepareTiming{},
 	}
 }
@@ -144,6 +155,12 @@ func (r *Rounds) Waited() time.Duration {
 	return r.log.Now() - r.openedAt
 }
 
+// Tick reviews the degraded groups and the size of rounds.
+func (r *Rounds) Tick() {
+	r.reviewGroups()
+	r.resize()
+}
+
 // Advance takes the open round as far as the nodes allow, and opens the next, whose target is at most limit.
 func (r *Rounds) Advance(limit index.Position) {
 	if r.log.Now() < r.pausedUntil {
@@ -168,6 +185,7 @@ func (r *Rounds) Advance(limit index.Position) {
 		target: target, targetDigest: r.log.Checkpoints.DigestAt(target), openedAt: r.log.Now(), cutShort: target < limit,
 		targetMap: r.log.Shards, publishedMap: published, dissolved: dissolvedGroups(published, r.log.Shards),
 	}
+	r.growing, r.reseated = changedGroups(published, r.targetMap)
 	r.Broadcast()
 }
 
@@ -176,8 +194,9 @@ func (r *Rounds) Advance(limit index.Position) {
 func (r *Rounds) outdated() bool { return r.log.Shards != r.targetMap && r.Waited() >= StallAfter }
 
 // dissolvedGroups returns the groups that own slots in one map, which may be nil, and none in a later one.
+// It returns none if a rollback to the first map would be noticed without them.
 func dissolvedGroups(before, after *index.Map) (dissolved []index.Group) {
-	if before == nil || before == after {
+	if before == nil || before == after || rollback.QuorumsMeet(before) {
 		return nil
 	}
 	for _, group := range before.Groups {
@@ -186,6 +205,25 @@ func dissolvedGroups(before, after *index.Map) (dissolved []index.Group) {
 		}
 	}
 	return dissolved
+}
+
+// changedGroups returns the groups that have slots, and those that have nodes, which they lacked in an earlier map. That may be nil.
+func changedGroups(before, after *index.Map) (growing, reseated map[index.GroupID]bool) {
+	if before == after {
+		return nil, nil
+	}
+	before = cmp.Or(before, &index.Map{})
+	growing, reseated = map[index.GroupID]bool{}, map[index.GroupID]bool{}
+	for _, group := range after.Groups {
+		had, _ := before.Duties(group.ID)
+		if has, _ := after.Duties(group.ID); !had.Includes(has) {
+			growing[group.ID] = true
+		}
+		if slices.ContainsFunc(group.Nodes, func(n index.Node) bool { return before.GroupOf(n.Name) != group.ID }) {
+			reseated[group.ID] = true
+		}
+	}
+	return growing, reseated
 }
 
 // Notice returns what s is to be told of the round.

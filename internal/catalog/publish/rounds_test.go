@@ -32,6 +32,7 @@ func (f *fixture) Expiry(s *session.Session) (lease, grace time.Duration) {
 func (*fixture) Overdue(*session.Session) bool                                      { return false }
 func (*fixture) Obstacle(index.Position, func(*session.Session) bool) func() string { return nil }
 func (*fixture) InheritedObstacle() func() string                                   { return nil }
+func (*fixture) Verified() bool                                                     { return true }
 func (*fixture) Disputed() bool                                                     { return false }
 func (*fixture) DescribeDispute() string                                            { return "" }
 func (f *fixture) PossiblyPublished() index.Position                                { return f.inDoubt }
@@ -43,7 +44,7 @@ func newFixture() *fixture {
 	f := &fixture{Log: logtest.New(1), leasedUntil: map[string]time.Duration{}, notices: map[string]replication.Notice{}}
 	nodes := session.NewTable(f.Leader)
 	f.Rounds = New(f.Leader, nodes, Config{
-		Leases: f, Panels: f, Rollback: f, Backlog: f, Followers: nodes.All, Wake: func(time.Duration) {}, Retention: 64 << 10,
+		Leases: f, Panels: f, Rollback: f, Backlog: f, Answering: func() bool { return false }, Followers: nodes.All, Wake: func(time.Duration) {}, Retention: 64 << 10,
 		Send:      func(to loop.Addr, m replication.Message) { f.notices[string(to)] = m.(replication.Notice) },
 		RoundTime: prometheus.ObserverFunc(func(float64) {}), Withdrawn: prometheus.NewCounter(prometheus.CounterOpts{Name: "c"}),
 	})

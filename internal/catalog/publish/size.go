@@ -35,8 +35,8 @@ type sizing struct {
 // MaxEntries returns the most that a round or a step should add, or 0 for no such limit.
 func (r *Rounds) MaxEntries() int { return r.sizing.maxEntries }
 
-// Tick works that out again, once a second.
-func (r *Rounds) Tick() {
+// resize works that out again, once a second.
+func (r *Rounds) resize() {
 	s, now := &r.sizing, r.log.Now()
 	if now-s.at < time.Second {
 		return

@@ -6,11 +6,20 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
-// oldestNeeded returns where the log may be trimmed to. A sixteenth of the retention is
-// always kept, for a node that lost its last writes. The rest is kept while a node needs it.
+// oldestNeeded returns where the log may be trimmed to.
 func (r *Rounds) oldestNeeded() index.Position {
+	oldest := r.oldestRetained(r.targetMap)
+	for _, g := range r.degraded {
+		oldest = min(oldest, g.Oldest)
+	}
+	return oldest
+}
+
+// oldestRetained is oldestNeeded if no group is degraded. A sixteenth of the retention is
+// always kept, for a node that lost its last writes. The rest is kept while a node needs it.
+func (r *Rounds) oldestRetained(m *index.Map) index.Position {
 	oldest := min(r.log.Published, r.keeping(r.cfg.Retention/16))
-	for _, group := range r.targetMap.Groups {
+	for _, group := range m.Groups {
 		for _, node := range group.Nodes {
 			if s := r.nodes.Latest(node.Name); s == nil {
 				oldest = 0

@@ -5,6 +5,7 @@ package reshape
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
@@ -180,17 +181,32 @@ func (p *Planner) noteOutages() {
 	}
 }
 
-// replaceSilent counts a node's silence only since its group's last outage.
+// replaceSilent counts a node's silence only since its group's last outage. Degraded groups may
+// be down to one copy, so they go first, and the spares that they will need are kept for them.
 func (p *Planner) replaceSilent() {
+	if p.cfg.Disputed() {
+		return
+	}
 	spares := p.nodes.Spares()
-	for _, g := range p.log.Groups() {
-		for _, node := range g.Nodes {
-			if min(p.nodes.Silence(node.Name), p.log.Now()-p.outageAt[g.ID]) < p.cfg.ReplaceAfter || p.cfg.Disputed() {
+	for _, urgent := range []bool{true, false} {
+		for _, g := range p.log.Groups() {
+			if _, degraded := p.log.Degraded.Group(g.ID); degraded != urgent {
 				continue
 			}
-			if next, why, err := p.planReplacement(g, node.Name, spares, placement.ZonesApart); err == nil {
-				p.Propose(next, why)
-				return
+			for _, node := range g.Nodes {
+				silence := p.nodes.Silence(node.Name)
+				due := min(silence, p.log.Now()-p.outageAt[g.ID]) >= p.cfg.ReplaceAfter
+				if !due && (!urgent || silence < session.SilentAfter) {
+					continue
+				}
+				switch next, why, err := p.planReplacement(g, node.Name, spares, placement.ZonesApart); {
+				case err != nil:
+				case due:
+					p.Propose(next, why)
+					return
+				default:
+					spares = slices.DeleteFunc(spares, func(spare index.Node) bool { return next.GroupOf(spare.Name) != 0 })
+				}
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -65,6 +66,15 @@ func TestASilentNodeIsReplacedUnlessItMayHaveTheOnlyCopy(t *testing.T) {
 		if f.run(test.silence, test.up...); f.InMap("a9") != test.replaced {
 			t.Errorf("%s: the groups are %+v", name, f.Groups())
 		}
+	}
+}
+
+func TestASpareIsKeptForADegradedGroup(t *testing.T) {
+	f := newFixture(2)
+	f.run(5*time.Second, "b1", "c1", "a2", "b2", "c2", "a9")
+	f.Append(logstate.Degraded{{ID: 2}}.Encode())
+	if f.run(11*time.Second, "b1", "c1", "c2", "a9"); f.Shards.GroupOf("a9") != 2 {
+		t.Fatalf("the groups are %+v", f.Groups())
 	}
 }
 

@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/catalog/session"
@@ -11,7 +12,7 @@ import (
 // PossiblyPublished bounds what earlier leaders can have published. Until this one has published as much, the answers that it changes stay in doubt.
 //
 // The log's own word is not enough: members that were rolled back may have a round's steps without its publication, and nodes
-// forget a publication in a crash. But every publication was prepared for by a majority of each group, and was on the disk of every node with a lease.
+// forget a publication in a crash. But every publication was prepared for by nodes that were EnoughToPublish, and was on the disk of every node with a lease.
 func (d *Detector) PossiblyPublished() index.Position { return d.possiblyPublished }
 
 // NoteMember takes the position past which a member has been running for every record, or 0 if it cannot say. If all members but
@@ -39,26 +40,19 @@ func (d *Detector) narrowDoubt(s *session.Session) {
 	if _, known := d.prepared[name]; known || !d.nodes.Complete(s, published) || published.GroupOf(name) == 0 {
 		return
 	}
-	d.prepared[name] = s.Prepared
-	var bound index.Position
-	for _, m := range d.log.KnownMaps() { // A lost publication may have been of any of them.
-		bound = max(bound, d.preparedByMajority(m, published.GroupOf(name)))
-	}
-	d.possiblyPublished = min(d.possiblyPublished, bound)
-}
-
-// preparedByMajority returns the furthest that a majority of a group can have prepared.
-func (d *Detector) preparedByMajority(m *index.Map, id index.GroupID) index.Position {
-	group := m.Group(id)
-	var known []index.Position
-	for _, node := range group.Nodes {
-		if at, ok := d.prepared[node.Name]; ok {
-			known = append(known, at)
+	d.prepared[name] = max(s.Prepared, d.log.Published)
+	for _, bound := range slices.Compact(slices.Sorted(maps.Values(d.prepared))) {
+		if bound < d.possiblyPublished && !d.mayBePublishedPast(bound) {
+			d.possiblyPublished = bound
 		}
 	}
-	if len(known) < group.Majority() || !m.Owns(id) {
-		return d.possiblyPublished
+}
+
+// mayBePublishedPast reports whether enough nodes can have prepared for more than a position. A lost publication may have been of any known map.
+func (d *Detector) mayBePublishedPast(at index.Position) bool {
+	mayHavePrepared := func(name string) bool {
+		prepared, known := d.prepared[name]
+		return !known || prepared > at
 	}
-	slices.Sort(known)
-	return known[group.Majority()-1]
+	return slices.ContainsFunc(d.log.KnownMaps(), func(m *index.Map) bool { return EnoughToPublish(m, mayHavePrepared) })
 }

@@ -21,6 +21,8 @@ type Detector struct {
 	nodes *session.Table
 
 	verified bool
+	// agreeing holds, until then, the nodes whose last reports agree with the log and have all their groups' slots.
+	agreeing map[string]bool
 	// disputers holds the session that last contradicted the log under each name.
 	disputers map[string]*session.Session
 	// logged is the list of them that was last put in the log, at loggedAt if by this leader.
@@ -39,7 +41,7 @@ type Detector struct {
 // NewDetector starts with the nodes that contradicted earlier leaders.
 func NewDetector(log *logstate.Leader, nodes *session.Table, disputers Disputers) *Detector {
 	d := &Detector{log: log, nodes: nodes, disputers: map[string]*session.Session{}, possiblyPublished: log.Head, prepared: map[string]index.Position{}}
-	d.continuous, d.logged = map[loop.Addr]bool{}, disputers
+	d.continuous, d.agreeing, d.logged = map[loop.Addr]bool{}, map[string]bool{}, disputers
 	for _, name := range disputers {
 		d.disputers[name] = &session.Session{HeardAt: log.Since - session.SilentAfter}
 	}
@@ -50,6 +52,7 @@ func NewDetector(log *logstate.Leader, nodes *session.Table, disputers Disputers
 func (d *Detector) NoteReport(s *session.Session) {
 	d.noteDispute(s)
 	if s.Contradicted {
+		delete(d.agreeing, s.Node.Name)
 		return
 	}
 	d.reportedPublished = max(d.reportedPublished, min(s.Published, d.log.Head))
@@ -65,21 +68,16 @@ func (d *Detector) Trusted() bool {
 // Verified reports whether nodes have shown that the log holds every step that was ever published.
 func (d *Detector) Verified() bool { return d.verified }
 
-// verifies reports whether s shows that. Each publication was on every leased node and on a
-// majority of every group that owned slots, so one of either would contradict a log that had lost it.
+// verifies reports whether s, with those heard before, shows that. Each publication was on every
+// leased node and on a majority of most groups, so those would contradict a log that had lost it.
 func (d *Detector) verifies(s *session.Session) bool {
 	if d.log.Shards == nil {
 		return false
 	}
 	published := cmp.Or(d.log.PublishedMap(), d.log.Shards)
-	group, agreeing := published.Group(published.GroupOf(s.Node.Name)), 0
-	slots := d.log.SlotsOf(group.ID)
-	for _, node := range group.Nodes {
-		if d.nodes.Holds(d.nodes.Latest(node.Name), d.log.Shards, slots) {
-			agreeing++
-		}
-	}
-	return s.Leased || agreeing >= group.Majority() && published.Owns(group.ID) && len(slots) > 0 && d.allHeard()
+	slots := d.log.SlotsOf(published.GroupOf(s.Node.Name))
+	d.agreeing[s.Node.Name] = len(slots) > 0 && d.nodes.Holds(s, d.log.Shards, slots)
+	return s.Leased || d.allHeard() && enoughToVerify(published, func(name string) bool { return d.agreeing[name] })
 }
 
 // allHeard reports whether every node has had its chance to contradict the log.

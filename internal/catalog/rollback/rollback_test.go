@@ -42,11 +42,26 @@ func TestAMajorityVerifiesTheLogOnlyOnceTheOthersCouldHaveSpoken(t *testing.T) {
 		t.Fatal("the other group was not waited for")
 	}
 	f.Clock += ReportWait
-	if f.hear("a2", nil); f.Trusted() {
-		t.Fatal("one node of a group was enough")
-	}
 	if f.hear("b1", nil); !f.Trusted() {
 		t.Fatal("a majority is not enough")
+	}
+	f = newFixture()
+	f.Clock += ReportWait
+	f.hear("a1", nil)
+	if f.hear("a2", nil); f.Trusted() {
+		t.Fatal("one node of each group was enough")
+	}
+}
+
+func TestFromThreeGroupsOnNoPublicationMissesAllWhoVerify(t *testing.T) {
+	for groups := 3; groups <= 5; groups++ {
+		m := logtest.New(groups).Shards
+		for set := range 1 << (3 * groups) {
+			in := func(name string) bool { return set>>(3*(name[1]-'1')+name[0]-'a')&1 == 1 }
+			if EnoughToPublish(m, in) && (!enoughToVerify(m, in) || enoughToVerify(m, func(name string) bool { return !in(name) })) {
+				t.Fatalf("%d groups: the nodes %b publish, and cannot verify, or the others can", groups, set)
+			}
+		}
 	}
 }
 
@@ -78,18 +93,23 @@ func TestWhatMayBePublishedIsBoundedByAMajorityOrALease(t *testing.T) {
 	prepared := func(at index.Position) func(*replication.Report) {
 		return func(r *replication.Report) { r.Prepared = at }
 	}
+	secondGroup := func(f fixture) { f.hear("a2", prepared(head-2)); f.hear("b2", prepared(head-2)) }
 	for name, test := range map[string]struct {
 		reports func(fixture)
 		want    index.Position
 	}{
 		"one node of each group": {func(f fixture) { f.hear("a1", prepared(head-2)); f.hear("a2", prepared(head-2)) }, head},
-		"two nodes":              {func(f fixture) { f.hear("a1", prepared(head-2)); f.hear("b1", prepared(head-1)) }, head - 1},
+		// It may have been degraded.
+		"one group":               {secondGroup, head},
+		"two nodes of each group": {func(f fixture) { secondGroup(f); f.hear("a1", prepared(head-2)); f.hear("b1", prepared(head-1)) }, head - 1},
 		"one of three is ahead": {func(f fixture) {
+			secondGroup(f)
 			f.hear("a1", prepared(head-1))
 			f.hear("b1", prepared(head))
 			f.hear("c1", prepared(head-1))
 		}, head - 1},
 		"an emptied node": {func(f fixture) {
+			secondGroup(f)
 			f.hear("a1", prepared(head-1))
 			f.hear("b1", func(r *replication.Report) { r.HoldsOwned = false })
 		}, head},

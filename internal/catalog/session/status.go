@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -47,6 +48,18 @@ func (t *Table) status(node index.Node, group index.GroupID, leased func(*Sessio
 		}
 	}
 	return status
+}
+
+// DescribeTroubles returns a clause for each node of a group that is down or in trouble. Each starts with a semicolon.
+func (t *Table) DescribeTroubles(group index.Group) (text string) {
+	for _, node := range group.Nodes {
+		if s := t.latest[node.Name]; !t.Up(s) {
+			text += fmt.Sprintf("; node %q is down", node.Name)
+		} else if s.Trouble != "" {
+			text += fmt.Sprintf("; node %q: %s", node.Name, s.Trouble)
+		}
+	}
+	return text
 }
 
 // relocating reports whether the published map has s's name at another address. Until that ends, its group cannot spare another node.

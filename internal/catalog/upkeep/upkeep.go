@@ -13,7 +13,7 @@ import (
 
 const (
 	queue loop.Queue = "upkeep"
-	// settleTime is how long a position must have been published before the ledger may forget what happened there.
+	// settleTime is how long a position must have been acknowledged before the ledger may forget what happened there.
 	settleTime = time.Minute
 	// Gap separates steps that are not urgent, which keeps a sweep under a hundredth of a core. After busyCommands
 	// bytes of other commands, about 25 advertisements, busyGap is enough, so that upkeep keeps up with them.
@@ -22,7 +22,7 @@ const (
 	busyCommands = 8 << 10
 )
 
-// Ask returns the command that the ledger wants next, or nil, given a position that has long been published. It runs off the loop.
+// Ask returns the command that the ledger wants next, or nil, given a position that has long been acknowledged. It runs off the loop.
 type Ask func(settled index.Position) (command []byte, urgent bool)
 
 // A Scheduler proposes those steps for one leader. One is unpublished at a time, so they go at the nodes' pace.
@@ -35,13 +35,13 @@ type Scheduler struct {
 	// ingesting is set if a worker has been heard since the last backup. Until then only urgent steps are
 	// proposed, since any step moves the nodes past the backup, and restoring it would take a reindex.
 	ingesting bool
-	// diskFull is set while a group must keep its last room for a new shard map.
+	// diskFull is set while the last room is kept for removals, orders and shard maps.
 	diskFull bool
 	// lastAt is the position of the last step, lastTime when it was proposed, and commandBytes the size of the commands received since.
 	lastAt       index.Position
 	lastTime     time.Duration
 	commandBytes int
-	// settled was published at least settleTime ago. settling was at settlingSince, and takes its place next.
+	// settled was acknowledged at least settleTime ago. settling was at settlingSince, and takes its place next.
 	settled, settling index.Position
 	settlingSince     time.Duration
 }
@@ -57,7 +57,7 @@ func (s *Scheduler) NoteWorker() { s.ingesting = true }
 // NoteBackup holds back the steps that are not urgent, until a worker is heard again.
 func (s *Scheduler) NoteBackup() { s.ingesting = false }
 
-// NoteDisks holds back the steps that are not urgent, while some group's disks are full.
+// NoteDisks holds back the steps that are not urgent, while some group's disks are full or the log's budget is spent.
 func (s *Scheduler) NoteDisks(full bool) { s.diskFull = full }
 
 // NoteCommand counts the bytes of another step's command.
@@ -74,7 +74,7 @@ func (s *Scheduler) rested() bool {
 // Tick proposes the step that the ledger asks for, if any.
 func (s *Scheduler) Tick() {
 	if now := s.log.Now(); s.settling == 0 || now-s.settlingSince >= settleTime {
-		s.settled, s.settling, s.settlingSince = s.settling, s.log.Published, now
+		s.settled, s.settling, s.settlingSince = s.settling, s.log.Acknowledged(), now
 	}
 	if s.asking || s.log.Shards == nil || s.log.Rules == 0 || s.lastAt > s.log.Published {
 		return

@@ -2,13 +2,11 @@ package chain
 
 import (
 	"fmt"
-	"math"
 	"testing"
 
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
-	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -46,7 +44,7 @@ func TestNoHeadThatARebuildLeftOutIsFollowed(t *testing.T) {
 					w := newWorld(t)
 					w.forgetful(20)
 					p := w.publisher("p")
-					p.follower.Published = func() index.Position { return math.MaxUint64 }
+					p.follower.Positions = allAcknowledged
 					mirror := w.publishersOf(p.id, "mirror")[0]
 					trunk := p.add("trunk", "m", 0)
 					if left != "new chain" {

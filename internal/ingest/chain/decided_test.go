@@ -3,7 +3,6 @@ package chain
 import (
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
-	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -60,7 +58,7 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 		w.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
 		restart := func(s *source) {
 			s.restart()
-			s.follower.Published = func() index.Position { return math.MaxUint64 }
+			s.follower.Positions = allAcknowledged
 		}
 		// changing is the provider whose new advertisements are being applied, and links counts the entries made.
 		var changing *tenant

@@ -95,8 +95,8 @@ type Config struct {
 	AheadMemory *ahead.Memory
 	// Without Workers, no silence is counted.
 	Workers Workers
-	// Published returns any position that is known to be published.
-	Published func() index.Position
+	// Positions returns those two as they were at any one time.
+	Positions func() (published, acknowledged index.Position)
 	// Dir is a folder on FS for spools. Leftovers holds those of a process that crashed, and is only read.
 	FS             vfs.FS
 	Dir, Leftovers string
@@ -151,7 +151,7 @@ type Follower struct {
 	// nearGoal is set once a rebuild has applied all that one walk has found.
 	nearGoal bool
 	probes   map[probe]cid.Cid
-	// barrier is an advertisement that must start a step, because the ledger refused it in the middle of one.
+	// barrier is an advertisement that must start a step, because the catalog refused it in the middle of one.
 	barrier cid.Cid
 	// overLimit holds the last advertisements that the ledger refused for passing a limit.
 	overLimit []cid.Cid

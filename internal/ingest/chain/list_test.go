@@ -2,14 +2,12 @@ package chain
 
 import (
 	"fmt"
-	"math"
 	"testing"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
-	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -43,7 +41,7 @@ func TestAllowingOneProviderRepeatsNothingOfAnother(t *testing.T) {
 		shared.publishFor(b, removing("site"), "/dns4/old/tcp/1")
 		shared.sync()
 		own := w.publisher("b")
-		own.follower.Published = func() index.Position { return math.MaxUint64 }
+		own.follower.Positions = allAcknowledged
 		own.publishFor(b, own.adding("site", "m", 2), "/dns4/new/tcp/1")
 		own.sync()
 		own.fill(b, 1)
@@ -298,7 +296,7 @@ func TestAMirrorRepeatsNothingThatIsForgotten(t *testing.T) {
 		mirror := w.publisher("mirror")
 		w.allowPublisher(a, mirror.id)
 		w.allowPublisher(b, mirror.id)
-		shared.follower.Published = func() index.Position { return math.MaxUint64 }
+		shared.follower.Positions = allAcknowledged
 		shared.publishFor(a, ledger.Ad{Signer: peerID("stranger")}) // after which its rows end no other walk
 		shared.fill(a, 1)
 		if rejectedFirst {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
-	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -412,7 +410,7 @@ func TestTurnsCountAlsoOnceTheirRowsAreSwept(t *testing.T) {
 	w := newWorld(t)
 	w.forgetful(1)
 	shared, id, host := w.sharedChain()
-	shared.follower.Published = func() index.Position { return math.MaxUint64 }
+	shared.follower.Positions = allAcknowledged
 	other := w.publishersOf(id, "other")[0]
 	shared.publishFor(host, shared.adding("first", "m", 0))
 	shared.publishFor(id, removing("site"))
@@ -522,7 +520,7 @@ func TestANewHeadThatOnlyARebuildFollowsIsATurn(t *testing.T) {
 	w := newWorld(t)
 	w.forgetful(1)
 	p := w.publisher("p")
-	p.follower.Published = func() index.Position { return math.MaxUint64 }
+	p.follower.Positions = allAcknowledged
 	later := w.publishersOf(p.id, "later")[0]
 	base := p.add("first", "m", 0)
 	for range 3 {

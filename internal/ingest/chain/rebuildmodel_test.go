@@ -2,7 +2,6 @@ package chain
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"testing"
 
@@ -41,7 +40,7 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 		guests, hashesOf := []*guest{{id: a, live: empty}, {id: b, live: empty}}, map[cid.Cid][]int{}
 		restart := func() {
 			shared.restart()
-			shared.follower.Published = func() index.Position { return math.MaxUint64 }
+			shared.follower.Positions = allAcknowledged
 		}
 		branch := func(head cid.Cid) (ads []cid.Cid) {
 			for ad := head; ad.Defined(); ad = w.ads[ad].previous {

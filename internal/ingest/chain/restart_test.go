@@ -1,13 +1,11 @@
 package chain
 
 import (
-	"math"
 	"testing"
 
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
-	"github.com/hushdex/hushdex/internal/index"
 )
 
 func TestARepeatThatHasNoEffectIsNotAcknowledged(t *testing.T) {
@@ -103,7 +101,7 @@ func TestALongChainMayStartAgain(t *testing.T) {
 		w := newWorld(t)
 		w.forgetful(40)
 		p := w.publisher("p")
-		p.follower.Published = func() index.Position { return math.MaxUint64 }
+		p.follower.Positions = allAcknowledged
 		first, second := p.add("a", "m", 1), p.add("b", "m", 2)
 		var heads []cid.Cid
 		for n := range 100 {

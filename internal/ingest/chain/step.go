@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -168,7 +169,8 @@ func (r *round) send(s *step) error {
 		return err
 	}
 	r.steps++
-	s.Publisher, s.Open, s.Published = r.Publisher, r.Open, r.Published()
+	s.Publisher, s.Open = r.Publisher, r.Open
+	s.Published, s.Acknowledged = r.Positions()
 	s.Sealing = ledger.Fingerprint(r.Sealer)
 	s.From, s.To = r.token, ledger.Token{Session: r.Session, Step: r.steps}
 	s.Progress = r.progress
@@ -224,6 +226,11 @@ func (r *round) aborted(s *step, err error) error {
 	refusal, ok := errors.AsType[*ledger.Refusal](err)
 	if errors.Is(err, control.ErrRefused) {
 		refusal, ok = &ledger.Refusal{Cause: ledger.Invalid}, true
+	}
+	if errors.Is(err, control.ErrBusy) && s.span == nil { // A catalog that is short of space still takes a step without entries.
+		if i := slices.IndexFunc(s.Ops, func(op ledger.Op) bool { return op.Run != 0 }); i > 0 {
+			r.barrier = s.Ops[i].Ad.CID
+		}
 	}
 	if !ok || s.refills() {
 		return err

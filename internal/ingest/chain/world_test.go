@@ -197,7 +197,7 @@ func (s *source) restart() {
 	s.follower = New(Config{
 		Publisher: s.id, Session: s.sessions, Open: s.open, Timing: DefaultTiming,
 		Sealer: s.Sealer(), Ledger: s.Client(auth.Ingest), Source: s, Runtime: s.world, Workers: s,
-		Published: func() index.Position { return 0 }, FS: s.fs, Keys: s.keys,
+		Positions: func() (_, _ index.Position) { return 0, 0 }, FS: s.fs, Keys: s.keys,
 	})
 }
 

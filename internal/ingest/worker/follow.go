@@ -98,8 +98,11 @@ func (w *Worker) follow(ctx context.Context, sealing control.Sealing, id peer.ID
 		Publisher: id, Session: rand.Uint64() | 1<<63, Open: w.Open, Timing: w.Timing,
 		Sealer: seal.New(sealing.Format, sealing.Secret), Ledger: w.ledger,
 		Source: remote, Shortcuts: remote, AheadMemory: &w.aheadMemory, Runtime: chain.Goroutines{}, Workers: peers{w, c},
-		Published: func() index.Position { return w.roster.Load().Published },
-		FS:        w.FS, Dir: w.Dir, Leftovers: w.leftovers(), Turns: w.turns, Throttle: w.throttle, Keys: w.keys,
+		Positions: func() (published, acknowledged index.Position) {
+			roster := w.roster.Load()
+			return roster.Published, roster.Acknowledged
+		},
+		FS: w.FS, Dir: w.Dir, Leftovers: w.leftovers(), Turns: w.turns, Throttle: w.throttle, Keys: w.keys,
 		Committed: func(step *ledger.Advance) {
 			givenUp = step.Forget
 			w.metrics.count(step)

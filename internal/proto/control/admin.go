@@ -15,9 +15,12 @@ type Status struct {
 	LeaderURL string         `json:"leader_url"`
 	Members   []MemberStatus `json:"members"`
 	Format    index.Format   `json:"format"`
-	// Committed is the position of the newest change, and Published of the newest acknowledged one.
-	Committed index.Position `json:"committed"`
-	Published index.Position `json:"published"`
+	// Committed is the position of the newest change, and Published of the newest that lookups show.
+	// Acknowledged is behind that while some group has no node serving it.
+	Committed    index.Position `json:"committed"`
+	Published    index.Position `json:"published"`
+	Acknowledged index.Position `json:"acknowledged"`
+	Degraded     DegradedStatus `json:"degraded"`
 	// Rules is the version in force of the rules that decide outcomes, or 0 before the log has named any.
 	Rules uint64 `json:"rules"`
 	// Stalled says why nothing is being acknowledged, or is empty.
@@ -51,6 +54,16 @@ type Status struct {
 	Credentials []auth.Holder `json:"credentials,omitempty"`
 	// Clashes describes each name that two running nodes or fronts, or two running workers, share.
 	Clashes []string `json:"clashes,omitempty"`
+}
+
+// DegradedStatus describes the groups that lack a majority, and the log that is kept for them.
+type DegradedStatus struct {
+	Groups []index.GroupID `json:"groups,omitempty"`
+	// Unserved are those of Groups that no node serves.
+	Unserved []index.GroupID `json:"unserved,omitempty"`
+	// AdditionRoom and RemovalRoom are how much more the log can keep before those wait.
+	AdditionRoom int64 `json:"addition_room_bytes"`
+	RemovalRoom  int64 `json:"removal_room_bytes"`
 }
 
 // PanelStatus describes the nodes that let lookups outlast the catalog.

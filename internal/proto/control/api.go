@@ -16,7 +16,7 @@ const MaxStepSize = 4 << 20
 var (
 	// ErrUnavailable means that no leader answered in time. A step may or may not have been committed.
 	ErrUnavailable = errors.New("the catalog is unavailable")
-	// ErrBusy means that a step was not committed, because too much earlier work is not yet acknowledged.
+	// ErrBusy means that a step was not committed, because too much earlier work is not yet published, or space is short.
 	ErrBusy = errors.New("the catalog is holding back ingestion")
 	// ErrRefused means that the request is malformed, too large, or not allowed for this credential.
 	ErrRefused = errors.New("the catalog refused the request")
@@ -39,7 +39,7 @@ type Step struct {
 	Runs []index.Run
 }
 
-// A Receipt says that a step is in the log. The step's effect is acknowledged
+// A Receipt says that a step is in the log. The step's effect shows
 // once the published position reaches Position.
 type Receipt struct {
 	Position index.Position
@@ -86,9 +86,9 @@ type Joining struct {
 // A Roster is what a worker needs to take its share of the publishers.
 type Roster struct {
 	// Origin is the ID that the cluster had before any restore.
-	Origin    uint64
-	Sealing   Sealing
-	Published index.Position
+	Origin                  uint64
+	Sealing                 Sealing
+	Published, Acknowledged index.Position
 	// ArchiveWriter changes when the catalog is restored from its archive, which may lack steps that were not yet published.
 	ArchiveWriter uint64 `json:",omitempty"`
 	// Workers are those heard from lately, by name. One whose steps are lost is left out, unless that is so of all.
@@ -134,11 +134,11 @@ type Ledger interface {
 	// outdated step changes nothing, and says so in its reply.
 	Apply(t table.Writer, sealing Sealing, at index.Position, by auth.Role, step Step) Outcome
 	// Upkeep returns the command of a step that the catalog's leader should send for the ledger's own sake, or
-	// nil. Settled has been published for long enough that the status of what came before it is no longer awaited.
+	// nil. Settled has been acknowledged for long enough that the status of what came before it is no longer awaited.
 	// Urgent steps change what lookups return. The others can take their time.
 	Upkeep(t table.Reader, settled index.Position) (command []byte, urgent bool)
-	// Query reads t, in which steps past published are committed but not yet acknowledged. It fails for a malformed query.
-	Query(t table.Reader, published index.Position, query []byte) (reply []byte, err error)
+	// Query reads t, of whose steps lookups show those through published. It fails for a malformed query.
+	Query(t table.Reader, published, acknowledged index.Position, query []byte) (reply []byte, err error)
 }
 
 // An Outcome is what a step did.

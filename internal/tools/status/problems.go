@@ -166,12 +166,18 @@ func (l *problemList) addGroups(s control.Status) {
 		case count.serving == 0 && !s.Closed:
 			refusing.add("no node of group %d is serving, so its lookups may be refused until one has caught up", g.ID)
 		case count.up < g.Majority():
-			short.add("group %d has one node up, and needs two to acknowledge: start another, or run `hushdex group replace NODE`", g.ID)
+			short.add("group %d has one node up, which may have the only copy of its older entries: start another, or run `hushdex group replace NODE`", g.ID)
 		}
 	}
 	l.addAlike(lost, "groups have no complete node")
 	l.addAlike(refusing, "groups have no node that is serving")
 	l.addAlike(short, "groups have one node up")
+	var degraded problemList
+	for _, id := range s.Degraded.Groups {
+		degraded.add("group %d is degraded, so the log is kept until two of its nodes are complete and have caught up: there is room for %d MiB more before additions wait, and %d MiB before removals do",
+			id, s.Degraded.AdditionRoom>>20, s.Degraded.RemovalRoom>>20)
+	}
+	l.addAlike(degraded, "groups are degraded")
 }
 
 func (l *problemList) addSharedZones(s control.Status) {
@@ -181,7 +187,7 @@ func (l *problemList) addSharedZones(s control.Status) {
 	var shared problemList
 	for _, g := range s.Map.Groups {
 		if zone := placement.SharedZone(g); zone != "" {
-			shared.add("group %d has a majority of its nodes in zone %s, whose loss would stop all acknowledgements: run `hushdex group mend`", g.ID, zone)
+			shared.add("group %d has a majority of its nodes in zone %s, whose loss would leave it one copy at most: run `hushdex group mend`", g.ID, zone)
 		}
 	}
 	l.addAlike(shared, "groups have a majority in one zone")

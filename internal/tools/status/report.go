@@ -44,7 +44,7 @@ func newReport(cluster control.Status, providers []admin.Summary) Report {
 }
 
 func (r Report) summary() string {
-	return fmt.Sprintf("Format %s. Committed to position %d, acknowledged to %d. %s%s", r.Format, r.Committed, r.Published, describeArchive(r.Archive), r.describePanel())
+	return fmt.Sprintf("Format %s. Committed to position %d, acknowledged to %d. %s%s", r.Format, r.Committed, r.Acknowledged, describeArchive(r.Archive), r.describePanel())
 }
 
 func (r Report) describePanel() string {

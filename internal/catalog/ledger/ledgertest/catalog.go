@@ -173,7 +173,7 @@ func (c Conn) Commit(step control.Step, done func(control.Receipt, error)) {
 func (c Conn) Query(query []byte, done func(control.Answer, error)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	reply, err := ledger.New().Query(&c.table, c.published, query)
+	reply, err := ledger.New().Query(&c.table, c.published, c.published, query)
 	done(control.Answer{Published: c.published, Reply: reply}, err)
 }
 
@@ -186,7 +186,7 @@ func (c Conn) Join(j control.Joining, done func(control.Roster, error)) {
 	defer c.mu.Unlock()
 	c.workers[j.Name] = j
 	c.joins++
-	roster := control.Roster{Sealing: c.Sealing, Published: c.published, Failures: map[string][]byte{}, FailuresVersion: c.joins}
+	roster := control.Roster{Sealing: c.Sealing, Published: c.published, Acknowledged: c.published, Failures: map[string][]byte{}, FailuresVersion: c.joins}
 	for _, name := range slices.Sorted(maps.Keys(c.workers)) {
 		roster.Workers, roster.Failures[name] = append(roster.Workers, c.workers[name].Worker), c.workers[name].Failures
 	}

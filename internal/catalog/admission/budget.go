@@ -1,0 +1,26 @@
+package admission
+
+import (
+	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+)
+
+// LogRoom returns how many more bytes the log may keep for degraded groups before additions wait, and before
+// all of the workers' steps do. The last quarter of the budget is for those that add no entries, such as removals.
+func LogRoom(log *logstate.View, bytesSince func(index.Position) int64, budget int64) (additions, removals int64) {
+	var kept int64
+	if len(log.Degraded) > 0 {
+		kept = bytesSince(log.Replicated())
+	}
+	return max(budget-budget/4-kept, 0), max(budget-kept, 0)
+}
+
+// lacksDisk reports whether a step must wait for space in the log or on a group's disks. An operator's order never does.
+func (q *Queue) lacksDisk(by auth.Role, hasEntries bool) bool {
+	additions, removals := LogRoom(q.log.View, q.log.BytesSince, q.logBudget)
+	return by != auth.Admin && (removals == 0 || hasEntries && (additions == 0 || q.fullGroup != 0))
+}
+
+// AdditionsWait reports whether the space that is left is being kept for removals and orders.
+func (q *Queue) AdditionsWait() bool { return q.lacksDisk(auth.Ingest, true) }

@@ -1,0 +1,76 @@
+package publish
+
+import (
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/session"
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// A round does without a group's majority only after the leader has logged the group as degraded, and without all its nodes only after
+// logging it as unserved. So no member has the publication without the record that keeps the log, and that holds back acknowledgements.
+
+// reviewGroups logs the degraded groups if they have changed.
+func (r *Rounds) reviewGroups() {
+	m := r.log.MapFor(r.proposed)
+	if m == nil || r.degradedAt > r.log.Committed || r.cfg.Rollback.Disputed() {
+		return
+	}
+	var next logstate.Degraded
+	for _, group := range m.Groups {
+		needed := r.nextNeeded(group, m)
+		if needed >= group.Majority() || !m.Owns(group.ID) {
+			continue
+		}
+		g, listed := r.degraded.Group(group.ID)
+		if !listed {
+			g = logstate.DegradedGroup{ID: group.ID, Replicated: r.proposed, Oldest: r.oldestRetained(m)}
+		}
+		if needed > 0 {
+			g.Unserved, g.Acknowledged = false, 0
+		} else { // What waits is acknowledged all at once, when every group is served.
+			g.Unserved, g.Acknowledged = true, r.degraded.Acknowledged(r.proposed)
+		}
+		next = append(next, g)
+	}
+	if slices.Equal(next, r.degraded) {
+		return
+	}
+	if at, ok := r.log.Propose(next.Encode()); ok {
+		r.degraded, r.degradedAt = next, at
+		r.log.Log.Info("the degraded groups have changed", "groups", next)
+	}
+}
+
+// needed returns how many complete nodes of a group a publication needs.
+func (r *Rounds) needed(group index.Group) int {
+	switch g, listed := r.degraded.Group(group.ID); {
+	case !listed:
+		return group.Majority()
+	case g.Unserved:
+		return 0
+	}
+	return 1
+}
+
+// nextNeeded returns what needed should become. It falls to the number of nodes that are worth waiting for,
+// and rises to the number that serve all that is published. m is the map at the proposed position.
+func (r *Rounds) nextNeeded(group index.Group, m *index.Map) int {
+	awaited, serving, roundMap := 0, 0, m
+	if r.open() {
+		roundMap = r.targetMap
+	}
+	for _, node := range group.Nodes {
+		switch s := r.nodes.Latest(node.Name); {
+		case s == nil && r.log.Age() < session.SilentAfter:
+			awaited++
+		case r.nodes.Up(s) && r.nodes.Complete(s, roundMap) && (r.leased(s) || r.keptWaiting(s) < LagLimit):
+			awaited++
+			if !r.Behind(s) && r.nodes.Complete(s, m) && (r.leased(s) || !r.cfg.Answering()) {
+				serving++
+			}
+		}
+	}
+	return max(min(r.needed(group), awaited), serving)
+}
