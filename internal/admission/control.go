@@ -8,7 +8,7 @@ const (
 	// period is how often the depth may change, and the room by one step unless its queue is long. No single lookup shows in that.
 	period = 100 * time.Millisecond
 
-	// Four reads at a time keep a slow disk busy, and 256 are more than one core can use.
+	// Four reads at a time keep a slow disk busy, and 256 for each core are more than that can use.
 	minReads, maxReads = 4, 256
 	// slowRead leaves a lookup that was timely in the queue within 40 ms.
 	slowRead = 10 * time.Millisecond
@@ -44,8 +44,8 @@ func (r *Room) Requests() int { return MaxRoom >> r.halvings }
 // A Depth is how many lookups may be reading from the disk: as many as it finishes in good time.
 // A backlog then forms in the queue, where it can be ordered and refused. The zero value has the most.
 type Depth struct {
-	// cut is the distance from maxReads.
-	cut int
+	// cut is the distance from the most, which is for so many cores or at least one.
+	cut, coreCount int
 	// idle is a moving average of the time that reads take when few are under way. A disk may be far away, and not busy.
 	idle time.Duration
 	// The period since then has had so many reads and waits for a core.
@@ -77,8 +77,10 @@ func (d *Depth) Read(took time.Duration, underWay int, now time.Time) {
 	if d.reads.value() > allowed {
 		slots = min(int(allowed*time.Duration(d.reads.count)/elapsed), d.Slots()) // by Little's law
 	}
-	*d = Depth{cut: maxReads - min(max(slots, minReads), maxReads), idle: d.idle, since: now}
+	*d = Depth{cut: d.most() - min(max(slots, minReads), d.most()), coreCount: d.coreCount, idle: d.idle, since: now}
 }
 
 // Slots returns the depth.
-func (d *Depth) Slots() int { return maxReads - d.cut }
+func (d *Depth) Slots() int { return d.most() - d.cut }
+
+func (d *Depth) most() int { return maxReads * max(d.coreCount, 1) }

@@ -50,6 +50,7 @@ type Scheduler struct {
 // NewScheduler returns a scheduler with a worker for each processor. It must be closed. The registry may be nil.
 func NewScheduler(registry prometheus.Registerer) *Scheduler {
 	s := &Scheduler{queue: State{Cores: runtime.GOMAXPROCS(0)}, closing: make(chan struct{})}
+	s.queue.depth.coreCount = s.queue.Cores
 	s.wake = make(chan struct{}, s.queue.Cores)
 	s.metrics = newMetrics(registry, s)
 	s.requests.Store(MaxRoom)

@@ -106,7 +106,8 @@ func TestJobsWhoseTurnNeverComesAreRefusedInTime(t *testing.T) {
 		s := NewScheduler(nil)
 		defer s.Close()
 		var stuck, brief, usual, patient counter
-		for range maxReads {
+		_, _, slots := s.use(Disk)
+		for range slots {
 			addInPass(s, Disk, job(new(Reader), &stuck, time.Hour))
 		}
 		addInPass(s, Disk, job(new(Reader), &brief, 100*ms))
@@ -126,7 +127,7 @@ func TestJobsWhoseTurnNeverComesAreRefusedInTime(t *testing.T) {
 				t.Errorf("%d refusals before %v, and %d after", early, step.at, step.refused.Load())
 			}
 		}
-		if stuck.ran.Load() != maxReads || brief.ended()+usual.ended()+patient.ended() != 3 {
+		if stuck.ran.Load() != int64(maxReads*runtime.GOMAXPROCS(0)) || brief.ended()+usual.ended()+patient.ended() != 3 {
 			t.Errorf("%d reads began", stuck.ran.Load()+brief.ran.Load()+usual.ran.Load()+patient.ran.Load())
 		}
 	})

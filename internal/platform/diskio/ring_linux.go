@@ -55,7 +55,7 @@ type ring struct {
 	reads  [ringSize]*Read
 	blocks [ringSize]iocb
 	free   []uint64 // slots of those two
-	// refused are a poller's reads for which the device had no room. A thread for each would cost most just when the CPU is short.
+	// refused are a poller's reads for which the ring or the device had no room. A thread for each would cost most just when the CPU is short.
 	refused []*Read
 	// served is set by the first read that succeeds. Some devices refuse all that may not wait.
 	served bool
@@ -91,7 +91,10 @@ func (r *ring) submit(reads []*Read) {
 	for len(reads) > 0 {
 		var room [batchSize]*iocb
 		blocks := r.claim(room[:0], reads[:min(len(reads), batchSize)])
-		if len(blocks) == 0 {
+		if len(blocks) == 0 && r.bell == nil {
+			r.refused = append(r.refused, reads...)
+			return
+		} else if len(blocks) == 0 {
 			for _, read := range reads {
 				r.queue.readPlainly(read)
 			}
@@ -181,15 +184,15 @@ func (r *ring) take(finished []*Read) (_ []*Read, more bool) {
 
 // resubmit tries the refused reads again. It is for a poller's ring.
 func (r *ring) resubmit() {
-	r.submit(r.refused)
-	clear(r.refused)
-	r.refused = r.refused[:0]
+	refused := r.refused
+	r.refused = nil
+	r.submit(refused)
 }
 
 func (r *ring) idle() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.free) == ringSize
+	return len(r.free) == ringSize && len(r.refused) == 0
 }
 
 func (r *ring) collect(finished []*Read, events []ioEvent) []*Read {
