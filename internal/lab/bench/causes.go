@@ -49,7 +49,7 @@ func explain(result *load.Result, samples []sample) (slow []slowSecond) {
 		}
 		// A hold-up shows in the sample in which it ends, which may be after the lookups' own second.
 		began := result.Start.Add(time.Duration(s) * time.Second)
-		worst := worstOf(samples, began, began.Add(time.Second+2*samplePeriod))
+		worst, queued := worstOf(samples, began, began.Add(time.Second+2*samplePeriod))
 		late, why := float64(second.Late+second.Unsent)/float64(second.Offered), unexplained
 		switch {
 		case late > 0.01 || worst.generator >= load.Limit:
@@ -60,7 +60,7 @@ func explain(result *load.Result, samples []sample) (slow []slowSecond) {
 			why = byDisk
 		case worst.collection >= load.Limit:
 			why = byCollector
-		case worst.runQueue >= telling || worst.busy >= fullyBusy:
+		case worst.runQueue >= telling && queued >= min(second.Percentile(99), time.Second)/2 || worst.busy >= fullyBusy:
 			why = byRunQueue
 		}
 		slow = append(slow, slowSecond{
@@ -71,16 +71,17 @@ func explain(result *load.Result, samples []sample) (slow []slowSecond) {
 	return slow
 }
 
-// worstOf returns the highest of each figure among the samples that were taken between two times.
-func worstOf(samples []sample, from, to time.Time) (worst sample) {
+// worstOf returns the highest of each figure among the samples that were taken between two times, and their waits for a core together.
+// On shared cores some thread waits 20 ms in most seconds, which explains no delay that is far longer.
+func worstOf(samples []sample, from, to time.Time) (worst sample, queued time.Duration) {
 	for _, s := range samples {
 		if s.at.After(from) && !s.at.After(to) {
 			worst.generator, worst.disk = max(worst.generator, s.generator), max(worst.disk, s.disk)
 			worst.collection, worst.runQueue = max(worst.collection, s.collection), max(worst.runQueue, s.runQueue)
-			worst.busy = max(worst.busy, s.busy)
+			worst.busy, queued = max(worst.busy, s.busy), queued+s.runQueue
 		}
 	}
-	return worst
+	return worst, queued
 }
 
 func countCauses(slow []slowSecond) map[cause]int {

@@ -15,14 +15,15 @@ func TestEachSlowSecondGetsItsOwnCause(t *testing.T) {
 	slow := load.Window{Offered: 100, Timely: 90, Slow: 10}
 	late := slow
 	late.Late = 10
-	result := &load.Result{Start: time.Now(), Seconds: []load.Window{{Offered: 100, Timely: 99, Slow: 1}, late, {Offered: 100, Timely: 90, Refused: 10}, slow, slow, slow, slow, slow}}
+	result := &load.Result{Start: time.Now(), Seconds: []load.Window{{Offered: 100, Timely: 99, Slow: 1}, late, {Offered: 100, Timely: 90, Refused: 10}, slow, slow, slow, slow, slow, slow}}
 	samples := []sample{
 		{disk: long},
 		{disk: long},
 		{disk: long},
 		{disk: long, collection: long, runQueue: long, busy: 1},
 		{collection: long, runQueue: long, busy: 1},
-		{runQueue: long},
+		{runQueue: 6 * long},
+		{runQueue: long}, // beside a p99 of over a second
 		{busy: 1},
 		{disk: time.Millisecond, collection: 8 * time.Millisecond, runQueue: time.Millisecond, busy: 0.5},
 	}
@@ -33,7 +34,7 @@ func TestEachSlowSecondGetsItsOwnCause(t *testing.T) {
 	for _, s := range explain(result, samples) {
 		got = append(got, s.Cause)
 	}
-	if want := []cause{byGenerator, byRefusals, byDisk, byCollector, byRunQueue, byRunQueue, unexplained}; !slices.Equal(got, want) {
+	if want := []cause{byGenerator, byRefusals, byDisk, byCollector, byRunQueue, unexplained, byRunQueue, unexplained}; !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
