@@ -184,6 +184,9 @@ func (s *deduper) searchFiles(suspects []int, via *fetch) (onDisk uint64, err er
 	}
 	prefetchProbes(s.probes)
 	for n, p := range s.probes {
+		if p.size() > 2*blockBytes {
+			p.extent = p.part.narrowInsideKey(p.extent, p.first, g, g)
+		}
 		if s.isTwin(s.askers[n]) || p.size() == 0 {
 			continue
 		}
@@ -213,7 +216,7 @@ func (s *deduper) searchSegments(suspects []int) {
 		segment.prefetch(s.keys)
 		for n, r := range s.keys {
 			if !s.isTwin(suspects[n]) && segment.bitsIn(&r) != 0 {
-				s.match(suspects[n], r.first, segment.from(r.first))
+				s.match(suspects[n], r.first, segment.fromEntry(r.first, s.run.Generation))
 			}
 		}
 	}

@@ -140,6 +140,20 @@ func (x *entryIndex) narrow(e extent, r keyRange) extent {
 	return extent{min(e.from, e.to), e.to}
 }
 
+// narrowInsideKey leaves out the blocks of one key's extent that have none of some generations, if the fences can tell.
+func (x *entryIndex) narrowInsideKey(e extent, k key, oldest, newest index.Generation) extent {
+	if x.inlineBytes == 0 {
+		return e
+	}
+	if n := x.fencesBefore(k, oldest); n > 0 {
+		e.from = min(max(e.from, x.fences[n-1].offset), e.to)
+	}
+	if n := x.fencesBefore(k, newest+1); n < len(x.fences) {
+		e.to = max(min(e.to, x.fences[n].offset), e.from)
+	}
+	return e
+}
+
 // fencesBefore counts those whose block starts before an entry.
 func (x *entryIndex) fencesBefore(k key, g index.Generation) int {
 	return sort.Search(len(x.fences), func(i int) bool {

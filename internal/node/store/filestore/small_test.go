@@ -380,3 +380,27 @@ func TestAConversionIsUrgentButNeverGrowsAFullDisk(t *testing.T) {
 		t.Errorf("the pressure is %+v, error %v", s.Pressure(), err)
 	}
 }
+
+// A reset sends every upload again, and they may all share one block.
+func TestARepeatIsFoundWithoutReadingItsKeysOtherContexts(t *testing.T) {
+	t.Parallel()
+	const contexts = 2000
+	s, shared, c := newScript(t, uncached), []index.Key{{0x80, 0, 0, 7}}, uploads(1, contexts)
+	for i := 0; i < contexts; i += 2 {
+		c.Runs[i] = storetest.MakeRun(c.Runs[i].Generation, 16, shared)
+	}
+	s.change(c)
+	for range 2 { // in memory, and then in files
+		v, before := s.View(), s.Activity().Background.Bytes
+		for g := index.Generation(1); g <= contexts; g++ {
+			if rest, err := v.Dedup(storetest.MakeRun(g, 16, shared)); err != nil || rest.Len() != int(1-g%2) {
+				t.Fatalf("generation %d keeps %d entries, error %v", g, rest.Len(), err)
+			}
+		}
+		v.Release()
+		if each := (s.Activity().Background.Bytes - before) / contexts; each > 10<<10 {
+			t.Errorf("each entry took %d bytes of reading", each)
+		}
+		s.reopen()
+	}
+}

@@ -161,9 +161,7 @@ func (t *tree) shortenInsideKey(stripe *stripe, extents []extent, r *entryRange,
 	}
 	for i, p := range stripe.parts {
 		if e := &extents[i]; p.inlineBytes > 0 {
-			if n := p.fencesBefore(k, r.oldest); n > 0 {
-				e.from = min(max(e.from, p.fences[n-1].offset), e.to)
-			}
+			*e = p.narrowInsideKey(*e, k, r.oldest, r.newest)
 			n := sort.Search(len(p.fences), func(n int) bool { return int(p.fences[n].offset) > int(e.from)+budget })
 			if n < len(p.fences) && p.fences[n].first == k {
 				r.newest = min(r.newest, max(p.fences[n].generation-1, r.oldest))
@@ -176,9 +174,7 @@ func (t *tree) shortenInsideKey(stripe *stripe, extents []extent, r *entryRange,
 		}
 	}
 	for i, p := range stripe.parts {
-		if e, n := &extents[i], p.fencesBefore(k, r.newest+1); p.inlineBytes > 0 && n < len(p.fences) {
-			e.to = max(min(e.to, p.fences[n].offset), e.from)
-		}
+		extents[i] = p.narrowInsideKey(extents[i], k, r.oldest, r.newest)
 	}
 }
 
