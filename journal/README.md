@@ -224,6 +224,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [stated-limits](stated-limits.md) | Why each exception to the promises stays. A node that is paused with its clocks can be mended only by a question for each lookup. | |
 | [open-leads](open-leads.md) | Suspected bugs that have no script yet. | |
 | [testing-the-rebuild](testing-the-rebuild.md) | Resets are tested at every moment, against a model without exceptions. Aimed cases and upgrades found 17 bugs, and random chains none. | |
+| [testing-small-contexts](testing-small-contexts.md) | Reading found four bugs, two of which lost entries in a refill from the archive. Random runs found none. | |
 | [counting-copies](counting-copies.md) | The simulation requires two disks from which the log can rebuild each slot. It catches publishing on one node's word. | |
 | [degraded-groups](degraded-groups.md) | Rounds go on without a group's majority. The log is kept for it, and acknowledgements wait only while no node serves it. | |
 
