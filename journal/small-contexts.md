@@ -75,6 +75,26 @@ A step changes only how later contexts are judged. Converting the earlier ones w
 
 The conversion was first urgent upkeep. It then made the sweep run flat out too, went on after a backup, and could have taken the last room of a full group.
 
+## In a cluster
+
+`bench contexts` ran once for each program, at a sixteenth of its size: 4 million hashes in 62,500 contexts, and then 1.25 million uploads, on 12 nodes. The new program was 9c76459 with the second step of the limit at a sixteenth too, 125,000 contexts. No answer was wrong.
+
+| | f9691e9 | New |
+|---|---|---|
+| Bytes that an upload adds to a node's heap | 30 | None that showed |
+| To a front's heap; its disk | 20; 193 | 0.4; 0 |
+| To a gateway | 189 | 0.6 |
+| To a node's disk, with four groups | 226 | 274 |
+| A new front; a new gateway | 5.2; 6.1 s | 0.4; 0.2 s |
+| Reads; bytes of an answer; a node's CPU, for each lookup | 0.88; 2.4 kB; 201 µs | 0.80; 4.1 kB; 205 µs |
+| Lookups held a second, before; after | 2,550; 4,050 | 6,640; 3,850 |
+
+The aim for the last row was 0.8, and the new program had 0.58. The machine was busy, as the old program's 1.59 shows, so that needs a quiet run. But over two entries in five are inline here, and a true loss is likely.
+
+With the real thresholds, an index this small keeps the limit of 16. One upload in 17 is then large, which would be 11 bytes each in a gateway.
+
+**The upgrade.** f9691e9 loaded 627,000 contexts in format `compact` on 6 nodes. The new program converted them during 5 minutes of ingestion and 450,000 checked lookups, of which none failed or was wrong. When next started, each node had 170,000 records and no override. The front's folder fell from 75 MiB to 22, and a node's rose from 194 to 353, new entries included. In format `ipni`, with 326,000 contexts, a node rose from 173 MiB to 283, and 30,000 lookups from 90 s after the start were right.
+
 ## Other walls
 
 **A gateway's download** copied the list of all chunks for each page. With two levels, user CPU in three runs each:
