@@ -20,7 +20,7 @@ const (
 	Patience = 1500 * time.Millisecond
 	// calm is the time without a refusal that ends an overload.
 	calm = 250 * time.Millisecond
-	// crowdCalm is the same for many readers together. Those with one request at a time fall silent while another server keeps them waiting.
+	// crowdCalm is the same for many readers together at the CPU. Those with one request at a time fall silent while another server keeps them waiting.
 	crowdCalm = Patience
 	// majority bounds the count of late readers less timely ones, so that it follows a change within so many requests.
 	majority = 64
@@ -268,7 +268,7 @@ func (q *Queue) judge(r Resource, j *Job, now time.Time) (_ Verdict, late bool) 
 	for reader := j.Reader; late && !j.Patient && reader != nil; reader = q.parent(reader) {
 		s, lull := &reader.shares[r], calm
 		shedding := now.Before(s.sheddingUntil)
-		if reader != j.Reader {
+		if reader != j.Reader && r == CPU {
 			lull = crowdCalm
 		}
 		// A backlog comes out of the sockets in parts. The last of each are refused too, but do not prolong the overload.
