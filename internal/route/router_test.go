@@ -412,22 +412,26 @@ func TestLookupsThatMayGatherShareARequestEveryFewMilliseconds(t *testing.T) {
 	}
 }
 
-func TestRequestsAreSpacedOnlyForATargetThatIsShortOfCPUAndLookupsThatOverlap(t *testing.T) {
-	for room, spaced := range map[int]bool{1: true, 2: false} {
+func TestRequestsAreSpacedOnlyForAHotKeyAtATargetThatIsShortOfCPU(t *testing.T) {
+	for _, test := range []struct {
+		room, keys int
+		spaced     bool
+	}{{1, 1, true}, {2, 1, false}, {1, 400, false}} {
 		r := newRig(t, 1)
 		p := r.peers[0]
-		p.word.Room = room
+		p.word.Room = test.room
 		for range 50 {
 			if l := r.find(0); l.took != p.delay {
-				t.Fatalf("with room %d, a caller that awaits each answer waited for %v", room, l.took)
+				t.Fatalf("%+v: a caller that awaits each answer waited for %v", test, l.took)
 			}
 		}
 		for i := range 400 {
-			r.ask(i << 16)
+			r.ask(i % test.keys << 16)
 			r.wait(gatherFor / 10)
 		}
-		if r.wait(2 * gatherFor); len(p.got)-50 <= 42 != spaced || p.queries != 450 {
-			t.Errorf("with room %d, %d lookups made %d requests", room, p.queries-50, len(p.got)-50)
+		r.wait(2 * gatherFor)
+		if requests := len(p.got) - 50; requests < 40 || requests <= 42 != test.spaced {
+			t.Errorf("%+v: 400 lookups made %d requests", test, requests)
 		}
 	}
 }

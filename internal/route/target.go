@@ -16,6 +16,8 @@ const (
 	nearby = 4 * time.Millisecond
 	// gatherFor gives a busy front about ten lookups for each request to a node, for 3 ms on average. See journal/gathering.md.
 	gatherFor = 6 * time.Millisecond
+	// A key counts as hot for hotFor after it was last repeated.
+	hotFor = 5 * gatherFor
 	// queryTime is about what a query that is under way delays the next. It spreads a burst before any answer has come.
 	queryTime = 10 * time.Microsecond
 	// A target that has failed, or is behind, is left for shunFor.
@@ -40,8 +42,9 @@ type Target[Q comparable] struct {
 	waitingWatch watch
 	// hurried is set if one of those may not wait for others, and gathering while a timer is due to send them.
 	hurried, gathering bool
-	// overlappedAt is when a lookup last came while another was here.
-	overlappedAt time.Duration
+	// repeatedAt is when a lookup last repeated lastQuery while others were here.
+	repeatedAt time.Duration
+	lastQuery  Q
 	// underWay is in the order of sending, and open counts its unsettled queries.
 	underWay []*Request[Q]
 	open     int
@@ -141,9 +144,10 @@ func (t *Target[Q]) enqueue(c *Call[Q], now time.Duration) {
 	if len(t.waiting) == 0 {
 		t.waitingSince, t.waitingWatch, t.hurried = now, watch{}, false
 	}
-	if len(t.waiting)+t.open > 0 {
-		t.overlappedAt = now
+	if c.Query == t.lastQuery && len(t.waiting)+t.open > 0 {
+		t.repeatedAt = now
 	}
+	t.lastQuery = c.Query
 	t.hurried = t.hurried || !c.Gathers && !t.wantsFewer(now) || c.tried > 1
 	t.waitingWatch.include(c.Deadline.Sub(t.router.epoch))
 	t.lookAt = min(t.lookAt, t.waitingWatch.deadline)
@@ -154,10 +158,10 @@ func (t *Target[Q]) enqueue(c *Call[Q], now time.Duration) {
 	t.stir()
 }
 
-// wantsFewer reports whether requests to the target are to be spaced, because it is short of CPU.
-// A caller that awaits each answer before its next lookup would wait for nothing, and is spared that.
+// wantsFewer reports whether requests to the target are to be spaced: it is short of CPU, and a hot key's lookups would share a query.
+// For other lookups the wait costs more than it saves. See journal/cold-rounds.md.
 func (t *Target[Q]) wantsFewer(now time.Duration) bool {
-	return t.room == 1 && now-t.overlappedAt < fadeEvery
+	return t.room == 1 && now-t.repeatedAt < hotFor
 }
 
 func (t *Target[Q]) stir() {
