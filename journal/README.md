@@ -13,6 +13,7 @@ A new entry needs a row here. An empty last column means that the decision still
 | [main-job](main-job.md) | The number to raise is correct lookups a second per server core, at a p99 under 40 ms, during ingestion. Lookups outnumber new entries 30 to 1. | |
 | [one-queue](one-queue.md) | All work waits in one fair queue, and only 1.5 s of lateness is an overload. It replaced ten mechanisms and the event loops. Beside bad neighbours, refusals went from 9,741 of 15,000 in its first version to 283, and 40 ms is still missed. The four packages have 12% fewer lines, and not a third. | Partly: floods, by [spare-work](spare-work.md). |
 | [spare-work](spare-work.md) | Handshakes, other paths and bulk work rest while lookups wait. Beside bad neighbours none is refused, at a p99 of 58 to 121 ms. It met 40 only while a fault kept new readers out. | |
+| [overload-by-apps](overload-by-apps.md) | An overloaded crowd's late lookups are all refused, also the last of each batch. At three times the held rate, timely answers went from 0.02 of it to 0.7 or more. Bad neighbours still cost a p99 of 94 ms. | |
 | [naming-readers](naming-readers.md) | A front names a reader to the nodes while it has over 4 lookups open, so that a flood fails only itself. | |
 | [read-path-profiles](read-path-profiles.md) | Why apps, relayed and lone lookups miss their targets: sockets, TLS and waking take most of each budget. A refusal costs half an answer, which bounds an overload. | |
 | [idle-connections](idle-connections.md) | Idle connections wait in one epoll set, and a loop runs the same blocking code for those that are ready. One costs a collection 2.5 µs, from 11. nbio cost more than goroutines. | |

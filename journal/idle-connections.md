@@ -54,8 +54,33 @@ Instead the loop runs the same blocking code. Only the first read of a request d
 |---|---|---|---|
 | The loops, against goroutines | 0.90, 0.90 | 0.95, 0.95 | Kept |
 | HTTP/2 with lent framers, a packed table and a reused stream | 0.98 | | Kept, for the collector |
+| Rests of 1 ms, against none | 0.99 | 0.99 | No gain here, where the cores are full and rounds form by themselves. Kept for cold nodes, by the last rows of the table above. |
+| A POST's last answer is sent at once, and not at the end of the pass | 0.97, 0.97 | | Kept. One set of buffers stays in the cache. |
+| Prefetch instructions for the connection and the records | 0.94, 0.95; as landed, 0.96 | | Kept. Each alone showed nothing, in one race: 1.00 and 1.02. |
+| And for TLS's keys, found by reflection | 0.99 | | Dropped |
+
+## Where `lookup-apps` stands
+
+**Twice f9691e9 is missed.** With all servers on 3 cores and the generator on 3, during ingestion, searches in turn held 13,700 and 14,600 a second with f9691e9, and 18,000 and 24,000 with 1237b4f. That build has other work on the read path too. One search with browsers held 12,900, although at 16,000 a second they then cost a front 63 µs against the apps' 60 and 65, at a p99 of 19 ms. So these searches mostly show the machine's luck. They were lost with 2.3 to 2.6 of the cores busy, to the run queue of 19 processes.
+
+A front with one core of its own, kept full by 400 requests on 5,000 connections, answered 31,600 a second against 27,100. With three, the nodes and the load set the rate at about 50,000, and it took 33 µs for each against 48. So its cost no longer grows from one core to three. More were not measured. Each node's answers are still finished on that stream's one goroutine, which is two thirds of the work, so a front before only three nodes probably stops at four or five cores.
+
+A front's 50 µs on the shared cores, with the loops and before the last three changes:
+
+| | µs | What is left |
+|---|---|---|
+| Sending the answer. On loopback that runs the reader's side of TCP, and wakes it. | 15 | Nothing |
+| Finding and copying 32 records | 10 | A flat table by generation might save 2. |
+| Messages to and from nodes | 6 | Falls as the rate rises |
+| Polling, reading and decrypting | 5 | Little |
+| Encrypting | 3 | Nothing |
+| Parsing, the queue and the router | 6 | Perhaps 2 |
+| Go's scheduler, and the rest | 5 | |
+
+The bare server above takes 24.5 µs with `crypto/tls` on a core of its own, and the front 30.6. So **a front is within a quarter of its floor,** and no work on it alone can double the rate. What is left is smaller answers, and the tail on shared cores.
 
 ## Wrong turns
 
+- We expected the loops to halve a front's cost. Goroutines were a tenth of it.
 - The first poller started with the server, and hung every test that uses `testing/synctest`, where a wait for a real descriptor stops the clock. It now starts with the first socket.
 - The WebSocket library resets the reader that it is given, so streams lost the bytes of their first read. On real sockets the lab still reported no failure, and we nearly took that run's figures. The tests in memory caught it.
