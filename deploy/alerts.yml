@@ -115,6 +115,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "The archive has a problem, or no copy of the catalog's table from the last two days"}
+      - alert: HushdexArchivedEntriesOld
+        expr: time() - max(hushdex_catalog_archive_index_timestamp_seconds) > 14 * 86400 and max(hushdex_catalog_archive_attached) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The archive has no copy of the nodes' entries from the last two weeks"}
       - alert: HushdexNoPanel
         expr: max(hushdex_catalog_panel_seats) < clamp_min(max(hushdex_catalog_panel_quorum), 1) and max(hushdex_catalog_leading) == 1
         for: 5m

@@ -10,8 +10,8 @@ The aim is three restores with no provider up: one group, the catalog alone, and
 |---|---|
 | Store, object format, log, fencing, verification, expiry | Built |
 | The catalog's table and log; restoring the catalog alone; detaching | Built |
-| Copies of the index: pieces, manifest, coverage, expiry | Format built and tested. No node writes one. |
-| `archive snapshot`, a group's refill, restoring everything, `--until` | Designed only |
+| Copies of the index, `archive snapshot`, a group's refill, restoring everything | Built |
+| `--until` | Designed only. Expiry can keep a window for it, which is off. |
 
 ## Nothing is published until it is archived
 
@@ -77,16 +77,14 @@ The library and the AWS SDK, with our own code, grow the program from 71.2 to 87
 
 - **Segments are numbered, not named by position.** Two leaders cut the log in different places, so names by position could overlap. With numbers they compete for one name, and the conditional write decides.
 - The number is split over three folders. Three listings of one page find the newest, which a new leader needs at once. Inverted numbers would take one listing in S3, but a whole scan in a folder.
-- Each object has its own name and the cluster's ID in its header. Each segment has the checksum of the one before, and each manifest those of its parts. So a sound object from another history of the same cluster fails too.
+- Each object has its own name and the cluster's ID in its header. Each segment has the checksum of the one before, and a part's name has a random number, under its encryption. So a sound object from another history of the same cluster fails too.
 - A copy's folder is named by the first segment that it needs. So a copy that is still being made holds the log, and expiry needs no other state.
 - A table's copy is a file of `catalog backup`, cut into parts, so that format keeps one owner.
 - A restore puts unpublished steps' entries into the table, as a backup does, and starts with an empty log. Writing a Raft log instead would let a node that is far behind avoid copying from its group, but needs a second writer of that format.
 
 ## Keys
 
-The log and the table hold plaintext and the sealing secret. They are encrypted under a key derived from the `catalog` credential, which every member has and no node does. A key file of its own would survive new credentials, but is one more thing to lose, and to hand to every member. The header has a key ID, so that can be added.
-
-`admin` lacks the key, so `verify --catalog` asks the leader to read. Copies of the index are sealed already, and are only checksummed: the leader must verify them, and has no node's credential. Whether an object is encrypted follows from its name, never from its header.
+The first key came from the `catalog` credential, so new certificates would have cost the archive. It now follows from the sealing secret, and each leader stores it under its own credential. Nodes get a second key from the leader. We had planned only checksums for their objects, but then whoever can write to the store could shrink the index.
 
 ## Fencing
 
@@ -137,25 +135,25 @@ Still open: a copy of the members' folders that is given the real `--archive` ca
 
 Three clusters were then given 81 random faults in 100 s: killed, frozen and emptied leaders, detaching and attaching, lost newest segments, and retired keys. After every third, the catalog was destroyed and restored with the provider's blocks withheld. All 27 restores agreed with every acknowledged advertisement and removal. In another run, six providers offered 5 million hashes while the store was away for 40 s. The leader stayed at 42 MiB of disk and under 115 MiB of memory, and all was acknowledged afterwards.
 
-## The rest of the design
+## The nodes' entries
 
-### Copies of the index
+The leader hands out the records, and then pieces of about 16 MiB. Each accepted piece is noted in the archive, so an election loses none and the log needs no record. The writer reads each part back, and the leader checks that the last exists, which catches a node with another folder.
 
-Weekly, or at `archive snapshot`, the leader logs a folder's name, which holds the log from the published position. It hands out the records, and spans of about 64 slots, to complete nodes, one span a node at a time. A node writes the pages that repair already exports as one piece, at repair's pace, and reports the piece. The leader logs finished pieces, so that an election loses none. A span whose node dies or whose shard moves goes to another, under a new attempt number.
+| Who gives a node the log since the copy | |
+|---|---|
+| Members, as first planned | Each node needs the whole week, so 249 nodes would pull about 30 TB through three members. |
+| A second log of sealed changes | Twice the bytes, and two writes must agree |
+| **One segment with two sections** | Chosen. Runs are cut out of the catalog's section, and so stored once. |
 
-Pages need no common snapshot, for the reason that repair needs none: entries only accumulate, and records decide what is live. Each page keeps its mark, and each piece states the stretch of log that it needs. Reading 2 TB back is too much for the leader, so another node than the writer should verify each piece, and `FinishCopy` should take its word. The manifest's checksum goes into the log, so that a node trusts the catalog and not the store.
+Each node still reads the whole week. Sorting it by slot would mend that.
 
-A table's copy must stay for as long as the log since the index's does, only if `--until` is to reach that far.
+We first meant to give a live store the old runs and pages. That is wrong with small contexts: the store has dropped the overrides that old pages need. So a refill starts from an empty store, and replays whole changes. It takes the present shard map at once and passes over older ones, which makes moves since the copy harmless. The store's manifest says which slots it has followed, so a restart goes on. Pages are opaque, so a piece is imported whole and its excess dropped.
 
-### One group
+The archiver became a state machine on the loop, so that the simulation could run it. That found two faults. A new cluster's log does not start at position 0, so it could not be restored before its first copy; the founding entry is now marked. And empty nodes never asked a replaced node for the records, even if it was the last whole one.
 
-A group whose nodes all start empty has no source for its slots. The leader then names the newest copy. Each node takes records from any live node and its slots' pieces from the archive, checks each page's mark against the log's epochs, and then needs the runs since. A slot answers once it has both.
+Still open: when everything is lost, the workers' notes are not consulted about a detach that left no mark.
 
-**Members feed those runs, from the archived log.** Segments then also hold each step's outcome, as one more field, so that feeding needs no replay. Nodes never read the log, and nothing is stored twice. The other way, a second log of sealed changes for nodes to read, doubles the bytes and needs two writes to agree. Either way a week's log is read for one group's share of it, about 120 GB at the brief's size. If that is too slow, sort each hour's runs by slot into pieces of the same format.
-
-### Everything
-
-Restore the catalog as now, and start empty nodes under the old names, anywhere. Every group then refills as above, with the records from the copy too. The index opens by itself. An archive that may have been detached must not: no node is left to contradict it, so the mark, `admin/orders` and the workers' notes are all that can tell, and the restore must consult all three.
+## Not built
 
 ### `--until`
 

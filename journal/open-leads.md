@@ -12,7 +12,7 @@ None is open.
 - A plain `provider reset` of 212,000 small contexts [delays other providers' acknowledgements](bug-after-the-conversion.md) by up to 7 s, since nodes read the disk for each context in turn.
 - A rebuild needs one `provider skip` for each missing advertisement, also for those that the live chain had skipped. That is too many for a provider with thousands.
 - An I/O error other than a lack of space, at the manifest of its table, ends a member with a panic.
-- If the archive's store loses its newest segments, and the leader then dies between writing one and deleting it, changes wait until a detach. The simulation does not exercise the archive.
+- If the archive's store loses its newest segments, and the leader then dies between writing one and deleting it, changes wait until a detach.
 - `TestOneFaultAtATimeLeavesEveryShardAnswered` fails on 5 of 200 seeds, all past its quick set, and failed on 4 at f9691e9. In seeds 7 and 60 the leader dies, the election takes 0.9 s, and a group then gives no answer for a second. Lookups in doubt are the likely cause.
 - `TestPromisesHoldUnderRandomFaults -seed 7018` once answered no lookup in doubt, which that test requires. It gave no wrong answer.
 - If every member restarts within seconds of a change of members, and they stay cut apart, [lookups stop after 35 s](bug-former-members-renew-terms.md). It showed on one simulated seed of three, where f9691e9 went on.

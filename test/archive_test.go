@@ -43,12 +43,7 @@ func startArchived(t *testing.T, o local.Options) *archivedCluster {
 }
 
 func (c *archivedCluster) start(o local.Options) {
-	prepare := o.Prepare
-	o.Prepare = func(p *local.Process) {
-		if p.Env = append(p.Env, c.env...); prepare != nil {
-			prepare(p)
-		}
-	}
+	o.Prepare = func(p *local.Process) { p.Env = append(p.Env, c.env...) }
 	c.Cluster = localtest.Start(c.t, o)
 	c.members, c.p = c.Role(auth.Catalog), newProvider(c.t, "", c.URLs(auth.Ingest)[0])
 	c.r = newReader(c.t, append(c.URLs(auth.Node), c.URLs(local.Front)...))
@@ -173,6 +168,7 @@ func TestAnArchiveShowsNothing(t *testing.T) {
 	t.Parallel()
 	c := startArchived(t, local.Options{Nodes: 3})
 	secrets, _ := exercise(t, c.Cluster)
+	c.order(0, "whole new copy", "archive", "snapshot")
 	if leaks, size := secrets.findInFiles(c.folder); leaks != nil || size == 0 {
 		t.Fatalf("in %d bytes: %q", size, leaks)
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/catalog"
-	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/catalog/placement"
@@ -45,7 +44,6 @@ func init() {
 	set.Var(&cache, "cache-mib", "`MiB` of memory for what was read from the table (default: a quarter of the machine's or container's)")
 	gone := set.StringSlice("gone", nil, "`address` of a member that is lost for good, so that this one, whose disk was not rolled back, starts without it")
 	set.StringVar(&cfg.Archive.URL, "archive", "", "publish nothing until it is in the archive at this `URL`: "+archiveURLs)
-	set.DurationVar(&cfg.Archive.History, "archive-history", archiving.DefaultHistory, "how much of the past the archive keeps, at least")
 
 	catalogCommand.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		cfg.Format, err = index.ParseFormat(*format)
@@ -72,9 +70,6 @@ func init() {
 			return err
 		}
 		cfg.CacheSize = int64(cache) << 20
-		if cfg.Archive.History < 0 {
-			return errors.New("--archive-history must be 0 or more")
-		}
 		for _, addr := range *gone {
 			cfg.Gone = append(cfg.Gone, loop.Addr(addr))
 		}

@@ -75,7 +75,7 @@ func (c *cluster) keepCheckingArchive() {
 // archivedCluster returns one whose members keep little log, and whose operator asks for a copy now and then.
 func archivedCluster(t *testing.T, w *world.World) *cluster {
 	s := randomShape(w)
-	s.Archived, s.History, s.Twin, s.Retention, s.Pace = true, world.Pick(w, []time.Duration{0, archiving.DefaultHistory}), false, 16<<10, 300*time.Millisecond
+	s.Archived, s.History, s.Twin, s.Retention, s.Pace = true, world.Pick(w, []time.Duration{0, 72 * time.Hour}), false, 16<<10, 300*time.Millisecond
 	c := newCluster(t, w, s)
 	c.keepCheckingArchive()
 	c.await("the first answer", func() bool { return c.status.Map != nil && c.tally.atOnce > 0 })

@@ -150,6 +150,18 @@ tests:
       - alertname: HushdexProcessRefusing
         eval_time: 12m
         exp_alerts: [{exp_labels: {severity: ticket, instance: a, cause: cpu}, exp_annotations: {summary: "a refuses over 10 lookups a second: cpu"}}]
+  - name: the archive's copy of the entries grows old
+    interval: 2m
+    input_series:
+      - {series: 'hushdex_catalog_archive_attached{instance="c"}', values: 1x100}
+      - {series: 'hushdex_catalog_archive_index_timestamp_seconds{instance="c"}', values: -1206000x100}
+    alert_rule_test:
+      - {alertname: HushdexArchivedEntriesOld, eval_time: 1h}
+      - alertname: HushdexArchivedEntriesOld
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "The archive has no copy of the nodes' entries from the last two weeks"}
   - name: the archive's copy of the table grows old
     interval: 2m
     input_series:

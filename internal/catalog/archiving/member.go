@@ -11,16 +11,14 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-// DefaultHistory lets an operator undo on Monday what went wrong on Friday.
-const DefaultHistory = 72 * time.Hour
-
 // A Location is the archive that a member was started with. It is zero if there is none.
 type Location struct {
 	URL     string
 	Archive archive.Archive
 	// Credential is the key of the member's, by which a restore unlocks the archive.
 	Credential *archive.Key
-	// History is how far back in time a restore must be able to go.
+	// History is how far back in time a restore must be able to go. It costs up to two more copies of the index,
+	// and stays 0 until a restore can go back. See journal/archive.md.
 	History time.Duration
 	// Context ends when the member stops, and with it all calls to the store.
 	Context context.Context
