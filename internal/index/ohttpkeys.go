@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
@@ -16,8 +15,8 @@ const MaxOHTTPKeys = 16
 type OHTTPKey struct {
 	ID   uint8    `json:"id"`
 	Salt [16]byte `json:"-"`
-	// Set says which of the node's credentials.
-	Set auth.SetID `json:"credentials,omitempty"`
+	// Set is the ID of that credential's set, which is empty for a cluster's first.
+	Set string `json:"credentials,omitempty"`
 }
 
 // OHTTPKeys says which keys the fronts accept. The zero value is a cluster of release 202b94c or earlier that has never rotated.
@@ -59,7 +58,7 @@ func (k OHTTPKeys) Offered() OHTTPKey {
 var errRotating = errors.New("a new key is on its way to the nodes; try again")
 
 // Stage returns the keys with a new one, which is accepted and not yet offered.
-func (k OHTTPKeys) Stage(salt [16]byte, set auth.SetID) (OHTTPKeys, error) {
+func (k OHTTPKeys) Stage(salt [16]byte, set string) (OHTTPKeys, error) {
 	if k.Staged {
 		return k, errRotating
 	}
@@ -94,7 +93,7 @@ func (k OHTTPKeys) Retire() (OHTTPKeys, error) {
 // append ends with a number that has Staged in its lowest bit, and PlannedBits above it.
 // If any key is of a later set than the first, it starts with an empty list of keys, and the list of their sets.
 func (k OHTTPKeys) append(dst []byte) []byte {
-	if slices.ContainsFunc(k.Keys, func(key OHTTPKey) bool { return key.Set != auth.FirstSet }) {
+	if slices.ContainsFunc(k.Keys, func(key OHTTPKey) bool { return key.Set != "" }) {
 		dst = codec.AppendList(codec.AppendCount(dst, 0), k.Keys, func(key OHTTPKey, dst []byte) []byte { return codec.AppendBytes(dst, key.Set) })
 	}
 	last := uint64(k.PlannedBits) << 1
@@ -121,7 +120,7 @@ func readOHTTPKeys(r *codec.Reader) OHTTPKeys {
 			return k
 		}
 		for i, set := range sets {
-			k.Keys[i].Set = auth.SetID(set)
+			k.Keys[i].Set = set
 		}
 	}
 	last := r.Uint64()

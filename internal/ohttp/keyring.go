@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/platform/auth"
 )
 
 // ErrKey reports a request that none of the gateway's keys opens. Its answer is KeyProblem, and cannot be sealed.
@@ -31,12 +30,12 @@ type privateKey struct {
 // NewKeyring derives the keys that the shard map lists. Each takes both the
 // secret, which only the read side has, and a salt, which the catalog chooses
 // and later forgets. So all fronts agree, and the ingest side can open nothing.
-func NewKeyring(secrets auth.Secrets, listed index.OHTTPKeys) (*Keyring, error) {
+func NewKeyring[Set ~string](secrets map[Set][32]byte, listed index.OHTTPKeys) (*Keyring, error) {
 	k := &Keyring{}
 	for _, key := range listed.Accepted() {
-		secret, held := secrets[key.Set]
+		secret, held := secrets[Set(key.Set)]
 		if !held { // the cluster was given new credentials without a rotation, which changes every pin
-			secret = secrets[auth.FirstSet]
+			secret = secrets[""]
 		}
 		private, err := deriveKey(slices.Concat(secret[:], []byte{key.ID}, key.Salt[:]))
 		if err != nil {

@@ -89,7 +89,7 @@ func TestNothingIsSealedToAKeyThatAnyoneCouldOpen(t *testing.T) {
 func TestRotation(t *testing.T) {
 	secret := [32]byte{1}
 	first := index.OHTTPKeys{}
-	staged := must(first.Stage([16]byte{2}, auth.FirstSet))
+	staged := must(first.Stage([16]byte{2}, ""))
 	both := index.OHTTPKeys{Keys: staged.Keys}
 	ring := func(keys index.OHTTPKeys) *Keyring {
 		return must(NewKeyring(auth.Secrets{auth.FirstSet: secret}, keys))

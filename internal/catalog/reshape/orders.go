@@ -28,7 +28,7 @@ func (p *Planner) Plan(order control.Order, proposed index.Position) (next *inde
 	case order.RotateKey:
 		var salt [16]byte
 		p.log.FillRandom(salt[:])
-		keys, err := p.log.Shards.OHTTP.Stage(salt, p.cfg.Credentials)
+		keys, err := p.log.Shards.OHTTP.Stage(salt, string(p.cfg.Credentials))
 		return placement.WithKeys(p.log.Shards, keys), "adding an Oblivious HTTP key", err
 	case order.PinBits != nil:
 		keys, err := p.log.Shards.OHTTP.Size(*order.PinBits)

@@ -101,7 +101,7 @@ func (p *Planner) planFirst(count int, zoning placement.Zoning) (*index.Map, err
 		return nil, err
 	}
 	if first.OHTTP = p.log.RestoredKeys; len(first.OHTTP.Keys) == 0 {
-		first.OHTTP.Keys = []index.OHTTPKey{{ID: 1, Set: p.cfg.Credentials}}
+		first.OHTTP.Keys = []index.OHTTPKey{{ID: 1, Set: string(p.cfg.Credentials)}}
 		p.log.FillRandom(first.OHTTP.Keys[0].Salt[:])
 	}
 	return first, nil

@@ -20,7 +20,7 @@ func rotation(s control.Status) []string {
 	}
 	retired := func(key index.OHTTPKey) bool {
 		return slices.ContainsFunc(s.Credentials, func(h auth.Holder) bool {
-			return !slices.Contains(h.Trusts, key.Set) && !slices.Contains(h.Trusts, auth.FirstSet)
+			return !slices.Contains(h.Trusts, auth.SetID(key.Set)) && !slices.Contains(h.Trusts, auth.FirstSet)
 		})
 	}
 	if s.Map != nil && slices.ContainsFunc(s.Map.OHTTP.Accepted(), retired) {
