@@ -58,6 +58,8 @@ name, value, unit and wrong to standard output.`,
 	flags.Var((*fraction)(&o.Cached), "cached", "share of its data that a node caches, such as 1/30, or 1 for all (default 1/7 for lookup-cold and the events)")
 	flags.Var((*fraction)(&o.PageShare), "page-share", "the page cache's part of that, if nodes take --cache-mib, which gets the rest (default 1/50)")
 	addPostsFlag(flags, &o.Posts)
+	flags.StringVar(&o.Archive, "archive", "", "give the cluster an archive at this `URL`, which must be empty; restore and --copying use a folder otherwise")
+	flags.BoolVar(&o.Copying, "copying", false, "in the lookup benchmarks: have the nodes copy their entries to the archive throughout")
 	flags.BoolVar(&o.Even, "even", false, "make the hot hashes all as popular, without a Zipf head")
 	flags.BoolVar(&o.ToNodes, "to-nodes", false, "send the gateways to the nodes even if there are fronts")
 	flags.StringVar(&o.Nginx, "nginx", "", "put nginx before the servers, on their cores, with the `file` deploy/nginx.conf")

@@ -76,6 +76,7 @@ var All = []Benchmark{
 	{Name: "failover", Unit: "ms", About: "worst one-second p99 while nodes are killed, frozen and slow, and a front, a zone and leaders are lost", fronts: 2, apps: mixed, cold: true, cores: 2 * coldCores, run: failover},
 	{Name: "no-catalog", Unit: "percent", About: "lookups not answered in time while every catalog member is down for 10 minutes, and a zone is killed and restarted", apps: mixed, cold: true, run: noCatalog},
 	{Name: "weak-group", Unit: "seconds", About: "until a removal or takedown shows while a group of four has lost two nodes; then all three", nodes: 12, fronts: 2, apps: mixed, cold: true, run: weakGroup},
+	{Name: "restore", Unit: "MiB a second for each node", About: "one group's disks are lost, then the catalog's, then all, and come back from the archive", nodes: 6, apps: mixed, cold: true, cores: serverCores, run: restore},
 	{Name: "regions", Unit: "ms", About: "worst 10-second p99 in any connected region, with zones 80 to 150 ms apart, and then one cut off", nodes: 6, fronts: 3, apps: mixed, cold: true, cores: 2 * coldCores, run: regions},
 	{Name: "neighbours", Unit: "ms", About: "p99 beside ill-behaved readers and the largest records, at half the held rate", apps: mixed, cold: true, run: neighbours},
 	{Name: "overload", Unit: "share of the held rate", About: "gateways' timely answers at three times their held rate, and apps' at twice and three times theirs", cores: overloadCores, run: overload},
@@ -142,6 +143,9 @@ type Options struct {
 	Apart bool
 	// KillWorkers kills the workers half way through the event of far-uploads, far-backlog or providers.
 	KillWorkers bool
+	// Archive is the URL of an empty place for the cluster's. Copying has the nodes copy their entries there while a rate is sought.
+	Archive string
+	Copying bool
 	// Idle leaves out the stream of advertisements that runs beside lookups.
 	Idle bool
 	// Duration is the length of a run that counts.
@@ -159,6 +163,8 @@ type Options struct {
 	oneThread bool
 	// pprof has each process serve its profiles even without Profiles.
 	pprof bool
+	// archived gives the cluster an archive, in a folder unless Archive names one.
+	archived bool
 	// outlast lets lookups outlast the catalog by outlastTerm, in a build that can.
 	outlast bool
 	// prepare, if set, may change each process before it first starts.

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -14,8 +15,9 @@ func lookup(ctx context.Context, r *rig) (float64, error) {
 	if err := r.startLoaded(ctx, synth.Config{}); err != nil {
 		return 0, err
 	}
+	stopCopying := r.keepCopying(ctx)
 	t, err := r.best(ctx, synth.MixOptions{}, r.firstRate())
-	if err != nil {
+	if err := errors.Join(err, stopCopying()); err != nil {
 		return 0, err
 	}
 	return r.perCore(t), r.countCandidates(ctx)

@@ -40,7 +40,8 @@ type subject struct {
 	// These are for our own.
 	cluster   *local.Cluster
 	binary    string
-	outlasts  bool // its catalog was given --outlast
+	archive   string // its URL, if it has one
+	outlasts  bool   // its catalog was given --outlast
 	balancers []int
 	scratch   string
 	undo      []func() // run once the cluster has stopped
@@ -87,12 +88,20 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 		}
 	}
 	s.binary, s.outlasts = o.Binary, o.outlast && local.HasFlag(ctx, o.Binary, auth.Catalog, "--outlast")
+	if s.archive = o.Archive; s.archive == "" && (o.archived || o.Copying) {
+		folder, err := filepath.Abs(filepath.Join(o.Dir, "archive"))
+		if err != nil {
+			return nil, err
+		}
+		s.archive = "file://" + folder
+	}
 	var prepareErr error
 	o.Log.Info("starting a cluster", "binary", o.Binary, "dir", o.Dir, "cores", cores)
 	ctx, cancel := context.WithTimeout(ctx, stalled)
 	defer cancel()
 	s.cluster, err = local.Start(ctx, local.Options{
 		Binary: o.Binary, Dir: o.Dir, Nodes: o.Nodes, Fronts: cmp.Or(*o.Fronts, local.NoFronts), TLS: !o.Plain, Format: o.Format, Cores: len(cores), Log: o.Log,
+		Archive: s.archive,
 		Prepare: func(p *local.Process) {
 			p.Argv = append([]string{"taskset", "-c", cores.String()}, p.Argv...)
 			if o.oneThread && p.Role == auth.Node {
@@ -106,6 +115,9 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 			}
 			if s.outlasts && p.Role == auth.Catalog {
 				p.SetFlags("--outlast", outlastTerm.String())
+			}
+			if o.archived && p.Role == auth.Catalog { // or a small index would come back from the members' log
+				p.SetFlags("--log-retention", "64")
 			}
 			if o.prepare != nil {
 				prepareErr = errors.Join(prepareErr, o.prepare(p))
