@@ -151,6 +151,8 @@ We first meant to give a live store the old runs and pages. That is wrong with s
 
 The archiver became a state machine on the loop, so that the simulation could run it. That found two faults. A new cluster's log does not start at position 0, so it could not be restored before its first copy; the founding entry is now marked. And empty nodes never asked a replaced node for the records, even if it was the last whole one.
 
+One run of `restore --quick --hashes 8000000` on SeaweedFS, on an overloaded machine, had no wrong answer. A group was back in 4.5 s, at 51 MiB/s a node, which was 51% of what bare reads got. The catalog took 48 s, and everything 9 s. With 35 s for `--outlast`, lookups stop before the catalog is back. A second reader found two losses by reading: the log was let in between archived pages of records, and a damaged slot that was dropped still counted as followed.
+
 Still open: when everything is lost, the workers' notes are not consulted about a detach that left no mark.
 
 ## Not built

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -90,7 +91,11 @@ func (r *rig) timed(name string, work func() error) error {
 func destroy(processes []*local.Process) (err error) {
 	each(processes, (*local.Process).Kill)
 	for _, p := range processes {
-		err = errors.Join(err, os.RemoveAll(p.Dir))
+		entries, readErr := os.ReadDir(p.Dir) // The folder stays, since the lab goes on measuring it.
+		err = errors.Join(err, readErr)
+		for _, entry := range entries {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(p.Dir, entry.Name())))
+		}
 	}
 	return err
 }

@@ -26,7 +26,10 @@ func ArchiveKeys(catalog *mesh.Credential) (keys []*archive.Key, err error) {
 func SnapshotArchive(ctx context.Context, client *control.Client, progress func(control.Snapshot) error) (s control.Snapshot, err error) {
 	for ; ; time.Sleep(2 * pollPeriod) {
 		from := s.From
-		if s, err = ledger.Promise(func(done func(control.Snapshot, error)) { client.SnapshotArchive(from, done) })(ctx); err != nil || s.Done {
+		s, err = ledger.Promise(func(done func(control.Snapshot, error)) { client.SnapshotArchive(from, done) })(ctx)
+		if errors.Is(err, control.ErrUnavailable) && from != 0 { // The next leader goes on with the copy.
+			s = control.Snapshot{From: from, Obstacle: err.Error()}
+		} else if err != nil || s.Done {
 			return s, err
 		}
 		if err := progress(s); err != nil {
