@@ -4,7 +4,7 @@ Most come from reading the code, and none is in CI. Those with a script are [the
 
 ## Lost content or wrong answers
 
-None is open.
+None has been shown and left open, beyond the README's. The sections below suspect some, from reading: a rebuild without a departed mirror's stretch, a panel that a rollback or an old backup forgets, and a forked archive.
 
 ## Waits and errors
 
@@ -20,8 +20,83 @@ None is open.
 - Behind nginx, a group that is down together with the catalog slows the others.
 - A member that takes under 0.8 MB/s copies the table again and again.
 - The lab's `group-minority` once failed on cold nodes beside a busy disk, and `remove` at the standard size under nice 10. Neither has repeated.
-- The chain generator is clean on 24 of the seeds 501 to 530. Worlds 510004, 511003 and 529003 show the known issue of an abandoned head. The other three are not traced. Each repeats with `test/finds/run chains/random-chains F=all ROUNDS=8 SEED=513 WORLD=513004`, where the seed is the world's first three digits.
-  - 513004: after a handover, `--forget` of two providers lists a difference, though the model has no turns.
-  - 501004: `--forget` of one provider waits for others to be named, in a world with a mirror and no fork.
-  - 502002: after `--forget`, the chain and the rebuild both wait at entries that answer 404. The generator may fail to skip them.
 - The generator's world 104000 once failed under earlier rules, and was never traced.
+
+## Rebuilds and the chain generator
+
+- The chain generator has not been clean on 30 seeds in a row. Of 25 finished seeds from 601 to 638, 18 were clean. Three wrong answers of rebuilds with several publishers were found and fixed, so more are likely. Seeds from 645 on are unused.
+  - Seeds 606 and 610: `catalog open` waits for ever at "the signed head is an old one". In world 606000 the home is stale, and only a mirror has applied the head at the new address, which `discover` does not count as known. 610 is not traced.
+  - World 634000: after a reindex, a cancelled rebuild and `accept-rollback`, a chain stays `in-progress` with no lag. Not traced.
+- A rebuild can still drop a stretch that only a departed mirror applied, if the publisher's chain is stuck and never recorded that head, or is no longer followed (from reading `ledger/borrowed.go`). A publisher whose only content is the pieces of a skipped advertisement has no place in the order of publishers.
+- A rebuild's comparison probably reports "other entries" for the pieces of a skipped advertisement, and so asks needlessly.
+- A relay other than Hushdex's that passes on response headers lets the index forge `Hushdex-Index-Ms`, and link one reader's lookups. Only the manual guards against it.
+
+## The panel and degraded groups
+
+- If every member is rolled back past a change of panels, and every node that knew the lost panel is cut off or has restarted, nothing waits for it (journal/panel.md, "What is left").
+- A restore from a backup that predates a raise of `--outlast`, with no later `--keep` file and members started without the flag, waits only for the old term.
+- `record/replace-wait-early` gives no verdict at d23fe32: its first copy, at 3 Mbit/s, takes over the 60 s that the set-up allows. It took 51 s at e970bc7, which has the panel and not the stored small contexts. So pages have probably grown.
+- **1,002 node processes never became healthy** on 9 to 18 busy cores (402 did). No panel stayed ready. Suspected loop: every node connects to each new seat, the seat starves and falls silent, and is replaced. Compare with f9691e9 on quiet cores, and consider a pause between panels.
+- `bench no-catalog` gave 1.81%. Most of it was a stall in seconds 505 to 531, whose cause is unchecked. Run it on quiet cores.
+- Once, 3 of 120 nodes did not pass a 2 s probe of `/ready`, 15 s after their zone restarted without the catalog. Two later runs did not show it.
+- A restore from the archive holds the log that is kept for degraded groups in memory (`catalog.Replay`): up to `--log-budget`.
+- Announces, and the progress steps of chains whose additions wait, use the quarter of the log's budget that is kept for removals.
+- A degraded group's repair is first only in getting spares. Its pages are paced as all others are, and `--replace-after` is no shorter.
+- A map that gives a group slots still waits for its majority, and all changes wait with it, until `group cancel`.
+
+## The archive
+
+- Every refilled node reads the whole archived log since the copy. Only `archive verify` rereads a finished copy, through the leader.
+- A node with part of its slots gives them up for a refill after reading only the copy's manifest.
+- A forked history of several segments in the store is noticed only at its end, after nodes have logged its changes; the leader then sees a contradiction.
+- No fixture pins the archive's format, which includes repair's page messages and index.Change.
+- The catalog-alone restore still waits 40 s, so with the default --outlast lookups stop meanwhile. An exact restore could wait about 5 s.
+
+## Small contexts
+
+- A conversion waits only for `Report.Full`, which a node sets only once it has spent its reserve for a new shard map (`health.adjustReserve`). It should wait while a disk is filling, without holding the catalog's sweep. From reading; no test. See journal/testing-small-contexts.md.
+- A node that replays a removal, after a restart or from an empty disk, answers `/metadata` for that context for 10 s again.
+- The simulation does not catch a refill that stores the log between archived pages of records, even with 300-byte pages. No test on real processes is known to refill from several pages of records.
+- Looking for a repeat still reads all of its key's entries in a file without inline records.
+- Admission, the disk reserve and quotas count a small context's entry as 28 bytes, though it stores up to 1 KiB more. So does the crowding quota: one provider may put about 80 MB in a bucket, where it was 2.4.
+- Entries for aliases (format `ipni`) are not counted by the crowding rules. A provider could search for context IDs that share a bucket.
+- Each renewal of a live context leaves an advertisement's row in the catalog for good (219 bytes).
+- Over 131,072 changes to *large* contexts in one step, as a rebuild's swap makes, still cost gateways their copies.
+- Contexts from f9691e9 are judged by their hashes with repeats, so one that was often advertised again stays large until a rebuild.
+- A changed limit does not reach the draft of a rebuild that is under way.
+- A refresh (reset, deletion, reindex) of a provider with 100 million contexts takes hours, and orders wait for it before they report success. A sweep of 2 billion rows takes over 11 days.
+- `uploads` is missed: 765 to 845 µs against 822 to 843 (journal/cost-of-an-upload.md). `contexts` had 0.58 of 0.8 at a sixteenth of its size on a busy machine. Neither was run at 20 million, and "twice the groups halve a node's disk" was not run.
+- A conversion pauses only once a full group has spent its reserve, so it can fill a disk.
+- Status does not show a conversion; only `catalog small-contexts` does.
+- A small context's bit stays set when its provider is removed whole, as in a rebuild: 12 MB on each node for 100 million.
+- A node keeps every override for as long as it lacks any slot. Nothing slows a provider that renews faster than merges take overrides away.
+- The three days that a few overrides may wait are counted from the node's start, so a node that restarts more often keeps them (under 1/256 of its store at rest).
+- A merge reads an override from disk for each entry of its context, also where an earlier merge has already written it.
+- A bucket with any inline record misses the scan's quickest path, which costs about 0.45 µs a lookup with 1.4% of entries small.
+
+## Fetching
+
+- Sampled heads live only in the worker. After its death, a publisher that announces seldom has stretches as long as the gap between two announces, which are walked one round trip at a time.
+- Lists of rejected advertisements (`fetchListed`) and a rebuild's `leadsThrough` use no batches.
+- The simulation's followers have no Shortcuts, so only chain/ahead_test.go and real processes cover package `ahead`.
+- What is published while no worker is up (or in the 2 s before a takeover) is one serial stretch: 24 s of walk for each second at 300/s and 80 ms. So `far-uploads --kill-workers` probably cannot meet 10 s. Storing sampled heads in the ledger would shorten the rest of the recovery.
+- While lookups suffer, the throttle's floor is about 890 advertisements a second for each worker, below far-uploads' 2,000 on two workers. Consider a lower `adWork` once the catalog is cheaper.
+- `providers` fills 6 cores for its first second (p99 74 ms in that second at best). Pacing announces or new chains needs a quiet machine to judge.
+- The reported double fetch of small advertisements was not reproduced on f9691e9 or now.
+- A falling-behind provider, even a stranger's on an open index, makes `hushdex status` unhealthy, which scripts for rolling restarts wait on.
+- `hushdex status`, `provider list` and `provider allow/deny` still list all chains on the leader's query queues, which workers share.
+
+## The read path
+
+- `lookup-cold`'s tail is the kernel's sharing of cores (journal/cold-rounds.md). Catalog and workers at nice 4 took about 28% off p90 in two runs; whether that starves ingestion is unchecked.
+- With 16 cold lookups in a request, one core on a memory disk took 12.9 µs a lookup against f9691e9's 8.5, in one noisy run each. Buckets with a small context leave the scan's fast path. A quick `lookup` at a fixed rate cost the same as f9691e9; its held rate is unchecked.
+- Once, after an overload in a prototype of the rounds, 7% of lookups (about one node's apps) were forwarded for over 10 s. Not reproduced in four tries. Suspect a request to the own disk that is never answered, which leaves `awaitedSince` set for good.
+- A cold lookup is still scanned twice, though the first scan now stops at the missing block. The Go client still allocates for each lookup.
+- Askers connect ahead only to groups that own no shard. A former owner that never forwarded has no streams to its successor.
+- Thousands of connections that repeat a refused request at once keep each other late, and get almost no answers (22 a second; 620 at f9691e9). See journal/overload-by-apps.md.
+- In `neighbours`, honest readers of the deep bucket have a p99 of 590 to 1,900 ms, against 176 at f9691e9, and the deep readers get a third as many answers. With the new connections but before small contexts and store format 4 it was 197 ms. Suspect: that bucket's records now lie with its entries. Not bisected.
+- In `neighbours` a node has 150 to 220 MB of live heap and marks for 200 to 600 ms. What is live is unknown. One run refused 0.2% on an overloaded machine, and one on a store that had just been migrated, beside CI, refused 35%.
+- A front finishes each node's answers on that stream's one goroutine. Before three nodes it probably cannot use more than four or five cores. Only 1 and 3 were measured.
+- With one core there is one loop, and no relief for it. A job that blocks in a system call, such as `io_submit` on a hung disk, silences the whole listener, `/health` too.
+- `lookup-apps` loses its rate at 80% of the cores, to the run queue. In the migrated cluster the catalog took 0.3 to 0.45 cores, against 0.22 at f9691e9.
+- With zones far apart, lookups are late and leave their zone [only during ingestion](nearness.md). Lookups in doubt, and distant nodes that lose their lease, are the suspects.
