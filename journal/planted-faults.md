@@ -57,3 +57,7 @@ Counting the lookups that were refused at first does neither: a stall of any len
 The tests of front, route and admission were not mended, since that code is being replaced. What its new tests must do:
 check the bucket and not only the status, give every upper bound a lower one, compare with the truth and not only with a twin, and show
 that the server really consults its admission.
+
+## One that random faults stopped finding
+
+Since the panel, 8 minutes of random seeds did not catch "doubt only what differs at the two ends". It needs a publication between an addition and its removal that one fetch has brought together, and a lookup of that key just then. We did not find out why that has become rarer. A test of the node alone now catches it every time.

@@ -60,7 +60,7 @@ var shortcuts = []shortcut{
 	wrongAnswer("answer without asking when in doubt", "node/replica/reading.go",
 		"if d.TouchesAnswer(r, buf.Matches) ||", "if"),
 	wrongAnswer("not doubt a hidden provider that is being allowed", "node/replica/reading.go", " || d.TouchesProviders(buf.Hidden)", ""),
-	wrongAnswer("doubt only what differs at the two ends", "node/replica/follow/log.go",
+	{"doubt only what differs at the two ends", "node/replica/follow/log.go",
 		"touched = append(touched, s.touched)", `
 		var net []index.Change
 		for _, c := range s.Changes {
@@ -79,7 +79,7 @@ var shortcuts = []shortcut{
 			}
 			net = append(net, c)
 		}
-		touched = append(touched, changeset.New(net))`),
+		touched = append(touched, changeset.New(net))`, "../node/replica", "AddedAndRemovedAgain", "is not in doubt"},
 	{"pass a denial on to a holder of the records", "node/scan/denial.go", "return r.ValueSize == 0", "return false", ".", "AnswersThatName", "WRONG ANSWER"},
 	wrongAnswer("answer without a lease", "node/replica/access.go",
 		"reading.unbounded = now >= limits.HeldUntil", "reading.unbounded = limits.HeldUntil == 0"),

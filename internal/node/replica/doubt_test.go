@@ -1,0 +1,31 @@
+package replica_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica"
+	"github.com/hushdex/hushdex/internal/node/replica/replicatest"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/node/store/storetest"
+)
+
+// The key is absent before and after the pending changes, but the position between them may be the published one.
+func TestAKeyThatIsAddedAndRemovedAgainIsInDoubt(t *testing.T) {
+	c := replicatest.New(t, index.Compact)
+	n, key := c.Start(replicatest.Owner), index.Key{1}
+	c.Publish(index.Change{Providers: []index.Provider{{Number: 1, Sealed: []byte("provider")}}})
+	c.Commit(index.Change{
+		Contexts: []index.Context{{Generation: 1, Provider: 1, Class: 1, Sealed: []byte("context")}},
+		Runs:     []index.Run{storetest.MakeRun(1, 16, []index.Key{key})},
+	}, index.Change{Removed: []index.Generation{1}})
+	reading, err := n.Begin()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reading.Release()
+	if _, err := reading.Scan(index.Exact(key), store.Limit{Matches: 10, Skipped: 10}, new(store.Buffer)); !errors.Is(err, replica.ErrInDoubt) {
+		t.Errorf("the key is not in doubt: %v", err)
+	}
+}
