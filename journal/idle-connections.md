@@ -63,6 +63,8 @@ Instead the loop runs the same blocking code. Only the first read of a request d
 
 **Twice f9691e9 is missed.** With all servers on 3 cores and the generator on 3, during ingestion, searches in turn held 13,700 and 14,600 a second with f9691e9, and 18,000 and 24,000 with 1237b4f. That build has other work on the read path too. One search with browsers held 12,900, although at 16,000 a second they then cost a front 63 µs against the apps' 60 and 65, at a p99 of 19 ms. So these searches mostly show the machine's luck. They were lost with 2.3 to 2.6 of the cores busy, to the run queue of 19 processes.
 
+On 6 cores at 64,000 a second, with a generator that was short of CPU, fronts took 45 and 46 µs a lookup against 57 and 55, and for browsers 46 against 60. But nodes took 19 against 15 for apps, which the races above do not explain.
+
 A front with one core of its own, kept full by 400 requests on 5,000 connections, answered 31,600 a second against 27,100. With three, the nodes and the load set the rate at about 50,000, and it took 33 µs for each against 48. So its cost no longer grows from one core to three. More were not measured. Each node's answers are still finished on that stream's one goroutine, which is two thirds of the work, so a front before only three nodes probably stops at four or five cores.
 
 A front's 50 µs on the shared cores, with the loops and before the last three changes:

@@ -6,25 +6,26 @@ At three times the rate that apps hold, almost nothing was answered in time. [We
 
 A crowd is refused only while about 64 requests wait, since refusing fewer frees nothing. But a backlog sits in the sockets, and comes into the queue in parts of 100 or so. The last 64 of every part were served. That took what the refusals left of the cores, so the backlog never drained.
 
-## What was changed
+## What was tried
 
 1. Once a crowd is being refused, all its late jobs are. Only those that wait with many others begin or prolong that.
-2. It ends 1.5 s after the last of those, in place of 250 ms. Apps that wait for one node send nothing to the others, which then stopped refusing, and let a new backlog grow for 1.5 s.
+2. It ends 1.5 s after the last of those, in place of 250 ms. Apps that wait for one node send nothing to the others, which then stopped refusing, and let a new backlog grow for 1.5 s. **This was taken out again.** The simulation holds that a backlog which follows a lull of half a second is served, and caught it refusing one. 1237b4f has it.
 
 Three cold nodes on 2 cores of a very busy machine, with 2^23 hashes. Cells are timely answers as a share of the given rate, and in brackets the percent of the rest that was refused within 100 ms after the first 2 s. Each is one run. No answer was wrong.
 
 | Given rate, and seconds | Build | Twice | Three times |
 |---|---|---|---|
 | 17,100, which that first build held; 8 | [The loops](idle-connections.md) alone | 0.65 (53) | 0.02 (0) |
-| | **Both changes** | 1.01 (84) | 0.73 (41) |
+| | Both changes | 1.01 (84) | 0.73 (41) |
 | 15,000; 10 | f9691e9 | 0.28 (55) | 0.02 (3) |
-| | 1237b4f with only the first | 0.77 (42) | 1.20 (54) |
-| | **1237b4f** | 1.04 (85) | 1.10 (71) |
+| | **1237b4f with only the first, as kept** | 0.77 (42) | 1.20 (54) |
+| | With 460 ms | 0.78 (65) | 1.26 (50) |
+| | 1237b4f | 1.04 (85) | 1.10 (71) |
 | | The same with browsers | 0.86 (62) | 0.66 (94) |
 
 Gateways that offered 270,000 a second got 131,000 in time, and 77% of the rest was refused promptly. The generator did not keep up. They had held 40,000 and lost 120,000 narrowly, so that is probably over 0.9 of their held rate, which we did not find.
 
-**The shares are met, and 99% of prompt refusals is not.** From the fifth second on, under 30 answers a second were late. Nothing is refused for the first 1.5 s, and what has gathered by then takes up to 2 s more to refuse. Refusing sooner would refuse the burst after a reader's pause too: with one request on each connection, the two look alike for a second.
+**The shares are met, and 99% of prompt refusals is not.** With both changes, from the fifth second on under 30 answers a second were late. Nothing is refused for the first 1.5 s, and what has gathered by then takes up to 2 s more to refuse. Refusing sooner would refuse the burst after a reader's pause too: with one request on each connection, the two look alike for a second.
 
 ## Readers that ask again at once
 

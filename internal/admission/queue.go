@@ -20,8 +20,6 @@ const (
 	Patience = 1500 * time.Millisecond
 	// calm is the time without a refusal that ends an overload.
 	calm = 250 * time.Millisecond
-	// crowdCalm is the same for many readers together at the CPU. Those with one request at a time fall silent while another server keeps them waiting.
-	crowdCalm = Patience
 	// majority bounds the count of late readers less timely ones, so that it follows a change within so many requests.
 	majority = 64
 	// Jobs that cost less than worthRefusing in all, or about 64 requests, are late for another reason, such as a storm of handshakes.
@@ -266,15 +264,12 @@ func (q *Queue) judge(r Resource, j *Job, now time.Time) (_ Verdict, late bool) 
 		return Expired, late
 	}
 	for reader := j.Reader; late && !j.Patient && reader != nil; reader = q.parent(reader) {
-		s, lull := &reader.shares[r], calm
+		s := &reader.shares[r]
 		shedding := now.Before(s.sheddingUntil)
-		if reader != j.Reader && r == CPU {
-			lull = crowdCalm
-		}
 		// A backlog comes out of the sockets in parts. The last of each are refused too, but do not prolong the overload.
 		relieves := reader == j.Reader || len(s.waiting.readers) >= fewReaders && (r != CPU || q.refusable >= worthRefusing)
 		if relieves && (shedding || !s.lateSince.IsZero() && now.Sub(s.lateSince) > Patience) {
-			s.sheddingUntil, shedding = now.Add(lull), true
+			s.sheddingUntil, shedding = now.Add(calm), true
 		}
 		if shedding {
 			return Shed, late

@@ -222,7 +222,7 @@ func TestACrowdsBacklogIsRefusedToTheLastOfEachPart(t *testing.T) {
 	if part(); len(d.served) > 0 {
 		t.Errorf("%d late lookups were served in an overload", len(d.served))
 	}
-	d.now = d.now.Add(crowdCalm)
+	d.now = d.now.Add(2 * calm)
 	clear(d.refused)
 	if part(); len(d.refused) > 0 {
 		t.Errorf("%d of a later burst were refused", len(d.refused))
