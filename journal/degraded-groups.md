@@ -41,3 +41,7 @@ The doubt about what an earlier leader may have published has no such exception.
 - If no node holds a lease and over half of the groups lack a majority, a new leader lets nobody answer. One group was enough.
 - A group whose disks all take nothing for 10 s stops answering. It answered on, and stopped every change.
 - Members need 8 GiB more disk. A restore from the archive holds the kept log in memory.
+
+## On real processes
+
+In one run of `bench weak-group`, with its full 5-minute phases on 2^20 hashes, removals and takedowns showed within 2.81 s with two nodes down, and 2.76 s with three. No answer was wrong. The machine was overloaded, and some lookups were refused late in the first of those phases.

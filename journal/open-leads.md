@@ -43,6 +43,8 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - Announces, and the progress steps of chains whose additions wait, use the quarter of the log's budget that is kept for removals.
 - A degraded group's repair is first only in getting spares. Its pages are paced as all others are, and `--replace-after` is no shorter.
 - A map that gives a group slots still waits for its majority, and all changes wait with it, until `group cancel`.
+- `weak-group` is not yet in docs/performance.md or the journal. One run at 460ae82 on a busy machine (`--hashes 1048576 --contexts 20000 --rate 5000`) gave 2.81 s with two nodes down and 2.76 s with three, and no wrong answer. Some lookups were refused as overloaded in the last 20 s or so with two down. Repeat it on a quiet machine.
+- The planted fault "doubt only what differs at the two ends" was not caught within 8 minutes on a busy machine.
 
 ## The archive
 
@@ -99,4 +101,6 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - A front finishes each node's answers on that stream's one goroutine. Before three nodes it probably cannot use more than four or five cores. Only 1 and 3 were measured.
 - With one core there is one loop, and no relief for it. A job that blocks in a system call, such as `io_submit` on a hung disk, silences the whole listener, `/health` too.
 - `lookup-apps` loses its rate at 80% of the cores, to the run queue. In the migrated cluster the catalog took 0.3 to 0.45 cores, against 0.22 at f9691e9.
+- In `lookup-apps` at 64,000 a second, nodes take 19 µs a lookup against 15 at f9691e9, which eats a third of the fronts' gain. Not bisected; the loops alone saved nodes 5%.
+- At twice the held rate from apps, nodes start and stop refusing. A lull of 1.5 s cured it (1237b4f), but broke the simulation's check of bursts.
 - With zones far apart, lookups are late and leave their zone [only during ingestion](nearness.md). Lookups in doubt, and distant nodes that lose their lease, are the suspects.
