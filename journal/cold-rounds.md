@@ -94,3 +94,16 @@ We planted faults to check [the causes of slow seconds](steady-measurements.md).
 | One node's reads throttled; forced collections | No second was slow. |
 
 Stalls of the shared disk, which we did not plant, were mostly named `disk`. `collector` is named whenever a long collection ends in a slow second, also where the backlog came first and filled the heap.
+
+## On an idle machine
+
+`lookup-cold --quick`, with 6fe2702 and f9691e9 in turn, each with its own lab, on 32 cores that ran nothing else. Cells are lookups held a second per core, in the order of the runs. No answer was wrong.
+
+| | 6fe2702 | f9691e9 | Ratio of the medians |
+|---|---|---|---|
+| A new cluster for each run | 19,951; 16,777; 21,184 | 7,054; 19,426; 16,335 | 1.22 |
+| One `--dir` for each program, so the second and third runs reopen it | 15,385; 10,680; 5,323 | 16,335; 19,426; 13,850 | **0.65** |
+
+At about 39,000 a second, the nodes took 38 µs a lookup against 43. The new code leaves a tenth of the two cores idle at its held rate, where f9691e9 leaves 2%.
+
+The second row is not explained. Its worst run took 1.08 reads and 3.4 kB from the disk for a lookup, where all others took about 0.7 and 1.2. The new program's data also grew from 399 to 455 MiB over the three runs, and the old one's from 359 to 403.

@@ -43,8 +43,7 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - Announces, and the progress steps of chains whose additions wait, use the quarter of the log's budget that is kept for removals.
 - A degraded group's repair is first only in getting spares. Its pages are paced as all others are, and `--replace-after` is no shorter.
 - A map that gives a group slots still waits for its majority, and all changes wait with it, until `group cancel`.
-- `weak-group` is not yet in docs/performance.md or the journal. One run at 460ae82 on a busy machine (`--hashes 1048576 --contexts 20000 --rate 5000`) gave 2.81 s with two nodes down and 2.76 s with three, and no wrong answer. Some lookups were refused as overloaded in the last 20 s or so with two down. Repeat it on a quiet machine.
-- The planted fault "doubt only what differs at the two ends" was not caught within 8 minutes on a busy machine.
+- 1,002 node processes on one overloaded machine never became healthy, where 402 did. Every node connects to each new seat, which may starve it and have it replaced again.
 
 ## The archive
 
@@ -90,6 +89,7 @@ None has been shown and left open, beyond the README's. The sections below suspe
 
 ## The read path
 
+- `lookup-cold` [held far less on reopened folders](cold-rounds.md#on-an-idle-machine) than f9691e9 did. The cause is unknown.
 - `lookup-cold`'s tail is the kernel's sharing of cores (journal/cold-rounds.md). Catalog and workers at nice 4 took about 28% off p90 in two runs; whether that starves ingestion is unchecked.
 - With 16 cold lookups in a request, one core on a memory disk took 12.9 µs a lookup against f9691e9's 8.5, in one noisy run each. Buckets with a small context leave the scan's fast path. A quick `lookup` at a fixed rate cost the same as f9691e9; its held rate is unchecked.
 - Once, after an overload in a prototype of the rounds, 7% of lookups (about one node's apps) were forwarded for over 10 s. Not reproduced in four tries. Suspect a request to the own disk that is never answered, which leaves `awaitedSince` set for good.
