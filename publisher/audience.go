@@ -17,7 +17,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/publisher/internal/pack"
+	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
 // An index reads a chain from its start, so it gets whatever was published to any other. The
@@ -306,5 +306,5 @@ func (c *chain) saveAudience(a audience) error {
 	if err != nil {
 		return err
 	}
-	return pack.WriteFile(filepath.Join(c.dir, audienceFile), append(data, '\n'))
+	return wal.WriteFile(filepath.Join(c.dir, audienceFile), append(data, '\n'))
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/platform/wal"
 	"github.com/hushdex/hushdex/publisher/internal/pack"
 )
 
@@ -98,7 +99,7 @@ func (f *folder) headPath() string { return filepath.Join(f.dir, "head") }
 func (f *folder) blockPath(id cid.Cid) string { return filepath.Join(f.dir, id.String()) }
 
 func (f *folder) setHead(head cid.Cid) error {
-	return pack.WriteFile(f.headPath(), []byte(head.String()+"\n"))
+	return wal.WriteFile(f.headPath(), []byte(head.String()+"\n"))
 }
 
 // lock keeps others from moving the head.
@@ -150,7 +151,7 @@ func (f *folder) put(b block) error {
 	} else if packed {
 		return f.pack(nil, []block{b})
 	}
-	return pack.WriteFile(f.blockPath(b.id), b.data)
+	return wal.WriteFile(f.blockPath(b.id), b.data)
 }
 
 func (f *folder) pack(state []byte, blocks []block) error {
@@ -179,7 +180,7 @@ func (f *folder) advance(chunks, ads []block, quiet bool) error {
 	if err := f.pack(next.encode(), append(chunks, ads...)); err != nil || packed {
 		return err
 	}
-	return pack.WriteFile(f.headPath(), []byte(packedHead+"\n"))
+	return wal.WriteFile(f.headPath(), []byte(packedHead+"\n"))
 }
 
 func (f *folder) advanceInFiles(before cid.Cid, chunks, ads []block) (err error) {
@@ -196,7 +197,7 @@ func (f *folder) advanceInFiles(before cid.Cid, chunks, ads []block) (err error)
 		}
 	}()
 	for _, b := range append(chunks, ads...) {
-		if err := pack.WriteFile(f.blockPath(b.id), b.data); err != nil {
+		if err := wal.WriteFile(f.blockPath(b.id), b.data); err != nil {
 			return err
 		}
 	}

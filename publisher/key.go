@@ -16,7 +16,6 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/platform/wal"
-	"github.com/hushdex/hushdex/publisher/internal/pack"
 )
 
 // ReadKey reads a libp2p private key in its protobuf encoding, or from a Kubo node's config file.
@@ -58,7 +57,7 @@ func ownKey(dir string) (crypto.PrivKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return key, pack.WriteFile(path, data)
+	return key, wal.WriteFile(path, data)
 }
 
 // FolderKey returns the key that dir keeps, which it makes the first time, and the other providers

@@ -23,6 +23,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/outside"
 )
 
 // Config describes a Publisher.
@@ -67,7 +69,7 @@ func Open(cfg Config) (*Publisher, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the ingest URL: %w", err)
 	}
-	base, err := parseURL(cfg.URL)
+	base, err := outside.HTTPURL(cfg.URL)
 	if err != nil {
 		return nil, fmt.Errorf("the publisher's URL: %w", err)
 	}
@@ -90,17 +92,9 @@ func Open(cfg Config) (*Publisher, error) {
 	return p, nil
 }
 
-func parseURL(text string) (*url.URL, error) {
-	u, err := url.Parse(text)
-	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, fmt.Errorf("%q is not an http or https URL", text)
-	}
-	return u, nil
-}
-
 // NewIndex returns the index at an ingest URL. That may end in the announce endpoint, which other publishers are configured with.
 func NewIndex(ingest string) (Index, error) {
-	u, err := parseURL(ingest)
+	u, err := outside.HTTPURL(ingest)
 	if err == nil {
 		u.Path = strings.TrimSuffix(strings.TrimSuffix(u.Path, "/ingest/announce"), "/announce")
 	}

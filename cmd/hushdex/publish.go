@@ -17,6 +17,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/internal/outside"
 	"github.com/hushdex/hushdex/internal/platform/cli"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/tools/publish"
@@ -237,9 +238,9 @@ func (f *publishFlags) refuseDisclosure(cmd *cobra.Command, index publisher.Inde
 }
 
 func parseHTTPURL(flag, text string) (*url.URL, error) {
-	u, err := url.Parse(text)
-	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, fmt.Errorf("%s: %q is not an http or https URL", flag, text)
+	u, err := outside.HTTPURL(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", flag, err)
 	}
 	return u, nil
 }

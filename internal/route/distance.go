@@ -1,9 +1,6 @@
 package route
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // A busy target's delay passes, so the router forgets it and lets lookups return. A distant target's does not, and
 // each lookup that returned would be late. So a target that has not answered quickly even once is left until a probe does.
@@ -29,7 +26,7 @@ func (d *distance) measure(took, now time.Duration) {
 	if took = max(took, 1); now-d.since >= distancePeriod {
 		*d = distance{took, d.least, now}
 	}
-	d.least = min(cmp.Or(d.least, took), took)
+	d.least = min(d.least, took)
 }
 
 // far returns the distance if that is great, and otherwise 0.

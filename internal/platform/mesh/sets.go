@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/renameio/v2"
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/wal"
@@ -130,10 +129,7 @@ func (all sets) writeFiles(dir string, role auth.Role, names ...string) error {
 		return err
 	}
 	for _, name := range names {
-		if err := renameio.WriteFile(filepath.Join(folder, name), files[name], 0o600, renameio.WithTempDir(folder)); err != nil {
-			return err
-		}
-		if err := wal.SyncDir(vfs.Default, folder); err != nil {
+		if err := wal.WriteFile(filepath.Join(folder, name), files[name]); err != nil {
 			return err
 		}
 	}

@@ -16,7 +16,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
 
 	"github.com/hushdex/hushdex/internal/platform/wal"
 )
@@ -259,11 +258,11 @@ func (s *Store) Append(state []byte, blocks []Block) error {
 
 func (s *Store) startPack(record []byte) error {
 	if s.last.number > 0 {
-		if err := WriteFile(s.path(indexName, s.last.number), encodeIndex(s.last.places)); err != nil {
+		if err := wal.WriteFile(s.path(indexName, s.last.number), encodeIndex(s.last.places)); err != nil {
 			return err
 		}
 	}
-	if err := WriteFile(s.path(packName, s.last.number+1), append([]byte(fileHeader), record...)); err != nil {
+	if err := wal.WriteFile(s.path(packName, s.last.number+1), append([]byte(fileHeader), record...)); err != nil {
 		return err
 	}
 	return s.catchUp()
@@ -286,13 +285,4 @@ func writeAt(path string, offset int64, data []byte) error {
 		return errors.Join(err, file.Truncate(offset))
 	}
 	return nil
-}
-
-// WriteFile replaces a file, atomically and durably.
-func WriteFile(path string, data []byte) error {
-	dir := filepath.Dir(path)
-	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(dir)); err != nil {
-		return err
-	}
-	return wal.SyncDir(vfs.Default, dir)
 }
