@@ -1,6 +1,6 @@
 # Whose word counts for a publisher
 
-IPNI signs heads and advertisements, but neither announces nor errors, and a head has no date. A stranger can relay all that a publisher serves, even sooner than the worker asks for it. [The manual](../docs/ingestion.md#whose-word-counts) has the rule.
+IPNI signs heads and advertisements, but neither announces nor errors, and a head has no date. A stranger can relay all that a publisher serves, even sooner than the worker asks for it. [The manual](../docs/ingestion.md#trusted-addresses) has the rule.
 
 **Options that failed, on paper.**
 

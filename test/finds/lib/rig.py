@@ -424,7 +424,7 @@ class Cluster:
         return counts
 
     def restore(self, backup, *flags):
-        """Steps 1 to 3 of docs/catalog.md, "Backup and restore"."""
+        """Steps 1 to 4 of docs/catalog.md, "Backup and restore"."""
         self.stop(self.nodes + self.fronts)
         self.stop(self.members)
         for p in self.members + (self.nodes + self.fronts if "--reindex" in flags else []):

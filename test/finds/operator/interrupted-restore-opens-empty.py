@@ -2,7 +2,7 @@
 """An interrupted `catalog restore` leaves a folder that a second run calls "a catalog", and that a member takes for empty.
 
 The restore is ended by SIGHUP, as when its terminal is lost. Run again, it says that the folder "already holds a
-catalog". With steps 3 and 4 of docs/catalog.md the members then found a new, empty index: `catalog open` succeeds,
+catalog". With steps 3 to 5 of docs/catalog.md the members then found a new, empty index: `catalog open` succeeds,
 status says Healthy, and all content reads as "nobody has it". HOW=wrong-dir gives a whole restore another --dir
 than the member's, with the same end. CONTROL=1 leaves out the signal."""
 
