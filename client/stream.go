@@ -1,10 +1,7 @@
 package client
 
 import (
-	"crypto/tls"
 	"math"
-	"net"
-	"net/http"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/proto/lookup"
@@ -30,27 +27,16 @@ func (c *Client) connect() {
 			c.streams.Send(r)
 		}
 	}})
+	dialer, dials := stream.DialerOf(c.options.Transport)
 	config := stream.Config[lookup.Query, *records.Version]{
-		User: streamUser{c}, Router: c.router, Dial: new(net.Dialer).DialContext, TLS: new(tls.Config), Silence: serverSilence, LastStatus: lookup.Later,
+		User: streamUser{c}, Router: c.router, Dial: dialer.Dial, Proxy: dialer.Proxy, TLS: dialer.TLS, Silence: serverSilence, LastStatus: lookup.Later,
 		Fallback: true, Admit: c.admit, Opened: c.noteMark, Watermark: &c.watermark,
 	}
 	c.requests.Store(math.MaxInt64)
-	if t, ok := c.options.Transport.(*http.Transport); ok && !dialsOtherwise(t) {
+	if dials {
 		c.requests.Store(streamsFrom)
-		config.Proxy = t.Proxy
-		if t.DialContext != nil {
-			config.Dial = t.DialContext
-		}
-		if t = t.Clone(); t.TLSClientConfig != nil { // a clone, since the transport sets its own up on first use
-			config.TLS, t.TLSClientConfig.NextProtos = t.TLSClientConfig, nil
-		}
 	}
 	c.streams = stream.NewPool(config)
-}
-
-// dialsOtherwise reports whether t makes connections in a way that a stream would go round, such as through Tor.
-func dialsOtherwise(t *http.Transport) bool {
-	return t.DialTLSContext != nil || t.DialTLS != nil || t.Dial != nil && t.DialContext == nil //nolint:staticcheck // deprecated, and still honoured
 }
 
 // A streamUser is a client as its streams see it.

@@ -13,9 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gorilla/websocket"
-
-	"github.com/hushdex/hushdex/internal/platform/socket"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/route"
 )
@@ -251,8 +248,6 @@ func (l *link[Q, K]) unreachable(cause error) error {
 	return fmt.Errorf("%w: %s: %s", route.ErrUnavailable, l.target.Addr, cause.Error())
 }
 
-var writeBuffers sync.Pool
-
 // dial returns a conn also with an error.
 func (l *link[Q, K]) dial() (*conn[Q, K], error) {
 	config := &l.pool.config
@@ -260,29 +255,12 @@ func (l *link[Q, K]) dial() (*conn[Q, K], error) {
 	deadline := time.Now().Add(dialTimeout)
 	ctx, cancel := context.WithDeadline(l.pool.life, deadline)
 	defer cancel()
-	stop := func() bool { return true }
-	dialer := websocket.Dialer{
-		Proxy: config.Proxy, TLSClientConfig: config.TLS, ReadBufferSize: 1 << 10, WriteBufferSize: 16 << 10, WriteBufferPool: &writeBuffers,
-		NetDialContext: func(_ context.Context, network, addr string) (net.Conn, error) {
-			raw, err := config.Dial(ctx, network, addr)
-			if err != nil {
-				return nil, err
-			}
-			c.socket = socket.New(raw)
-			c.socket.Adopt(c)
-			stop = context.AfterFunc(ctx, c.socket.Abort)
-			return c.socket, nil
-		},
-	}
 	asked := time.Now()
-	ws, response, err := dialer.DialContext(ctx, "ws"+l.target.Addr[len("http"):]+lookup.StreamPath, http.Header{"User-Agent": {""}})
-	if response != nil {
-		response.Body.Close()
-		c.unready = response.StatusCode == http.StatusServiceUnavailable
-	}
+	o, stop, err := Dialer{config.Dial, config.Proxy, config.TLS}.open(ctx, l.target.Addr+lookup.StreamPath, c, 1<<10)
+	c.socket, c.unready = o.socket, o.status == http.StatusServiceUnavailable
 	if err == nil {
-		ws.SetReadLimit(lookup.MaxFrameSize + 2*lookup.StreamOverhead)
-		c.ws, c.cluster = ws, response.Header.Get(lookup.ClusterHeader)
+		o.ws.SetReadLimit(lookup.MaxFrameSize + 2*lookup.StreamOverhead)
+		c.ws, c.cluster = o.ws, o.header.Get(lookup.ClusterHeader)
 		if config.Opened != nil {
 			config.Opened(l.target.Addr, c.cluster, asked)
 		}
