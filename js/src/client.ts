@@ -7,6 +7,7 @@ import { Lag } from './lag.js'
 import { type Layout, fetchLayout, markOf } from './layout.js'
 import { type ProviderRecord, keyOf, open } from './open.js'
 import { type Pin, parsePin } from './pin.js'
+import { Preference } from './preference.js'
 import {
   type Bucket, type Query, decodeResponse, encodeRequest, keyBits, lookupPath, lookupType, maxResponseSize, queryFor,
 } from './protocol.js'
@@ -91,8 +92,7 @@ export class Hushdex {
   readonly #limiter = new Limiter(maxUnderWay)
   readonly #underWay = new Set<AbortController>()
   #closed = false
-  /** The place in `#urls` of the one to ask first. */
-  #preferred = 0
+  readonly #preference: Preference
   /** The index's size, if an answer has corrected the layout's. */
   #keys: number | undefined
   readonly #layoutKeys = new Cached(async () => ({ value: await this.#timed((signal) => this.#fetchKeys(signal)), expires: Infinity }))
@@ -125,7 +125,7 @@ export class Hushdex {
     this.#exact = options.exact ?? false
     this.#allContexts = options.allContexts ?? false
     this.#fetch = options.fetch ?? ((url, init) => fetch(url, init))
-    this.#preferred = Math.floor(Math.random() * this.#urls.length)
+    this.#preference = new Preference(this.#urls.length, (place) => this.#timed((signal) => this.#probe(this.#urls[place] ?? '', signal)))
     if (relay !== undefined) {
       this.#relayPin = new Cached(() => this.#timed((signal) => this.#retries.run(() => fetchPin(this.#fetch, relay, signal), signal)))
     } else if (this.#urls.length > 1) {
@@ -231,11 +231,15 @@ export class Hushdex {
         return this.#bucketOf(relay, await relayed(this.#fetch, relay, pin, lookup, signal, this.#relayLink.watch(heard)))
       }, signal, since)
     }
-    return this.#anyURL(async (url, heard) => {
+    return this.#anyURL(async (url, heard, place) => {
       await this.#alternation.settle(url)
       const init = { method: 'POST', body: lookup, signal, ...(this.#alternation.doubts(url) && { headers: closing }) }
       const asked = performance.now()
-      const reply = await request(this.#fetch, url + lookupPath, init, maxResponseSize, this.#noting(whileInTime(heard, end)))
+      const noting = this.#noting(whileInTime(heard, end))
+      const reply = await this.#preference.watch(place, (begun) => request(this.#fetch, url + lookupPath, init, maxResponseSize, (...arrived) => {
+        begun()
+        noting(...arrived)
+      }))
       // The next try shows whether a lone URL has moved, or answers for two indexes in turn.
       if (this.#alternation.note(url, markOf(reply), asked) && this.#sameIndex === undefined) {
         this.#alternation.check()
@@ -255,19 +259,26 @@ export class Hushdex {
   }
 
   /** Spreads its tries over the list, whose neighbours often fail together. After a failure the next call starts elsewhere. */
-  async #anyURL<T>(attempt: (url: string, heard: () => void) => Promise<T>, signal: AbortSignal, since?: number): Promise<T> {
-    const [first, count] = [this.#preferred, this.#urls.length]
+  async #anyURL<T>(attempt: (url: string, heard: () => void, place: number) => Promise<T>, signal: AbortSignal, since?: number): Promise<T> {
+    const [first, count] = [this.#preference.place, this.#urls.length]
     try {
       return await this.#retries.run(async (tries, heard) => {
         const place = (first + Math.floor(tries * Math.max(count / maxTries, 1))) % count
-        const result = await attempt(this.#urls[place] ?? '', heard)
-        this.#preferred = place
+        const result = await attempt(this.#urls[place] ?? '', heard, place)
+        if (tries > 0) this.#preference.place = place
         return result
       }, signal, since)
     } catch (error) {
-      if (hasCode(error, 'unavailable') && this.#preferred === first) this.#preferred = (first + 1) % count
+      if (hasCode(error, 'unavailable') && this.#preference.place === first) this.#preference.place = (first + 1) % count
       throw error
     }
+  }
+
+  /** Resolves if a URL of this index answers a request with no lookups. */
+  async #probe(url: string, signal: AbortSignal): Promise<void> {
+    const reply = await request(this.#fetch, url + lookupPath, { method: 'POST', body: encodeRequest(), signal }, maxResponseSize)
+    if (reply.status !== 200 || reply.type !== lookupType) throw statusError(url, reply.status)
+    this.#sameIndex?.admit(url, markOf(reply))
   }
 
   #bucketOf(url: string, reply: Reply): Answer {
