@@ -122,7 +122,7 @@ type balancerSite struct {
 	roots, name string
 }
 
-func siteBefore(t *testing.T, port int, c *local.Cluster, role auth.Role) balancerSite {
+func siteBefore(t testing.TB, port int, c *local.Cluster, role auth.Role) balancerSite {
 	return balancerSite{t.TempDir(), loopback(port), c.URLs(role), c.CertificateFile(), "localhost"}
 }
 
@@ -144,7 +144,7 @@ func (s balancerSite) place(text string) string {
 }
 
 // start runs a balancer with a configuration, and returns once it listens, with what trusts it.
-func (s balancerSite) start(t *testing.T, program, config string) *tls.Config {
+func (s balancerSite) start(t testing.TB, program, config string) *tls.Config {
 	if _, err := exec.LookPath(program); err != nil {
 		t.Skip(err)
 	}

@@ -37,7 +37,7 @@ func destroy(processes ...*local.Process) {
 	}
 }
 
-func startAll(t *testing.T, processes ...*local.Process) {
+func startAll(t testing.TB, processes ...*local.Process) {
 	t.Helper()
 	for _, p := range processes {
 		check(p.Start())

@@ -26,7 +26,7 @@ import (
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
 // reservePorts returns the first of 100 ports that the test may use.
-func reservePorts(t *testing.T) int {
+func reservePorts(t testing.TB) int {
 	ports := must(local.ReservePorts(100))
 	t.Cleanup(ports.Release)
 	return ports.Base
@@ -34,13 +34,13 @@ func reservePorts(t *testing.T) int {
 
 // A daemon is a command that runs until it is stopped, or the test ends.
 type daemon struct {
-	t    *testing.T
+	t    testing.TB
 	cmd  *exec.Cmd
 	log  string
 	wait func() error
 }
 
-func startDaemon(t *testing.T, argv ...string) *daemon {
+func startDaemon(t testing.TB, argv ...string) *daemon {
 	log := must(os.CreateTemp(t.TempDir(), "output"))
 	defer log.Close()
 	d := &daemon{t: t, cmd: exec.Command(argv[0], argv[1:]...), log: log.Name()}
