@@ -28,6 +28,16 @@ func bypassCache(fd uintptr) (sector int) {
 	return sector
 }
 
+// precacheExtents is EXT4_IOC_PRECACHE_EXTENTS.
+const precacheExtents = 0x6612
+
+// loadExtents has ext4 keep in memory where a file lies. Otherwise it waits for the disk to learn that, even while it submits a read that may not wait.
+func loadExtents(fd uintptr) {
+	if fd != vfs.InvalidFd {
+		_, _ = handOff(unix.SYS_IOCTL, fd, precacheExtents, 0, 0) // other file systems refuse it, and need none
+	}
+}
+
 // readDirect reads once. After a short read, os.File would go on from an offset that is not aligned.
 func readDirect(fd uintptr, b []byte, offset int64) (int, error) {
 	vector := unix.Iovec{Base: unsafe.SliceData(b)} // for preadv, whose arguments are the same on every architecture

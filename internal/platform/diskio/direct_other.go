@@ -11,6 +11,8 @@ import (
 // Disk is the system's own.
 var Disk = vfs.Default
 
+func loadExtents(uintptr) {}
+
 // Only on Linux do files bypass the page cache, so none of the rest is called.
 func bypassCache(uintptr) (sector int) { return 1 }
 

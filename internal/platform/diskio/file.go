@@ -51,6 +51,7 @@ func Open(fs vfs.FS, name string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
+	loadExtents(handle.Fd())
 	return &File{handle, handle.Fd(), bypassCache(handle.Fd())}, nil
 }
 

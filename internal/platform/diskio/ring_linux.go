@@ -100,8 +100,12 @@ func (r *ring) submit(reads []*Read) {
 			}
 			return
 		}
-		reads = reads[len(blocks):]
-		r.start(blocks)
+		if reads = reads[len(blocks):]; r.mayBlock.Load() { // and the caller may be all that reads a listener's connections
+			kept := append([]*iocb(nil), blocks...)
+			r.queue.Go(func() { r.start(kept) })
+		} else {
+			r.start(blocks)
+		}
 	}
 }
 
@@ -137,7 +141,7 @@ func (r *ring) release(slot uint64) *Read {
 
 func (r *ring) start(blocks []*iocb) {
 	for len(blocks) > 0 {
-		// Despite RWF_NOWAIT this may wait, as when ext4 must read a file's extents. A raw call would then stall the next
+		// Despite RWF_NOWAIT this may wait, if ext4 has had to drop a file's extents from memory. A raw call would then stall the next
 		// garbage collection, and with it the whole process.
 		n, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, r.context, uintptr(len(blocks)), uintptr(unsafe.Pointer(&blocks[0])))
 		if errno != 0 { // which is about the first alone
