@@ -231,7 +231,7 @@ func (v *Reading) Remember(f *changeset.Footprint, value any, bytes int) {
 
 // Recall returns the value that was remembered for some keys, if scanning them again would succeed and give the same. Otherwise it returns nil.
 func (v *Reading) Recall(keys index.Range) any {
-	if v.unbounded || !v.at.Held.Covers(keys.Span()) {
+	if !v.disk.Memos.MayHave(keys) || v.unbounded || !v.at.Held.Covers(keys.Span()) {
 		return nil
 	}
 	return v.disk.Memos.Recall(keys, v.at.View.State().Position, &v.at.Recent, v.at.Doubted)

@@ -127,6 +127,11 @@ func (s *Scanner) Append(dst []byte, v *replica.Reading, q lookup.Query, held *l
 // collect puts the matches that the answer is to have in s.buf, and returns what else there is to say of them.
 func (s *Scanner) collect(v *replica.Reading, q lookup.Query, budget int) (*selection, error) {
 	s.cost, s.denied = 0, s.denied[:0]
+	keys := q.Range()
+	// Even to find that a bucket is long takes megabytes of reads, if its entries have their records beside them.
+	if kept, found := v.Recall(keys).(*selection); found && !q.All {
+		return s.adopt(v, kept, budget)
+	}
 	expected := v.KeyEstimate() >> q.Bits
 	limit := store.Limit{Matches: budget, Skipped: budget, AllOrNothing: true}
 	switch {
@@ -136,7 +141,7 @@ func (s *Scanner) collect(v *replica.Reading, q lookup.Query, budget int) (*sele
 	default:
 		limit.Matches, limit.Skipped = pageSize, pageSize
 	}
-	more, err := s.scan(v, q.Range(), limit)
+	more, err := s.scan(v, keys, limit)
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +154,7 @@ func (s *Scanner) collect(v *replica.Reading, q lookup.Query, budget int) (*sele
 	case long && q.All:
 		return nil, exceeded(budget == MaxBudget)
 	case long:
-		if chosen, err = s.chooseFromLong(v, q.Range(), expected, budget); err != nil {
+		if chosen, err = s.chooseFromLong(v, keys, expected, budget); err != nil {
 			return nil, err
 		}
 	case q.All || needsNoCut(s.buf.Matches, usualAim):
@@ -161,6 +166,11 @@ func (s *Scanner) collect(v *replica.Reading, q lookup.Query, budget int) (*sele
 		s.list.add(s.buf.Matches)
 		chosen = s.choose(v)
 	}
+	return s.adopt(v, chosen, budget)
+}
+
+// adopt puts a selection's matches in s.buf.
+func (s *Scanner) adopt(v *replica.Reading, chosen *selection, budget int) (*selection, error) {
 	for _, n := range chosen.crowding {
 		v.NoteCrowding(n)
 	}
@@ -186,11 +196,8 @@ func (s *Scanner) choose(v *replica.Reading) *selection {
 	return &s.chosen
 }
 
-// chooseFromLong reads a bucket of over a page, unless nothing has touched it since it was last read.
+// chooseFromLong reads a bucket of over a page, and has its answer remembered until a change touches it.
 func (s *Scanner) chooseFromLong(v *replica.Reading, keys index.Range, expected uint64, budget int) (*selection, error) {
-	if kept, found := v.Recall(keys).(*selection); found {
-		return kept, nil
-	}
 	if budget < MaxBudget {
 		return nil, ErrOverBudget
 	}

@@ -121,3 +121,21 @@ func TestALongBucketHasTheSameAnswerWithSmallContexts(t *testing.T) {
 		}
 	}
 }
+
+// With records beside its entries, a bucket's first key alone can be megabytes.
+func TestARememberedBucketIsNotReadAtAll(t *testing.T) {
+	t.Parallel()
+	_, _, n := start(t, func(c *crowd) {
+		for p, left := c.provider(), 5000; left > 0; left-- {
+			c.context(p, 1, 150, crowdOf(1)[0])
+		}
+	})
+	want := answer(t, n, crowdedBucket, lookup.Held{})
+	v, err := n.Begin()
+	must(t, err)
+	defer v.Release()
+	var s scan.Scanner
+	if _, err := s.Append(nil, v, crowdedBucket, &lookup.Held{}, scan.MaxBudget); err != nil || s.Cost() > 2*len(want) {
+		t.Errorf("%d entries cost %d: %v", len(want), s.Cost(), err)
+	}
+}

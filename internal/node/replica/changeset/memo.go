@@ -3,6 +3,7 @@ package changeset
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
@@ -97,6 +98,8 @@ type Memos struct {
 	of    map[index.Range]*memo
 	bytes int
 	uses  uint64
+	// near counts the memos by the second byte of their keys, so that most lookups need no lock to learn that they have none.
+	near [256]atomic.Int32
 }
 
 type memo struct {
@@ -123,6 +126,7 @@ func (ms *Memos) Remember(f *Footprint, at index.Position, value any, bytes int)
 	ms.uses++
 	m := &memo{Footprint: f, value: value, bytes: bytes + 4*len(f.generations), first: at, last: at, used: ms.uses}
 	ms.of[f.keys], ms.bytes = m, ms.bytes+m.bytes
+	ms.near[f.keys.First[1]].Add(1)
 	for ms.bytes > maxMemoBytes && len(ms.of) > 1 {
 		oldest := m
 		for _, other := range ms.of {
@@ -137,7 +141,11 @@ func (ms *Memos) Remember(f *Footprint, at index.Position, value any, bytes int)
 func (ms *Memos) forget(m *memo) {
 	delete(ms.of, m.keys)
 	ms.bytes -= m.bytes
+	ms.near[m.keys.First[1]].Add(-1)
 }
+
+// MayHave is false for most keys of which nothing is remembered.
+func (ms *Memos) MayHave(keys index.Range) bool { return ms.near[keys.First[1]].Load() > 0 }
 
 // Recall returns the value that was remembered for some keys, if it holds at the position that recent leads to, and through doubted. Otherwise it returns nil.
 func (ms *Memos) Recall(keys index.Range, at index.Position, recent *Recent, doubted []*Set) any {
