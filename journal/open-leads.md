@@ -36,14 +36,12 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - If every member is rolled back past a change of panels, and every node that knew the lost panel is cut off or has restarted, nothing waits for it (journal/panel.md, "What is left").
 - A restore from a backup that predates a raise of `--outlast`, with no later `--keep` file and members started without the flag, waits only for the old term.
 - `record/replace-wait-early` gives no verdict at d23fe32: its first copy, at 3 Mbit/s, takes over the 60 s that the set-up allows. It took 51 s at e970bc7, which has the panel and not the stored small contexts. So pages have probably grown.
-- **1,002 node processes never became healthy** on 9 to 18 busy cores (402 did). No panel stayed ready. Suspected loop: every node connects to each new seat, the seat starves and falls silent, and is replaced. Compare with f9691e9 on quiet cores, and consider a pause between panels.
 - `bench no-catalog` gave 1.81%. Most of it was a stall in seconds 505 to 531, whose cause is unchecked. Run it on quiet cores.
 - Once, 3 of 120 nodes did not pass a 2 s probe of `/ready`, 15 s after their zone restarted without the catalog. Two later runs did not show it.
 - A restore from the archive holds the log that is kept for degraded groups in memory (`catalog.Replay`): up to `--log-budget`.
 - Announces, and the progress steps of chains whose additions wait, use the quarter of the log's budget that is kept for removals.
 - A degraded group's repair is first only in getting spares. Its pages are paced as all others are, and `--replace-after` is no shorter.
 - A map that gives a group slots still waits for its majority, and all changes wait with it, until `group cancel`.
-- 1,002 node processes on one overloaded machine never became healthy, where 402 did. Every node connects to each new seat, which may starve it and have it replaced again.
 
 ## The archive
 

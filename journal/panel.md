@@ -80,4 +80,4 @@ The machine was shared and very busy, and each figure is from one run.
 
 With 402 node processes, every running node stayed ready as the members died, and as a zone was killed. The zone's nodes were ready again when first asked, 11 s after their restart. A seat took 3 to 5% of a core and 53 MiB, and another node 0.7% and 17 MiB.
 
-**1,002 nodes never became healthy,** in three tries, so their outage was not measured. They filled their 9 to 18 shared cores. In the last try 997 had leases, but no panel stayed ready, and the lead changed ten times. We suspect a loop: every node connects to each new seat, a seat with a hundredth of a core falls silent under those handshakes, and is replaced. The simulation of 999 nodes has no handshakes.
+**1,002 nodes never became healthy,** in three tries, so their outage was not measured. They filled their 9 to 18 shared cores. In the last try 997 had leases, but no panel stayed ready, and the lead changed ten times. We suspect a loop: every node connects to each new seat, a seat with a hundredth of a core falls silent under those handshakes, and is replaced. The simulation of 999 nodes has no handshakes. That guess was wrong: [on 32 cores they ran](machines-with-a-control.md#first-on-one-machine).

@@ -72,6 +72,7 @@ func addScheduleFlags(set *pflag.FlagSet, s *load.Schedule, recent float64) {
 	set.DurationVar(&s.Duration, "duration", time.Minute, "how long to offer each rate")
 	set.Float64Var(&s.Mix.OneKey, "one-key", 0, "`share` of lookups that ask for one hash")
 	set.Float64Var(&s.Mix.Recent, "recent", recent, "`share` of lookups that ask for hashes of the latest advertisements")
+	set.Float64Var(&s.Mix.Uploads, "upload-share", 0, "`share` of lookups that ask for hashes of uploads")
 	set.BoolVar(&s.Mix.Even, "even", false, "make the hot hashes all as popular, without a Zipf head")
 }
 

@@ -3,13 +3,17 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/synth"
 )
+
+const uploadsUsage = "uploads in the base load, each a context of its own"
 
 func init() {
 	cmd := &cobra.Command{
@@ -24,10 +28,16 @@ follow through the URL that is logged at the start.`,
 	cmd.Flags().Var(&flags.options.Part, "part", "run only this share of the providers; give every part the same workload flags")
 	cmd.Flags().Uint64Var(&flags.config.Huge, "huge", 0, "hashes in the one context of the scripts huge and huge-removal")
 	cmd.Flags().IntVar(&flags.config.Replay, "replay", 0, "ten-hash advertisements in the script replay")
+	cmd.Flags().IntVar(&flags.config.Uploads, "uploads", 0, uploadsUsage)
 	bookmarks := cmd.Flags().String("bookmarks", "", "`file` that keeps how far the chains have come, which spares a later run signing them again")
 	stay := cmd.Flags().Bool("stay", false, "after the result, serve readers and 'hushdex-lab play' until interrupted")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		ctx := cmd.Context()
+		if flags.config.Uploads < 0 || flags.config.Uploads > synth.MaxUploads {
+			return fmt.Errorf("--uploads must be from 0 to %d", synth.MaxUploads)
+		} else if flags.config.Uploads > 0 {
+			flags.config.Uploaders = synth.StandardUploaders
+		}
 		publishers, err := flags.start(cluster)
 		if err != nil {
 			return err
@@ -64,7 +74,13 @@ func loadBase(ctx context.Context, publishers *synth.Publishers, bookmarks strin
 		return synth.Ingestion{}, err
 	}
 	sofar, done := publishers.Measure(), make(chan error)
-	go func() { done <- publishers.Load(ctx, publishers.Progress().World().Base) }()
+	world := publishers.Progress().World()
+	loads, ctx := errgroup.WithContext(ctx)
+	loads.Go(func() error { return publishers.Load(ctx, world.Base) })
+	if len(world.Uploaders) > 0 {
+		loads.Go(func() error { return publishers.LoadUploads(ctx, world.Uploaders, world.Uploaders[0].Len()) })
+	}
+	go func() { done <- loads.Wait() }()
 	for tick := time.Tick(5 * time.Second); ; {
 		select {
 		case err := <-done:

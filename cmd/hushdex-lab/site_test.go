@@ -9,12 +9,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hushdex/hushdex/internal/synth"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
@@ -58,8 +60,13 @@ func TestEveryMachineGetsTheSameCommand(t *testing.T) {
 	_, err := lab("site", "init", "keys")
 	must(err)
 	t.Cleanup(func() { must(everywhere("down")) })
-	up, binary := "up --hashes 8192 --contexts 500 --stream 100000 --wait 3m", "--binary="+localtest.Binary(t)
+	up, binary := "up --hashes 8192 --contexts 500 --uploads 1000 --stream 100000 --wait 3m", "--binary="+localtest.Binary(t)
 	must(everywhere(up, binary))
+	listed, err := lab(strings.Fields(fmt.Sprintf("site admin %s --host %s1 --data 1 -- %s provider list", hosts, network, localtest.Binary(t)))...)
+	must(err)
+	if got := len(regexp.MustCompile(`acknowledged +0 +19 `).FindAllString(listed, -1)); got < synth.StandardUploaders {
+		t.Errorf("only %d providers have 20 uploads less one that was removed:\n%s", got, listed)
+	}
 	member, node := process("catalog"), process("node")
 	must(everywhere(up, binary, "--flags", "node=--verbose"))
 	if member == "" || process("catalog") != member || process("node") == node {
@@ -69,7 +76,7 @@ func TestEveryMachineGetsTheSameCommand(t *testing.T) {
 		t.Errorf("starting a second cluster beside the first: %v", err)
 	}
 
-	must(everywhere(fmt.Sprint("read --rate 200 --duration 2s --app-share 0.5 --connections 20 --through-fronts 1 --ingest-rate 500 --start ", time.Now().Unix()+10)))
+	must(everywhere(fmt.Sprint("read --rate 200 --duration 2s --app-share 0.5 --upload-share 0.2 --connections 20 --through-fronts 1 --ingest-rate 500 --start ", time.Now().Unix()+10)))
 	line, err := lab("site", "sum", "out")
 	must(err)
 	var sum struct {

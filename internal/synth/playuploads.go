@@ -15,11 +15,14 @@ const (
 )
 
 // LoadUploads releases the first advertisements of some uploaders' chains as fast as the index takes them,
-// and waits until they are acknowledged. Its memory does not grow with their number.
+// and waits until this part's are acknowledged. Its memory does not grow with their number.
 func (s *Publishers) LoadUploads(ctx context.Context, uploaders []*Provider, each int) error {
 	piece := max(uploadWindow/len(uploaders), 1)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, p := range uploaders {
+		if !s.options.Part.has(p) {
+			continue
+		}
 		group.Go(func() error {
 			var before Script
 			for released := s.releasedOf(p); released < each; {

@@ -33,6 +33,8 @@ const (
 	// An upload's hash is uploadHashes and these fields, lowest first. Config.Take has the 16 bits above them.
 	hashBits, uploadBits, uploaderBits = 7, 27, 13
 
+	// StandardUploaders is how many chains share the uploads of the standard workload.
+	StandardUploaders = 64
 	// MaxUploads is how many uploads one chain can have.
 	MaxUploads = 1 << uploadBits / roundUploads * roundUploads
 	// MaxUploaders is how many chains of uploads a world can have.

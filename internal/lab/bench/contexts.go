@@ -27,7 +27,7 @@ func contexts(ctx context.Context, r *rig) (float64, error) {
 	if *r.Fronts == 0 {
 		return 0, errors.New("this benchmark measures a front, so it needs one")
 	}
-	if err := r.startOwn(ctx, synth.Config{Uploads: n, Uploaders: uploadChains}); err != nil {
+	if err := r.startOwn(ctx, synth.Config{Uploads: n, Uploaders: synth.StandardUploaders}); err != nil {
 		return 0, err
 	}
 	without, err := r.heldFor(ctx, r.length())

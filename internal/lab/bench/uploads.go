@@ -13,7 +13,6 @@ import (
 
 const (
 	fullUploads, quickUploads = 20_000_000, 40_000
-	uploadChains              = 64
 	// A load of uploads is measured in stretches, which are a million each at full size.
 	fullStretches, quickStretches = 20, 4
 )
@@ -41,7 +40,7 @@ func uploads(ctx context.Context, r *rig) (value float64, err error) {
 		return 0, err
 	}
 	stretches := sized(r, fullStretches, quickStretches)
-	c := synth.Config{Uploads: n, Uploaders: uploadChains, LoneUploads: max(n/stretches, 1)}
+	c := synth.Config{Uploads: n, Uploaders: synth.StandardUploaders, LoneUploads: max(n/stretches, 1)}
 	if !slices.Contains(parts, "many") {
 		c.Uploads, c.LoneUploads = 0, n
 	}
