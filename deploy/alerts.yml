@@ -124,7 +124,7 @@ groups:
         expr: max(hushdex_catalog_panel_seats) < clamp_min(max(hushdex_catalog_panel_quorum), 1) and max(hushdex_catalog_leading) == 1
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "Lookups would stop at once if the catalog went away"}
+        annotations: {summary: "Lookups would stop at once if the catalog went down"}
       - alert: HushdexWaitingForPanel
         expr: max(hushdex_catalog_panel_wait_seconds) > 60
         for: 30s

@@ -14,12 +14,12 @@ func endedCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "ended NODE...",
 		Short: "Stop waiting for node processes that have surely ended",
-		Long: `If most seats of the panel fall silent at once, they may be cut off and still
-answering, so changes wait for --outlast and a tenth. This command is your word that
+		Long: `If most panel nodes stop responding at once, they may be cut off and still
+answering, so changes wait for --outlast plus 10%. With this command you confirm that
 every process of these nodes which does not report to the catalog has ended, as after
 a power cut. Processes that report are not affected.
 
-If one of them is in fact running, or is only paused, nodes can answer from the past.`,
+If one of them is in fact running, or is only paused, nodes can give stale answers.`,
 	}
 	flags := process.AddAdminFlags(cmd.Flags())
 	all := cmd.Flags().Bool("all", false, "say so of every node, also of those that a restored catalog does not know")

@@ -20,7 +20,7 @@ import (
 )
 
 func init() {
-	group := newParent("group", "Grow, shrink or mend the groups of nodes while they serve")
+	group := newParent("group", "Grow, shrink or repair the groups of nodes while they serve")
 	flags := process.AddAdminFlags(group.PersistentFlags())
 	wait := group.PersistentFlags().Bool("wait", false, "return only once the data has moved")
 	administer := func(cmd *cobra.Command, order control.Order) error {
@@ -101,7 +101,7 @@ serve. The command waits for each step. If it is stopped, run it again.`,
 		},
 	}, &cobra.Command{
 		Use:   "cancel",
-		Short: "End every move; shards and places stay where readers find them, and groups that own none become spares",
+		Short: "Cancel every unfinished shard move and node replacement; groups that own no shard become spares",
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return administer(cmd, control.Order{CancelMoves: true}) },
 	}, &cobra.Command{

@@ -20,7 +20,7 @@ import (
 const noteTimeout = 5 * time.Second
 
 func init() {
-	cmd := &cobra.Command{Use: "history", Short: "List every order of an operator, with its time and its reason", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "history", Short: "List every operator command, with its time and its reason", Args: cobra.NoArgs}
 	flags := process.AddAdminFlags(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
@@ -56,7 +56,7 @@ func (r *reason) Set(text string) error {
 // addReasonFlag is for each command that gives an order.
 func addReasonFlag(commands ...*cobra.Command) {
 	for _, cmd := range commands {
-		cmd.Flags().Var(new(reason), "reason", "a `text` that 'hushdex catalog history' shows with the order")
+		cmd.Flags().Var(new(reason), "reason", "a `text` that 'hushdex catalog history' shows with this command")
 	}
 }
 
@@ -83,6 +83,6 @@ func addToHistory(ctx context.Context, cmd *cobra.Command, catalog *control.Clie
 	ctx, cancel := context.WithTimeout(ctx, noteTimeout)
 	defer cancel()
 	if _, err := ledgerFor(cmd, catalog).Send(time.Now(), &ledger.Note{Text: strings.Join(words, " ")})(ctx); err != nil {
-		cmd.PrintErrf("The order was given, but the catalog's history may lack it: %v\n", err)
+		cmd.PrintErrf("The command was accepted, but the catalog's history may lack it: %v\n", err)
 	}
 }

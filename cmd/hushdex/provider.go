@@ -80,7 +80,7 @@ func init() {
 				return fmt.Errorf("--ad %q is not a CID: %w", skipped, err)
 			}
 			return admin.SkipAt(ctx, c, out, ids[0], ad)
-		}).Flags().StringVar(&skipped, "ad", "", "give up only the advertisement with this `CID`, also in a rebuild or among those that are judged again")
+		}).Flags().StringVar(&skipped, "ad", "", "give up only the advertisement with this `CID`, also in a rebuild or among those that are tried again after a late permission")
 	add("accept PUBLISHER", "Apply the advertisement that a chain is waiting at because it might undo or hide other content", one, admin.Accept)
 	addAwaited("accept-rollback PROVIDER", "After a restore, show a provider whose chains have not caught up, with content that it may have removed", one,
 		func(ctx context.Context, o admin.Operator, ids []peer.ID) error { return o.AcceptRollback(ctx, ids[0]) })
@@ -99,17 +99,17 @@ func init() {
 			}
 			return o.Reset(ctx, ids[0])
 		}))
-	reset.Flags().BoolVar(&forget, "forget", false, "read the present chains anew, even from an older head that brings back removed content, and then drop all that was there before")
-	reset.Flags().BoolVar(&accept, "accept", false, "with --forget: go ahead even if publishers that took turns now give other answers")
+	reset.Flags().BoolVar(&forget, "forget", false, "read the current chains from their start, even from an older head that brings back removed content, and then drop all that was there before")
+	reset.Flags().BoolVar(&accept, "accept", false, "with --forget: go ahead even if publishers that alternated now give other answers")
 	reset.Flags().BoolVar(&cancel, "cancel", false, "discard the rebuild that --forget has begun")
 
 	var all, off bool
-	skipMissing := changesPolicy(add("skip-missing {ID... | --all}", "Give a standing order to skip whatever a publisher says that it does not have", cobra.ArbitraryArgs,
+	skipMissing := changesPolicy(add("skip-missing {ID... | --all}", "Always skip whatever a publisher says that it does not have", cobra.ArbitraryArgs,
 		func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
 			return setOnMissing(ctx, c, ids, all, off)
 		})).Flags()
-	skipMissing.BoolVar(&all, "all", false, "for all providers that have no order of their own")
-	skipMissing.BoolVar(&off, "off", false, "wait at what is missing, as without an order")
+	skipMissing.BoolVar(&all, "all", false, "for all providers that have no setting of their own")
+	skipMissing.BoolVar(&off, "off", false, "wait at what is missing, which is the default")
 
 	var quota ledger.Quota
 	flags := changesPolicy(add("quota [PROVIDER]", "Replace one provider's quota, or the default; a limit left out takes its default", cobra.MaximumNArgs(1),

@@ -1,7 +1,7 @@
 // Package admission decides whose work a process does next, and whose it refuses.
 //
 // All work for readers waits in one Queue for a slot of the Resource that it needs. Readers share
-// each resource equally, by cost. A backlog is served, and only one that stands is refused.
+// each resource equally, by cost. A short backlog is worked off, and only a lasting one leads to refusals.
 // The Queue is a state machine that is handed the time, and a Scheduler runs it.
 package admission
 

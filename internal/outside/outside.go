@@ -1,4 +1,4 @@
-// Package outside is the way in for CIDs, peer IDs, hashes and addresses that anybody can send.
+// Package outside decodes untrusted CIDs, peer IDs, hashes and addresses.
 // It checks their length before it decodes them: base58 and base36 take quadratic time,
 // and a multiaddr can take a hundred times its size in memory.
 package outside

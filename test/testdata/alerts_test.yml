@@ -58,7 +58,7 @@ tests:
         eval_time: 13m
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: Lookups would stop at once if the catalog went away}
+            exp_annotations: {summary: Lookups would stop at once if the catalog went down}
   - name: nodes refuse lookups
     interval: 1m
     input_series:

@@ -27,7 +27,7 @@ type verification struct {
 func (g *Gate) checkAttached() error {
 	switch g.drive(); {
 	case g.member.Detached:
-		return errors.New("the archive is detached: `hushdex archive attach` starts it anew")
+		return errors.New("the archive is detached: `hushdex archive attach` starts it again")
 	case !g.member.Attached():
 		return errors.New("this cluster has no archive: start every member and node with --archive")
 	case g.run == nil:

@@ -1,5 +1,5 @@
-// Package former reads what releases up to f9691e9 logged about answering without the catalog. There the nodes
-// of a group gave each other leases. The log listed the pairs that were left of a group, and the processes that had a term.
+// Package former reads what releases up to f9691e9 logged about answering without the catalog. In those releases the
+// nodes of a group gave each other leases. The log listed the groups that had only two nodes left, and the processes that could give leases.
 package former
 
 import (

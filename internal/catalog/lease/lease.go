@@ -1,4 +1,4 @@
-// Package lease keeps track of every node that may be answering under a leader's lease, so that nothing is published behind its back.
+// Package lease keeps track of every node that may be answering under a leader's lease, so that nothing is published without its knowledge.
 package lease
 
 import (

@@ -148,7 +148,7 @@ func (s *state) markStatus(ad cid.Cid, publisher peer.ID, m *mark) *AdStatus {
 	list := s.listAwaited(ad, publisher, m)
 	if list != nil {
 		reading, status.Lag = &list.Reading, status.Lag+list.Lag
-		status.Reason = "it is on the list of its provider's advertisements that are judged again, since the policy has changed"
+		status.Reason = "it is on the list of its provider's advertisements that are tried again, since the policy has changed"
 	}
 	switch {
 	case !m.holds(ch) && m.Kind == markAnnounced:
@@ -156,7 +156,7 @@ func (s *state) markStatus(ad cid.Cid, publisher peer.ID, m *mark) *AdStatus {
 	case !m.holds(ch):
 		status.State = Unknown
 	case m.Kind == markRejected && list == nil, m.Kind == markInvalid:
-		status.State, status.Reason = Rejected, cmp.Or(s.reason(publisher, m), "a right that it needs was taken, or its branch abandoned, before its turn")
+		status.State, status.Reason = Rejected, cmp.Or(s.reason(publisher, m), "a permission that it needs was revoked, or its branch abandoned, before it was applied")
 	case m.Kind == markSkipped:
 		status.State = Skipped
 	case reading.Waiting != "":

@@ -1,5 +1,5 @@
 // Package lineage tracks which index a table descends from, through restores, and which of the
-// operators' orders it includes. That keeps a restore from undoing a takedown unnoticed.
+// operator commands it includes. That keeps a restore from undoing a takedown unnoticed.
 package lineage
 
 import (

@@ -40,7 +40,7 @@ func folderUse(t *tables) (used, halfRestored bool, err error) {
 }
 
 // ErrNoBackup reports a file that is no whole backup or excerpt.
-var ErrNoBackup = errors.New("this is no whole backup of a catalog")
+var ErrNoBackup = errors.New("this is not a complete backup of a catalog")
 
 var errBadBackup = fmt.Errorf("%w: it is cut short or damaged", ErrNoBackup)
 

@@ -122,7 +122,7 @@ func (m *Member) checkSteps(c *change, steps []changeStep) error {
 		if p := m.peer(step.addr); step.kind == pb.ConfChangeAddNode && !m.fit(c, p) {
 			switch {
 			case p.foreign && p.heard > c.after:
-				return fmt.Errorf("%s holds another catalog. If new members have founded it among themselves, stop them and empty their folders. "+
+				return fmt.Errorf("%s holds another catalog. If new members have created it among themselves, stop them and empty their folders. "+
 					"Then start one at a time, with the present members and itself in --catalog", c.add)
 			case p.answer != nil && p.answer.after > c.after:
 				return fmt.Errorf("%s cannot write: its /ready says why", c.add)

@@ -73,7 +73,7 @@ func TestLogsThatHavePartedDoNotMix(t *testing.T) {
 			c.processes[0].Crash(true)
 			kept := c.startAloof("a", []loop.Addr{"a", "b", "c"}, newer[0])
 			c.w.Run(10 * time.Second)
-			if status := kept.Status(); kept.log.last().index != keptLast || kept.node != nil || !strings.Contains(status.Trouble, "have parted") {
+			if status := kept.Status(); kept.log.last().index != keptLast || kept.node != nil || !strings.Contains(status.Trouble, "have diverged") {
 				t.Fatalf("its log ended at %d and ends at %d; its status is %+v", keptLast, kept.log.last().index, status)
 			}
 			c.idle = false

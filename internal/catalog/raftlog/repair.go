@@ -58,7 +58,7 @@ func (m *Member) trouble() string {
 		switch p := m.peer(addr); {
 		case !m.incarnation.abstaining || !p.foreign:
 		case !p.identity.conflicts(m.identity):
-			return fmt.Sprintf("the logs of this member and %s have parted, as after a rollback of some members' disks, so they ignore each other. "+
+			return fmt.Sprintf("the logs of this member and %s have diverged, as after a rollback of some members' disks, so they ignore each other. "+
 				"Keep the folder that has the changes which the nodes hold: stop all members, move the folders of the other log away, and start them", addr)
 		default:
 			return fmt.Sprintf("this member and %s %s", addr, checkFolders)

@@ -1,5 +1,5 @@
 // Package reshape decides when the shard map changes: by itself, as nodes come, go and finish
-// copying, and on an operator's order. Package placement computes the maps.
+// copying, and on an operator's command. Package placement computes the maps.
 package reshape
 
 import (

@@ -94,7 +94,7 @@ func (r *round) skipMissing(w *walk, cause error) error {
 	// A head that leads to nothing known may be among advertisements that the ledger has forgotten, or that an earlier skip has left unseen.
 	unseen := r.chain.Horizon > 0 || r.chain.Erased || r.chain.AfterSkip || r.backlog.skips || len(w.mustEndAt) > 0
 	if unseen && w.age != ledger.Recent && w.age != ledger.Latest {
-		return blockedAt(w.next, "fetching advertisement %s: %w; the standing order does not skip it, since head %s cannot be told from an old one "+
+		return blockedAt(w.next, "fetching advertisement %s: %w; `provider skip-missing` does not skip it, since head %s cannot be told from an old one "+
 			"that would bring back removed content; if it is new, run `hushdex provider skip %s`", w.next, cause, w.found.head, r.Publisher)
 	}
 	if _, again := r.Source.Advertisement(r.ctx, w.next); errors.Is(again, fetch.ErrMissing) {

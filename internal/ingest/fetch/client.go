@@ -322,7 +322,7 @@ func (c *Client) block(ctx context.Context, r request) (body, error) {
 		c.lead = from
 		c.mu.Unlock()
 	case errors.Is(err, ErrMissing) && !c.speaks(first):
-		err = fmt.Errorf("%w: an address that does not speak for it lacks the block (%s); if that is where it has moved, it can list the address in its advertisements, "+
+		err = fmt.Errorf("%w: an untrusted address lacks the block (%s); if that is where it has moved, it can list the address in its advertisements, "+
 			"or the operator can run `hushdex provider skip`", ErrRefused, err.Error())
 	}
 	return block, err

@@ -98,7 +98,7 @@ var (
 	errPending = fmt.Errorf("%w yet", errNoAnswer)
 	errLost    = fmt.Errorf("%w: the request failed", ErrUnreachable)
 	errNoRoom  = fmt.Errorf("%w: this worker is busy with other answers", ErrUnreachable)
-	errTooSlow = fmt.Errorf("%w: no whole answer", ErrUnreachable)
+	errTooSlow = fmt.Errorf("%w: no complete answer", ErrUnreachable)
 	errPaused  = fmt.Errorf("%w: it asked for no request", ErrUnreachable)
 )
 

@@ -15,7 +15,7 @@ import (
 func (w *Worker) readMemo() []byte {
 	memo, err := w.readFile(w.MemoFile)
 	if err != nil {
-		w.Log.Warn("cannot read the note of the operator's last order", "error", err)
+		w.Log.Warn("cannot read the note of the last operator command", "error", err)
 	}
 	return memo
 }

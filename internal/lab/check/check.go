@@ -1,7 +1,8 @@
 // Package check judges answers against the chains of a workload.
 //
 // An answer is right if, for each provider, it is exactly what the chain says at
-// one stage between the floor when the lookup began and the ceiling when it ended.
+// one stage, no earlier than the floor (what had to be visible when the lookup began) and
+// no later than the ceiling (what the provider had published when it ended).
 // The earliest stage that fits then becomes the floor, which is what holds later
 // lookups, by any reader and on any shard, to chain order.
 package check

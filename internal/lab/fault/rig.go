@@ -1,4 +1,4 @@
-// Package fault does harm to a cluster of real processes under the standard
+// Package fault injects faults into a cluster of real processes under the standard
 // workload. Every answer is checked and recorded, and after each fault the cluster
 // must recover within Bound. It needs Linux.
 package fault

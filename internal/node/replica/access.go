@@ -76,7 +76,7 @@ func (r *Replica) Ready() error {
 	case len(at.Owned) == 0 && r.prober.Keys.Stale(at.Map):
 		return errOldKeys
 	case len(at.Owned) > 0 && now >= max(at.heardUntil, at.limits.HeldUntil):
-		return errors.New("this node is out of touch with the catalog, and cannot answer without it: that needs most seats of the panel, not restarted since and not ahead of this node, and after the catalog's --outlast a majority of the members with their data too")
+		return errors.New("this node is out of touch with the catalog, and cannot answer without it. That needs most panel nodes, which must not have restarted or be ahead of this node. After --outlast, it also needs a majority of the members running with their data")
 	case at.Map == nil:
 		return errors.New("this node has no shard map yet")
 	case !at.Held.Includes(at.Owned):

@@ -24,10 +24,10 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		readIndexRequests: counter("questions_total", "Read index requests sent to the catalog for lookups in doubt."),
-		promiseRequests:   counter("peer_lease_requests_total", "Requests for a promise, sent to the panel's seats because the catalog was away."),
+		promiseRequests:   counter("peer_lease_requests_total", "Requests for a lease grant, sent to panel nodes because the catalog was unavailable."),
 		leased:            gauge("leased", "1 if the node has a lease from the catalog."),
-		fromPanel:         gauge("reading_from_peers", "1 if the node answers under the panel's promises, because the catalog is away."),
-		seated:            gauge("seated", "1 if the node has a seat in a panel. It loses that by a restart, and only the catalog gives it back."),
+		fromPanel:         gauge("reading_from_peers", "1 if the node answers under the panel's lease grants, because the catalog is unavailable."),
+		seated:            gauge("seated", "1 if this is a panel node. A restart ends that, until the catalog chooses it again."),
 		group:             gauge("group", "The node's group, or 0 for a spare."),
 		position:          gauge("position", "The log position of the node's store."),
 		behind:            gauge("positions_behind", "Published log records that the node has not stored."),

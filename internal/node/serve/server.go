@@ -80,7 +80,7 @@ func New(r Replica, queue *admission.Scheduler, metrics prometheus.Registerer) *
 		large: counter("hushdex_lookups_crowded_total", "Lookups that read thousands of entries, and so had a slot for large work."),
 		askingSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "hushdex_lookup_asking_seconds", Buckets: admission.Seconds,
-			Help: "Time that lookups in doubt waited for the catalog's word, and for the store to reach it.",
+			Help: "Time that lookups in doubt waited for the catalog to give the visible position, and for the store to reach it.",
 		}),
 	}
 }

@@ -1,5 +1,5 @@
-// Package contain keeps a bug that some input brings out from ending the process. Readers
-// repeat a failed request at other servers, so one input would otherwise end them all.
+// Package contain recovers from panics that a request causes, so that they do not end the process. Readers
+// repeat a failed request at other servers, so one request could otherwise crash them all.
 package contain
 
 import (

@@ -257,7 +257,7 @@ func Accept(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) 
 	var stuck ledger.Reading
 	c.Scope, stuck = p.Stuck(cid.Undef)
 	if !stuck.Blocked.Defined() || stuck.Doubt == ledger.NoDoubt {
-		return fmt.Errorf("the chain of publisher %s is not in doubt about an advertisement", p.ID)
+		return fmt.Errorf("the chain of publisher %s is not waiting for an advertisement to be accepted", p.ID)
 	}
 	if _, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Accept, Peer: p.ID, Ad: stuck.Blocked})(ctx); err != nil {
 		return err

@@ -22,7 +22,7 @@ func readKnownOrders(path string, cluster replication.ClusterID) (known knownOrd
 		case err == nil:
 			known = append(known, o)
 		case !errors.Is(err, fs.ErrNotExist):
-			return nil, fmt.Errorf("that file may say that the archive was detached; move it away if it cannot be mended: %w", err)
+			return nil, fmt.Errorf("that file may say that the archive was detached; move it away if it cannot be repaired: %w", err)
 		}
 	}
 	return known, nil

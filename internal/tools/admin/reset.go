@@ -46,7 +46,7 @@ func (o Operator) Rebuild(ctx context.Context, ids []peer.ID, accept bool, out i
 			return errors.New("the rebuild was discarded before its swap, by --cancel, a deletion for silence or a reindex")
 		case status.State == ledger.NeedsAcceptance:
 			writeDifferences(out, status)
-			return fmt.Errorf("%w, but only on your word: %s", ErrRecorded, status.Reason)
+			return fmt.Errorf("%w, but only once you accept it: %s", ErrRecorded, status.Reason)
 		}
 		if time.Now().After(deadline) {
 			return fmt.Errorf("%w, but after %v lookups still show the old content: %q. Repeat this command to wait again, or see `hushdex provider status %s`",

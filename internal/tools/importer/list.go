@@ -1,4 +1,4 @@
-// Package importer moves an index in: it takes another IPNI indexer's list of
+// Package importer migrates from another index: it takes another IPNI indexer's list of
 // providers, starts their chains, and tells when they have caught up with that indexer.
 package importer
 

@@ -154,7 +154,7 @@ func (p *Plan) Audit(ctx context.Context, c ledger.Client, progress *Progress) e
 	}
 	for _, provider := range progress.done {
 		if r := cmp.Or(byProvider[provider.ID], byPublisher[provider.Publisher]); r.Publisher != "" {
-			cure := "If that peer did speak for it, name it with --earlier"
+			cure := "If that peer did publish for it, name it with --earlier"
 			if r.Reason == ledger.Overtaken {
 				cure = "`hushdex provider reset --forget` reads the chain again in order"
 			}

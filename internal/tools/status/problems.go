@@ -55,7 +55,7 @@ func problems(s control.Status) []string {
 		}
 	}
 	if s.Panel.Wait > 0 && s.Stalled == "" {
-		found.add("changes would wait about %v, since most seats of an earlier panel are silent: if those processes have surely ended, run `hushdex catalog ended --all`",
+		found.add("changes would wait about %v, since most nodes of an earlier panel are not responding: if those processes have surely ended, run `hushdex catalog ended --all`",
 			s.Panel.Wait.Round(time.Second))
 	}
 	if s.Stalled != "" {
@@ -75,7 +75,7 @@ func problems(s control.Status) []string {
 		found.add("large messages of worker %s reach no catalog member, so it leaves its chains to others: check its network for a loss of large packets", name)
 	}
 	for _, name := range s.WorkersHung {
-		found.add("worker %s has a disk that hangs, so it drops no repeats and leaves long chains to others: mend the disk, or start it with another folder", name)
+		found.add("worker %s has a disk that hangs, so it drops no repeats and leaves long chains to others: repair the disk, or start it with another folder", name)
 	}
 	for _, w := range s.Workers {
 		if n := s.Unfetched[w.Name]; n > 0 {
@@ -119,7 +119,7 @@ func (l *problemList) addMembers(s control.Status) {
 		} else if m.Trouble != "" {
 			l.add("catalog member %s: %s", m.Addr, m.Trouble)
 		} else if m.Slow {
-			l.add("catalog member %s is far behind, so ingestion goes at its pace: mend its link or disk, or replace it", m.Addr)
+			l.add("catalog member %s is far behind, so ingestion goes at its pace: repair its link or disk, or replace it", m.Addr)
 		}
 	}
 }

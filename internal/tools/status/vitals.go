@@ -49,7 +49,7 @@ func (s server) slowness() string {
 	case s.Slowness == replication.SlowCPU:
 		return fmt.Sprintf("it is short of CPU, and has been late for %d%% of the last 10 s: look for other programs or a quota on its machine, or add machines", s.SlowPercent)
 	case s.Slowness == replication.SlowDisk:
-		return fmt.Sprintf("its disk has been late with %d%% of its lookups' reads in the last 10 s: mend the disk, raise --cache-mib, or add a group", s.SlowPercent)
+		return fmt.Sprintf("its disk has been late with %d%% of its lookups' reads in the last 10 s: repair the disk, raise --cache-mib, or add a group", s.SlowPercent)
 	case s.Slowness == replication.SlowPauses:
 		return fmt.Sprintf("it pauses, and has not answered for %d%% of the last 10 s: see whether its machine suspends it, swaps or is overcommitted", s.SlowPercent)
 	case s.slowFor > 0:

@@ -56,7 +56,7 @@ def scenario(c):
     time.sleep(15)
     if not (hx.CONTROL or emptied):
         why, (_, absent, _) = good.why(), c.count(new)
-        if "have parted" not in why or absent:
+        if "have diverged" not in why or absent:
             return True, "%s: beside the others, %d of 5 are absent, and the newer disk's member says: %s" % (MODE, absent, why)
         [m.stop() for m in c.members[1:]]
         [(m.wipe(), m.start()) for m in c.members[1:]]

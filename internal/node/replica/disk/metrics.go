@@ -16,7 +16,7 @@ func NewMetrics(registry prometheus.Registerer) *Metrics {
 		return promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: "hushdex_node_" + name, Help: help})
 	}
 	return &Metrics{
-		repeats:     counter("repeats_total", "Entries dropped on arrival because the store had their twin."),
+		repeats:     counter("repeats_total", "Entries dropped on arrival because the store already had them."),
 		corruptions: counter("corruptions_total", "Files found damaged or unreadable, also when they were read again."),
 		scrubbed:    counter("scrubbed_bytes_total", "Bytes verified by the background scrub."),
 		copied:      counter("copied_bytes_total", "Bytes copied from other nodes."),

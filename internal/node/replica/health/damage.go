@@ -1,4 +1,4 @@
-// Package health tracks what is wrong with a node's disk: files that fail to read, reads that hang, writes that fail, and want of room.
+// Package health tracks what is wrong with a node's disk: files that fail to read, reads that hang, writes that fail, and lack of space.
 package health
 
 import (

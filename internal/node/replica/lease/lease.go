@@ -1,7 +1,7 @@
 // Package lease decides when a node may answer without asking the catalog, and how far the log may be published meanwhile.
 //
 // A lease comes from the catalog's leader, which then publishes nothing that the node has not prepared for.
-// While the catalog is away it comes from the promises of a panel.
+// While the catalog is unavailable, it comes from the lease grants of a majority of the panel.
 package lease
 
 import (

@@ -1,4 +1,4 @@
-// Package pace makes background work yield to lookups, by what they suffer. That needs
+// Package pace makes background work yield to lookups, based on their latency. That needs
 // no guess at whether the processor, the disk or the network is the scarce thing.
 package pace
 

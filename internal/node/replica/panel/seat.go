@@ -1,5 +1,5 @@
-// Package panel is a node's side of answering while the catalog is away. Any node can hold promises (Asker),
-// and a few give them (Seat). Package catalog/panel is the other side, and docs/architecture.md has the rules.
+// Package panel is a node's side of answering while the catalog is unavailable. The panel's nodes give lease grants, called
+// promises (Seat), and every node collects them (Asker). Package catalog/panel is the other side, and docs/architecture.md has the rules.
 package panel
 
 import (

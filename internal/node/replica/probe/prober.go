@@ -1,5 +1,5 @@
-// Package probe tells a front or a spare whether it is fit to serve. No lease holds such a server to the log,
-// so it probes nodes: whether any that is ready is within reach, which groups are not, and which keys they have.
+// Package probe tells a front or a spare whether it is fit to serve. Such a server has no lease to show that it is up to date,
+// so it probes nodes, to learn whether it can reach a ready one, which groups it cannot reach, and which keys they have.
 package probe
 
 import (

@@ -2,8 +2,8 @@
 // a node behind the trimmed log, damage, and a shard that moves. It needs no snapshot: the records are copied first,
 // and then the entries, while the node follows the log.
 //
-// Nothing is deleted until its replacement is known to exist: the catalog's whole log, or the same data at
-// sources, which prove it by reading it. A node proves nothing that it suspects, and suspects before it asks.
+// Nothing is deleted until its replacement is known to exist: the catalog's whole log, or the same data on
+// other nodes, which confirm it by reading it. A node marks its data as suspect before it asks them, and never confirms suspect data.
 // So if every copy fails at once, the last node to notice keeps its own.
 package repair
 
