@@ -258,20 +258,26 @@ func TestOneURLThatMovesToAnotherIndexIsFollowedWhileItsStreamsStay(t *testing.T
 	})
 }
 
+// behindTCPBalancer returns a client with one URL, whose connections go to each of two URLs in turn.
+func behindTCPBalancer(t *testing.T, x *fakeIndex, urls []string) (*Client, *http.Transport) {
+	var dials atomic.Int64
+	transport := &http.Transport{DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return x.network.Dial(ctx, network, strings.TrimPrefix(urls[(dials.Add(1)-1)%2], "http://"))
+	}}
+	t.Cleanup(transport.CloseIdleConnections)
+	c, err := New([]string{"http://balancer"}, Options{Transport: transport})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	return c, transport
+}
+
 // A balancer of TCP keeps each connection to one index.
 func TestOneURLThatGivesItsConnectionsToTwoIndexesInTurnIsAnError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, urls := movable(t, leadingTo("b"), leadingTo("a"))
-		var dials atomic.Int64
-		transport := &http.Transport{DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
-			return x.network.Dial(ctx, network, strings.TrimPrefix(urls[(dials.Add(1)-1)%2], "http://"))
-		}}
-		defer transport.CloseIdleConnections()
-		c, err := New([]string{"http://balancer"}, Options{Transport: transport})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer c.Close()
+		c, _ := behindTCPBalancer(t, x, urls)
 		for i := range 1000 {
 			found, err := c.Find(t.Context(), hash(i%10))
 			if i > 100 && !errors.Is(err, ErrMixedIndexes) && !errors.Is(err, ErrUnavailable) {
@@ -287,16 +293,8 @@ func TestAClientThatRestsDoesNotForgetASecondIndex(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, urls := movable(t, leadingTo("b"), leadingTo("a"))
 		x.noStreams.Store(true)
-		var dials atomic.Int64
-		transport := &http.Transport{DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
-			return x.network.Dial(ctx, network, strings.TrimPrefix(urls[(dials.Add(1)-1)%2], "http://"))
-		}}
-		defer transport.CloseIdleConnections()
-		c, err := New([]string{"http://balancer"}, Options{Transport: transport})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer c.Close()
+		c, transport := behindTCPBalancer(t, x, urls)
+		var err error
 		for !errors.Is(err, ErrMixedIndexes) {
 			transport.CloseIdleConnections()
 			time.Sleep(2 * refreshEvery)

@@ -178,14 +178,20 @@ func TestHandOverNeedsNoTimeout(t *testing.T) {
 	}
 }
 
-func TestCopySurvivesItsSource(t *testing.T) {
-	c := runningCluster(t, 5)
-	source, followers := c.roles()
+// wipeAfterATrim restarts p with an empty disk once every log is trimmed, so that it has to copy the table.
+func (c *cluster) wipeAfterATrim(p *world.Process) {
+	c.Helper()
 	c.await("a trim", func() bool {
 		return !slices.ContainsFunc(c.processes, func(p *world.Process) bool { return machineOf(p).First() == 1 })
 	})
+	restartWith(p, world.Image{})
+}
+
+func TestCopySurvivesItsSource(t *testing.T) {
+	c := runningCluster(t, 5)
+	source, followers := c.roles()
 	empty := followers[0]
-	restartWith(empty, world.Image{})
+	c.wipeAfterATrim(empty)
 	m := machineOf(empty)
 	c.await("some pages", func() bool { return m.copying != nil && len(m.copying.want.first) > 1 && m.copying.want.first[1] > 8 })
 	source.Crash(true)
@@ -198,11 +204,8 @@ func TestCopySurvivesItsSource(t *testing.T) {
 func TestALongCopyOutlastsAStall(t *testing.T) {
 	c := runningCluster(t, 5)
 	source, followers := c.roles()
-	c.await("a trim", func() bool {
-		return !slices.ContainsFunc(c.processes, func(p *world.Process) bool { return machineOf(p).First() == 1 })
-	})
 	empty := followers[0]
-	restartWith(empty, world.Image{})
+	c.wipeAfterATrim(empty)
 	m := machineOf(empty)
 	c.await("some pages", func() bool { return m.copying != nil && len(m.copying.want.first) > 1 })
 	first := m.copying

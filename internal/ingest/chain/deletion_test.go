@@ -174,8 +174,8 @@ func TestAResetAfterAForkKeepsWhatARevokedSignerAdvertised(t *testing.T) {
 	w.wantFound(3, "present=m@")
 }
 
-func TestAResetAfterAForkLeavesASkipAsItWas(t *testing.T) {
-	w := newWorld(t)
+// forkedAfterASkip makes a chain that skips hash 1, removes its context, and then forks from before the removal to add hash 2.
+func forkedAfterASkip(w *world) *source {
 	p := w.publisher("p")
 	p.add("kept", "m", 0)
 	p.skipped(p.id, p.adding("deal", "m", 1))
@@ -185,6 +185,12 @@ func TestAResetAfterAForkLeavesASkipAsItWas(t *testing.T) {
 	p.head = branch
 	p.add("present", "m", 2)
 	p.sync()
+	return p
+}
+
+func TestAResetAfterAForkLeavesASkipAsItWas(t *testing.T) {
+	w := newWorld(t)
+	p := forkedAfterASkip(w)
 	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
 	p.sync()
 	w.wantFound(1)
@@ -193,15 +199,7 @@ func TestAResetAfterAForkLeavesASkipAsItWas(t *testing.T) {
 
 func TestASkipOutlastsDeletion(t *testing.T) {
 	w := newWorld(t)
-	p := w.publisher("p")
-	p.add("kept", "m", 0)
-	p.skipped(p.id, p.adding("deal", "m", 1))
-	branch := p.head
-	p.remove("deal")
-	p.sync()
-	p.head = branch
-	p.add("present", "m", 2)
-	p.sync()
+	p := forkedAfterASkip(w)
 	p.expire()
 	w.sweep()
 	p.sync()

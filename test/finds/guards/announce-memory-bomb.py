@@ -14,7 +14,7 @@ CONNECTIONS, CAP = int(os.environ.get("CONNECTIONS", "128")), int(os.environ.get
 def test(cluster):
     cluster.start(flags=())  # the closed defaults
     port, key, head = cluster.ports["worker-0"], Key(), link_to(b"any")
-    filler, suffix = varint(480) * 520000, varint(421) + sized(key.raw)
+    filler, suffix = varint(480) * 520000, varint(421) + sized(key.raw_id)
     body = cbor([head, [http_addr(PORT + 39) + suffix], filler] if CONTROL else [head, [filler + suffix], b""])
     assert len(body) < 1 << 20
     before, seen, codes = cluster.mib("worker-0"), cluster.watch_memory("worker-0", CAP), {}

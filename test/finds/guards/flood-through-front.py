@@ -15,6 +15,8 @@ import collections
 import multiprocessing
 import random
 
+import hashlib
+
 from kit import *
 
 MODE, SECONDS = os.environ.get("MODE", "posts"), 12

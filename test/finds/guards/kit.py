@@ -1,7 +1,6 @@
 """Shared by the scripts here: a cluster of real processes, a mock publisher, and small encoders."""
 
 import base64
-import hashlib
 import http.client
 import http.server
 import json
@@ -15,6 +14,8 @@ import sys
 import tempfile
 import threading
 import time
+
+from keys import Key, lp as sized, mh as multihash, varint
 
 BIN = os.path.join(os.environ.get("BIN", "."), "hushdex")
 PORT = int(os.environ.get("PORT", "26000"))
@@ -168,29 +169,6 @@ class Cluster:
 # Encodings.
 
 
-def varint(n):
-    out = b""
-    while n > 127:
-        out, n = out + bytes([n & 127 | 128]), n >> 7
-    return out + bytes([n])
-
-
-def sized(b):
-    return varint(len(b)) + b
-
-
-def base58(b):
-    n, out = int.from_bytes(b, "big"), ""
-    while n:
-        n, d = divmod(n, 58)
-        out = "123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz"[d] + out
-    return "1" * (len(b) - len(b.lstrip(b"\0"))) + out
-
-
-def multihash(data):
-    return b"\x12\x20" + hashlib.sha256(data).digest()
-
-
 class Link(bytes):
     def __str__(self):
         return "b" + base64.b32encode(self).decode().lower().rstrip("=")
@@ -243,62 +221,12 @@ def dag_json(v):
     return json.dumps(plain(v), separators=(",", ":"), sort_keys=True).encode()
 
 
-# Ed25519 signing, in projective coordinates. It is for tests only.
-
-FIELD, ORDER = 2**255 - 19, 2**252 + 27742317777372353535851937790883648493
-CURVE_D = -121665 * pow(121666, -1, FIELD) % FIELD
-
-
-def _sum(p, q):
-    a = p[2] * q[2] % FIELD
-    b, c, d = a * a, p[0] * q[0] % FIELD, p[1] * q[1] % FIELD
-    e = CURVE_D * c * d % FIELD
-    f, g = (b - e) % FIELD, (b + e) % FIELD
-    return a * f * (p[0] * q[1] + p[1] * q[0]) % FIELD, a * g * (c + d) % FIELD, f * g % FIELD
-
-
-_DOUBLES = [(15112221349535400772501151409588531511454012693041857206046113283949847762202, 4 * pow(5, -1, FIELD) % FIELD, 1)]
-while len(_DOUBLES) < 256:
-    _DOUBLES.append(_sum(_DOUBLES[-1], _DOUBLES[-1]))
-
-
-def _times_base(n):
-    p = (0, 1, 1)
-    for i in range(n.bit_length()):
-        if n >> i & 1:
-            p = _sum(p, _DOUBLES[i])
-    z = pow(p[2], -1, FIELD)
-    return (p[1] * z % FIELD | (p[0] * z % FIELD & 1) << 255).to_bytes(32, "little")
-
-
-def _number(*parts):
-    return int.from_bytes(hashlib.sha512(b"".join(parts)).digest(), "little") % ORDER
-
-
-class Key:
-    def __init__(self):
-        self.secret, self.prefix = _number(os.urandom(32)), os.urandom(32)
-        self.point = _times_base(self.secret)
-        self.public = b"\x08\x01\x12\x20" + self.point
-        self.raw = b"\0" + sized(self.public)
-        self.id = base58(self.raw)
-
-    def sign(self, message):
-        r = _number(self.prefix, message)
-        point = _times_base(r)
-        return point + ((r + _number(point, self.point, message) * self.secret) % ORDER).to_bytes(32, "little")
-
-    def envelope(self, kind, payload):
-        signature = self.sign(sized(b"indexer") + sized(kind) + sized(payload))
-        return b"\x0a" + sized(self.public) + b"\x12" + sized(kind) + b"\x1a" + sized(payload) + b"\x2a" + sized(signature)
-
-
 def http_addr(port, host="127.0.0.1"):
     return b"\x04" + socket.inet_aton(host) + b"\x06" + struct.pack(">H", port) + varint(480)
 
 
 def announce_body(key, head, addrs):
-    return cbor([head, [a + varint(421) + sized(key.raw) for a in addrs], b""])
+    return cbor([head, [a + varint(421) + sized(key.raw_id) for a in addrs], b""])
 
 
 class Server(http.server.ThreadingHTTPServer):
@@ -348,7 +276,7 @@ class Publisher:
 
     def set_head(self, link):
         self.head = link
-        self.blocks["head"] = dag_json({"head": link, "pubkey": self.key.public, "sig": self.key.sign(link)})
+        self.blocks["head"] = dag_json({"head": link, "pubkey": self.key.proto, "sig": self.key.sign(link)})
 
     def fields(self, entries, context, addrs=("/dns4/provider.example/tcp/4001",), metadata=b"\x80\x12", remove=False):
         ad = {"Provider": self.key.id, "Addresses": list(addrs), "Entries": entries, "ContextID": context, "Metadata": metadata, "IsRm": remove}

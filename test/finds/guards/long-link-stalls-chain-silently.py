@@ -6,6 +6,8 @@ and Healthy, and `provider skip` finds nothing to skip, so a later removal is ne
 CONTROL=1 makes the link 1 MiB long: the chain then says which limit it waits at, and `provider skip` cures it.
 """
 
+import hashlib
+
 from kit import *
 
 NO_ENTRIES = Link(b"\x01\x55\x12\x10" + hashlib.sha256(b"").digest()[:16])

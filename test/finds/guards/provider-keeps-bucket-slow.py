@@ -10,6 +10,8 @@ import collections
 import random
 from concurrent.futures import ThreadPoolExecutor
 
+import hashlib
+
 from kit import *
 
 PROVIDERS, SECONDS, BITS = int(os.environ.get("PROVIDERS", "1")), 10, 12

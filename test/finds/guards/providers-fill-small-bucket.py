@@ -8,6 +8,8 @@ CONTROL=1 gives them 500,000.
 
 from concurrent.futures import ProcessPoolExecutor
 
+import hashlib
+
 from kit import *
 
 PROVIDERS, TOTAL = int(os.environ.get("PROVIDERS", "13")), 500_000 if CONTROL else 1_070_000

@@ -15,6 +15,8 @@ import traceback
 import urllib.error
 import urllib.request
 
+from keys import varint
+
 BIN = os.path.join(os.environ.get("BIN", "."), "hushdex")
 PORT = int(os.environ.get("PORT", "22000"))
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -23,13 +25,6 @@ _opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 class SetupError(Exception):
     pass
-
-
-def varint(n):
-    out = b""
-    while n >= 0x80:
-        out, n = out + bytes([n & 0x7F | 0x80]), n >> 7
-    return out + bytes([n])
 
 
 def sha256_mh(data):

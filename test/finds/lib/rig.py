@@ -17,6 +17,8 @@ import traceback
 import urllib.error
 import urllib.request
 
+from keys import Key, lp as sized, mh as sha, varint
+
 BIN = os.path.join(os.environ.get("BIN", ""), "hushdex")
 PORT = int(os.environ.get("PORT", "24000"))
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -52,79 +54,12 @@ def fetch(url, data=None, method=None, headers={}):
         return 0, str(e)
 
 
-# Ed25519, from the definition of the curve.
-P, ORDER = 2**255 - 19, 2**252 + 27742317777372353535851937790883648493
-D2 = -2 * 121665 * pow(121666, -1, P) % P
-GX = 15112221349535400772501151409588531511454012693041857206046113283949847762202
-GY = 4 * pow(5, -1, P) % P
-
-
-def _add(p, q):
-    a, b = (p[1] - p[0]) * (q[1] - q[0]), (p[1] + p[0]) * (q[1] + q[0])
-    c, d = p[3] * q[3] * D2, 2 * p[2] * q[2]
-    e, f, g, h = (b - a) % P, (d - c) % P, (d + c) % P, (b + a) % P
-    return e * f % P, g * h % P, f * g % P, e * h % P
-
-
-DOUBLES = [(GX, GY, 1, GX * GY % P)]
-for _ in range(255):
-    DOUBLES.append(_add(DOUBLES[-1], DOUBLES[-1]))
-
-
-def _point(n):
-    total = (0, 1, 1, 0)
-    for i, double in enumerate(DOUBLES):
-        if n >> i & 1:
-            total = _add(total, double)
-    z = pow(total[2], -1, P)
-    return (total[1] * z % P | (total[0] * z % P & 1) << 255).to_bytes(32, "little")
-
-
-def _number(data):
-    return int.from_bytes(hashlib.sha512(data).digest(), "little") % ORDER
-
-
-def varint(n):
-    return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + varint(n >> 7)
-
-
-def sized(data):
-    return varint(len(data)) + data
-
-
-def sha(data):
-    return b"\x12\x20" + hashlib.sha256(data).digest()
-
-
 def text(cid):
     return "b" + base64.b32encode(cid).decode().lower().rstrip("=")
 
 
 def raw(data):
     return {"/": {"bytes": base64.b64encode(data).decode().rstrip("=")}}
-
-
-def base58(data):
-    n, digits = int.from_bytes(data, "big"), ""
-    while n:
-        n, digit = divmod(n, 58)
-        digits = "123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz"[digit] + digits
-    return "1" * (len(data) - len(data.lstrip(b"\0"))) + digits
-
-
-class Key:
-    def __init__(self, name):
-        h = hashlib.sha512(name.encode()).digest()
-        self.scalar, self.salt = int.from_bytes(h[:32], "little") & (1 << 254) - 8 | 1 << 254, h[32:]
-        self.point = _point(self.scalar)
-        self.public = b"\x08\x01\x12\x20" + self.point
-        self.bytes = b"\0" + sized(self.public)
-        self.id = base58(self.bytes)
-
-    def sign(self, message):
-        r = _number(self.salt + message)
-        point = _point(r)
-        return point + ((r + _number(point + self.point + message) * self.scalar) % ORDER).to_bytes(32, "little")
 
 
 def hashes(label, count):
@@ -180,7 +115,7 @@ class Publisher:
             head = self.served_head or self.head
             if self.empty or not head:
                 return 204, b""
-            return 200, json.dumps({"head": {"/": text(head)}, "pubkey": raw(self.key.public), "sig": raw(self.key.sign(head))}).encode()
+            return 200, json.dumps({"head": {"/": text(head)}, "pubkey": raw(self.key.proto), "sig": raw(self.key.sign(head))}).encode()
         if name in self.blocks and name not in self.missing:
             return 200, self.blocks[name]
         return 404, b""
@@ -203,7 +138,7 @@ class Publisher:
         payload = sha((self.head or b"") + entries + provider.encode() + addr.encode() + metadata + bytes([remove]))
         kind = b"/indexer/ingest/adSignature"
         signature = signer.sign(sized(b"indexer") + sized(kind) + sized(payload))
-        envelope = b"\x0a" + sized(signer.public) + b"\x12" + sized(kind) + b"\x1a" + sized(payload) + b"\x2a" + sized(signature)
+        envelope = b"\x0a" + sized(signer.proto) + b"\x12" + sized(kind) + b"\x1a" + sized(payload) + b"\x2a" + sized(signature)
         ad = {
             "Provider": provider,
             "Addresses": [addr],
@@ -223,7 +158,7 @@ class Publisher:
         return "/ip4/127.0.0.1/tcp/%d/http" % self.port
 
     def announce(self):
-        addr = b"\x04\x7f\0\0\x01\x06" + self.port.to_bytes(2, "big") + varint(480) + varint(421) + sized(self.key.bytes)
+        addr = b"\x04\x7f\0\0\x01\x06" + self.port.to_bytes(2, "big") + varint(480) + varint(421) + sized(self.key.raw_id)
         body = json.dumps({"Cid": {"/": text(self.head)}, "Addrs": [base64.b64encode(addr).decode()]}).encode()
         return fetch(self.cluster.ingest() + "/announce", body, "PUT", {"Content-Type": "application/json"})
 

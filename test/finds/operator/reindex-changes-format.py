@@ -5,6 +5,7 @@ A cluster is made with --format ipni. The flag is only for "a new cluster", and 
 After the restore the same command lines give a compact index, so IPNI's encrypted endpoints answer 501. Nothing warns.
 CONTROL=1 leaves out the restore."""
 
+from keys import b58
 from rig import *
 
 
@@ -23,7 +24,7 @@ def test():
             return False, "catalog open refuses"
     found = c.healthy().status()["format"]
     status, _ = fetch(
-        c.nodes[0].url + "/encrypted/multihash/" + base58(b"\x56\x20" + hashlib.sha256(b"CR_DOUBLEHASH".ljust(64, b"\0") + hashes("a", 1)[0]).digest())
+        c.nodes[0].url + "/encrypted/multihash/" + b58(b"\x56\x20" + hashlib.sha256(b"CR_DOUBLEHASH".ljust(64, b"\0") + hashes("a", 1)[0]).digest())
     )
     return found != "ipni", "Healthy; the format is %s, and GET /encrypted/multihash/ for an acknowledged hash answers %d" % (found, status)
 

@@ -17,6 +17,8 @@ import traceback
 import urllib.error
 import urllib.request
 
+from keys import Key, mh, varint
+
 HUSHDEX = os.path.join(os.environ.get("BIN", "."), "hushdex")
 PORT = int(os.environ.get("PORT", "28100"))
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -42,17 +44,6 @@ def until(test, seconds, step=0.1):
         time.sleep(step)
 
 
-def varint(n):
-    out = b""
-    while n > 127:
-        out, n = out + bytes([n & 127 | 128]), n >> 7
-    return out + bytes([n])
-
-
-def mh(data):
-    return b"\x12\x20" + hashlib.sha256(data).digest()
-
-
 def cid_bytes(data, codec=0x55):
     return b"\x01" + varint(codec) + mh(data)
 
@@ -67,14 +58,6 @@ def cid(name):
 
 def cids(prefix, n):
     return [cid("%s-%d" % (prefix, i)) for i in range(n)]
-
-
-def b58(raw):
-    n, out = int.from_bytes(raw, "big"), ""
-    while n:
-        n, r = divmod(n, 58)
-        out = "123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz"[r] + out
-    return "1" * (len(raw) - len(raw.lstrip(b"\0"))) + out
 
 
 class Link(bytes):
@@ -255,56 +238,6 @@ def main(scenario):
     sys.exit(code)
 
 
-# Ed25519 signing by its definition, for the publisher below. It is slow, and only for tests.
-P, ORDER = 2**255 - 19, 2**252 + 27742317777372353535851937790883648493
-D = -121665 * pow(121666, -1, P) % P
-BASE = (15112221349535400772501151409588531511454012693041857206046113283949847762202, 4 * pow(5, -1, P) % P)
-
-
-def _plus(a, b):
-    k = D * a[0] * b[0] * a[1] * b[1] % P
-    return (a[0] * b[1] + b[0] * a[1]) * pow(1 + k, -1, P) % P, (a[1] * b[1] + a[0] * b[0]) * pow(1 - k, -1, P) % P
-
-
-_DOUBLES = list(itertools.accumulate(range(255), lambda point, _: _plus(point, point), initial=BASE))
-
-
-def _times_base(n):
-    point = (0, 1)
-    for i in range(256):
-        if n >> i & 1:
-            point = _plus(point, _DOUBLES[i])
-    return (point[1] | (point[0] & 1) << 255).to_bytes(32, "little")
-
-
-def field(number, data):
-    return varint(number << 3 | 2) + varint(len(data)) + data
-
-
-class Key:
-    def __init__(self):
-        self.seed = os.urandom(32)
-        digest = hashlib.sha512(self.seed).digest()
-        self.scalar, self.prefix = int.from_bytes(digest[:32], "little") & (1 << 254) - 8 | 1 << 254, digest[32:]
-        self.point = _times_base(self.scalar)
-        self.public = b"\x08\x01" + field(2, self.point)
-        self.private = b"\x08\x01" + field(2, self.seed + self.point)
-        self.raw_id = b"\x00" + varint(len(self.public)) + self.public
-        self.id = b58(self.raw_id)
-
-    def sign(self, message):
-        def number(data):
-            return int.from_bytes(hashlib.sha512(data).digest(), "little") % ORDER
-
-        r = number(self.prefix + message)
-        commitment = _times_base(r)
-        return commitment + ((r + number(commitment + self.point + message) * self.scalar) % ORDER).to_bytes(32, "little")
-
-    def envelope(self, kind, payload):
-        signed = b"".join(varint(len(part)) + part for part in (b"indexer", kind, payload))
-        return field(1, self.public) + field(2, kind) + field(3, payload) + field(5, self.sign(signed))
-
-
 NO_ENTRIES = b"\x01\x55\x12\x10" + hashlib.sha256(b"").digest()[:16]
 BITSWAP, HTTP = varint(0x0900), varint(0x0920) + b"\x00"
 
@@ -359,7 +292,7 @@ class Publisher:
         def as_bytes(b):
             return {"/": {"bytes": base64.b64encode(b).decode().rstrip("=")}}
 
-        head = {"head": {"/": cid_text(self.head)}, "pubkey": as_bytes(self.key.public), "sig": as_bytes(self.key.sign(self.head + topic.encode()))}
+        head = {"head": {"/": cid_text(self.head)}, "pubkey": as_bytes(self.key.proto), "sig": as_bytes(self.key.sign(self.head + topic.encode()))}
         return json.dumps({**head, **({"topic": topic} if topic else {})}, separators=(",", ":")).encode()
 
     def handle(self, request):
