@@ -205,7 +205,8 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [thousand-machines](thousand-machines.md) | On 2 billion hashes at 250,000 lookups a second, no answer was wrong, and p99 was 28 ms on 249 nodes and 74 on 909. Neither held every window, mostly for a few starved gateways and fronts. | |
 | [machines-with-a-control](machines-with-a-control.md) | 1,002 node processes answered every lookup without the catalog. What only many machines can show. | |
 | [figures-from-the-manual](figures-from-the-manual.md) | Measurements that were cut from the manual, as they were published: the gateway, ingestion, the store, faults, and separate machines before one hop. | |
-| [rules-from-the-manual](rules-from-the-manual.md) | The finer rules and bounds of rounds, leases, pairs, ingestion and the lab, which left the manual when it was cut to 24,000 words. | |
+| [rules-from-the-manual](rules-from-the-manual.md) | The finer rules and bounds of rounds, leases, pairs, ingestion and the lab, which left the manual when it was cut to 24,000 words. | By [a-newcomers-walk](a-newcomers-walk.md). |
+| [a-newcomers-walk](a-newcomers-walk.md) | A model that knew nothing else followed the manual, and was stopped or misled in ten places. Ten pages were rewritten in plain words, a quarter longer. Identifiers keep their names. | |
 
 ## Checks
 

@@ -1,5 +1,7 @@
 # Rules from the manual
 
+The rules of rounds and leases that still hold are back in [the manual](../docs/architecture.md), as [a newcomer's walk](a-newcomers-walk.md) tells. [The panel](panel.md) has replaced peer leases and pairs. Nothing here is kept up to date.
+
 The manual had 26,800 words, and its target was 24,000. Most of the cut was said twice, by another page or by `--help`. The rules and bounds below were said once, but only someone who changes the catalog needs them, and the code's comments have most of them beside their constants. They stand here as they were published at commit ef702f8, and the last section as at 3c94e50.
 
 ## Rounds
