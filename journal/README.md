@@ -77,6 +77,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [cold-repeats](cold-repeats.md) | Each byte stored unprobed calls for 16 of merging. A cold flood grew the disks by 11.8% and not 104%, which still missed 2%. | Partly: most repeats now stop [at the worker](repeats-at-the-worker.md), and [disk-reads](disk-reads.md) changed when a node probes. |
 | [small-contexts](small-contexts.md) | A small context's record is stored beside its entries. A change is an override that each node merges away by itself. | |
 | [inline-records](inline-records.md) | Files note how many overrides they have seen, so records need no version. Two billion generations open in 4 s and 970 MiB, and a slot can pass 1 GiB. | |
+| [room-for-uploads](room-for-uploads.md) | A conversion waits for room, a bucket gets few copies of records, and endless chains leave room on every disk. | |
 | [cost-of-an-upload](cost-of-an-upload.md) | An upload costs the catalog about 15% less than at f9691e9, and all servers together hardly less. Point reads are still a third. | |
 | [contexts](contexts.md) | Five million contexts fit: no process passed 511 MiB. The catalog limited the load, to 6,000 advertisements a second. | Partly: the cost of a lookup, by [named-records](named-records.md); a node's memory, by [block-cache](block-cache.md). |
 | [outside-assumptions](outside-assumptions.md) | `io_submit` can wait, so the runtime is told of it, at no cost that we could measure. The linknames are tied to a version of Go. | |

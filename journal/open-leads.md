@@ -53,20 +53,16 @@ None has been shown and left open, beyond the README's. The sections below suspe
 
 ## Small contexts
 
-- A conversion waits only for `Report.Full`, which a node sets only once it has spent its reserve for a new shard map (`health.adjustReserve`). It should wait while a disk is filling, without holding the catalog's sweep. From reading; no test. See journal/testing-small-contexts.md.
 - A node that replays a removal, after a restart or from an empty disk, answers `/metadata` for that context for 10 s again.
 - The simulation does not catch a refill that stores the log between archived pages of records, even with 300-byte pages. No test on real processes is known to refill from several pages of records.
 - Looking for a repeat still reads all of its key's entries in a file without inline records.
-- Admission, the disk reserve and quotas count a small context's entry as 28 bytes, though it stores up to 1 KiB more. So does the crowding quota: one provider may put about 80 MB in a bucket, where it was 2.4.
-- Entries for aliases (format `ipni`) are not counted by the crowding rules. A provider could search for context IDs that share a bucket.
+- A conversion knows a large context's entries only by their first byte. So a bucket that a provider had crowded before it, and hidden among 128 times as many other entries, [gets all its copies](room-for-uploads.md): up to 80 MB.
 - Each renewal of a live context leaves an advertisement's row in the catalog for good (219 bytes).
 - Over 131,072 changes to *large* contexts in one step, as a rebuild's swap makes, still cost gateways their copies.
 - Contexts from f9691e9 are judged by their hashes with repeats, so one that was often advertised again stays large until a rebuild.
 - A changed limit does not reach the draft of a rebuild that is under way.
 - A refresh (reset, deletion, reindex) of a provider with 100 million contexts takes hours, and orders wait for it before they report success. A sweep of 2 billion rows takes over 11 days.
 - `uploads` is missed: 765 to 845 µs against 822 to 843 (journal/cost-of-an-upload.md). `contexts` had 0.58 of 0.8 at a sixteenth of its size on a busy machine. Neither was run at 20 million, and "twice the groups halve a node's disk" was not run.
-- A conversion pauses only once a full group has spent its reserve, so it can fill a disk.
-- Status does not show a conversion; only `catalog small-contexts` does.
 - A small context's bit stays set when its provider is removed whole, as in a rebuild: 12 MB on each node for 100 million.
 - A node keeps every override for as long as it lacks any slot. Nothing slows a provider that renews faster than merges take overrides away.
 - The three days that a few overrides may wait are counted from the node's start, so a node that restarts more often keeps them (under 1/256 of its store at rest).
@@ -82,7 +78,6 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - While lookups suffer, the throttle's floor is about 890 advertisements a second for each worker, below far-uploads' 2,000 on two workers. Consider a lower `adWork` once the catalog is cheaper.
 - `providers` fills 6 cores for its first second (p99 74 ms in that second at best). Pacing announces or new chains needs a quiet machine to judge.
 - The reported double fetch of small advertisements was not reproduced on f9691e9 or now.
-- A falling-behind provider, even a stranger's on an open index, makes `hushdex status` unhealthy, which scripts for rolling restarts wait on.
 - `hushdex status`, `provider list` and `provider allow/deny` still list all chains on the leader's query queues, which workers share.
 
 ## The read path

@@ -19,7 +19,7 @@ A refill now copies all records before it stores any log. A copy from other node
 
 ## What is left
 
-- **A conversion can fill a disk.** It is held while a group reports itself full. But a node says so only once it has spent its reserve, which it does only for a new shard map. Holding it earlier needs a new report, and must not hold the sweep of the catalog's table, which waits behind it. It also needs a margin: merges copy the records later, and overrides of 1/64 of a store can add a quarter. This comes from reading, and has no test.
+- A conversion could fill a disk. That is [fixed since](room-for-uploads.md).
 - **A node that replays a removal answers for its metadata key for 10 s again.** The entries stay gone. We saw it after a restart, and after the nodes were emptied.
 
 ## What held

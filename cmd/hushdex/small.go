@@ -23,7 +23,7 @@ stored beside each of its entries. Every node, front and gateway holds a large o
 
 By default, and with "auto", the limit rises with the number of contexts. 0 makes all
 contexts large. Setting the limit converts the existing contexts in the background,
-and changes no answer. Check first that the nodes have room: see docs/scale.md.`,
+and changes no answer. That waits while a node is short of room: see "hushdex status".`,
 		Example: "  hushdex catalog small-contexts 128 --dir demo",
 		Args:    cobra.MaximumNArgs(1),
 	}

@@ -182,7 +182,7 @@ func (generousLedger) Apply(_ table.Writer, _ control.Sealing, _ index.Position,
 	return control.Outcome{Generations: slices.Repeat([]index.Generation{7}, len(step.Runs))}
 }
 
-func (g generousLedger) Upkeep(table.Reader, index.Position) ([]byte, bool) {
+func (g generousLedger) Upkeep(table.Reader, index.Position, bool) ([]byte, bool) {
 	if g.chores {
 		return []byte("sweep"), false
 	}

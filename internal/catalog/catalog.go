@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/hushdex/hushdex/internal/catalog/admission"
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/feed"
 	"github.com/hushdex/hushdex/internal/catalog/fronts"
@@ -25,6 +26,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/catalog/rollback"
 	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/catalog/upkeep"
 	"github.com/hushdex/hushdex/internal/catalog/workers"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -115,6 +117,8 @@ type Catalog struct {
 	mismatched bool
 	// dropLogAt is when a dropped message may next be logged.
 	dropLogAt time.Duration
+	// shortage is that of this member's disk.
+	shortage admission.Shortage
 
 	feeder      *feed.Feeder
 	unreachable unreachableNodes
@@ -151,6 +155,7 @@ func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	}
 	c.member = member
 	loop.Every(env, tickPeriod, c.tick)
+	admission.WatchDisk(env, cfg.FS, cfg.Dir, &c.shortage)
 	return c, nil
 }
 
@@ -275,11 +280,14 @@ func (c *Catalog) members() []loop.Addr { return c.member.Status().Members }
 func (c *Catalog) bytesSince(at index.Position) int64 { return c.member.BytesSince(uint64(at)) }
 
 // askUpkeep implements upkeep.Ask.
-func (c *Catalog) askUpkeep(settled index.Position) (command []byte, urgent bool) {
-	if c.member.View(func(t table.Reader, _ uint64) { command, urgent = c.cfg.Ledger.Upkeep(t, settled) }) != nil {
-		return nil, false // A table that cannot be read makes this member hand over, and the log says why.
+func (c *Catalog) askUpkeep(settled index.Position, mayConvert bool) (answer upkeep.Answer) {
+	if c.member.View(func(t table.Reader, _ uint64) {
+		answer.Command, answer.Urgent = c.cfg.Ledger.Upkeep(t, settled, mayConvert)
+		answer.Small = c.cfg.Ledger.SmallContexts(t)
+	}) != nil {
+		return upkeep.Answer{} // A table that cannot be read makes this member hand over, and the log says why.
 	}
-	return command, urgent
+	return answer
 }
 
 func (c *Catalog) tell(node loop.Addr, m replication.Message) {

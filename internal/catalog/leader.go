@@ -85,7 +85,7 @@ func newLeader(c *Catalog) *leader {
 	l.fronts = fronts.NewRoster(log, l.nodes, &c.frontState, l.leases.Leased, l.announceFronts)
 	l.workers = workers.NewRoster(log, &c.workerState)
 	l.orders = lineage.NewOrders(log, &c.orderState)
-	l.upkeep = upkeep.NewScheduler(log, c.env.Work, c.askUpkeep)
+	l.upkeep = upkeep.NewScheduler(log, l.nodes, c.env.Work, c.askUpkeep)
 	c.cfg.Log.Info("leading the catalog", "position", c.state.Committed)
 	c.env.Post(l.start)
 	return l
@@ -180,6 +180,8 @@ func (l *leader) tick() {
 	l.nodes.FindSlowDisks()
 	l.upkeep.NoteDisks(l.steps.AdditionsWait())
 	l.upkeep.Tick()
+	l.steps.NoteSmallContexts(l.upkeep.SmallContexts())
+	l.steps.NoteMember(l.cfg.Self, l.shortage)
 	l.steps.Tick()
 	l.watchers.wake(l.env.Now())
 	l.review()

@@ -91,7 +91,10 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 		m.feeder.Add(result.change, result.state.Published)
 		m.member.Retain(uint64(result.state.Oldest) + 1)
 		if m.lead != nil {
-			m.lead.steps.Applied(at, result.reply)
+			m.lead.steps.Applied(at, result.reply, result.change.InlineBytes())
+			if m.lead.steps.Backlogged() {
+				m.env.Post(m.lead.steps.Admit)
+			}
 		}
 		m.reached(at)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/admission"
 	"github.com/hushdex/hushdex/internal/catalog/agreement"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/session"
@@ -35,19 +36,20 @@ type memberReport struct {
 	hasArchive bool
 	// joinedAt is that of raftlog.Member.
 	joinedAt index.Position
+	shortage admission.Shortage
 }
 
 func (m memberReport) encode() []byte {
 	dst := codec.AppendUint(codec.AppendBytes([]byte{loop.CatalogProtocol, outcomesReport}, m.from), m.outcomes.Rules)
 	dst = codec.AppendUint(codec.AppendUint(dst, m.outcomes.Newest.At), m.outcomes.Newest.Digest)
-	dst = codec.AppendUint(dst, uint64(m.outlast))
+	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.outlast)), m.shortage)
 	return codec.AppendUint(codec.AppendBool(dst, m.hasArchive), m.joinedAt)
 }
 
 func decodeMemberReport(body []byte) (memberReport, error) {
 	r := codec.NewReader(body)
 	m := memberReport{from: loop.Addr(r.Text()), outcomes: agreement.Report{Rules: r.Uint64(), Newest: logstate.ReadCheckpoint(r)}}
-	m.outlast = time.Duration(r.Uint64())
+	m.outlast, m.shortage = time.Duration(r.Uint64()), codec.Uint[admission.Shortage](r)
 	m.hasArchive, m.joinedAt = r.Bool(), codec.Uint[index.Position](r)
 	return m, r.Close()
 }
@@ -59,7 +61,7 @@ func (c *Catalog) reportToLeader() {
 		c.env.Send(leader, loop.Control, memberReport{
 			from: c.cfg.Self, outcomes: agreement.Report{Rules: c.rules.Version, Newest: c.state.Checkpoints.Newest()},
 			outlast: c.cfg.Outlast, hasArchive: c.archiveState.Located(),
-			joinedAt: index.Position(c.member.JoinedAt()),
+			joinedAt: index.Position(c.member.JoinedAt()), shortage: c.shortage,
 		}.encode())
 	}
 }
@@ -116,6 +118,7 @@ func (c *Catalog) receiveFromMember(m loop.Message) {
 
 func (l *leader) onMemberReport(report memberReport) {
 	l.panels.NoteMember(report.from, report.outlast)
+	l.steps.NoteMember(report.from, report.shortage)
 	l.archive.NoteMember(report.from, report.hasArchive)
 	if index.Position(l.member.MembersChangedAt()) <= l.state.Published { // or a publication may have been lost by members that have since left
 		l.rollback.NoteMember(l.cfg.Self, index.Position(l.member.JoinedAt()))

@@ -59,7 +59,7 @@ func (l *leader) status() control.Status {
 	status.Leader, status.LeaderURL, status.Stalled = l.cfg.Self, l.cfg.URL, l.stalled()
 	status.Nodes, status.TakingOver, status.Undone = l.nodes.Statuses(l.leases.Leased), l.planner.TakingOver(), l.orders.DescribeLost()
 	status.Fronts, status.FrontsDown = l.fronts.Statuses(), l.fronts.Down()
-	status.Archive, status.Panel = l.archive.Status(), l.panels.Status()
+	status.Archive, status.Panel, status.Conversion = l.archive.Status(), l.panels.Status(), l.upkeep.Conversion()
 	clash := func(name, first, second string) {
 		status.Clashes = append(status.Clashes, fmt.Sprintf("%q is running at both %q and %q: give each its own --name", name, first, second))
 	}
@@ -99,7 +99,7 @@ func (l *leader) stalled() string {
 	if !l.rollback.Verified() && l.log.Age() >= publish.StallAfter {
 		reasons = append(reasons, "waiting for a majority in half of the groups to agree with the catalog's log; until then no node answers: start the nodes that are down, or replace them")
 	}
-	for _, reason := range []string{l.archive.DescribeStall(), l.rounds.DescribeStall(), l.describeUnserved(), l.describeSpentBudget()} {
+	for _, reason := range []string{l.archive.DescribeStall(), l.rounds.DescribeStall(), l.describeUnserved(), l.describeSpentBudget(), l.steps.DescribeShortage()} {
 		if reason != "" {
 			reasons = append(reasons, reason)
 		}

@@ -338,3 +338,13 @@ func ReadRun(r *codec.Reader) Run {
 	}
 	return run
 }
+
+// InlineBytes returns about what the copies of small contexts' records add to a store: one beside each entry, and one for an alias.
+func (c *Change) InlineBytes() (size int) {
+	for _, run := range c.Runs {
+		if i, found := c.FindInline(run.Generation); found {
+			size += (run.Len() + min(len(c.Inline[i].Alias), 1)) * len(c.Inline[i].Sealed)
+		}
+	}
+	return size
+}

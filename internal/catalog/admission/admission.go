@@ -15,6 +15,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -85,6 +86,10 @@ type Queue struct {
 	fullGroup index.GroupID
 	// diskRoom is how much may be unpublished for the sake of the smallest such reserve, or 0 for no limit.
 	diskRoom int
+	// shortage is that of a majority of the members. shortages is empty until any has had one.
+	shortage  Shortage
+	shortages map[loop.Addr]Shortage
+	small     control.SmallContexts
 	// pace is the bytes that had been published at paceAt, each fading with its age.
 	pace   float64
 	paceAt time.Duration
@@ -101,7 +106,9 @@ type heldStep struct {
 	reply         Reply
 	record        []byte
 	size, entries int
-	hasRuns       bool
+	// copies is the most bytes that nodes may add to it.
+	copies  int
+	hasRuns bool
 	// room is how much may be unpublished when the step goes in.
 	room       int
 	receivedAt time.Duration
@@ -120,7 +127,7 @@ type Step struct {
 
 // New returns the Queue of a new leader. What earlier leaders left unpublished counts as one step.
 func New(log *logstate.Leader, nodes *session.Table, members Members, logBudget int64, metrics Metrics) *Queue {
-	q := &Queue{log: log, nodes: nodes, members: members, logBudget: logBudget, metrics: metrics, sources: map[string]*source{}}
+	q := &Queue{log: log, nodes: nodes, members: members, logBudget: logBudget, metrics: metrics, sources: map[string]*source{}, shortages: map[loop.Addr]Shortage{}}
 	if log.Head > log.Published {
 		q.unpublished = int(log.BytesSince(log.Published))
 		q.admitted = []Step{{source: &source{unpublished: q.unpublished}, At: log.Head, Size: q.unpublished, receivedAt: log.Since}}
@@ -174,18 +181,20 @@ func (q *Queue) Offer(by auth.Role, body []byte, reply Reply) (commandBytes int)
 	}
 	held := heldStep{role: by, reply: reply, record: logstate.EncodeStep(q.log.Epoch, by, body), size: size, hasRuns: len(step.Runs) > 0, room: room, receivedAt: q.log.Now()}
 	for _, run := range step.Runs {
-		held.entries += run.Len()
+		held.entries, held.copies = held.entries+run.Len(), held.copies+q.mostCopies(run)
 	}
 	s.held, q.held = append(s.held, held), q.held+size
-	q.admit()
+	q.Admit()
 	return len(step.Command)
 }
 
-// Applied passes on the ledger's reply to the step at a position.
-func (q *Queue) Applied(at index.Position, reply []byte) {
+// Applied passes on the ledger's reply to the step at a position. Copies is the InlineBytes of its change. Admit uses any room that this frees.
+func (q *Queue) Applied(at index.Position, reply []byte, copies int) {
 	if len(q.awaiting) > 0 && q.awaiting[0].at == at {
-		q.awaiting[0].reply(control.Done, control.Positioned(at, reply))
+		step := q.awaiting[0]
 		q.awaiting = q.awaiting[1:]
+		step.reply(control.Done, control.Positioned(at, reply))
+		q.resize(at, copies-step.copies)
 	}
 }
 
@@ -205,7 +214,7 @@ func (q *Queue) Published() {
 // Refill admits the steps that there is now room for.
 func (q *Queue) Refill() {
 	q.reviewDisks()
-	q.admit()
+	q.Admit()
 }
 
 // Tick refills, and turns away every step of a source whose oldest has waited too long, since the rest build on it.
@@ -231,9 +240,9 @@ func (q *Queue) paceNow(now time.Duration) float64 {
 	return q.pace * math.Exp(-float64(now-q.paceAt)/float64(paceWindow))
 }
 
-// admit proposes held steps, one from each source in turn, while there is room.
+// Admit proposes held steps, one from each source in turn, while there is room.
 // Workers plan for rules that are in the log, so their steps wait for the first.
-func (q *Queue) admit() {
+func (q *Queue) Admit() {
 	for passed := 0; passed < len(q.turns) && q.log.Shards != nil && q.log.Rules > 0 && q.members.HasRoom(); {
 		s := q.turns[0]
 		q.turns = q.turns[1:]
@@ -260,8 +269,9 @@ func (q *Queue) admit() {
 		}
 		step.record = nil
 		q.awaiting = append(q.awaiting, step)
-		q.admitted = append(q.admitted, Step{step.at, step.size, step.entries, q.log.Now(), step.receivedAt, s})
-		q.unpublished, s.unpublished = q.unpublished+step.size, s.unpublished+step.size
+		stored := step.size + step.copies
+		q.admitted = append(q.admitted, Step{step.at, stored, step.entries, q.log.Now(), step.receivedAt, s})
+		q.unpublished, s.unpublished = q.unpublished+stored, s.unpublished+stored
 		q.metrics.Bytes.Add(float64(step.size))
 	}
 }

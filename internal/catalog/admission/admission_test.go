@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
@@ -155,7 +156,7 @@ func TestEveryStepGetsOneReply(t *testing.T) {
 	f := newFixture(1)
 	f.offer("applied", 100)
 	f.CommitAll()
-	f.Applied(f.Head, nil)
+	f.Applied(f.Head, nil, 0)
 	f.overrun = 1
 	f.offer("expires", stepSize)
 	f.Clock += control.MaxHold
@@ -165,5 +166,56 @@ func TestEveryStepGetsOneReply(t *testing.T) {
 	f.Close()
 	if want := []control.Kind{control.Done, control.Busy, control.Busy, control.Unavailable}; !slices.Equal(f.replies, want) {
 		t.Fatalf("the replies are %v, want %v", f.replies, want)
+	}
+}
+
+func TestAStepCountsWithTheCopiesOfItsRecords(t *testing.T) {
+	const backlog, entries, record = 4 << 20, 1023, 1024
+	f := newFixture(1)
+	f.NoteSmallContexts(control.SmallContexts{Entries: entries, RecordSize: record})
+	f.hear("a1", func(r *replication.Report) { r.Backlog = backlog })
+	run := index.Run{}
+	for i := range entries {
+		key := index.Key{byte(i >> 8), byte(i)}
+		run.Data = append(run.Data, key[:]...)
+	}
+	for source := range 64 {
+		f.offerStep(auth.Ingest, control.Step{Source: fmt.Sprint(source), Runs: []index.Run{run}})
+	}
+	if stored := len(f.admitted) * entries * record; stored > backlog {
+		t.Fatalf("nodes may have to store %d bytes", stored)
+	}
+	for len(f.awaiting) > 0 {
+		f.Applied(f.awaiting[0].at, nil, 0)
+		f.Admit()
+	}
+	if f.held != 0 {
+		t.Fatal("steps still wait, though those before them were of large contexts")
+	}
+	if f.publishAll(); f.unpublished != 0 {
+		t.Fatalf("%d bytes are left over", f.unpublished)
+	}
+}
+
+func TestProvidersCannotFillTheMembersDisks(t *testing.T) {
+	f := newFixture(1)
+	f.Members = func() []loop.Addr { return []loop.Addr{"x", "y", "z"} }
+	leave := func(free uint64, members ...loop.Addr) {
+		for _, member := range members {
+			f.NoteMember(member, shortageOf(vfs.DiskUsage{AvailBytes: free, TotalBytes: 1 << 40}))
+		}
+		f.Refill()
+	}
+	if leave(0, "x"); !f.offerAddition("a") || f.DescribeShortage() != "" {
+		t.Fatal("one full member stops ingestion")
+	}
+	if leave(mostKept-1, "y"); f.offerAddition("b") || !f.offer("c", 2*minCharge) || f.DescribeShortage() == "" || f.AdditionsWait() {
+		t.Fatal("the last room is not kept for removals and sweeps")
+	}
+	if leave(mostKept/2-1, "y"); f.offer("d", 100) || !f.offerStep(auth.Admin, control.Step{Source: "operator"}) {
+		t.Fatal("the very last is not kept for orders")
+	}
+	if leave(mostKept, "x", "y"); f.held != 0 {
+		t.Fatal("steps still wait once there is room")
 	}
 }

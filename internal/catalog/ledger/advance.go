@@ -123,10 +123,9 @@ func (a *Advance) advanceChain(x *tx) *Refusal {
 	if a.Restart.Defined() {
 		x.restartChain(a.Publisher, a.Restart)
 	}
-	for i, ad := range a.Queued {
+	for i, ad := range a.noteQueued(x) {
 		x.mark(ad, a.Publisher, mark{Kind: markQueued, Distance: a.Distance + uint64(i)})
 	}
-	a.noteWaypoint(x)
 	if len(a.Ops) > 0 && a.Ops[0].Action != Refill {
 		if reason := x.awaited(a.Publisher); reason != "" {
 			return refuse(Outdated, "%s", reason)
@@ -177,7 +176,7 @@ func (a *Advance) advanceChain(x *tx) *Refusal {
 func (x *tx) reachHead(publisher peer.ID) {
 	ch := x.chain(publisher)
 	x.dropWaypoints(publisher)
-	if ch.Drained == 0 {
+	if ch.Marked = 0; ch.Drained == 0 {
 		for _, r := range x.rebuildsReading(publisher) {
 			x.wakeOtherParts(r, publisher) // which may have waited to see whether this chain is empty
 		}
@@ -190,10 +189,18 @@ func (x *tx) reachHead(publisher peer.ID) {
 	}
 }
 
-func (a *Advance) noteWaypoint(x *tx) {
-	if a.Waypoint && len(a.Queued) > 0 {
-		x.set(key(waypointSpace, string(a.Publisher), ordered(x.at), a.Queued[0].KeyString()))
+// noteQueued keeps the step's waypoint, and returns the advertisements that may be marked. A chain may have no start, so both are bounded.
+func (a *Advance) noteQueued(x *tx) []cid.Cid {
+	ch, queued, most := x.chain(a.Publisher), a.Queued, x.rules().QueuedMarks
+	if len(queued) == 0 || ch.Marked >= 2*most {
+		return nil
+	} else if ch.Marked >= most {
+		queued = queued[:1]
 	}
+	if ch.Marked += uint64(len(queued)); a.Waypoint {
+		x.set(key(waypointSpace, string(a.Publisher), ordered(x.at), queued[0].KeyString()))
+	}
+	return queued
 }
 
 func (x *tx) dropWaypoints(publisher peer.ID) {

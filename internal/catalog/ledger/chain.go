@@ -179,8 +179,10 @@ func (r *Reading) code(c *coder) {
 // A Chain is what has been ingested from one publisher. Its cursor goes back only with the publisher: at a fork, or at the swap of a rebuild.
 type Chain struct {
 	Reading
-	// Ads counts the advertisements that it has gone past.
-	Ads uint64
+	// Ads counts the advertisements that it has gone past, and Forgotten those of them whose rows were dropped.
+	Ads, Forgotten uint64
+	// Marked counts those that it has marked as queued since it last reached its head.
+	Marked uint64
 	// Drained is the position at which the chain last reached its head, and ListClosedAt that at which one of its lists last ended.
 	Drained, ListClosedAt index.Position
 	// Epoch rises when a new chain repeats or replaces the old one, which voids that one's rejections and skips.
@@ -224,6 +226,8 @@ func (ch *Chain) code(c *coder) {
 	}
 	ch.Reading.code(c)
 	number(c, &ch.Ads)
+	number(c, &ch.Forgotten)
+	number(c, &ch.Marked)
 	number(c, &ch.Drained)
 	number(c, &ch.ListClosedAt)
 	number(c, &ch.Epoch)

@@ -42,8 +42,8 @@ type contextRecord struct {
 	Links []cid.Cid
 	// Stamp is the token of the last step whose Filter stamped this generation.
 	Stamp Token
-	// Samples counts its entries in sampleSpace.
-	Samples uint64
+	// Samples counts its entries in sampleSpace, and CopySamples those in copySampleSpace.
+	Samples, CopySamples uint64
 	// Origin is the generation that it had before it was first emptied, or 0. Owed counts its debts.
 	Origin index.Generation
 	Owed   uint64
@@ -62,6 +62,8 @@ type contextRecord struct {
 	Distinct distinctCount
 	// WithinLimit is whether they were few enough for a small context when they were last judged. Small is whether nodes have it as one.
 	WithinLimit, Small bool
+	// Crowds means that it is never within the limit, since it has an entry where its provider gets no more copies.
+	Crowds bool
 }
 
 // life names the context from its first entries until its removal, also if it is emptied on the way. It is 0 before and after.
@@ -89,6 +91,8 @@ func (r *contextRecord) code(c *coder) {
 		r.Distinct.code(c)
 		c.flag(&r.WithinLimit)
 		c.flag(&r.Small)
+		c.flag(&r.Crowds)
+		number(c, &r.CopySamples)
 		return
 	}
 	if c.has(fourthEncoding) {
@@ -135,7 +139,8 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 		p.level(c)
 		p.declass(c)
 		p.Sampled.Samples -= c.Samples
-		x.noteRows(c.Samples)
+		p.Copies.Samples -= min(c.CopySamples, p.Copies.Samples)
+		x.noteRows(c.Samples + c.CopySamples)
 		x.compareLink(ad.Provider, ad.ContextID, cid.Undef)
 		*c = contextRecord{}
 		return nil
@@ -187,6 +192,9 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op, whole bool) *Refu
 	if whole {
 		x.pay(ad.Provider, c, ad.Entries)
 	}
+	if c.Hashes == 0 {
+		x.countAlias(p, c, ad)
+	}
 	c.Hashes += op.Hashes
 	p.Hashes += op.Hashes
 	if op.Run == 0 {
@@ -198,6 +206,7 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op, whole bool) *Refu
 	case x.generations[i] == 0:
 		x.owners[i], x.generations[i], x.filled[c.Generation] = c, c.Generation, true
 		x.countEntries(c, x.runs[i])
+		x.countCopies(p, c, ad.ContextID, x.runs[i])
 		p.spread(x.runs[i], c, x.rules())
 		if r := x.rules(); op.Action != Refill && p.Recent.crowdedBy(x.runs[i], r) {
 			return refuse(OverLimit, "its hashes were chosen to crowd a bucket: %d second hashes lie over %d times closer together than the rest", r.DenseKeys, r.DenseFactor)
@@ -216,7 +225,7 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op, whole bool) *Refu
 
 // deleteStored deletes the rows that are kept under a provider's number.
 func (x *tx) deleteStored(number index.ProviderNumber) {
-	for _, space := range []byte{contextSpace, extensionSpace, linkSpace, debtSpace, resendSpace, sampleSpace} {
+	for _, space := range []byte{contextSpace, extensionSpace, linkSpace, debtSpace, resendSpace, sampleSpace, copySampleSpace} {
 		x.deleteAll(key(space, ordered(number)))
 	}
 }

@@ -144,12 +144,13 @@ func (a *Advance) advanceDraft(x *tx) *Refusal {
 		return refuse(Outdated, "it is not this chain's turn in the rebuild")
 	}
 	was := ch.Reading
-	a.noteWaypoint(x)
+	a.noteQueued(x)
 	if refusal := a.applyOps(x); refusal != nil {
 		return refusal
 	}
 	if a.AtHead {
 		x.dropWaypoints(a.Publisher)
+		ch.Marked = 0
 	}
 	if (ch.Cursor != was.Cursor || a.Goal.Chosen) && d.caughtUp(p) || was.Waiting == "" && ch.Waiting != "" && d.comesLast(p) {
 		x.wakeOtherParts(x.rebuild, a.Publisher)

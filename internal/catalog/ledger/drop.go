@@ -30,13 +30,15 @@ func (r *refill) begin(s stage) { r.Stage, r.Context, r.Link = s, "", "" }
 // forgetCrowding starts the counts afresh that tell whether a provider crowds the key space.
 func (x *tx) forgetCrowding(p *provider) {
 	x.deleteAll(key(sampleSpace, ordered(p.Number)))
-	p.Spread, p.Levelled, p.Crowding, p.Recent, p.Sampled.Densest = nil, 0, 0, nil, 0
+	x.deleteAll(key(copySampleSpace, ordered(p.Number)))
+	p.Spread, p.Levelled, p.Crowding, p.Recent, p.Sampled.Densest, p.Copies.Crowded = nil, 0, 0, nil, 0, nil
 }
 
 // recount takes a context's entries out of its provider's use. They count again as they are sent.
 func (p *provider) recount(c *contextRecord) {
 	p.Hashes, p.Sampled.Samples = p.Hashes-c.Hashes, p.Sampled.Samples-min(c.Samples, p.Sampled.Samples)
-	c.Hashes, c.Samples, c.Peaks = 0, 0, nil
+	p.Copies.Samples -= min(c.CopySamples, p.Copies.Samples)
+	c.Hashes, c.Samples, c.CopySamples, c.Peaks = 0, 0, 0, nil
 }
 
 // reset is the operator's order to send a provider's entries again.

@@ -132,7 +132,7 @@ func (a *Advance) checkOp(x *tx, op *Op) (reason string, _ *Refusal) {
 		if _, listed := x.onList(ad.CID, a.Publisher); !listed || ad.Provider != "" && ad.Provider != x.listOf || op.Action == Defer {
 			return "", refuse(Outdated, "advertisement %s was taken off its list meanwhile", ad.CID)
 		}
-	} else if most := x.quota(a.Publisher).Ads; x.chain(a.Publisher).Ads >= most {
+	} else if ch, most := x.chain(a.Publisher), x.quota(a.Publisher).Ads; ch.Ads-min(ch.Forgotten, ch.Ads) >= most {
 		return "", refuse(OverLimit, "the publisher would pass its quota of %d advertisements", most)
 	}
 	due, reason := x.decide(a.Publisher, ad, a.Open)

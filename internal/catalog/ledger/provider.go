@@ -49,6 +49,7 @@ type provider struct {
 	Classes  classes
 	Recent   recentKeys
 	Sampled  sampleUsage
+	Copies   copyUsage
 	Refill   refill
 	// Furthest lists the publishers that have advertised for it, the latest last.
 	Furthest []lastAd
@@ -106,6 +107,7 @@ func (p *provider) code(c *coder) {
 	list(c, (*[]class)(&p.Classes), record)
 	list(c, (*[]uint64)(&p.Recent), number)
 	p.Sampled.code(c)
+	p.Copies.code(c)
 	p.Refill.code(c)
 	list(c, &p.Furthest, record)
 	c.flag(&p.TookTurns)

@@ -38,8 +38,8 @@ type Publisher struct {
 	Goal Goal
 	// MustPass means that the rebuild may not replace the chain.
 	MustPass bool
-	// MostAds is the Quota.Ads of its chain.
-	MostAds uint64
+	// MostAds is the Quota.Ads of its chain, and SmallLimit the most entries of a small context.
+	MostAds, SmallLimit uint64
 }
 
 // Refilling reports whether a provider waits for entries that the publisher may have.
@@ -64,6 +64,7 @@ func (p *Publisher) code(c *coder) {
 	p.Goal.code(c)
 	c.flag(&p.MustPass)
 	number(c, &p.MostAds)
+	number(c, &p.SmallLimit)
 }
 
 func (s *state) publisher(id peer.ID, open bool, acknowledged index.Position) *Publisher {
@@ -76,7 +77,7 @@ func (s *state) publisher(id peer.ID, open bool, acknowledged index.Position) *P
 	if !s.resumable(p.Partial) || p.Partial.Resume == nil {
 		p.Partial = Partial{}
 	}
-	p.MostAds = s.quotaUnder(id, s.globals()).Ads
+	p.MostAds, p.SmallLimit = s.quotaUnder(id, s.globals()).Ads, s.smallLimit(new(s.globals()))
 	return p
 }
 

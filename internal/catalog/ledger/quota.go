@@ -15,7 +15,7 @@ type Quota struct {
 	// Crowding bounds the entries that a provider may put in one 256th of the
 	// key space, beyond twice the even share. Twice as many stop it if they lie in one bucket.
 	Crowding uint64
-	// Ads bounds the advertisements in the peer's own chain. Each leaves a record, even if it is rejected or removed.
+	// Ads bounds the advertisements in the peer's own chain, but for those whose record the catalog has dropped again.
 	Ads uint64
 }
 
@@ -24,9 +24,9 @@ type Quota struct {
 // 30 billion entries in 10 million contexts, and each week 10 billion more hashes,
 // mostly repeats, in 100,000 advertisements. It
 // reaches none of these in 18 years. One that advertises each upload may have 100 million
-// contexts, and send 1,000 advertisements a second for three years. Honest second hashes never crowd, except for
+// contexts, renew each nine times, and remove and add others without end. Honest second hashes never crowd, except for
 // one popular block in many contexts: the 26,000 seen in public fit with room to spare.
-var DefaultQuota = Quota{Hashes: 10_000_000_000_000, Contexts: 200_000_000, Crowding: 40_000, Ads: 100_000_000_000}
+var DefaultQuota = Quota{Hashes: 10_000_000_000_000, Contexts: 200_000_000, Crowding: 40_000, Ads: 1_000_000_000}
 
 func (q *Quota) code(c *coder) {
 	number(c, &q.Hashes)

@@ -47,7 +47,7 @@ func (x *tx) restartChain(publisher peer.ID, head cid.Cid) {
 	x.dropLists(publisher)
 	ch := x.chain(publisher)
 	ch.Cursor, ch.Partial, ch.Tip, ch.Restart = cid.Undef, Partial{}, cid.Undef, restart{head, x.at}
-	ch.Ads, ch.Skips, ch.Rejections, ch.CatchUp.Rejected = 0, 0, Rejections{}, ""
+	ch.Ads, ch.Forgotten, ch.Skips, ch.Rejections, ch.CatchUp.Rejected = 0, 0, 0, Rejections{}, ""
 	ch.Epoch++
 }
 

@@ -65,6 +65,10 @@ type RuleSet struct {
 	// SmallTiers, in rising order, bound the entries of a small context unless the operator does. SmallRecord bounds its sealed record.
 	SmallTiers  []SmallTier
 	SmallRecord uint64
+	// CopySampleBits is SampleBits for the entries of small contexts.
+	CopySampleBits uint64
+	// QueuedMarks bounds the advertisements that a chain marks as queued before it next reaches its head. It may then have as many waypoints more.
+	QueuedMarks uint64
 }
 
 // NewestRules are what this program proposes when it leads. They decide nothing until they are in the log.
@@ -83,6 +87,9 @@ func NewestRules() RuleSet {
 		SweepBytes: 4 << 20, TextSize: maxTextSize, UnclassedBytes: 48 << 10,
 		// A gateway of 2 GiB holds the records of 2 million contexts. journal/small-contexts.md has the measurements.
 		SmallTiers: []SmallTier{{0, 16}, {2_000_000, 128}, {50_000_000, 1024}}, SmallRecord: 1024,
+		// DenseKeys samples stand for 2,048 copies. Those take at most what the entries of twice the default crowding quota do.
+		CopySampleBits: 7,
+		QueuedMarks:    1 << 20,
 	}
 }
 
@@ -107,6 +114,8 @@ func (r *RuleSet) code(c *coder) {
 	if c.has(fifthEncoding) {
 		list(c, &r.SmallTiers, record)
 		number(c, &r.SmallRecord)
+		number(c, &r.CopySampleBits)
+		number(c, &r.QueuedMarks)
 	}
 }
 

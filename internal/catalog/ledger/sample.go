@@ -38,60 +38,78 @@ type sampleRow struct{ ContextID []byte }
 
 func (r *sampleRow) code(c *coder) { c.bytes(&r.ContextID) }
 
+// A sampler picks one in 2^bits of a generation's entries.
+type sampler struct{ factor, offset, bits uint64 }
+
+// sampler returns the one for a space. Those of two spaces tell nothing of each other.
+func (x *tx) sampler(space byte, c *contextRecord, bits uint64) sampler {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), x.fingerprint), uint64(c.Generation)))
+	secret := sum[:16]
+	if space == copySampleSpace {
+		secret = sum[16:]
+	}
+	return sampler{binary.BigEndian.Uint64(secret) | 1, binary.BigEndian.Uint64(secret[8:]), bits}
+}
+
+func (s sampler) picks(entry []byte) bool {
+	return s.bits > 0 && (binary.BigEndian.Uint64(entry[index.KeySize-8:])*s.factor+s.offset)>>(64-s.bits) == 0
+}
+
+// keepSample writes one, and reports whether it is new.
+func (x *tx) keepSample(space byte, p *provider, c *contextRecord, contextID []byte, place uint64) bool {
+	k := key(space, ordered(p.Number), ordered(place), ordered(c.Generation))
+	_, repeat := x.t.Get(k)
+	if !repeat {
+		x.set(k, &sampleRow{contextID})
+	}
+	return !repeat
+}
+
 // sample adds some of the entries of a run for context c.
 func (x *tx) sample(p *provider, c *contextRecord, contextID []byte, run index.Run) {
-	bits := x.rules().SampleBits
-	if bits == 0 {
-		return
-	}
-	secret := sha256.Sum256([]byte(ordered(x.fingerprint) + ordered(c.Generation)))
-	factor, offset := binary.BigEndian.Uint64(secret[:])|1, binary.BigEndian.Uint64(secret[8:])
+	s := x.sampler(sampleSpace, c, x.rules().SampleBits)
 	for i := range run.Len() {
-		if (binary.BigEndian.Uint64(run.Entry(i)[index.KeySize-8:])*factor+offset)>>(64-bits) != 0 {
+		if !s.picks(run.Entry(i)) || !x.keepSample(sampleSpace, p, c, contextID, leading(run, i)) {
 			continue
 		}
-		place := leading(run, i)
-		k := key(sampleSpace, ordered(p.Number), ordered(place), ordered(c.Generation))
-		if _, repeat := x.t.Get(k); repeat {
-			continue
-		}
-		x.set(k, &sampleRow{contextID})
 		c.Samples++
 		p.Sampled.Samples++
-		if near := 1 + x.samplesNear(p, place); near >= x.rules().DenseKeys {
-			p.Sampled.Densest = max(p.Sampled.Densest, near<<bits)
+		if near := 1 + x.samplesNear(sampleSpace, p, leading(run, i), x.rules().reach(p.Sampled.Samples)); near >= x.rules().DenseKeys {
+			p.Sampled.Densest = max(p.Sampled.Densest, near<<s.bits)
 		}
 	}
 }
 
-// samplesNear counts a provider's samples in a span around place, in which DenseKeys of them would lie
-// DenseFactor times closer together than the rest. It drops those of removed contexts on the way.
-func (x *tx) samplesNear(p *provider, place uint64) (live uint64) {
-	r := x.rules()
-	reach := 1 << leadingBits / max(p.Sampled.Samples, r.DenseKeys) * r.DenseKeys / r.DenseFactor / 2
+// reach returns half of the span in which DenseKeys of so many samples would lie DenseFactor times closer together than the rest.
+func (r *RuleSet) reach(samples uint64) uint64 {
+	return 1 << leadingBits / max(samples, r.DenseKeys) * r.DenseKeys / r.DenseFactor / 2
+}
+
+// samplesNear counts a provider's samples within reach of a place. It drops those of removed contexts on the way.
+func (x *tx) samplesNear(space byte, p *provider, place, reach uint64) (live uint64) {
 	owner, dropped := ordered(p.Number), uint64(0)
-	x.scanFrom(key(sampleSpace, owner), ordered(place-min(place, reach)), func(rest string, value []byte) bool {
+	x.scanFrom(key(space, owner), ordered(place-min(place, reach)), func(rest string, value []byte) bool {
 		if rest[:orderedSize] > ordered(place+reach) {
 			return false
 		}
-		if x.sweepSample(owner+rest, value) {
+		if x.sweepSample(space, owner+rest, value) {
 			dropped++
 		} else {
 			live++
 		}
-		return dropped < r.SweepRows
+		return dropped < x.rules().SweepRows
 	})
 	return live
 }
 
 // sweepSample drops a sample if its context has been removed.
-func (x *tx) sweepSample(name string, value []byte) (dropped bool) {
+func (x *tx) sweepSample(space byte, name string, value []byte) (dropped bool) {
 	var row sampleRow
 	mustDecode(value, &row)
 	owner := index.ProviderNumber(binary.BigEndian.Uint64([]byte(name)))
 	if ordered(x.context(owner, row.ContextID).Generation) == name[2*orderedSize:] {
 		return false
 	}
-	x.delete(key(sampleSpace, name))
+	x.delete(key(space, name))
 	return true
 }

@@ -6,7 +6,9 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
@@ -122,9 +124,26 @@ func (s *sizing) code(c *coder) {
 	number(c, &s.Judged)
 }
 
+// A growth is what conversions have added to one copy of the index, as in control.SmallContexts.
+type growth struct{ Added, AddedEach uint64 }
+
+func (g *growth) code(c *coder) {
+	number(c, &g.Added)
+	number(c, &g.AddedEach)
+}
+
+// growthPerByte is how many bytes a step of a conversion may add to the stores for each that it may send.
+const growthPerByte = 16
+
+// RecordSize returns a little more than the size of the sealed record of a context without extended providers.
+func RecordSize(contextID, metadata []byte) int {
+	return 128 + len(contextID) + 2*len(metadata) // format ipni has the metadata twice
+}
+
 // judgeSizes takes the pass a step further.
 func (x *tx) judgeSizes() {
 	pass, left, finished := &x.global.Sizing, &allowance{int(x.rules().RefreshRows), int(x.rules().RefreshBytes)}, true
+	before := x.global.Growth.Added
 	x.scanFrom(key(providerSpace), string(pass.Provider), func(id string, _ []byte) bool {
 		if peer.ID(id) != pass.Provider {
 			pass.Provider, pass.Context = peer.ID(id), ""
@@ -132,6 +151,9 @@ func (x *tx) judgeSizes() {
 		finished = left.takeRow() && x.judgeSizesOfProvider(pass, left)
 		return finished
 	})
+	if g := &x.global.Growth; g.Added > before {
+		g.AddedEach = max(g.AddedEach, (g.Added-before)/uint64(len(x.oldContexts)))
+	}
 	if finished {
 		*pass = sizing{}
 	}
@@ -142,15 +164,22 @@ func (x *tx) judgeSizesOfProvider(pass *sizing, left *allowance) (finished bool)
 	if pass.Upgrade {
 		limit = x.smallLimit(&globals{})
 	}
+	crowded := x.crowdedRegions(x.provider(pass.Provider))
 	x.scanFrom(key(contextSpace, ordered(x.provider(pass.Provider).Number)), pass.Context, func(id string, value []byte) bool {
 		if pass.Context, finished = id, left.takeRow(); !finished {
 			return false
 		}
 		var c contextRecord
 		mustDecode(value, &c)
-		if within := limit > 0 && c.Distinct.Count <= limit || pass.Upgrade && c.WithinLimit; c.life() != 0 && within != c.WithinLimit {
+		within := limit > 0 && c.Distinct.Count <= limit && (c.WithinLimit || !c.mayCrowd(crowded)) || pass.Upgrade && c.WithinLimit
+		if c.life() != 0 && within != c.WithinLimit {
 			x.editContext(pass.Provider, []byte(id)).WithinLimit = within
-			left.bytes -= len(encode(&c.description))
+			var added uint64
+			if within {
+				added = (c.Distinct.Count + 1) * uint64(RecordSize([]byte(id), c.Metadata))
+			}
+			x.global.Growth.Added += added
+			left.bytes -= max(len(encode(&c.description)), int(added/growthPerByte))
 		}
 		pass.Judged++
 		return true
@@ -179,6 +208,16 @@ func (s *SmallStatus) code(c *coder) {
 func (s *state) smallStatus() *SmallStatus {
 	g := s.globals()
 	return &SmallStatus{SmallLimit{g.SmallLimit.Fixed, s.smallLimit(&g)}, g.Contexts, g.Sizing.Pending, min(g.Sizing.Judged, g.Contexts)}
+}
+
+// SmallContexts implements control.Ledger.
+func (Ledger) SmallContexts(t table.Reader) control.SmallContexts {
+	s := newState(t)
+	status, growth := s.smallStatus(), s.globals().Growth
+	return control.SmallContexts{
+		Entries: status.Limit.Entries, RecordSize: s.rules().SmallRecord,
+		Converting: status.Converting, Judged: status.Judged, Contexts: status.Contexts, Added: growth.Added, AddedEach: growth.AddedEach,
+	}
 }
 
 // SmallStatus returns the ledger's.

@@ -17,36 +17,37 @@ import (
 // The second byte of a key says what it holds, and what follows in the key.
 // CIDs and peer IDs state their own length, so none is a prefix of another.
 const (
-	globalsSpace   = 'g' // globals
-	rulesSpace     = 'r' // rules
-	policySpace    = 'o' // provider: Policy
-	rightSpace     = 's' // publisher, provider: nothing; mirrors Policy.Publishers
-	contactSpace   = 't' // publisher: Contact
-	noticeSpace    = 'n' // Contact.Position, publisher: nothing
-	overflowSpace  = 'v' // publisher, place in a ring: overflow
-	chainSpace     = 'c' // publisher: Chain
-	waypointSpace  = 'w' // publisher, position, advertisement: nothing
-	markSpace      = 'm' // advertisement, publisher: mark
-	appliedSpace   = 'a' // advertisement: applied
-	providerSpace  = 'p' // provider: provider
-	contextSpace   = 'x' // provider number, context ID: contextRecord
-	extensionSpace = 'y' // provider number, context ID: nothing; the context has an Extension
-	removalSpace   = 'h' // provider, generation: removal
-	unlistedSpace  = 'u' // provider, extended provider, context ID: nothing; an earlier release saw it taken off that list
-	linkSpace      = 'e' // provider number, generation, entries link: nothing; past inlineLinks
-	debtSpace      = 'f' // provider number, a context's life, entries link: debt
-	formerSpace    = 'q' // publisher, provider: nothing; it may have entries, and has lost its right
-	sampleSpace    = 'k' // provider number, a key's leading bits, generation: sampleRow
-	denialSpace    = 'd' // key: denialRow
-	slotSpace      = 'b' // slot: slotRow
-	orderSpace     = 'l' // number: PastOrder
-	resendSpace    = 'F' // as debtSpace
-	listSpace      = 'L' // publisher, provider, Sequence: listItem
-	openListSpace  = 'O' // publisher, provider: OpenList
-	abandonedSpace = 'A' // publisher, its Sequence at a fork: the Sequence that it forked from
-	signerSpace    = 'S' // signer, extended provider, publisher, provider: nothing; that list has an item that lacks that right
-	rebuildSpace   = 'R' // RebuildID: rebuild
-	draftSpace     = 'D' // RebuildID, a key of another space: the rebuild's own row
+	globalsSpace    = 'g' // globals
+	rulesSpace      = 'r' // rules
+	policySpace     = 'o' // provider: Policy
+	rightSpace      = 's' // publisher, provider: nothing; mirrors Policy.Publishers
+	contactSpace    = 't' // publisher: Contact
+	noticeSpace     = 'n' // Contact.Position, publisher: nothing
+	overflowSpace   = 'v' // publisher, place in a ring: overflow
+	chainSpace      = 'c' // publisher: Chain
+	waypointSpace   = 'w' // publisher, position, advertisement: nothing
+	markSpace       = 'm' // advertisement, publisher: mark
+	appliedSpace    = 'a' // advertisement: applied
+	providerSpace   = 'p' // provider: provider
+	contextSpace    = 'x' // provider number, context ID: contextRecord
+	extensionSpace  = 'y' // provider number, context ID: nothing; the context has an Extension
+	removalSpace    = 'h' // provider, generation: removal
+	unlistedSpace   = 'u' // provider, extended provider, context ID: nothing; an earlier release saw it taken off that list
+	linkSpace       = 'e' // provider number, generation, entries link: nothing; past inlineLinks
+	debtSpace       = 'f' // provider number, a context's life, entries link: debt
+	formerSpace     = 'q' // publisher, provider: nothing; it may have entries, and has lost its right
+	sampleSpace     = 'k' // provider number, a key's leading bits, generation: sampleRow
+	copySampleSpace = 'i' // as sampleSpace, for the entries that have a copy of their record
+	denialSpace     = 'd' // key: denialRow
+	slotSpace       = 'b' // slot: slotRow
+	orderSpace      = 'l' // number: PastOrder
+	resendSpace     = 'F' // as debtSpace
+	listSpace       = 'L' // publisher, provider, Sequence: listItem
+	openListSpace   = 'O' // publisher, provider: OpenList
+	abandonedSpace  = 'A' // publisher, its Sequence at a fork: the Sequence that it forked from
+	signerSpace     = 'S' // signer, extended provider, publisher, provider: nothing; that list has an item that lacks that right
+	rebuildSpace    = 'R' // RebuildID: rebuild
+	draftSpace      = 'D' // RebuildID, a key of another space: the rebuild's own row
 	// Only a draft has these.
 	ignoredSpace    = 'I' // advertisement, publisher: nothing
 	differenceSpace = 'X' // provider, context ID: difference
@@ -274,6 +275,7 @@ type globals struct {
 	Contexts   uint64
 	SmallLimit SmallLimit
 	Sizing     sizing
+	Growth     growth
 }
 
 func (g *globals) code(c *coder) {
@@ -298,6 +300,7 @@ func (g *globals) code(c *coder) {
 		number(c, &g.Contexts)
 		g.SmallLimit.code(c)
 		g.Sizing.code(c)
+		g.Growth.code(c)
 	}
 }
 

@@ -110,7 +110,7 @@ func (x *tx) swapChain(d draft, p *part) {
 		x.dropLists(publisher)
 		ch.Cursor, ch.Partial, ch.Epoch, ch.Ads, ch.Restart = p.Goal.Head, Partial{}, read.Epoch, read.Ads, restart{}
 		ch.Progress = Progress{Addrs: ch.Addrs, Copies: ch.Copies, Head: p.Goal.Head, Served: ch.Served, Presence: ch.Presence, Silence: ch.Silence}
-		ch.Gaps, ch.OldRejections, ch.CatchUp.Expected = false, false, cid.Undef
+		ch.Gaps, ch.OldRejections, ch.CatchUp.Expected, ch.Forgotten = false, false, cid.Undef, 0
 	}
 	ch.Gaps = ch.Gaps || read.Gaps
 	for _, id := range x.spokenFor(publisher) {

@@ -43,7 +43,7 @@ func (x *tx) noteRows(n uint64) {
 }
 
 // sweptSpaces has marks before chains, since a mark is read against its chain.
-var sweptSpaces = [...]byte{appliedSpace, markSpace, chainSpace, sampleSpace, listSpace, signerSpace}
+var sweptSpaces = [...]byte{appliedSpace, markSpace, chainSpace, sampleSpace, listSpace, signerSpace, copySampleSpace}
 
 // sweep takes the pass a step further, within one space.
 func (x *tx) sweep(settled index.Position) {
@@ -67,8 +67,8 @@ func (x *tx) sweep(settled index.Position) {
 			dropped = x.sweepMark(rest, value)
 		case chainSpace:
 			dropped = x.dropChain(peer.ID(rest))
-		case sampleSpace:
-			dropped = x.sweepSample(rest, value)
+		case sampleSpace, copySampleSpace:
+			dropped = x.sweepSample(space, rest, value)
 		case signerSpace:
 			dropped = x.sweepSigner(rest)
 		case listSpace:
@@ -111,6 +111,7 @@ func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (drop
 		return true
 	})
 	ch := x.editChain(row.Publisher)
+	ch.Forgotten = min(ch.Forgotten+1, ch.Ads)
 	if ch.raiseHorizon(row.Sequence); removed && removal.Own {
 		ch.raiseHorizon(max(removal.Sequence, 1) - 1)
 	}

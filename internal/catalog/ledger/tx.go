@@ -44,6 +44,8 @@ type tx struct {
 	editedChains map[peer.ID]bool
 	// newLinks holds the keys that this step adds to linkSpace.
 	newLinks map[string]bool
+	// newCopySamples holds the places that it adds to copySampleSpace.
+	newCopySamples map[index.ProviderNumber][]uint64
 	// debts holds what it writes to debtSpace, and nil for what it deletes.
 	debts map[string]*debt
 	// editedLists names the open lists that it has changed, and listed those that it has added to.
@@ -61,18 +63,19 @@ type oldContext struct {
 func newTx(s *state, sealer seal.Sealer, at index.Position, now time.Time, runs []index.Run) *tx {
 	return &tx{
 		state: s, sealer: sealer, at: at, now: now, global: s.globals(),
-		runs:         runs,
-		owners:       make([]*contextRecord, len(runs)),
-		generations:  make([]index.Generation, len(runs)),
-		filled:       map[index.Generation]bool{},
-		oldProviders: map[peer.ID]provider{},
-		oldContexts:  map[string]oldContext{},
-		editedChains: map[peer.ID]bool{},
-		newLinks:     map[string]bool{},
-		editedLists:  map[string]bool{},
-		listed:       map[string]bool{},
-		otherEntries: map[string]bool{},
-		debts:        map[string]*debt{},
+		runs:           runs,
+		owners:         make([]*contextRecord, len(runs)),
+		generations:    make([]index.Generation, len(runs)),
+		filled:         map[index.Generation]bool{},
+		oldProviders:   map[peer.ID]provider{},
+		oldContexts:    map[string]oldContext{},
+		editedChains:   map[peer.ID]bool{},
+		newLinks:       map[string]bool{},
+		newCopySamples: map[index.ProviderNumber][]uint64{},
+		editedLists:    map[string]bool{},
+		listed:         map[string]bool{},
+		otherEntries:   map[string]bool{},
+		debts:          map[string]*debt{},
 	}
 }
 

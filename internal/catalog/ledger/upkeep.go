@@ -15,11 +15,16 @@ import (
 type upkeep struct {
 	// Settled is a position that has been published for long enough that those who waited for it have seen it.
 	Settled index.Position
+	// MayConvert says that the nodes have room for more small contexts.
+	MayConvert bool
 }
 
 func (*upkeep) kind() uint8 { return upkeepKind }
 
-func (u *upkeep) code(c *coder) { number(c, &u.Settled) }
+func (u *upkeep) code(c *coder) {
+	number(c, &u.Settled)
+	c.flag(&u.MayConvert)
+}
 
 func (u *upkeep) apply(x *tx) *Refusal {
 	if r := &x.global.Refresh; r.ChangedAt <= u.Settled {
@@ -31,7 +36,7 @@ func (u *upkeep) apply(x *tx) *Refusal {
 		x.refresh()
 	} else if x.global.Merging != 0 {
 		x.merge()
-	} else if x.global.Sizing.Pending {
+	} else if x.global.Sizing.Pending && u.MayConvert {
 		x.judgeSizes()
 	} else if x.global.Sweep.due(u.Settled) {
 		x.sweep(u.Settled)
@@ -40,13 +45,13 @@ func (u *upkeep) apply(x *tx) *Refusal {
 }
 
 // Upkeep implements control.Ledger.
-func (Ledger) Upkeep(t table.Reader, settled index.Position) (command []byte, urgent bool) {
+func (Ledger) Upkeep(t table.Reader, settled index.Position, mayConvert bool) (command []byte, urgent bool) {
 	s := newState(t)
 	g := s.globals()
-	if urgent = g.Refresh.Pending || g.Merging != 0; s.unconverted() || !urgent && !g.Sizing.Pending && !g.Sweep.due(settled) {
+	if urgent = g.Refresh.Pending || g.Merging != 0; s.unconverted() || !urgent && (!g.Sizing.Pending || !mayConvert) && !g.Sweep.due(settled) {
 		return nil, false
 	}
-	return encode(&stamped{Command: &upkeep{settled}}), urgent
+	return encode(&stamped{Command: &upkeep{settled, mayConvert}}), urgent
 }
 
 // A refresh is a pass over the records that nodes keep. It sends again those that lack a class or

@@ -30,7 +30,7 @@ type Verdict struct {
 	Live bool
 	// Gap is the End of the gap that chain By was in after it, or 0.
 	Gap uint64
-	// Queued means that an earlier walk of this chain has found it.
+	// Queued means that an earlier walk of this chain has found it, or has found too many to tell.
 	Queued bool
 	// LeftOut means that it was applied once, and that a rebuild has left it out. It would undo whatever its provider has advertised
 	// in its place. So only a walk that ends at Present may go through it: the cursor of the chain that last spoke for that provider.
@@ -78,7 +78,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 		return v
 	}
 	m, marked := s.markOf(ad.CID, publisher)
-	v.Queued = marked && m.Kind == markQueued
+	v.Queued = marked && m.Kind == markQueued || ch.Marked >= s.rules().QueuedMarks
 	switch v.Action, _ = s.decide(publisher, ad, open); {
 	case v.Action == Pass && s.listOf == "":
 		// A publisher that speaks for only some providers of a chain must not be

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -22,16 +23,28 @@ const (
 	busyCommands = 8 << 10
 )
 
-// Ask returns the command that the ledger wants next, or nil, given a position that has long been acknowledged. It runs off the loop.
-type Ask func(settled index.Position) (command []byte, urgent bool)
+// Ask returns what the ledger wants next, given a position that has long been acknowledged. It runs off the loop.
+type Ask func(settled index.Position, mayConvert bool) Answer
+
+// An Answer is what control.Ledger's Upkeep and SmallContexts return.
+type Answer struct {
+	Command []byte
+	Urgent  bool
+	Small   control.SmallContexts
+}
 
 // A Scheduler proposes those steps for one leader. One is unpublished at a time, so they go at the nodes' pace.
 type Scheduler struct {
-	log  *logstate.Leader
-	work func(q loop.Queue, work, done func())
-	ask  Ask
+	log   *logstate.Leader
+	nodes *session.Table
+	work  func(q loop.Queue, work, done func())
+	ask   Ask
 
 	asking bool
+	// small is from the last answer.
+	small control.SmallContexts
+	// convertedAt has the positions of the last two steps that may have converted contexts, the older first. Every node must have that one.
+	convertedAt [2]index.Position
 	// ingesting is set if a worker has been heard since the last backup. Until then only urgent steps are
 	// proposed, since any step moves the nodes past the backup, and restoring it would take a reindex.
 	ingesting bool
@@ -47,8 +60,8 @@ type Scheduler struct {
 }
 
 // NewScheduler returns one that runs ask through work, which is that of loop.Env.
-func NewScheduler(log *logstate.Leader, work func(q loop.Queue, work, done func()), ask Ask) *Scheduler {
-	return &Scheduler{log: log, work: work, ask: ask}
+func NewScheduler(log *logstate.Leader, nodes *session.Table, work func(q loop.Queue, work, done func()), ask Ask) *Scheduler {
+	return &Scheduler{log: log, nodes: nodes, work: work, ask: ask}
 }
 
 // NoteWorker says that a worker is running.
@@ -66,6 +79,9 @@ func (s *Scheduler) NoteCommand(size int) { s.commandBytes += size }
 // LastAt returns the position of the last step proposed.
 func (s *Scheduler) LastAt() index.Position { return s.lastAt }
 
+// SmallContexts returns what the ledger last said of them.
+func (s *Scheduler) SmallContexts() control.SmallContexts { return s.small }
+
 func (s *Scheduler) rested() bool {
 	rest := s.log.Now() - s.lastTime
 	return rest >= Gap || rest >= busyGap && s.commandBytes >= busyCommands
@@ -80,14 +96,16 @@ func (s *Scheduler) Tick() {
 		return
 	}
 	s.asking = true
-	settled := s.settled
-	var command []byte
-	var urgent bool
-	s.work(queue, func() { command, urgent = s.ask(settled) }, func() {
-		s.asking = false
-		if command != nil && (urgent || s.ingesting && !s.diskFull && s.rested()) {
+	settled, mayConvert := s.settled, s.small.Converting && s.obstacle() == ""
+	var answer Answer
+	s.work(queue, func() { answer = s.ask(settled, mayConvert) }, func() {
+		s.asking, s.small = false, answer.Small
+		if answer.Command != nil && (answer.Urgent || s.ingesting && !s.diskFull && s.rested()) {
 			s.lastTime, s.commandBytes = s.log.Now(), 0
-			s.lastAt, _ = s.log.Propose(logstate.EncodeStep(s.log.Epoch, auth.Catalog, control.Step{Command: command}.Append(nil)))
+			s.lastAt, _ = s.log.Propose(logstate.EncodeStep(s.log.Epoch, auth.Catalog, control.Step{Command: answer.Command}.Append(nil)))
+			if mayConvert {
+				s.convertedAt = [...]index.Position{s.convertedAt[1], s.lastAt}
+			}
 		}
 	})
 }

@@ -9,9 +9,14 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
+func atOnce(_ loop.Queue, work, done func()) {
+	work()
+	done()
+}
+
 func TestStepsGoOneAtATimeAndOnlyUrgentOnesFollowABackup(t *testing.T) {
 	log, urgent := logtest.New(1), false
-	s := NewScheduler(log.Leader, func(_ loop.Queue, work, done func()) { work(); done() }, func(index.Position) ([]byte, bool) { return []byte{1}, urgent })
+	s := NewScheduler(log.Leader, nil, atOnce, func(index.Position, bool) Answer { return Answer{Command: []byte{1}, Urgent: urgent} })
 	expect := func(when string, wait time.Duration, want int) {
 		t.Helper()
 		log.Clock += wait

@@ -23,6 +23,8 @@ const (
 	// That is more than the longest context ID, metadata and links take. Addresses that repeat are compressed.
 	spoolPerAd      = 2 << 10
 	leastSpoolLimit = 8 << 30
+	// shareOfFree is how many times the disk's free space one spool may take. So chains without a start never fill it, and always leave room for a shorter one.
+	shareOfFree = 2
 )
 
 func spoolLimit(mostAds uint64) int64 {
@@ -71,6 +73,10 @@ func (s *spool) put(data []byte) (e extent, err error) {
 }
 
 func (s *spool) flush() (err error) {
+	// A disk that cannot tell its free space fails below, if it fails at all.
+	if usage, err := s.fs.GetDiskUsage(s.fs.PathDir(s.name)); err == nil && uint64(s.onDisk)/shareOfFree > usage.AvailBytes {
+		return fmt.Errorf("%w: the chain's unapplied advertisements take %d MiB of it, which is over twice what is still free", errDisk, s.onDisk>>20)
+	}
 	if s.file == nil {
 		s.file, err = s.fs.OpenReadWrite(s.name, vfs.WriteCategoryUnspecified)
 	}

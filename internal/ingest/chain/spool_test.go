@@ -1,10 +1,13 @@
 package chain
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 )
@@ -44,6 +47,25 @@ func TestAChainOfTheWholeQuotaFitsItsSpool(t *testing.T) {
 		p.follower.mostAds = math.MaxUint64
 		if err := b.add(ads[:1], nil); err != nil {
 			t.Errorf("under the highest quota: %v", err)
+		}
+	}
+}
+
+func TestEndlessChainsLeaveRoomOnTheWorkersDisk(t *testing.T) {
+	const size, piece = 64 << 20, 2 * spoolMemory
+	disk := &smallDisk{FS: vfs.NewMem(), free: size}
+	f := &Follower{Config: Config{FS: disk}}
+	for _, share := range []float64{2. / 3, 2. / 9, 2. / 27} {
+		s := f.newSpool()
+		for {
+			if _, err := s.put(make([]byte, piece)); errors.Is(err, errDisk) {
+				break
+			} else if disk.free -= piece; err != nil || disk.free == 0 {
+				t.Fatalf("the disk has %d bytes left: %v", disk.free, err)
+			}
+		}
+		if got := float64(s.onDisk) / size; math.Abs(got-share) > 0.01 {
+			t.Errorf("a spool takes %.2f of the disk, want %.2f", got, share)
 		}
 	}
 }

@@ -42,7 +42,8 @@ type step struct {
 	removals []removal
 	// runOf holds the run of each context's live generation, counted from 1.
 	runOf map[contextKey]uint32
-	size  int
+	// copies is about what nodes add to its size, with the records that they store beside small contexts' entries.
+	size, copies int
 	// The step ends once its work reaches mostWork.
 	work, mostWork Work
 	begun          time.Time
@@ -93,6 +94,9 @@ func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 		s.work += Work(entries.Len())
 		run := &s.runs[op.Run-1]
 		run.parts, s.size = append(run.parts, entries.Data), s.size+len(entries.Data)
+		if !op.Continues && op.Hashes <= a.chain.SmallLimit {
+			s.copies += entries.Len() * ledger.RecordSize(op.Ad.ContextID, op.Ad.Metadata)
+		}
 	}
 	if resume == nil && op.Action != ledger.Refill {
 		s.ads++
@@ -101,7 +105,7 @@ func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 	if a.span != nil && s.size >= stepBytes {
 		return blockedAt(op.Ad.CID, "%w", errTooWide)
 	}
-	if s.span != nil || s.size >= stepBytes || s.work >= s.mostWork || len(s.Ops) >= a.Throttle.stepOps() || a.Runtime.Now().Sub(s.begun) >= stepAge {
+	if s.span != nil || s.size+s.copies >= stepBytes || s.work >= s.mostWork || len(s.Ops) >= a.Throttle.stepOps() || a.Runtime.Now().Sub(s.begun) >= stepAge {
 		return a.flushOps()
 	}
 	return nil

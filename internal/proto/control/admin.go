@@ -54,6 +54,16 @@ type Status struct {
 	Credentials []auth.Holder `json:"credentials,omitempty"`
 	// Clashes describes each name that two running nodes or fronts, or two running workers, share.
 	Clashes []string `json:"clashes,omitempty"`
+	// Conversion is nil unless earlier contexts are being judged by the limit for small ones.
+	Conversion *ConversionStatus `json:"conversion,omitempty"`
+}
+
+// A ConversionStatus says how many of the live contexts have been judged.
+type ConversionStatus struct {
+	Judged   uint64 `json:"judged"`
+	Contexts uint64 `json:"contexts"`
+	// Waiting says why it cannot go on, or is empty.
+	Waiting string `json:"waiting,omitempty"`
 }
 
 // DegradedStatus describes the groups that lack a majority, and the log that is kept for them.

@@ -135,10 +135,23 @@ type Ledger interface {
 	Apply(t table.Writer, sealing Sealing, at index.Position, by auth.Role, step Step) Outcome
 	// Upkeep returns the command of a step that the catalog's leader should send for the ledger's own sake, or
 	// nil. Settled has been acknowledged for long enough that the status of what came before it is no longer awaited.
-	// Urgent steps change what lookups return. The others can take their time.
-	Upkeep(t table.Reader, settled index.Position) (command []byte, urgent bool)
+	// Urgent steps change what lookups return. The others can take their time. A conversion goes on only with mayConvert.
+	Upkeep(t table.Reader, settled index.Position, mayConvert bool) (command []byte, urgent bool)
+	// SmallContexts tells what those may take of the nodes' disks.
+	SmallContexts(t table.Reader) SmallContexts
 	// Query reads t, of whose steps lookups show those through published. It fails for a malformed query.
 	Query(t table.Reader, published, acknowledged index.Position, query []byte) (reply []byte, err error)
+}
+
+// SmallContexts describes the contexts whose record is stored beside each of their entries.
+type SmallContexts struct {
+	// Entries and RecordSize are the most that a new one has.
+	Entries, RecordSize uint64
+	// Converting is set while earlier contexts are judged by that limit. Judged of the live Contexts have been.
+	Converting       bool
+	Judged, Contexts uint64
+	// Added is about what all conversions so far add to one copy of the index. AddedEach is the highest mean for a context in any of their steps.
+	Added, AddedEach uint64
 }
 
 // An Outcome is what a step did.

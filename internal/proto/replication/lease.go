@@ -64,6 +64,9 @@ type Report struct {
 	Full bool
 	// Backlog is the most unpublished bytes that a small disk's reserve could take, or 0 if it could take any.
 	Backlog uint64
+	// Spare is by how many bytes the store may grow before its disk is short of room.
+	// Overrides counts the records that its merges have yet to copy to their entries.
+	Spare, Overrides uint64
 	// Published is the newest position that the node knows to be published.
 	Published index.Position
 	// Prepared is the newest position that can have been published on the word of this node. A process that has not been told gives Durable.
@@ -84,6 +87,7 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Lookups), m.SlowLookups)
 	dst = m.Footing.Append(dst)
 	dst = codec.AppendUint(codec.AppendBool(m.Vitals.append(dst), m.Full), m.Backlog)
+	dst = codec.AppendUint(codec.AppendUint(dst, m.Spare), m.Overrides)
 	return m.Panel.append(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Prepared))
 }
 
@@ -93,7 +97,7 @@ func readReport(r *codec.Reader) Message {
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
 		r.Uint64(), r.Uint64(), ReadFooting(r), readVitals(r),
-		r.Bool(), r.Uint64(), codec.Uint[index.Position](r), codec.Uint[index.Position](r), readPanelReport(r),
+		r.Bool(), r.Uint64(), r.Uint64(), r.Uint64(), codec.Uint[index.Position](r), codec.Uint[index.Position](r), readPanelReport(r),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 )
 
 // fallingBehind names the providers whose advertisements, and so their removals, take long to show.
+// They are not the cluster's problem: on an open index, anyone can be one.
 func fallingBehind(providers []admin.Summary) (few problemList) {
 	var found problemList
 	for _, p := range providers {

@@ -38,8 +38,8 @@ func newReport(cluster control.Status, providers []admin.Summary) Report {
 	expired, expiring := certificates(cluster, time.Now())
 	return Report{
 		Status: cluster, Providers: providers,
-		Problems: append(problems(cluster), slices.Concat(expired, allSlow, crowding(cluster, providers), fallingBehind(providers))...),
-		Notices:  slices.Concat(slow, outgrownPins(cluster), expiring, rotation(cluster), silence(providers)),
+		Problems: append(problems(cluster), slices.Concat(expired, allSlow, crowding(cluster, providers))...),
+		Notices:  slices.Concat(slow, outgrownPins(cluster), expiring, rotation(cluster), conversion(cluster.Conversion), fallingBehind(providers), silence(providers)),
 	}
 }
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A chain falls behind for ever, while status says Healthy.
+"""A chain falls behind for ever, and status does not name it.
 
 A publisher 80 ms away adds 40 advertisements a second, and answers 429 past 30 requests a second. Status must name the provider within a minute.
-Once the limit is lifted, the chain must catch up although the publisher goes on, and status must be Healthy again. CONTROL=1: there is no limit."""
+Once the limit is lifted, the chain must catch up although the publisher goes on, and status must stop naming it. CONTROL=1: there is no limit."""
 
 from ipni import *
 

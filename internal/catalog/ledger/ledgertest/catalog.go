@@ -25,6 +25,8 @@ type Catalog struct {
 	Sealing control.Sealing
 	// Intercept, if set before use, sees each step. It may call apply or not, and its result is the sender's.
 	Intercept func(step control.Step, apply func() control.Receipt) (control.Receipt, error)
+	// ShortOfRoom holds a conversion back.
+	ShortOfRoom bool
 
 	mu                   sync.Mutex
 	table                memTable
@@ -78,7 +80,7 @@ func (c *Catalog) Adopt(rules ledger.RuleSet) {
 // KeepUp sends the step of upkeep that the ledger asks for, as if all were long published. It reports whether there was one.
 func (c *Catalog) KeepUp() bool {
 	c.mu.Lock()
-	command, _ := ledger.New().Upkeep(&c.table, c.published)
+	command, _ := ledger.New().Upkeep(&c.table, c.published, !c.ShortOfRoom)
 	c.mu.Unlock()
 	if command != nil {
 		ensure(len(Conn{c, auth.Catalog}.apply(control.Step{Command: command}).Reply) == 0, "upkeep is never refused")
@@ -90,7 +92,7 @@ func (c *Catalog) KeepUp() bool {
 func (c *Catalog) Refresh() {
 	for {
 		c.mu.Lock()
-		_, urgent := ledger.New().Upkeep(&c.table, c.published)
+		_, urgent := ledger.New().Upkeep(&c.table, c.published, false)
 		c.mu.Unlock()
 		if !urgent || !c.KeepUp() {
 			return

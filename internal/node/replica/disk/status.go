@@ -89,6 +89,7 @@ func (d *Disk) Describe(m *replication.Report) {
 	m.Digest, m.Entries, m.DiskBytes, m.Trouble = d.log.Digest(), uint64(stats.Entries), uint64(stats.DiskBytes), d.Trouble()
 	m.Paced, m.WriteTime = d.cfg.Env.Now() < d.upkeep.pacedUntil, d.follower.WriteTime()
 	m.Full, m.Backlog = d.reserve.Spent, d.reserve.BacklogLimit()
+	m.Spare, m.Overrides = d.reserve.Spare(m.DiskBytes), uint64(stats.Overrides)
 	safe := ahead.Held.Without(d.damage.Slots())
 	if d.writer.copiedUnflushed {
 		safe = safe.Within(d.writer.heldBeforeCopy)

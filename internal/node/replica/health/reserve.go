@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +18,8 @@ const (
 	reserveShare, maxReserve = 8, 256 << 20
 	// It is made once the free space is under reserveBelow times its size, but only from reserveAbove times: merges need room too.
 	reserveBelow, reserveAbove = 4, 2
+	// mergeShare is the part of a store's size that is left free for merges, and for what comes in until the operator has added disks.
+	mergeShare = 8
 )
 
 var errNoRoomToMove = fmt.Errorf("shards that move here must leave room for ingestion: %w", syscall.ENOSPC)
@@ -30,6 +33,13 @@ type Reserve struct {
 	Spent bool
 	// bytes is the reserve's size on this disk, or 0 if that is not known.
 	bytes int
+	// free is the disk's free space at the last Adjust.
+	free uint64
+}
+
+// Spare returns how much work that can wait may add to a store of some size. It stops well before the reserve is needed.
+func (r Reserve) Spare(stored uint64) uint64 {
+	return r.free - min(r.free, reserveBelow*uint64(r.bytes)+stored/mergeShare)
 }
 
 func reserveSize(usage vfs.DiskUsage) uint64 { return min(usage.TotalBytes/reserveShare, maxReserve) }
@@ -50,11 +60,12 @@ func (r Reserve) BacklogLimit() uint64 {
 func (r *Reserve) Adjust(files vfs.FS, name string, full, remapping bool) error {
 	usage, err := files.GetDiskUsage(files.PathDir(name))
 	if errors.Is(err, vfs.ErrUnsupported) {
+		r.free = math.MaxInt64
 		return nil
 	} else if err != nil {
 		return err
 	}
-	r.bytes = int(reserveSize(usage))
+	r.bytes, r.free = int(reserveSize(usage)), usage.AvailBytes
 	r.Spent, err = adjustReserve(files, name, usage, full, remapping)
 	return err
 }
