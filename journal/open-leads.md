@@ -4,7 +4,7 @@ Most come from reading the code, and none is in CI. Those with a script are [the
 
 ## Lost content or wrong answers
 
-None has been shown and left open, beyond the README's. The sections below suspect some, from reading: a rebuild without a departed mirror's stretch, a panel that a rollback or an old backup forgets, and a forked archive.
+None has been shown and left open, beyond the README's. The sections below suspect some, from reading: a rebuild without a departed mirror's stretch, and a forked archive.
 
 ## Waits and errors
 
@@ -33,8 +33,6 @@ None has been shown and left open, beyond the README's. The sections below suspe
 
 ## The panel and degraded groups
 
-- If every member is rolled back past a change of panels, and every node that knew the lost panel is cut off or has restarted, nothing waits for it (journal/panel.md, "What is left").
-- A restore from a backup that predates a raise of `--outlast`, with no later `--keep` file and members started without the flag, waits only for the old term.
 - `record/replace-wait-early` gives no verdict at d23fe32: its first copy, at 3 Mbit/s, takes over the 60 s that the set-up allows. It took 51 s at e970bc7, which has the panel and not the stored small contexts. So pages have probably grown.
 - `bench no-catalog` gave 1.81%. Most of it was a stall in seconds 505 to 531, whose cause is unchecked. Run it on quiet cores.
 - Once, 3 of 120 nodes did not pass a 2 s probe of `/ready`, 15 s after their zone restarted without the catalog. Two later runs did not show it.

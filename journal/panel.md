@@ -43,8 +43,7 @@ With most members down, every lookup stopped after 35 s, though every node was w
 
 ## What is left
 
-- If every member is rolled back past a change of panels, only the nodes know the lost panel. It goes unnoticed if all that know it are cut off or have restarted.
-- A backup does not know that the term was raised after it. The restore takes the longest of the backup's, that in the file of `--keep`, and the new leader's flag.
+- A rollback or an old backup could forget a panel, [until nodes and workers stored it](bug-rollback-goes-unnoticed.md).
 - Nodes of 1f2b03a and 202b94c have no term. The first round after such an upgrade waits for a majority of every group, which misses only a group that was replaced whole while it was cut off.
 - A copy of a running machine with its memory has the same seat.
 

@@ -4,7 +4,7 @@ Each was suspected from the code, and each does happen. In each, everything that
 
 ## Orders are undone, and every worker's folder is lost
 
-A second machine gave an order after the file of `--keep` was saved. The members' and the workers' folders were the only other places that knew. With those gone, the restore sees just what it would had no such order been given.
+A second machine gave an order after the file of `--keep` was saved. The members' and the workers' folders were the only other places that knew. With those gone, the restore sees just what it would had no such order been given. The same goes for [a raise of `--outlast`](bug-rollback-goes-unnoticed.md), if the new members lack the flag.
 
 We considered making `open` refuse unless a worker brings its folder. That tells the operator nothing about any order. It would ask again for the word that `--keep` has given, in every restore after a total loss. If one such folder turns up later, [lookups stop](bug-restore-undoes-orders.md).
 

@@ -131,7 +131,8 @@ func (l *leader) onJoin(from caller, worker control.Joining) {
 }
 
 func (l *leader) onQuery(from caller, query []byte) {
-	if l.queries >= maxQueries {
+	// A restored log may lack its last publication, and a worker would then tell a provider that what was acknowledged is not.
+	if l.queries >= maxQueries || from.role == auth.Ingest && l.state.Published < l.resumedHead {
 		l.reply(from, control.Unavailable, nil)
 		return
 	}

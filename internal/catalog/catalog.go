@@ -92,6 +92,7 @@ type Catalog struct {
 	metrics   *metrics
 	member    *raftlog.Member
 	startedAt time.Duration
+	trust     trust
 
 	// These are what the log says, as of the last record committed.
 	state        logstate.View
@@ -143,6 +144,7 @@ func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, DefaultReplaceAfter)
 	c := &Catalog{env: env, cfg: cfg, startedAt: env.Now(), metrics: newMetrics(cfg.Metrics), rules: cfg.Ledger.Rules()}
 	c.archiveState = archiving.NewMember(cfg.Archive, cfg.Metrics)
+	c.trust.process = env.Rand().Uint64()
 	c.proxy.clients = map[loop.Addr]reportSpan{}
 	c.feeder = feed.New(env, &c.state, memberLog{c}, cfg.Log, c.metrics.fed)
 	c.readiness.set("starting")

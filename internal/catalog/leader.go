@@ -20,6 +20,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/upkeep"
 	"github.com/hushdex/hushdex/internal/catalog/workers"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
@@ -43,6 +44,9 @@ type leader struct {
 	upkeep    *upkeep.Scheduler
 	archive   *archiving.Gate
 
+	// trusting is what each member has last reported. operatorTrusts is set by control.Order.Trust.
+	trusting       map[loop.Addr]trust
+	operatorTrusts bool
 	// replies wait for the next review, and readIndexes for the doubt about earlier leaders' publications to end.
 	replies     []func()
 	readIndexes []readIndexRequest
@@ -55,13 +59,13 @@ type leader struct {
 }
 
 func newLeader(c *Catalog) *leader {
-	l := &leader{Catalog: c, committingAt: c.env.Now()}
+	l := &leader{Catalog: c, committingAt: c.env.Now(), trusting: map[loop.Addr]trust{}}
 	log := &logstate.Leader{
 		View: &c.state, Epoch: replication.NewEpoch(c.env.Rand().Uint64()), Since: c.env.Now(), StartedAt: c.startedAt,
 		Now: c.env.Now, Random: c.env.Rand().Uint64, Propose: l.propose, Members: c.members, BytesSince: c.bytesSince, Log: c.cfg.Log,
 	}
 	l.log, l.nodes = log, session.NewTable(log)
-	l.rollback = rollback.NewDetector(log, l.nodes, c.disputers)
+	l.rollback = rollback.NewDetector(log, l.nodes, c.disputers, l.logIsIntact)
 	l.leases = lease.NewManager(log, l.nodes, &c.leaseState)
 	l.steps = admission.New(log, l.nodes, c.member, c.cfg.LogBudget, admission.Metrics{
 		Bytes: c.metrics.stepBytes, TurnedAway: c.metrics.busy, AcknowledgeTime: c.metrics.acknowledgeTime,
@@ -84,7 +88,7 @@ func newLeader(c *Catalog) *leader {
 	})
 	l.fronts = fronts.NewRoster(log, l.nodes, &c.frontState, l.leases.Leased, l.announceFronts)
 	l.workers = workers.NewRoster(log, &c.workerState)
-	l.orders = lineage.NewOrders(log, &c.orderState)
+	l.orders = lineage.NewOrders(log, &c.orderState, l.panels.NoteWorker)
 	l.upkeep = upkeep.NewScheduler(log, l.nodes, c.env.Work, c.askUpkeep)
 	c.cfg.Log.Info("leading the catalog", "position", c.state.Committed)
 	c.env.Post(l.start)
@@ -171,6 +175,7 @@ func (l *leader) tick() {
 	l.leases.Tick()
 	l.panels.Tick()
 	l.rollback.Tick()
+	l.shareTrust()
 	l.fronts.Tick()
 	l.workers.Tick()
 	l.agreement.ProposeRules()

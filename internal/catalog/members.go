@@ -24,6 +24,7 @@ const (
 	proxiedReply
 	termQuestion
 	termAnswer
+	trustNotice
 )
 
 // A memberReport goes from a follower to the leader.
@@ -37,20 +38,21 @@ type memberReport struct {
 	// joinedAt is that of raftlog.Member.
 	joinedAt index.Position
 	shortage admission.Shortage
+	trust    trust
 }
 
 func (m memberReport) encode() []byte {
 	dst := codec.AppendUint(codec.AppendBytes([]byte{loop.CatalogProtocol, outcomesReport}, m.from), m.outcomes.Rules)
 	dst = codec.AppendUint(codec.AppendUint(dst, m.outcomes.Newest.At), m.outcomes.Newest.Digest)
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.outlast)), m.shortage)
-	return codec.AppendUint(codec.AppendBool(dst, m.hasArchive), m.joinedAt)
+	return m.trust.append(codec.AppendUint(codec.AppendBool(dst, m.hasArchive), m.joinedAt))
 }
 
 func decodeMemberReport(body []byte) (memberReport, error) {
 	r := codec.NewReader(body)
 	m := memberReport{from: loop.Addr(r.Text()), outcomes: agreement.Report{Rules: r.Uint64(), Newest: logstate.ReadCheckpoint(r)}}
 	m.outlast, m.shortage = time.Duration(r.Uint64()), codec.Uint[admission.Shortage](r)
-	m.hasArchive, m.joinedAt = r.Bool(), codec.Uint[index.Position](r)
+	m.hasArchive, m.joinedAt, m.trust = r.Bool(), codec.Uint[index.Position](r), readTrust(r)
 	return m, r.Close()
 }
 
@@ -61,7 +63,7 @@ func (c *Catalog) reportToLeader() {
 		c.env.Send(leader, loop.Control, memberReport{
 			from: c.cfg.Self, outcomes: agreement.Report{Rules: c.rules.Version, Newest: c.state.Checkpoints.Newest()},
 			outlast: c.cfg.Outlast, hasArchive: c.archiveState.Located(),
-			joinedAt: index.Position(c.member.JoinedAt()), shortage: c.shortage,
+			joinedAt: index.Position(c.member.JoinedAt()), shortage: c.shortage, trust: c.trust,
 		}.encode())
 	}
 }
@@ -108,6 +110,12 @@ func (c *Catalog) receiveFromMember(m loop.Message) {
 		if err = r.Close(); err == nil && c.lead != nil {
 			c.lead.panels.NoteAnswer(answer)
 		}
+	case trustNotice:
+		r := codec.NewReader(body)
+		given := readTrust(r)
+		if err = r.Close(); err == nil && given.process == c.trust.process {
+			c.trust = given
+		}
 	default:
 		err = codec.ErrMalformed
 	}
@@ -117,6 +125,7 @@ func (c *Catalog) receiveFromMember(m loop.Message) {
 }
 
 func (l *leader) onMemberReport(report memberReport) {
+	l.trusting[report.from] = report.trust
 	l.panels.NoteMember(report.from, report.outlast)
 	l.steps.NoteMember(report.from, report.shortage)
 	l.archive.NoteMember(report.from, report.hasArchive)

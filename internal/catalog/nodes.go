@@ -42,7 +42,7 @@ func (l *leader) onFrontReport(from loop.Addr, report replication.FrontReport) {
 
 // answering reports whether this leader may grant leases and give out the published position.
 func (l *leader) answering() bool {
-	return !l.state.Closed && l.state.Published >= l.resumedHead && l.rollback.Trusted() && !l.orders.OpenedWithoutOne() && !l.archiveState.Fenced
+	return !l.state.Closed && l.state.Published >= l.resumedHead && l.trusted() && !l.orders.OpenedWithoutOne() && !l.archiveState.Fenced
 }
 
 // decideLease decides on a session's newest report.

@@ -27,6 +27,8 @@ func (l *leader) onOrder(from caller, order control.Order) {
 		l.changeMembers(from, order, l.env.Now())
 	case len(order.Ended) > 0 || order.AllEnded:
 		l.onEnded(from, order.Ended)
+	case order.Trust:
+		l.onTrust(from)
 	case order.Open:
 		l.onOpen(from, order.AcceptRollback)
 	case order.NoteOrder != "":

@@ -121,18 +121,18 @@ func TestAGroupWithoutAMajorityIsLoggedBeforeARoundGoesOn(t *testing.T) {
 		"incomplete": func(n *fakeNode) { n.report.HoldsOwned = false },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newStage(t)
+			s := newStageOf(t, "a", "b", "c", "d", "e", "f")
 			_, l := s.leader()
-			harm(s.nodes[0])
-			s.w.Run(2 * lease.Wait) // Two that fall silent at once are a quorum of the panel.
-			harm(s.nodes[1])
+			group := slices.DeleteFunc(slices.Clone(s.nodes), func(n *fakeNode) bool { return l.state.Shards.GroupOf(n.report.Node.Name) != 1 })
+			harm(group[0])
+			harm(group[1])
 			before := l.state.Published
 			s.within(2*lease.Wait, "the step is published", s.commit())
 			if l.state.Replicated() != before || l.state.Acknowledged() != l.state.Published {
 				t.Fatalf("%d is published after %d, and the log has %+v", l.state.Published, before, l.state.Degraded)
 			}
 			before = l.state.Published
-			harm(s.nodes[2])
+			harm(group[2])
 			s.commit()
 			s.notWithin(3*lease.Wait, "a step is acknowledged without any node", func() bool { return l.state.Acknowledged() > before })
 			if !strings.Contains(l.stalled(), "group 1") {

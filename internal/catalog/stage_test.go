@@ -50,17 +50,19 @@ type fakeNode struct {
 const soon = 250 * time.Millisecond
 
 // newStage returns once a map of one group of three is published, and each node has a lease.
-func newStage(t *testing.T) *stage {
+func newStage(t *testing.T) *stage { return newStageOf(t, "a", "b", "c") }
+
+func newStageOf(t *testing.T, nodes ...string) *stage {
 	s := &stage{T: t, w: world.New(1)}
 	t.Cleanup(s.w.Close)
 	addrs := []loop.Addr{"m1", "m2", "m3"}
 	for _, addr := range addrs {
 		s.members = append(s.members, s.w.Add(addr, auth.Catalog, func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
-			return Open(env, Config{Self: addr, Members: addrs, FS: fs, Dir: "catalog", Ledger: ledger.New(), Format: index.Compact, Nodes: 3, Log: log})
+			return Open(env, Config{Self: addr, Members: addrs, FS: fs, Dir: "catalog", Ledger: ledger.New(), Format: index.Compact, Nodes: len(nodes), Log: log})
 		}))
 		s.members[len(s.members)-1].Start()
 	}
-	for _, name := range []string{"a", "b", "c"} {
+	for _, name := range nodes {
 		s.startNode(name)
 	}
 	s.w.Run(4 * time.Second)
@@ -114,6 +116,9 @@ func (n *fakeNode) Receive(m loop.Message) {
 	n.notice = notice
 	if len(notice.Members) > 0 {
 		n.decision, n.leader, n.repliedAt = notice.LeaseDecision, m.From, n.env.Now()
+	}
+	if notice.Panel.Latest.ID != 0 {
+		n.report.Panel.Latest, n.report.Panel.LatestStored = notice.Panel.Latest, true
 	}
 	if notice.Panel.Listed {
 		n.report.Panel.Roster, n.report.Panel.Panels = notice.Panel.Roster, nil

@@ -97,7 +97,7 @@ func (l *leader) stalled() string {
 	}
 	var reasons []string
 	if !l.rollback.Verified() && l.log.Age() >= publish.StallAfter {
-		reasons = append(reasons, "waiting for a majority in half of the groups to agree with the catalog's log; until then no node answers: start the nodes that are down, or replace them")
+		reasons = append(reasons, l.rollback.DescribeWait())
 	}
 	for _, reason := range []string{l.archive.DescribeStall(), l.rounds.DescribeStall(), l.describeUnserved(), l.describeSpentBudget(), l.steps.DescribeShortage()} {
 		if reason != "" {

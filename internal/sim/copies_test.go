@@ -140,17 +140,16 @@ func (c *cluster) keepCheckingCopies() {
 func TestAcknowledgedDataOutlivesTheLastNodeThatWasUp(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
 		s := randomShape(w)
-		s.Nodes, s.Spares, s.Reshaping, s.Retention, s.Pace = 3, 0, false, 16<<10, 300*time.Millisecond
+		s.Nodes, s.Spares, s.Reshaping, s.Retention, s.Pace = 6, 0, false, 16<<10, 300*time.Millisecond
 		c := newCluster(t, w, s)
 		c.await("the first answer", func() bool { return c.status.Map != nil && c.allReady() })
 		c.keepCheckingCopies()
-		crash(c.nodes[1])
-		w.Run(2 * pastLease) // Two that fall silent at once are a quorum of the panel, and nothing would be published.
-		crash(c.nodes[2])
+		group := c.groupNodes(0)
+		crash(group[1:]...)
 		w.Run(30 * time.Second)
-		crash(c.nodes[0])
-		c.nodes[0].Disk.Restore(world.Image{})
-		c.copies.lose(c.nodes[0])
+		crash(group[0])
+		group[0].Disk.Restore(world.Image{})
+		c.copies.lose(group[0])
 		start(c.nodes...)
 		c.awaitRecovery()
 	})

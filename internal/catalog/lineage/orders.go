@@ -7,7 +7,6 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
 const (
@@ -18,15 +17,18 @@ const (
 
 // Orders is a leader's part: it notes each order, and checks the workers' notes against the log.
 type Orders struct {
-	log   *logstate.Leader
-	state *State
+	log    *logstate.Leader
+	state  *State
+	panels Panels
 	// lost is the newest note that a worker has shown to this leader, of an order that the catalog lacks.
 	lost  Note
 	noted uint64
 }
 
 // NewOrders starts with what the log says.
-func NewOrders(log *logstate.Leader, state *State) *Orders { return &Orders{log: log, state: state} }
+func NewOrders(log *logstate.Leader, state *State, panels Panels) *Orders {
+	return &Orders{log: log, state: state, panels: panels}
+}
 
 // Lineage returns that of the log as it is now.
 func (o *Orders) Lineage() Lineage { return o.state.restored.at(&o.log.State) }
@@ -43,14 +45,8 @@ func (o *Orders) ProposeAcceptance() (index.Position, bool) {
 	return o.log.Propose(logstate.Header(logstate.KindAcceptance))
 }
 
-// ReviewMemo returns the notes that a worker should keep, given those that it does.
-// A note that the log lacks is kept, at least until answering reports that the nodes agree with the log.
-func (o *Orders) ReviewMemo(memo []byte, answering func() bool) []byte {
-	r := codec.NewReader(memo)
-	notes := codec.List(r, readNote)
-	if r.Close() != nil {
-		notes = nil
-	}
+// reviewNotes returns the notes that a worker should keep, given those that it does.
+func (o *Orders) reviewNotes(notes []Note, answering func() bool) []Note {
 	own, last := o.Lineage(), o.state.last
 	if i := slices.IndexFunc(notes, func(n Note) bool { return n.Origin == own.Origin }); i >= 0 {
 		lacked := own.Succeeds(notes[i].Lineage) != nil
@@ -59,7 +55,7 @@ func (o *Orders) ReviewMemo(memo []byte, answering func() bool) []byte {
 			if undone {
 				o.noteLost(notes[i])
 			}
-			return memo
+			return notes
 		}
 		if lacked || last.Origin != 0 {
 			notes = slices.Delete(notes, i, i+1)
@@ -68,7 +64,7 @@ func (o *Orders) ReviewMemo(memo []byte, answering func() bool) []byte {
 	if last.Origin != 0 {
 		notes = slices.Insert(notes, 0, last)
 	}
-	return codec.AppendList(nil, notes[:min(len(notes), memoNotes)], Note.append)
+	return notes[:min(len(notes), memoNotes)]
 }
 
 // noteLost logs a note that the catalog lacks, if it knows of no later one.

@@ -16,7 +16,7 @@ func start(t *testing.T, rows logtest.Rows, cluster replication.ClusterID) (*log
 		t.Fatal(err)
 	}
 	log.Cluster, log.Epoch, log.OnCommit = cluster, replication.Epoch(cluster), state.Commit
-	return log, NewOrders(log.Leader, state)
+	return log, NewOrders(log.Leader, state, keepPanel)
 }
 
 func TestAWorkersNoteShowsThatARestoreLacksAnOrder(t *testing.T) {
@@ -33,7 +33,7 @@ func TestAWorkersNoteShowsThatARestoreLacksAnOrder(t *testing.T) {
 		log, restored := start(t, rows, 3)
 		restored.ReviewMemo(memo, answering)
 		log.CommitAll()
-		next := NewOrders(log.Leader, restored.state)
+		next := NewOrders(log.Leader, restored.state, keepPanel)
 		if next.OpenedWithoutOne() != lost || strings.Contains(next.DescribeLost(), "a takedown") != lost {
 			t.Errorf("the order is lost: %v, and the next leader says %q", lost, next.DescribeLost())
 		}
@@ -43,3 +43,5 @@ func TestAWorkersNoteShowsThatARestoreLacksAnOrder(t *testing.T) {
 		}
 	}
 }
+
+func keepPanel(p replication.LatestPanel) replication.LatestPanel { return p }

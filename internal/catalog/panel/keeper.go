@@ -2,6 +2,7 @@ package panel
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,8 +48,10 @@ type Keeper struct {
 	// best have been the best seats since bestSince.
 	best      []replication.Seat
 	bestSince time.Duration
-	// unlisted are the panels that nodes know and the log does not, since every member was rolled back.
-	unlisted []replication.KnownPanel
+	// forgotten are the panels that nodes or workers know and the log does not, since it was rolled back or restored.
+	forgotten []replication.LatestPanel
+	// inherited is the number of the last panel that an earlier leader named. The log may have lost the record that opened it.
+	inherited uint64
 	// members, of membersAt, are those that the leader began with.
 	members   []loop.Addr
 	membersAt index.Position
@@ -57,7 +60,7 @@ type Keeper struct {
 // NewKeeper takes over from earlier leaders.
 func NewKeeper(log *logstate.Leader, nodes *session.Table, state *State, cfg Config) *Keeper {
 	return &Keeper{
-		log: log, state: state, cfg: cfg, proposed: state.roster, namedAt: log.Committed, members: log.Members(), membersAt: cfg.MembersAt(),
+		log: log, state: state, cfg: cfg, proposed: state.roster, inherited: state.roster.latest.Number, members: log.Members(), membersAt: cfg.MembersAt(),
 		seats: seatTracker{log: log, nodes: nodes, state: state, processes: map[replication.ProcessID]*process{}, leftAt: map[seatKey]time.Duration{}},
 		terms: termClock{
 			log: log, state: state, cfg: cfg, flags: map[loop.Addr]time.Duration{cfg.Self: cfg.Term},
@@ -69,10 +72,8 @@ func NewKeeper(log *logstate.Leader, nodes *session.Table, state *State, cfg Con
 // NoteReport takes a session's newest report.
 func (k *Keeper) NoteReport(s *session.Session) {
 	k.seats.noteReport(s, k.cfg.Answering())
-	for _, p := range s.Panel.Panels {
-		if p.Seated = false; s.Cluster == k.log.Cluster && !k.state.roster.knows(p) && !slices.Contains(k.unlisted, p) {
-			k.unlisted = append(k.unlisted, p)
-		}
+	if s.Cluster == k.log.Cluster {
+		k.noteForgotten(k.state.roster.lacking(s.Panel)...)
 	}
 }
 
@@ -85,10 +86,13 @@ func (k *Keeper) NoteAnswer(m *panelpb.TermAnswer) { k.terms.noteAnswer(m) }
 // FillReply adds the panels to a reply that a confirmed leader sends to s. An authoritative one renews the node's seats.
 func (k *Keeper) FillReply(s *session.Session, reply *replication.Notice) {
 	r, m := k.state.roster, &reply.Panel
-	if r.id == unloggedRoster || slices.ContainsFunc(s.Panel.Panels, func(p replication.KnownPanel) bool { return !r.knows(p) }) {
+	if r.id == unloggedRoster || len(r.lacking(s.Panel)) > 0 {
 		return // The node must not forget a panel before the log has it.
 	}
 	m.Roster, m.Listed = r.id, s.Panel.Roster != r.id
+	if r.latest.Follows(s.Panel.Latest) {
+		m.Latest = r.latest
+	}
 	for _, l := range r.at(open, closed) {
 		if m.Listed {
 			m.Panels = append(m.Panels, l.Panel)
@@ -117,7 +121,7 @@ func Concerns(record any) bool {
 
 // Review logs the changes to the roster.
 func (k *Keeper) Review() {
-	k.unlisted = slices.DeleteFunc(k.unlisted, k.state.roster.knows)
+	k.forgotten = slices.DeleteFunc(k.forgotten, k.state.roster.knows)
 	if k.changedAt > k.log.Committed || k.log.Cluster == 0 || k.unheardSinceUpgrade() != 0 {
 		return
 	}
@@ -130,7 +134,7 @@ func (k *Keeper) Review() {
 	if !ok {
 		return
 	}
-	if next.count > k.state.roster.count {
+	if next.latest.ID != k.state.roster.latest.ID {
 		k.namedAt = at
 	}
 	k.proposed, k.changedAt = next, at
@@ -139,18 +143,21 @@ func (k *Keeper) Review() {
 // plan returns the roster as it should be next.
 func (k *Keeper) plan() roster {
 	next := k.state.roster.clone()
-	next.term = k.terms.agreed()
+	if next.term = k.terms.agreed(); next.latest.Restore == unloggedRestore {
+		next.latest.Restore = k.log.Random() | 1
+	}
 	for i := range next.panels {
 		l := &next.panels[i]
-		l.Seats = k.seats.remaining(l)
+		if l.Seats = k.seats.remaining(l); l.stage == named && k.mayHaveOpened(l) {
+			l.stage = dismissed
+		}
 		if l.membersAt == k.membersAt && len(l.Members) > 0 { // The same members may have new addresses.
 			l.Members = slices.Sorted(slices.Values(k.members))
 		}
 	}
 	next = next.without(func(l listing) bool { return len(l.Seats) < l.Quorum || k.terms.over(&l) })
-	for _, p := range k.unlisted {
-		lost := replication.Panel{ID: p.ID, Number: p.Number, Term: min(p.Term, MaxTerm), Promise: maxPromise}
-		next.panels = append(next.panels, listing{Panel: lost, stage: dismissed})
+	for _, p := range k.forgotten {
+		next = next.remembering(p)
 	}
 	if !k.seats.allHeard() {
 		return next
@@ -208,7 +215,7 @@ func (k *Keeper) seated(l *listing) (names []string) {
 	return names
 }
 
-// withSuccessor names the best panel, if that is not the open one, and opens it once any archive has its record.
+// withSuccessor names the best panel, if that is not the open one, and opens it once no later catalog could overlook it.
 func (k *Keeper) withSuccessor(next roster, nodes int) roster {
 	seats := k.best
 	best := listing{stage: named, membersAt: k.cfg.MembersAt(), Panel: replication.Panel{
@@ -221,15 +228,16 @@ func (k *Keeper) withSuccessor(next roster, nodes int) roster {
 	next = next.without(func(l listing) bool { return l.stage == named && !isBest(&l) })
 	switch waiting, opened := next.at(named), next.at(open); {
 	case len(waiting) > 0:
-		if !k.cfg.Unarchived(k.namedAt) {
+		if !k.cfg.Unarchived(k.namedAt) && k.latestIsRemembered() {
 			waiting[0].stage = open
 		}
 	case len(opened) > 1 || slices.ContainsFunc(opened, isBest):
 	case !k.cfg.Trusted() && k.log.Published > 0: // A new cluster has its panel by its first lease.
 	case len(seats) > 1 || len(seats) == 1 && nodes == 1: // The loss of one node must not make the others wait for a term.
-		next.count++
-		best.ID, best.Number = replication.PanelID(k.log.Random()|1), next.count
+		best.ID, best.Number = replication.PanelID(k.log.Random()|1), next.latest.Number+1
 		next.panels = append(next.panels, best)
+		longest := slices.MaxFunc(next.panels, func(a, b listing) int { return cmp.Compare(a.Term, b.Term) })
+		next.latest.ID, next.latest.Number, next.latest.Term = best.ID, best.Number, longest.Term
 	}
 	return next
 }

@@ -1,6 +1,7 @@
 package panel
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -43,12 +44,15 @@ type fixture struct {
 	// told has what each node last heard, and edit changes reports before they are sent.
 	told map[string]replication.PanelReport
 	edit func(*replication.Report)
+	// stored is what each node has on its disk.
+	stored map[string]replication.LatestPanel
 }
 
 func newFixture(t *testing.T, groups int) *fixture {
 	f := &fixture{
 		T: t, log: logtest.New(groups, Readers, former.Readers), rows: logtest.Rows{Rows: table.Rows{}},
 		members: map[loop.Addr]*State{}, told: map[string]replication.PanelReport{}, edit: func(*replication.Report) {},
+		stored: map[string]replication.LatestPanel{},
 	}
 	f.log.OnCommit = func(record any) {
 		if row, isRow := record.(logstate.RowRecord); isRow {
@@ -97,6 +101,7 @@ func (f *fixture) restart(members ...loop.Addr) {
 func (f *fixture) report(name string) replication.PanelNotice {
 	report, told := f.log.Report(name, f.log.Head), f.told[name]
 	report.Panel.Roster, report.Panel.Panels, report.Panel.Cleared = told.Roster, told.Panels, f.log.Head
+	report.Panel.Latest, report.Panel.LatestStored = f.stored[name], true
 	f.edit(&report)
 	s, reply := f.nodes.Record(loop.Addr(name), report), replication.Notice{Authoritative: true}
 	f.keeper.NoteReport(s)
@@ -107,6 +112,7 @@ func (f *fixture) report(name string) replication.PanelNotice {
 		}
 		f.told[name] = told
 	}
+	f.stored[name] = cmp.Or(reply.Panel.Latest, f.stored[name])
 	return reply.Panel
 }
 
@@ -391,5 +397,36 @@ func TestNoGroupOrZoneHasAQuorumWhileOneNodeIsDown(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAPanelOpensOnlyOnceMostGroupsHaveStoredIt(t *testing.T) {
+	f := seatedFixture(t)
+	f.edit = func(r *replication.Report) { r.Panel.LatestStored = r.Node.Name == "a1" }
+	old := f.told["a1"].Panels
+	if f.run(time.Minute, "a1", "b1"); !slices.Equal(f.told["a1"].Panels, old) {
+		t.Fatalf("the node has %+v in place of %+v", f.told["a1"].Panels, old)
+	}
+	f.edit = func(*replication.Report) {}
+	if f.run(time.Second, "a1", "b1"); slices.Equal(f.told["a1"].Panels, old) {
+		t.Fatal("the panel is not replaced")
+	}
+}
+
+func TestAPanelThatAnEarlierLeaderNamedMayHaveOpened(t *testing.T) {
+	f := seatedFixture(t)
+	f.run(settled, "a1", "b1")
+	f.unarchived = true
+	f.run(settled, group...)
+	f.restart("m1", "m2", "m3")
+	f.run(settled, "a1")
+	f.expectWait("catalog ended b1 c1")
+}
+
+func TestTheWaitForADismissedPanelCountsDown(t *testing.T) {
+	f := seatedFixture(t)
+	f.newProcesses(false)
+	if f.run(settled+termWait/2, group...); f.keeper.Status().Wait > termWait/2 {
+		t.Fatalf("the status is %+v", f.keeper.Status())
 	}
 }

@@ -23,8 +23,8 @@ func (k *Keeper) Obstacle(target index.Position, mustClear func(*session.Session
 			return fmt.Sprintf("waiting for a majority of group %d, whose nodes may still be answering under an earlier release: upgrade or replace them", group)
 		}
 	}
-	if len(k.unlisted) > 0 {
-		return func() string { return "waiting for the catalog to log a panel that only the nodes remember" }
+	if k.Incomplete() {
+		return func() string { return "waiting for the catalog to log a panel that only nodes or workers remember" }
 	}
 	l := k.unaware(func(s *session.Session) bool { return k.seats.sound(s) && (s.Panel.Cleared >= target || !mustClear(s)) })
 	if l == nil {
@@ -37,7 +37,7 @@ func (k *Keeper) Obstacle(target index.Position, mustClear func(*session.Session
 func (k *Keeper) unaware(aware func(*session.Session) bool) (longest *listing) {
 	for i := range k.state.roster.panels {
 		l := &k.state.roster.panels[i]
-		if l.stage == named || k.terms.over(l) {
+		if !k.mayHaveOpened(l) || k.terms.over(l) {
 			continue
 		}
 		rest := slices.DeleteFunc(k.seats.remaining(l), func(seat replication.Seat) bool { return aware(k.seats.session(seat.Process)) })

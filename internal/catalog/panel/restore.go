@@ -13,6 +13,9 @@ import (
 // The restored catalog waits for what is left of a longer one.
 const RestoreWait = former.Term + former.Term/10
 
+// unloggedRestore stands for the ID of a restore, until a leader has drawn one.
+const unloggedRestore = 2
+
 // A Restore says what is known of the nodes that a restored catalog's predecessor has left.
 type Restore struct {
 	// Exact is set if the table has every panel that was ever opened, as an attached archive does.
@@ -30,7 +33,10 @@ func (how Restore) Row(restored, newest table.Reader) ([]byte, error) {
 		later, _, laterErr := loadRoster(newest)
 		r.term, err = max(r.term, later.term), cmp.Or(err, laterErr)
 	}
-	r.id = unloggedRoster
+	r.id, r.latest.ID, r.latest.Restore, r.outlasted = unloggedRoster, 0, unloggedRestore, max(r.term, DefaultTerm)
+	if how.Exact || how.NodesStopped {
+		r.outlasted = MaxTerm
+	}
 	for i := range r.panels {
 		l := &r.panels[i]
 		l.Members = nil // The old members have stopped, and the new ones renew no term of theirs.

@@ -39,7 +39,7 @@ const (
 )
 
 const (
-	// No node hears of a panel that is only named, so that an archive knows every panel under which one may answer.
+	// A panel that is only named has no seat taken, so that any archive and most groups know of every panel under which a node may answer.
 	named = panelpb.Listing_NAMED
 	// The term of an open panel is renewed.
 	open = panelpb.Listing_OPEN
@@ -61,9 +61,11 @@ type listing struct {
 // A roster is a record, which replaces the last one, and the row that keeps it.
 type roster struct {
 	id replication.RosterID
-	// term is that of new panels, and count how many there have been.
-	term  time.Duration
-	count uint64
+	// term is that of new panels.
+	term   time.Duration
+	latest replication.LatestPanel
+	// outlasted is the longest term that is waited out, or needs no wait, of the panels from before the last restore.
+	outlasted time.Duration
 	// panels are those that are not over, oldest first.
 	panels []listing
 	ended  []replication.PanelID
@@ -79,7 +81,7 @@ var Key = []byte{table.CatalogSpace, 'P'}
 var Readers = logstate.Readers{logstate.KindRoster: func(r *codec.Reader) logstate.RowRecord { return readRoster(r) }}
 
 func (r roster) append(dst []byte) []byte {
-	m := &panelpb.Roster{Id: uint64(r.id), Term: int64(r.term), Count: r.count}
+	m := &panelpb.Roster{Id: uint64(r.id), Term: int64(r.term), Latest: r.latest.Proto(), Outlasted: int64(r.outlasted)}
 	for _, l := range r.panels {
 		m.Panels = append(m.Panels, &panelpb.Listing{Panel: l.Proto(), Stage: l.stage, MembersAt: uint64(l.membersAt)})
 	}
@@ -91,7 +93,7 @@ func (r roster) append(dst []byte) []byte {
 
 func readRoster(in *codec.Reader) roster {
 	m := codec.Proto(in, new(panelpb.Roster))
-	r := roster{id: replication.RosterID(m.Id), term: time.Duration(m.Term), count: m.Count}
+	r := roster{id: replication.RosterID(m.Id), term: time.Duration(m.Term), latest: replication.LatestPanelOf(m.Latest), outlasted: time.Duration(m.Outlasted)}
 	for _, l := range m.Panels {
 		r.panels = append(r.panels, listing{replication.PanelOf(l.Panel), l.Stage, index.Position(l.MembersAt)})
 	}
@@ -146,11 +148,6 @@ func (r roster) at(stages ...panelpb.Listing_Stage) (found []*listing) {
 		}
 	}
 	return found
-}
-
-// knows reports whether the log has, or has had, a panel. One that it lacks was lost in a rollback.
-func (r roster) knows(p replication.KnownPanel) bool {
-	return r.find(p.ID) != nil || p.Number+keptEnded/2 < r.count || slices.Contains(r.ended, p.ID)
 }
 
 // without returns r without the panels that are over. It changes r's slices.

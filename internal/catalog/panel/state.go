@@ -67,5 +67,6 @@ func (s *State) mayRenew(id replication.PanelID) bool {
 	if l := s.roster.find(id); l != nil {
 		return l.stage < closed && len(l.Members) > 0
 	}
-	return s.roster.find(sinceBackup) == nil && !slices.Contains(s.roster.ended, id)
+	lostSome := slices.ContainsFunc(s.roster.panels, func(l listing) bool { return l.Quorum == 0 })
+	return !lostSome && !slices.Contains(s.roster.ended, id)
 }

@@ -68,7 +68,7 @@ func (c *termClock) wait(l *listing) time.Duration {
 
 // left returns about how much of that is to come.
 func (c *termClock) left(l *listing) time.Duration {
-	if l.stage != closed {
+	if l.stage < closed {
 		return c.wait(l)
 	}
 	return max(c.state.closedAt[l.ID]+c.wait(l)-c.log.Now(), 0)

@@ -3,7 +3,6 @@ package publish
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/lease"
@@ -94,16 +93,15 @@ func (r *Rounds) enoughGroups() bool {
 	if len(r.growing) > 0 && r.publishedMap != nil && !rollback.EnoughToPublish(r.publishedMap, reached) {
 		return false
 	}
-	// A lone node may be as far in the past as this log.
-	trusted := r.cfg.Rollback.Verified() || slices.ContainsFunc(r.targetMap.Groups, func(g index.Group) bool { return r.groupKnowsTarget(g) && r.targetMap.Owns(g.ID) })
-	return trusted && rollback.EnoughToPublish(r.targetMap, reached)
+	// One group of two may be as far in the past as this log.
+	return rollback.MostGroups(r.targetMap, reached) || r.cfg.Rollback.Verified() && rollback.EnoughToPublish(r.targetMap, reached)
 }
 
 func (r *Rounds) describeGroups() string {
 	for _, m := range []*index.Map{r.targetMap, cmp.Or(r.publishedMap, r.targetMap)} {
 		for _, group := range m.Groups {
 			if !r.groupKnowsTarget(group) && m.Owns(group.ID) {
-				return r.describeGroup(group) + "; too few other groups have a majority to go on without it"
+				return r.describeGroup(group) + "; too few other groups have a majority to go on without it: start its nodes, if need be with empty folders, or replace them"
 			}
 		}
 	}

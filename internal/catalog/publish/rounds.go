@@ -12,7 +12,6 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/admission"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
-	"github.com/hushdex/hushdex/internal/catalog/rollback"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -196,7 +195,7 @@ func (r *Rounds) outdated() bool { return r.log.Shards != r.targetMap && r.Waite
 // dissolvedGroups returns the groups that own slots in one map, which may be nil, and none in a later one.
 // It returns none if a rollback to the first map would be noticed without them.
 func dissolvedGroups(before, after *index.Map) (dissolved []index.Group) {
-	if before == nil || before == after || rollback.QuorumsMeet(before) {
+	if before == nil || before == after || len(slices.DeleteFunc(slices.Clone(before.Groups), func(g index.Group) bool { return !before.Owns(g.ID) })) > 2 {
 		return nil
 	}
 	for _, group := range before.Groups {

@@ -5,28 +5,25 @@ import "github.com/hushdex/hushdex/internal/index"
 // A log that was rolled back does not know which groups were degraded later. So the nodes that a publication
 // needs, and those that a new leader must hear, are both fixed by the shard map alone.
 
-// EnoughToPublish reports whether some nodes are enough for a publication: a majority in most of the groups that own slots.
-// A cluster of one or two groups could then spare none, so one group may always fall short, as long as some node is left.
+// MostGroups reports whether some nodes are a majority in most of the groups that own slots. Any two such sets have a node in common.
+func MostGroups(m *index.Map, counts func(node string) bool) bool {
+	groups, majorities := tally(m, counts)
+	return 2*majorities > groups
+}
+
+// EnoughToPublish reports whether some nodes are enough for a publication: MostGroups, or a majority in one group of two.
 func EnoughToPublish(m *index.Map, counts func(node string) bool) bool {
-	groups, majorities, nodes := tally(m, counts)
-	return 2*majorities > groups || majorities == groups-1 && nodes > 0
+	groups, majorities := tally(m, counts)
+	return 2*majorities > groups || groups == 2 && majorities == 1
 }
 
-// enoughToVerify reports whether some nodes are a majority in half of the groups that own slots. With three groups or more, one of
-// them has had each publication. With fewer, that would take every group, and a dead one would stop all lookups after a power cut.
+// enoughToVerify reports whether some nodes include one that has had each publication.
 func enoughToVerify(m *index.Map, counts func(node string) bool) bool {
-	groups, majorities, _ := tally(m, counts)
-	return 2*majorities >= groups
+	return !EnoughToPublish(m, func(node string) bool { return !counts(node) })
 }
 
-// QuorumsMeet reports whether the nodes that verify a log always include one that has had each publication.
-func QuorumsMeet(m *index.Map) bool {
-	groups, _, _ := tally(m, func(string) bool { return false })
-	return groups >= 3
-}
-
-// tally returns how many groups own slots, in how many of those a majority counts, and how many of their nodes do.
-func tally(m *index.Map, counts func(node string) bool) (groups, majorities, nodes int) {
+// tally returns how many groups own slots, and in how many of those a majority counts.
+func tally(m *index.Map, counts func(node string) bool) (groups, majorities int) {
 	owners := map[index.GroupID]bool{}
 	for _, shard := range m.Shards {
 		owners[shard.Owner] = true
@@ -41,9 +38,9 @@ func tally(m *index.Map, counts func(node string) bool) (groups, majorities, nod
 				counted++
 			}
 		}
-		if groups, nodes = groups+1, nodes+counted; counted >= g.Majority() {
+		if groups++; counted >= g.Majority() {
 			majorities++
 		}
 	}
-	return groups, majorities, nodes
+	return groups, majorities
 }

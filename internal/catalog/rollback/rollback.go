@@ -21,6 +21,8 @@ type Detector struct {
 	nodes *session.Table
 
 	verified bool
+	// intact reports whether something other than the nodes' disks shows that the log has lost nothing.
+	intact func() bool
 	// agreeing holds, until then, the nodes whose last reports agree with the log and have all their groups' slots.
 	agreeing map[string]bool
 	// disputers holds the session that last contradicted the log under each name.
@@ -38,9 +40,9 @@ type Detector struct {
 	continuous map[loop.Addr]bool
 }
 
-// NewDetector starts with the nodes that contradicted earlier leaders.
-func NewDetector(log *logstate.Leader, nodes *session.Table, disputers Disputers) *Detector {
-	d := &Detector{log: log, nodes: nodes, disputers: map[string]*session.Session{}, possiblyPublished: log.Head, prepared: map[string]index.Position{}}
+// NewDetector starts with the nodes that contradicted earlier leaders. If intact reports true, any nodes that could publish can verify the log.
+func NewDetector(log *logstate.Leader, nodes *session.Table, disputers Disputers, intact func() bool) *Detector {
+	d := &Detector{log: log, nodes: nodes, intact: intact, disputers: map[string]*session.Session{}, possiblyPublished: log.Head, prepared: map[string]index.Position{}}
 	d.continuous, d.agreeing, d.logged = map[loop.Addr]bool{}, map[string]bool{}, disputers
 	for _, name := range disputers {
 		d.disputers[name] = &session.Session{HeardAt: log.Since - session.SilentAfter}
@@ -69,7 +71,7 @@ func (d *Detector) Trusted() bool {
 func (d *Detector) Verified() bool { return d.verified }
 
 // verifies reports whether s, with those heard before, shows that. Each publication was on every
-// leased node and on a majority of most groups, so those would contradict a log that had lost it.
+// leased node and on nodes that were EnoughToPublish, so those would contradict a log that had lost it.
 func (d *Detector) verifies(s *session.Session) bool {
 	if d.log.Shards == nil {
 		return false
@@ -77,7 +79,18 @@ func (d *Detector) verifies(s *session.Session) bool {
 	published := cmp.Or(d.log.PublishedMap(), d.log.Shards)
 	slots := d.log.SlotsOf(published.GroupOf(s.Node.Name))
 	d.agreeing[s.Node.Name] = len(slots) > 0 && d.nodes.Holds(s, d.log.Shards, slots)
-	return s.Leased || d.allHeard() && enoughToVerify(published, func(name string) bool { return d.agreeing[name] })
+	return s.Leased || d.allHeard() && (enoughToVerify(published, d.agrees) || EnoughToPublish(published, d.agrees) && d.intact())
+}
+
+func (d *Detector) agrees(node string) bool { return d.agreeing[node] }
+
+// DescribeWait tells operators why the log is not verified.
+func (d *Detector) DescribeWait() string {
+	if !EnoughToPublish(cmp.Or(d.log.PublishedMap(), d.log.Shards), d.agrees) {
+		return "waiting for a majority in half of the groups to agree with the catalog's log; until then no node answers: start the nodes that are down, or replace them"
+	}
+	return "waiting for a majority in both groups to agree with the catalog's log, since most members have restarted; until then no node answers: " +
+		"start the nodes that are down or, if the members' disks were not rolled back or restored, run `hushdex catalog trust`"
 }
 
 // allHeard reports whether every node has had its chance to contradict the log.

@@ -64,6 +64,7 @@ type Replica struct {
 	lease     *lease.Holder
 	seat      *panel.Seat
 	asker     *panel.Asker
+	latest    *panel.Latest
 	readIndex *readindex.Queue
 	workers   *contact.Workers
 	prober    *probe.Prober
@@ -107,6 +108,10 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 		Archive: &archival.Reader{Env: env, Location: cfg.Archive, Catalog: r.catalog, Logger: cfg.Log, Name: cfg.Node.Name},
 		Pacer:   &r.lookups.pacer, Estimator: r.lookups.estimator, Warmup: &r.warmup,
 		Node: disk.Node{Show: r.show, Stored: r.readIndex.OnStored, Report: r.report, Release: r.release, Advance: r.advance, Replace: r.replaceDisk},
+	}
+	var err error
+	if r.latest, err = panel.LoadLatest(env, cfg.FS, cfg.Dir, cfg.Log, func() { r.report(replication.RequestNothing) }); err != nil {
+		return nil, fmt.Errorf("list the node's folder: %w", err)
 	}
 	d, err := disk.Load(r.diskConfig, disk.Replacement{})
 	if err != nil {

@@ -57,6 +57,7 @@ func (r *Replica) report(request replication.LeaseRequest) {
 	}
 	d.Describe(&m)
 	m.Node, m.Footing, m.Fronts, m.Panel = r.cfg.Node, r.cfg.Footing, r.fronts.digest, r.seat.Describe()
+	r.latest.Describe(&m.Panel)
 	m.Cluster, m.Published = r.catalog.Cluster(), max(r.catalog.Published(), d.Manifest().Position())
 	m.Lookups, m.SlowLookups = r.lookups.pacer.TakeCounts()
 	if v := r.vitals.Load(); v != nil {
@@ -95,6 +96,7 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 	if listed {
 		r.asker.Replace(m.Panel.Panels)
 	}
+	r.latest.OnNotice(m.Panel.Latest)
 	reaction := r.lease.OnNotice(m)
 	if reaction.Release {
 		r.cfg.Log.Warn("handing back the lease, so as not to hold up ingestion", "trouble", r.disk.Trouble())

@@ -187,6 +187,8 @@ type Order struct {
 	// Ended is the operator's word that the silent processes of these nodes have ended, and AllEnded that of every node. Both can be repeated.
 	Ended    []string `json:"ended,omitempty"`
 	AllEnded bool     `json:"all_ended,omitempty"`
+	// Trust is the operator's word that the members have lost nothing of the log. It can be repeated.
+	Trust bool `json:"trust,omitempty"`
 	// SnapshotArchive is for Client.SnapshotArchive.
 	SnapshotArchive *uint64 `json:"snapshot_archive,omitempty"`
 	// RemoveMember and AddMember change the catalog's members. Such an order can be repeated.

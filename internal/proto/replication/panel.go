@@ -60,6 +60,22 @@ type KnownPanel struct {
 	Seated bool
 }
 
+// A LatestPanel is the last panel that a log has named. Nodes and workers keep it on their disks, so
+// that a catalog which has lost part of its log learns from them that it must wait, and for how long.
+type LatestPanel struct {
+	ID     PanelID
+	Number uint64
+	// Term is the longest of all the panels that stood then.
+	Term time.Duration
+	// Restore is drawn anew when a catalog is restored, which may use the same numbers again.
+	Restore uint64
+}
+
+// Follows reports whether l should replace another.
+func (l LatestPanel) Follows(other LatestPanel) bool {
+	return l.ID != 0 && (l.Restore != other.Restore || l.Number > other.Number)
+}
+
 // A PanelReport is the part of a Report that is about panels.
 type PanelReport struct {
 	Process ProcessID
@@ -71,6 +87,9 @@ type PanelReport struct {
 	Cleared index.Position
 	// Promising is set while one runs, Away while the process misses the leader, and Stopping once it will give no more.
 	Promising, Away, Stopping bool
+	// Latest is the last that the node has heard of. LatestStored is set once its disk has that.
+	Latest       LatestPanel
+	LatestStored bool
 }
 
 // A PanelNotice is the part of a Notice that is about panels.
@@ -84,6 +103,8 @@ type PanelNotice struct {
 	Panels []Panel
 	// Renewed are the panels in which the node's seat lasts for a term from the report's Sent.
 	Renewed []PanelID
+	// Latest is set if the node lacks it.
+	Latest LatestPanel
 }
 
 // A Vouch is a member's reply to a seat's report: it has no leader, and does not know these panels to be closed.

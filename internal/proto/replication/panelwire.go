@@ -52,6 +52,19 @@ func PanelOf(m *panelpb.Panel) Panel {
 	}
 }
 
+// Proto converts l. The zero value gives nil.
+func (l LatestPanel) Proto() *panelpb.LatestPanel {
+	if l == (LatestPanel{}) {
+		return nil
+	}
+	return &panelpb.LatestPanel{Id: uint64(l.ID), Number: l.Number, Term: int64(l.Term), Restore: l.Restore}
+}
+
+// LatestPanelOf converts a LatestPanel back.
+func LatestPanelOf(m *panelpb.LatestPanel) LatestPanel {
+	return LatestPanel{PanelID(m.GetId()), m.GetNumber(), time.Duration(m.GetTerm()), m.GetRestore()}
+}
+
 func (b Bound) proto() *panelpb.Bound {
 	return &panelpb.Bound{Position: uint64(b.Position), Epoch: uint64(b.Epoch), Digest: uint64(b.Digest)}
 }
@@ -63,7 +76,7 @@ func boundOf(m *panelpb.Bound) Bound {
 func (m PanelReport) append(dst []byte) []byte {
 	return codec.AppendProto(dst, &panelpb.PanelReport{
 		Process: uint64(m.Process), Roster: uint64(m.Roster), Bound: m.Bound.proto(), Cleared: uint64(m.Cleared),
-		Promising: m.Promising, Away: m.Away, Stopping: m.Stopping,
+		Promising: m.Promising, Away: m.Away, Stopping: m.Stopping, Latest: m.Latest.Proto(), LatestStored: m.LatestStored,
 		Panels: each(m.Panels, func(p KnownPanel) *panelpb.KnownPanel {
 			return &panelpb.KnownPanel{Id: uint64(p.ID), Number: p.Number, Term: int64(p.Term), Seated: p.Seated}
 		}),
@@ -74,7 +87,7 @@ func readPanelReport(r *codec.Reader) PanelReport {
 	m := codec.Proto(r, new(panelpb.PanelReport))
 	return PanelReport{
 		Process: ProcessID(m.Process), Roster: RosterID(m.Roster), Bound: boundOf(m.Bound), Cleared: index.Position(m.Cleared),
-		Promising: m.Promising, Away: m.Away, Stopping: m.Stopping,
+		Promising: m.Promising, Away: m.Away, Stopping: m.Stopping, Latest: LatestPanelOf(m.Latest), LatestStored: m.LatestStored,
 		Panels: each(m.Panels, func(p *panelpb.KnownPanel) KnownPanel {
 			return KnownPanel{PanelID(p.Id), p.Number, time.Duration(p.Term), p.Seated}
 		}),
@@ -84,12 +97,13 @@ func readPanelReport(r *codec.Reader) PanelReport {
 func (m PanelNotice) append(dst []byte) []byte {
 	return codec.AppendProto(dst, &panelpb.PanelNotice{
 		Bound: m.Bound.proto(), Raise: m.Raise, Roster: uint64(m.Roster), Listed: m.Listed, Panels: each(m.Panels, Panel.Proto), Renewed: numbers[uint64](m.Renewed),
+		Latest: m.Latest.Proto(),
 	})
 }
 
 func readPanelNotice(r *codec.Reader) PanelNotice {
 	m := codec.Proto(r, new(panelpb.PanelNotice))
-	return PanelNotice{boundOf(m.Bound), m.Raise, RosterID(m.Roster), m.Listed, each(m.Panels, PanelOf), numbers[PanelID](m.Renewed)}
+	return PanelNotice{boundOf(m.Bound), m.Raise, RosterID(m.Roster), m.Listed, each(m.Panels, PanelOf), numbers[PanelID](m.Renewed), LatestPanelOf(m.Latest)}
 }
 
 func (m Vouch) append(dst []byte) []byte {

@@ -66,13 +66,79 @@ func (x *Disputers) GetNames() [][]byte {
 	return nil
 }
 
+// Trust goes between members. The Go type of that name, in package catalog, says what the fields mean.
+type Trust struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Process       uint64                 `protobuf:"fixed64,1,opt,name=process,proto3" json:"process,omitempty"`
+	Given         bool                   `protobuf:"varint,2,opt,name=given,proto3" json:"given,omitempty"`
+	MembersAt     uint64                 `protobuf:"varint,3,opt,name=members_at,json=membersAt,proto3" json:"members_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trust) Reset() {
+	*x = Trust{}
+	mi := &file_rollback_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trust) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trust) ProtoMessage() {}
+
+func (x *Trust) ProtoReflect() protoreflect.Message {
+	mi := &file_rollback_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trust.ProtoReflect.Descriptor instead.
+func (*Trust) Descriptor() ([]byte, []int) {
+	return file_rollback_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Trust) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *Trust) GetGiven() bool {
+	if x != nil {
+		return x.Given
+	}
+	return false
+}
+
+func (x *Trust) GetMembersAt() uint64 {
+	if x != nil {
+		return x.MembersAt
+	}
+	return 0
+}
+
 var File_rollback_proto protoreflect.FileDescriptor
 
 const file_rollback_proto_rawDesc = "" +
 	"\n" +
 	"\x0erollback.proto\x12\x10hushdex.rollback\"!\n" +
 	"\tDisputers\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\fR\x05namesBAZ?github.com/hushdex/hushdex/internal/catalog/rollback/rollbackpbb\x06proto3"
+	"\x05names\x18\x01 \x03(\fR\x05names\"V\n" +
+	"\x05Trust\x12\x18\n" +
+	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x14\n" +
+	"\x05given\x18\x02 \x01(\bR\x05given\x12\x1d\n" +
+	"\n" +
+	"members_at\x18\x03 \x01(\x04R\tmembersAtBAZ?github.com/hushdex/hushdex/internal/catalog/rollback/rollbackpbb\x06proto3"
 
 var (
 	file_rollback_proto_rawDescOnce sync.Once
@@ -86,9 +152,10 @@ func file_rollback_proto_rawDescGZIP() []byte {
 	return file_rollback_proto_rawDescData
 }
 
-var file_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_rollback_proto_goTypes = []any{
 	(*Disputers)(nil), // 0: hushdex.rollback.Disputers
+	(*Trust)(nil),     // 1: hushdex.rollback.Trust
 }
 var file_rollback_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -109,7 +176,7 @@ func file_rollback_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollback_proto_rawDesc), len(file_rollback_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

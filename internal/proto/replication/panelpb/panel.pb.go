@@ -304,20 +304,89 @@ func (x *Listing) GetMembersAt() uint64 {
 	return 0
 }
 
+type LatestPanel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Term          int64                  `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Restore       uint64                 `protobuf:"fixed64,4,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LatestPanel) Reset() {
+	*x = LatestPanel{}
+	mi := &file_panel_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatestPanel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatestPanel) ProtoMessage() {}
+
+func (x *LatestPanel) ProtoReflect() protoreflect.Message {
+	mi := &file_panel_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatestPanel.ProtoReflect.Descriptor instead.
+func (*LatestPanel) Descriptor() ([]byte, []int) {
+	return file_panel_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LatestPanel) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LatestPanel) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *LatestPanel) GetTerm() int64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LatestPanel) GetRestore() uint64 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
+}
+
 type Roster struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Term          int64                  `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Count         uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	Panels        []*Listing             `protobuf:"bytes,4,rep,name=panels,proto3" json:"panels,omitempty"`
 	Ended         []uint64               `protobuf:"fixed64,5,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	Latest        *LatestPanel           `protobuf:"bytes,6,opt,name=latest,proto3" json:"latest,omitempty"`
+	Outlasted     int64                  `protobuf:"varint,7,opt,name=outlasted,proto3" json:"outlasted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_panel_proto_msgTypes[3]
+	mi := &file_panel_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +398,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[3]
+	mi := &file_panel_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +411,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{3}
+	return file_panel_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Roster) GetId() uint64 {
@@ -355,13 +424,6 @@ func (x *Roster) GetId() uint64 {
 func (x *Roster) GetTerm() int64 {
 	if x != nil {
 		return x.Term
-	}
-	return 0
-}
-
-func (x *Roster) GetCount() uint64 {
-	if x != nil {
-		return x.Count
 	}
 	return 0
 }
@@ -380,6 +442,20 @@ func (x *Roster) GetEnded() []uint64 {
 	return nil
 }
 
+func (x *Roster) GetLatest() *LatestPanel {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+func (x *Roster) GetOutlasted() int64 {
+	if x != nil {
+		return x.Outlasted
+	}
+	return 0
+}
+
 type Bound struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -391,7 +467,7 @@ type Bound struct {
 
 func (x *Bound) Reset() {
 	*x = Bound{}
-	mi := &file_panel_proto_msgTypes[4]
+	mi := &file_panel_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +479,7 @@ func (x *Bound) String() string {
 func (*Bound) ProtoMessage() {}
 
 func (x *Bound) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[4]
+	mi := &file_panel_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +492,7 @@ func (x *Bound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bound.ProtoReflect.Descriptor instead.
 func (*Bound) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{4}
+	return file_panel_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Bound) GetPosition() uint64 {
@@ -452,7 +528,7 @@ type KnownPanel struct {
 
 func (x *KnownPanel) Reset() {
 	*x = KnownPanel{}
-	mi := &file_panel_proto_msgTypes[5]
+	mi := &file_panel_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +540,7 @@ func (x *KnownPanel) String() string {
 func (*KnownPanel) ProtoMessage() {}
 
 func (x *KnownPanel) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[5]
+	mi := &file_panel_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +553,7 @@ func (x *KnownPanel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownPanel.ProtoReflect.Descriptor instead.
 func (*KnownPanel) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{5}
+	return file_panel_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KnownPanel) GetId() uint64 {
@@ -518,13 +594,15 @@ type PanelReport struct {
 	Promising     bool                   `protobuf:"varint,6,opt,name=promising,proto3" json:"promising,omitempty"`
 	Away          bool                   `protobuf:"varint,7,opt,name=away,proto3" json:"away,omitempty"`
 	Stopping      bool                   `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Latest        *LatestPanel           `protobuf:"bytes,9,opt,name=latest,proto3" json:"latest,omitempty"`
+	LatestStored  bool                   `protobuf:"varint,10,opt,name=latest_stored,json=latestStored,proto3" json:"latest_stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PanelReport) Reset() {
 	*x = PanelReport{}
-	mi := &file_panel_proto_msgTypes[6]
+	mi := &file_panel_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +614,7 @@ func (x *PanelReport) String() string {
 func (*PanelReport) ProtoMessage() {}
 
 func (x *PanelReport) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[6]
+	mi := &file_panel_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +627,7 @@ func (x *PanelReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelReport.ProtoReflect.Descriptor instead.
 func (*PanelReport) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{6}
+	return file_panel_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PanelReport) GetProcess() uint64 {
@@ -608,6 +686,20 @@ func (x *PanelReport) GetStopping() bool {
 	return false
 }
 
+func (x *PanelReport) GetLatest() *LatestPanel {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+func (x *PanelReport) GetLatestStored() bool {
+	if x != nil {
+		return x.LatestStored
+	}
+	return false
+}
+
 type PanelNotice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bound         *Bound                 `protobuf:"bytes,1,opt,name=bound,proto3" json:"bound,omitempty"`
@@ -616,13 +708,14 @@ type PanelNotice struct {
 	Panels        []*Panel               `protobuf:"bytes,4,rep,name=panels,proto3" json:"panels,omitempty"`
 	Renewed       []uint64               `protobuf:"fixed64,5,rep,packed,name=renewed,proto3" json:"renewed,omitempty"`
 	Raise         bool                   `protobuf:"varint,6,opt,name=raise,proto3" json:"raise,omitempty"`
+	Latest        *LatestPanel           `protobuf:"bytes,7,opt,name=latest,proto3" json:"latest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PanelNotice) Reset() {
 	*x = PanelNotice{}
-	mi := &file_panel_proto_msgTypes[7]
+	mi := &file_panel_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +727,7 @@ func (x *PanelNotice) String() string {
 func (*PanelNotice) ProtoMessage() {}
 
 func (x *PanelNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[7]
+	mi := &file_panel_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +740,7 @@ func (x *PanelNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelNotice.ProtoReflect.Descriptor instead.
 func (*PanelNotice) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{7}
+	return file_panel_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PanelNotice) GetBound() *Bound {
@@ -692,6 +785,13 @@ func (x *PanelNotice) GetRaise() bool {
 	return false
 }
 
+func (x *PanelNotice) GetLatest() *LatestPanel {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
 type Vouch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Process       uint64                 `protobuf:"fixed64,1,opt,name=process,proto3" json:"process,omitempty"`
@@ -703,7 +803,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_panel_proto_msgTypes[8]
+	mi := &file_panel_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +815,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[8]
+	mi := &file_panel_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +828,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{8}
+	return file_panel_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Vouch) GetProcess() uint64 {
@@ -764,7 +864,7 @@ type PromiseRequest struct {
 
 func (x *PromiseRequest) Reset() {
 	*x = PromiseRequest{}
-	mi := &file_panel_proto_msgTypes[9]
+	mi := &file_panel_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +876,7 @@ func (x *PromiseRequest) String() string {
 func (*PromiseRequest) ProtoMessage() {}
 
 func (x *PromiseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[9]
+	mi := &file_panel_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +889,7 @@ func (x *PromiseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromiseRequest.ProtoReflect.Descriptor instead.
 func (*PromiseRequest) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{9}
+	return file_panel_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PromiseRequest) GetCluster() uint64 {
@@ -833,7 +933,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_panel_proto_msgTypes[10]
+	mi := &file_panel_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +945,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[10]
+	mi := &file_panel_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +958,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{10}
+	return file_panel_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Promise) GetRequest() *PromiseRequest {
@@ -905,7 +1005,7 @@ type PanelQuery struct {
 
 func (x *PanelQuery) Reset() {
 	*x = PanelQuery{}
-	mi := &file_panel_proto_msgTypes[11]
+	mi := &file_panel_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1017,7 @@ func (x *PanelQuery) String() string {
 func (*PanelQuery) ProtoMessage() {}
 
 func (x *PanelQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[11]
+	mi := &file_panel_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1030,7 @@ func (x *PanelQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelQuery.ProtoReflect.Descriptor instead.
 func (*PanelQuery) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{11}
+	return file_panel_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PanelQuery) GetCluster() uint64 {
@@ -950,7 +1050,7 @@ type PanelList struct {
 
 func (x *PanelList) Reset() {
 	*x = PanelList{}
-	mi := &file_panel_proto_msgTypes[12]
+	mi := &file_panel_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1062,7 @@ func (x *PanelList) String() string {
 func (*PanelList) ProtoMessage() {}
 
 func (x *PanelList) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[12]
+	mi := &file_panel_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1075,7 @@ func (x *PanelList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelList.ProtoReflect.Descriptor instead.
 func (*PanelList) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{12}
+	return file_panel_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PanelList) GetCluster() uint64 {
@@ -1002,7 +1102,7 @@ type TermQuestion struct {
 
 func (x *TermQuestion) Reset() {
 	*x = TermQuestion{}
-	mi := &file_panel_proto_msgTypes[13]
+	mi := &file_panel_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1114,7 @@ func (x *TermQuestion) String() string {
 func (*TermQuestion) ProtoMessage() {}
 
 func (x *TermQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[13]
+	mi := &file_panel_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1127,7 @@ func (x *TermQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermQuestion.ProtoReflect.Descriptor instead.
 func (*TermQuestion) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{13}
+	return file_panel_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TermQuestion) GetEpoch() uint64 {
@@ -1055,7 +1155,7 @@ type TermAnswer struct {
 
 func (x *TermAnswer) Reset() {
 	*x = TermAnswer{}
-	mi := &file_panel_proto_msgTypes[14]
+	mi := &file_panel_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1167,7 @@ func (x *TermAnswer) String() string {
 func (*TermAnswer) ProtoMessage() {}
 
 func (x *TermAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[14]
+	mi := &file_panel_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1180,7 @@ func (x *TermAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermAnswer.ProtoReflect.Descriptor instead.
 func (*TermAnswer) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{14}
+	return file_panel_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TermAnswer) GetQuestion() *TermQuestion {
@@ -1114,7 +1214,7 @@ type TermAnswer_Closed struct {
 
 func (x *TermAnswer_Closed) Reset() {
 	*x = TermAnswer_Closed{}
-	mi := &file_panel_proto_msgTypes[15]
+	mi := &file_panel_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1226,7 @@ func (x *TermAnswer_Closed) String() string {
 func (*TermAnswer_Closed) ProtoMessage() {}
 
 func (x *TermAnswer_Closed) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[15]
+	mi := &file_panel_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1239,7 @@ func (x *TermAnswer_Closed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermAnswer_Closed.ProtoReflect.Descriptor instead.
 func (*TermAnswer_Closed) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{14, 0}
+	return file_panel_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *TermAnswer_Closed) GetPanel() uint64 {
@@ -1185,13 +1285,19 @@ const file_panel_proto_rawDesc = "" +
 	"\x04OPEN\x10\x01\x12\n" +
 	"\n" +
 	"\x06CLOSED\x10\x02\x12\r\n" +
-	"\tDISMISSED\x10\x03\"\x88\x01\n" +
+	"\tDISMISSED\x10\x03\"c\n" +
+	"\vLatestPanel\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x03R\x04term\x12\x18\n" +
+	"\arestore\x18\x04 \x01(\x06R\arestore\"\xca\x01\n" +
 	"\x06Roster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x03R\x04term\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x04R\x05count\x12.\n" +
+	"\x04term\x18\x02 \x01(\x03R\x04term\x12.\n" +
 	"\x06panels\x18\x04 \x03(\v2\x16.hushdex.panel.ListingR\x06panels\x12\x14\n" +
-	"\x05ended\x18\x05 \x03(\x06R\x05ended\"Q\n" +
+	"\x05ended\x18\x05 \x03(\x06R\x05ended\x122\n" +
+	"\x06latest\x18\x06 \x01(\v2\x1a.hushdex.panel.LatestPanelR\x06latest\x12\x1c\n" +
+	"\toutlasted\x18\a \x01(\x03R\toutlastedJ\x04\b\x03\x10\x04\"Q\n" +
 	"\x05Bound\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x16\n" +
@@ -1201,7 +1307,7 @@ const file_panel_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x03R\x04term\x12\x16\n" +
-	"\x06seated\x18\x04 \x01(\bR\x06seated\"\x86\x02\n" +
+	"\x06seated\x18\x04 \x01(\bR\x06seated\"\xdf\x02\n" +
 	"\vPanelReport\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\x06R\x06roster\x121\n" +
@@ -1210,14 +1316,18 @@ const file_panel_proto_rawDesc = "" +
 	"\acleared\x18\x05 \x01(\x04R\acleared\x12\x1c\n" +
 	"\tpromising\x18\x06 \x01(\bR\tpromising\x12\x12\n" +
 	"\x04away\x18\a \x01(\bR\x04away\x12\x1a\n" +
-	"\bstopping\x18\b \x01(\bR\bstopping\"\xc7\x01\n" +
+	"\bstopping\x18\b \x01(\bR\bstopping\x122\n" +
+	"\x06latest\x18\t \x01(\v2\x1a.hushdex.panel.LatestPanelR\x06latest\x12#\n" +
+	"\rlatest_stored\x18\n" +
+	" \x01(\bR\flatestStored\"\xfb\x01\n" +
 	"\vPanelNotice\x12*\n" +
 	"\x05bound\x18\x01 \x01(\v2\x14.hushdex.panel.BoundR\x05bound\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\x06R\x06roster\x12\x16\n" +
 	"\x06listed\x18\x03 \x01(\bR\x06listed\x12,\n" +
 	"\x06panels\x18\x04 \x03(\v2\x14.hushdex.panel.PanelR\x06panels\x12\x18\n" +
 	"\arenewed\x18\x05 \x03(\x06R\arenewed\x12\x14\n" +
-	"\x05raise\x18\x06 \x01(\bR\x05raise\"M\n" +
+	"\x05raise\x18\x06 \x01(\bR\x05raise\x122\n" +
+	"\x06latest\x18\a \x01(\v2\x1a.hushdex.panel.LatestPanelR\x06latest\"M\n" +
 	"\x05Vouch\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
@@ -1264,45 +1374,49 @@ func file_panel_proto_rawDescGZIP() []byte {
 }
 
 var file_panel_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_panel_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_panel_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_panel_proto_goTypes = []any{
 	(Listing_Stage)(0),        // 0: hushdex.panel.Listing.Stage
 	(*Seat)(nil),              // 1: hushdex.panel.Seat
 	(*Panel)(nil),             // 2: hushdex.panel.Panel
 	(*Listing)(nil),           // 3: hushdex.panel.Listing
-	(*Roster)(nil),            // 4: hushdex.panel.Roster
-	(*Bound)(nil),             // 5: hushdex.panel.Bound
-	(*KnownPanel)(nil),        // 6: hushdex.panel.KnownPanel
-	(*PanelReport)(nil),       // 7: hushdex.panel.PanelReport
-	(*PanelNotice)(nil),       // 8: hushdex.panel.PanelNotice
-	(*Vouch)(nil),             // 9: hushdex.panel.Vouch
-	(*PromiseRequest)(nil),    // 10: hushdex.panel.PromiseRequest
-	(*Promise)(nil),           // 11: hushdex.panel.Promise
-	(*PanelQuery)(nil),        // 12: hushdex.panel.PanelQuery
-	(*PanelList)(nil),         // 13: hushdex.panel.PanelList
-	(*TermQuestion)(nil),      // 14: hushdex.panel.TermQuestion
-	(*TermAnswer)(nil),        // 15: hushdex.panel.TermAnswer
-	(*TermAnswer_Closed)(nil), // 16: hushdex.panel.TermAnswer.Closed
+	(*LatestPanel)(nil),       // 4: hushdex.panel.LatestPanel
+	(*Roster)(nil),            // 5: hushdex.panel.Roster
+	(*Bound)(nil),             // 6: hushdex.panel.Bound
+	(*KnownPanel)(nil),        // 7: hushdex.panel.KnownPanel
+	(*PanelReport)(nil),       // 8: hushdex.panel.PanelReport
+	(*PanelNotice)(nil),       // 9: hushdex.panel.PanelNotice
+	(*Vouch)(nil),             // 10: hushdex.panel.Vouch
+	(*PromiseRequest)(nil),    // 11: hushdex.panel.PromiseRequest
+	(*Promise)(nil),           // 12: hushdex.panel.Promise
+	(*PanelQuery)(nil),        // 13: hushdex.panel.PanelQuery
+	(*PanelList)(nil),         // 14: hushdex.panel.PanelList
+	(*TermQuestion)(nil),      // 15: hushdex.panel.TermQuestion
+	(*TermAnswer)(nil),        // 16: hushdex.panel.TermAnswer
+	(*TermAnswer_Closed)(nil), // 17: hushdex.panel.TermAnswer.Closed
 }
 var file_panel_proto_depIdxs = []int32{
 	1,  // 0: hushdex.panel.Panel.seats:type_name -> hushdex.panel.Seat
 	2,  // 1: hushdex.panel.Listing.panel:type_name -> hushdex.panel.Panel
 	0,  // 2: hushdex.panel.Listing.stage:type_name -> hushdex.panel.Listing.Stage
 	3,  // 3: hushdex.panel.Roster.panels:type_name -> hushdex.panel.Listing
-	6,  // 4: hushdex.panel.PanelReport.panels:type_name -> hushdex.panel.KnownPanel
-	5,  // 5: hushdex.panel.PanelReport.bound:type_name -> hushdex.panel.Bound
-	5,  // 6: hushdex.panel.PanelNotice.bound:type_name -> hushdex.panel.Bound
-	2,  // 7: hushdex.panel.PanelNotice.panels:type_name -> hushdex.panel.Panel
-	10, // 8: hushdex.panel.Promise.request:type_name -> hushdex.panel.PromiseRequest
-	5,  // 9: hushdex.panel.Promise.bound:type_name -> hushdex.panel.Bound
-	2,  // 10: hushdex.panel.PanelList.panels:type_name -> hushdex.panel.Panel
-	14, // 11: hushdex.panel.TermAnswer.question:type_name -> hushdex.panel.TermQuestion
-	16, // 12: hushdex.panel.TermAnswer.closed:type_name -> hushdex.panel.TermAnswer.Closed
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 4: hushdex.panel.Roster.latest:type_name -> hushdex.panel.LatestPanel
+	7,  // 5: hushdex.panel.PanelReport.panels:type_name -> hushdex.panel.KnownPanel
+	6,  // 6: hushdex.panel.PanelReport.bound:type_name -> hushdex.panel.Bound
+	4,  // 7: hushdex.panel.PanelReport.latest:type_name -> hushdex.panel.LatestPanel
+	6,  // 8: hushdex.panel.PanelNotice.bound:type_name -> hushdex.panel.Bound
+	2,  // 9: hushdex.panel.PanelNotice.panels:type_name -> hushdex.panel.Panel
+	4,  // 10: hushdex.panel.PanelNotice.latest:type_name -> hushdex.panel.LatestPanel
+	11, // 11: hushdex.panel.Promise.request:type_name -> hushdex.panel.PromiseRequest
+	6,  // 12: hushdex.panel.Promise.bound:type_name -> hushdex.panel.Bound
+	2,  // 13: hushdex.panel.PanelList.panels:type_name -> hushdex.panel.Panel
+	15, // 14: hushdex.panel.TermAnswer.question:type_name -> hushdex.panel.TermQuestion
+	17, // 15: hushdex.panel.TermAnswer.closed:type_name -> hushdex.panel.TermAnswer.Closed
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_panel_proto_init() }
@@ -1316,7 +1430,7 @@ func file_panel_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_panel_proto_rawDesc), len(file_panel_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
