@@ -158,3 +158,18 @@ func TestChangesWaitForSilentSeatsUntilTheOperatorSaysThatTheyHaveEnded(t *testi
 	p.publish()
 	newReader(t, c.URLs(auth.Node)).expect(hashes, p.record("films", "m1"))
 }
+
+func TestOneGroupOfTwoAnswersAfterAPowerCutOnceTheOperatorTrustsTheCatalog(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 6})
+	for _, p := range c.Processes {
+		p.Kill()
+	}
+	nodes := c.Role(auth.Node)
+	for _, p := range slices.Concat(c.Role(auth.Catalog), nodes[:3]) { // Any three nodes are a majority of exactly one group.
+		check(p.Start())
+	}
+	localtest.Eventually(t, func() error { return hushdex(t, "status", "--dir", c.Dir).differs(1, "hushdex catalog trust") })
+	ends(t, 0, "is trusted", "catalog", "trust", "--dir", c.Dir)
+	check(nodes[0].WaitReady(t.Context()))
+}
