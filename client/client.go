@@ -68,6 +68,8 @@ type Options struct {
 	// Relay is the URL of an Oblivious HTTP relay, which hides from the index who asks.
 	// The client then connects to nothing else, and needs no find URL.
 	Relay string
+	// Relays are more of them, for the same index. Each lookup takes one at random, and leaves out those that are down.
+	Relays []string
 	// AllowPlainHTTP allows a relay's URL of plain HTTP that is not on loopback. Whoever sees both of its hops then knows who asked.
 	AllowPlainHTTP bool
 	// Pin is the index's key and prefix length, as `hushdex status` prints them. It keeps the index
@@ -86,7 +88,8 @@ type Options struct {
 	AllContexts bool
 	// RecordsBytes, if not 0, is how much memory the client may fill with a copy of the index's sealed records, which it
 	// downloads and follows in the background. Answers are then a tenth of the size. It is worth it from some
-	// hundred thousand lookups on. It does nothing with a relay, where the copy's version would mark the reader.
+	// hundred thousand lookups on. Through a relay the copy is used only if all the records fit in three quarters of it,
+	// and from then on lookups fail while it is over 10 s out of date.
 	RecordsBytes int
 	// OnlyGivenURLs keeps the client from the other nodes that the index names.
 	// It does so anyway if the given URLs are not nodes', as with a load balancer.
@@ -105,7 +108,7 @@ type Client struct {
 	given   []string // URLs
 	opener  opener
 	pin     *ohttp.Pin    // or nil
-	relay   *relay        // or nil
+	relays  *relays       // or nil
 	records *records.Copy // or nil
 	// largeOpeners has a place for each large answer that may be opened at once, and unopened counts the bytes of those that are not done.
 	largeOpeners chan struct{}
@@ -156,8 +159,12 @@ type Client struct {
 
 // New returns a client for the index at one or more find URLs. It makes no request yet, unless it is to keep records.
 func New(urls []string, o Options) (*Client, error) {
+	if o.Relay != "" {
+		o.Relays = append([]string{o.Relay}, o.Relays...)
+	}
+	relayed := len(o.Relays) > 0
 	switch {
-	case len(urls) == 0 && o.Relay == "":
+	case len(urls) == 0 && !relayed:
 		return nil, errors.New("neither a find URL nor a relay was given")
 	case o.Candidates < 0 || o.Candidates > MaxCandidates:
 		return nil, fmt.Errorf("the number of candidates must be from 1 to %d", MaxCandidates)
@@ -183,9 +190,9 @@ func New(urls []string, o Options) (*Client, error) {
 			MaxIdleConns: maxIdle, MaxIdleConnsPerHost: maxIdlePerHost, MaxConnsPerHost: maxPerHost, IdleConnTimeout: time.Minute,
 		}
 		c.ownPool.Protocols.SetHTTP1(true)
-		if o.Relay != "" { // where every lookup is a request
+		if relayed { // where every lookup may be a request
 			c.ownPool.Protocols.SetHTTP2(true)
-			c.ownPool.MaxIdleConnsPerHost, c.ownPool.MaxConnsPerHost = maxRelayed, maxRelayed*relayTries
+			c.ownPool.MaxIdleConnsPerHost, c.ownPool.MaxConnsPerHost = maxPosting, maxPosting*relayTries
 		}
 		c.options.Transport = c.ownPool
 	}
@@ -196,9 +203,9 @@ func New(urls []string, o Options) (*Client, error) {
 		}
 		c.pin = &pin
 	}
-	if o.Relay != "" {
+	if relayed {
 		var err error
-		c.relay, err = newRelay(c.options, c.pin, &c.lag)
+		c.relays, err = newRelays(c, o.Relays)
 		if err != nil {
 			return nil, err
 		}
@@ -214,7 +221,10 @@ func New(urls []string, o Options) (*Client, error) {
 	c.clusters = make([]string, len(c.given))
 	c.connect()
 	c.life, c.end = context.WithCancel(context.Background())
-	if o.RecordsBytes > 0 && c.relay == nil {
+	if o.RecordsBytes > 0 && relayed {
+		c.records = records.NewRelayedCopy(o.RecordsBytes)
+		c.following.Go(func() { c.records.Follow(c.life, c.relays.fetchRecords, func(error) {}) })
+	} else if o.RecordsBytes > 0 {
 		c.records = records.NewCopy(o.RecordsBytes)
 		c.following.Go(c.followRecords)
 	}
@@ -278,7 +288,7 @@ func (c *Client) begin(l *call) {
 		l.finish(nil, ErrClosed)
 	case pending > MaxPending:
 		l.finish(nil, ErrOverloaded)
-	case c.relay != nil:
+	case c.relays != nil:
 		go l.viaRelay()
 	case c.routed.Load() || !c.park(l):
 		l.start(l.begun)
@@ -298,8 +308,8 @@ func (c *Client) Close() {
 	if c.ownPool != nil {
 		c.ownPool.CloseIdleConnections()
 	}
-	if c.relay != nil {
-		c.relay.pool.CloseIdleConnections()
+	if c.relays != nil {
+		c.relays.close()
 	}
 }
 

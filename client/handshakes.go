@@ -19,7 +19,7 @@ const firstHandshakes = 2
 type handshakes chan struct{}
 
 func newHandshakes() handshakes {
-	h := make(handshakes, maxRelayed*relayTries)
+	h := make(handshakes, maxPosting*relayTries)
 	for range firstHandshakes {
 		h.add()
 	}

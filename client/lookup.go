@@ -120,7 +120,7 @@ func (l *call) tooLarge() {
 func (l *call) Fail(err error) {
 	if c := l.client; c.life.Err() != nil {
 		err = ErrClosed
-	} else if c.relay == nil && errors.Is(err, ErrUnavailable) {
+	} else if c.relays == nil && errors.Is(err, ErrUnavailable) {
 		c.askGivenURLs() // the layout may name only servers that have gone
 	}
 	l.finish(nil, err)

@@ -28,7 +28,7 @@ func (c *Client) followRecords() {
 // RecordsHeld returns the size of the client's copy of the index's records, and whether it has them all. See Options.RecordsBytes.
 func (c *Client) RecordsHeld() (bytes int, complete bool) {
 	v := c.held()
-	return v.Size(), v.Complete()
+	return v.Size(), v.Complete() && (c.relays == nil || c.records.HoldsAll())
 }
 
 // held returns the present version of the copy, or nil.

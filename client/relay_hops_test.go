@@ -12,9 +12,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/ohttp/streamserver"
 	"github.com/hushdex/hushdex/internal/platform/memnet"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	relayserver "github.com/hushdex/hushdex/internal/tools/relay"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 // A middlebox carries connections until it forgets them. From then on it drops what is sent on them.
@@ -57,12 +59,21 @@ func (g *fakeGateway) readerBehind(first, second *middlebox, http2 bool, pin str
 	if err != nil {
 		g.Fatal(err)
 	}
+	g.Cleanup(handler.Close)
 	config := handler.Web()
+	if own := config.Handler; g.noStreams.Load() {
+		config.Handler = func(r *web.Request) {
+			if streamserver.Wanted(r) {
+				r.Method = http.MethodPut
+			}
+			own(r)
+		}
+	}
 	config.TLS = g.network.TLS()
 	addr := g.serveRelay(config)
 	g.Cleanup(func() { time.Sleep(2 * time.Minute) }) // for the relay's requests on forgotten connections
 	toRelay := &http.Transport{
-		DialContext: first.dial, ForceAttemptHTTP2: http2, MaxIdleConnsPerHost: maxRelayed,
+		DialContext: first.dial, ForceAttemptHTTP2: http2, MaxIdleConnsPerHost: maxPosting,
 		TLSClientConfig: config.TLS.Clone(),
 	}
 	return g.client(0, Options{Relay: "https://" + addr, Pin: pin, Transport: toRelay})
@@ -73,15 +84,17 @@ func TestForgottenConnectionsCostARelayedLookupOnlyTime(t *testing.T) {
 		for _, http2 := range []bool{false, true} {
 			for _, pinned := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s, http2 %t, pinned %t", hops, http2, pinned), func(t *testing.T) {
-					synctest.Test(t, func(t *testing.T) { testForgetting(t, hops, http2, pinned) })
+					synctest.Test(t, func(t *testing.T) { testForgetting(t, hops, http2, pinned, posts) })
+					synctest.Test(t, func(t *testing.T) { testForgetting(t, hops, http2, pinned, streams) })
 				})
 			}
 		}
 	}
 }
 
-func testForgetting(t *testing.T, hops string, http2, pinned bool) {
+func testForgetting(t *testing.T, hops string, http2, pinned bool, way carrier) {
 	g := newFakeGateway(t)
+	g.noStreams.Store(way == posts)
 	g.change(func() {
 		g.respond = func(w http.ResponseWriter, _ *http.Request, _ int, q []lookup.Query) {
 			time.Sleep(time.Millisecond) // so that lookups overlap, and leave many connections
@@ -107,7 +120,7 @@ func testForgetting(t *testing.T, hops string, http2, pinned bool) {
 			began := time.Now()
 			g.wantTruth(c, i)
 			if took := time.Since(began); took > 2100*time.Millisecond || i >= 12 && took > 100*time.Millisecond {
-				t.Errorf("lookup %d took %s", i, took)
+				t.Errorf("by %v, lookup %d took %s", way, i, took)
 			}
 		})
 		time.Sleep(200 * time.Millisecond)

@@ -16,6 +16,9 @@ import (
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
+// mixed is how long the relay holds a request that comes at the start of its period.
+const mixed = 4 * time.Millisecond
+
 // fastLink gives a body 16 KiB at a time, at about 13 Mbit/s.
 type fastLink struct{ http.RoundTripper }
 
@@ -53,7 +56,7 @@ func TestTheIndexCannotLinkRelayedLookupsByHowItAnswers(t *testing.T) {
 				held := other.held
 				if queries[0].Key == index.Bucket(seal.ContentHash(hash(1)).Second().Key(), 8).First {
 					mu.Lock()
-					tries, held = append(tries, time.Since(began).Round(time.Millisecond)), never
+					tries, held = append(tries, (time.Since(began)-mixed).Round(time.Millisecond)), never
 					mu.Unlock()
 				}
 				select {
@@ -98,5 +101,37 @@ func TestNoRelayedTryBeginsInTimeThatALargeAnswerGave(t *testing.T) {
 		if tries.Load() > 0 {
 			t.Error("the index saw a try after the lookup's own timeout")
 		}
+	})
+}
+
+// Another relay may pass on the index's headers, and its reader's hanging up. The index must learn nothing by holding one answer back.
+func TestTheIndexMovesNothingThroughARelayThatHidesLittle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, began := newFakeGateway(t), time.Now()
+		var seen []time.Duration
+		note := func() { g.change(func() { seen = append(seen, time.Since(began).Round(time.Second)) }) }
+		var requests atomic.Int32
+		relay := g.network.Serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if n := requests.Add(1); n == 1 || n == 3 { // the first lookup's
+				time.Sleep(1900 * time.Millisecond)
+				w.Header().Set("Hushdex-Index-Ms", "0")
+				g.ServeHTTP(w, r)
+				return
+			}
+			note()
+			_, _ = io.Copy(io.Discard, r.Body) // so that the server notices a hang-up
+			<-r.Context().Done()
+			note()
+		}))
+		c := g.client(0, Options{Relay: relay, Pin: g.pin(3, 8).String(), Transport: postsOnly{g.network.Transport()}})
+		c.FindAsync(hash(0), func([]Record, error) {})
+		time.Sleep(10 * time.Millisecond)
+		c.FindAsync(hash(1), func([]Record, error) {})
+		time.Sleep(2 * MaxDefaultTimeout)
+		g.change(func() {
+			if want := []time.Duration{0, time.Second, 2 * time.Second, 3 * time.Second, MaxDefaultTimeout}; !slices.Equal(slices.Compact(seen), want) {
+				t.Errorf("tries began and ended at %v, want %v", seen, want)
+			}
+		})
 	})
 }

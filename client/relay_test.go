@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -15,10 +16,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/ohttp/streamserver/streamtest"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/records"
 	relayserver "github.com/hushdex/hushdex/internal/tools/relay"
 	"github.com/hushdex/hushdex/internal/web"
 )
@@ -31,6 +36,11 @@ type fakeGateway struct {
 	replays    ohttp.Replays
 	url, relay string
 	told       atomic.Uint32
+	// With manyServers it answers a request again, as another front would. With onePin it offers the same each time.
+	manyServers, onePin bool
+	// span goes with answers of protocol 5. update, if set, replaces each update of the records, and if it is nil refuses them.
+	span   atomic.Pointer[lookup.Span]
+	update atomic.Pointer[[]byte]
 
 	openedMu sync.Mutex
 	opened   []string
@@ -43,13 +53,23 @@ func newFakeGateway(t *testing.T) *fakeGateway {
 		listed.Keys = append(listed.Keys, index.OHTTPKey{ID: id})
 	}
 	g.keys, _ = ohttp.NewKeyring(auth.Secrets{auth.FirstSet: {}}, listed)
-	g.url = g.network.Serve(g)
-	handler, err := relayserver.New([]string{g.url}, g.network.Transport(), nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	g.relay = "http://" + g.serveRelay(handler.Web())
+	g.url = "http://" + g.serveRelay(streamtest.Web(g, http.Header{lookup.ClusterHeader: {"one"}}))
+	g.relay, _ = g.newRelay(g.network.Dial)
 	return g
+}
+
+// newRelay returns the URL of another relay, and a count of the lookups that it has answered.
+func (g *fakeGateway) newRelay(toIndex func(context.Context, string, string) (net.Conn, error)) (url string, answered func() float64) {
+	metrics := prometheus.NewRegistry()
+	handler, err := relayserver.New([]string{g.url}, &http.Transport{DialContext: toIndex, DisableCompression: true}, metrics)
+	if err != nil {
+		g.Fatal(err)
+	}
+	g.Cleanup(handler.Close)
+	return "http://" + g.serveRelay(handler.Web()), func() float64 {
+		families, _ := metrics.Gather()
+		return families[len(families)-1].GetMetric()[0].GetCounter().GetValue() // the responses of status 200
+	}
 }
 
 // serveRelay runs a relay until the test ends, and returns its address.
@@ -74,7 +94,13 @@ func (g *fakeGateway) pin(id, bits uint8) ohttp.Pin {
 func (g *fakeGateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	n := g.told.Add(1)
 	w.Header().Set("Set-Cookie", fmt.Sprint("reader=", n))
+	if w.Header().Get(lookup.ClusterHeader) == "" {
+		w.Header().Set(lookup.ClusterHeader, "one")
+	}
 	if r.Method == http.MethodGet {
+		if g.onePin {
+			n = 4
+		}
 		pin := g.pin(uint8(n%index.MaxOHTTPKeys), uint8(4+n%8))
 		w.Header().Set("Content-Type", ohttp.KeysType)
 		w.Header().Set(ohttp.PrefixBitsHeader, fmt.Sprint(pin.PrefixBits))
@@ -87,18 +113,37 @@ func (g *fakeGateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, ohttp.KeyProblem, http.StatusBadRequest)
 		return
 	}
-	if g.replays.Seen(exchange) {
+	if g.replays.Seen(exchange) && !g.manyServers {
 		g.Error("a sealed request came twice")
+	}
+	inner, _ := ohttp.ParseRequest(message)
+	w.Header().Set("Content-Type", ohttp.ResponseType)
+	if inner.Path == records.Path {
+		w.Write(exchange.AppendResponse(nil, g.records(inner.Body)))
+		return
 	}
 	g.openedMu.Lock()
 	g.opened = append(g.opened, fmt.Sprintf("%v %x %d %q", r.Header, sealed[:7], len(sealed), message))
 	g.openedMu.Unlock()
 	g.change(func() { g.layout.Keys, g.layout.MapVersion = 1<<(n%40), uint64(n) })
-	inner, _ := ohttp.ParseRequest(message)
 	answer := httptest.NewRecorder()
+	if protocol, q, _ := lookup.ParseSealedRequest(inner.Body); protocol == lookup.Protocol5 {
+		answer.Body.Write(g.span.Load().Append(nil))
+		inner.Body = (&lookup.Request{Protocol: lookup.Protocol2, Held: fakeRecords{}.Held(), Queries: []lookup.Query{q}}).Append(nil)
+	}
 	g.serve(answer, httptest.NewRequestWithContext(g.Context(), inner.Method, inner.Path, bytes.NewReader(inner.Body)), 0)
-	w.Header().Set("Content-Type", ohttp.ResponseType)
 	w.Write(exchange.AppendResponse(nil, ohttp.Response{Status: answer.Code, ContentType: answer.Header().Get("Content-Type"), Body: answer.Body.Bytes()}))
+}
+
+func (g *fakeGateway) records(request []byte) ohttp.Response {
+	update, _ := records.Respond(nil, fakeRecords{}, request)
+	if other := g.update.Load(); other != nil {
+		update = *other
+	}
+	if update == nil {
+		return ohttp.Response{Status: http.StatusTooManyRequests}
+	}
+	return ohttp.Response{Status: http.StatusOK, ContentType: records.ContentType, Body: update}
 }
 
 // distinct returns the different requests that were opened since the last call.
@@ -123,6 +168,9 @@ func (o onlyTo) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	return o.next.RoundTrip(r)
 }
+
+// postsOnly hides from a client how to dial, so that it opens no stream.
+type postsOnly struct{ *http.Transport }
 
 func (g *fakeGateway) reader(o Options) *Client {
 	o.Relay, o.Transport = g.relay, onlyTo{g.T, g.relay, g.network.Transport()}

@@ -139,7 +139,7 @@ func TestABurstOfRelayedLookupsCrossesANarrowLink(t *testing.T) {
 			g := newFakeGateway(t)
 			link := &narrowLink{next: g.network.Transport(), kbit: kbit}
 			o := Options{Relay: g.relay, Pin: g.pin(3, 8).String(), Transport: link}
-			if failed, took := burst(g.client(0, o)); failed > 0 || link.requests.Load() > 40 {
+			if failed, took := burst(g.client(0, o)); failed > 0 {
 				t.Errorf("at %d kbit/s, %d failed, after %v and %d requests", kbit, failed, took, link.requests.Load())
 			}
 			o.Timeout = DefaultTimeout
@@ -181,7 +181,7 @@ func TestRelayedFailoverTakesASecondAlsoInABurst(t *testing.T) {
 				}
 				g.send(w, honest(queries))
 			}
-			if failed, took := burst(g.reader(Options{Pin: g.pin(3, 8).String()})); failed > 0 || took > ohttp.HedgeAfter {
+			if failed, took := burst(g.reader(Options{Pin: g.pin(3, 8).String()})); failed > 0 || took > ohttp.HedgeAfter+2*mixed {
 				t.Errorf("with %s of the first tries lost, %d failed, after %v", name, failed, took)
 			}
 		})

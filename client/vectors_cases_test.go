@@ -159,6 +159,17 @@ func TestPublishedCases(t *testing.T) {
 	}
 	page, err := os.ReadFile("../docs/test-vectors.md")
 	storetest.Must(t, err)
+	cases["Named records through a relay"] = func(b *vectorBlock) {
+		var bucket lookup.BucketWriter
+		bucket.Begin(nil, 22)
+		bucket.AddNamed(&plain[0].Key, 1, plain[0].Value)
+		frame := lookup.Reply{Bucket: bucket.End()}.Append(lookup.BeginFrame(nil, header))
+		lookup.EndFrame(frame)
+		span := lookup.Span{Cluster: 1, First: 3, Ends: []lookup.EpochEnd{{Epoch: 1, Last: 4}, {Epoch: 2, Last: 9}}}
+		b.line("request", lookup.AppendSealedRequest(nil, lookup.Protocol5, query(hello, 22)))
+		b.line("response", append(span.Append(nil), frame...))
+		b.results(t, hello, plain)
+	}
 	for heading, fill := range cases {
 		var b vectorBlock
 		fill(&b)

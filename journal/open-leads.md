@@ -29,7 +29,6 @@ None has been shown and left open, beyond the README's. The sections below suspe
   - World 634000: after a reindex, a cancelled rebuild and `accept-rollback`, a chain stays `in-progress` with no lag. Not traced.
 - A rebuild can still drop a stretch that only a departed mirror applied, if the publisher's chain is stuck and never recorded that head, or is no longer followed (from reading `ledger/borrowed.go`). A publisher whose only content is the pieces of a skipped advertisement has no place in the order of publishers.
 - A rebuild's comparison probably reports "other entries" for the pieces of a skipped advertisement, and so asks needlessly.
-- A relay other than Hushdex's that passes on response headers lets the index forge `Hushdex-Index-Ms`, and link one reader's lookups. Only the manual guards against it.
 
 ## The panel and degraded groups
 

@@ -70,6 +70,29 @@ func TestKuboDownloadsAFileThatItFoundThroughHushdex(t *testing.T) {
 		t.Skip("Kubo's ipfs is not on PATH")
 	}
 	t.Parallel()
+	for name, start := range map[string]func(*testing.T, *local.Cluster) string{"a gateway": startGateway, "a gateway and a relay": startRelayedGateway} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testKubo(t, start)
+		})
+	}
+}
+
+// startRelayedGateway returns the URL of a gateway that knows no find URL, once it holds the records.
+func startRelayedGateway(t *testing.T, c *local.Cluster) string {
+	succeed(t, "catalog", "small-contexts", "0", "--dir", c.Dir) // since only large ones are held
+	relay := startRelay(t, c.PublicURLs()...)
+	gateway := startGatewayWith(t, "--relay", relay, "--pin", pinOf(t, c))
+	localtest.Eventually(t, func() error {
+		if metric(relay, `hushdex_relay_responses_total{status="200"}`) < 3 {
+			return errors.New("the gateway has not had three updates")
+		}
+		return nil
+	})
+	return gateway
+}
+
+func testKubo(t *testing.T, startGateway func(*testing.T, *local.Cluster) string) {
 	c := localtest.Start(t, local.Options{})
 	holder := startKubo(t)
 	seeker := startKubo(t, [2]string{"Routing.Type", `"delegated"`}, [2]string{"Routing.DelegatedRouters", fmt.Sprintf("[%q]", startGateway(t, c))})

@@ -82,7 +82,8 @@ func (f *indexFlags) add(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("exact", "candidates")
 	cmd.MarkFlagsMutuallyExclusive("exact", "max-prefix-bits")
 	flags.DurationVar(&f.options.Timeout, "timeout", 0, "give up on a lookup after this long (default: 5s, and up to 1m while answers are arriving slowly)")
-	flags.StringVar(&f.options.Relay, "relay", "", "`URL` of an Oblivious HTTP relay, which hides from the index who asks; the index is then never contacted")
+	flags.StringSliceVar(&f.options.Relays, "relay", nil,
+		"`URL` of an Oblivious HTTP relay, which hides from the index who asks; give several to survive the loss of one; the index is then never contacted")
 	flags.BoolVar(&f.options.AllowPlainHTTP, "allow-plain-http", false, "allow a --relay of plain HTTP beyond loopback, although whoever sees both of its hops knows who asked")
 	flags.StringVar(&f.options.Pin, "pin", "", "the index's key and prefix length, as 'hushdex status' prints them, so that neither can be chosen for this reader")
 	cmd.MarkFlagsOneRequired("index", "relay")
@@ -91,12 +92,14 @@ func (f *indexFlags) add(cmd *cobra.Command) {
 		switch o := f.options; { // the client would take 0 for its default
 		case o.MaxPrefixBits == 0 && cmd.Flags().Changed("max-prefix-bits"):
 			return errors.New("--max-prefix-bits must be at least 1")
+		case len(o.Relays) == 0 && cmd.Flags().Changed("relay"):
+			return errors.New("--relay is empty")
 		case o.Candidates == 0:
 			return errors.New("--candidates must be at least 1")
 		case o.Timeout == 0 && cmd.Flags().Changed("timeout"):
 			return errors.New("--timeout must be positive")
 		}
-		return cli.RefuseEmpty(cmd, "relay", "pin")
+		return cli.RefuseEmpty(cmd, "pin")
 	}
 }
 

@@ -46,6 +46,7 @@ trust the relay not to put in its own key. It needs no credential or disk.`,
 		if err != nil {
 			return err
 		}
+		defer r.Close()
 		for _, url := range *urls {
 			if err := ohttp.CheckHop(url); err != nil && !*allowPlain {
 				return fmt.Errorf("--index %w: use https, or give --allow-plain-http", err)

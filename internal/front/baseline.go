@@ -7,16 +7,22 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-// baselineTicks is a baseline's age, in ticks of upkeepEvery. A gateway's copy is about a second old.
-const baselineTicks = 25
+const (
+	// baselineTicks is a baseline's age, in ticks of upkeepEvery. A gateway's copy is about a second old.
+	baselineTicks = 25
+	// longestTicks is that for gateways behind a relay, whose lookups fail if their copy is older. It is 10 s.
+	longestTicks = 103
+)
 
 // A baseline is what a front tells nodes that it holds: its records as they were a little while ago.
 //
 // A record that a node names has not changed from then to the answer, so it is the same in every version between.
 // The front's own version is one of those, and so is nearly every gateway's. Such a gateway gets the node's bucket unread.
 type baseline struct {
-	old    atomic.Pointer[lookup.Held]
-	recent []*lookup.Held // only for advance
+	old atomic.Pointer[lookup.Held]
+	// longest is nil until it is as old as old should be.
+	longest atomic.Pointer[lookup.Held]
+	recent  []*lookup.Held // only for advance
 }
 
 // advance takes the front's present version once a tick. One from before it had caught up would have nodes send whole records for seconds more.
@@ -24,8 +30,14 @@ func (b *baseline) advance(present lookup.Held, catchingUp bool) {
 	if catchingUp {
 		b.recent = nil
 	}
-	b.recent = append(b.recent[max(len(b.recent)-baselineTicks, 0):], &present)
-	b.old.Store(b.recent[0])
+	b.recent = append(b.recent[max(len(b.recent)-longestTicks, 0):], &present)
+	if older := len(b.recent) - 1 - baselineTicks; older >= 0 {
+		b.old.Store(b.recent[older])
+		b.longest.Store(b.recent[0])
+	} else {
+		b.old.Store(b.recent[0])
+		b.longest.Store(nil)
+	}
 }
 
 // of returns what to ask with while own is pinned: the baseline, if own follows from it.

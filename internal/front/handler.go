@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/ohttp/streamserver"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
@@ -102,6 +103,8 @@ func (s *Server) handle(r *web.Request) {
 	case get && (strings.HasPrefix(path, encryptedPath) || strings.HasPrefix(path, metadataPath)):
 		s.stock(r)
 	case !r.Turn(s.costOf(path)):
+	case path == lookup.StreamPath && streamserver.Wanted(r):
+		s.sealedStream(r)
 	case r.Method == http.MethodGet && path == lookup.StreamPath:
 		s.stream(r)
 	default:

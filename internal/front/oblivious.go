@@ -12,6 +12,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/web"
 )
 
@@ -48,8 +49,29 @@ type sealedLookup struct {
 	output
 	job      admission.Job
 	request  []byte
-	response web.Response
+	reply    sealedReply
 	exchange ohttp.Exchange
+	// naming is set in protocol 5.
+	naming *naming
+}
+
+// A sealedReply is the way back for one sealed request.
+type sealedReply interface {
+	// refuse takes an error that cannot be sealed.
+	refuse(response)
+	// sendSealed copies a sealed response, which has the inner HTTP status.
+	sendSealed(inner int, sealed []byte)
+}
+
+type postReply struct {
+	server *Server
+	to     web.Response
+}
+
+func (r postReply) refuse(why response) { why.send(r.to) }
+
+func (r postReply) sendSealed(_ int, sealed []byte) {
+	r.to.Send(r.server.identity().sealedHead, sealed, true)
 }
 
 func (s *Server) sealed(r *web.Request) {
@@ -57,86 +79,114 @@ func (s *Server) sealed(r *web.Request) {
 		reject(r, failure(http.StatusRequestEntityTooLarge, fmt.Sprintf("A sealed request may take %d bytes.", ohttp.MaxRequestSize)))
 		return
 	}
-	l := &sealedLookup{request: bytes.Clone(r.Body), response: r.Response}
-	l.output = output{server: s, conn: r.Conn, protocol: lookup.Protocol1, carrier: l, open: 1}
-	l.job = admission.Job{Ticket: admission.Ticket{Reader: r.Reader, Arrived: r.Arrived, Deadline: r.Arrived.Add(answerTimeout)}, Task: l, Cost: sealingCost}
-	r.Conn.Hold(len(l.request))
-	r.Conn.Submit(&l.job)
+	s.addSealed(r.Conn, r.Reader, r.Arrived, bytes.Clone(r.Body), postReply{s, r.Response})
+}
+
+// addSealed leaves a request to the queue's workers. On the loop that read it, its X25519 would hold up the loop's other connections.
+func (s *Server) addSealed(conn *web.Conn, reader *admission.Reader, arrived time.Time, request []byte, reply sealedReply) {
+	l := &sealedLookup{request: request, reply: reply}
+	l.output = output{server: s, conn: conn, carrier: l, open: 1}
+	l.job = admission.Job{Ticket: admission.Ticket{Reader: reader, Arrived: arrived, Deadline: arrived.Add(answerTimeout)}, Task: l, Cost: sealingCost}
+	conn.Hold(exchangeSize + len(request))
+	s.queue.Add(admission.CPU, &l.job, nil)
+}
+
+// decline ends a request without a sealed response.
+func (l *sealedLookup) decline(why response) {
+	l.conn.Hold(-exchangeSize - len(l.request))
+	l.reply.refuse(why)
+}
+
+func (l *sealedLookup) refuseUnopened(status lookup.Status, why cause) {
+	l.server.metrics.results[status].Inc()
+	l.server.metrics.refusals[why].Inc()
+	l.decline(refusals[status])
 }
 
 // Refuse implements admission.Task.
 func (l *sealedLookup) Refuse(*admission.Pass, admission.Resource, admission.Verdict) {
-	l.conn.Hold(-len(l.request))
-	l.server.metrics.results[lookup.Overloaded].Inc()
-	l.server.metrics.refusals[cpuShort].Inc()
-	refusals[lookup.Overloaded].send(l.response)
+	l.refuseUnopened(lookup.Overloaded, cpuShort)
 }
 
 // Run implements admission.Task.
 func (l *sealedLookup) Run(p *admission.Pass) time.Duration {
-	l.conn.Hold(-len(l.request))
 	s, keys := l.server, l.server.keyring()
 	if keys == nil {
-		s.metrics.results[lookup.Unavailable].Inc()
-		s.metrics.refusals[notServing].Inc()
-		refusals[lookup.Unavailable].send(l.response)
+		l.refuseUnopened(lookup.Unavailable, notServing)
 		return 0
 	}
-	var exchange ohttp.Exchange
-	var request lookup.Request
-	var code int
-	var text string
+	var inner sealedRequest
 	err := contain.Call(func() (err error) {
 		var message []byte
-		if message, exchange, err = keys.Open(l.request); err == nil {
-			code, text = parseSealed(message, &request)
+		if message, l.exchange, err = keys.Open(l.request); err == nil {
+			inner = parseSealed(message)
 		}
 		return err
 	})
-	if errors.Is(err, contain.ErrBug) {
-		refusals[lookup.Unavailable].send(l.response)
-		return 0
-	} else if err != nil {
+	switch {
+	case errors.Is(err, contain.ErrBug):
+		l.decline(refusals[lookup.Unavailable])
+	case err != nil:
 		s.metrics.unopened.Inc()
-		s.identity().wrongKey.send(l.response)
-		return 0
-	}
-	if s.replays.Seen(exchange) {
+		l.decline(s.identity().wrongKey)
+	case s.replays.Seen(l.exchange):
 		s.metrics.replayed.Inc()
-		replayed.send(l.response)
+		l.decline(replayed)
+	default:
+		s.metrics.opened.Inc()
+		return l.serve(p, &inner)
+	}
+	return 0
+}
+
+func (l *sealedLookup) serve(p *admission.Pass, inner *sealedRequest) time.Duration {
+	switch {
+	case inner.code != 0:
+		l.seal(ohttp.Response{Status: inner.code, ContentType: web.TextType, Body: []byte(inner.text + "\n")}, ohttp.PaddedSize)
+		return 0
+	case inner.forRecords:
+		l.serveRecords(inner.body)
 		return 0
 	}
-	s.metrics.opened.Inc()
-	l.exchange = exchange
-	if code != 0 {
-		l.seal(ohttp.Response{Status: code, ContentType: web.TextType, Body: []byte(text + "\n")})
-		return 0
+	var held lookup.Held
+	if l.protocol = inner.protocol; inner.protocol == lookup.Protocol5 {
+		l.protocol, l.naming = lookup.Protocol2, l.server.naming()
+		held = l.naming.from
 	}
-	x := s.newExchange(l.conn, l.job.Reader, l.job.Arrived, 1)
-	x.setQueries(&request)
+	x := l.server.newExchange(l.conn, l.job.Reader, l.job.Arrived, 1)
+	x.Queries[0].Query, x.Held = inner.query, held
 	x.out, x.sealed = &l.output, true
 	return x.prepare().Task.Run(p)
 }
 
-// parseSealed returns an HTTP error unless a message is one lookup.
-// All who use a relay draw on its one share, so none may have a batch, or a prefix that makes it large.
-func parseSealed(message []byte, r *lookup.Request) (code int, text string) {
+// A sealedRequest is an HTTP error if it has a code, and otherwise one lookup or a request for records.
+type sealedRequest struct {
+	code int
+	text string
+
+	protocol   lookup.Protocol
+	query      lookup.Query
+	forRecords bool
+	body       []byte
+}
+
+// parseSealed reads an opened request. All who use a relay draw on its one share, so none may have a batch, or a prefix that makes it large.
+func parseSealed(message []byte) (r sealedRequest) {
 	inner, err := ohttp.ParseRequest(message)
 	switch {
 	case err != nil:
-		return http.StatusBadRequest, "The sealed request is not Binary HTTP."
-	case inner.Path != lookup.LookupPath:
-		return http.StatusNotFound, "Only " + lookup.LookupPath + " takes sealed requests."
+		return sealedRequest{code: http.StatusBadRequest, text: "The sealed request is not Binary HTTP."}
+	case inner.Path != lookup.LookupPath && inner.Path != records.Path:
+		return sealedRequest{code: http.StatusNotFound, text: "Only " + lookup.LookupPath + " and " + records.Path + " take sealed requests."}
 	case inner.Method != http.MethodPost:
-		return http.StatusMethodNotAllowed, "Use POST."
+		return sealedRequest{code: http.StatusMethodNotAllowed, text: "Use POST."}
+	case inner.Path == records.Path:
+		return sealedRequest{forRecords: true, body: inner.Body}
 	}
-	if err := r.Parse(inner.Body); err != nil {
-		return http.StatusBadRequest, badLookup(err)
+	if r.protocol, r.query, err = lookup.ParseSealedRequest(inner.Body); err != nil {
+		return sealedRequest{code: http.StatusBadRequest, text: badLookup(err)}
 	}
-	if len(r.Queries) != 1 || r.Protocol != lookup.Protocol1 {
-		return http.StatusBadRequest, "A sealed request holds one lookup, in protocol 1."
-	}
-	return 0, ""
+	return r
 }
 
 func (l *sealedLookup) carry(frame []byte, _, _ bool, refusal lookup.Status) {
@@ -144,11 +194,17 @@ func (l *sealedLookup) carry(frame []byte, _, _ bool, refusal lookup.Status) {
 	if retries(plain.Status) {
 		plain.RetryAfter = "1"
 	}
-	l.seal(plain)
+	if l.naming != nil {
+		l.sealNamed(plain)
+	} else {
+		l.seal(plain, ohttp.PaddedSize)
+	}
 }
 
-func (l *sealedLookup) seal(plain ohttp.Response) {
-	sendBuilt(l.response, func(dst []byte) response {
-		return response{l.server.identity().sealedHead, l.exchange.AppendResponse(dst, plain)}
-	})
+// seal ends a request with a sealed response.
+func (l *sealedLookup) seal(plain ohttp.Response, paddedSize func(int) int) {
+	l.conn.Hold(-exchangeSize - len(l.request))
+	buffer := bodies.Get().(*[fullFrame]byte)
+	l.reply.sendSealed(plain.Status, l.exchange.AppendPadded(buffer[:0], plain, paddedSize))
+	bodies.Put(buffer)
 }

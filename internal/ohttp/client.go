@@ -20,10 +20,6 @@ func (e StatusError) Error() string {
 	return fmt.Sprintf("%d %s", int(e), http.StatusText(int(e)))
 }
 
-// IndexTimeHeader comes with a relay's sealed response: the milliseconds from the request's arrival until the index's
-// response was whole. The rest of a reader's wait was its link's, and only that may change when it sends other lookups.
-const IndexTimeHeader = "Hushdex-Index-Ms"
-
 // maxProblemSize bounds the body of an error that is not sealed.
 const maxProblemSize = 4 << 10
 

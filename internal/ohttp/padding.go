@@ -6,7 +6,7 @@ const (
 	// MaxRequestSize bounds a sealed request. It leaves other software room for its fields and its padding.
 	MaxRequestSize = 8 << 10
 
-	// smallestResponse holds nearly every bucket of 16 candidates, so that nearly all responses look alike to a relay.
+	// smallestResponse holds nearly every bucket of 16 candidates with its records, so that nearly all responses look alike to a relay.
 	smallestResponse = 16 << 10
 	// largestResponse holds a frame of the largest size.
 	largestResponse = 32 << 20
@@ -21,6 +21,14 @@ func PaddedSize(n int) int {
 		size *= 4
 	}
 	return max(n, min(size, largestResponse))
+}
+
+// NamedSize is PaddedSize for an answer that names its records, in an index where nearly all of those fit the usual size.
+func NamedSize(n, usual int) int {
+	if n <= usual {
+		return usual
+	}
+	return PaddedSize(n)
 }
 
 // pad appends zeros to the message that starts at buf[start], until it has the given size.

@@ -12,10 +12,14 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 // PrefixBitsHeader comes with a gateway's key, and holds the rest of the index's present pin.
 const PrefixBitsHeader = "Hushdex-Prefix-Bits"
+
+// LifetimeHeader comes with the key from a relay, and is its max-age in milliseconds. Without it a busy reader asks again and again in a pin's last second.
+const LifetimeHeader = "Hushdex-Max-Age-Ms"
 
 // PinCandidates is the size of bucket that a pin's prefix length is chosen for.
 const PinCandidates = 16
@@ -62,34 +66,46 @@ func parseBits(text string) (bits uint8, ok bool) {
 	return uint8(n), err == nil && n <= index.KeyBits
 }
 
-// FetchPin asks a gateway, or a relay that passes on the gateway's key, for the present pin,
-// and returns how long it may be kept. Whoever answers chooses both. FetchPin follows no redirect.
-func FetchPin(ctx context.Context, transport http.RoundTripper, url string) (Pin, time.Duration, error) {
+// An Offer is what comes with a fetched pin.
+type Offer struct {
+	// Lifetime is how long the pin may be kept.
+	Lifetime time.Duration
+	// Cluster is the lookup.ClusterHeader, if there was one.
+	Cluster string
+}
+
+// FetchPin asks a gateway, or a relay that passes on the gateway's key, for the present pin.
+// Whoever answers chooses all that it returns. FetchPin follows no redirect.
+func FetchPin(ctx context.Context, transport http.RoundTripper, url string) (Pin, Offer, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return Pin{}, 0, err
+		return Pin{}, Offer{}, err
 	}
 	request.Header = http.Header{"Accept": {KeysType}, "User-Agent": nil}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
-		return Pin{}, 0, err
+		return Pin{}, Offer{}, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return Pin{}, 0, fmt.Errorf("%s answered %d %s", url, response.StatusCode, http.StatusText(response.StatusCode))
+		return Pin{}, Offer{}, fmt.Errorf("%s answered %d %s", url, response.StatusCode, http.StatusText(response.StatusCode))
 	}
 	bits, ok := parseBits(response.Header.Get(PrefixBitsHeader))
 	if !ok || !IsType(response.Header.Get("Content-Type"), KeysType) {
-		return Pin{}, 0, fmt.Errorf("%s does not serve the key and prefix length of an index", url)
+		return Pin{}, Offer{}, fmt.Errorf("%s does not serve the key and prefix length of an index", url)
 	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxKeysSize))
 	if err != nil {
-		return Pin{}, 0, err
+		return Pin{}, Offer{}, err
 	}
 	key, err := ParseKeys(body)
 	// A value that is missing or has other directives gives 0.
 	seconds, _ := strconv.ParseUint(strings.TrimPrefix(response.Header.Get("Cache-Control"), "max-age="), 10, 16)
-	return Pin{key, bits}, time.Duration(seconds) * time.Second, err
+	offer := Offer{time.Duration(seconds) * time.Second, response.Header.Get(lookup.ClusterHeader)}
+	if ms, malformed := strconv.ParseUint(response.Header.Get(LifetimeHeader), 10, 16); malformed == nil {
+		offer.Lifetime = time.Duration(ms) * time.Millisecond
+	}
+	return Pin{key, bits}, offer, err
 }
 
 // IsType reports whether the value of a Content-Type field names a media type.

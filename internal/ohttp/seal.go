@@ -66,8 +66,13 @@ func (x Exchange) cipher(responseNonce []byte) (gcm cipher.AEAD, nonce []byte) {
 
 // AppendResponse pads and seals the response. Its body must not overlap dst's spare room.
 func (x Exchange) AppendResponse(dst []byte, r Response) []byte {
+	return x.AppendPadded(dst, r, PaddedSize)
+}
+
+// AppendPadded is AppendResponse with another rule in place of PaddedSize.
+func (x Exchange) AppendPadded(dst []byte, r Response, paddedSize func(int) int) []byte {
 	head := r.appendHead(make([]byte, 0, 128))
-	size := PaddedSize(len(head) + len(r.Body) + 1) // the padding's first zero is the empty trailer
+	size := paddedSize(len(head) + len(r.Body) + 1) // the padding's first zero is the empty trailer
 	start := len(dst) + responseNonceSize
 	dst = slices.Grow(dst, responseNonceSize+size+tagSize)[:start]
 	responseNonce := dst[start-responseNonceSize:]

@@ -28,19 +28,27 @@ type Fetch func(ctx context.Context, request []byte) ([]byte, error)
 // fetches depends on the index and that size alone, never on a lookup.
 type Copy struct {
 	maxSize  int
-	current  atomic.Pointer[Version]
+	versions atomic.Pointer[recent]
 	refusals int
+	// A relayed copy is of use only if it holds all. One that is too small for that holds nothing, and is not followed.
+	relayed, tooSmall bool
+	holdsAll          atomic.Bool
 }
 
 // NewCopy returns an empty copy that will take about maxSize bytes at most.
 func NewCopy(maxSize int) *Copy { return &Copy{maxSize: max(maxSize, 0)} }
 
 // Current returns the newest version, which is nil at first. Any goroutine may call it.
-func (c *Copy) Current() *Version { return c.current.Load() }
+func (c *Copy) Current() *Version {
+	if r := c.recent(); len(r) > 0 {
+		return r[0]
+	}
+	return nil
+}
 
 // Follow keeps the copy up to date until ctx ends, and passes each failure to report. It waits a second before trying again.
 func (c *Copy) Follow(ctx context.Context, fetch Fetch, report func(error)) {
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && !c.tooSmall {
 		response, err := fetch(ctx, c.Request())
 		more := false
 		if err == nil {
@@ -75,7 +83,7 @@ func (c *Copy) Update(response []byte) (more bool, err error) {
 		c.refusals++
 		if c.refusals >= maxAhead || u.status != readerAhead && c.refusals >= maxUnknown {
 			c.refusals = 0
-			c.current.Store(nil)
+			c.versions.Store(nil)
 		}
 		return false, ErrCannotContinue
 	}
@@ -86,6 +94,11 @@ func (c *Copy) Update(response []byte) (more bool, err error) {
 	}
 	next := old.after(&u, c.maxSize)
 	c.refusals = 0
-	c.current.Store(next)
+	if c.relayed {
+		c.versions.Store(new(c.recent().with(next)))
+		c.decide(old, next)
+	} else {
+		c.versions.Store(&recent{next})
+	}
 	return !next.complete && (next.size > old.Size() || len(response) > pageSize), nil
 }

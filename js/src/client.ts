@@ -1,5 +1,6 @@
 import { Alternation } from './alternation.js'
 import { Cached, Limiter, abortWith, abortable, throwIfAborted } from './async.js'
+import type { Bytes } from './codec.js'
 import { type Content, multihashOf } from './content.js'
 import { HushdexError, hasCode, statusError } from './errors.js'
 import { type Fetch, type Heard, type Reply, request, whileInTime } from './http.js'
@@ -12,7 +13,8 @@ import {
   type Bucket, type Query, decodeResponse, encodeRequest, keyBits, lookupPath, lookupType, maxResponseSize, queryFor,
 } from './protocol.js'
 import { RelayLink } from './relay-link.js'
-import { checkHop, fetchPin, relayed, withRelayPin } from './relay.js'
+import { checkHop, relayed, withRelayPin } from './relay.js'
+import { Relays } from './relays.js'
 import { Retries, maxTries } from './retries.js'
 import { SameIndex } from './same-index.js'
 import { SlowStart } from './slow-start.js'
@@ -20,8 +22,8 @@ import { SlowStart } from './slow-start.js'
 export interface Options {
   /** One or more find URLs of the index. With a relay they are not needed, and are never contacted. */
   index?: string | readonly string[]
-  /** The URL of an Oblivious HTTP relay, which hides from the index who asks. */
-  relay?: string
+  /** The URL of an Oblivious HTTP relay, which hides from the index who asks. Of several, each lookup takes one that is up. */
+  relay?: string | readonly string[]
   /** Allow a relay of plain HTTP that is not on loopback. Whoever sees both of its hops then knows who asked. */
   allowPlainHttp?: boolean
   /** The index's key and prefix length, as `hushdex status` prints them. Without it, the relay or the index chooses them. */
@@ -74,7 +76,7 @@ function checkRange(name: string, value: number, max: number): number {
 /** Looks up content. Use one for a whole page or process. */
 export class Hushdex {
   readonly #urls: string[]
-  readonly #relay: string | undefined
+  readonly #relays: Relays | undefined
   readonly #pin: Pin | undefined
   readonly #candidates: number
   readonly #maxPrefixBits: number
@@ -106,28 +108,28 @@ export class Hushdex {
   /** Checks the options, and makes no request yet. */
   constructor(options: Options) {
     this.#urls = [options.index ?? []].flat().map((url) => checkURL(url).replace(/\/+$/, ''))
-    const relay = options.relay === undefined ? undefined : checkURL(options.relay)
-    if (relay === undefined && this.#urls.length === 0) throw new TypeError('give a relay, or a find URL as index')
-    if (relay !== undefined && options.allowPlainHttp !== true) checkHop(relay)
-    this.#relay = relay
+    const relays = options.relay === undefined ? undefined : [options.relay].flat().map(checkURL)
+    if ((relays ?? this.#urls).length === 0) throw new TypeError('give a relay, or a find URL as index')
+    if (options.allowPlainHttp !== true) relays?.forEach(checkHop)
     this.#pin = options.pin === undefined ? undefined : parsePin(options.pin)
     this.#candidates = checkRange('candidates', options.candidates ?? defaultCandidates, 4096)
     this.#maxPrefixBits = checkRange('maxPrefixBits', options.maxPrefixBits ?? (this.#pin === undefined ? 32 : keyBits), keyBits)
     this.#timeout = checkRange('timeout', options.timeout ?? defaultTimeoutMs, 2 ** 31 - 1)
     this.#maxLag = options.timeout === undefined ? maxDefaultTimeoutMs - defaultTimeoutMs : 0
     this.#relayLink = new RelayLink(this.#lag, this.#timeout)
-    this.#retries = relay === undefined ? new Retries(this.#lag, 'direct') : new Retries(this.#relayLink.jammed, 'relay')
+    this.#retries = relays === undefined ? new Retries(this.#lag, 'direct') : new Retries(this.#relayLink.jammed, 'relay')
     // A browser bounds its connections itself.
-    const secure = (relay === undefined ? this.#urls : [relay]).some((url) => /^https:/i.test(url))
+    const secure = (relays ?? this.#urls).some((url) => /^https:/i.test(url))
     if (secure && !('location' in globalThis)) {
-      this.#slowStart = relay === undefined ? new SlowStart(this.#lag) : new SlowStart(this.#relayLink, () => this.#relayLink.isClear(this.#fetch, relay))
+      this.#slowStart = relays === undefined ? new SlowStart(this.#lag) : new SlowStart(this.#relayLink, () => this.#relayLink.isClear(this.#fetch, relays))
     }
     this.#exact = options.exact ?? false
     this.#allContexts = options.allContexts ?? false
     this.#fetch = options.fetch ?? ((url, init) => fetch(url, init))
     this.#preference = new Preference(this.#urls.length, (place) => this.#timed((signal) => this.#probe(this.#urls[place] ?? '', signal)))
-    if (relay !== undefined) {
-      this.#relayPin = new Cached(() => this.#timed((signal) => this.#retries.run(() => fetchPin(this.#fetch, relay, signal), signal)))
+    if (relays !== undefined) {
+      const all = (this.#relays = new Relays(relays, this.#fetch))
+      this.#relayPin = new Cached(() => this.#timed((signal) => this.#retries.run(() => all.pin(signal), signal)))
     } else if (this.#urls.length > 1) {
       // No lag extends these waits, or one slow URL would hold up the others for as long as it liked.
       this.#sameIndex = new SameIndex(this.#urls, this.#timeout, (url, timeout) => this.#timed((signal) => this.#layout(url, signal), timeout, () => 0))
@@ -224,13 +226,7 @@ export class Hushdex {
 
   #send(pin: Pin | undefined, query: Query, signal: AbortSignal, since: number, end: number): Promise<Answer> {
     const lookup = encodeRequest(query)
-    const relay = this.#relay
-    if (relay !== undefined && pin !== undefined) {
-      return this.#retries.run(async (_, heard) => {
-        this.#relayLink.admitTry(end)
-        return this.#bucketOf(relay, await relayed(this.#fetch, relay, pin, lookup, signal, this.#relayLink.watch(heard)))
-      }, signal, since)
-    }
+    if (this.#relays !== undefined && pin !== undefined) return this.#sendRelayed(this.#relays, pin, lookup, signal, since, end)
     return this.#anyURL(async (url, heard, place) => {
       await this.#alternation.settle(url)
       const init = { method: 'POST', body: lookup, signal, ...(this.#alternation.doubts(url) && { headers: closing }) }
@@ -247,6 +243,38 @@ export class Hushdex {
       }
       return this.#bucketOf(url, reply)
     }, signal, since)
+  }
+
+  async #sendRelayed(relays: Relays, pin: Pin, lookup: Bytes, signal: AbortSignal, since: number, end: number): Promise<Answer> {
+    const [order, requests] = [relays.order(), new AbortController()]
+    const hangUp = (): void => {
+      this.#underWay.delete(requests)
+      requests.abort()
+    }
+    this.#underWay.add(requests)
+    try {
+      return await this.#retries.run(async (tries, heard) => {
+        const [last, relay] = [order[(tries - 1) % order.length], order[tries % order.length]]
+        if (last !== undefined && tries > 0) relays.suspect(last)
+        if (relay === undefined) throw new TypeError('there is no relay')
+        this.#relayLink.admitTry(end)
+        return this.#bucketOf(relay.url, await relayed(this.#fetch, relay.url, pin, lookup, requests.signal, this.#noting(() => {
+          relay.heardAt = performance.now()
+          heard()
+        })))
+      }, signal, since)
+    } finally {
+      // A timeout has moved with other lookups' answers, and a relay may show the index when its reader hangs up.
+      const left = signal.aborted && !this.#closed ? end + this.#maxLag - performance.now() : 0
+      if (left > 0) {
+        const timer = setTimeout(hangUp, left)
+        requests.signal.addEventListener('abort', () => {
+          clearTimeout(timer)
+        })
+      } else {
+        hangUp()
+      }
+    }
   }
 
   /** Returns what a request that begins now is to call as its response arrives. */

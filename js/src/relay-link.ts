@@ -1,6 +1,6 @@
 import { abortable } from './async.js'
 import { HushdexError } from './errors.js'
-import { type Fetch, type Heard, request } from './http.js'
+import { type Fetch, request } from './http.js'
 import { Lag } from './lag.js'
 import { hedgeAfterMs } from './retries.js'
 
@@ -10,36 +10,22 @@ const usualResponseSize = 17 * 1024
 const testMs = 0.9 * hedgeAfterMs
 
 /**
- * Measures the link to a relay, so that copies of lookups do not add to the queue of a narrow one.
+ * Finds out whether the link to the relays is too narrow for a burst of connections.
  *
- * The index sees when each try comes. If it could move one lookup's tries by how it answers another, it would learn that
- * both are one reader's. So only time that the relay says was not the index's counts, and without that word none does.
+ * The index sees when each try comes. If it could move one lookup's tries by how it answers another, it would
+ * learn that both are one reader's. So no answer counts here unless the relays' own test has shown a narrow link.
  */
 export class RelayLink {
-  /**
-   * Decides when tries begin. It has only the first bytes of an answer, whose size the index
-   * chooses, and only those that took so long that the index has seen a needless retry anyway.
-   */
+  /** Decides when tries begin. */
   readonly jammed = new Lag()
 
-  /** `all` gets every byte. It puts off timeouts, which the relay hides from the index. */
+  /** `all` puts off timeouts, which the index does not see. */
   constructor(private readonly all: Lag, private readonly timeout: number) {}
 
-  /** Returns what a request that begins now is to call as its response arrives. */
-  watch(heard: () => void): Heard {
-    const asked = performance.now()
-    return (size, _, headers) => {
-      const indexMs = headers.get('Hushdex-Index-Ms') ?? ''
-      // Without streams, the headers come only with the whole body.
-      if (/^\d+$/.test(indexMs)) this.note(asked + Number(indexMs), size > 0 && size <= usualResponseSize)
-      heard()
-    }
-  }
-
-  /** Takes bytes that have just arrived, which only the link has held up since some time. */
-  note(since: number, first = true): void {
+  /** Takes the answer to a lookup that has waited since some time for its turn on a narrow link. */
+  note(since: number): void {
     this.all.note(since)
-    if (first && performance.now() - since >= hedgeAfterMs) this.jammed.note(since)
+    if (performance.now() - since >= hedgeAfterMs) this.jammed.note(since)
   }
 
   /** Is as in `Lag`, for the jams. */
@@ -47,17 +33,21 @@ export class RelayLink {
     return this.jammed.since(begun)
   }
 
-  /** Returns whether the relay's own response of the usual size arrives in time. A quick failure shows no jam either. */
-  async isClear(fetch: Fetch, relay: string): Promise<boolean> {
-    const [asked, late] = [performance.now(), new AbortController()]
+  /** Returns whether any relay's own response of the usual size arrives in time. Quick failures show no jam either. */
+  async isClear(fetch: Fetch, relays: readonly string[]): Promise<boolean> {
+    const [asked, over] = [performance.now(), new AbortController()]
     const timer = setTimeout(() => {
       this.jammed.note(asked)
-      late.abort()
+      over.abort()
     }, testMs)
-    const init = { method: 'OPTIONS', headers: { 'Hushdex-Link-Test': '1' }, signal: late.signal }
-    await abortable(request(fetch, relay, init, usualResponseSize), late.signal).catch(() => undefined)
+    const init = { method: 'OPTIONS', headers: { 'Hushdex-Link-Test': '1' }, signal: over.signal }
+    const tests = relays.map((relay) => request(fetch, relay, init, usualResponseSize))
+    const failed = Promise.all(tests.map((test) => test.catch(() => undefined)))
+    await abortable(Promise.race(tests.map((test) => test.catch(() => failed))), over.signal).catch(() => undefined)
     clearTimeout(timer)
-    return !late.signal.aborted
+    const clear = !over.signal.aborted
+    over.abort()
+    return clear
   }
 
   /** Throws unless a lookup whose own timeout ends at some time may still send. */

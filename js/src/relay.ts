@@ -69,8 +69,15 @@ function isKeyProblem(body: Bytes): boolean {
   }
 }
 
-/** Asks a relay for the pin that it gives all its readers, and returns when to ask again. */
-export async function fetchPin(fetch: Fetch, relay: string, signal: AbortSignal): Promise<{ value: Pin; expires: number }> {
+/** A relay's pin, when to ask again, and the index's cluster if the relay names it. */
+export interface Offer {
+  value: Pin
+  expires: number
+  cluster: string | null
+}
+
+/** Asks a relay for the pin that it gives all its readers. */
+export async function fetchPin(fetch: Fetch, relay: string, signal: AbortSignal): Promise<Offer> {
   const asked = performance.now()
   const reply = await request(fetch, relay, { headers: { Accept: 'application/ohttp-keys' }, signal }, maxKeysSize)
   if (reply.status === 429 || reply.status >= 500) throw statusError(relay, reply.status)
@@ -79,9 +86,10 @@ export async function fetchPin(fetch: Fetch, relay: string, signal: AbortSignal)
     throw new HushdexError('unavailable', `${relay} does not pass on the index's key, so give a pin`)
   }
   const seconds = Math.min(Number(/^max-age=(\d+)$/.exec(reply.headers.get('Cache-Control') ?? '')?.[1] ?? 0), maxPinSeconds)
+  const expires = asked + Number(/^\d{1,4}$/.exec(reply.headers.get('Hushdex-Max-Age-Ms') ?? '')?.[0] ?? 1000 * seconds)
   try {
     const { keyId, publicKey } = KeyConfig.select(suite(), KeyConfig.parseMultiple(reply.body))
-    return { value: { prefixBits, keyId, publicKey: new Uint8Array(publicKey) }, expires: asked + 1000 * seconds }
+    return { value: { prefixBits, keyId, publicKey: new Uint8Array(publicKey) }, expires, cluster: reply.headers.get('Hushdex-Cluster') }
   } catch (cause) {
     throw new HushdexError('bad-answer', 'no usable key', { cause })
   }

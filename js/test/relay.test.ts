@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
-import { setImmediate } from 'node:timers/promises'
+import { setImmediate, setTimeout } from 'node:timers/promises'
 import { BHttpEncoder } from 'bhttp-ts'
 import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from 'hpke'
 import { Hushdex, type Options } from 'hushdex'
@@ -15,7 +15,7 @@ const pinOf = (id: number): string => `hdx1.22.${Buffer.from([id, ...key.publicK
 const keyProblem = { type: 'https://iana.org/assignments/http-problem-types#ohttp-key' }
 
 /** Returns a client of a relay with a gateway behind it, the requests that this opened, and how often it gave its key. */
-function client(respond: Respond, options: Options = { pin: pinOf(7) }, firstKeyId = 7): { index: Hushdex; opened: string[]; keysGiven: () => number } {
+function client(respond: Respond, options: Options = { pin: pinOf(7) }, firstKeyId = 7): { index: Hushdex; opened: string[]; keysGiven: () => number; fetch: NonNullable<Options['fetch']> } {
   const opened: string[] = []
   const posted = new Set<string>()
   let keysGiven = 0
@@ -23,7 +23,7 @@ function client(respond: Respond, options: Options = { pin: pinOf(7) }, firstKey
     assert.deepEqual([url, init.credentials, init.redirect, init.cache], [relay, 'omit', 'error', init.method === 'POST' ? 'default' : 'no-store'])
     if (init.method !== 'POST') {
       const offered = keysGiven++ === 0 && firstKeyId !== key.keyId ? await KeyConfig.generate(suite, firstKeyId) : key
-      const headers = { 'Content-Type': 'application/ohttp-keys', 'Hushdex-Prefix-Bits': '22', 'Cache-Control': `max-age=${offered === key ? 60 : 0}` }
+      const headers = { 'Content-Type': 'application/ohttp-keys', 'Hushdex-Prefix-Bits': '22', 'Hushdex-Cluster': 'one', 'Cache-Control': `max-age=${offered === key ? 60 : 0}` }
       return new Response(KeyConfig.serializeMultiple([offered]), { headers })
     }
     const sealed = init.body as Uint8Array
@@ -35,7 +35,7 @@ function client(respond: Respond, options: Options = { pin: pinOf(7) }, firstKey
     const response = await context.encryptResponse(await new BHttpEncoder().encodeResponse(await respond(init)))
     return frames(toHex(response), 200, 'message/ohttp-res')
   }
-  return { index: new Hushdex({ index: 'http://index.invalid', relay, fetch, ...options }), opened, keysGiven: () => keysGiven }
+  return { index: new Hushdex({ index: 'http://index.invalid', relay, fetch, ...options }), opened, keysGiven: () => keysGiven, fetch }
 }
 
 test('a request is the published one, whatever sizes the index claims', async () => {
@@ -104,4 +104,54 @@ test('a slow reader asks once', async (t) => {
   }
   await assert.rejects(new Hushdex({ relay, pin: pinOf(7), fetch, timeout: 60_000 }).find(multihash), { code: 'bad-answer' })
   assert.equal(posts, 1)
+})
+
+/** Returns a client of two relays, of which `other` takes the second one's requests, and the number of lookups that it was sent. */
+function twoRelays(other: (next: () => Promise<Response>) => Promise<Response>, options: Options): { index: Hushdex; sent: () => number } {
+  const { fetch: working } = client(() => frames(compact('response')))
+  let sent = 0
+  const fetch = (url: string, init: RequestInit): Promise<Response> => {
+    const next = (): Promise<Response> => working(relay, init)
+    if (url === relay) return next()
+    assert.equal(url, 'https://other.invalid')
+    if (init.method === 'POST') sent++
+    return other(next)
+  }
+  return { index: new Hushdex({ index: 'http://index.invalid', relay: ['https://other.invalid', relay], fetch, ...options }), sent: () => sent }
+}
+
+for (const [fault, dead, noticedMs] of [
+  ['refuses', () => Promise.reject(new TypeError('refused')), 0], ['is frozen', () => new Promise<Response>(() => undefined), 2100],
+] as const) {
+  test(`a reader leaves a relay that ${fault}, and returns to it`, async () => {
+    await Promise.all([{ pin: pinOf(7) }, {}].map(async (options) => {
+      let down = true
+      const { index, sent } = twoRelays((next) => (down ? dead() : next()), options)
+      const lookUp = async (): Promise<number> => {
+        const before = sent()
+        for (const found of await Promise.all(Array.from({ length: 30 }, () => index.find(multihash)))) assert.equal(found.length, 1)
+        return sent() - before
+      }
+      await lookUp()
+      await setTimeout(noticedMs)
+      assert.equal(await lookUp(), 0)
+      down = false
+      await setTimeout(3000)
+      await lookUp()
+      assert.ok((await lookUp()) > 0)
+    }))
+  })
+}
+
+test('relays of two indexes are refused', async () => {
+  const { index } = twoRelays(async (next) => {
+    const response = await next()
+    response.headers.set('Hushdex-Cluster', 'another')
+    return response
+  }, {})
+  await assert.rejects(index.find(multihash), { code: 'mixed-indexes' })
+})
+
+test('an empty list of relays does not send lookups past them', () => {
+  assert.throws(() => new Hushdex({ index: 'http://index.invalid', relay: [] }), TypeError)
 })

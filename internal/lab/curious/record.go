@@ -115,6 +115,7 @@ func record(ctx context.Context, o Options, pin ohttp.Pin, sessions [][]*session
 	if err != nil {
 		return err
 	}
+	defer handler.Close()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err

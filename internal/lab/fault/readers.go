@@ -52,9 +52,13 @@ func (r *rig) connectOthers(ctx context.Context) error {
 	apps := load.ReaderOptions{Protocol: load.Prefix, Find: public, AppShare: 1, Apps: fewApps}
 	browsers, relayed := apps, apps
 	browsers.Browsers, relayed.Relay = true, relay.URL
+	private := r.gateway(public, 1)
+	private.Relay, private.RelayGateways = relay.URL, true
 
 	r.others = map[string]load.Find{}
-	for name, o := range map[string]load.ReaderOptions{"direct": r.gateway(nodes, 1), "posts": posts, "apps": apps, "browsers": browsers, "relayed": relayed} {
+	for name, o := range map[string]load.ReaderOptions{
+		"direct": r.gateway(nodes, 1), "posts": posts, "apps": apps, "browsers": browsers, "relayed": relayed, "private": private,
+	} {
 		reader, err := load.NewReader(o)
 		if err != nil {
 			return err

@@ -41,6 +41,21 @@ func (v *Records) Knows(m lookup.Mark) bool {
 		version.History.Includes(replication.Mark{Position: m.Position, Epoch: replication.Epoch(m.Epoch)})
 }
 
+// Since returns the span from a position that the node knows to this version.
+func (v *Records) Since(first index.Position) lookup.Span {
+	version := &v.at.Records
+	span := lookup.Span{Cluster: uint64(version.Cluster), First: first}
+	for end := range version.History.Ends {
+		if end.Position >= first {
+			span.Ends = append(span.Ends, lookup.EpochEnd{Epoch: uint64(end.Epoch), Last: min(end.Position, v.Position())})
+		}
+		if end.Position >= v.Position() {
+			break
+		}
+	}
+	return span
+}
+
 // Pending reports whether a change that the node has past this version touches one of an entry's records.
 func (v *Records) Pending(g index.Generation, p index.ProviderNumber) bool {
 	return slices.ContainsFunc(v.at.Pending, func(pc *changeset.Set) bool { return pc.TouchesRecords(g, p) })

@@ -50,3 +50,12 @@ func (h History) EpochAt(p index.Position) Epoch {
 	}
 	return 0
 }
+
+// Ends yields the last mark of each stretch.
+func (h History) Ends(yield func(Mark) bool) {
+	for _, run := range h {
+		if !yield(Mark{Position: run.last, Epoch: run.epoch}) {
+			return
+		}
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/stream"
 )
 
 const (
@@ -24,10 +25,12 @@ const (
 	probeTimeout = 2 * dialTimeout
 )
 
-// A gateway is one find URL. The relay cannot read a refusal, and may not send a request
+// A gateway is one find URL. The relay cannot read a refusal, and may not send a POST
 // twice. So it learns of a gateway that is frozen or cut off by asking /ready.
 type gateway struct {
 	base, url, readyURL string
+	// streams is nil if the transport allows none.
+	streams *stream.SealedPool
 
 	mu       sync.Mutex
 	probedAt time.Time
@@ -44,20 +47,20 @@ func newGateway(raw string) (*gateway, error) {
 	return &gateway{base: base, url: base + ohttp.GatewayPath, readyURL: base + "/ready"}, nil
 }
 
-// gatewayOrder returns the gateways in random order, the sound ones first.
-func (r *Relay) gatewayOrder() []*gateway {
+// gatewayOrder returns the gateways in random order, but first those that are sound and not to be avoided, and their number.
+func (r *Relay) gatewayOrder(avoid *gateway) (order []*gateway, sound int) {
 	if len(r.gateways) == 1 {
-		return r.gateways
+		return r.gateways, 0
 	}
-	order, sound := slices.Clone(r.gateways), 0
+	order = slices.Clone(r.gateways)
 	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 	for i, g := range order {
-		if g.sound(r.transport) {
+		if g.sound(r.transport) && g != avoid {
 			order[sound], order[i] = g, order[sound]
 			sound++
 		}
 	}
-	return order
+	return order, sound
 }
 
 // sound reports what the probes have shown, and starts the next if it is due.

@@ -64,6 +64,7 @@ func asker(t *testing.T, r *Relay) (answeredAtOnce func() bool) {
 				answered.Store(string(body) == "answer")
 			}
 		}()
+		time.Sleep(mixEvery)
 		synctest.Wait()
 		return answered.Load()
 	}

@@ -139,6 +139,7 @@ func TestARelayBehindABalancerOfTCPDoesNotSettleOnOneOfTwoIndexes(t *testing.T) 
 			})), "http://"))
 		}
 		var dials, inUse atomic.Int64
+		dials.Store(-1) // for the stream, which these backends decline
 		inUse.Store(2)
 		transport := &http.Transport{DialContext: func(ctx context.Context, kind, _ string) (net.Conn, error) {
 			return network.Dial(ctx, kind, backends[dials.Add(1)/2%inUse.Load()])

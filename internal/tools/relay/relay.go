@@ -8,16 +8,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/ohttp/streamserver"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/stream"
 	"github.com/hushdex/hushdex/internal/web"
 )
 
@@ -28,32 +31,44 @@ const (
 	pinLifetime = 3 * time.Second
 	// requestTimeout bounds the index's response.
 	requestTimeout = 15 * time.Second
-	// forwardCost is about the time of a core that a request takes, with both hops' TLS.
-	forwardCost = 60 * time.Microsecond
+	// These are about the time of a core that a request takes with both hops' TLS, as a POST and on a stream.
+	postCost, streamCost = 60 * time.Microsecond, 15 * time.Microsecond
 )
 
 // A Relay answers on every path.
 type Relay struct {
-	gateways  []*gateway
-	transport http.RoundTripper
-	index     oneIndex
-	pins      ohttp.PinCache
-	gate      gate
-	responses *prometheus.CounterVec
+	gateways                             []*gateway
+	transport                            http.RoundTripper
+	index                                oneIndex
+	pins                                 ohttp.PinCache
+	gate                                 gate
+	mixer                                mixer
+	responses                            *prometheus.CounterVec
+	answered, streamed, posted, repeated prometheus.Counter
+	// cluster is the one whose pin is given out.
+	cluster atomic.Value
 	// describe answers all but POST.
 	describe web.Handler
 }
 
-// New returns a relay to the index at the given find URLs.
+// New returns a relay to the index at the given find URLs. It must be closed.
+// It keeps streams to them if the transport is one of NewTransport or allows that by stream.DialerOf, and otherwise sends only POSTs.
 func New(urls []string, transport http.RoundTripper, metrics prometheus.Registerer) (*Relay, error) {
 	if len(urls) == 0 {
 		return nil, errors.New("no find URL was given")
+	}
+	dialer, dials := stream.DialerOf(transport)
+	if own, ok := transport.(*Transport); ok {
+		transport, dialer, dials = own.Transport, own.dialer(), true
 	}
 	r := &Relay{transport: ohttp.NewPool(transport)}
 	for _, raw := range urls {
 		g, err := newGateway(raw)
 		if err != nil {
 			return nil, err
+		}
+		if dials {
+			g.streams = stream.NewSealedPool(stream.SealedConfig{Dialer: dialer, URL: g.base + lookup.StreamPath, Streams: maxStreams})
 		}
 		r.gateways, r.index.urls = append(r.gateways, g), append(r.index.urls, g.base)
 	}
@@ -62,13 +77,30 @@ func New(urls []string, transport http.RoundTripper, metrics prometheus.Register
 	r.responses = promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "hushdex_relay_responses_total", Help: "Responses to sealed requests, by HTTP status.",
 	}, []string{"status"})
+	sent := promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "hushdex_relay_forwarded_total", Help: "Requests sent to the index. POSTs cost both ends more, and are used while no stream gets through.",
+	}, []string{"way"})
+	r.repeated = promauto.With(metrics).NewCounter(prometheus.CounterOpts{
+		Name: "hushdex_relay_repeated_total", Help: "Requests from readers' streams that were sent again, because a server of the index failed or was late.",
+	})
+	r.answered, r.streamed, r.posted = r.responses.WithLabelValues("200"), sent.WithLabelValues("stream"), sent.WithLabelValues("post")
+	r.mixer.send = r.dispatch
 	return r, nil
+}
+
+// Close ends the streams to the index.
+func (r *Relay) Close() {
+	for _, g := range r.gateways {
+		if g.streams != nil {
+			g.streams.Close()
+		}
+	}
 }
 
 // commonFields go with every response.
 var commonFields = []web.Field{
 	{Name: "Access-Control-Allow-Origin", Value: "*"},
-	{Name: "Access-Control-Expose-Headers", Value: ohttp.PrefixBitsHeader + ", " + ohttp.IndexTimeHeader + ", Retry-After"},
+	{Name: "Access-Control-Expose-Headers", Value: ohttp.PrefixBitsHeader + ", " + ohttp.LifetimeHeader + ", " + lookup.ClusterHeader + ", Retry-After"},
 }
 
 func newHead(status int, contentType string, more ...web.Field) *web.Head {
@@ -79,34 +111,22 @@ func newHead(status int, contentType string, more ...web.Field) *web.Head {
 	return web.NewHead(status, append(fields, more...)...)
 }
 
-// sealedHead is for a response that has just become whole, to a request that arrived at some time.
-func sealedHead(arrived time.Time) *web.Head {
-	waited := web.Field{Name: ohttp.IndexTimeHeader, Value: strconv.FormatInt(time.Since(arrived).Milliseconds(), 10)}
-	return newHead(http.StatusOK, ohttp.ResponseType, waited)
-}
-
 // Web returns what a web.Server needs to be the relay.
 func (r *Relay) Web() web.Config {
 	return web.Config{Handler: r.handle, MaxBody: ohttp.MaxRequestSize, Fields: commonFields}
 }
 
-func (r *Relay) handle(request *web.Request) {
-	from, conn, to := request.Network(), request.Conn, request.Response
-	switch {
-	case request.Method != http.MethodPost:
-		r.describe(request)
-	case !request.Turn(forwardCost):
-	case !ohttp.IsType(request.Header("content-type"), ohttp.RequestType):
-		r.refuse(to, http.StatusUnsupportedMediaType, "a relay takes only "+ohttp.RequestType)
-	case !r.gate.enter(from):
-		r.refuse(to, http.StatusTooManyRequests, "too many requests from this address are under way")
+func (r *Relay) handle(in *web.Request) {
+	switch to := (postReader{in.Response}); {
+	case streamserver.Wanted(in):
+		r.openStream(in)
+	case in.Method != http.MethodPost:
+		r.describe(in)
+	case !in.Turn(postCost):
+	case !ohttp.IsType(in.Header("content-type"), ohttp.RequestType):
+		r.count(to.answer(wrongType))
 	default:
-		sealed, arrived := bytes.Clone(request.Body), request.Arrived
-		// The index must not see a reader hang up: that would let it learn who waits for a response that it holds back.
-		conn.Go(func(server context.Context) {
-			defer r.gate.leave(from)
-			r.forward(server, sealed, arrived, &spool{conn: conn}, to)
-		})
+		r.admit(&request{from: in.Network(), conn: in.Conn, to: to, sealed: bytes.Clone(in.Body)})
 	}
 }
 
@@ -124,6 +144,7 @@ func (r *Relay) serveOthers(w http.ResponseWriter, request *http.Request) {
 		r.servePin(w, request)
 	case http.MethodOptions:
 		w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
+		w.Header().Set("Access-Control-Allow-Methods", http.MethodOptions) // by which a page asks whether the relay is up
 		w.Header().Set("Access-Control-Max-Age", "86400")
 		if request.Header.Get(linkTestHeader) == "" {
 			w.WriteHeader(http.StatusNoContent)
@@ -137,82 +158,33 @@ func (r *Relay) serveOthers(w http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func (r *Relay) count(status int) { r.responses.WithLabelValues(strconv.Itoa(status)).Inc() }
-
-func (r *Relay) refuse(to web.Response, status int, why string) {
-	r.count(status)
-	to.Send(newHead(status, web.TextType), []byte(why+"\n"), true)
-}
-
-// forward answers with the sealed response, or else with an error in the relay's
-// own words. No cookie, redirect or text of the index's reaches the reader.
-func (r *Relay) forward(ctx context.Context, sealed []byte, arrived time.Time, body *spool, to web.Response) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	if r.index.check() != nil {
-		r.refuse(to, http.StatusServiceUnavailable, "the relay's find URLs are not known to lead to one index")
-		return
+func (r *Relay) count(status int) {
+	if status == http.StatusOK {
+		r.answered.Inc()
+	} else {
+		r.responses.WithLabelValues(strconv.Itoa(status)).Inc()
 	}
-	response, err := r.post(ctx, sealed)
-	if err != nil {
-		r.refuse(to, http.StatusBadGateway, "the relay cannot reach the index")
-		return
-	}
-	defer response.Body.Close()
-	defer body.close()
-	switch status := response.StatusCode; {
-	case status == http.StatusOK && ohttp.IsType(response.Header.Get("Content-Type"), ohttp.ResponseType):
-		switch err := body.fill(response); {
-		case errors.Is(err, errNoRoom):
-			r.refuse(to, http.StatusTooManyRequests, "too many large responses are waiting for their readers")
-		case err != nil:
-			r.refuse(to, http.StatusBadGateway, "the index's response was cut short or too long")
-		default:
-			r.count(status)
-			body.send(to, sealedHead(arrived))
-		}
-	case ohttp.IsKeyProblem(response):
-		r.count(http.StatusBadRequest)
-		to.Send(newHead(http.StatusBadRequest, ohttp.ProblemType), []byte(ohttp.KeyProblem), true)
-	case status == http.StatusTooManyRequests:
-		r.gate.pushBack()
-		r.refuse(to, status, "the index is overloaded")
-	case status == http.StatusServiceUnavailable:
-		r.refuse(to, status, "the index is unavailable")
-	default:
-		r.refuse(to, http.StatusBadGateway, fmt.Sprintf("the index answered %d without a sealed response", status))
-	}
-}
-
-// post sends a request once. It turns to another gateway only if it got no connection to the last.
-func (r *Relay) post(ctx context.Context, sealed []byte) (response *http.Response, err error) {
-	for _, g := range r.gatewayOrder() {
-		response, err = ohttp.Post(ctx, &r.index, g.url, sealed)
-		if err == nil {
-			break
-		}
-		g.failed()
-		if _, notSent := errors.AsType[ohttp.NotSentError](err); !notSent || ctx.Err() != nil {
-			break
-		}
-	}
-	return response, err
 }
 
 func (r *Relay) fetchPin(ctx context.Context) (pin ohttp.Pin, lifetime time.Duration, err error) {
 	if err := r.index.check(); err != nil {
 		return pin, 0, err
 	}
-	order := r.gatewayOrder()
+	order, _ := r.gatewayOrder(nil)
 	for i, g := range order {
+		if g.streams != nil { // lookups will follow
+			g.streams.Check()
+		}
 		patience := probeTimeout // since all readers without a pin wait for this
 		if i == len(order)-1 {
 			patience = requestTimeout
 		}
 		try, cancel := context.WithTimeout(ctx, patience)
-		pin, _, err = ohttp.FetchPin(try, &r.index, g.url)
+		var offer ohttp.Offer
+		pin, offer, err = ohttp.FetchPin(try, &r.index, g.url)
 		cancel()
 		if err == nil {
+			r.cluster.Store(offer.Cluster)
 			break
 		}
 	}
@@ -234,7 +206,12 @@ func (r *Relay) servePin(w http.ResponseWriter, request *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", ohttp.KeysType)
-	w.Header().Set("Cache-Control", "max-age="+strconv.Itoa(int(max(time.Until(expires), 0).Seconds())))
+	left := max(time.Until(expires), 0)
+	w.Header().Set("Cache-Control", "max-age="+strconv.Itoa(int(left.Seconds())))
+	w.Header().Set(ohttp.LifetimeHeader, strconv.FormatInt(left.Milliseconds(), 10))
+	if cluster, _ := r.cluster.Load().(string); cluster != "" {
+		w.Header().Set(lookup.ClusterHeader, cluster)
+	}
 	w.Header().Set(ohttp.PrefixBitsHeader, strconv.Itoa(int(pin.PrefixBits)))
 	w.Write(pin.Key.Keys())
 }

@@ -32,6 +32,7 @@ func start(t *testing.T, index http.HandlerFunc) (url string, reader *http.Clien
 	const cluster, dead = "00000000000000c1", "http://127.0.0.1:1" // nothing in the network has that port
 	routes := http.NewServeMux()
 	routes.Handle("/", index)
+	routes.Handle(lookup.StreamPath, http.NotFoundHandler())
 	routes.HandleFunc("GET /ready", func(http.ResponseWriter, *http.Request) {})
 	routes.HandleFunc("GET "+lookup.LayoutPath, func(w http.ResponseWriter, _ *http.Request) {
 		w.Write(must(json.Marshal(lookup.Layout{Cluster: cluster, Away: []string{lookup.URLDigest(dead)}})))
@@ -49,6 +50,7 @@ func serve(t *testing.T, network *memnet.Network, r *Relay) (url string) {
 	listener, done := network.Listen(), make(chan error)
 	go func() { done <- web.Serve(t.Context(), listener, r.Web(), 0) }()
 	t.Cleanup(func() {
+		defer r.Close()
 		if err := <-done; err != nil {
 			t.Error(err)
 		}
@@ -84,34 +86,18 @@ func TestOnlySealedBytesPassEitherWay(t *testing.T) {
 	})
 }
 
-func TestAReaderCanTellItsLinkFromTheIndex(t *testing.T) {
+func TestAReaderCanTimeItsLinkWithoutTheIndex(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var asked atomic.Int32
-		url, reader := start(t, func(w http.ResponseWriter, _ *http.Request) {
-			asked.Add(1)
-			time.Sleep(time.Second)
-			w.Header().Set("Content-Type", ohttp.ResponseType)
-			w.Header().Set(ohttp.IndexTimeHeader, "0")
-			_ = http.NewResponseController(w).Flush() // the time shows whether it worked
-			time.Sleep(time.Second)
-			fmt.Fprint(w, "answer")
-		})
-		response, err := ohttp.Post(t.Context(), reader.Transport, url, []byte("sealed"))
+		url, reader := start(t, func(http.ResponseWriter, *http.Request) { t.Error("the index was asked") })
+		test := must(http.NewRequest(http.MethodOptions, url, nil))
+		test.Header.Set(linkTestHeader, "1")
+		response, err := reader.Do(test)
 		if err != nil {
 			t.Fatal(err)
 		}
-		response.Body.Close()
-		if got := response.Header.Values(ohttp.IndexTimeHeader); fmt.Sprint(got) != "[2000]" {
-			t.Errorf("the index took 2 s, and the relay says %v ms", got)
-		}
-		test := must(http.NewRequest(http.MethodOptions, url, nil))
-		test.Header.Set(linkTestHeader, "1")
-		if response, err = reader.Do(test); err != nil {
-			t.Fatal(err)
-		}
 		defer response.Body.Close()
-		if size := len(must(io.ReadAll(response.Body))); size != 16<<10 || asked.Load() != 1 {
-			t.Errorf("a test of the link got %d bytes, and the index has had %d requests", size, asked.Load())
+		if size := len(must(io.ReadAll(response.Body))); size != 16<<10 {
+			t.Errorf("a test of the link got %d bytes", size)
 		}
 	})
 }
@@ -169,9 +155,9 @@ func TestReadersShareOnePinAndItsExpiry(t *testing.T) {
 		})
 		expires, pins := time.Now().Add(pinLifetime), map[ohttp.Pin]bool{}
 		for range 20 {
-			pin, lifetime, err := ohttp.FetchPin(t.Context(), reader.Transport, url)
-			if err != nil || lifetime > time.Until(expires) {
-				t.Fatalf("a pin for %s: %v", lifetime, err)
+			pin, offer, err := ohttp.FetchPin(t.Context(), reader.Transport, url)
+			if err != nil || offer.Lifetime > time.Until(expires) {
+				t.Fatalf("a pin for %s: %v", offer.Lifetime, err)
 			}
 			pins[pin] = true
 			time.Sleep(pinLifetime / 20)

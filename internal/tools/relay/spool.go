@@ -3,7 +3,6 @@ package relay
 import (
 	"errors"
 	"io"
-	"net/http"
 	"sync"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
@@ -24,37 +23,38 @@ var chunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 // anything is sent, so it sees neither how fast a reader is nor whether it is still there. For the same
 // reason nothing waits for room: a response that gets none is read all the same, and thrown away.
 type spool struct {
-	conn   *web.Conn
-	chunks []*[chunkSize]byte
+	conn  *web.Conn
+	first *[chunkSize]byte
+	body  []byte
 	// held leaves out the first chunk, which the gate bounds. So a response of the usual size always has room.
-	size, held int
+	held int
 }
 
-// fill reads a whole body. The spool must then be closed.
-func (s *spool) fill(response *http.Response) error {
-	body := io.LimitReader(response.Body, ohttp.MaxResponseSize+1)
-	// Room for a known length is taken at once, or responses that come together could each get a part, and none enough.
-	announced := int(min(response.ContentLength, ohttp.MaxResponseSize))
-	for {
-		if need := max(announced, s.size) / chunkSize * chunkSize; need > s.held {
-			if need > announced {
-				need *= 2
-			}
+// fill reads a whole body, whose size is -1 if it is not known. The spool must then be closed.
+func (s *spool) fill(from io.Reader, size int64) error {
+	from = io.LimitReader(from, ohttp.MaxResponseSize+1)
+	s.first = chunks.Get().(*[chunkSize]byte)
+	// Room for a known size is taken at once, or responses that come together could each get a part, and none enough.
+	// With the byte more, a read finds the end.
+	need := int(min(size, ohttp.MaxResponseSize)) + 1
+	for s.body = s.first[:0]; ; {
+		if len(s.body) == cap(s.body) {
+			need = min(2*len(s.body), ohttp.MaxResponseSize+1)
+		}
+		if need > cap(s.body) {
 			if !s.conn.TryHold(need - s.held) {
-				s.close()
-				_, _ = io.Copy(io.Discard, body) // the reader is refused either way
+				_, _ = io.Copy(io.Discard, from) // the reader is refused either way
 				return errNoRoom
 			}
-			s.held = need
+			s.held, s.body = need, append(make([]byte, 0, need), s.body...)
 		}
-		if s.size == len(s.chunks)*chunkSize {
-			s.chunks = append(s.chunks, chunks.Get().(*[chunkSize]byte))
-		}
-		n, err := body.Read(s.chunks[len(s.chunks)-1][s.size%chunkSize:])
-		s.size += n
+		n, err := from.Read(s.body[len(s.body):cap(s.body)])
+		s.body = s.body[:len(s.body)+n]
 		switch {
-		case s.size > ohttp.MaxResponseSize:
+		case len(s.body) > ohttp.MaxResponseSize:
 			return errTooLong
+		case errors.Is(err, io.EOF) && int64(len(s.body)) < size:
+			return io.ErrUnexpectedEOF
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
@@ -63,26 +63,15 @@ func (s *spool) fill(response *http.Response) error {
 	}
 }
 
-// send hands the body to the server, which counts its memory from then on.
-func (s *spool) send(to web.Response, head *web.Head) {
-	for i, chunk := range s.chunks {
-		if s.held > 0 {
-			s.held -= chunkSize
-			s.conn.Hold(-chunkSize)
-		}
-		to.Send(head, chunk[:min(chunkSize, s.size-i*chunkSize)], i == len(s.chunks)-1)
-		chunks.Put(chunk)
-		head, s.chunks[i] = nil, nil
-	}
-	s.chunks = nil
-}
-
-func (s *spool) close() {
-	for _, chunk := range s.chunks {
-		chunks.Put(chunk)
-	}
+// handOver comes before the body is given to the server, which counts its memory from then on.
+func (s *spool) handOver() {
 	if s.held > 0 {
 		s.conn.Hold(-s.held)
 	}
-	s.chunks, s.size, s.held = nil, 0, 0
+	s.held = 0
+}
+
+func (s *spool) close() {
+	s.handOver()
+	chunks.Put(s.first)
 }

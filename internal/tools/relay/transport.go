@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/stream"
 )
 
 const (
@@ -19,13 +20,20 @@ const (
 	handshakesAtOnce = 4
 )
 
+// A Transport is an http.Transport whose own way of dialing only paces handshakes, so streams may go round it.
+type Transport struct{ *http.Transport }
+
+func (t *Transport) dialer() stream.Dialer {
+	return stream.Dialer{Dial: t.DialContext, Proxy: t.Proxy, TLS: t.TLSClientConfig}
+}
+
 // NewTransport returns a pool of connections to an index, which all readers share. It
 // speaks HTTP/1.1, which costs a front less than HTTP/2. A nil config trusts the system's roots.
-func NewTransport(config *tls.Config) *http.Transport {
+func NewTransport(config *tls.Config) *Transport {
 	plain := &net.Dialer{Timeout: dialTimeout}
 	secure := tls.Dialer{NetDialer: plain, Config: config}
 	var turns sync.Map // a channel for each address
-	return &http.Transport{
+	return &Transport{&http.Transport{
 		Proxy: http.ProxyFromEnvironment, TLSClientConfig: config, DialContext: plain.DialContext,
 		// A request that waits here takes any connection that comes free meanwhile.
 		DialTLSContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
@@ -46,5 +54,5 @@ func NewTransport(config *tls.Config) *http.Transport {
 		},
 		DisableCompression: true, MaxResponseHeaderBytes: 16 << 10,
 		MaxIdleConnsPerHost: crowded, IdleConnTimeout: time.Minute, ReadBufferSize: chunkSize,
-	}
+	}}
 }

@@ -1,0 +1,138 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/records"
+	"github.com/hushdex/hushdex/internal/stream"
+)
+
+var errCopyIncomplete = fmt.Errorf("%w: the copy of the records is being downloaded again, or has outgrown --records-mib or Options.RecordsBytes: "+
+	"if this lasts, restart", ErrUnavailable)
+
+// viaRelay runs a lookup from start to end.
+func (l *call) viaRelay() {
+	c := l.client
+	ctx, cancel := c.withDeadline(l.begun)
+	defer cancel()
+	protocol, read := lookup.Protocol1, wholeBucket
+	if c.records != nil && c.records.HoldsAll() {
+		protocol, read = lookup.Protocol5, namedBucket
+	}
+	var found relayedAnswer
+	take := func(r *relay, response ohttp.Response) (err error) {
+		if response.ContentType != lookup.ContentType {
+			return statusError("the index behind "+r.url, response.Status)
+		}
+		found, err = read(response.Body)
+		return err
+	}
+	if err := c.relays.withPin(ctx, func(pin ohttp.Pin) error {
+		body := lookup.AppendSealedRequest(nil, protocol, l.query(c.prefixBitsFor(pinnedKeys(pin))))
+		t := tries{
+			relays: c.relays, key: pin.Key, request: ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: body},
+			last: l.begun.Add(c.options.Timeout), end: l.begun.Add(c.maxTimeout), take: take,
+		}
+		return t.run(ctx)
+	}); err != nil {
+		l.Fail(err)
+		return
+	}
+	l.finish(l.openRelayed(found))
+}
+
+// A relayedAnswer is one of status OK. Its span is zero unless it may name records.
+type relayedAnswer struct {
+	candidates
+	span lookup.Span
+}
+
+// openRelayed comes after the last try, so a copy that cannot complete the answer changes nothing that is sent.
+func (l *call) openRelayed(a relayedAnswer) (_ []Record, err error) {
+	if !a.span.IsZero() {
+		if a.held, err = l.client.records.Within(a.span); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+	}
+	entries, err := a.of(l.key, new([]lookup.Entry))
+	if errors.Is(err, records.ErrMissing) && a.held != nil && !a.held.Complete() {
+		return nil, errCopyIncomplete
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBadAnswer, err)
+	}
+	return l.client.opener.open(a.format, l.hash, l.key, entries, l.deadline())
+}
+
+// wholeBucket returns the answer in a response of protocol 1.
+func wholeBucket(body []byte) (relayedAnswer, error) {
+	var frame bytes.Buffer
+	var p lookup.Parser
+	for frames := bytes.NewReader(body); lookup.ReadFrame(frames, &frame) == nil; {
+		p.Reset(frame.Bytes())
+		if a, found := p.Next(); found || p.Err() != nil {
+			return relayedAnswer{candidates: candidates{format: p.Format, entries: a.Entries}}, answerError(p.Err(), a.ID, a.Status, p.Format)
+		}
+	}
+	return relayedAnswer{}, errUnanswered
+}
+
+// namedBucket returns the answer in a response of protocol 5.
+func namedBucket(body []byte) (relayedAnswer, error) {
+	span, frame, err := lookup.CutSpan(body)
+	var p lookup.Replies
+	p.Reset(frame)
+	a, found := p.Next()
+	if err == nil && p.Err() == nil && !found {
+		return relayedAnswer{}, errUnanswered
+	}
+	if err := answerError(errors.Join(err, p.Err()), a.ID, a.Status, p.Format); err != nil {
+		return relayedAnswer{}, err
+	}
+	return relayedAnswer{candidates{format: p.Format, bucket: a.Bucket}, span}, nil
+}
+
+// answerError returns nil for a sound answer to a request of one query.
+func answerError(malformed error, id int, status lookup.Status, format index.Format) error {
+	_, unknownFormat := index.ParseFormat(string(format))
+	switch {
+	case malformed != nil:
+		return fmt.Errorf("%w: %w", ErrBadAnswer, malformed)
+	case id != 0:
+		return fmt.Errorf("%w: %w", ErrBadAnswer, stream.ErrUnasked)
+	case status == lookup.Overloaded:
+		return ErrOverloaded
+	case status == lookup.Unavailable:
+		return fmt.Errorf("%w: no replica can answer now", ErrUnavailable)
+	case status == lookup.TooLarge:
+		return errTooLargeToRelay
+	case unknownFormat != nil:
+		return fmt.Errorf("%w: %w", ErrBadAnswer, unknownFormat)
+	}
+	return nil
+}
+
+// fetchRecords is a records.Fetch. Its requests have the copy's mark, and so show the index which updates are one reader's. They share nothing with a lookup.
+func (rs *relays) fetchRecords(ctx context.Context, request []byte) (update []byte, _ error) {
+	end := time.Now().Add(recordsTimeout)
+	ctx, cancel := context.WithDeadline(ctx, end)
+	defer cancel()
+	take := func(r *relay, response ohttp.Response) error {
+		if update = response.Body; response.ContentType != records.ContentType {
+			return statusError("the index behind "+r.url, response.Status)
+		}
+		return nil
+	}
+	err := rs.withPin(ctx, func(pin ohttp.Pin) error {
+		t := tries{relays: rs, key: pin.Key, request: ohttp.Request{Method: http.MethodPost, Path: records.Path, Body: request}, last: end, end: end, take: take}
+		return t.run(ctx)
+	})
+	return update, err
+}

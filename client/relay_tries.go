@@ -1,0 +1,260 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/stream"
+)
+
+const (
+	// maxPosting bounds the lookups that are using POSTs. Others wait their turn.
+	maxPosting = 512
+	// relayTries bounds one lookup's requests, unless there are more relays than that.
+	relayTries = 4
+)
+
+var errNoStream = errors.New("the connection was lost, or not made in time")
+
+// tries are those of one request through the relays.
+//
+// The index sees when each try comes. If it could move one lookup's tries by how it answers another, it would learn that both
+// are one reader's. On a stream, a request is therefore sent again only if the relay is lost or has not passed it on, and
+// the relay repeats what the index has failed. A POST is sent again by its own clock and its own responses alone.
+type tries struct {
+	*relays
+	key     ohttp.KeyConfig
+	request ohttp.Request
+	// No try begins after last, and none lasts past end. Unlike the deadline, neither moves with what arrives.
+	last, end time.Time
+	// take reads a response, and may fail as a try does.
+	take func(r *relay, response ohttp.Response) error
+
+	results chan tried
+	// next fires when another try is due.
+	next *time.Timer
+	// posts is nil until the first POST.
+	posts    context.Context
+	endPosts context.CancelFunc
+}
+
+// tried is the end of one try. On a stream, the response is still to be opened.
+type tried struct {
+	relay    *relay
+	streamed *streamTry
+	response ohttp.Response
+	err      error
+}
+
+// run returns nil once take has, or else the error of the last try.
+func (t *tries) run(ctx context.Context) error {
+	order, _ := t.order()
+	most := max(relayTries, len(order))
+	t.results, t.next = make(chan tried, most), time.NewTimer(ohttp.HedgeAfter)
+	defer t.stop(ctx)
+	for started, failed := 0, 0; ; {
+		if started < most && time.Now().Before(t.last) {
+			t.start(ctx, order[started%len(order)])
+			started++
+		}
+		if started == failed {
+			return late(order[0])
+		}
+		select {
+		case got := <-t.results:
+			again, err := t.judge(got)
+			if failed++; !again || failed == most || ctx.Err() != nil {
+				return err
+			}
+		case <-t.next.C:
+			order[(started-1)%len(order)].suspect()
+		case <-ctx.Done():
+			return late(order[0])
+		}
+	}
+}
+
+func late(r *relay) error {
+	return fmt.Errorf("%w: no answer in time through the relay %s", ErrUnavailable, r.url)
+}
+
+// stop leaves the POSTs of a lookup that has timed out to run until t.end. The deadline has moved with other
+// lookups' answers, and a relay may show the index when its reader hangs up.
+func (t *tries) stop(ctx context.Context) {
+	if t.next.Stop(); t.posts == nil {
+		return
+	}
+	if <-t.turns; ctx.Err() != nil {
+		select {
+		case t.abandoned <- struct{}{}:
+			context.AfterFunc(t.posts, func() { <-t.abandoned })
+			return
+		default:
+		}
+	}
+	t.endPosts()
+}
+
+// start seals the request anew, since no front answers the same bytes twice.
+func (t *tries) start(ctx context.Context, r *relay) {
+	t.next.Stop()
+	for r.streams != nil {
+		s, _, opened := r.streams.Get()
+		if s != nil {
+			t.send(s, r)
+			return
+		} else if opened == nil {
+			break
+		}
+		began := time.Now()
+		select {
+		case <-opened:
+		case <-ctx.Done():
+			return
+		}
+		if len(t.all) > 1 && time.Since(began) >= ohttp.HedgeAfter/2 {
+			if s, _, _ = r.streams.Get(); s == nil { // the next relay may be quicker than a POST to this one
+				t.results <- tried{relay: r, err: errNoStream}
+				return
+			}
+		}
+	}
+	t.post(ctx, r)
+}
+
+// judge returns a try's error, and whether that is a reason for another.
+func (t *tries) judge(got tried) (again bool, err error) {
+	if got.streamed != nil {
+		got.response, got.err = got.streamed.open()
+	}
+	status, refused := errors.AsType[ohttp.StatusError](got.err)
+	switch {
+	case got.err == nil:
+		err = t.take(got.relay, got.response)
+	case refused && status == http.StatusTooManyRequests:
+		err = ErrOverloaded
+	case refused:
+		err = fmt.Errorf("%w: the relay %s answered %w", ErrUnavailable, got.relay.url, got.err)
+	case errors.Is(got.err, ErrOverloaded):
+		err = got.err
+	case errors.Is(got.err, ohttp.ErrKey):
+		err = ErrStalePin
+	case errors.Is(got.err, ohttp.ErrForged), errors.Is(got.err, ohttp.ErrMalformed):
+		err = fmt.Errorf("%w: %w", ErrBadAnswer, got.err)
+	default:
+		got.relay.suspect()
+		return true, fmt.Errorf("%w: through the relay %s: %w", ErrUnavailable, got.relay.url, got.err)
+	}
+	if got.streamed == nil {
+		return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrStalePin), err
+	}
+	if again = status == http.StatusServiceUnavailable; again {
+		got.relay.avoid()
+	}
+	return again, err
+}
+
+// A streamTry is a stream.Sink.
+type streamTry struct {
+	*tries
+	relay    *relay
+	exchange ohttp.Exchange
+	asked    time.Time
+	status   int
+	body     []byte
+}
+
+func (t *tries) send(s *stream.Sealed, r *relay) {
+	sealed, exchange, err := t.key.Seal(t.request)
+	if err == nil && !s.Add(sealed, &streamTry{tries: t, relay: r, exchange: exchange, asked: time.Now()}) {
+		err = errNoStream
+	}
+	if s.Flush(); err != nil {
+		t.results <- tried{relay: r, err: err}
+	}
+}
+
+func (s *streamTry) Take(response ohttp.StreamResponse, body io.Reader) stream.Flusher {
+	s.status, s.body = response.Status, make([]byte, response.Size)
+	if _, err := io.ReadFull(watchedBody{io.NopCloser(body), func(int) { s.relay.arriving(s.asked) }}, s.body); err != nil {
+		s.Ended()
+	} else {
+		s.results <- tried{relay: s.relay, streamed: s}
+	}
+	return nil
+}
+
+func (s *streamTry) Silent() { s.next.Reset(0) }
+
+func (s *streamTry) Ended() { s.results <- tried{relay: s.relay, err: errNoStream} }
+
+func (s *streamTry) open() (ohttp.Response, error) {
+	switch s.status {
+	case http.StatusOK:
+		return s.exchange.OpenResponse(s.body)
+	case http.StatusBadRequest:
+		return ohttp.Response{}, ohttp.ErrKey
+	}
+	return ohttp.Response{}, ohttp.StatusError(s.status)
+}
+
+// arriving follows each part of a response. The lag puts off timeouts, and nothing that the index can see.
+func (r *relay) arriving(asked time.Time) {
+	r.heard.Store(true)
+	r.client.lag.Note(asked, time.Now())
+}
+
+func (t *tries) post(ctx context.Context, r *relay) {
+	if t.posts == nil {
+		select {
+		case t.turns <- struct{}{}:
+			t.posts, t.endPosts = context.WithDeadline(t.client.life, t.end)
+		case <-time.After(time.Until(t.last)):
+		case <-ctx.Done():
+		}
+	}
+	if t.posts == nil {
+		t.results <- tried{relay: r, err: fmt.Errorf("%w: %d lookups are waiting for the relay", ErrOverloaded, maxPosting)}
+		return
+	}
+	t.next.Reset(ohttp.HedgeAfter)
+	t.client.streams.Go(func() {
+		response, err := ohttp.RoundTrip(t.posts, postTry{r, t.next}, r.url, t.key, t.request)
+		t.results <- tried{relay: r, response: response, err: err}
+	})
+}
+
+// A postTry puts off the next try whenever some of its response arrives, since that would tell the index that its reader is slow.
+type postTry struct {
+	*relay
+	next *time.Timer
+}
+
+func (p postTry) RoundTrip(request *http.Request) (*http.Response, error) {
+	asked := time.Now()
+	if p.handshakes != nil {
+		if len(p.client.relays.all) == 1 {
+			p.next.Stop() // a copy would only wait here too
+		}
+		admitted, done, err := p.handshakes.admit(request)
+		if p.next.Reset(ohttp.HedgeAfter); err != nil {
+			return nil, err
+		}
+		defer done()
+		request = admitted
+	}
+	response, err := p.pool.RoundTrip(request)
+	if err == nil {
+		p.next.Reset(ohttp.HedgeAfter)
+		watchBody(response, func(int) {
+			p.next.Reset(ohttp.HedgeAfter)
+			p.arriving(asked)
+		})
+	}
+	return response, err
+}

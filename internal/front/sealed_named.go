@@ -1,0 +1,59 @@
+package front
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/web"
+)
+
+// A naming says which records an answer of protocol 5 may name: those that have not changed from the front's
+// longest baseline to its present version. It is the same for every reader. The zero naming names none.
+type naming struct {
+	from lookup.Held
+	to   lookup.Mark
+	span lookup.Span
+}
+
+// naming must be called before the lookup begins, so that its answer is made from this version or a later one.
+func (s *Server) naming() *naming {
+	own, from := s.replica.Records(), s.forwarder.baseline.longest.Load()
+	if own == nil {
+		return new(naming)
+	}
+	defer own.Release()
+	present := own.Held()
+	if from == nil || !present.Includes(from) || !own.Knows(from.Mark) {
+		return new(naming)
+	}
+	return &naming{*from, present.Mark, own.Since(from.Mark.Position)}
+}
+
+// holds reports whether the span still lies on the front's log. A replica that starts again may follow another.
+func (n *naming) holds(s *Server) bool {
+	if n.span.IsZero() {
+		return true
+	}
+	own := s.replica.Records()
+	if own == nil {
+		return false
+	}
+	defer own.Release()
+	return own.Knows(n.to)
+}
+
+// sealNamed seals a response that has a frame of protocol 2, as one of protocol 5.
+func (l *sealedLookup) sealNamed(plain ohttp.Response) {
+	if l.naming.holds(l.server) {
+		plain.Body = slices.Concat(l.naming.span.Append(make([]byte, 0, 64)), plain.Body)
+	} else {
+		plain = ohttp.Response{Status: http.StatusServiceUnavailable, ContentType: web.TextType}
+	}
+	if l.naming.span.IsZero() {
+		l.seal(plain, ohttp.PaddedSize)
+	} else {
+		l.seal(plain, func(n int) int { return ohttp.NamedSize(n, 2048) })
+	}
+}

@@ -1,0 +1,56 @@
+package front
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/ohttp/streamserver"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/web"
+)
+
+// sealedStream opens a relay's stream. Each of its requests is then served as a sealed POST is.
+func (s *Server) sealedStream(r *web.Request) {
+	conn, reader := r.Conn, r.Reader
+	if s.turnsAway(conn) {
+		refusals[lookup.Unavailable].send(r.Response)
+		return
+	}
+	s.place()
+	cluster, header := s.identity().cluster, http.Header{}
+	if cluster != "" {
+		header.Set(lookup.ClusterHeader, cluster)
+	}
+	streamserver.Accept(r, header, func(stream *streamserver.Stream, requests []ohttp.StreamRequest, arrived time.Time) bool {
+		if s.place(); s.identity().cluster != cluster || s.turnsAway(conn) {
+			return false // the relay opens another, and learns whose answers those are
+		}
+		for _, request := range requests {
+			s.addSealed(conn, reader, arrived, request.Sealed, streamReply{stream, request.ID})
+		}
+		return true
+	})
+}
+
+// A streamReply is the way back for one request of a stream.
+type streamReply struct {
+	stream *streamserver.Stream
+	id     uint64
+}
+
+func (r streamReply) refuse(why response) { r.send(why.head.Code(), nil) }
+
+// sendSealed tells the relay if another front might do better, since the reader of a stream does not ask again.
+func (r streamReply) sendSealed(inner int, sealed []byte) {
+	if inner == http.StatusServiceUnavailable {
+		r.send(inner, sealed)
+	} else {
+		r.send(http.StatusOK, sealed)
+	}
+}
+
+func (r streamReply) send(code int, body []byte) {
+	r.stream.Add(r.id, code, body)
+	r.stream.Flush()
+}

@@ -1,0 +1,68 @@
+package records
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+)
+
+// ErrOutOfStep means that no version of the copy lies in an answer's span. It must cause no fetch, and no other request.
+var ErrOutOfStep = errors.New("the copy of the records is out of date, since its updates are not getting through")
+
+// keptVersions is how many a copy keeps. They are a second apart, and share all that has not changed.
+// The older ones serve the answers of a server that is a little behind the one which gave the newest.
+const keptVersions = 4
+
+// recent is the versions that a copy keeps, the newest first. It is replaced, and never changed.
+type recent []*Version
+
+// with returns the list once v is the newest. A version that lacks pages is superseded.
+func (r recent) with(v *Version) recent {
+	if len(r) > 0 && !r[0].complete {
+		r = r[1:]
+	}
+	return slices.Concat(recent{v}, r[:min(len(r), keptVersions-1)])
+}
+
+// NewRelayedCopy is NewCopy for a reader behind a relay, whose lookups cannot say what it holds.
+func NewRelayedCopy(maxSize int) *Copy {
+	c := NewCopy(maxSize)
+	c.relayed = true
+	return c
+}
+
+// HoldsAll reports whether a relayed reader asks for answers that name records. Once it does, it always will:
+// if a stale copy changed its lookups, the index could single the reader out by stalling its updates.
+func (c *Copy) HoldsAll() bool { return c.holdsAll.Load() }
+
+// decide takes a relayed copy's update from one version to the next, until it holds all or is found too small for that. Since
+// there is no way back, it needs room for the records to grow by a third. It also waits for a second complete version,
+// by when every server has reached the first.
+func (c *Copy) decide(old, next *Version) {
+	switch {
+	case c.HoldsAll():
+	case next.size > c.maxSize/4*3:
+		c.tooSmall = true
+		c.versions.Store(nil)
+	case old.Complete() && next.complete:
+		c.holdsAll.Store(true)
+	}
+}
+
+// Within returns the newest version whose mark lies in a span.
+func (c *Copy) Within(s lookup.Span) (*Version, error) {
+	for _, v := range c.recent() {
+		if s.Contains(v.held.Mark) {
+			return v, nil
+		}
+	}
+	return nil, ErrOutOfStep
+}
+
+func (c *Copy) recent() recent {
+	if r := c.versions.Load(); r != nil {
+		return *r
+	}
+	return nil
+}

@@ -1,0 +1,41 @@
+package relay
+
+import (
+	"fmt"
+	"net/http"
+)
+
+// An outcome is a sealed response, or else an error in the relay's own words. No cookie, redirect or text of the index's reaches the reader.
+type outcome struct {
+	status int
+	sealed []byte
+	why    string
+	// passing is set if another server of the index might do better, and unsent if the index cannot have seen the request.
+	passing, unsent bool
+}
+
+var (
+	wrongType = outcome{status: http.StatusUnsupportedMediaType, why: "a relay takes only message/ohttp-req"}
+	tooMany   = outcome{status: http.StatusTooManyRequests, why: "too many requests from this address are under way"}
+	noRoom    = outcome{status: http.StatusTooManyRequests, why: "too many large responses are waiting for their readers"}
+
+	notOneIndex = outcome{status: http.StatusServiceUnavailable, why: "the relay's find URLs are not known to lead to one index"}
+	unreachable = outcome{status: http.StatusBadGateway, why: "the relay cannot reach the index"}
+	lost        = outcome{status: http.StatusBadGateway, why: "the relay got no response from the index", passing: true}
+	cutShort    = outcome{status: http.StatusBadGateway, why: "the index's response was cut short or too long", passing: true}
+
+	keyProblem  = outcome{status: http.StatusBadRequest}
+	overloaded  = outcome{status: http.StatusTooManyRequests, why: "the index is overloaded"}
+	unavailable = outcome{status: http.StatusServiceUnavailable, why: "the index is unavailable", passing: true}
+)
+
+// refusal returns the outcome for a status of the index's that came without a sealed response, and is no problem with the key.
+func refusal(status int) outcome {
+	switch status {
+	case http.StatusTooManyRequests:
+		return overloaded
+	case http.StatusServiceUnavailable:
+		return unavailable
+	}
+	return outcome{status: http.StatusBadGateway, why: fmt.Sprintf("the index answered %d without a sealed response", status), passing: true}
+}

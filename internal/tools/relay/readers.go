@@ -1,0 +1,109 @@
+package relay
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/ohttp/streamserver"
+	"github.com/hushdex/hushdex/internal/web"
+)
+
+// A recipient is the way back to the reader of one request.
+type recipient interface {
+	// answer copies an outcome, and returns the status that the reader gets. A Flush must follow.
+	answer(outcome) (status int)
+	Flush()
+}
+
+type postReader struct{ to web.Response }
+
+var (
+	sealedHead     = newHead(http.StatusOK, ohttp.ResponseType)
+	keyProblemHead = newHead(keyProblem.status, ohttp.ProblemType)
+)
+
+func (p postReader) answer(o outcome) int {
+	switch o.status {
+	case http.StatusOK:
+		p.to.Send(sealedHead, o.sealed, true)
+	case keyProblem.status:
+		p.to.Send(keyProblemHead, []byte(ohttp.KeyProblem), true)
+	default:
+		p.to.Send(newHead(o.status, web.TextType), []byte(o.why+"\n"), true)
+	}
+	return o.status
+}
+
+func (postReader) Flush() {}
+
+type streamReader struct {
+	*streamserver.Stream
+	id uint64
+}
+
+// answer keeps 503 for a request that the index has not seen. Only that may be sent to another relay.
+func (s streamReader) answer(o outcome) int {
+	if o.unsent {
+		o.status = http.StatusServiceUnavailable
+	} else if o.status == http.StatusServiceUnavailable {
+		o.status = http.StatusBadGateway
+	}
+	s.Add(s.id, o.status, o.sealed)
+	return o.status
+}
+
+func (r *Relay) openStream(in *web.Request) {
+	if !in.Turn(2 * web.RequestCost) {
+		return
+	}
+	conn, reader, from := in.Conn, in.Reader, in.Network()
+	header := http.Header{ohttp.BindingHeader: {ohttp.Binding(conn.NetConn(), conn.NetConn().RemoteAddr())}}
+	streamserver.Accept(in, header, func(s *streamserver.Stream, sealed []ohttp.StreamRequest, arrived time.Time) bool {
+		m := &message{relay: r, conn: conn, requests: make([]request, len(sealed))}
+		for i, q := range sealed {
+			m.requests[i] = request{from: from, conn: conn, to: streamReader{s, q.ID}, sealed: q.Sealed, repeatable: true}
+			m.memory += requestMemory + len(q.Sealed)
+		}
+		ticket := admission.Ticket{Reader: reader, Arrived: arrived, Deadline: arrived.Add(turnTimeout)}
+		m.job = admission.Job{Ticket: ticket, Task: m, Cost: time.Duration(len(sealed)) * streamCost}
+		conn.Hold(m.memory)
+		conn.Submit(&m.job)
+		return true
+	})
+}
+
+const (
+	// requestMemory is about what a request takes besides its bytes.
+	requestMemory = 256
+	// turnTimeout ends before a reader's default timeout.
+	turnTimeout = 3 * time.Second
+)
+
+// A message is some requests of a stream, while they wait for their reader's turn.
+type message struct {
+	job      admission.Job
+	relay    *Relay
+	conn     *web.Conn
+	requests []request
+	memory   int
+}
+
+// Run implements admission.Task.
+func (m *message) Run(*admission.Pass) time.Duration {
+	m.conn.Hold(-m.memory) // the gate bounds them from here on
+	for i := range m.requests {
+		m.relay.admit(&m.requests[i])
+	}
+	return 0
+}
+
+// Refuse implements admission.Task.
+func (m *message) Refuse(*admission.Pass, admission.Resource, admission.Verdict) {
+	m.conn.Hold(-m.memory)
+	for i := range m.requests {
+		m.relay.count(m.requests[i].to.answer(tooMany))
+	}
+	m.requests[0].to.Flush()
+}
