@@ -125,7 +125,7 @@ func (m *metrics) observe(c *Catalog) {
 
 // waited returns how long acknowledgements have been held up. No round opens while the members cannot commit or agree.
 func (l *leader) waited() time.Duration {
-	waited := max(l.rounds.Waited(), l.agreement.Waited(), l.archive.Lag())
+	waited := max(l.rounds.Waited(), l.agreement.Waited(), l.archive.Lag(), l.steps.ShortFor())
 	if l.bytesSince(l.state.Committed) > 0 {
 		waited = max(waited, l.env.Now()-l.committingAt)
 	}

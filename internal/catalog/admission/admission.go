@@ -87,9 +87,10 @@ type Queue struct {
 	// diskRoom is how much may be unpublished for the sake of the smallest such reserve, or 0 for no limit.
 	diskRoom int
 	// shortage is that of a majority of the members. shortages is empty until any has had one.
-	shortage  Shortage
-	shortages map[loop.Addr]Shortage
-	small     control.SmallContexts
+	shortage   Shortage
+	shortSince time.Duration
+	shortages  map[loop.Addr]Shortage
+	small      control.SmallContexts
 	// pace is the bytes that had been published at paceAt, each fading with its age.
 	pace   float64
 	paceAt time.Duration

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -215,7 +216,10 @@ func TestProvidersCannotFillTheMembersDisks(t *testing.T) {
 	if leave(mostKept/2-1, "y"); f.offer("d", 100) || !f.offerStep(auth.Admin, control.Step{Source: "operator"}) {
 		t.Fatal("the very last is not kept for orders")
 	}
-	if leave(mostKept, "x", "y"); f.held != 0 {
+	if f.Clock += time.Second; f.ShortFor() != time.Second {
+		t.Fatal("no alert would fire")
+	}
+	if leave(mostKept, "x", "y"); f.held != 0 || f.ShortFor() != 0 {
 		t.Fatal("steps still wait once there is room")
 	}
 }

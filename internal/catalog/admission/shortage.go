@@ -62,8 +62,18 @@ func (q *Queue) NoteMember(member loop.Addr, shortage Shortage) {
 	for _, addr := range q.log.Members() {
 		all = append(all, q.shortages[addr])
 	}
-	slices.Sort(all)
+	if slices.Sort(all); q.shortage == noShortage {
+		q.shortSince = q.log.Now()
+	}
 	q.shortage = all[len(all)/2]
+}
+
+// ShortFor returns how long additions have been waiting for room on the members' disks.
+func (q *Queue) ShortFor() time.Duration {
+	if q.shortage == noShortage {
+		return 0
+	}
+	return q.log.Now() - q.shortSince
 }
 
 // DescribeShortage tells operators what waits for room on the members' disks, or returns "".
