@@ -118,7 +118,7 @@ func TestAGroupThatHasLostANodeOutlastsTheCatalog(t *testing.T) {
 func awaitSeats(t *testing.T, dir string, seats int) {
 	t.Helper()
 	localtest.Eventually(t, func() error {
-		if status := hushdex(t, "status", "--dir", dir); !strings.Contains(status.stdout, fmt.Sprintf("of the panel's %d seats", seats)) {
+		if status := hushdex(t, "status", "--dir", dir); !strings.Contains(status.stdout, fmt.Sprintf("of the panel's %d nodes", seats)) {
 			return fmt.Errorf("the status is: %s", status.stdout)
 		}
 		return nil

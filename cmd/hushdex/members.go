@@ -28,7 +28,7 @@ const (
 
 func init() {
 	const startFirst = "Start the new member first, with an empty --dir and the list as it is after this one change in --catalog.\n" +
-		"Change one member at a time: new members that list only each other found a catalog of their own, and are refused.\n"
+		"Change one member at a time: new members that list only each other create a separate catalog, and are refused.\n"
 	const updateAfter = "The change waits if most nodes of the panel have just stopped answering. Afterwards give every process the new list, for its next start."
 	catalogCommand.AddCommand(
 		memberCommand("replace OLD NEW", "Give a member's place to one at a new address", 2,

@@ -61,7 +61,7 @@ func (c *Catalog) claimLeadIfUnreachable() {
 			}
 		}
 		if count > 0 && leased < group.Majority() && count+leased >= group.Majority() && c.state.Shards.Owns(group.ID) {
-			c.cfg.Log.Warn("asking for the lead, since nodes cannot reach the leader", "group", group.ID)
+			c.cfg.Log.Warn("asking to become the leader, since nodes cannot reach the leader", "group", group.ID)
 			c.unreachable.restUntil = now + claimRest
 			c.member.Claim()
 			return

@@ -103,5 +103,5 @@ func (o *Orders) DescribeLost() string {
 		effect = ", so no node answers"
 	}
 	return fmt.Sprintf("the restore has undone changes of keys or policy, such as takedowns%s. The last was made %q. "+
-		"Restore again with --keep and that machine's admin/orders, or repeat the orders and run `hushdex catalog open --accept-rollback`", effect, note.Text)
+		"Restore again with --keep and that machine's admin/orders, or repeat the commands and run `hushdex catalog open --accept-rollback`", effect, note.Text)
 }

@@ -256,7 +256,7 @@ func TestSeatsThatCannotClearARoundDoNotCount(t *testing.T) {
 			f.report("a1")
 			f.expectWait("")
 			f.report("b1")
-			f.expectWait("seats of the panel")
+			f.expectWait("panel nodes")
 		})
 	}
 }

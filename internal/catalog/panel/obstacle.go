@@ -69,7 +69,7 @@ func (k *Keeper) silent(l *listing) (names []string) {
 func (k *Keeper) describe(l *listing) string {
 	silent := k.silent(l)
 	if len(silent) < l.Quorum {
-		return "waiting for most seats of the panel to prepare, and for their promises to run out; if this lasts, those nodes do not hear the leader's replies"
+		return "waiting for most panel nodes to prepare, and for their lease grants to expire; if this lasts, those nodes do not hear the leader's replies"
 	}
 	wait := fmt.Sprintf("waiting about %v more", k.terms.left(l).Round(time.Second))
 	if k.terms.left(l) == 0 {

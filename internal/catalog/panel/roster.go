@@ -1,5 +1,6 @@
-// Package panel lets lookups outlast the catalog. The log names a few node processes as the seats of a panel. While
-// the catalog is away, a node answers under the promises of a quorum of them, so nothing is published while such a quorum is unaware.
+// Package panel lets lookups continue while the catalog is unavailable. The log names a few node processes as a panel,
+// and each is said to have a seat in it. A node may answer while a quorum of them has given it a lease grant, or promise.
+// So nothing is published until enough of them know of it that every such quorum includes one.
 //
 // Every member has a State, and the leader a Keeper. Package node/replica/panel is the nodes' side.
 // docs/architecture.md has the rules, and internal/sim/models checks them.

@@ -1,4 +1,4 @@
-// Package replica is a node's copy of its group's shards. It hands out readings that obey the reading rule.
+// Package replica is a node's copy of its group's shards. It gives lookups a linearizable view of them, called a reading.
 //
 // A Replica joins state machines that have packages of their own, and passes messages and ticks to them:
 // contact (the link to the catalog), lease, panel, readindex, probe, and disk, which in turn joins follow, repair and health.

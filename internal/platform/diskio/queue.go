@@ -74,7 +74,7 @@ func (q *Queue) hasRing() bool {
 	q.makeRing.Do(func() {
 		var err error
 		if q.ring, err = newRingWithBell(q); err != nil {
-			q.log.Warn("Linux AIO is not to be had, so disk reads cost several times the CPU; allow io_setup, or raise fs.aio-max-nr", "error", err)
+			q.log.Warn("Linux AIO is unavailable, so disk reads cost several times the CPU; allow io_setup, or raise fs.aio-max-nr", "error", err)
 		}
 	})
 	return q.ring != nil

@@ -26,7 +26,7 @@ func TakeOver(ctx context.Context, what string, take func() error) error {
 	inUse := func(err error) bool { return errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EWOULDBLOCK) }
 	err := take()
 	if inUse(err) {
-		slog.Info("waiting for another process to let go", "of", what, "timeout", takeoverTimeout)
+		slog.Info("waiting for another process to release a port or folder", "resource", what, "timeout", takeoverTimeout)
 	}
 	for deadline := time.Now().Add(takeoverTimeout); inUse(err) && ctx.Err() == nil && time.Now().Before(deadline); err = take() {
 		time.Sleep(takeoverPoll)

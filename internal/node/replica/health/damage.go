@@ -120,7 +120,7 @@ func (d *Damage) Note(err error, now time.Duration) bool {
 	}
 	i := slices.IndexFunc(d.suspects, func(s *Suspect) bool { return s.File == damage.File })
 	if i < 0 {
-		d.log.Warn("not serving what a file holds, until it reads well or has a replacement", "error", err)
+		d.log.Warn("not serving what a file holds, until it is readable or has a replacement", "error", err)
 		i, d.suspects = len(d.suspects), append(d.suspects, &Suspect{cause: err, File: damage.File, since: now})
 		if d.recoveries[damage.File] >= maxRecoveries {
 			d.suspects[i].recheckAt = now + relapseRest
@@ -156,7 +156,7 @@ func (d *Damage) EndRecheck(s *Suspect, err error, now time.Duration) (changed b
 		return false
 	}
 	if err == nil {
-		d.log.Info("a suspect file reads well, and is served again", "file", s.File)
+		d.log.Info("a suspect file is readable, and is served again", "file", s.File)
 		s.slots, s.vital = nil, false
 		d.recoveries[s.File]++
 	} else {
