@@ -40,6 +40,8 @@ type Advance struct {
 	Restart cid.Cid
 	// Goal, if it is chosen, is for a rebuild.
 	Goal Goal
+	// HeadsChecked tells a rebuild that its draft has all that lookups show under the heads which the publisher serves.
+	HeadsChecked bool
 	// Through is the Sequence up to which a list has been read, with AtHead.
 	Through uint64
 	// Misled is a rebuild that must start again, since the publisher has left what it has read. The live chain reports that.
@@ -88,6 +90,7 @@ func (a *Advance) code(c *coder) {
 	text(c, &a.Lacks)
 	c.cid(&a.Restart)
 	a.Goal.code(c)
+	c.flag(&a.HeadsChecked)
 	number(c, &a.Through)
 	number(c, &a.Misled)
 }
@@ -115,7 +118,6 @@ func (a *Advance) apply(x *tx) *Refusal {
 func (a *Advance) advanceChain(x *tx) *Refusal {
 	ch := x.chain(a.Publisher)
 	was, forked := ch.Reading, !a.Progress.Forked.Equal(ch.Forked)
-	drained := ch.Drained
 	x.noteProvisional(ch, &a.Progress)
 	if forked {
 		ch.Branched = ch.Sequence
@@ -159,9 +161,6 @@ func (a *Advance) advanceChain(x *tx) *Refusal {
 	if x.global.LastRebuild > 0 {
 		x.noteMoved(a.Publisher, forked || a.Restart.Defined())
 		for _, r := range x.rebuildsReading(a.Publisher) {
-			if drained <= r.LookAfter && (a.AtHead || was.Waiting == "" && ch.Waiting != "") && !r.Converted {
-				x.wakeOtherParts(r, a.Publisher) // which may have waited for it to look again
-			}
 			if len(a.Ops) == 0 { // or the step's own changes would belong to the old providers
 				x.swapIfReady(r)
 			}

@@ -3,34 +3,60 @@ package ledger
 import (
 	"slices"
 
+	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
 )
 
-// A walk ends at what a mirror has applied, so a chain's cursor may be short of what its publisher serves. A rebuild then gets that
-// stretch from the mirror, unless the mirror has left it. If it may have, the live chain first passes the stretch itself.
+// A walk ends at what a mirror has applied, so a chain's cursor may be short of what its publisher serves. A rebuild then gets that stretch
+// from the mirror, unless the mirror has left it. So if any publisher may have left what it applied, the swap waits until the worker of
+// each other one has checked its heads: the draft must have all that lookups show under them. If it serves none, its last head counts.
 
-// mayHaveLeft reports whether a rebuild may not find on publisher's chain what that has applied at a Sequence. r may be nil.
-func (s *state) mayHaveLeft(r *rebuild, publisher peer.ID, sequence uint64) bool {
-	if r == nil {
-		return false
-	}
-	p, ch := r.part(publisher), s.chain(publisher)
-	return ch.Walked && (p == nil || p.Goal.Replaces || ch.Branched > 0 && sequence <= ch.Branched)
+// A headCheck records that. It is zero until the first.
+type headCheck struct {
+	At index.Position
+	// Head was the live chain's.
+	Head cid.Cid
 }
 
-// mustLookAgain reports whether a live chain has yet to look for such a stretch.
-func (s *state) mustLookAgain(r *rebuild, publisher peer.ID) bool {
-	if ch := s.chain(publisher); ch.Drained > r.LookAfter || !ch.known() || !s.followed(publisher) {
-		return false
-	}
-	return !r.Converted && slices.ContainsFunc(r.Providers, func(id peer.ID) bool {
-		return slices.ContainsFunc(s.everSpeakers(id), func(other peer.ID) bool { return other != publisher && s.mayHaveLeft(r, other, 0) })
+func (h *headCheck) code(c *coder) {
+	number(c, &h.At)
+	c.cid(&h.Head)
+}
+
+// othersMayHaveLeft reports whether the rebuild may not find something on the chain that applied it, other than publisher's.
+func (d draft) othersMayHaveLeft(publisher peer.ID) bool {
+	return slices.ContainsFunc(d.rebuild.Providers, func(id peer.ID) bool {
+		return slices.ContainsFunc(d.everSpeakers(id), func(other peer.ID) bool {
+			p, ch := d.rebuild.part(other), d.live.chain(other)
+			return other != publisher && ch.Walked && (p == nil || p.Goal.Replaces || ch.Branched > 0)
+		})
 	})
 }
 
-// mayBeShort reports whether the swap must wait for a part's live chain. It also waits for one that is stuck, and may have a stretch to pass.
+// mayBeShort reports whether the swap must wait for a check of a part's heads.
 func (d draft) mayBeShort(p *part) bool {
 	ch := d.live.chain(p.Publisher)
-	level := ch.Tip.Defined() || ch.Head == ch.Cursor || d.contains(p.Publisher, ch.Head)
-	return d.live.mustLookAgain(d.rebuild, p.Publisher) && (ch.Waiting == "" || !level && !p.Goal.Replaces)
+	switch {
+	case d.rebuild.Converted || p.Goal.Replaces || !ch.known() || !d.othersMayHaveLeft(p.Publisher):
+		return false
+	case p.Checked.At > d.rebuild.LeftAt:
+		_, shown := d.live.applied(ch.Head)
+		return shown && ch.Head != p.Checked.Head && ch.Head != ch.Cursor && !d.contains(p.Publisher, ch.Head)
+	case d.followed(p.Publisher) && ch.Silence == 0 && d.standing(p.Publisher) != Denied:
+		return true
+	}
+	return ch.Head.Defined() && !d.contains(p.Publisher, ch.Head)
+}
+
+func (d draft) allRead() bool {
+	return !slices.ContainsFunc(d.rebuild.Parts, func(p part) bool { return !d.caughtUp(&p) })
+}
+
+// noteLeft has all heads checked again, since a chain has left what it applied.
+func (x *tx) noteLeft(r *rebuild) {
+	r.LeftAt = x.at
+	x.wakeOtherParts(r, "")
+	x.saveRebuild(r)
 }

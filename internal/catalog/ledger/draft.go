@@ -80,9 +80,13 @@ func (d draft) comesLast(p *part) bool {
 	if p.Named || !live.Cursor.Defined() || live.Tip.Defined() {
 		return false
 	}
-	return d.chain(p.Publisher).Waiting != "" || !d.followed(p.Publisher) || !slices.ContainsFunc(d.rebuild.Parts, func(other part) bool {
+	return d.stuck(p) || !slices.ContainsFunc(d.rebuild.Parts, func(other part) bool {
 		return other.Publisher != p.Publisher && !d.live.chain(other.Publisher).Forked.IsZero()
 	})
+}
+
+func (d draft) stuck(p *part) bool {
+	return d.chain(p.Publisher).Waiting != "" || !d.followed(p.Publisher)
 }
 
 // awaited returns the publisher whose chain must be read before that of part p, or "".
@@ -93,8 +97,7 @@ func (d draft) awaited(p *part) peer.ID {
 		other := &d.rebuild.Parts[i]
 		earlier = earlier && other != p
 		before := earlier && d.comesLast(other) == d.comesLast(p) || d.comesLast(p) && !d.comesLast(other)
-		looks := d.live.chain(other.Publisher).Waiting == "" && d.live.mustLookAgain(d.rebuild, other.Publisher)
-		if before && d.live.chain(other.Publisher).Cursor != cursor && (!d.caughtUp(other) || looks) {
+		if before && d.live.chain(other.Publisher).Cursor != cursor && (!d.caughtUp(other) || !d.stuck(other) && d.mayBeShort(other)) {
 			return other.Publisher
 		}
 	}
@@ -136,9 +139,11 @@ func (a *Advance) advanceDraft(x *tx) *Refusal {
 			return refusal
 		}
 		if first && a.Goal.Replaces {
-			x.rebuild.LookAfter = x.at
-			x.wakeOtherParts(x.rebuild, "")
+			x.noteLeft(x.rebuild)
 		}
+	}
+	if a.HeadsChecked {
+		p.Checked = headCheck{x.at, d.live.chain(a.Publisher).Head}
 	}
 	if len(a.Ops) > 0 && (!p.Goal.Chosen || d.awaited(p) != "" || d.barred(p, a.Open) != "") {
 		return refuse(Outdated, "it is not this chain's turn in the rebuild")
@@ -152,7 +157,7 @@ func (a *Advance) advanceDraft(x *tx) *Refusal {
 		x.dropWaypoints(a.Publisher)
 		ch.Marked = 0
 	}
-	if (ch.Cursor != was.Cursor || a.Goal.Chosen) && d.caughtUp(p) || was.Waiting == "" && ch.Waiting != "" && d.comesLast(p) {
+	if (ch.Cursor != was.Cursor || a.Goal.Chosen || a.HeadsChecked) && d.caughtUp(p) || was.Waiting == "" && ch.Waiting != "" && (d.comesLast(p) || d.caughtUp(p)) {
 		x.wakeOtherParts(x.rebuild, a.Publisher)
 	}
 	x.saveRebuild(x.rebuild)

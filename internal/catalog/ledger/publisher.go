@@ -38,6 +38,8 @@ type Publisher struct {
 	Goal Goal
 	// MustPass means that the rebuild may not replace the chain.
 	MustPass bool
+	// ChecksHeads means that it has come to its Goal, and waits for Advance.HeadsChecked. AllRead means that its other chains have come to theirs too.
+	ChecksHeads, AllRead bool
 	// MostAds is the Quota.Ads of its chain, and SmallLimit the most entries of a small context.
 	MostAds, SmallLimit uint64
 }
@@ -63,6 +65,8 @@ func (p *Publisher) code(c *coder) {
 	list(c, &p.Rebuilds, record)
 	p.Goal.code(c)
 	c.flag(&p.MustPass)
+	c.flag(&p.ChecksHeads)
+	c.flag(&p.AllRead)
 	number(c, &p.MostAds)
 	number(c, &p.SmallLimit)
 }
@@ -113,6 +117,7 @@ func (s *state) publisherInScope(id peer.ID, open bool) *Publisher {
 	if s.rebuild != nil {
 		d, part := draft{s}, s.rebuild.part(id)
 		p.Barred, p.Goal, p.MustPass = d.barred(part, open), d.goal(part), s.rebuild.Converted
+		p.ChecksHeads, p.AllRead = d.caughtUp(part) && d.mayBeShort(part), d.allRead()
 	} else if l := s.openList(id, s.listOf); l != nil {
 		p.Barred, p.Goal.Cursor, p.Lists, p.Reading = s.barred(id, open), p.Cursor, []OpenList{*l}, l.Reading
 	} else {

@@ -32,8 +32,8 @@ type rebuild struct {
 	Converted bool
 	// OrderInDoubt is a provider whose publishers may have taken turns, with an effect that the live answers would not show. It may be empty.
 	OrderInDoubt peer.ID
-	// LookAfter is when it last learnt that a chain may have left what it applied.
-	LookAfter index.Position
+	// LeftAt is when it last learnt that a chain has left what it applied, or 0.
+	LeftAt index.Position
 }
 
 func (r *rebuild) code(c *coder) {
@@ -45,15 +45,16 @@ func (r *rebuild) code(c *coder) {
 	c.flag(&r.Accepted)
 	c.flag(&r.Converted)
 	text(c, &r.OrderInDoubt)
-	number(c, &r.LookAfter)
+	number(c, &r.LeftAt)
 }
 
 // A part is one publisher's chain in a rebuild.
 type part struct {
 	Publisher peer.ID
 	// Named means that the operator has given it its place in the order.
-	Named bool
-	Goal  Goal
+	Named   bool
+	Goal    Goal
+	Checked headCheck
 	// Latest is, for each of the rebuild's Providers, the last position at which a live chain applied something of it that this part has applied.
 	Latest []index.Position
 	// Undated means that the last that it has applied has no row, and may be newer than any other part's.
@@ -66,6 +67,7 @@ func (p *part) code(c *coder) {
 	text(c, &p.Publisher)
 	c.flag(&p.Named)
 	p.Goal.code(c)
+	p.Checked.code(c)
 	list(c, &p.Latest, number)
 	c.flag(&p.Undated)
 	number(c, &p.Place)
@@ -224,7 +226,6 @@ func (x *tx) startRebuild(r *rebuild) {
 	for _, id := range r.Providers {
 		x.editProvider(id).Rebuild = r.ID
 	}
-	r.LookAfter = x.at
 	x.addParts(r)
 }
 
@@ -308,6 +309,8 @@ func (x *tx) noteMoved(publisher peer.ID, forked bool) {
 	for _, r := range x.rebuildsReading(publisher) {
 		if goal := r.part(publisher).Goal; goal.Chosen && (forked || goal.Replaces && goal.Cursor != x.chain(publisher).Cursor) {
 			x.restartRebuild(r)
+		} else if forked {
+			x.noteLeft(r)
 		}
 	}
 }

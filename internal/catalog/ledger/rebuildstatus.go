@@ -80,13 +80,11 @@ func (d draft) progress() (State, string) {
 		switch {
 		case why != "":
 			return Waiting, why
-		case d.caughtUp(p) && d.mayBeShort(p):
-			why = d.live.chain(p.Publisher).Waiting
-		case d.caughtUp(p) || d.awaited(p) != "":
+		case d.caughtUp(p) && !d.mayBeShort(p) || d.awaited(p) != "":
 			continue
 		case !d.followed(p.Publisher):
 			why = "it is not followed, and must announce"
-		case !d.goal(p).Head.Defined():
+		case !d.goal(p).Head.Defined() && !d.caughtUp(p):
 			why = d.live.chain(p.Publisher).Waiting
 		default:
 			why = ch.Waiting
@@ -129,7 +127,7 @@ func (t *RebuildTask) code(c *coder) {
 func (s *state) rebuildTasks(publisher peer.ID) (tasks []RebuildTask) {
 	for _, r := range s.rebuildsReading(publisher) {
 		d, p := s.draftOf(r), r.part(publisher)
-		due := !d.caughtUp(p) && d.awaited(p) == "" && d.goal(p).Head.Defined() || d.unnamed(p) != ""
+		due := d.awaited(p) == "" && (!d.caughtUp(p) && d.goal(p).Head.Defined() || d.caughtUp(p) && d.mayBeShort(p)) || d.unnamed(p) != ""
 		tasks = append(tasks, RebuildTask{r.ID, due, s.globals().Merging == 0 && d.ready(), d.chain(publisher).Reading})
 	}
 	return tasks

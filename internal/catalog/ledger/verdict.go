@@ -28,6 +28,8 @@ type Verdict struct {
 	Alters Alteration
 	// Live tells a rebuild that a live chain has applied it.
 	Live bool
+	// InDraft tells a rebuild that it has read that far, on any chain. It is set only if nothing but the CID was given.
+	InDraft bool
 	// Gap is the End of the gap that chain By was in after it, or 0.
 	Gap uint64
 	// Queued means that an earlier walk of this chain has found it, or has found too many to tell.
@@ -50,6 +52,7 @@ func (v *Verdict) code(c *coder) {
 	c.flag(&v.Stored)
 	number(c, &v.Alters)
 	c.flag(&v.Live)
+	c.flag(&v.InDraft)
 	number(c, &v.Gap)
 	c.flag(&v.Queued)
 	c.flag(&v.LeftOut)
@@ -60,6 +63,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 	ch, v := s.chain(publisher), &Verdict{}
 	row, found := s.row(ad.CID)
 	v.Age = s.age(publisher, ad.CID, row, found)
+	v.InDraft = s.rebuild != nil && ad.Provider == "" && draft{s}.contains(publisher, ad.CID)
 	if v.LeftOut = found && s.leftOut(ad.CID, &row); v.LeftOut {
 		v.Present = s.chain(cmp.Or(s.provider(row.Provider).Publisher, publisher)).Cursor
 	}
@@ -84,7 +88,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 		// A publisher that speaks for only some providers of a chain must not be
 		// able to end other walks, by applying its own advertisement first.
 		own := row.Publisher == publisher
-		v.Done = !ch.restarting() && (own || !s.chain(row.Publisher).mayHaveHoles() && !s.mayHaveLeft(s.rebuildOf(row.Provider), row.Publisher, row.Sequence))
+		v.Done = !ch.restarting() && (own || !s.chain(row.Publisher).mayHaveHoles())
 		if v.Own = v.Done && own; v.Done || s.speaksFor(publisher, row.Provider) {
 			v.Gap = row.Gap
 		}

@@ -142,7 +142,9 @@ type Follower struct {
 	// overAnnounced is the last head whose walk passed an announced one, and that one.
 	overAnnounced [2]cid.Cid
 	// oldHead is the last head that was given up with errOldHead.
-	oldHead   cid.Cid
+	oldHead cid.Cid
+	// rebuildTo is such a head that a rebuild must read to, although it may lead through the cursor.
+	rebuildTo cid.Cid
 	refilling refilling
 	// sides are the followers of the publisher's open lists and rebuilds. The fields after sidesMade belong to such a one.
 	sides     map[ledger.Scope]*Follower

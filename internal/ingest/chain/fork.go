@@ -93,9 +93,6 @@ func (r *round) forgetStaleJudgements() {
 	if announced := lastAnnounced(&r.chain); announced != r.unvouchedBy { // only another walk shows whether they add to this one
 		r.unvouched, r.altering, r.unvouchedBy = nil, nil, announced
 	}
-	if len(r.chain.Rebuilds) > 0 && r.chain.Served < r.chain.Contact.Position { // a rebuild may want it to pass what a mirror has applied
-		r.declined = nil
-	}
 	if r.judgedBeside.Defined() && r.judgedBeside != r.backlog.head {
 		r.declined, r.unvouched, r.altering, r.judgedBeside = nil, nil, nil, cid.Undef
 	}

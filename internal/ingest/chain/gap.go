@@ -230,9 +230,9 @@ func (a *applier) takeOverGap(b *batch) error {
 }
 
 // borrowGap is for an advertisement that the chain goes past. A chain that may have left out earlier ones cannot have closed this one's own gap.
-func (a *applier) borrowGap(v ledger.Verdict) {
-	gap := &a.progress.Gap
-	if v.By != "" && v.By != a.Publisher && v.Gap != gap.End && (v.Done || v.Gap != 0 || gap.EndUnseen) {
+func (r *round) borrowGap(v ledger.Verdict) {
+	gap := &r.progress.Gap
+	if v.By != "" && v.By != r.Publisher && v.Gap != gap.End && (v.Done || v.Gap != 0 || gap.EndUnseen) {
 		*gap = ledger.Gap{End: v.Gap, EndUnseen: v.Gap != 0}
 	}
 }

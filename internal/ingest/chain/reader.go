@@ -122,11 +122,8 @@ func (rd *reader) fetch(s *stretch, from cid.Cid, n int) *stretch {
 	s.previous = from
 	began := rd.Runtime.Now()
 	for size := 0; len(s.links) < n && size < segmentBytes && !rd.known(s.previous); {
-		link, taken := rd.early.Take(rd.ctx, s.previous)
-		if !taken {
-			link, s.fetchErr = rd.Source.Advertisement(rd.ctx, s.previous)
-		}
-		if s.fetchErr != nil {
+		link, err := rd.link(rd.ctx, s.previous)
+		if s.fetchErr = err; err != nil {
 			break
 		}
 		s.links, s.previous, size = append(s.links, link), link.Previous, size+link.Size
@@ -136,6 +133,14 @@ func (rd *reader) fetch(s *stretch, from cid.Cid, n int) *stretch {
 		}
 	}
 	return s
+}
+
+// link returns the next advertisement on a way back through the chain.
+func (f *Follower) link(ctx context.Context, id cid.Cid) (Link, error) {
+	if link, taken := f.early.Take(ctx, id); taken {
+		return link, nil
+	}
+	return f.Source.Advertisement(ctx, id)
 }
 
 func (rd *reader) check(s *stretch) {

@@ -20,6 +20,9 @@ func (r *round) rebuilds() bool { return r.Ledger.Scope.Rebuild != 0 }
 
 // readForRebuild takes the draft toward its goal. live is the round of the live chain, which waits meanwhile.
 func (r *round) readForRebuild(live *round) error {
+	if r.chain.ChecksHeads {
+		return r.checkHeads(live)
+	}
 	if err := r.checkGoal(live); err != nil {
 		return err
 	}
@@ -80,6 +83,10 @@ func (r *round) checkGoal(live *round) error {
 	case old.Chosen && goal.Head == old.Head:
 		return nil
 	}
+	return r.commitGoal(goal)
+}
+
+func (r *round) commitGoal(goal ledger.Goal) error {
 	r.resume()
 	return cmp.Or(r.commit(&step{Advance: ledger.Advance{Goal: goal}}), errReplan)
 }
@@ -100,7 +107,7 @@ func (r *round) chooseGoal(live *round, inUse cid.Cid) (ledger.Goal, error) {
 	heads := append([]cid.Cid{inUse}, r.Source.OtherHeads(r.ctx, announced)...)
 	for _, head := range heads {
 		through, err := r.leadsThrough(live, head, goal.Cursor)
-		if through || err != nil && (head == inUse || !isBlocking(err)) { // any other address may be a stranger's
+		if through && (!inUse.Defined() || inUse != live.rebuildTo) || err != nil && (head == inUse || !isBlocking(err)) { // any other address may be a stranger's
 			return goal, err
 		}
 	}
@@ -122,43 +129,6 @@ func (r *round) chooseGoal(live *round, inUse cid.Cid) (ledger.Goal, error) {
 		}
 	}
 	return goal, live.declineFork(inUse)
-}
-
-// A probe is how far leadsThrough has followed a head back.
-type probe struct{ head, cursor cid.Cid }
-
-// leadsThrough reports whether a head leads through the live cursor. It goes on where an earlier call has stopped.
-func (r *round) leadsThrough(live *round, head, cursor cid.Cid) (bool, error) {
-	if r.probes == nil || len(r.probes) > maxDeclined {
-		r.probes = map[probe]cid.Cid{}
-	}
-	next, begun := r.probes[probe{head, cursor}]
-	if !begun {
-		next = head
-	}
-	defer func() { r.probes[probe{head, cursor}] = next }()
-	for r.Source.Walk(head); next.Defined() && next != cursor; {
-		if known, found := r.probes[probe{next, cursor}]; found && next != head && known != next {
-			next = known
-			continue
-		}
-		verdicts, err := live.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: next}})
-		if err != nil {
-			return false, err
-		}
-		if verdicts[0].Own { // so it lies before the cursor, or on another branch
-			next = cid.Undef
-			break
-		}
-		link, err := r.Source.Advertisement(r.ctx, next)
-		if err != nil {
-			return false, blockedAt(cid.Undef, "fetching advertisement %s, to see where head %s leads: %w", next, head, err)
-		}
-		if next = link.Previous; r.timeIsUp() {
-			return false, errPaused
-		}
-	}
-	return next.Defined(), nil
 }
 
 // swapRebuilds makes the step with which the ledger swaps in a rebuild that is ready. The live chain has not moved since the rebuild caught up with it.

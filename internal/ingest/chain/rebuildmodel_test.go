@@ -42,13 +42,6 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 			shared.restart()
 			shared.follower.Positions = allAcknowledged
 		}
-		branch := func(head cid.Cid) (ads []cid.Cid) {
-			for ad := head; ad.Defined(); ad = w.ads[ad].previous {
-				ads = append(ads, ad)
-			}
-			slices.Reverse(ads)
-			return ads
-		}
 		apply := func(g *guest, m model, ads []cid.Cid) model {
 			for _, ad := range ads {
 				if w.ads[ad].Provider == g.id {
@@ -62,7 +55,7 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 		check := func() {
 			for _, g := range guests {
 				if at := w.rebuild(g.id).SwappedAt; at != g.swappedAt {
-					g.rebuilt = branch(shared.chain().Cursor)
+					g.rebuilt = w.branch(shared.chain().Cursor)
 					g.swappedAt, g.live, g.listed = at, apply(g, empty, g.rebuilt), nil
 				}
 				got, status := w.answersOf(g.id), w.provider(g.id)
@@ -74,7 +67,7 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 		w.afterEachStep(check)
 		pick := func(t *rapid.T) *guest { return guests[rapid.IntRange(0, 1).Draw(t, "provider")] }
 		publish := func(t *rapid.T) {
-			before, from := shared.chain().Cursor, len(branch(shared.head))
+			before, from := shared.chain().Cursor, len(w.branch(shared.head))
 			for range rapid.IntRange(1, 5).Draw(t, "count") {
 				ad := ledger.Ad{ContextID: []byte(rapid.SampledFrom([]string{"x", "y", "z"}).Draw(t, "context"))}
 				hashes := []int{rapid.IntRange(0, modelHashes-1).Draw(t, "hash")}
@@ -92,7 +85,7 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 				t.Fatalf("the chain is at %+v, from %s", shared.chain(), before)
 			}
 			for _, g := range guests {
-				if news := slices.DeleteFunc(branch(shared.head)[from:], func(ad cid.Cid) bool { return slices.Contains(g.rebuilt, ad) }); g.denied {
+				if news := slices.DeleteFunc(w.branch(shared.head)[from:], func(ad cid.Cid) bool { return slices.Contains(g.rebuilt, ad) }); g.denied {
 					g.listed = append(g.listed, news...)
 				} else {
 					g.live = apply(g, g.live, news)
@@ -101,7 +94,7 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 		}
 		allow := func(g *guest) {
 			changing, g.denied = true, false
-			ads := branch(shared.head)
+			ads := w.branch(shared.head)
 			w.setStanding(g.id, ledger.Allowed)
 			shared.sync()
 			g.live = apply(g, g.live, slices.DeleteFunc(g.listed, func(ad cid.Cid) bool { return !slices.Contains(ads, ad) }))
@@ -113,7 +106,7 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 			"":        func(*rapid.T) { check() },
 			"publish": publish,
 			"fork": func(t *rapid.T) {
-				ads := branch(shared.head)
+				ads := w.branch(shared.head)
 				base := ads[max(len(ads)-1-rapid.IntRange(1, 4).Draw(t, "back"), 0)]
 				verdicts, _ := shared.follower.Ledger.Verdicts(t.Context(), shared.id, true, ledger.Ads{{CID: base}})
 				if v := verdicts[0]; v.Done && v.Age != ledger.Old {

@@ -181,6 +181,15 @@ func (r *round) catchUp() error {
 	return err
 }
 
+// verdictOn returns that of an advertisement which has not been fetched.
+func (r *round) verdictOn(ad cid.Cid) (ledger.Verdict, error) {
+	verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: ad}})
+	if err != nil {
+		return ledger.Verdict{}, err
+	}
+	return verdicts[0], nil
+}
+
 // maxReason bounds text that may quote a publisher.
 const maxReason = 800
 

@@ -56,7 +56,11 @@ func (r *round) readOnTheSide(err error) error {
 			err = failed
 		}
 	}
-	return cmp.Or(r.swapRebuilds(&now, len(scopes) > 0), err)
+	err = cmp.Or(r.swapRebuilds(&now, len(scopes) > 0), err)
+	if err == nil && slices.ContainsFunc(now.Rebuilds, func(task ledger.RebuildTask) bool { return task.Due }) {
+		return errHeadsUnchecked
+	}
+	return err
 }
 
 // readInScope runs one round of a list's or a rebuild's follower, which shares its time with so many.

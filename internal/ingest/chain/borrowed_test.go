@@ -1,0 +1,158 @@
+package chain
+
+import (
+	"testing"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+func TestARebuildKeepsWhatAPublisherServesAndOnlyItsMirrorApplied(t *testing.T) {
+	for how, leave := range map[string]func(p, mirror, successor *source){
+		"revoked": func(p, mirror, _ *source) {
+			p.revoke(mirror)
+		},
+		"emptied": func(_, mirror, _ *source) { mirror.head = cid.Undef },
+		"gone over": func(p, mirror, successor *source) {
+			successor.publishFor(p.id, removing("none"))
+			successor.sync()
+			successor.publishFor(p.id, removing("none"))
+			mirror.head = successor.head
+			mirror.sync()
+			successor.sync()
+		},
+	} {
+		for _, own := range []string{"applied nothing", "applied some", "has a stale home", "is stuck"} {
+			t.Run(how+"/"+own, func(t *testing.T) {
+				w := newWorld(t)
+				p := w.publisher("p")
+				others := w.publishersOf(p.id, "mirror", "successor")
+				stale := p.add("first", "m", 0)
+				if p.add("second", "m", 1); own != "applied nothing" {
+					p.sync()
+				}
+				p.add("third", "m", 2)
+				others[0].head = p.remove("first")
+				others[0].sync()
+				if own == "has a stale home" {
+					p.head, p.otherHeads = stale, []cid.Cid{p.head}
+				}
+				p.sync()
+				leave(p, others[0], others[1])
+				w.afterEachStep(func() { w.wantShown(1, 2) })
+				if own == "is stuck" {
+					p.add("later", "m", 30)
+					p.stuckAt(30)
+				}
+				w.forget(p.id)
+				w.syncAll()
+				clear(w.failing)
+				w.syncAll()
+				w.wantNoRebuild()
+			})
+		}
+	}
+}
+
+func (s *source) revoke(publisher *source) {
+	s.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: s.id, Publisher: publisher.id})
+}
+
+// Each case leaves a provider with hash 1, which only its mirror has applied, and gives the order to rebuild it without that mirror.
+func TestARebuildWithoutAMirrorLosesNothingOfItsPublisher(t *testing.T) {
+	for name, happen := range map[string]func(p, mirror *source, order func()){
+		"its head is another provider's": func(p, mirror *source, order func()) {
+			guest := peerID("guest")
+			p.allowPublisher(guest, p.id)
+			p.allowPublisher(guest, mirror.id)
+			p.publishFor(guest, removing("none"))
+			_ = mirror.mirrorAt(p.head)
+			p.sync()
+			order()
+		},
+		"it is denied": func(p, mirror *source, order func()) {
+			_ = mirror.mirrorAt(p.head)
+			p.setStanding(p.id, ledger.Denied)
+			order()
+			p.syncAll()
+			p.wantNoRebuild()
+			p.setStanding(p.id, ledger.Allowed)
+		},
+		"its walk fails once": func(p, mirror *source, order func()) {
+			_ = mirror.mirrorAt(p.head)
+			order()
+			p.fault = func(cid.Cid) error {
+				p.fault = nil
+				return fetch.ErrUnreachable
+			}
+			_ = p.round()
+		},
+		"it is stuck, and the stretch starts with an invalid advertisement": func(p, mirror *source, order func()) {
+			p.head = p.chain().Cursor
+			p.publish(ledger.Ad{Invalid: "invalid"})
+			_ = mirror.mirrorAt(p.add("second", "m", 1))
+			p.add("stuck", "m", 30)
+			p.stuckAt(30)
+			order()
+			p.syncAll()
+			p.wantNoRebuild()
+		},
+		"it is stuck before the stretch": func(p, mirror *source, order func()) {
+			p.head = p.chain().Cursor
+			p.allowPublisher(peerID("guest"), p.id)
+			p.publishFor(peerID("guest"), p.adding("stuck", "m", 30))
+			_ = mirror.mirrorAt(p.add("second", "m", 1))
+			p.stuckAt(30)
+			order()
+			p.syncAll()
+			p.wantRebuild(p.id, ledger.Waiting, "has yet to come to")
+		},
+		"it is no longer followed": func(p, mirror *source, order func()) {
+			copied := p.publishersOf(p.id, "copy")[0]
+			copied.head = p.chain().Cursor
+			copied.publishFor(p.id, removing("none"))
+			copied.sync()
+			_ = mirror.mirrorAt(p.head)
+			p.sync()
+			p.expire()
+			order()
+			_ = copied.try()
+			p.wantRebuild(p.id, ledger.Waiting, "must announce")
+		},
+		"the order comes during its round": func(p, mirror *source, order func()) {
+			later := p.publishersOf(p.id, "later")[0]
+			later.head, p.head = p.head, p.chain().Cursor
+			_ = mirror.mirrorAt(later.head)
+			later.sync()
+			_ = later.announce()
+			p.Intercept = func(_ control.Step, apply func() control.Receipt) (control.Receipt, error) {
+				p.Intercept = nil
+				order()
+				_ = p.try()
+				return apply(), nil
+			}
+			_ = later.round()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			p := w.publisher("p")
+			mirror := w.publishersOf(p.id, "mirror")[0]
+			p.add("first", "m", 0)
+			p.sync()
+			p.add("second", "m", 1)
+			happen(p, mirror, func() {
+				p.revoke(mirror)
+				w.forget(p.id)
+			})
+			w.wantShown(0, 1)
+			w.afterEachStep(func() { w.wantShown(0, 1) })
+			clear(w.failing)
+			w.syncAll()
+			w.wantNoRebuild()
+		})
+	}
+}
