@@ -5,6 +5,8 @@ import (
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
 )
 
 // A Verdict is what one reading of a publisher's chain should do with an advertisement.
@@ -13,6 +15,8 @@ type Verdict struct {
 	Done bool
 	// Own means that it is Done because this same chain went past it.
 	Own bool
+	// Later means that another chain has applied it since this one came to its cursor.
+	Later bool
 	// Undone means that this chain applied it, and that a later advertisement has changed what it did.
 	Undone bool
 	// By is the chain that applied it. Without one, ForgottenBy are the chains that may have: if it lies before one that they applied, they did.
@@ -43,6 +47,7 @@ type Verdict struct {
 func (v *Verdict) code(c *coder) {
 	c.flag(&v.Done)
 	c.flag(&v.Own)
+	c.flag(&v.Later)
 	c.flag(&v.Undone)
 	text(c, &v.By)
 	list(c, &v.ForgottenBy, text)
@@ -92,6 +97,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 		if v.Own = v.Done && own; v.Done || s.speaksFor(publisher, row.Provider) {
 			v.Gap = row.Gap
 		}
+		v.Later = v.Done && !own && row.shownAt(s.provider(row.Provider)) > s.cursorShownAt(publisher)
 		v.Undone = v.Own && ad.Provider != "" && s.undone(ad, &row)
 	case v.Action == Apply && ad.Entries.Defined() && s.ingested(ad):
 		v.Action = Reuse
@@ -109,4 +115,13 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 		v.Live = found && live.Superseded == ""
 	}
 	return v
+}
+
+// cursorShownAt returns when the advertisement at a chain's cursor was decided, or 0 if that is forgotten.
+func (s *state) cursorShownAt(publisher peer.ID) index.Position {
+	cursor := s.chain(publisher).Cursor
+	if row, found := s.applied(cursor); found {
+		return row.shownAt(s.provider(row.Provider))
+	}
+	return s.markFor(cursor, publisher).Position
 }

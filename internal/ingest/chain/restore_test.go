@@ -224,3 +224,23 @@ func TestRepeatingARebuildEndsTheDoubtOfARevokedPublishersChain(t *testing.T) {
 	r.wantShown(2)
 	r.wantWhole()
 }
+
+func TestAStaleHomeKeepsNoIndexClosedIfAMirrorHasAppliedTheNewAddressesHead(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	mirror := w.publishersOf(p.id, "mirror")[0]
+	older := p.add("a", "m", 0)
+	_ = mirror.mirrorAt(older)
+	stale := p.add("b", "m", 1)
+	p.add("c", "m", 2)
+	p.sync()
+	newest := p.add("d", "m", 3)
+	_ = mirror.mirrorAt(newest)
+	p.head, p.otherHeads = stale, []cid.Cid{older}
+	w.Reindex()
+	_, _ = mirror.settle(), p.settle()
+	wantText(t, w.shortfalls(), "is an old one")
+	p.otherHeads = []cid.Cid{older, newest}
+	_ = p.settle()
+	w.wantWhole()
+}

@@ -95,7 +95,7 @@ func (r *round) discover(head cid.Cid) error {
 		return err
 	}
 	others := r.Source.OtherHeads(r.ctx, lastAnnounced(&r.chain))
-	if slices.ContainsFunc(others, func(other cid.Cid) bool { return other.Defined() && r.known(other) }) {
+	if (unfollowed != nil || r.unfollowed != "") && slices.ContainsFunc(others, r.isCurrent) {
 		// The publisher has moved, and left an old head behind. One that it announces is a repeat.
 		unfollowed = nil
 		if r.unfollowed != "" && !r.progress.Repeat.Undone {
@@ -116,6 +116,15 @@ func (r *round) discover(head cid.Cid) error {
 		}
 	}
 	return unfollowed
+}
+
+// isCurrent reports whether a head is where the chain has come to, or where a mirror has gone on to since.
+func (r *round) isCurrent(head cid.Cid) bool {
+	if r.known(head) {
+		return head.Defined()
+	}
+	v, err := r.verdictOn(head)
+	return err == nil && v.Later
 }
 
 // known reports whether a walk can end at id without asking the ledger.
