@@ -206,31 +206,37 @@ func (d draft) compareRow(ad cid.Cid, row *applied) {
 	if row.Rebuilt, row.Place = true, p.Place; p.Goal.Replaces {
 		row.Place = row.Sequence
 	}
-	live, found := d.live.applied(ad)
-	if found && live.Superseded == "" {
+	if live, found := d.live.applied(ad); found && live.Superseded == "" {
 		row.ShownAt, row.Time = live.shownAt(d.live.provider(live.Provider)), live.Time
 	}
+	d.checkOrder(ad, row.Publisher, row.Provider)
+}
+
+// checkOrder notes if an advertisement that a rebuild applies for a provider may have come before one that another part has applied.
+func (d draft) checkOrder(ad cid.Cid, publisher, id peer.ID) {
+	p := d.rebuild.part(publisher)
+	live, found := d.live.applied(ad)
 	if d.rebuild.Converted {
-		if d.checkOldOrder(ad, p, row.Provider); d.live.provider(row.Provider).Erased {
+		if d.checkOldOrder(ad, p, id); d.live.provider(id).Erased {
 			return // it has no answers to compare with
 		}
-	} else if latest := d.rebuild.latest(p, row.Provider); found {
+	} else if latest := d.rebuild.latest(p, id); found {
 		*latest, p.Undated = max(*latest, live.Position), false
 	} else {
 		_, once := d.live.row(ad)
 		p.Undated = p.Goal.Replaces && !once
 	}
-	for _, l := range d.provider(row.Provider).Furthest {
+	for _, l := range d.provider(id).Furthest {
 		if other := d.rebuild.part(l.Publisher); other != p && other.Undated && (!p.Named || !other.Named) {
-			d.rebuild.OrderInDoubt = row.Provider
+			d.rebuild.OrderInDoubt = id
 		}
 	}
 	// The rows that would show it may have been swept, so publishers that have ever taken turns count as misordered.
-	misordered := slices.ContainsFunc(d.provider(row.Provider).Furthest, func(l lastAd) bool {
+	misordered := slices.ContainsFunc(d.provider(id).Furthest, func(l lastAd) bool {
 		other := d.rebuild.part(l.Publisher)
-		return other != p && (!p.Named || !other.Named) && (d.live.provider(row.Provider).TookTurns || found && *d.rebuild.latest(other, row.Provider) > live.Position)
+		return other != p && (!p.Named || !other.Named) && (d.live.provider(id).TookTurns || found && *d.rebuild.latest(other, id) > live.Position)
 	})
-	if misordered && !slices.Contains(d.rebuild.TookTurns, row.Provider) {
-		d.rebuild.TookTurns = append(d.rebuild.TookTurns, row.Provider)
+	if misordered && !slices.Contains(d.rebuild.TookTurns, id) {
+		d.rebuild.TookTurns = append(d.rebuild.TookTurns, id)
 	}
 }

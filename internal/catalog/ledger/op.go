@@ -244,7 +244,7 @@ func (a *Advance) change(x *tx, reading *Reading, op *Op) *Refusal {
 		return refusal
 	}
 	if op.Resume != nil {
-		x.noteTurn(a.Publisher, p, ad) // since the rest may be skipped
+		x.noteUnfinishedTurn(a.Publisher, p, ad)
 		c, hashes := x.context(p.Number, ad.ContextID), op.Hashes
 		if op.Continues {
 			hashes += reading.Partial.Hashes

@@ -42,6 +42,9 @@ func (p *provider) furthestOn(publisher peer.ID) lastAd {
 
 // noteTurn is for an advertisement that publisher is about to apply. It notes whether its chain has spoken before another, and now does again.
 func (x *tx) noteTurn(publisher peer.ID, p *provider, ad *Ad) {
+	p.Furthest = slices.DeleteFunc(p.Furthest, func(l lastAd) bool { // a mirror that has only begun this same advertisement
+		return l.Publisher != publisher && !l.Ad.Defined() && x.chain(l.Publisher).Partial.Ad == ad.CID && x.chain(l.Publisher).Skips == 0
+	})
 	if len(p.Furthest) == 0 || p.Furthest[len(p.Furthest)-1].Publisher == publisher {
 		return
 	}
@@ -49,6 +52,16 @@ func (x *tx) noteTurn(publisher peer.ID, p *provider, ad *Ad) {
 	previous, _ := x.applied(ad.Previous)
 	chain := cmp.Or(previous.Publisher, publisher)
 	p.TookTurns = p.TookTurns || chain != p.Furthest[len(p.Furthest)-1].Publisher && p.furthestOn(chain).Publisher != ""
+}
+
+// noteUnfinishedTurn is for the first pieces of an advertisement. They stay if the rest is skipped, so their publisher needs a place in the order.
+func (x *tx) noteUnfinishedTurn(publisher peer.ID, p *provider, ad *Ad) {
+	if x.rebuild != nil {
+		draft{x.state}.checkOrder(ad.CID, publisher, ad.Provider)
+	}
+	if x.noteTurn(publisher, p, ad); p.furthestOn(publisher).Publisher == "" {
+		p.noteFurthest(lastAd{Publisher: publisher})
+	}
 }
 
 // noteFurthest moves last's publisher to the end of the provider's list.

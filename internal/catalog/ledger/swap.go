@@ -65,6 +65,8 @@ func (x *tx) swapProvider(id peer.ID, d draft) {
 	p.Hidden, p.HiddenAt = old.Hidden, old.HiddenAt
 	x.oldProviders[id] = *p // which is what nodes have under its number
 	p.Draft, p.SwappedAt = false, x.at
+	// Turns that have no effect now may have one once a fork has abandoned what came after them.
+	p.TookTurns = p.TookTurns || slices.Contains(d.rebuild.TookTurns, id) && !d.rebuild.Accepted
 	for _, l := range slices.Backward(old.Furthest) {
 		// A chain that was left out, because another contained it, spoke before that one.
 		if part := d.rebuild.part(l.Publisher); part != nil && !part.Goal.Chosen && p.furthestOn(l.Publisher).Publisher == "" {

@@ -552,3 +552,44 @@ func TestThePiecesOfASkippedAdvertisementAreATurn(t *testing.T) {
 	w.wantShown(0, 2, 3, 4)
 	w.wantRebuild(p.id, ledger.NeedsAcceptance, "took turns")
 }
+
+func TestAPublisherOfNothingButPiecesKeepsItsPlaceInARebuild(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	earlier := w.publishersOf(p.id, "earlier")[0]
+	entries := w.link([]int{1}, []int{2})
+	w.failing[name(entries, byte(1))] = fetch.ErrUnreachable
+	earlier.publishFor(p.id, ledger.Ad{ContextID: []byte("removed"), Metadata: []byte("m"), Entries: entries})
+	_ = earlier.try()
+	earlier.skipStuck()
+	p.remove("removed")
+	p.add("kept", "m", 0)
+	p.sync()
+	w.forget(p.id)
+	w.syncAll()
+	earlier.skipStuck()
+	w.syncAll()
+	w.wantNoRebuild()
+	w.wantShown(0)
+}
+
+func TestTurnsThatOneRebuildFoundHarmlessCountInTheNext(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	other := w.publishersOf(p.id, "other")[0]
+	base := p.remove("site")
+	p.sync()
+	other.publishFor(p.id, p.adding("site", "m", 1))
+	other.sync()
+	p.add("site", "m", 1)
+	p.sync()
+	w.forget(p.id)
+	w.syncAll()
+	w.wantNoRebuild()
+	p.head = base
+	p.add("fork", "m", 2)
+	p.sync()
+	w.forget(p.id)
+	w.syncAll()
+	w.wantShown(1, 2)
+}
