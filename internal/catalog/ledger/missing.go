@@ -33,6 +33,18 @@ func (s *state) skipsMissing(publisher, provider peer.ID) bool {
 	return cmp.Or(s.policy(provider).OnMissing, s.policy(publisher).OnMissing, s.globals().OnMissing) == MissingIsSkipped
 }
 
+// skippedLive reports whether a rebuild reads ad, which was given up before, and which no lookup shows. It loses nothing by giving it up again.
+func (s *state) skippedLive(ad *Ad) bool {
+	if s.rebuild == nil || ad.Provider == "" {
+		return false
+	}
+	skipped := slices.ContainsFunc(s.everSpeakers(ad.Provider), func(publisher peer.ID) bool {
+		return s.live.settled(ad.CID, publisher) && s.live.markFor(ad.CID, publisher).Kind == markSkipped
+	})
+	_, applied := s.live.applied(ad.CID)
+	return skipped && !applied
+}
+
 // setOnMissing needs no fence, since each op that relies on the order is checked against it.
 func (x *tx) setOnMissing(id peer.ID, order OnMissing) *Refusal {
 	if order > MissingIsSkipped {

@@ -106,7 +106,11 @@ func (a *Advance) applyOp(x *tx, reading *Reading, op *Op) *Refusal {
 	case Ignore:
 		x.set(ignoredKey(ad.CID, a.Publisher))
 	case SkipMissing:
-		x.giveUpAd(a.Publisher, ad.CID, ad.Provider == "", mark{Reason: "skipped by the operator's standing order: " + op.Reason, Foreign: ad.Provider == ""})
+		why := "skipped by the operator's standing order: "
+		if x.skippedLive(ad) {
+			why = "skipped by the operator, and still missing in a rebuild: "
+		}
+		x.giveUpAd(a.Publisher, ad.CID, ad.Provider == "", mark{Reason: why + op.Reason, Foreign: ad.Provider == ""})
 	case Defer:
 		x.enlist(a.Publisher, ad, "")
 	case Reject:
@@ -137,7 +141,7 @@ func (a *Advance) checkOp(x *tx, op *Op) (reason string, _ *Refusal) {
 	}
 	due, reason := x.decide(a.Publisher, ad, a.Open)
 	switch {
-	case op.Action == SkipMissing && !x.skipsMissing(a.Publisher, ad.Provider):
+	case op.Action == SkipMissing && !x.skipsMissing(a.Publisher, ad.Provider) && !x.skippedLive(ad):
 		return "", refuse(Outdated, "the order to skip advertisement %s was withdrawn meanwhile", ad.CID)
 	case op.Action.Changes() && x.provider(ad.Provider).Refill.emptied():
 		return "", refuse(Outdated, "the entries of provider %s are being dropped", ad.Provider)

@@ -30,8 +30,8 @@ type Verdict struct {
 	// Stored is whether that context has entries.
 	Stored bool
 	Alters Alteration
-	// Live tells a rebuild that a live chain has applied it.
-	Live bool
+	// Live tells a rebuild that a live chain has applied it, and Skipped that one has given it up instead.
+	Live, Skipped bool
 	// InDraft tells a rebuild that it has read that far, on any chain. It is set only if nothing but the CID was given.
 	InDraft bool
 	// Gap is the End of the gap that chain By was in after it, or 0.
@@ -57,6 +57,7 @@ func (v *Verdict) code(c *coder) {
 	c.flag(&v.Stored)
 	number(c, &v.Alters)
 	c.flag(&v.Live)
+	c.flag(&v.Skipped)
 	c.flag(&v.InDraft)
 	number(c, &v.Gap)
 	c.flag(&v.Queued)
@@ -112,7 +113,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 	}
 	if s.rebuild != nil {
 		live, found := s.live.row(ad.CID)
-		v.Live = found && live.Superseded == ""
+		v.Live, v.Skipped = found && live.Superseded == "", s.skippedLive(ad)
 	}
 	return v
 }

@@ -25,8 +25,8 @@ type job struct {
 	place uint32
 	// stamp is the context's, by the verdict.
 	stamp ledger.Token
-	// live is whether a rebuild reads it, and a live chain has applied it.
-	live bool
+	// live is whether a rebuild reads it, and a live chain has applied it. skipped is whether one has given it up instead.
+	live, skipped bool
 	// The next piece to use is the one at cursor, less its first used hashes.
 	cursor fetch.Cursor
 	used   int
@@ -266,7 +266,7 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 			a.progress.Lag--
 			continue
 		}
-		j := &job{op: ledger.Op{Action: verdicts[i].Action, Ad: ad}, context: keyOf(&ad), place: a.placed, stamp: verdicts[i].Stamp, live: verdicts[i].Live}
+		j := &job{op: ledger.Op{Action: verdicts[i].Action, Ad: ad}, context: keyOf(&ad), place: a.placed, stamp: verdicts[i].Stamp, live: verdicts[i].Live, skipped: verdicts[i].Skipped}
 		a.jobs = append(a.jobs, j)
 		if isMissing(&ad) && j.op.Action != ledger.Pass {
 			j.op.Action, j.op.Reason = ledger.SkipMissing, ledger.NoSuchAd

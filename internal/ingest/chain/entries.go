@@ -31,6 +31,7 @@ func (a *applier) open(j *job) error {
 			if d.confirms, err = a.skipsMissing(j.op.Ad.Provider); err != nil {
 				return err
 			}
+			d.confirms = d.confirms || j.skipped
 		}
 	}
 	d.read, j.download = a.Source.Entries(j.op.Ad.Entries, effort), d

@@ -546,8 +546,6 @@ func TestThePiecesOfASkippedAdvertisementAreATurn(t *testing.T) {
 	_ = earlier.try()
 	earlier.skipStuck()
 	w.forget(p.id)
-	_ = earlier.try()
-	earlier.skipStuck()
 	w.syncAll()
 	w.wantShown(0, 2, 3, 4)
 	w.wantRebuild(p.id, ledger.NeedsAcceptance, "took turns")
@@ -592,4 +590,27 @@ func TestTurnsThatOneRebuildFoundHarmlessCountInTheNext(t *testing.T) {
 	w.forget(p.id)
 	w.syncAll()
 	w.wantShown(1, 2)
+}
+
+func TestARebuildWaitsOnlyForMissingEntriesThatLookupsShow(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	w.skipMissing(p.id)
+	skipped := p.uploads(cid.Undef, 100, 50)
+	for _, ad := range skipped {
+		w.failing[w.ads[ad].Entries] = fetch.ErrMissing
+	}
+	shown := p.add("shown", "m", 0)
+	p.sync()
+	for range 2 {
+		w.failing[w.ads[shown].Entries] = fetch.ErrMissing
+		w.forget(p.id)
+		_ = p.try()
+		w.wantRebuild(p.id, ledger.Waiting, "--ad "+shown.String())
+		delete(w.failing, w.ads[shown].Entries)
+		p.sync()
+		w.wantNoRebuild()
+		w.wantShown(0)
+		w.wantState(ledger.Skipped, skipped...)
+	}
 }
