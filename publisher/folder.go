@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
@@ -34,7 +35,8 @@ type folder struct {
 	dir   string
 	packs *pack.Store
 	// unpacked counts the advertisements that this process has saved as files.
-	unpacked atomic.Int64
+	unpacked   atomic.Int64
+	turnSynced atomic.Bool
 }
 
 // A block is an advertisement or a chunk of entries.
@@ -172,6 +174,10 @@ func (f *folder) advance(chunks, ads []block, quiet bool) error {
 	}
 	if !packed && f.unpacked.Add(int64(len(ads))) <= packAfter {
 		return f.advanceInFiles(before.head, chunks, ads)
+	} else if packed {
+		if err := f.syncTurnToPacks(); err != nil {
+			return err
+		}
 	}
 	next := tip{ads[len(ads)-1].id, before.quiet}
 	if quiet {
@@ -181,6 +187,15 @@ func (f *folder) advance(chunks, ads []block, quiet bool) error {
 		return err
 	}
 	return wal.WriteFile(f.headPath(), []byte(packedHead+"\n"))
+}
+
+// syncTurnToPacks makes sure that "head" says so after a power cut. The process that wrote it may have been killed before it synced.
+func (f *folder) syncTurnToPacks() (err error) {
+	if !f.turnSynced.Load() {
+		err = wal.SyncDir(vfs.Default, f.dir)
+		f.turnSynced.Store(err == nil)
+	}
+	return err
 }
 
 func (f *folder) advanceInFiles(before cid.Cid, chunks, ads []block) (err error) {

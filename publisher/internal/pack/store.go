@@ -29,6 +29,9 @@ const (
 	packName, indexName = "%06d.pack", "%06d.index"
 )
 
+// syncFile is a variable so that a test can tell what a power cut would leave.
+var syncFile = (*os.File).Sync
+
 // A Digest is a block's SHA-256.
 type Digest = [sha256.Size]byte
 
@@ -204,7 +207,15 @@ func (p *lastPack) readOn(path string) error {
 		if _, err := file.ReadAt(header, 0); err != nil || string(header) != fileHeader {
 			return errors.Join(errors.New("it is no pack of this release"), err)
 		}
+		if err := wal.SyncDir(vfs.Default, filepath.Dir(path)); err != nil {
+			return err
+		}
 		p.end = int64(len(header))
+	}
+	if info.Size() > p.end { // its writer may have been killed before it synced
+		if err := syncFile(file); err != nil {
+			return err
+		}
 	}
 	for {
 		body, err := readRecord(file, p.end, info.Size())
@@ -279,7 +290,7 @@ func writeAt(path string, offset int64, data []byte) error {
 		return err
 	}
 	if _, err = file.WriteAt(data, offset); err == nil {
-		err = file.Sync()
+		err = syncFile(file)
 	}
 	if err != nil {
 		return errors.Join(err, file.Truncate(offset))

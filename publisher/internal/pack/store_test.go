@@ -117,3 +117,19 @@ func TestAMissingFileIsNotAMissingBlock(t *testing.T) {
 		must(s.Get(numbered(1).Digest))
 	}
 }
+
+func TestWhatAKilledWriterLeftUnsyncedIsSyncedBeforeItIsUsed(t *testing.T) {
+	s, data, durable := twoRecords(t)
+	t.Cleanup(func() { syncFile = (*os.File).Sync })
+	syncFile = func(file *os.File) error {
+		if file.Name() == s.path(packName, 1) {
+			durable = len(data)
+		}
+		return nil
+	}
+	must(0, New(s.dir, int64(len(data))).Append([]byte("third"), []Block{numbered(3)}))
+	must(0, os.Truncate(s.path(packName, 1), int64(durable)))
+	if _, err := New(s.dir, int64(len(data))).Get(numbered(2).Digest); err != nil {
+		t.Fatalf("after a power cut: %v", err)
+	}
+}
