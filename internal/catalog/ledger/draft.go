@@ -77,7 +77,7 @@ func (d draft) contains(publisher peer.ID, ad cid.Cid) bool {
 // so if another chain has gone on from it. If that one may since have forked away, the part keeps its place unless it is stuck.
 func (d draft) comesLast(p *part) bool {
 	live := d.live.chain(p.Publisher)
-	if p.Named || !live.Cursor.Defined() || live.Tip.Defined() {
+	if p.Named || !live.Cursor.Defined() || live.Tip.Defined() || live.Sequence == 0 && live.Skips > 0 { // pieces make no tip
 		return false
 	}
 	return d.stuck(p) || !slices.ContainsFunc(d.rebuild.Parts, func(other part) bool {
@@ -234,7 +234,8 @@ func (d draft) checkOrder(ad cid.Cid, publisher, id peer.ID) {
 	// The rows that would show it may have been swept, so publishers that have ever taken turns count as misordered.
 	misordered := slices.ContainsFunc(d.provider(id).Furthest, func(l lastAd) bool {
 		other := d.rebuild.part(l.Publisher)
-		return other != p && (!p.Named || !other.Named) && (d.live.provider(id).TookTurns || found && *d.rebuild.latest(other, id) > live.Position)
+		later := found && *d.rebuild.latest(other, id) > live.Position || !found && d.rebuild.place(l.Publisher) > d.rebuild.place(publisher)
+		return other != p && (!p.Named || !other.Named) && (d.live.provider(id).TookTurns || later)
 	})
 	if misordered && !slices.Contains(d.rebuild.TookTurns, id) {
 		d.rebuild.TookTurns = append(d.rebuild.TookTurns, id)

@@ -96,10 +96,14 @@ func (r *rebuild) names(provider peer.ID) bool {
 
 // part returns a publisher's, or nil.
 func (r *rebuild) part(publisher peer.ID) *part {
-	if i := slices.IndexFunc(r.Parts, func(p part) bool { return p.Publisher == publisher }); i >= 0 {
+	if i := r.place(publisher); i >= 0 {
 		return &r.Parts[i]
 	}
 	return nil
+}
+
+func (r *rebuild) place(publisher peer.ID) int {
+	return slices.IndexFunc(r.Parts, func(p part) bool { return p.Publisher == publisher })
 }
 
 // latest returns a provider's item of a part's Latest. Two providers' cannot be compared, since one may have been rebuilt.
