@@ -187,7 +187,7 @@ type Chain struct {
 	Drained, ListClosedAt index.Position
 	// Epoch rises when a new chain repeats or replaces the old one, which voids that one's rejections and skips.
 	Epoch uint64
-	// Gaps is set once the policy has rejected an advertisement of this chain.
+	// Gaps is set once the policy has rejected an advertisement of this chain, or a rebuild has left the chain out.
 	// From then on, what the chain applies says nothing about what came before.
 	Gaps bool
 	// OldRejections means that an earlier release has done so, which kept no lists.

@@ -141,7 +141,7 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 		p.Sampled.Samples -= c.Samples
 		p.Copies.Samples -= min(c.CopySamples, p.Copies.Samples)
 		x.noteRows(c.Samples + c.CopySamples)
-		x.compareLink(ad.Provider, ad.ContextID, cid.Undef)
+		x.compareRemoval(ad.Provider, ad.ContextID, c)
 		*c = contextRecord{}
 		return nil
 	}

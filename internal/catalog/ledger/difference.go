@@ -17,9 +17,14 @@ import (
 type difference struct {
 	// OtherEntries means that the draft's context has an entries link which the live one lacked.
 	OtherEntries bool
+	// Dropped means that a removal in the draft may have taken a link which the live one has.
+	Dropped bool
 }
 
-func (d *difference) code(c *coder) { c.flag(&d.OtherEntries) }
+func (d *difference) code(c *coder) {
+	c.flag(&d.OtherEntries)
+	c.flag(&d.Dropped)
+}
 
 func differenceKey(provider peer.ID, contextID []byte) []byte {
 	return key(differenceSpace, string(provider), string(contextID))
@@ -32,17 +37,30 @@ func (s *state) liveContext(provider peer.ID, id []byte) *contextRecord {
 // compares reports whether the step is that of a rebuild with more than one publisher.
 func (x *tx) compares() bool { return x.rebuild != nil && len(x.rebuild.Parts) > 1 }
 
-// compareLink is for entries that a draft's context gets, or for an undefined link if it is removed.
+// difference returns a context's, as the step has left it.
+func (x *tx) difference(provider peer.ID, id []byte) *difference {
+	return cached(x.state, x.compared, differenceSpace, string(provider)+string(id))
+}
+
+// compareLink is for entries that a draft's context gets.
 func (x *tx) compareLink(provider peer.ID, id []byte, link cid.Cid) {
-	if !x.compares() {
-		return
+	if x.compares() && !x.isLive(provider, id, link) {
+		x.difference(provider, id).OtherEntries = true
 	}
-	number, live := x.live.provider(provider).Number, x.liveContext(provider, id)
-	if k := string(differenceKey(provider, id)); !link.Defined() {
-		x.otherEntries[k] = false
-	} else if !x.hasLink(number, live, link) && !x.owes(number, live, link) {
-		x.otherEntries[k] = true
+}
+
+// compareRemoval is for a draft's context that is about to be removed. It reads only the first links, so any others count as live.
+func (x *tx) compareRemoval(provider peer.ID, id []byte, c *contextRecord) {
+	if x.compares() {
+		d, live := x.difference(provider, id), func(link cid.Cid) bool { return x.isLive(provider, id, link) }
+		*d = difference{Dropped: d.Dropped || len(c.Links) == inlineLinks || slices.ContainsFunc(c.Links, live)}
 	}
+}
+
+// isLive reports whether a live context has ingested a link, or its first pieces.
+func (s *state) isLive(provider peer.ID, id []byte, link cid.Cid) bool {
+	number, c := s.live.provider(provider).Number, s.liveContext(provider, id)
+	return s.hasLink(number, c, link) || c.Owed+c.Cuts > 0 && s.load(debtKey(debtSpace, number, c.life(), link.KeyString()), &debt{})
 }
 
 // compareContext notes whether a context that the step has changed now differs.
@@ -50,22 +68,17 @@ func (x *tx) compareContext(provider peer.ID, id []byte, c *contextRecord) {
 	if !x.compares() {
 		return
 	}
-	var d difference
-	k := differenceKey(provider, id)
-	differed := x.load(k, &d)
-	if other, changed := x.otherEntries[string(k)]; changed {
-		d.OtherEntries = other
-	}
+	k, d := differenceKey(provider, id), x.difference(provider, id)
 	if d.describe(x.liveContext(provider, id), c) != "" {
-		x.set(k, &d)
-	} else if differed {
+		x.set(k, d)
+	} else if _, differed := x.t.Get(k); differed {
 		x.delete(k)
 	}
 }
 
 // describe says what the swap would do to a context, or returns "".
 func (d *difference) describe(live, next *contextRecord) string {
-	fewer := uint64(len(next.Links)) < uint64(len(live.Links))+live.Owed || len(next.Links) == inlineLinks && next.Hashes < live.Hashes
+	fewer := uint64(len(next.Links))+next.Cuts < uint64(len(live.Links))+live.Cuts+live.Owed || len(next.Links) == inlineLinks && (d.Dropped || next.Cuts < live.Cuts)
 	switch {
 	case live.life() != 0 && next.life() == 0:
 		return "would be removed"

@@ -96,6 +96,9 @@ func (d draft) progress() (State, string) {
 		if ch.Blocked.Defined() {
 			cure = fmt.Sprintf("`hushdex provider skip %s --ad %s` gives up that advertisement", p.Publisher, ch.Blocked)
 		}
+		if ch.Blocked.Defined() && ch.Walking {
+			cure += " and all before it, also those that lookups show now"
+		}
 		stuck = cmp.Or(stuck, fmt.Sprintf("publisher %s: %s; %s", p.Publisher, why, cure))
 	}
 	if stuck == "" && d.fallsShort() {

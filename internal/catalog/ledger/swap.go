@@ -38,6 +38,11 @@ func (x *tx) swapIfReady(r *rebuild) {
 	for _, id := range r.Providers {
 		x.noteRebuiltAgain(id)
 		x.swapProvider(id, d)
+		for _, publisher := range x.everSpeakers(id) {
+			if r.part(publisher) == nil && x.chain(publisher).Sequence > 0 { // so that its other providers' rows end no walk short of what is left out
+				x.editChain(publisher).Gaps = true
+			}
+		}
 		if slices.ContainsFunc(x.everSpeakers(id), func(publisher peer.ID) bool { return x.chain(publisher).Horizon > 0 }) {
 			x.forgetBeforeSwap(id)
 		}

@@ -50,8 +50,8 @@ type tx struct {
 	debts map[string]*debt
 	// editedLists names the open lists that it has changed, and listed those that it has added to.
 	editedLists, listed map[string]bool
-	// otherEntries holds what it has found of difference.OtherEntries, by key.
-	otherEntries map[string]bool
+	// compared holds the differences that it has read or changed.
+	compared map[string]*difference
 }
 
 type oldContext struct {
@@ -74,7 +74,7 @@ func newTx(s *state, sealer seal.Sealer, at index.Position, now time.Time, runs 
 		newCopySamples: map[index.ProviderNumber][]uint64{},
 		editedLists:    map[string]bool{},
 		listed:         map[string]bool{},
-		otherEntries:   map[string]bool{},
+		compared:       map[string]*difference{},
 		debts:          map[string]*debt{},
 	}
 }

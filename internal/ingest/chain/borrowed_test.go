@@ -156,3 +156,24 @@ func TestARebuildWithoutAMirrorLosesNothingOfItsPublisher(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatARebuildDroppedWithAMirrorIsAppliedOnceItsPublisherServesIt(t *testing.T) {
+	w := newWorld(t)
+	p, guest := w.publisher("p"), peerID("guest")
+	mirror := w.publishersOf(p.id, "mirror")[0]
+	w.allowPublisher(guest, mirror.id)
+	served := p.add("removed", "m", 0)
+	p.sync()
+	p.remove("removed")
+	p.publishFor(guest, removing("none"))
+	_ = mirror.mirrorAt(p.head)
+	p.head = served
+	p.revoke(mirror)
+	w.forget(p.id)
+	w.syncAll()
+	w.wantShown(0)
+	p.head = mirror.head
+	p.add("new", "m", 1)
+	p.sync()
+	w.wantShown(1)
+}

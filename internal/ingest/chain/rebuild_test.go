@@ -614,3 +614,40 @@ func TestARebuildWaitsOnlyForMissingEntriesThatLookupsShow(t *testing.T) {
 		w.wantState(ledger.Skipped, skipped...)
 	}
 }
+
+func TestASwapAsksBeforeItDropsOneOfManyLinks(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	other := w.publishersOf(p.id, "other")[0]
+	p.remove("site")
+	p.sync()
+	other.publishFor(p.id, p.adding("site", "m", 1))
+	other.sync()
+	for n := range 5 {
+		p.add("site", "m", 100+n)
+	}
+	p.sync()
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id}) // which leaves no count of hashes to compare
+	w.fault = func(cid.Cid) error { return fetch.ErrMissing }
+	w.syncAll()
+	w.fault = nil
+	w.forget(p.id)
+	w.syncAll()
+	w.wantShown(1)
+	w.wantRebuild(p.id, ledger.NeedsAcceptance, "took turns")
+}
+
+func TestThePiecesOfASkippedAdvertisementAreNoDifference(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	earlier := p.twoPublishers()
+	entries := w.link([]int{4}, []int{5})
+	w.failing[name(entries, byte(1))] = fetch.ErrMissing
+	earlier.publishFor(p.id, ledger.Ad{ContextID: []byte("cut"), Metadata: []byte("m"), Entries: entries})
+	_ = earlier.try()
+	earlier.skipStuck()
+	w.forget(p.id)
+	w.syncAll()
+	w.wantNoRebuild()
+	w.wantShown(0, 2, 3, 4)
+}
