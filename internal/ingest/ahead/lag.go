@@ -47,6 +47,8 @@ func (r *Reader) Lag(atHead bool) (unwalked uint64, behind bool) {
 	waiting := r.delay.newer
 	if !atHead {
 		waiting = r.delay.due.and(waiting)
+	} else if waiting.count == 0 { // what is left lies past where the walk has ended
+		return 0, false
 	}
 	return uint64(len(r.slots) - r.unconfirmed), waiting.count >= behindHeads && time.Since(waiting.first) >= BehindAfter
 }

@@ -45,6 +45,7 @@ type Publisher interface {
 	// PeekHead returns the signed head.
 	PeekHead(ctx context.Context) (cid.Cid, error)
 	// PeekLinks returns advertisement from and perhaps some before it: up to limit in all, and none from until on. Each matches its CID.
+	// A limit of 1 is for a CID that anyone may have made up. It is asked for once, and its failure slows no other request.
 	PeekLinks(ctx context.Context, from, until cid.Cid, limit int) ([]Link, error)
 }
 

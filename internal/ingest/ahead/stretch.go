@@ -56,6 +56,8 @@ type stretch struct {
 	older, newer *stretch
 	// extends is whether it is known to add to the chain that is followed.
 	extends bool
+	// failed is whether its last fetch did.
+	failed bool
 	// fetching is closed when the present fetch ends, and is nil if there is none. awaited is whether a walk waits for that.
 	fetching chan struct{}
 	awaited  bool
@@ -200,8 +202,10 @@ func (r *Reader) receive(s *stretch, links []Link, err error) {
 }
 
 // fail ends a stretch, unless the publisher is just away. All then wait for a walk to get through, or an outage would use up every starting point.
+// An announced one that fails again after that is wrong: some servers fail in that way for whatever they lack.
 func (r *Reader) fail(s *stretch, err error) {
-	away := errors.Is(err, fetch.ErrUnreachable)
+	away := errors.Is(err, fetch.ErrUnreachable) && (s.origin != announced || !s.failed || fetch.MayCome(err))
+	s.failed = true
 	if s.origin == announced && !away {
 		r.credit.add(-missCost)
 	}
@@ -212,7 +216,7 @@ func (r *Reader) fail(s *stretch, err error) {
 
 // extend keeps what a stretch has fetched, up to where that ends.
 func (r *Reader) extend(s *stretch, links []Link) {
-	s.limit = min(batchGrowth*s.limit, batch.MaxAds)
+	s.limit, s.failed = min(batchGrowth*s.limit, batch.MaxAds), false
 	for _, link := range links {
 		r.slots[s.next] = slot{s, link}
 		r.memory.add(cost(link))

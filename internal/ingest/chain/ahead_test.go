@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -28,6 +29,8 @@ type busySource struct {
 	batches bool
 	// padding is added to the size of each advertisement.
 	padding int
+	// unknown is the error for a block that it lacks, or nil for the usual one.
+	unknown error
 	// places bounds the requests under way.
 	places chan struct{}
 	memory ahead.Memory
@@ -140,7 +143,7 @@ func (s *busySource) Advertisement(ctx context.Context, id cid.Cid) (Link, error
 	if err := s.travel(ctx); err != nil {
 		return Link{}, err
 	} else if _, has := s.ads[id]; !has {
-		return Link{}, fetch.ErrMissing
+		return Link{}, cmp.Or(s.unknown, fetch.ErrMissing)
 	}
 	link, err := s.source.Advertisement(ctx, id)
 	link.Size += s.padding
@@ -337,6 +340,22 @@ func TestWrongAnnouncesCostLittle(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAWrongAnnounceThatLooksLikeAnOutageIsAskedForOnlyTwice(t *testing.T) {
+	withBusySource(t, 300, 160, false, func(s *busySource, ads []cid.Cid) {
+		s.kill()
+		s.unknown = fetch.ErrUnreachable
+		for i := range 10 {
+			s.tell(name("nothing", i))
+		}
+		s.play(ads[len(ads)-1:], 1, 1)
+		s.work(nil)
+		s.wantWithin(30*time.Second, ads)
+		if extra := s.requests.Load() - s.heads.Load() - int64(2*len(ads)); extra > 20 {
+			s.t.Errorf("the stranger has caused %d requests", extra)
+		}
+	})
 }
 
 // Samples may come from anywhere in the chain, or from a branch that no round is ever served.

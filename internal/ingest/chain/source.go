@@ -71,10 +71,13 @@ func (r Remote) Advertisement(ctx context.Context, id cid.Cid) (Link, error) {
 // PeekLinks implements Shortcuts.
 func (r Remote) PeekLinks(ctx context.Context, from, until cid.Cid, limit int) (links []Link, err error) {
 	ads := make([]*fetch.Advertisement, 1)
-	if limit > 1 && r.SendsAdBatches() {
+	switch {
+	case limit == 1:
+		ads[0], err = r.PeekAdvertisement(ctx, from, fetch.Once)
+	case r.SendsAdBatches():
 		ads, err = r.PeekBatch(ctx, from, until, limit)
-	} else {
-		ads[0], err = r.PeekAdvertisement(ctx, from)
+	default:
+		ads[0], err = r.PeekAdvertisement(ctx, from, fetch.Retry)
 	}
 	if err != nil {
 		return nil, err

@@ -107,11 +107,11 @@ func (c *Client) PeekHead(ctx context.Context) (cid.Cid, error) {
 }
 
 // PeekAdvertisement is Advertisement for one of up to 64 KiB. Call Use before using it.
-func (c *Client) PeekAdvertisement(ctx context.Context, id cid.Cid) (*Advertisement, error) {
+func (c *Client) PeekAdvertisement(ctx context.Context, id cid.Cid, effort Effort) (*Advertisement, error) {
 	if err := checkLink(id); err != nil {
 		return nil, err
 	}
-	block, err := peek(ctx, c.first(), id.String(), request{link: id, schema: "Advertisement", limit: smallBody})
+	block, err := peek(ctx, c.first(), id.String(), request{link: id, schema: "Advertisement", limit: smallBody, effort: effort})
 	if err != nil {
 		return nil, err
 	}
