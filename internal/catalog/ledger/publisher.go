@@ -28,6 +28,8 @@ type Publisher struct {
 	Unpublished bool
 	// Debtors are the providers whose entries it may be able to give again.
 	Debtors []Debtor
+	// Held is why a restore keeps one of those out of answers, if that needs more than time.
+	Held Problem
 	// Provider is that of the advertisement at the Cursor, if that was applied.
 	Provider peer.ID
 	// Lists are those that are open. In the Scope of one, that is the only one.
@@ -60,6 +62,7 @@ func (p *Publisher) code(c *coder) {
 	c.flag(&p.AfterSkip)
 	c.flag(&p.Unpublished)
 	list(c, &p.Debtors, record)
+	p.Held.code(c)
 	text(c, &p.Provider)
 	list(c, &p.Lists, record)
 	list(c, &p.Rebuilds, record)
@@ -97,6 +100,11 @@ func (s *state) livePublisher(id peer.ID, open bool, acknowledged index.Position
 		p.NoRoom = s.noRoom(id, s.globals().Contacts)
 	}
 	p.Debtors, p.Lists, p.Rebuilds = s.debtors(id), s.openLists(id), s.rebuildTasks(id)
+	for _, d := range p.Debtors {
+		if p.Held.State == "" && s.provider(d.Provider).Refill.held() {
+			p.Held = s.heldProblem(d.Provider)
+		}
+	}
 	if row, ok := s.applied(p.Cursor); ok {
 		p.Provider = row.Provider
 	}

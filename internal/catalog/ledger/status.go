@@ -347,16 +347,17 @@ func (ch *Chain) Problem() Problem {
 	return Problem{}
 }
 
-// Problem returns the chain's, or else why its providers' entries are not back, or why one of its lists waits.
+// Problem returns the chain's, or else why its providers are not back, or why one of its lists waits.
 func (p *Publisher) Problem() Problem {
 	switch i := slices.IndexFunc(p.Lists, func(l OpenList) bool { return l.Waiting != "" }); {
 	case p.Waiting != "":
+		return p.Chain.Problem()
 	case p.Unfilled != "":
 		return Problem{State: Waiting, Reason: p.Unfilled}
 	case i >= 0:
 		return Problem{Waiting, p.Lists[i].Waiting, p.Lists[i].WaitingSince}
 	}
-	return p.Chain.Problem()
+	return cmp.Or(p.Held, p.Chain.Problem())
 }
 
 // Stuck returns the reading that waits at ad or, if that is undefined, at any advertisement: the chain, or else a list, or else a rebuild.

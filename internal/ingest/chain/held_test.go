@@ -111,6 +111,9 @@ func TestAProviderWhoseChainIsShortStaysOutOfAForcedIndex(t *testing.T) {
 					t.Fatalf("the provider is %s: %+v", p.State(), p)
 				}
 				wantText(t, r.provider(r.p.id).Problem.Reason, "hushdex provider accept-rollback "+r.p.id.String())
+				if chain := r.p.chain(); chain.State() != ledger.Waiting {
+					t.Fatalf("its chain is %s", chain.State())
+				}
 				if end == "accepted" || mend == nil {
 					r.order(ledger.Order{Verb: ledger.AcceptRollback, Peer: r.p.id})
 					r.wantFound(1, "gone=m@")

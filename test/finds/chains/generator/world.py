@@ -287,7 +287,7 @@ class World:
                 seen.add(place)
             self.free_what_waits(chains, providers, orders)
             # The backup is from just before the reindex, so whatever is in doubt has lost nothing.
-            for id in set(re.findall(r"provider accept-rollback (\w+)", json.dumps(providers))):
+            for id in set(re.findall(r"provider accept-rollback (\w+)", json.dumps([providers, chains]))):
                 stats["accept-rollback"] += c.admin("provider", "accept-rollback", id, check=False).returncode == 0
             if self.rebuild and self.rebuild_has_ended():
                 continue
@@ -302,7 +302,8 @@ class World:
                 self.widen_rebuild()
             if time.time() > end:
                 states = {id: (st.get("State"), st.get("LastError")) for id, st in providers.items()}
-                raise Mismatch("stuck: %s\n head %s\n chains %s\n providers %s" % (orders, c.status(pub.chain.head), chains, states))
+                listed = c.admin("provider", "list", check=False).stdout
+                raise Mismatch("stuck: %s\n head %s\n chains %s\n providers %s\n%s" % (orders, c.status(pub.chain.head), chains, states, listed))
             time.sleep(0.4 if orders else 0.15)
 
     def is_decided(self, ad):
