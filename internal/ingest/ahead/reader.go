@@ -79,6 +79,8 @@ type run struct {
 	passed recentSet
 	ends   []cid.Cid
 	queue  queue
+	// missed holds announced ones that the publisher lacks. The catalog names the last few again and again.
+	missed recentSet
 	// heads are the last that were sampled, oldest first.
 	heads []cid.Cid
 	// taken counts the calls of Take in this round. usedAt is the end of the last round that had several.

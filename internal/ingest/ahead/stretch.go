@@ -86,7 +86,7 @@ func (r *Reader) offer(id cid.Cid, origin origin) bool {
 		r.confirm(s.stretch)
 		return true
 	}
-	if known || !id.Defined() || r.passed.has(id) {
+	if known || !id.Defined() || r.passed.has(id) || origin == announced && r.missed.has(id) {
 		return false
 	}
 	if r.queue.admits() {
@@ -208,6 +208,7 @@ func (r *Reader) fail(s *stretch, err error) {
 	s.failed = true
 	if s.origin == announced && !away {
 		r.credit.add(-missCost)
+		r.missed.add(s.next)
 	}
 	if r.queue.halted = r.queue.halted || away; !away || s.awaited {
 		r.free(s.next)
