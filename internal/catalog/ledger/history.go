@@ -215,7 +215,7 @@ func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age 
 
 // passedLongAgo reports whether publisher's chain went past ad without applying it, and a fork may no longer start there.
 func (s *state) passedLongAgo(ad cid.Cid, publisher peer.ID) bool {
-	if s.settled(ad, publisher) && s.markFor(ad, publisher).Reason == Overtaken && ad != s.chain(publisher).Cursor {
+	if s.settled(ad, publisher) && s.markFor(ad, publisher).Reason == Overtaken && ad != s.chain(publisher).Cursor && !s.neverApplied(ad, publisher) {
 		return true
 	}
 	return s.settled(ad, publisher) && slices.ContainsFunc(s.sharingWith(publisher), func(other peer.ID) bool {
@@ -223,6 +223,14 @@ func (s *state) passedLongAgo(ad cid.Cid, publisher peer.ID) bool {
 		ch := s.chain(other)
 		forgotten := ch.Horizon > 0 && m.Sequence <= ch.Horizon || m.Sequence+1 < ch.Blind && ch.Retracts
 		return s.settled(ad, other) && ad != ch.Cursor && forgotten && m.Sequence < ch.Sequence
+	})
+}
+
+// neverApplied reports whether an overtaken advertisement cannot be a forgotten one, since the chain that went on from it had skipped or rejected it.
+func (s *state) neverApplied(ad cid.Cid, publisher peer.ID) bool {
+	return slices.ContainsFunc(s.sharingWith(publisher), func(other peer.ID) bool {
+		m := s.markFor(ad, other)
+		return s.settled(ad, other) && m.Reason != Overtaken && !m.Foreign && m.Sequence < s.chain(other).Sequence
 	})
 }
 

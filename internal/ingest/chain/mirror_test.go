@@ -353,3 +353,18 @@ func TestStaleHeadsThatLookLikeARestartWaitAfterASkip(t *testing.T) {
 	wantText(t, fmt.Sprint(p.mirrorAt(unseen)), "may be from before a missing advertisement")
 	p.wantFound(1, "deal=new@")
 }
+
+func TestAForkMayStartAtWhatAMirrorHasSkipped(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	mirror := w.publishersOf(p.id, "mirror")[0]
+	mirror.skipped(p.id, p.adding("skipped", "m", 0))
+	skipped := mirror.head
+	mirror.publishFor(p.id, p.adding("abandoned", "m", 1))
+	mirror.sync()
+	_ = p.mirrorAt(mirror.head)
+	p.head = skipped
+	p.add("fork", "m", 2)
+	p.sync()
+	w.wantShown(1, 2)
+}
