@@ -97,7 +97,8 @@ func (d draft) awaited(p *part) peer.ID {
 		other := &d.rebuild.Parts[i]
 		earlier = earlier && other != p
 		before := earlier && d.comesLast(other) == d.comesLast(p) || d.comesLast(p) && !d.comesLast(other)
-		if before && d.live.chain(other.Publisher).Cursor != cursor && (!d.caughtUp(other) || !d.stuck(other) && d.mayBeShort(other)) {
+		level := d.live.chain(other.Publisher).Cursor == cursor && cursor != unknownTip
+		if before && !level && (!d.caughtUp(other) || !d.stuck(other) && d.mayBeShort(other)) {
 			return other.Publisher
 		}
 	}
@@ -210,34 +211,4 @@ func (d draft) compareRow(ad cid.Cid, row *applied) {
 		row.ShownAt, row.Time = live.shownAt(d.live.provider(live.Provider)), live.Time
 	}
 	d.checkOrder(ad, row.Publisher, row.Provider)
-}
-
-// checkOrder notes if an advertisement that a rebuild applies for a provider may have come before one that another part has applied.
-func (d draft) checkOrder(ad cid.Cid, publisher, id peer.ID) {
-	p := d.rebuild.part(publisher)
-	live, found := d.live.applied(ad)
-	if d.rebuild.Converted {
-		if d.checkOldOrder(ad, p, id); d.live.provider(id).Erased {
-			return // it has no answers to compare with
-		}
-	} else if latest := d.rebuild.latest(p, id); found {
-		*latest, p.Undated = max(*latest, live.Position), false
-	} else {
-		_, once := d.live.row(ad)
-		p.Undated = p.Goal.Replaces && !once
-	}
-	for _, l := range d.provider(id).Furthest {
-		if other := d.rebuild.part(l.Publisher); other != p && other.Undated && (!p.Named || !other.Named) {
-			d.rebuild.OrderInDoubt = id
-		}
-	}
-	// The rows that would show it may have been swept, so publishers that have ever taken turns count as misordered.
-	misordered := slices.ContainsFunc(d.provider(id).Furthest, func(l lastAd) bool {
-		other := d.rebuild.part(l.Publisher)
-		later := found && *d.rebuild.latest(other, id) > live.Position || !found && d.rebuild.place(l.Publisher) > d.rebuild.place(publisher)
-		return other != p && (!p.Named || !other.Named) && (d.live.provider(id).TookTurns || later)
-	})
-	if misordered && !slices.Contains(d.rebuild.TookTurns, id) {
-		d.rebuild.TookTurns = append(d.rebuild.TookTurns, id)
-	}
 }

@@ -46,7 +46,7 @@ func (r *round) checkHead(live *round, head, shown, inUse cid.Cid) error {
 		return err
 	}
 	// The ledger may have forgotten later ones, and the live chain does not follow such a head.
-	old := head == inUse && head != shown && (v.Age == ledger.Old || head == live.oldHead)
+	old := head == inUse && head.Defined() && (head == live.oldHead || head != shown && v.Age == ledger.Old)
 	if old {
 		shown = head
 	} else if !shown.Defined() || v.Own {

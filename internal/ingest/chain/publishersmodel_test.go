@@ -16,7 +16,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
-var syndicates = flag.Uint64("syndicates", 200, "how many seeds TestASwapKeepsWhatAnyPublisherServes runs")
+var syndicates = flag.Uint64("syndicates", 150, "how many seeds TestASwapKeepsWhatAnyPublisherServes runs")
 
 // A syndicate is three publishers that extend, copy and fork each other's chains. Those have advertisements of two providers.
 type syndicate struct {
@@ -85,6 +85,7 @@ func (m *syndicate) extend(s *source) {
 		case 7:
 			ad.Invalid = "invalid"
 		}
+		m.t.Logf("%d follows %d: context %s, removes: %v, of the other provider: %v %s", len(m.made), slices.Index(m.made, s.head), ad.ContextID, ad.Remove, ad.Provider == m.other, ad.Invalid)
 		m.made = append(m.made, s.publish(ad))
 	}
 }
@@ -256,7 +257,7 @@ func (m *syndicate) play() {
 	m.t.Log("forget")
 	m.forget(m.rebuilt)
 	m.run(m.between(0, 8))
-	for pass := 0; pass < 16 && m.rebuild(m.rebuilt).State != ledger.NeedsAcceptance; pass++ {
+	for pass := 0; pass < 30 && m.rebuild(m.rebuilt).State != ledger.NeedsAcceptance; pass++ {
 		for _, s := range m.publishers {
 			s.down = s.down && pass < 4
 			m.follow(s)

@@ -651,3 +651,20 @@ func TestThePiecesOfASkippedAdvertisementAreNoDifference(t *testing.T) {
 	w.wantNoRebuild()
 	w.wantShown(0, 2, 3, 4)
 }
+
+func TestTurnsThatPublishersTookDuringADenialCount(t *testing.T) {
+	w, id := newWorld(t), peerID("p")
+	all := w.publishersOf(id, "a", "b")
+	for _, s := range all {
+		s.publishFor(id, s.adding(s.id.String(), "m", 0))
+		s.sync()
+	}
+	w.setStanding(id, ledger.Denied)
+	all[1].publishFor(id, removing("site"))
+	all[1].sync()
+	all[0].publishFor(id, all[0].adding("site", "m", 1))
+	all[0].sync()
+	w.forget(id)
+	w.syncAll()
+	w.wantRebuild(id, ledger.NeedsAcceptance, "taken turns")
+}

@@ -138,7 +138,9 @@ func TestOldHeadIsNotFollowedAfterTheFirstReleaseDroppedContent(t *testing.T) {
 				}
 				p.syncAll()
 				p.wantFound(1)
-				p.wantFound(2, "kept=m@")
+				if p.wantFound(2, "kept=m@"); how == "two publishers" {
+					p.wantFound(0)
+				}
 			}
 		})
 	}
