@@ -3,10 +3,8 @@
 
 import random
 
-from cases import *
-
-sys.path.insert(0, os.path.dirname(__file__) + "/generator")
 from batches import Refusals, offer_batches
+from cases import *
 
 TRIP = 0.04
 
