@@ -24,6 +24,8 @@ A stretch is not applied by itself when it joins the chain. Rounds simply follow
 | A longer list in the Contact | That row is written at each announce, and read at each round. |
 | **A ring of rows, for those that leave the Contact before the chain has reached them** | Chosen. A chain that keeps up writes none. |
 
+Sampled heads at first died with their worker. Eight a second now go into that ring too, unless the publisher is near. In simulated time, with 300 a second, no announces and the worker killed, the slowest advertisement took 97 s before and 9.3 s after.
+
 Anyone can announce, so those stretches fetch on credit. At first only a signed head paid it back. A burst of 2,400 advertisements then spent all of it on the oldest, and the walk had to fetch the rest one by one. Now a stretch that leads to the chain is paid back too.
 
 **Which stretch goes first.** We guessed that whatever is heard of during a round is for the next one, and fetched those oldest first. But a worker that takes over hears of all old announces during its first round. It filled its memory from the bottom while its walk crept down from the top, and acknowledged nothing more in 210 s. A stretch is now due once the walk has reached a newer one. And fewer run at once as memory or credit runs low, so that the nearest are finished.

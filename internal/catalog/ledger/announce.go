@@ -29,7 +29,7 @@ type Contact struct {
 	Candidates []string
 	// Announced are advertisements, newest first.
 	Announced []cid.Cid
-	// Overflowed counts those that have left Announced before the chain had come to them.
+	// Overflowed counts those that have left Announced before the chain had come to them, and the heads that were Sampled.
 	Overflowed uint64
 }
 

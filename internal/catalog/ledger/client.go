@@ -71,7 +71,7 @@ type Client struct {
 func (c Client) Send(now time.Time, command Command, runs ...index.Run) (wait func(context.Context) (index.Position, error)) {
 	step := control.Step{Source: "operator", Command: encode(&stamped{now, command, c.Reason, c.Scope}), Runs: runs}
 	switch command := command.(type) {
-	case *Announce:
+	case *Announce, *Sampled:
 		step.Source = "announces"
 	case *Advance:
 		step.Source = command.Publisher.String()

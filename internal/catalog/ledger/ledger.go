@@ -70,7 +70,7 @@ func refuse(cause Cause, format string, args ...any) *Refusal {
 	return &Refusal{Cause: cause, Reason: fmt.Sprintf(format, args...)}
 }
 
-// A Command is an *Announce, an *Advance, an *Order, a *Takedown or a *Note.
+// A Command is an *Announce, a *Sampled, an *Advance, an *Order, a *Takedown or a *Note.
 type Command interface {
 	coded
 	kind() uint8
@@ -84,11 +84,13 @@ const (
 	upkeepKind
 	takedownKind
 	noteKind
+	sampledKind
 )
 
 // senders holds the role that each kind of command needs.
 var senders = [...]auth.Role{
 	announceKind: auth.Ingest, advanceKind: auth.Ingest, orderKind: auth.Admin, upkeepKind: auth.Catalog, takedownKind: auth.Admin, noteKind: auth.Admin,
+	sampledKind: auth.Ingest,
 }
 
 // A stamped is a Command as it stands in the log.
@@ -124,6 +126,8 @@ func (s *stamped) code(c *coder) {
 			s.Command = new(Takedown)
 		case noteKind:
 			s.Command = new(Note)
+		case sampledKind:
+			s.Command = new(Sampled)
 		default:
 			c.in.Fail()
 			return

@@ -13,7 +13,7 @@ import (
 
 // Each announce is a place from which a worker can fetch a chain, beside its walk. A Contact has room for only a few.
 // Those that it drops before the chain has come to them go into a ring of rows, where a worker that takes over finds them too.
-// A chain that keeps up writes none.
+// A near chain that keeps up writes none.
 const overflowRows = 4096
 
 // An overflow is an announce in that ring.
@@ -45,10 +45,40 @@ func (s *state) isAhead(publisher peer.ID, ad cid.Cid) bool {
 func (x *tx) keepOverflow(publisher peer.ID, contact *Contact, dropped []cid.Cid) {
 	for _, ad := range dropped {
 		if x.chain(publisher).Presence != Unheard && x.isAhead(publisher, ad) {
-			x.set(overflowKey(publisher, contact.Overflowed), &overflow{ad, x.at})
-			contact.Overflowed++
+			x.addOverflow(publisher, contact, ad)
 		}
 	}
+}
+
+// A Sampled puts heads that a worker has seen into the ring. They are only places to fetch from, and count as no announce.
+type Sampled struct {
+	Publisher peer.ID
+	// Heads are oldest first.
+	Heads []cid.Cid
+}
+
+func (*Sampled) kind() uint8 { return sampledKind }
+
+func (s *Sampled) code(c *coder) {
+	text(c, &s.Publisher)
+	list(c, &s.Heads, (*coder).cid)
+}
+
+func (s *Sampled) apply(x *tx) *Refusal {
+	contact, known := x.contact(s.Publisher)
+	if r := x.rules(); !known || r.longLink(s.Heads...) || uint64(len(s.Heads)) > r.Announced {
+		return refuse(Invalid, "this takes a known publisher, and up to %d heads of %d bytes", r.Announced, r.NameSize)
+	}
+	for _, head := range s.Heads {
+		x.addOverflow(s.Publisher, &contact, head)
+	}
+	x.set(key(contactSpace, string(s.Publisher)), &contact)
+	return nil
+}
+
+func (x *tx) addOverflow(publisher peer.ID, contact *Contact, ad cid.Cid) {
+	x.set(overflowKey(publisher, contact.Overflowed), &overflow{ad, x.at})
+	contact.Overflowed++
 }
 
 func (x *tx) dropOverflow(publisher peer.ID, contact *Contact) {

@@ -51,7 +51,8 @@ type Publisher interface {
 
 // Announces returns, oldest first, the advertisements that were announced since the call that returned bookmark, and are not applied.
 // The first bookmark is empty. It may repeat some.
-type Announces func(ctx context.Context, bookmark string) (ads []cid.Cid, next string, err error)
+// It also stores some sampled heads, which a Reader that takes over the chain then gets with the announces.
+type Announces func(ctx context.Context, bookmark string, sampled []cid.Cid) (ads []cid.Cid, next string, err error)
 
 // A Reader reads ahead of one chain's rounds. A nil Reader does nothing.
 // Take may be called from several goroutines between Begin and End.

@@ -2,7 +2,10 @@ package ahead
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"github.com/ipfs/go-cid"
 )
 
 const (
@@ -31,6 +34,8 @@ type watch struct {
 	unchanged int
 	// bookmark is that of the announces.
 	bookmark string
+	// unstored are the last heads that were sampled since the announces were asked for, oldest first.
+	unstored []cid.Cid
 }
 
 func newWatch() watch { return watch{samples: newBucket(sampleBurst, 1/longestPause.Seconds())} }
@@ -94,19 +99,32 @@ func (r *Reader) sampleHead(ctx context.Context) {
 		return
 	}
 	r.watch.unchanged, r.heads = 0, append(r.heads[max(len(r.heads)-headsKept, 0):], head)
+	if w := &r.watch; r.pause() < longestPause { // A near publisher is quickly walked without them.
+		w.unstored = append(w.unstored[max(len(w.unstored)-int(announcesPause/shortestPause), 0):], head)
+	}
 	r.delay.noteHead()
 	r.schedule()
+}
+
+// takeUnstored returns two that are evenly spaced. More would soon push out the older ones that the catalog keeps.
+func (w *watch) takeUnstored() (heads []cid.Cid) {
+	if n := len(w.unstored); n > 0 {
+		heads = slices.Compact([]cid.Cid{w.unstored[(n-1)/2], w.unstored[n-1]})
+	}
+	w.unstored = nil
+	return heads
 }
 
 func (r *Reader) collectAnnounces(ctx context.Context) {
 	for pause := r.firstPause(); sleep(ctx, pause); pause = max(r.pause(), announcesPause) {
 		r.mu.Lock()
 		bookmark, wanted := r.watch.bookmark, r.credit.level() >= 1 && r.unconfirmed < maxWaiting/4 && !r.publisher.SendsAdBatches()
+		sampled := r.watch.takeUnstored()
 		r.mu.Unlock()
 		if !wanted {
 			continue
 		}
-		ads, bookmark, err := r.announces(ctx, bookmark)
+		ads, bookmark, err := r.announces(ctx, bookmark, sampled)
 		if err != nil {
 			continue // the round meets a catalog that is down too
 		}

@@ -290,6 +290,19 @@ func TestASuccessorStartsFromTheAnnouncesThatItHasMissed(t *testing.T) {
 	})
 }
 
+func TestASuccessorStartsFromTheHeadsThatWereSampled(t *testing.T) {
+	withBusySource(t, 2400, 160, false, func(s *busySource, ads []cid.Cid) {
+		s.play(ads[:1], 1, 1)
+		time.Sleep(time.Second)
+		played := Goroutines{}.Start(func() { s.play(ads[1:], 300, 1e9) })
+		time.Sleep(6 * time.Second)
+		s.kill()
+		s.work(nil)
+		played()
+		s.wantWithin(20*time.Second, ads)
+	})
+}
+
 // What is to be fetched is more than the memory holds, and more than announces have credit for.
 func TestASuccessorCatchesUpWithALongAbsence(t *testing.T) {
 	withBusySource(t, 5400, 160, false, func(s *busySource, ads []cid.Cid) {

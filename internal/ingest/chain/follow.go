@@ -186,7 +186,10 @@ func New(cfg Config) *Follower {
 	case cfg.Ledger.Scope != ledger.Scope{}:
 		f.early = ahead.New(cfg.Shortcuts, nil, cfg.AheadMemory)
 	default:
-		f.early = ahead.New(cfg.Shortcuts, func(ctx context.Context, bookmark string) ([]cid.Cid, string, error) {
+		f.early = ahead.New(cfg.Shortcuts, func(ctx context.Context, bookmark string, sampled []cid.Cid) ([]cid.Cid, string, error) {
+			if len(sampled) > 0 { // Nothing waits for these, or misses them if they are lost.
+				cfg.Ledger.Send(cfg.Runtime.Now(), &ledger.Sampled{Publisher: cfg.Publisher, Heads: sampled})
+			}
 			return cfg.Ledger.Announces(ctx, cfg.Publisher, bookmark)
 		}, cfg.AheadMemory)
 	}
