@@ -3,14 +3,18 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
+	"github.com/hushdex/hushdex/internal/tools/local/s3test"
 )
 
 // aroundACopy gives the cluster additions, removals and orders, both before a copy of the
@@ -132,4 +136,49 @@ func TestADamagedCopyOfTheEntriesIsFoundAndReplaced(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestCopiesAndRestoresOutlastKillsAndAFailingStore(t *testing.T) {
+	t.Parallel()
+	s3 := s3test.StartSeaweedFS(t)
+	c := &archivedCluster{t: t, url: s3.URL("cluster"), env: s3.Environment()}
+	c.start(local.Options{Nodes: 3, Format: index.IPNI, Archive: c.url})
+	nodes, expectFirst := c.Role(auth.Node), c.publish("first")
+	c.order(0, "the entries of", "archive", "verify")
+	leader := c.leader()
+	s3.Play(s3test.Slow(300 * time.Millisecond))
+	snapshot := exec.CommandContext(t.Context(), localtest.Binary(t), "archive", "snapshot", "--dir", c.Dir)
+	snapshot.Stderr = t.Output()
+	check(snapshot.Start())
+	awaitStatus(t, c.Cluster, 0, "a new one is at")
+	leader.Kill()
+	nodes[0].Kill()
+	startAll(t, leader, nodes[0])
+	if err := snapshot.Wait(); err != nil {
+		t.Fatal("archive snapshot: ", err)
+	}
+	s3.Play(nil)
+
+	expect := c.aroundACopy()
+	destroy(c.Processes...)
+	c.restore(0, "Restored the catalog")
+	s3.Play(s3test.Away)
+	for _, p := range c.Processes {
+		check(p.Start())
+	}
+	awaitStatus(t, c.Cluster, 1, "the archive cannot be written")
+	s3.Play(s3test.Full) // A refill only reads.
+	localtest.Eventually(t, func() error {
+		if !slices.ContainsFunc(nodes, func(p *local.Process) bool { return strings.Contains(p.LogTail(), "refilled from the archive") }) {
+			return fmt.Errorf("no refill has begun: %s", nodes[0].LogTail())
+		}
+		return nil
+	})
+	for _, node := range nodes {
+		node.Kill()
+	}
+	s3.Play(nil)
+	startAll(t, c.Processes...)
+	expect()
+	expectFirst()
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/node/replica/archival"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
 	"github.com/hushdex/hushdex/internal/platform/process"
@@ -110,17 +109,6 @@ func withArchive(cmd *cobra.Command, url, credentials string, run func(admin.Arc
 	return run(admin.ArchiveRestore{
 		Archive: archive.New(store), Credentials: keys, OrdersFile: process.AdminFlags{Credentials: credentials}.OrdersFile(), Out: cmd.ErrOrStderr(),
 	})
-}
-
-// nodeArchive returns how a node that was started with a URL, or with none, reaches archives.
-func nodeArchive(ctx context.Context, stores *objects.Pool, own string) archival.Location {
-	return archival.Location{Context: ctx, Open: func(url string) (archive.Archive, error) {
-		if url = cmp.Or(url, own); url == "" {
-			return archive.Archive{}, archival.ErrNoArchive
-		}
-		store, err := stores.Open(ctx, url)
-		return archive.New(store), err
-	}}
 }
 
 func snapshotArchiveCommand() *cobra.Command {
@@ -238,14 +226,11 @@ func restoreFromArchive(cmd *cobra.Command, f restoreFlags) error {
 		return errors.New("an archive has the keys and the policy, so --keep and --accept-rollback go only with --reindex")
 	}
 	return withArchive(cmd, f.archive, f.credentials, func(restore admin.ArchiveRestore) (err error) {
-		restore.Reindex, restore.AcceptRollback = f.reindex, f.rollback
+		restore.Reindex, restore.AcceptRollback, restore.NodesStopped = f.reindex, f.rollback, f.nodesStopped
 		if len(f.keep) > 0 {
 			if restore.Keep, err = admin.ReadNewestOrders(f.keep); err != nil {
 				return err
 			}
-		}
-		if !f.nodesStopped {
-			restore.Outlast = func() error { return admin.OutlastOldNodes(cmd.Context(), cmd.ErrOrStderr())() }
 		}
 		if err := process.ClaimCatalogFolder(f.dir); err != nil {
 			return err

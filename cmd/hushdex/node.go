@@ -13,10 +13,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/front"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
+	"github.com/hushdex/hushdex/internal/node/replica/archival"
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/node/store/filestore"
 	"github.com/hushdex/hushdex/internal/ohttp"
@@ -124,11 +126,18 @@ func (f *nodeFlags) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var stores objects.Pool
-	defer stores.Close()
+	location := archival.Location{Context: p.Loop.Context()}
+	if f.archiveURL != "" {
+		store, err := objects.Open(ctx, f.archiveURL)
+		if err != nil {
+			return fmt.Errorf("--archive: %w", err)
+		}
+		defer store.Close()
+		location.Archive = new(archive.New(store))
+	}
 	shards, err := replica.Open(p.Loop, replica.Config{
 		Node: index.Node{Name: p.Name, Zone: f.zone, Mesh: string(p.Mesh), URL: p.URL}, Footing: footing,
-		Archive: nodeArchive(p.Loop.Context(), &stores, f.archiveURL),
+		Archive: location,
 		Front:   f.isFront, Catalog: p.Catalog, FS: diskio.Disk, Dir: p.Dir, OpenStore: filestore.Options{CacheBytes: int64(cache) << 20}.Open, Log: p.Log, Metrics: p.Metrics,
 	})
 	if err != nil {

@@ -102,7 +102,7 @@ func (f *fixture) finishIndexCopy(folder Folder, pieces []*Piece) (Copy, error) 
 			return Copy{}, err
 		}
 	}
-	return f.FinishIndex(f.ctx, folder, f.writer.Tail())
+	return f.FinishIndex(f.ctx, folder, pieces, f.writer.Tail())
 }
 
 var halves = []index.Span{{First: 0, Last: 0x7fff}, {First: 0x8000, Last: 0xffff}}
@@ -224,7 +224,7 @@ func TestALogThatEndsBeforeACopyIsDamage(t *testing.T) {
 
 // step returns an entry with plaintext around the run that it adds.
 func step(at index.Position, run []byte) *Entry {
-	c := Change{index.Change{Position: at, Runs: []index.Run{{Generation: 1, Data: run}}}, 2, 3}
+	c := Change{index.Change{Position: at, Runs: []index.Run{{Generation: 1, Data: run}}}, 2, 3, 0}
 	return &Entry{Term: 1, Data: slices.Concat([]byte(plaintext), run, []byte(plaintext)), Change: c.Message()}
 }
 

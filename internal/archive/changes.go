@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"sort"
 
 	"github.com/hushdex/hushdex/internal/archive/archivepb"
 	"github.com/hushdex/hushdex/internal/index"
@@ -23,6 +24,17 @@ func (a Archive) Describe(folder Folder, tail Segment, through index.Position) *
 		Access: a.NodeAccess(), Attachment: tail.Attachment, Folder: string(folder),
 		LastSegment: tail.Number, LastChecksum: tail.sum, Through: min(uint64(through), tail.Through()),
 	}
+}
+
+// CheckHistory returns Damage unless the catalog's own log has a change, which must not be past contents.Through.
+// The chain of checksums shows that only at its end.
+func CheckHistory(contents *Contents, c Change) error {
+	epochs := contents.Epochs
+	i := sort.Search(len(epochs), func(i int) bool { return epochs[i].Last >= uint64(c.Position) })
+	if i == len(epochs) || epochs[i].Id != 0 && epochs[i].Id != uint64(c.Epoch) {
+		return damage(segmentName(c.segment), "is from another history of this cluster")
+	}
+	return nil
 }
 
 // OpenCopy returns the copy that some Contents name.

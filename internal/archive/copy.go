@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,18 +73,13 @@ type Folder string
 
 // FirstSegment returns 0 for a name that is no copy's.
 func (f Folder) FirstSegment() uint64 {
-	digits, _, _ := strings.Cut(f.begun(), "-")
+	_, name, _ := strings.Cut(string(f), "/")
+	digits, _, _ := strings.Cut(name, "-")
 	number, err := strconv.ParseUint(digits, 10, 64)
 	if err != nil || !strings.HasSuffix(string(f), "/") {
 		return 0
 	}
 	return number
-}
-
-// begun orders copies of either kind.
-func (f Folder) begun() string {
-	_, rest, _ := strings.Cut(string(f), "/")
-	return rest
 }
 
 func (f Folder) manifestName() string { return string(f) + "manifest" }
@@ -114,8 +110,11 @@ func (c Copy) ReadFrom() index.Position {
 	return index.Position(c.Pieces[0].FirstRead)
 }
 
-// PieceWith returns the piece that has a slot, of a copy of the index that is not Empty.
+// PieceWith returns the piece that has a slot, of a copy of the index.
 func (c Copy) PieceWith(slot index.Slot) *Piece {
+	if c.Empty() {
+		return &Piece{Kind: archivepb.Piece_KIND_ENTRIES, LastSlot: uint32(index.Everything.Last)}
+	}
 	entries := c.Pieces[1:]
 	return entries[sort.Search(len(entries), func(i int) bool { return SlotsOf(entries[i]).Last >= slot })]
 }
@@ -157,14 +156,13 @@ func (a Archive) FinishTable(ctx context.Context, folder Folder, table *Piece, t
 }
 
 // FinishIndex does the same for the accepted pieces of an index, which their nodes have read back.
-func (a Archive) FinishIndex(ctx context.Context, folder Folder, tail Segment) (Copy, error) {
+func (a Archive) FinishIndex(ctx context.Context, folder Folder, pieces []*Piece, tail Segment) (Copy, error) {
 	if c, err := a.readManifest(ctx, folder); !isMissing(err) { // The reply to its write may have been lost.
 		return c, err
 	}
-	pieces, err := a.Accepted(ctx, folder)
-	if err != nil {
-		return Copy{}, err
-	}
+	pieces = slices.SortedFunc(slices.Values(pieces), func(a, b *Piece) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.FirstSlot, b.FirstSlot))
+	})
 	return a.finishCopy(ctx, folder, pieces, tail)
 }
 
@@ -191,7 +189,7 @@ func (c Copy) checkCoverage() error {
 	}
 	next := 0
 	for _, piece := range c.Pieces[1:] {
-		if piece.Kind != archivepb.Piece_KIND_ENTRIES || int(piece.FirstSlot) != next || piece.LastSlot < piece.FirstSlot {
+		if piece.Kind != archivepb.Piece_KIND_ENTRIES || int(piece.FirstSlot) != next || piece.LastSlot < piece.FirstSlot || piece.FirstRead < c.Pieces[0].NeedsThrough {
 			return damage(c.Folder.manifestName(), "does not go on with the entries of slot %d", next)
 		}
 		next = int(piece.LastSlot) + 1

@@ -21,6 +21,8 @@ type Change struct {
 	Epoch replication.Epoch
 	// Digest is that of the outcomes through this one.
 	Digest replication.Digest
+	// segment is the number of the one that it was read from.
+	segment uint64
 }
 
 // Message returns c for Entry.Change.
@@ -45,7 +47,7 @@ func (s Segment) Changes() (changes []Change, _ error) {
 			continue
 		}
 		at := index.Position(s.After) + 1 + index.Position(i)
-		c, r := Change{index.Change{Position: at}, replication.Epoch(m.Epoch), replication.Digest(m.Digest)}, codec.NewReader(m.Outcome)
+		c, r := Change{index.Change{Position: at}, replication.Epoch(m.Epoch), replication.Digest(m.Digest), s.Number}, codec.NewReader(m.Outcome)
 		if len(m.Outcome) > 0 {
 			c.Change = index.ReadChange(r)
 		}

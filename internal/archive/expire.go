@@ -33,7 +33,7 @@ func (a Archive) Expire(ctx context.Context, attachment uint64, history time.Dur
 	}
 	tables, err := a.expireCopies(ctx, TableCopy, attachment, keptTables, func(whole []Copy) (kept []Copy) {
 		for _, folder := range indexes {
-			if i := slices.IndexFunc(whole, func(c Copy) bool { return c.Folder.begun() <= folder.begun() }); i >= 0 && history > 0 {
+			if i := slices.IndexFunc(whole, func(c Copy) bool { return c.LastSegment <= folder.FirstSegment() }); i >= 0 && history > 0 {
 				kept = append(kept, whole[i])
 			}
 		}

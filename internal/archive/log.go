@@ -42,7 +42,8 @@ func (s Segment) TakesOver() bool { return s.GetKind() == archivepb.Segment_KIND
 // NextIsMissing returns the Damage for a log that ends here, and is known to have gone on.
 func (s Segment) NextIsMissing() error { return damage(segmentName(s.Number+1), missing) }
 
-func (s Segment) starts() bool { return s.GetKind() == archivepb.Segment_KIND_START }
+// Starts reports whether the segment begins an attachment.
+func (s Segment) Starts() bool { return s.GetKind() == archivepb.Segment_KIND_START }
 
 // segmentName keeps every folder to one page of a listing, so that three requests find the newest of a billion.
 func segmentName(number uint64) string {
@@ -135,7 +136,7 @@ func (s Segment) follows(previous Segment) error {
 	switch {
 	case !bytes.Equal(s.Previous, previous.sum):
 		return damage(s.Name(), "does not follow %s: one of them is from another history of this cluster", previous.Name())
-	case s.starts() || previous.Detached() || s.Attachment != previous.Attachment:
+	case s.Starts() || previous.Detached() || s.Attachment != previous.Attachment:
 		return damage(s.Name(), "follows a time when the archive was detached")
 	case s.After != previous.Through():
 		return damage(s.Name(), "goes on after position %d, but %s ends at %d", s.After, previous.Name(), previous.Through())
@@ -164,17 +165,36 @@ func (a Archive) Segments(ctx context.Context, first, last uint64) iter.Seq2[Seg
 	}
 }
 
-// locate returns the newest segment from which the log has all that follows a position. That is seldom far from the tail.
+// locate returns the newest segment from which the log has all that follows a position.
 func (a Archive) locate(ctx context.Context, tail Segment, position uint64) (uint64, error) {
-	s := tail
-	for s.After > position {
-		if s.starts() {
-			return 0, fmt.Errorf("the archived log starts after position %d, and not yet at %d", s.After, position)
-		}
-		var err error
-		if s, err = a.segment(ctx, s.Number-1); err != nil {
-			return 0, err
+	s, err := a.newestWhere(ctx, tail, func(s Segment) bool { return s.After <= position })
+	return s.Number, err
+}
+
+// errBeforeLog reports that a segment would have to be older than its attachment.
+var errBeforeLog = errors.New("the archived log does not go back that far")
+
+// newestWhere returns the newest segment of tail's attachment that is old enough. That is seldom far from the tail,
+// so it goes back in steps that double, and then halves them.
+func (a Archive) newestWhere(ctx context.Context, tail Segment, oldEnough func(Segment) bool) (Segment, error) {
+	if oldEnough(tail) {
+		return tail, nil
+	}
+	found, failure := Segment{}, errBeforeLog
+	for older, newer, step := uint64(0), tail.Number, uint64(1); newer-older > 1; step = min(2*step, tail.Number) {
+		number := newer - min(step, (newer-older)/2)
+		switch s, err := a.segment(ctx, number); {
+		case IsDamage(err): // It may have expired.
+			older, found, failure = number, Segment{}, err
+		case err != nil:
+			return Segment{}, err
+		case s.Attachment != tail.Attachment:
+			older, found, failure = number, Segment{}, errBeforeLog
+		case oldEnough(s):
+			older, found, failure = number, s, nil
+		default:
+			newer = number
 		}
 	}
-	return s.Number, nil
+	return found, failure
 }

@@ -3,7 +3,11 @@ package archive
 import (
 	"context"
 	"errors"
+	"slices"
 	"sort"
+
+	"github.com/hushdex/hushdex/internal/archive/archivepb"
+	"github.com/hushdex/hushdex/internal/index"
 )
 
 // Verified describes a copy and a log that were read whole, and found sound.
@@ -35,6 +39,23 @@ func (a Archive) Verify(ctx context.Context, kind CopyKind, tail Segment) (Verif
 			return v, err
 		}
 	}
+}
+
+// VerifyRefill reads all that a node would to get some slots back. A node's key is enough for that.
+func (a Archive) VerifyRefill(ctx context.Context, c Copy, contents *Contents, slots index.Spans) error {
+	pieces := slices.DeleteFunc(slices.Clone(c.Pieces), func(piece *Piece) bool {
+		return piece.Kind == archivepb.Piece_KIND_ENTRIES && len(slots.Within(index.Spans{SlotsOf(piece)})) == 0
+	})
+	if _, err := a.verifyPieces(ctx, c.Folder, pieces); err != nil {
+		return err
+	}
+	log, err := a.ReadChanges(ctx, c, contents, c.ReadFrom())
+	for more := err == nil; more; {
+		var changes []Change
+		changes, err = log.Next(ctx, contents)
+		more = err == nil && len(changes) > 0
+	}
+	return err
 }
 
 // Expired reports whether an error in reading a copy or its log comes from their expiry meanwhile, and is no damage.

@@ -52,7 +52,7 @@ func (a Archive) Resume(ctx context.Context, at Attachment) (*Writer, error) {
 		return nil, errOtherWriter
 	case tail.Attachment != at.ID:
 		return nil, ErrNotStarted
-	case !tail.starts():
+	case !tail.Starts():
 		err = a.require(ctx, tail.Number-1) // or the tail is one that append did not count
 	}
 	return &Writer{a, tail}, err
@@ -130,7 +130,7 @@ func (w *Writer) next(kind archivepb.Segment_Kind) *archivepb.Segment {
 
 func (w *Writer) append(ctx context.Context, next *archivepb.Segment) error {
 	s := Segment{Segment: next, Number: w.tail.Number + 1, Cluster: w.archive.cluster}
-	if w.tail.Detached() && !s.starts() {
+	if w.tail.Detached() && !s.Starts() {
 		return errors.New("the archive is marked as detached")
 	}
 	s.Previous, s.LogBytes, s.UnixMillis = w.tail.sum, w.tail.GetLogBytes(), w.archive.Now().UnixMilli()

@@ -11,17 +11,23 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
+// maxReplayedRuns bounds the entries that a Replay holds in memory. The log that is kept for a degraded group may be far larger.
+const maxReplayedRuns = 32 << 20
+
 // A Replay brings a restored table up to date from an archived log, as a member would.
 type Replay struct {
 	Ledger control.Ledger
-	// unpublished are the steps that no publication has followed yet, or that are kept for degraded groups, oldest first. Admission bounds them.
+	// unpublished are the steps that no publication has followed yet, or that are kept for degraded groups, oldest first.
 	unpublished []replayedStep
-	degraded    logstate.Degraded
+	// held is their size.
+	held     int
+	degraded logstate.Degraded
 }
 
 type replayedStep struct {
 	at   index.Position
 	runs []index.Run
+	size int
 }
 
 // Take takes the next entries. The first may be in the table already, for the sake of steps that were unpublished when it was copied.
@@ -30,9 +36,11 @@ func (r *Replay) Take(draft raftlog.Draft, entries []raftlog.Entry) error {
 		record, err := decodeRecord(e.Data)
 		switch record := record.(type) {
 		case logstate.Step:
-			r.unpublished = append(r.unpublished, replayedStep{index.Position(e.Index), record.Runs})
+			r.unpublished = append(r.unpublished, replayedStep{index.Position(e.Index), record.Runs, len(e.Data)})
+			r.held += len(e.Data)
 		case logstate.Publication:
 			for len(r.unpublished) > 0 && r.unpublished[0].at <= r.degraded.Replicated(record.Published) {
+				r.held -= r.unpublished[0].size
 				r.unpublished[0], r.unpublished = replayedStep{}, r.unpublished[1:]
 			}
 		case logstate.Degraded:
@@ -44,7 +52,12 @@ func (r *Replay) Take(draft raftlog.Draft, entries []raftlog.Entry) error {
 			return fmt.Errorf("position %d: %w", e.Index, err)
 		}
 	}
-	return draft.Replay(entries, r.apply)
+	err := draft.Replay(entries, r.apply)
+	if err == nil && r.held > maxReplayedRuns {
+		err = draft.Edit(r.KeepUnpublished)
+		r.unpublished, r.held = nil, 0
+	}
+	return err
 }
 
 // Check returns an error if this program cannot go on from a table. It must be called before Take.

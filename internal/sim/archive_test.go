@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,7 +45,7 @@ func (c *cluster) memberArchive(env loop.Env) archiving.Location {
 }
 
 func (c *cluster) nodeArchive(env loop.Env) archival.Location {
-	return archival.Location{Context: context.Background(), Open: func(string) (archive.Archive, error) { return c.openArchive(c.bucket, env.Rand()), nil }}
+	return archival.Location{Context: context.Background(), Archive: new(c.openArchive(c.bucket, env.Rand()))}
 }
 
 // soundArchive returns the archive as a restore would find it once the store works, and the end of its log.
@@ -133,7 +135,7 @@ func (c *cluster) restoreFromArchive(alsoLost ...*world.Process) {
 	c.w.Run(11 * time.Second) // for messages that were held up
 	var err error
 	restorer := c.w.Add("restorer", auth.Admin, func(env loop.Env, fs vfs.FS, _ *slog.Logger) (world.Program, error) {
-		restore := admin.ArchiveRestore{Archive: c.openArchive(c.bucket, env.Rand()), Credentials: []*archive.Key{archiveCredential}, Out: io.Discard}
+		restore := admin.ArchiveRestore{Archive: c.openArchive(c.bucket, env.Rand()), Credentials: []*archive.Key{archiveCredential}, NodesStopped: true, Out: io.Discard}
 		_, err = restore.Run(context.Background(), fs, "catalog")
 		return nil, errors.Join(err, context.Canceled)
 	})
@@ -151,6 +153,141 @@ func TestTheCatalogOrEverythingIsRestoredFromTheArchiveAmidFaults(t *testing.T) 
 		c.weather(w.Upto(15 * time.Second))
 		c.restoreFromArchive(world.Pick(w, [][]*world.Process{nil, c.nodes, c.servers()})...)
 		c.weather(w.Upto(8 * time.Second))
+		c.awaitRecovery()
+	})
+}
+
+// stillArchived returns a cluster with an archive, and no operator of its own.
+func stillArchived(t *testing.T, w *world.World, nodes int) *cluster {
+	s := randomShape(w)
+	c := newCluster(t, w, shape{Format: s.Format, Members: 3, Nodes: nodes, Retention: 16 << 10, Pace: 300 * time.Millisecond, Archived: true, History: 1000 * 24 * time.Hour})
+	c.await("the first answer", func() bool { return c.status.Map != nil && c.tally.atOnce > 0 })
+	return c
+}
+
+// snapshot waits for a copy of the entries that began after this moment.
+func (c *cluster) snapshot() {
+	for range 2 {
+		last := c.status.Archive.IndexCopied
+		c.orders = append(c.orders, control.Order{SnapshotArchive: new(uint64)})
+		c.await("a copy", func() bool { return c.status.Archive.IndexCopied.After(last) })
+	}
+}
+
+func TestAnAddedGroupIsRefilledFromTheLogAlone(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := stillArchived(t, w, 3)
+		c.bucket.refused = string(archive.IndexCopy)
+		maps.DeleteFunc(c.bucket.objects, func(name string, _ []byte) bool { return strings.HasPrefix(name, c.bucket.refused) })
+		c.startSpares()
+		w.Run(5 * time.Second)
+		c.give(control.Order{AddGroups: 1})
+		c.await("the move, and a look at the archive", func() bool { return !c.status.Moving && c.status.Archive.IndexCopied.IsZero() })
+		c.keepCheckingArchive()
+		wipe(c.groupNodes(1)...)
+		start(c.groupNodes(1)...)
+		c.awaitRecovery()
+	})
+}
+
+func TestNodesGiveUpTheirSlotsOnlyForASoundCopy(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := stillArchived(t, w, 3)
+		c.outrunRetention()
+		w.Run(70 * time.Second) // for a flush
+		var images []world.Image
+		for _, p := range c.nodes {
+			images = append(images, p.Disk.Image())
+		}
+		c.outrunRetention()
+		c.snapshot()
+		crash(c.nodes...)
+		sound := maps.Clone(c.bucket.objects)
+		maps.DeleteFunc(sound, func(name string, _ []byte) bool { return !strings.Contains(name, "/slots-") })
+		for name, data := range sound {
+			c.bucket.objects[name] = data[:len(data)-1]
+		}
+		for i, p := range c.nodes {
+			p.Disk.Restore(images[i])
+			p.Start()
+		}
+		w.Run(30 * time.Second)
+		for _, p := range c.nodes {
+			if s := c.nodeStatus(p); s.Entries == 0 || !strings.Contains(s.Trouble, "is cut short") {
+				t.Fatalf("%+v", s)
+			}
+		}
+		maps.Copy(c.bucket.objects, sound)
+		c.awaitRecovery()
+	})
+}
+
+// fork replaces the archived log with one whose newer half was written by another leader.
+func (c *cluster) fork() (sound map[string][]byte) {
+	ctx, other := context.Background(), &bucket{objects: maps.Clone(c.bucket.objects)}
+	a, tail, err := c.soundArchive()
+	newest, copyErr := a.NewestCopy(ctx, archive.IndexCopy, tail.Attachment)
+	var segments []archive.Segment
+	sound = map[string][]byte{}
+	for s, readErr := range a.Segments(ctx, (newest.LastSegment+tail.Number)/2, tail.Number) {
+		segments, sound[s.Name()], err = append(segments, s), other.objects[s.Name()], errors.Join(err, readErr)
+		delete(other.objects, s.Name())
+	}
+	forked, unlockErr := c.openArchive(other, c.w.Rand).Unlock(ctx, archiveCredential)
+	w, resumeErr := forked.Resume(ctx, archive.Attachment{ID: tail.Attachment, Writer: tail.Writer})
+	for _, s := range segments {
+		for _, e := range s.Entries {
+			if e.Change != nil {
+				e.Change.Epoch += 2
+			}
+		}
+		err = errors.Join(err, w.Append(ctx, s.Entries))
+	}
+	if err := errors.Join(err, copyErr, unlockErr, resumeErr); err != nil {
+		c.Fatal(err)
+	}
+	maps.Copy(c.bucket.objects, other.objects)
+	return sound
+}
+
+func TestARefillTakesNothingFromAForkedLog(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := stillArchived(t, w, 6)
+		c.snapshot()
+		lost, others := c.groupNodes(0), c.groupNodes(1)
+		c.bucket.refused = string(archive.IndexCopy)
+		w.Run(3 * time.Minute) // for more segments than a node reads at once
+		wipe(lost...)
+		sound := c.fork()
+		start(lost...)
+		w.Run(20 * time.Second)
+		if s := c.nodeStatus(lost[0]); s.Foreign || !strings.Contains(s.Trouble, "another history") || !c.nodeStatus(others[0]).Leased {
+			t.Fatalf("%+v\n%s", s, c.status.Stalled)
+		}
+		maps.Copy(c.bucket.objects, sound)
+		c.awaitRecovery()
+	})
+}
+
+func TestGroupsAreLostWhileShardsMove(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := stillArchived(t, w, 6)
+		c.keepCheckingArchive()
+		c.repeat(w.Millis(3000, 60000), func() { c.orders = append(c.orders, control.Order{SnapshotArchive: new(uint64)}) })
+		c.startSpares()
+		w.Run(5 * time.Second)
+		for _, order := range []control.Order{{AddGroups: 1}, {DrainGroup: 1}} {
+			c.give(order)
+			w.Run(w.Upto(4 * time.Second))
+			lost := c.groupNodes(w.Rand.IntN(len(c.status.Map.Groups)))
+			if w.Chance(0.5) {
+				c.restoreFromArchive(world.Pick(w, [][]*world.Process{nil, lost, c.nodes})...)
+			} else {
+				wipe(lost...)
+				start(lost...)
+			}
+			c.await("the move", func() bool { return !c.status.Moving && c.allReady() })
+		}
 		c.awaitRecovery()
 	})
 }

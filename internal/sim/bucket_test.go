@@ -16,6 +16,8 @@ type bucket struct {
 	w       *world.World
 	objects map[string][]byte
 	fault   bucketFault
+	// refused, unless it is empty, is a folder that cannot be written.
+	refused string
 }
 
 type bucketFault int
@@ -32,7 +34,7 @@ var errBucket = errors.New("the simulated store fails")
 
 func (b *bucket) Create(_ context.Context, name string, data []byte) error {
 	switch _, exists := b.objects[name]; {
-	case b.fault == bucketAway || b.fault == bucketFull:
+	case b.fault == bucketAway || b.fault == bucketFull, b.refused != "" && strings.HasPrefix(name, b.refused):
 		return errBucket
 	case exists:
 		return objects.ErrExists

@@ -982,11 +982,9 @@ func (*Message_RefillOffer) isMessage_Body() {}
 
 // Access lets a node use the sealed part of an archive.
 type Access struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Key     []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// Url is empty for the archive that the node was started with.
-	Url           string `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,13 +1031,6 @@ func (x *Access) GetKey() []byte {
 		return x.Key
 	}
 	return nil
-}
-
-func (x *Access) GetUrl() string {
-	if x != nil {
-		return x.Url
-	}
-	return ""
 }
 
 // Task asks a node to write one piece of a copy. The leader repeats it until it has ended.
@@ -1308,7 +1299,9 @@ type Contents struct {
 	LastSegment  uint64 `protobuf:"varint,4,opt,name=last_segment,json=lastSegment,proto3" json:"last_segment,omitempty"`
 	LastChecksum []byte `protobuf:"bytes,5,opt,name=last_checksum,json=lastChecksum,proto3" json:"last_checksum,omitempty"`
 	// Through is the last position that counts.
-	Through       uint64 `protobuf:"varint,6,opt,name=through,proto3" json:"through,omitempty"`
+	Through uint64 `protobuf:"varint,6,opt,name=through,proto3" json:"through,omitempty"`
+	// Epochs says which leaders wrote the changes from the copy up to there, oldest first.
+	Epochs        []*Epoch `protobuf:"bytes,7,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1385,6 +1378,66 @@ func (x *Contents) GetThrough() uint64 {
 	return 0
 }
 
+func (x *Contents) GetEpochs() []*Epoch {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+// Epoch is a leader's, and the position of its last change. Its ID is 0 if an earlier release has forgotten it.
+type Epoch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Epoch) Reset() {
+	*x = Epoch{}
+	mi := &file_archive_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Epoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Epoch) ProtoMessage() {}
+
+func (x *Epoch) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
+func (*Epoch) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Epoch) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Epoch) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type Pages_Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Request and Reply are as one node sends them to another for repair, without IDs.
@@ -1396,7 +1449,7 @@ type Pages_Page struct {
 
 func (x *Pages_Page) Reset() {
 	*x = Pages_Page{}
-	mi := &file_archive_proto_msgTypes[15]
+	mi := &file_archive_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1461,7 @@ func (x *Pages_Page) String() string {
 func (*Pages_Page) ProtoMessage() {}
 
 func (x *Pages_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[15]
+	mi := &file_archive_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,11 +1582,10 @@ const file_archive_proto_rawDesc = "" +
 	"taskReport\x12G\n" +
 	"\x0erefill_request\x18\x03 \x01(\v2\x1e.hushdex.archive.RefillRequestH\x00R\rrefillRequest\x12A\n" +
 	"\frefill_offer\x18\x04 \x01(\v2\x1c.hushdex.archive.RefillOfferH\x00R\vrefillOfferB\x06\n" +
-	"\x04body\"F\n" +
+	"\x04body\"4\n" +
 	"\x06Access\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
-	"\x03url\x18\x03 \x01(\tR\x03url\"\x98\x01\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\x98\x01\n" +
 	"\x04Task\x12/\n" +
 	"\x06access\x18\x01 \x01(\v2\x17.hushdex.archive.AccessR\x06access\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12,\n" +
@@ -1555,7 +1607,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x04Need\x12\r\n" +
 	"\tNEED_NONE\x10\x00\x12\x0f\n" +
 	"\vNEED_LIKELY\x10\x01\x12\x10\n" +
-	"\fNEED_CERTAIN\x10\x02\"\xd5\x01\n" +
+	"\fNEED_CERTAIN\x10\x02\"\x85\x02\n" +
 	"\bContents\x12/\n" +
 	"\x06access\x18\x01 \x01(\v2\x17.hushdex.archive.AccessR\x06access\x12\x1e\n" +
 	"\n" +
@@ -1564,7 +1616,11 @@ const file_archive_proto_rawDesc = "" +
 	"\x06folder\x18\x03 \x01(\tR\x06folder\x12!\n" +
 	"\flast_segment\x18\x04 \x01(\x04R\vlastSegment\x12#\n" +
 	"\rlast_checksum\x18\x05 \x01(\fR\flastChecksum\x12\x18\n" +
-	"\athrough\x18\x06 \x01(\x04R\athroughB7Z5github.com/hushdex/hushdex/internal/archive/archivepbb\x06proto3"
+	"\athrough\x18\x06 \x01(\x04R\athrough\x12.\n" +
+	"\x06epochs\x18\a \x03(\v2\x16.hushdex.archive.EpochR\x06epochs\"+\n" +
+	"\x05Epoch\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04lastB7Z5github.com/hushdex/hushdex/internal/archive/archivepbb\x06proto3"
 
 var (
 	file_archive_proto_rawDescOnce sync.Once
@@ -1579,7 +1635,7 @@ func file_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_archive_proto_goTypes = []any{
 	(Segment_Kind)(0),     // 0: hushdex.archive.Segment.Kind
 	(Piece_Kind)(0),       // 1: hushdex.archive.Piece.Kind
@@ -1599,7 +1655,8 @@ var file_archive_proto_goTypes = []any{
 	(*RefillRequest)(nil), // 15: hushdex.archive.RefillRequest
 	(*RefillOffer)(nil),   // 16: hushdex.archive.RefillOffer
 	(*Contents)(nil),      // 17: hushdex.archive.Contents
-	(*Pages_Page)(nil),    // 18: hushdex.archive.Pages.Page
+	(*Epoch)(nil),         // 18: hushdex.archive.Epoch
+	(*Pages_Page)(nil),    // 19: hushdex.archive.Pages.Page
 }
 var file_archive_proto_depIdxs = []int32{
 	0,  // 0: hushdex.archive.Segment.kind:type_name -> hushdex.archive.Segment.Kind
@@ -1607,7 +1664,7 @@ var file_archive_proto_depIdxs = []int32{
 	6,  // 2: hushdex.archive.Entry.change:type_name -> hushdex.archive.Change
 	8,  // 3: hushdex.archive.Manifest.pieces:type_name -> hushdex.archive.Piece
 	1,  // 4: hushdex.archive.Piece.kind:type_name -> hushdex.archive.Piece.Kind
-	18, // 5: hushdex.archive.Pages.pages:type_name -> hushdex.archive.Pages.Page
+	19, // 5: hushdex.archive.Pages.pages:type_name -> hushdex.archive.Pages.Page
 	13, // 6: hushdex.archive.Message.task:type_name -> hushdex.archive.Task
 	14, // 7: hushdex.archive.Message.task_report:type_name -> hushdex.archive.TaskReport
 	15, // 8: hushdex.archive.Message.refill_request:type_name -> hushdex.archive.RefillRequest
@@ -1618,11 +1675,12 @@ var file_archive_proto_depIdxs = []int32{
 	2,  // 13: hushdex.archive.RefillOffer.need:type_name -> hushdex.archive.RefillOffer.Need
 	17, // 14: hushdex.archive.RefillOffer.contents:type_name -> hushdex.archive.Contents
 	12, // 15: hushdex.archive.Contents.access:type_name -> hushdex.archive.Access
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 16: hushdex.archive.Contents.epochs:type_name -> hushdex.archive.Epoch
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -1642,7 +1700,7 @@ func file_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,8 @@ type Position struct {
 	Replicated uint64
 	// Base is the position before the log's first entry. Only after a restore is it past Replicated, and the table then has the entries between.
 	Base uint64
+	// Joined is the first position that the member knew to be committed under a running leader, or 0 if there is none yet.
+	Joined uint64
 }
 
 // neededAfter returns the position after which a new attachment's log begins. A restore takes the entries of later steps from there, since no node is sure to have them.

@@ -44,13 +44,13 @@ func (r *rig) verify(a *Archiver) (v archive.Verified, err error) {
 
 // A fakeCatalog has a log whose entries are their own positions, all in one term, and publishes only when told to.
 type fakeCatalog struct {
-	term               uint64
+	term, joined       uint64
 	applied, published atomic.Uint64
 }
 
 func (c *fakeCatalog) position() Position {
 	published, applied := c.published.Load(), c.applied.Load()
-	return Position{Applied: applied, Head: applied, Published: published}
+	return Position{Applied: applied, Head: applied, Published: published, Joined: c.joined}
 }
 
 func (c *fakeCatalog) Read(first, last uint64, _ int) (entries []*archive.Entry, _ error) {
@@ -100,7 +100,7 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
-	r := &rig{T: t, world: world.New(1), dir: t.TempDir(), catalog: &fakeCatalog{term: 1}}
+	r := &rig{T: t, world: world.New(1), dir: t.TempDir(), catalog: &fakeCatalog{term: 1, joined: 1}}
 	r.store = &failingStore{Store: must(objects.Open(t.Context(), "file://"+r.dir))}
 	r.Config = Config{
 		Env: r.world.Env("member"), Archive: archive.New(r.store).OfCatalog(7, [32]byte{1}), Credential: &archive.Key{2},
@@ -282,27 +282,28 @@ func TestACopyWhoseLogWasLostIsReplaced(t *testing.T) {
 	}
 }
 
-// Expected to fail: this shows a known issue, and reports when that is gone.
-func TestKnownIssueACopyOfTheMembersStallsTheRealCatalog(t *testing.T) {
+func TestACopyOfTheMembersLeavesARunningCatalogsArchiveAlone(t *testing.T) {
 	r := newRig(t)
 	live, stop := r.start()
 	r.publish(live, 3)
 
-	copied := &rig{T: t, world: r.world, Config: r.Config, catalog: &fakeCatalog{term: 1}}
+	copied := &rig{T: t, world: r.world, Config: r.Config, catalog: &fakeCatalog{term: 1, joined: 4}}
 	copied.Source = copied.catalog
-	copied.catalog.applied.Store(3)
+	copied.catalog.applied.Store(4)
 	copied.catalog.published.Store(3)
-	other, stopOther := copied.start()
-	copied.publish(other, 1)
-	stopOther()
-	r.eventually("stalled; if the bug is gone, take it off the README's known issues", func() bool {
-		return strings.Contains(fmt.Sprint(live.Progress().LogTrouble), "that this catalog lacks")
-	})
-	stop()
-
-	t.Log("a new attachment mends it")
-	r.Attachment.ID, r.AttachedAfter = 2, 3
-	live, _ = r.start()
+	other, _ := copied.start()
+	r.world.Run(20 * time.Second)
+	r.awaitTrouble(other, errStillRunning.Error())
+	if tail := must(r.Archive.Tail(t.Context())); tail.Through() != 3 || other.Progress().Tail.Number != 0 {
+		t.Fatalf("the copy has written up to position %d", tail.Through())
+	}
 	r.publish(live, 2)
+	r.awaitTrouble(other, "that this catalog lacks")
 	must(r.verify(live))
+
+	t.Log("members that all restart go on after their claim")
+	stop()
+	r.catalog.joined = r.catalog.applied.Add(1)
+	live, _ = r.start()
+	r.publish(live, 1)
 }

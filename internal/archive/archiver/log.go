@@ -22,9 +22,13 @@ const (
 	checkPeriod = time.Second
 	// A failure is tried again after firstRetry, and then after twice as long each time, up to checkPeriod.
 	firstRetry = 20 * time.Millisecond
+	// claimWait is how long a catalog that has just started gives a running one to answer its claim. That one looks every checkPeriod.
+	claimWait = 3 * checkPeriod
 	// markRetry is longer, since nothing waits for the mark, and the store may be gone for good.
 	markRetry = 5 * time.Second
 )
+
+var errStillRunning = errors.New("another catalog with the same log is writing there: if these members run on copies of its folders, stop them")
 
 type logState struct {
 	// writer is nil until the log has been opened, and after any error. While busy is set, a job may be using it.
@@ -33,6 +37,9 @@ type logState struct {
 	// unproven is set until the writer has added a segment of its own. What it has found in the archive
 	// counts only then, since an earlier leader may have died before its last write was durable.
 	unproven bool
+	// claimed is set once the writer has made a claim. It adds nothing more before appendAt.
+	claimed  bool
+	appendAt time.Duration
 	pace     *rate.Limiter
 	checkAt  time.Duration
 	retry    time.Duration
@@ -57,6 +64,9 @@ func (a *Archiver) keepLog() {
 	case l.busy || errors.Is(a.progress.LogTrouble, archive.ErrFenced):
 	case l.writer == nil:
 		a.openLog()
+	case a.mustClaim():
+		a.claim()
+	case a.cfg.Env.Now() < l.appendAt:
 	case l.unproven || len(l.flushes) > 0 || min(at.Head, at.Applied) > through || checkDue && at.Applied > through:
 		a.appendSegment()
 	case checkDue:
@@ -82,17 +92,37 @@ func (a *Archiver) workOnLog(job func(context.Context) error, succeeded func()) 
 
 func (a *Archiver) openLog() {
 	var w *archive.Writer
-	at := a.position
+	l, at := &a.log, a.position
 	a.workOnLog(func(ctx context.Context) (err error) {
 		if w, err = a.cfg.resumeOrStart(ctx, at); err != nil {
 			return err
 		}
 		return a.cfg.Archive.StoreKey(ctx, a.cfg.Credential)
 	}, func() {
-		a.log.writer, a.log.unproven = w, true
+		l.writer, l.unproven, l.claimed = w, true, false
 		if w.Tail().Number < a.progress.Tail.Number { // The store has lost segments, and the newest copy may need them.
 			a.table.wanted = true
 		}
+	})
+}
+
+// mustClaim reports whether another catalog with the same log may be running. This one knows better once it
+// has written, or if the log ends where it begins, in a restore, or with an entry that was made while this member ran.
+func (a *Archiver) mustClaim() bool {
+	tail, joined := a.log.writer.Tail(), a.position.Joined
+	return !a.log.claimed && a.progress.Tail.Number == 0 && !tail.Starts() && !tail.TakesOver() && (joined == 0 || joined > tail.Through())
+}
+
+// claim keeps members that were started on copies of a running catalog's folders from forking its archive. It writes an empty
+// segment, and waits. A running catalog answers with the next one, so the copy finds that name taken, and can only claim again.
+func (a *Archiver) claim() {
+	l, w := &a.log, a.log.writer
+	if errors.Is(a.progress.LogTrouble, archive.ErrOvertaken) && l.appendAt != 0 {
+		a.progress.LogTrouble = errStillRunning
+	}
+	a.workOnLog(func(ctx context.Context) error { return w.Append(ctx, nil) }, func() {
+		l.claimed, l.appendAt = true, a.cfg.Env.Now()+claimWait
+		a.cfg.Env.After(claimWait, a.drive)
 	})
 }
 

@@ -35,6 +35,8 @@ type draft struct {
 	needsAfter uint64
 	atLeast    index.Position
 
+	// pieces are those that count. The archive may list others too, whose notes seemed to fail.
+	pieces     []*archive.Piece
 	hasRecords bool
 	slots      index.Spans
 	tasks      []*task
@@ -63,7 +65,7 @@ func (d *draft) untouched() bool { return !d.hasRecords && len(d.tasks) == 0 }
 
 // add takes an accepted piece.
 func (d *draft) add(piece *archive.Piece) {
-	d.failure, d.progressAt = nil, d.log.Now()
+	d.pieces, d.failure, d.progressAt = append(d.pieces, piece), nil, d.log.Now()
 	if piece.Kind == archivepb.Piece_KIND_RECORDS {
 		d.hasRecords, d.atLeast = true, index.Position(piece.NeedsThrough)
 	} else {

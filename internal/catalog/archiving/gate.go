@@ -134,7 +134,7 @@ func (g *Gate) archived() index.Position {
 func (g *Gate) drive() {
 	at := archiver.Position{
 		Applied: uint64(g.log.Applied), Head: uint64(g.awaited), Published: uint64(g.log.Published), Replicated: uint64(g.log.Replicated()),
-		Base: g.cfg.Log.First() - 1,
+		Base: g.cfg.Log.First() - 1, Joined: g.cfg.Log.JoinedAt(),
 	}
 	want := g.member.Attachment
 	if g.run != nil && g.run.of != want {

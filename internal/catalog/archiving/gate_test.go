@@ -50,6 +50,7 @@ type rig struct {
 
 type rigLog struct{ applied *atomic.Uint64 }
 
+func (rigLog) JoinedAt() uint64              { return 1 }
 func (rigLog) First() uint64                 { return 1 }
 func (rigLog) TermAt(uint64) (uint64, error) { return 0, nil }
 

@@ -168,9 +168,9 @@ func (c *indexCopier) contradicts(piece *archive.Piece) bool {
 func (c *indexCopier) finish(tail archive.Segment) {
 	var whole archive.Copy
 	var damage error
-	folder, useless := c.draft.folder, c.useless
+	folder, pieces, useless := c.draft.folder, c.draft.pieces, c.useless
 	c.work(func(ctx context.Context, a archive.Archive) (err error) {
-		if whole, err = a.FinishIndex(ctx, folder, tail); archive.IsDamage(err) {
+		if whole, err = a.FinishIndex(ctx, folder, pieces, tail); archive.IsDamage(err) {
 			damage = err
 			return a.Abandon(ctx, folder)
 		}

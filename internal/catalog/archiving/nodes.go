@@ -26,6 +26,10 @@ func (g *Gate) Receive(from loop.Addr, wrapped replication.ArchiveMessage) {
 			Need:     g.needOf(published.Group(published.GroupOf(request.Node)), published),
 			Contents: c.archive.Describe(c.newest.Folder, c.newestTail(), g.log.Published), Published: uint64(g.log.Published), Map: published.Append(nil),
 		}
+		for at := c.newest.ReadFrom(); at < g.log.Published; {
+			end := g.log.EpochEnd(at + 1)
+			offer.Contents.Epochs, at = append(offer.Contents.Epochs, &archivepb.Epoch{Id: uint64(end.Epoch), Last: uint64(end.Position)}), end.Position
+		}
 		replication.Send(g.cfg.Env, from, loop.Control, archive.Wrap(g.log.Cluster, &archivepb.Message{Body: &archivepb.Message_RefillOffer{RefillOffer: offer}}))
 	}
 }

@@ -17,6 +17,7 @@ import (
 // A Log is a *raftlog.Member.
 type Log interface {
 	First() uint64
+	JoinedAt() uint64
 	Read(first, last uint64, maxBytes int) ([]raftlog.Entry, error)
 	TermAt(position uint64) (uint64, error)
 	View(read func(t table.Reader, applied uint64)) error

@@ -70,3 +70,8 @@ func (d Draft) Replay(entries []Entry, apply func(Entry, table.Writer) error) er
 		w.Set(appliedKey, applied.append([]byte{tableVersion}))
 	})
 }
+
+// Edit changes the table.
+func (d Draft) Edit(edit func(table.Writer) error) error {
+	return update(d.db.db, func(w *tableWriter) { must(edit(w)) })
+}

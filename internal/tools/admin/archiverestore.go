@@ -23,8 +23,13 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// takeOverFor is how long a restore races an old catalog that is still writing.
-const takeOverFor = 30 * time.Second
+const (
+	// takeOverFor is how long a restore races an old catalog that is still writing.
+	takeOverFor = 30 * time.Second
+	// exactWait is for an old catalog to notice the takeover, which takes a second or two, and for its last leases
+	// to run out. The restored catalog knows every panel, and waits for those itself.
+	exactWait = 10 * time.Second
+)
 
 // An ArchiveRestore makes a member's folder from an archive.
 type ArchiveRestore struct {
@@ -37,8 +42,8 @@ type ArchiveRestore struct {
 	AcceptRollback bool
 	// OrdersFile is this machine's admin/orders. If it exists, it may show that the cluster has left the archive, or that this lacks an order.
 	OrdersFile string
-	// Outlast, if not nil, is called once the old catalog is fenced. The restore is not whole until it has returned nil.
-	Outlast func() error
+	// NodesStopped is the operator's word that no node is running. Without it, the restore waits once the old catalog is fenced.
+	NodesStopped bool
 	// Out hears of all that is unusual.
 	Out io.Writer
 }
@@ -121,6 +126,8 @@ type restoreAttempt struct {
 	// tail is the last segment replayed, and writer the restored catalog's.
 	tail   archive.Segment
 	writer uint64
+	// wait is for how long old nodes may answer without the restored catalog knowing.
+	wait time.Duration
 }
 
 func (r *restoreAttempt) run(fs vfs.FS, dir string, from archive.Copy) error {
@@ -143,10 +150,10 @@ func (r *restoreAttempt) run(fs vfs.FS, dir string, from archive.Copy) error {
 		}
 		return r.takeOver(draft)
 	}, func(t table.Writer) error {
-		if err := r.edit(t); err != nil || r.Outlast == nil {
+		if err := r.edit(t); err != nil || r.NodesStopped {
 			return err
 		}
-		return r.Outlast()
+		return outlastFor(r.ctx, r.Out, r.wait)()
 	})
 }
 
@@ -213,7 +220,10 @@ func (r *restoreAttempt) edit(t table.Writer) error {
 	}
 	left = left || r.tail.Detached()
 	// After a reindex no old node reports, so none could tell of a panel that the archive has lost.
-	nodes := panel.Restore{Exact: !left && !r.Reindex, NewCluster: r.Reindex, NodesStopped: r.Outlast == nil}
+	nodes := panel.Restore{Exact: !left && !r.Reindex, NewCluster: r.Reindex, NodesStopped: r.NodesStopped}
+	if r.wait = panel.RestoreWait; nodes.Exact && r.known.laterThan(restored) == nil {
+		r.wait = exactWait
+	}
 	return keepingPanels(t, nodes, r.Keep, func() error { return r.resumeOrRefound(t, restored, left) })
 }
 

@@ -252,7 +252,11 @@ func editRestored(t table.Writer, reindex bool, keep *Orders) error {
 // OutlastOldNodes returns a ready for Restore that waits until the nodes of a catalog which has ended by now have stopped
 // answering. No backup knows the nodes that joined after it, and they may be running where nothing reaches them.
 func OutlastOldNodes(ctx context.Context, out io.Writer) (ready func() error) {
-	until := time.Now().Add(panel.RestoreWait)
+	return outlastFor(ctx, out, panel.RestoreWait)
+}
+
+func outlastFor(ctx context.Context, out io.Writer, wait time.Duration) (ready func() error) {
+	until := time.Now().Add(wait)
 	return func() error {
 		if left := time.Until(until); left > 0 {
 			fmt.Fprintf(out, "Waiting %v, since a node that was left running may answer for that long without its catalog.\n", left.Round(time.Second))

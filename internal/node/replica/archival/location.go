@@ -15,10 +15,9 @@ import (
 // ErrNoArchive is why a node cannot use one.
 var ErrNoArchive = errors.New("it was started without --archive")
 
-// A Location is how a node reaches archives. With the zero value, it reaches none.
+// A Location is the archive that a node was started with. It is zero if there is none.
 type Location struct {
-	// Open returns the archive at a URL, or the node's own if that is empty. It is called off the loop.
-	Open func(url string) (archive.Archive, error)
+	Archive *archive.Archive
 	// Context ends when the node stops, and with it all calls to the store.
 	Context context.Context
 }
@@ -27,12 +26,8 @@ type Location struct {
 func (l Location) work(env loop.Env, q loop.Queue, access *archivepb.Access, job func(context.Context, archive.Archive) error, done func(error)) {
 	err := ErrNoArchive
 	env.Work(q, func() {
-		var opened archive.Archive
-		if l.Open != nil {
-			opened, err = l.Open(access.GetUrl())
-		}
-		if err == nil {
-			err = job(l.Context, opened.OfNode(access))
+		if l.Archive != nil {
+			err = job(l.Context, l.Archive.OfNode(access))
 		}
 	}, func() { done(err) })
 }

@@ -49,7 +49,7 @@ func (r *Reader) Fetch(after index.Position, slots index.Spans) {
 		if err := l.readAhead(ctx, a, from, contents); err != nil {
 			return err
 		}
-		return l.fill(&feed, slots, index.Position(contents.Through))
+		return l.fill(&feed, slots, contents)
 	}, func(err error) {
 		if l.busy = false; l != r.log {
 			return
@@ -73,11 +73,14 @@ func (l *logReader) readAhead(ctx context.Context, a archive.Archive, from archi
 }
 
 // fill moves changes into a feed. A shard map ends that, and so does the end of an epoch.
-func (l *logReader) fill(feed *replication.Feed, slots index.Spans, through index.Position) error {
+func (l *logReader) fill(feed *replication.Feed, slots index.Spans, contents *archive.Contents) error {
 	for size := 0; len(l.ahead) > 0 && size < feedSize; {
 		c := l.ahead[0]
-		if c.Position > through || l.after > feed.After && c.Epoch != feed.Through.Epoch {
+		if uint64(c.Position) > contents.Through || l.after > feed.After && c.Epoch != feed.Through.Epoch {
 			break
+		}
+		if err := archive.CheckHistory(contents, c); err != nil {
+			return err
 		}
 		l.ahead, l.after, l.digest = l.ahead[1:], c.Position, c.Digest
 		feed.Through, feed.ThroughDigest = replication.Mark{Position: c.Position, Epoch: c.Epoch}, c.Digest

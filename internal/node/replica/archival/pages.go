@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
@@ -40,12 +41,25 @@ type part struct {
 
 // AskRecords implements repair.Source. The pages must be asked for in order.
 func (r *Reader) AskRecords(m replication.RecordsRequest) {
+	if r.offersEmpty(m.Request) {
+		r.reply(replication.RecordsPage{ID: m.ID, Records: index.Change{Map: r.offer.Map}})
+		return
+	}
 	r.ask(m.Request, recordsKey(m), func(c archive.Copy) *archive.Piece { return c.Pieces[0] })
 }
 
 // AskEntries implements repair.Source, for the slots of one whole piece.
 func (r *Reader) AskEntries(m replication.EntriesRequest) {
+	if r.offersEmpty(m.Request) {
+		r.reply(replication.EntriesPage{ID: m.ID, Last: m.Last, Page: index.Page{Done: true}})
+		return
+	}
 	r.ask(m.Request, entriesKey(m), func(c archive.Copy) *archive.Piece { return c.PieceWith(m.Last) })
+}
+
+// offersEmpty reports whether a request is for the index as it was before its first change.
+func (r *Reader) offersEmpty(request replication.Request) bool {
+	return r.contents != nil && r.offer.Copy.Empty() && request.AtLeast == 0
 }
 
 func (r *Reader) ask(request replication.Request, key []byte, pieceOf func(archive.Copy) *archive.Piece) {

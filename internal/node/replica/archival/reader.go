@@ -16,6 +16,7 @@ import (
 
 const (
 	manifestQueue loop.Queue = "manifest from the archive"
+	proofQueue    loop.Queue = "proof from the archive"
 	// The leader is asked every askPeriod, and its word on the group holds for offerLife.
 	askPeriod = 250 * time.Millisecond
 	offerLife = 2 * time.Second
@@ -57,6 +58,13 @@ type Reader struct {
 	// reads counts the parts asked for.
 	reads int
 	log   *logReader
+	proof *proof
+}
+
+// A proof is a reading of all that would bring some slots back.
+type proof struct {
+	slots index.Spans
+	done  bool
 }
 
 // Attach sends all later pages, declines and feeds to a new disk.
@@ -66,7 +74,7 @@ func (r *Reader) Attach(deliver func(replication.Message)) {
 }
 
 // Release drops all that has been read ahead.
-func (r *Reader) Release() { r.streams, r.log = nil, nil }
+func (r *Reader) Release() { r.streams, r.log, r.proof = nil, nil, nil }
 
 // Ask asks the leader for an offer, if that is due.
 func (r *Reader) Ask() {
@@ -129,6 +137,30 @@ func (r *Reader) Needed() bool {
 // Offer returns the last one, and whether its copy can be read now.
 func (r *Reader) Offer() (_ Offer, readable bool) {
 	return r.offer, r.contents != nil && r.Env.Now() >= r.retryAt && r.offer.Published >= r.offer.Copy.ReadFrom()
+}
+
+// Proves reports whether the offer, which must be readable, was found to have some slots whole. If not, it starts to read them.
+func (r *Reader) Proves(slots index.Spans) bool {
+	if p := r.proof; p != nil && (!p.done || p.slots.Includes(slots)) {
+		return p.done
+	}
+	p, from, contents := &proof{slots: slots}, r.offer.Copy, r.contents
+	r.proof = p
+	r.Location.work(r.Env, proofQueue, contents.Access, func(ctx context.Context, a archive.Archive) error {
+		return a.VerifyRefill(ctx, from, contents, slots)
+	}, func(err error) {
+		if p.done = true; p == r.proof && !r.note(err) {
+			r.proof = nil
+		}
+	})
+	return false
+}
+
+// ForgetProof is for a node that keeps its slots after all. The archive may change before it next needs one.
+func (r *Reader) ForgetProof() {
+	if r.proof != nil && r.proof.done {
+		r.proof = nil
+	}
 }
 
 // Trouble returns why the last reading failed, if it did.

@@ -102,7 +102,7 @@ func (m *Manifest) State() store.State {
 	buf = append(codec.AppendBool(buf, m.Map != nil), m.encodedMap...)
 	buf = m.Surplus.Append(m.Held.Append(codec.AppendUint(buf, m.Group)))
 	buf = codec.AppendUint(m.Followed.Append(buf), m.FollowedFrom)
-	return store.State{Position: m.Mark.Position, Note: buf, Copying: !m.Exact() || len(m.Missing()) > 0}
+	return store.State{Position: m.Mark.Position, Note: buf, Copying: !m.Exact() || len(m.Missing())+len(m.Followed) > 0}
 }
 
 // Decode undoes State. A new store has the zero Manifest.

@@ -174,7 +174,9 @@ func (c *entriesCopy) onPage(l *lane, m replication.EntriesPage) {
 		return
 	}
 	c.pager.received(&l.pageStream, size)
-	t.pages, t.pagesSize, t.size = append(t.pages, m.Page.Data), t.pagesSize+size, t.size+size
+	if size > 0 { // The archive has no data for the time before its first copy.
+		t.pages, t.pagesSize, t.size = append(t.pages, m.Page.Data), t.pagesSize+size, t.size+size
+	}
 	if t.readAt, t.next.From = max(t.readAt, m.ReadAt.Position), m.Page.Next; !t.archived { // The leader has checked those.
 		t.readOn = t.readOn.With(m.ReadAt)
 	}

@@ -60,3 +60,14 @@ func TestAnArchivedPageDoesNotMakeADroppedSlotWhole(t *testing.T) {
 		t.Fatalf("it drops %v, and claims to have all the log's entries in %v", w.Update.Drop, w.Manifest.Followed)
 	}
 }
+
+// The node may get its place back, and archived pages then have records that only the overrides correct.
+func TestAReplacedNodeKeepsTheOverridesOfItsRefill(t *testing.T) {
+	r := refillingRig(t)
+	r.storeRecords(index.Change{})
+	replaced := *shards
+	replaced.Groups = []index.Group{{ID: 1, Nodes: []index.Node{{Name: "b"}}, Leavers: []index.Leaver{{Node: index.Node{Name: "a"}}}}}
+	if r.stored.Assignment = r.stored.Under(&replaced, "a"); len(r.stored.Followed) == 0 || !r.stored.State().Copying {
+		t.Fatalf("it follows %v, and its store may drop overrides", r.stored.Followed)
+	}
+}

@@ -39,15 +39,14 @@ func (r *Repairer) planRefill() *Restart {
 	}
 	archive.Ask()
 	offer, readable := archive.Offer()
-	if !readable || !archive.Needed() || r.cfg.Catalog.Contradicted() || r.cfg.Damage.Any() || r.fills(offer) {
-		return nil
-	}
-	starved := offer.Need == archivepb.RefillOffer_NEED_CERTAIN && len(r.lackedSlots()) > 0 && r.cfg.Env.Now()-r.pager.receivedAt >= starvedAfter
+	held := stored.Held.With(r.cfg.Log.Ahead().Held...)
+	starved := offer.Need == archivepb.RefillOffer_NEED_CERTAIN && r.cfg.Env.Now()-r.pager.receivedAt >= starvedAfter
 	switch {
-	case len(stored.Held)+len(r.cfg.Log.Ahead().Held) > 0 && !starved:
+	case !readable || !archive.Needed() || r.cfg.Catalog.Contradicted() || r.cfg.Damage.Any() || r.fills(offer), len(held) > 0 && !starved:
+		archive.ForgetProof()
 		return nil
-	case offer.Copy.Empty():
-		return &Restart{Reason: errGroupLost}
+	case len(held) > 0 && !archive.Proves(held):
+		return nil
 	}
 	return &Restart{errGroupLost, &Start{Archived: &offer}}
 }
@@ -63,7 +62,7 @@ func (r *Repairer) fills(offer archival.Offer) bool {
 
 // archivedSlots returns those that an offer's pages would make whole.
 func archivedSlots(stored *manifest.Manifest, offer archival.Offer) index.Spans {
-	if offer.Copy.Empty() || offer.Copy.ReadFrom() < stored.FollowedFrom {
+	if offer.Copy.ReadFrom() < stored.FollowedFrom {
 		return nil
 	}
 	return stored.Followed
