@@ -6,13 +6,6 @@ Entries had no backup, and a catalog's backup was always behind the nodes. So ev
 
 The aim is three restores with no provider up: one group, the catalog alone, and everything. This entry has the whole design. [docs/archive.md](../docs/archive.md) says what exists.
 
-| Part | State |
-|---|---|
-| Store, object format, log, fencing, verification, expiry | Built |
-| The catalog's table and log; restoring the catalog alone; detaching | Built |
-| Copies of the index, `archive snapshot`, a group's refill, restoring everything | Built |
-| `--until` | Designed only. Expiry can keep a window for it, which is off. |
-
 ## Nothing is published until it is archived
 
 | Option | |
@@ -21,9 +14,9 @@ The aim is three restores with no provider up: one group, the catalog alone, and
 | Let nodes fetch while the segment is written, and wait only before the prepare | Overlaps the two waits. But a node's write-ahead log can then be ahead of the archive, and that looks exactly like a rolled-back catalog, which stops all lookups. Nodes would have to learn to cut their logs. |
 | **Cap the round's target** | Chosen. Nodes fetch only up to the target, so one `min` gives the whole guarantee, and no node changes. It gives up overlapping a write of 100 ms with a fetch of about 10. |
 
-The cap also spared us a second retention rule. The log is kept from `Oldest`, which is at most the published position, which is at most the archived one. And admission already bounds what is unpublished, so an absent store cannot fill the members' disks. **Once published and acknowledged are separate, and removals may pile up without bound, check both again,** and also `Replay`, which holds unpublished steps in memory.
+The cap also spared us a second retention rule. The log is kept from `Oldest`, which is at most the published position, which is at most the archived one. And admission already bounds what is unpublished, so an absent store cannot fill the members' disks. The log that is kept for a degraded group can be gigabytes, so a restore moves its entries into the table 32 MiB at a time.
 
-Leases, terms and pairs are logged without waiting for the archive, or lookups would depend on it. So a restored catalog may not know every process that can answer, and the restore waits 40 s, as it does from a backup.
+Leases are logged without waiting for the archive, or lookups would depend on it. So a restored catalog may not know every process that can answer. The restore first waited 40 s, as it does from a backup, which outlasted the default `--outlast` and stopped lookups. But a panel opens only once it is archived, so only leases are unknown. It now waits 10 s: 2.75 for those, and the rest for an old catalog to notice. It waits 40 s if `admin/orders` shows that the archive is short.
 
 A new leader that cannot reach the store may still publish what some node has fetched, since that was a target once. Without this, a zone that takes the leader and the store with it would leave the last round's lookups in doubt until the store is back.
 
@@ -94,7 +87,17 @@ Members of one catalog share a random writer ID, which is in their log. A restor
 
 The old catalog looks for a rival every second, logs that it is fenced, and then grants no lease. Halting its members would be simpler, but a restore by mistake could then not be undone. One that cannot reach the store goes on answering, since lookups must outlast the store. Only stopping it closes that, and the panel's rule for restores should.
 
-Rolled-back members keep their writer ID. They are caught because the archive's last entry is not in their log, by index and term. Copies of the members' folders cannot be caught before they write.
+Rolled-back members keep their writer ID. They are caught because the archive's last entry is not in their log, by index and term.
+
+Copies of the members' folders have the same addresses, credentials and log, so nothing in them tells them from the original. Whichever wrote second used to stall.
+
+| Option | |
+|---|---|
+| The leader that is overtaken attaches anew by itself | Nothing can be restored until the entries are copied again, and nobody chose that. After a move by copying, the abandoned members would win. |
+| A lease in the store | Every election waits it out, and an idle cluster writes all day. |
+| **Ask whether the original still runs** | Chosen. A leader that has not seen an archived entry being made writes an empty segment, and waits 3 s. A running leader already answers any foreign segment with one of its own, so the copy never gets to write an entry. |
+
+That costs 3 s before the first change after all members restart, and an election nothing. A copy that starts while the original is down is a move, for all that anyone can tell.
 
 ## Attaching and detaching
 
@@ -131,8 +134,6 @@ All but the second were found by reading, and each was shown by a test.
 
 One wrong guess: that rolled-back members would be elected for the same term again, and so pass the check by index and term. A fake log showed it, but real members draw a random term after a restart, and left the archive alone.
 
-Still open: a copy of the members' folders that is given the real `--archive` can stall the real cluster. It has the same addresses, credentials and log, so we found nothing to tell them apart by. `TestKnownIssueACopyOfTheMembersStallsTheRealCatalog` shows it.
-
 Three clusters were then given 81 random faults in 100 s: killed, frozen and emptied leaders, detaching and attaching, lost newest segments, and retired keys. After every third, the catalog was destroyed and restored with the provider's blocks withheld. All 27 restores agreed with every acknowledged advertisement and removal. In another run, six providers offered 5 million hashes while the store was away for 40 s. The leader stayed at 42 MiB of disk and under 115 MiB of memory, and all was acknowledged afterwards.
 
 ## The nodes' entries
@@ -155,10 +156,4 @@ One run of `restore --quick --hashes 8000000` on SeaweedFS, on an overloaded mac
 
 Still open: when everything is lost, the workers' notes are not consulted about a detach that left no mark.
 
-## Not built
-
-### `--until`
-
-It takes a position or a time; segments have their writer's clock. It picks the newest table and index copies that need nothing later, and replays up to the last publication before that point. It never takes the archive over. The result is a separate index: a new cluster ID with the same sealing secret, so that the old nodes refuse it, reading the old archive and writing to an empty one.
-
-It reads the rest of the log too, and lists the orders in it. Takedowns, denials and key retirements among them are applied again before it opens, unless the operator names them. Its workers start paused, or they would fetch the mistake again. For this, expiry needs a window: keep the newest pair of copies that is older than it.
+[Testing the archive](testing-the-archive.md) has what a third reader found, and [going back in time](going-back-in-time.md) has `--until`.

@@ -43,10 +43,7 @@ None has been shown and left open, beyond the README's. The sections below suspe
 ## The archive
 
 - Every refilled node reads the whole archived log since the copy. Only `archive verify` rereads a finished copy, through the leader.
-- A node with part of its slots gives them up for a refill after reading only the copy's manifest.
-- A forked history of several segments in the store is noticed only at its end, after nodes have logged its changes; the leader then sees a contradiction.
 - No fixture pins the archive's format, which includes repair's page messages and index.Change.
-- The catalog-alone restore still waits 40 s, so with the default --outlast lookups stop meanwhile. An exact restore could wait about 5 s.
 
 ## Small contexts
 

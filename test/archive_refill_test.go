@@ -121,7 +121,11 @@ func TestEverythingAndThenOneGroupComeBackFromTheArchive(t *testing.T) {
 
 func TestADamagedCopyOfTheEntriesIsFoundAndReplaced(t *testing.T) {
 	t.Parallel()
-	c := startArchived(t, local.Options{Nodes: 3})
+	c := startArchived(t, local.Options{Nodes: 3, Prepare: func(p *local.Process) {
+		if p.Role == auth.Catalog {
+			p.SetFlags("--archive-history", "0")
+		}
+	}})
 	c.publish("first")
 	c.order(0, "whole new copy", "archive", "snapshot")
 	victim := slices.Max(must(filepath.Glob(filepath.Join(c.folder, "index/*/slots-*/000000"))))

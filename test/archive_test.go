@@ -1,9 +1,11 @@
 package test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,9 +15,17 @@ import (
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/archive/objects"
+	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/mesh"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/tools/admin"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 	"github.com/hushdex/hushdex/internal/tools/local/s3test"
@@ -43,10 +53,22 @@ func startArchived(t *testing.T, o local.Options) *archivedCluster {
 }
 
 func (c *archivedCluster) start(o local.Options) {
-	o.Prepare = func(p *local.Process) { p.Env = append(p.Env, c.env...) }
+	if o.Prepare == nil {
+		o.Prepare = func(p *local.Process) { p.Env = append(p.Env, c.env...) }
+	}
 	c.Cluster = localtest.Start(c.t, o)
 	c.members, c.p = c.Role(auth.Catalog), newProvider(c.t, "", c.URLs(auth.Ingest)[0])
 	c.r = newReader(c.t, append(c.URLs(auth.Node), c.URLs(local.Front)...))
+}
+
+// key returns the one by which the cluster's credential unlocks an archive.
+func (c *archivedCluster) key() *archive.Key {
+	return must(admin.ArchiveKeys(must(mesh.LoadCredential(c.Credentials(), auth.Catalog))))[0]
+}
+
+// unlock opens an archive that is in a folder.
+func (c *archivedCluster) unlock() archive.Archive {
+	return must(archive.New(must(objects.Open(c.t.Context(), c.url))).Unlock(c.t.Context(), c.key()))
 }
 
 // offline runs a command that opens the archive itself, and checks how it ends.
@@ -167,10 +189,39 @@ func TestACatalogComesBackFromItsArchiveExactly(t *testing.T) {
 func TestAnArchiveShowsNothing(t *testing.T) {
 	t.Parallel()
 	c := startArchived(t, local.Options{Nodes: 3})
-	secrets, _ := exercise(t, c.Cluster)
+	secrets, hashes := exercise(t, c.Cluster)
 	c.order(0, "whole new copy", "archive", "snapshot")
 	if leaks, size := secrets.findInFiles(c.folder); leaks != nil || size == 0 {
 		t.Fatalf("in %d bytes: %q", size, leaks)
+	}
+
+	whole := c.unlock()
+	tail := must(whole.Tail(t.Context()))
+	table := must(whole.NewestCopy(t.Context(), archive.TableCopy, tail.Attachment))
+	forCatalog, content := must(io.ReadAll(whole.ReadPiece(t.Context(), table.Folder, table.Pieces[0]))), scanner{}
+	state := must(logstate.Read(must(raftlog.ReadExcerpt(bytes.NewReader(forCatalog), [][]byte{logstate.StateKey}))))
+	secrets.add("the sealing secret", state.Sealing.Secret[:])
+	for s, err := range whole.LogOf(t.Context(), table, tail) {
+		forCatalog = append(forCatalog, must(proto.Marshal(must(s, err).Segment))...)
+	}
+	for _, hash := range hashes {
+		content.addHash(hash)
+	}
+	if what := content.find(forCatalog); what != "" || secrets.find(forCatalog) == "" {
+		t.Errorf("the catalog's part has %q, or the scan misses its plaintext", what)
+	}
+
+	node := whole.OfNode(whole.NodeAccess())
+	forNode := must(io.ReadAll(node.ReadPiece(t.Context(), table.Folder, table.Pieces[0])))
+	for s, err := range node.LogOf(t.Context(), table, tail) {
+		forNode = append(forNode, must(proto.Marshal(must(s, err).Segment))...)
+	}
+	entries := must(node.NewestCopy(t.Context(), archive.IndexCopy, tail.Attachment))
+	for _, piece := range entries.Pieces {
+		forNode = append(forNode, must(io.ReadAll(node.ReadPiece(t.Context(), entries.Folder, piece)))...)
+	}
+	if what := secrets.find(forNode); what != "" || len(forNode) < len(hashes)*index.KeySize {
+		t.Errorf("the %d bytes that a node can open have %q", len(forNode), what)
 	}
 }
 

@@ -32,8 +32,8 @@ const (
 )
 
 func init() {
-	cmd := newParent("archive", "Verify, refresh, detach or attach the cluster's archive")
-	cmd.AddCommand(verifyArchiveCommand(), snapshotArchiveCommand(), detachArchiveCommand(), attachArchiveCommand())
+	cmd := newParent("archive", "Verify, list, refresh, detach or attach the cluster's archive")
+	cmd.AddCommand(verifyArchiveCommand(), archiveLogCommand(), snapshotArchiveCommand(), detachArchiveCommand(), attachArchiveCommand())
 	root.AddCommand(cmd)
 }
 
@@ -244,7 +244,7 @@ func restoreFromArchive(cmd *cobra.Command, f restoreFlags) error {
 			next = "an empty place as --archive, since this founds a new cluster"
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Restored the catalog up to position %d, archived at %s.\nStart this member, and the others with empty folders, all with %s.\n",
-			tail.Through(), time.UnixMilli(tail.UnixMillis).Format(time.RFC3339), next)
+			tail.Through(), tail.Written().Format(time.RFC3339), next)
 		return nil
 	})
 }

@@ -75,6 +75,7 @@ credentials. FILE is replaced only by a whole backup of the same cluster that is
 // restoreFlags are those of `catalog restore`.
 type restoreFlags struct {
 	dir, archive, credentials       string
+	until, into                     string
 	keep                            []string
 	reindex, rollback, nodesStopped bool
 }
@@ -85,11 +86,15 @@ func restoreCommand() *cobra.Command {
 		Short: "Make a member's folder from the archive or a backup, when the whole catalog is lost",
 		Long: `Make one member's folder from the archive or a backup. Stop every member first.
 Nodes go on answering without their catalog for a while, so this command takes
-40 s. Start the other members with empty folders.
+10 s with the archive, and 40 s with a backup. Start the other members with empty folders.
 
 The archive has all that was ever published, so the nodes keep their data, and
 the index opens by itself. The old catalog can then no longer use the archive.
 For a drill, run "hushdex archive verify --archive URL" instead.
+
+With --until, the command makes a separate index as this one was before a mistake,
+and leaves the original cluster and its archive alone. It lists the later operator
+commands, and keeps the takedowns among them. Find the point with "hushdex archive log".
 
 With a backup, stop every node and front too. The nodes keep their data, if
 nothing has been ingested since the backup. Nodes that have moved on refuse the
@@ -111,10 +116,18 @@ chain is ingested again. Lookups are refused until "hushdex catalog open".`,
 	set.StringArrayVar(&f.keep, "keep", nil, "take the keys and the policy from this `file`: admin/orders, or a newer backup; of several, the newest counts")
 	set.BoolVar(&f.rollback, "accept-rollback", false, "take the keys and the policy from the backup, undoing any later change")
 	set.BoolVar(&f.nodesStopped, "nodes-stopped", false, "wait neither 40 s nor for a longer --outlast: your word that no node is running, not even one that is cut off")
+	set.StringVar(&f.until, "until", "", "with --archive: make a separate index as it was at this `point`: a position, or a time such as 2027-01-08T14:30:00Z")
+	set.StringVar(&f.into, "into", "", "with --until: the `URL` of an empty place for that index's archive")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cmd.MarkFlagsMutuallyExclusive("until", "reindex")
+	cmd.MarkFlagsMutuallyExclusive("until", "keep")
 	cmd.MarkFlagsMutuallyExclusive("keep", "accept-rollback")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		switch {
+		case set.Changed("until") && len(args) == 0 && f.archive != "":
+			return restoreUntil(cmd, f)
+		case set.Changed("until") || set.Changed("into"):
+			return errors.New("--until and --into go together, with --archive and no FILE")
 		case len(args) == 0 && f.archive != "":
 			return restoreFromArchive(cmd, f)
 		case len(args) == 1 && f.archive == "" && f.credentials == "":

@@ -11,6 +11,7 @@ import (
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/catalog"
+	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/catalog/placement"
@@ -44,6 +45,7 @@ func init() {
 	set.Var(&cache, "cache-mib", "`MiB` of memory for what was read from the table (default: a quarter of the machine's or container's)")
 	gone := set.StringSlice("gone", nil, "`address` of a member that is lost for good, so that this one, whose disk was not rolled back, starts without it")
 	set.StringVar(&cfg.Archive.URL, "archive", "", "publish nothing until it is in the archive at this `URL`: "+archiveURLs)
+	set.DurationVar(&cfg.Archive.History, "archive-history", archiving.DefaultHistory, "how far back 'catalog restore --until' must be able to go; give every member the same")
 
 	catalogCommand.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		cfg.Format, err = index.ParseFormat(*format)
@@ -65,6 +67,9 @@ func init() {
 		}
 		if _, err := objects.Parse(cfg.Archive.URL); err != nil && cmd.Flags().Changed("archive") {
 			return fmt.Errorf("--archive: %w", err)
+		}
+		if cfg.Archive.History < 0 {
+			return errors.New("--archive-history must not be negative")
 		}
 		if cache, err = cache.or(defaultTableCacheSize); err != nil {
 			return err

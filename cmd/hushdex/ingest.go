@@ -56,6 +56,7 @@ announce and gives any status. Nothing in a worker's folder needs a backup.`,
 	flags.StringArrayVar(&o.gossipPeers, "gossip-peer", nil, "`multiaddr`, ending in /p2p/ID, of a peer to take gossipsub announces from (repeatable)")
 	flags.StringVar(&o.gossipTopic, "gossip-topic", fetch.DefaultTopic, "the gossipsub topic of announces")
 	addForgetCommand(cmd, "worker", func(name string) control.Order { return control.Order{ForgetWorker: name} })
+	cmd.AddCommand(resumeIngestionCommand())
 	root.AddCommand(cmd)
 }
 

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/archive/archivepb"
 	"github.com/hushdex/hushdex/internal/archive/objects"
@@ -347,4 +348,43 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("a forged object holds %q", o.body)
 		}
 	})
+}
+
+func TestEveryPointIsFoundDespiteLaterDamage(t *testing.T) {
+	t.Parallel()
+	f, now := newFixture(t), time.Now()
+	f.Now = func() time.Time { return now }
+	f.writer = must(f.Resume(f.ctx, attached))
+	var segments []Segment
+	for i := range 40 {
+		now = now.Add(time.Second)
+		if f.grow(1); i%15 == 5 {
+			f.copyTable(nil)
+			f.copyIndex()
+		}
+		segments = append(segments, f.writer.Tail())
+	}
+	for _, lost := range segments[30:39] {
+		check(os.Remove(f.path(lost.Name())))
+	}
+	for i, s := range segments[:28] {
+		for _, point := range []Point{{Position: s.Through()}, {Time: s.Written()}, {Time: s.Written().Add(999 * time.Millisecond)}} {
+			past, err := f.PastAt(f.ctx, f.writer.Tail(), point)
+			if i < 5 {
+				if !strings.Contains(fmt.Sprint(err), "the archive has only") {
+					t.Errorf("%v, before the first copy: %v", point, err)
+				}
+			} else if copied := segments[i-(i-5)%15].Number; err != nil || past.Position != s.Through() || past.Index.LastSegment != copied || past.Table.LastSegment != copied {
+				t.Errorf("%v gives position %d and the copies %s and %s: %v", point, past.Position, past.Table.Folder, past.Index.Folder, err)
+			}
+		}
+	}
+}
+
+func TestAPieceThatSeemedNotToBeAcceptedDoesNotSpoilItsCopy(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	folder, pieces := f.beginIndexCopy(halves[1], halves[0], index.Span{Last: 9})
+	check(f.Accept(f.ctx, folder, pieces[3]))
+	check(f.verifyCopy(must(f.finishIndexCopy(folder, pieces[:3]))))
 }

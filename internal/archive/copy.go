@@ -138,8 +138,8 @@ func (c Copy) Size() (size uint64) {
 
 // BeginCopy names the folder for a copy whose pieces will need no log up to the position after.
 func (a Archive) BeginCopy(ctx context.Context, kind CopyKind, tail Segment, after uint64) (Folder, error) {
-	first, err := a.locate(ctx, tail, after)
-	return a.NewFolder(kind, first), err
+	_, first, err := a.Find(ctx, Segment{}, tail, Point{Position: after})
+	return a.NewFolder(kind, first.Number), err
 }
 
 // NewFolder names the folder for a copy that will need the log from a segment on.

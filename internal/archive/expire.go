@@ -61,13 +61,9 @@ func (a Archive) expireCopies(ctx context.Context, kind CopyKind, attachment uin
 	if err != nil {
 		return nil, err
 	}
-	var whole []Copy
-	for c, err := range a.Copies(ctx, kind, attachment) {
-		if err == nil {
-			whole = append(whole, c)
-		} else if !IsDamage(err) {
-			return nil, err
-		}
+	whole, err := a.wholeCopies(ctx, kind, attachment)
+	if err != nil {
+		return nil, err
 	}
 	whole = slices.DeleteFunc(whole, func(c Copy) bool { return !slices.Contains(folders, c.Folder) }) // made since
 	if len(whole) < newest {

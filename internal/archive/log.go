@@ -165,26 +165,28 @@ func (a Archive) Segments(ctx context.Context, first, last uint64) iter.Seq2[Seg
 	}
 }
 
-// locate returns the newest segment from which the log has all that follows a position.
-func (a Archive) locate(ctx context.Context, tail Segment, position uint64) (uint64, error) {
-	s, err := a.newestWhere(ctx, tail, func(s Segment) bool { return s.After <= position })
-	return s.Number, err
-}
-
 // errBeforeLog reports that a segment would have to be older than its attachment.
 var errBeforeLog = errors.New("the archived log does not go back that far")
 
 // newestWhere returns the newest segment of tail's attachment that is old enough. That is seldom far from the tail,
-// so it goes back in steps that double, and then halves them.
-func (a Archive) newestWhere(ctx context.Context, tail Segment, oldEnough func(Segment) bool) (Segment, error) {
+// so it goes back in steps that double, and then halves them. No segment from floor on has expired, if floor is not 0.
+func (a Archive) newestWhere(ctx context.Context, tail Segment, floor uint64, oldEnough func(Segment) bool) (Segment, error) {
 	if oldEnough(tail) {
 		return tail, nil
 	}
 	found, failure := Segment{}, errBeforeLog
-	for older, newer, step := uint64(0), tail.Number, uint64(1); newer-older > 1; step = min(2*step, tail.Number) {
+	for older, newer, step := max(floor, 1)-1, tail.Number, uint64(1); newer-older > 1; step = min(2*step, tail.Number) {
 		number := newer - min(step, (newer-older)/2)
-		switch s, err := a.segment(ctx, number); {
-		case IsDamage(err): // It may have expired.
+		s, err := a.segment(ctx, number)
+		for before := number - 1; IsDamage(err) && floor != 0 && before > max(floor, older); before-- {
+			if sound, beforeErr := a.segment(ctx, before); beforeErr == nil && oldEnough(sound) {
+				break
+			} else if !IsDamage(beforeErr) {
+				number, s, err = before, sound, beforeErr
+			}
+		}
+		switch {
+		case IsDamage(err):
 			older, found, failure = number, Segment{}, err
 		case err != nil:
 			return Segment{}, err

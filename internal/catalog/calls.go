@@ -100,6 +100,10 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 }
 
 func (l *leader) onStep(from caller, body []byte) {
+	if l.archiveState.Paused && from.role == auth.Ingest {
+		l.reply(from, control.Busy, nil)
+		return
+	}
 	l.upkeep.NoteCommand(l.steps.Offer(from.role, body, func(kind control.Kind, reply []byte) { l.reply(from, kind, reply) }))
 }
 

@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/catalog/reshape"
@@ -37,6 +38,8 @@ func (l *leader) onOrder(from caller, order control.Order) {
 		l.changeArchive(from, l.archive.Attach, "the archive is attached")
 	case order.DetachArchive:
 		l.changeArchive(from, l.archive.Detach, "the archive is detached, and changes no longer wait for it")
+	case order.ResumeIngestion:
+		l.proposeOrder(from, archiving.EndOfPause(), "ingestion goes on")
 	case order.VerifyArchive != 0:
 		result, err := l.archive.Verify(order.VerifyArchive)
 		l.replyOrRefuse(from, result, err)
@@ -212,8 +215,13 @@ func (l *leader) onOpen(from caller, acceptRollback bool) {
 }
 
 func (l *leader) proposeOpening(from caller) {
-	if at, ok := l.propose(logstate.Header(logstate.KindOpening)); ok {
-		l.replyWhenApplied(from, at, "the index is open for lookups")
+	l.proposeOrder(from, logstate.Header(logstate.KindOpening), "the index is open for lookups")
+}
+
+// proposeOrder logs a record that can be repeated.
+func (l *leader) proposeOrder(from caller, record []byte, effect string) {
+	if at, ok := l.propose(record); ok {
+		l.replyWhenApplied(from, at, effect)
 	} else {
 		l.reply(from, control.Unavailable, nil)
 	}

@@ -11,14 +11,16 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
+// DefaultHistory lets an operator undo on Monday what went wrong on Friday.
+const DefaultHistory = 4 * 24 * time.Hour
+
 // A Location is the archive that a member was started with. It is zero if there is none.
 type Location struct {
 	URL     string
 	Archive archive.Archive
 	// Credential is the key of the member's, by which a restore unlocks the archive.
 	Credential *archive.Key
-	// History is how far back in time a restore must be able to go. It costs up to two more copies of the index,
-	// and stays 0 until a restore can go back. See journal/archive.md.
+	// History is how far back in time a restore must be able to go.
 	History time.Duration
 	// Context ends when the member stops, and with it all calls to the store.
 	Context context.Context
@@ -28,6 +30,8 @@ type Location struct {
 type Member struct {
 	// Attachment is as of the last record committed.
 	Attachment
+	// Paused is set while workers may log no step.
+	Paused   bool
 	location Location
 
 	attached, lag, problems, tableCopied, indexCopied prometheus.Gauge

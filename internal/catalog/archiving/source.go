@@ -40,15 +40,15 @@ func (s source) Read(first, last uint64, maxBytes int) (entries []*archive.Entry
 		founding := state.Founding.Encode()
 		for size := 0; err == nil && len(read) > 0 && size < maxBytes; read = read[1:] {
 			e := &archive.Entry{Term: read[0].Term, Data: read[0].Data, Founds: bytes.Equal(read[0].Data, founding)}
-			e.Change, err = changeOf(read[0], t)
+			e.Change, err = ChangeOf(read[0], t)
 			entries, size = append(entries, e), size+len(e.Data)+len(e.Change.GetOutcome())
 		}
 	})
 	return entries, cmp.Or(viewErr, err)
 }
 
-// changeOf returns nil unless an entry is a step, or a shard map that counts.
-func changeOf(e raftlog.Entry, t table.Reader) (*archivepb.Change, error) {
+// ChangeOf returns nil unless an entry is a step, or a shard map that counts.
+func ChangeOf(e raftlog.Entry, t table.Reader) (*archivepb.Change, error) {
 	if !logstate.IsKind(e.Data, logstate.KindStep) && !logstate.IsKind(e.Data, logstate.KindRemap) {
 		return nil, nil
 	}

@@ -53,17 +53,11 @@ func (a Attachment) Apply(t table.Writer) error {
 	return nil
 }
 
-// Readers decodes this package's record.
+// Readers decodes this package's records.
 var Readers = logstate.Readers{
 	logstate.KindAttachment: func(r *codec.Reader) logstate.RowRecord { return readAttachment(r) },
+	logstate.KindEndOfPause: func(*codec.Reader) logstate.RowRecord { return endOfPause{} },
 }
 
 // Load reads the row.
 func (a *Attachment) Load(t table.Reader) error { return logstate.LoadRow(t, Key, a, readAttachment) }
-
-// Commit takes the next record of any kind.
-func (a *Attachment) Commit(record any) {
-	if next, is := record.(Attachment); is {
-		*a = next
-	}
-}

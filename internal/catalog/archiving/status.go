@@ -72,6 +72,9 @@ func (g *Gate) Status() control.ArchiveStatus {
 	if obstacle := g.obstacle(); obstacle != "" {
 		add("%s", obstacle)
 	}
+	if g.member.Paused {
+		add(pausedProblem)
+	}
 	if s.Lag = g.Lag(); !g.member.Attached() {
 		s.Unmarked = g.member.ID != 0 && !progress.Tail.Detached() && !errors.Is(progress.LogTrouble, archive.ErrFenced)
 		return s

@@ -23,9 +23,11 @@ func NextDigest(previous replication.Digest, result control.Outcome) replication
 	return replication.Digest(binary.BigEndian.Uint64(sum[:]) | 1)
 }
 
+var digestSpace = []byte{table.CatalogSpace, 'd'}
+
 // digestKey names the row that holds the digest after a step or a shard map. Rows are kept from state.Oldest on.
 func digestKey(at index.Position) []byte {
-	return binary.BigEndian.AppendUint64([]byte{table.CatalogSpace, 'd'}, uint64(at))
+	return binary.BigEndian.AppendUint64(slices.Clone(digestSpace), uint64(at))
 }
 
 // ReadDigest returns the digest after a position, or 0 if it is not kept.

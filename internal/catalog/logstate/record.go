@@ -42,6 +42,7 @@ const (
 	KindRoster
 	KindDisputers
 	KindDegraded
+	KindEndOfPause
 )
 
 // A Founding gives a cluster its identity. Only the first one counts.

@@ -1,7 +1,9 @@
 package logstate
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
@@ -141,4 +143,9 @@ func Apply(t table.Writer, at index.Position, record any) (before, after State, 
 	applyMaps(t, &before, &after, record)
 	DropOutcomes(t, before.Oldest, after.Oldest)
 	return before, after, true, nil
+}
+
+// DescribesChanges reports whether a row says which changes the log has had, as nodes must be told: the State, the shard map, an epoch or a digest.
+func DescribesChanges(key []byte) bool {
+	return slices.ContainsFunc([][]byte{StateKey, MapKey, epochSpace, digestSpace}, func(prefix []byte) bool { return bytes.HasPrefix(key, prefix) })
 }

@@ -75,3 +75,12 @@ func (d Draft) Replay(entries []Entry, apply func(Entry, table.Writer) error) er
 func (d Draft) Edit(edit func(table.Writer) error) error {
 	return update(d.db.db, func(w *tableWriter) { must(edit(w)) })
 }
+
+// Extend is Replay for one new entry, in the table's last term.
+func (d Draft) Extend(data []byte, apply func(Entry, table.Writer) error) error {
+	var last entryID
+	if err := update(d.db.db, func(w *tableWriter) { last = w.applied() }); err != nil {
+		return err
+	}
+	return d.Replay([]Entry{{Index: last.index + 1, Term: last.term, Data: data}}, apply)
+}

@@ -191,6 +191,8 @@ type Order struct {
 	Trust bool `json:"trust,omitempty"`
 	// SnapshotArchive is for Client.SnapshotArchive.
 	SnapshotArchive *uint64 `json:"snapshot_archive,omitempty"`
+	// ResumeIngestion ends the pause that follows a restore to an earlier point. It can be repeated.
+	ResumeIngestion bool `json:"resume_ingestion,omitempty"`
 	// RemoveMember and AddMember change the catalog's members. Such an order can be repeated.
 	RemoveMember loop.Addr `json:"remove_member,omitempty"`
 	AddMember    loop.Addr `json:"add_member,omitempty"`

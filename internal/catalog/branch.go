@@ -1,0 +1,143 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/catalog/archiving"
+	"github.com/hushdex/hushdex/internal/catalog/lineage"
+	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/placement"
+	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+// A Branch turns a table that was replayed up to some position into a separate cluster's. It extends the log as a leader
+// would, and publishes all of it. That is safe since all nodes start empty, and answer only once they have come that far.
+type Branch struct {
+	Ledger  control.Ledger
+	Cluster replication.ClusterID
+	Epoch   replication.Epoch
+	// Archive is given each new entry.
+	Archive func(*archive.Entry) error
+
+	// maps and notes are from the original's later log, which ends at originalEnd.
+	maps        []laterMap
+	notes       []lineage.Note
+	originalEnd index.Position
+}
+
+type laterMap struct {
+	version uint64
+	keys    index.OHTTPKeys
+}
+
+// TakeLater takes the next entry that the branch leaves out, and returns its record.
+func (b *Branch) TakeLater(at index.Position, data []byte) (any, error) {
+	record, err := decodeRecord(data)
+	switch record := record.(type) {
+	case logstate.Remap:
+		b.maps = append(b.maps, laterMap{record.Map.Version, record.Map.OHTTP})
+	case lineage.Note:
+		b.notes = append(b.notes, record)
+	}
+	b.originalEnd = at
+	return record, err
+}
+
+func (b *Branch) append(draft raftlog.Draft, record []byte) (result appliedEntry, _ error) {
+	entry := &archive.Entry{Data: record}
+	err := draft.Extend(record, func(e raftlog.Entry, t table.Writer) (err error) {
+		if result, err = applyEntry(b.Ledger, e, t); err == nil {
+			entry.Term = e.Term
+			entry.Change, err = archiving.ChangeOf(e, t)
+		}
+		return err
+	})
+	if err != nil {
+		return result, err
+	}
+	return result, b.Archive(entry)
+}
+
+func (b *Branch) appendStep(draft raftlog.Draft, by auth.Role, command []byte) error {
+	result, err := b.append(draft, logstate.EncodeStep(b.Epoch, by, control.Step{Command: command}.Append(nil)))
+	if err == nil && len(result.reply) > 0 {
+		err = fmt.Errorf("the ledger refuses it: %q", result.reply)
+	}
+	return err
+}
+
+// Order gives an operator's command again.
+func (b *Branch) Order(draft raftlog.Draft, command []byte) error {
+	return b.appendStep(draft, auth.Admin, command)
+}
+
+// Publish completes what the orders have begun, and publishes that with a shard map that has the original's newest keys.
+// It has no addresses, so that neither nodes nor readers turn to the original's nodes.
+func (b *Branch) Publish(draft raftlog.Draft) error {
+	var shards *index.Map
+	for urgent := true; urgent; {
+		var command []byte
+		err := draft.Rehearse(func(t table.Writer) error {
+			command, urgent = b.Ledger.Upkeep(t, 0, false)
+			return logstate.LoadRow(t, logstate.MapKey, &shards, index.ReadMap)
+		})
+		if err == nil && urgent {
+			err = b.appendStep(draft, auth.Catalog, command)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	newest := laterMap{shards.Version, shards.OHTTP}
+	for _, m := range b.maps {
+		if m.version > newest.version { // or else it lost a race between leaders
+			newest = m
+		}
+	}
+	for _, g := range shards.Groups {
+		for i := range g.Nodes {
+			g.Nodes[i].Mesh, g.Nodes[i].URL = "", ""
+		}
+		for i := range g.Leavers {
+			g.Leavers[i].Mesh, g.Leavers[i].URL = "", ""
+		}
+	}
+	result, err := b.append(draft, logstate.Remap{Epoch: b.Epoch, Map: placement.WithKeys(shards, newest.keys)}.Encode())
+	if head := result.checkpoint; err == nil {
+		_, err = b.append(draft, logstate.Publication{Published: head.At, Oldest: head.At, Digest: head.Digest}.Encode())
+	}
+	return err
+}
+
+// Separate follows Publish. It gives the table the new cluster's ID, and drops all that it knows of the original's processes.
+// acceptLoss is the operator's word that the original may have had further orders.
+func (b *Branch) Separate(t table.Writer, acceptLoss bool) (err error) {
+	for _, note := range b.notes {
+		err = cmp.Or(err, note.Apply(t))
+	}
+	original, lineageErr := lineage.Read(t)
+	s, stateErr := logstate.Read(t)
+	var dropped [][]byte
+	space := []byte{table.CatalogSpace}
+	t.Scan(space, table.PrefixEnd(space), func(key, _ []byte) bool {
+		if !logstate.DescribesChanges(key) {
+			dropped = append(dropped, bytes.Clone(key))
+		}
+		return true
+	})
+	for _, key := range dropped {
+		t.Delete(key)
+	}
+	original.Head, s.Cluster = max(original.Head, b.originalEnd), b.Cluster
+	original.Refound(t, acceptLoss)
+	t.Set(logstate.StateKey, s.Encode())
+	return cmp.Or(err, lineageErr, stateErr)
+}

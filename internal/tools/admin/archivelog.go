@@ -1,0 +1,128 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/logstate"
+)
+
+// An Event is an order in the archived log, or what one step did for one provider.
+type Event struct {
+	// Time is when it was archived.
+	Time     time.Time
+	Position uint64
+	// Text may hold an operator's words.
+	Text string
+}
+
+// ListLog tells Out how far back a restore can go, and gives show each event since then, or since a later point.
+func (r ArchiveRestore) ListLog(ctx context.Context, since archive.Point, show func(Event) error) error {
+	tail, err := r.unlock(ctx)
+	if err != nil {
+		return err
+	}
+	first, err := r.Archive.Earliest(ctx, tail)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(r.Out, "The index can be restored to %s.\n", archive.DescribeRange(first, tail))
+	after := first.Through()
+	if !since.Before(first) {
+		if after, first, err = r.Archive.Find(ctx, first, tail, since); err != nil {
+			return err
+		}
+	}
+	for s, err := range r.Archive.Segments(ctx, first.Number, tail.Number) {
+		if err == nil {
+			err = listSegment(s, after, show)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func listSegment(s archive.Segment, after uint64, show func(Event) error) error {
+	for i, e := range s.Entries {
+		at := s.After + 1 + uint64(i)
+		if at <= after || !logstate.IsKind(e.Data, logstate.KindStep) {
+			continue
+		}
+		texts, err := describeStep(e)
+		if err != nil {
+			return fmt.Errorf("read position %d in %s: %w", at, s.Name(), err)
+		}
+		for _, text := range texts {
+			if err := show(Event{s.Written(), at, text}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func describeStep(e *archive.Entry) ([]string, error) {
+	record, err := logstate.Decode(e.Data)
+	if err != nil {
+		return nil, err
+	}
+	logged, err := ledger.ReadLogged(record.(logstate.Step).Command)
+	switch command := logged.Command.(type) {
+	case *ledger.Advance:
+		if len(e.Change.GetOutcome()) > 0 {
+			return describeAdvance(command), err
+		}
+	case fmt.Stringer:
+		return []string{"operator: " + DescribeOrder(logged)}, err
+	}
+	return nil, err
+}
+
+// DescribeOrder returns an operator's command, with its reason.
+func DescribeOrder(order ledger.Logged) string {
+	if order.Reason == "" {
+		return fmt.Sprint(order.Command)
+	}
+	return fmt.Sprintf("%v (%s)", order.Command, order.Reason)
+}
+
+// describeAdvance has a line for each provider.
+func describeAdvance(step *ledger.Advance) (lines []string) {
+	type tally struct {
+		provider         peer.ID
+		first            cid.Cid
+		others, removals int
+	}
+	var tallies []tally
+	for _, op := range step.Ops {
+		if !op.Action.Changes() || op.Continues {
+			continue
+		}
+		i := slices.IndexFunc(tallies, func(t tally) bool { return t.provider == op.Ad.Provider })
+		if i < 0 {
+			i, tallies = len(tallies), append(tallies, tally{provider: op.Ad.Provider, first: op.Ad.CID})
+		}
+		if op.Ad.Remove {
+			tallies[i].removals++
+		} else {
+			tallies[i].others++
+		}
+	}
+	for _, t := range tallies {
+		line := fmt.Sprintf("provider %s: %d added or updated, %d removed, from advertisement %s", t.provider, t.others, t.removals, t.first)
+		if step.Publisher != t.provider {
+			line += fmt.Sprint(", published by ", step.Publisher)
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}

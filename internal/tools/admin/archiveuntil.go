@@ -1,0 +1,175 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/catalog"
+	"github.com/hushdex/hushdex/internal/catalog/archiving"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/lineage"
+	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/panel"
+	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+// A Branch describes a separate cluster that RunUntil has made.
+type Branch struct {
+	// Position is the last of the original's that it has.
+	Position uint64
+	Later    []*LaterOrder
+	// Map names the nodes that it needs.
+	Map *index.Map
+}
+
+// RunUntil makes a member's folder and an archive for a separate cluster, which is as the original was at a point.
+// It only reads the original's archive. into must be unused.
+func (r ArchiveRestore) RunUntil(ctx context.Context, fs vfs.FS, dir string, until archive.Point, into archive.Archive) (Branch, error) {
+	tail, err := r.unlock(ctx)
+	if err != nil {
+		return Branch{}, err
+	}
+	past, err := r.Archive.PastAt(ctx, tail, until)
+	if err != nil {
+		return Branch{}, err
+	}
+	random := r.Archive.Random
+	b := &branching{
+		restoreAttempt: restoreAttempt{ArchiveRestore: r, ctx: ctx, replay: catalog.Replay{Ledger: ledger.New()}},
+		past:           past, attachment: archive.Attachment{ID: random() | 1, Writer: random() | 1}, result: Branch{Position: past.Position},
+		branch: catalog.Branch{Ledger: ledger.New(), Cluster: replication.ClusterID(random() | 1), Epoch: replication.NewEpoch(random())},
+	}
+	backup := r.Archive.ReadPiece(ctx, past.Table.Folder, past.Table.Pieces[0])
+	defer backup.Close()
+	err = raftlog.RestoreAndReplay(fs, dir, backup, func(draft raftlog.Draft) error { return b.run(draft, into) }, b.edit)
+	return b.result, err
+}
+
+// A branching is one RunUntil.
+type branching struct {
+	restoreAttempt
+	past       archive.Past
+	branch     catalog.Branch
+	attachment archive.Attachment
+	result     Branch
+	// laterEnd is the last segment that was searched for orders.
+	laterEnd archive.Segment
+}
+
+func (b *branching) run(draft raftlog.Draft, into archive.Archive) error {
+	if err := draft.Rehearse(b.replay.Check); err != nil {
+		return err
+	}
+	if err := b.take(draft, b.Archive.LogUntil(b.ctx, b.past.Table, b.past)); err != nil {
+		return err
+	}
+	var state logstate.State
+	var original lineage.Lineage
+	err := draft.Rehearse(func(t table.Writer) (err error) {
+		if state, err = logstate.Read(t); err == nil {
+			original, err = lineage.Read(t)
+		}
+		return err
+	})
+	if err := cmp.Or(err, b.readLater(original)); err != nil {
+		return err
+	}
+	fmt.Fprintf(b.Out, "Copying %.1f MiB of entries, and the log since, to the new archive.\n", float64(b.past.Index.Size())/(1<<20))
+	archived, err := b.Archive.Branch(b.ctx, b.past, into.OfCatalog(uint64(b.branch.Cluster), state.Sealing.Secret), b.attachment)
+	if err != nil {
+		return err
+	}
+	b.branch.Archive = func(e *archive.Entry) error { return archived.Append(b.ctx, e) }
+	if err := b.readLater(original); err != nil { // The copy may have taken hours.
+		return err
+	}
+	markRestrictions(b.result.Later)
+	for _, order := range b.result.Later {
+		if order.kept == nil {
+			continue
+		}
+		if err := b.branch.Order(draft, ledger.EncodeLogged(ledger.Logged{Time: order.Time, Command: order.kept, Reason: order.Reason})); err != nil {
+			return fmt.Errorf("repeat the operator command at position %d: %w", order.Position, err)
+		}
+	}
+	if err := b.branch.Publish(draft); err != nil {
+		return err
+	}
+	return archived.Finish(b.ctx)
+}
+
+// readLater collects the orders that follow the point, or those that it has so far. It fails if there may be others.
+func (b *branching) readLater(original lineage.Lineage) error {
+	tail, err := b.Archive.TailFor(b.ctx, b.past.Table)
+	if err != nil {
+		return err
+	}
+	after := max(b.past.Position, b.laterEnd.Through())
+	for s, err := range b.Archive.SoundSegments(b.ctx, max(b.past.Last.Number, b.laterEnd.Number), tail.Number) {
+		if err == nil {
+			err = b.takeLater(s, after)
+		} else if archive.IsDamage(err) {
+			err = b.mayLackOrders(err.Error())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	b.laterEnd, original.Head = tail, index.Position(tail.Through())
+	known, err := readKnownOrders(b.OrdersFile, original.Cluster)
+	if err != nil {
+		return err
+	}
+	switch left, err := known.showLeft(tail, original); {
+	case err != nil:
+		return err
+	case left || tail.Detached():
+		return b.mayLackOrders(fmt.Sprintf("after position %d the cluster has gone on without this archive", tail.Through()))
+	case known.laterThan(original) != nil:
+		return b.mayLackOrders(describeLater(known.laterThan(original), original))
+	}
+	return nil
+}
+
+func (b *branching) mayLackOrders(why string) error {
+	if !b.AcceptRollback {
+		return fmt.Errorf("%s. So a later takedown may be undone. Add --accept-rollback, and repeat any that is then not listed", why)
+	}
+	fmt.Fprintf(b.Out, "Some later operator commands may be missing, since %s.\n", why)
+	return nil
+}
+
+func (b *branching) takeLater(s archive.Segment, after uint64) error {
+	for i, e := range s.Entries {
+		at := index.Position(s.After) + 1 + index.Position(i)
+		if uint64(at) <= after {
+			continue
+		}
+		record, err := b.branch.TakeLater(at, e.Data)
+		if step, _ := record.(logstate.Step); err == nil && step.By == auth.Admin {
+			order := &LaterOrder{Position: at}
+			order.Logged, err = ledger.ReadLogged(step.Command)
+			b.result.Later = append(b.result.Later, order)
+		}
+		if err != nil {
+			return fmt.Errorf("read position %d in %s: %w", at, s.Name(), err)
+		}
+	}
+	return nil
+}
+
+func (b *branching) edit(t table.Writer) error {
+	noPanels, err := panel.Restore{NodesStopped: true}.Row(table.Rows{}, nil) // The original's nodes answer only for their own cluster.
+	err = cmp.Or(err, b.branch.Separate(t, b.AcceptRollback))
+	t.Set(panel.Key, noPanels)
+	archiving.Pause(t)
+	return cmp.Or(err, archiving.Attachment{Attachment: b.attachment}.Apply(t), logstate.LoadRow(t, logstate.MapKey, &b.result.Map, index.ReadMap))
+}
