@@ -158,9 +158,10 @@ func TestTheCatalogOrEverythingIsRestoredFromTheArchiveAmidFaults(t *testing.T) 
 }
 
 // stillArchived returns a cluster with an archive, and no operator of its own.
-func stillArchived(t *testing.T, w *world.World, nodes int) *cluster {
+func stillArchived(t *testing.T, w *world.World, nodes int, refused string) *cluster {
 	s := randomShape(w)
 	c := newCluster(t, w, shape{Format: s.Format, Members: 3, Nodes: nodes, Retention: 16 << 10, Pace: 300 * time.Millisecond, Archived: true, History: 1000 * 24 * time.Hour})
+	c.bucket.refused = refused
 	c.await("the first answer", func() bool { return c.status.Map != nil && c.tally.atOnce > 0 })
 	return c
 }
@@ -174,15 +175,20 @@ func (c *cluster) snapshot() {
 	}
 }
 
+// forgetFedChanges restarts the members. They feed nodes from memory long after their log is trimmed, and then only since their last flush.
+func (c *cluster) forgetFedChanges() {
+	crash(c.members...)
+	start(c.members...)
+}
+
 func TestAnAddedGroupIsRefilledFromTheLogAlone(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
-		c := stillArchived(t, w, 3)
-		c.bucket.refused = string(archive.IndexCopy)
-		maps.DeleteFunc(c.bucket.objects, func(name string, _ []byte) bool { return strings.HasPrefix(name, c.bucket.refused) })
+		c := stillArchived(t, w, 3, string(archive.IndexCopy))
 		c.startSpares()
 		w.Run(5 * time.Second)
 		c.give(control.Order{AddGroups: 1})
-		c.await("the move, and a look at the archive", func() bool { return !c.status.Moving && c.status.Archive.IndexCopied.IsZero() })
+		c.await("the move", func() bool { return !c.status.Moving })
+		w.Run(2 * time.Second) // for the former owners to drop their shards
 		c.keepCheckingArchive()
 		wipe(c.groupNodes(1)...)
 		start(c.groupNodes(1)...)
@@ -190,46 +196,77 @@ func TestAnAddedGroupIsRefilledFromTheLogAlone(t *testing.T) {
 	})
 }
 
+// cutEntries damages every archived page of entries.
+func (c *cluster) cutEntries() (sound map[string][]byte) {
+	sound = maps.Clone(c.bucket.objects)
+	maps.DeleteFunc(sound, func(name string, _ []byte) bool { return !strings.Contains(name, "/slots-") })
+	for name, data := range sound {
+		c.bucket.objects[name] = data[:len(data)-1]
+	}
+	return sound
+}
+
+func TestARefillThatANewCopyOvertakesEndsFromTheGroup(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := stillArchived(t, w, 3, "")
+		w.Run(2 * time.Second)
+		c.snapshot()
+		sound, late := c.cutEntries(), c.nodes[0]
+		c.restoreFromArchive(c.nodes...)
+		w.Run(15 * time.Second)
+		if s := c.nodeStatus(late); !strings.Contains(s.Trouble, "archive") {
+			t.Fatalf("%+v", s)
+		}
+		thaw := late.Freeze()
+		maps.Copy(c.bucket.objects, sound)
+		w.Run(15 * time.Second)
+		crash(c.workers...)
+		w.Run(time.Minute) // for new copies, and for the members to flush their tables
+		c.forgetFedChanges()
+		thaw()
+		start(c.workers...)
+		c.awaitRecovery()
+	})
+}
+
 func TestNodesGiveUpTheirSlotsOnlyForASoundCopy(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
-		c := stillArchived(t, w, 3)
-		c.outrunRetention()
-		w.Run(70 * time.Second) // for a flush
+		c := stillArchived(t, w, 3, "")
+		w.Run(time.Second)
 		var images []world.Image
 		for _, p := range c.nodes {
 			images = append(images, p.Disk.Image())
 		}
-		c.outrunRetention()
+		w.Run(3 * time.Second)
 		c.snapshot()
 		crash(c.nodes...)
-		sound := maps.Clone(c.bucket.objects)
-		maps.DeleteFunc(sound, func(name string, _ []byte) bool { return !strings.Contains(name, "/slots-") })
-		for name, data := range sound {
-			c.bucket.objects[name] = data[:len(data)-1]
-		}
+		c.forgetFedChanges()
+		crash(c.workers...)
+		sound := c.cutEntries()
 		for i, p := range c.nodes {
 			p.Disk.Restore(images[i])
 			p.Start()
 		}
-		w.Run(30 * time.Second)
+		w.Run(20 * time.Second)
 		for _, p := range c.nodes {
 			if s := c.nodeStatus(p); s.Entries == 0 || !strings.Contains(s.Trouble, "is cut short") {
 				t.Fatalf("%+v", s)
 			}
 		}
 		maps.Copy(c.bucket.objects, sound)
+		start(c.workers...)
 		c.awaitRecovery()
 	})
 }
 
-// fork replaces the archived log with one whose newer half was written by another leader.
+// fork replaces the archived log since the newest copy with one that was written by another leader.
 func (c *cluster) fork() (sound map[string][]byte) {
 	ctx, other := context.Background(), &bucket{objects: maps.Clone(c.bucket.objects)}
 	a, tail, err := c.soundArchive()
 	newest, copyErr := a.NewestCopy(ctx, archive.IndexCopy, tail.Attachment)
 	var segments []archive.Segment
 	sound = map[string][]byte{}
-	for s, readErr := range a.Segments(ctx, (newest.LastSegment+tail.Number)/2, tail.Number) {
+	for s, readErr := range a.Segments(ctx, newest.Folder.FirstSegment(), tail.Number) {
 		segments, sound[s.Name()], err = append(segments, s), other.objects[s.Name()], errors.Join(err, readErr)
 		delete(other.objects, s.Name())
 	}
@@ -252,11 +289,14 @@ func (c *cluster) fork() (sound map[string][]byte) {
 
 func TestARefillTakesNothingFromAForkedLog(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
-		c := stillArchived(t, w, 6)
+		c := stillArchived(t, w, 6, "")
 		c.snapshot()
 		lost, others := c.groupNodes(0), c.groupNodes(1)
 		c.bucket.refused = string(archive.IndexCopy)
-		w.Run(3 * time.Minute) // for more segments than a node reads at once
+		w.Run(3 * time.Second)
+		crash(c.workers...)
+		c.forgetFedChanges()
+		w.Run(8 * time.Second)
 		wipe(lost...)
 		sound := c.fork()
 		start(lost...)
@@ -265,13 +305,14 @@ func TestARefillTakesNothingFromAForkedLog(t *testing.T) {
 			t.Fatalf("%+v\n%s", s, c.status.Stalled)
 		}
 		maps.Copy(c.bucket.objects, sound)
+		start(c.workers...)
 		c.awaitRecovery()
 	})
 }
 
 func TestGroupsAreLostWhileShardsMove(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
-		c := stillArchived(t, w, 6)
+		c := stillArchived(t, w, 6, "")
 		c.keepCheckingArchive()
 		c.repeat(w.Millis(3000, 60000), func() { c.orders = append(c.orders, control.Order{SnapshotArchive: new(uint64)}) })
 		c.startSpares()
@@ -283,11 +324,45 @@ func TestGroupsAreLostWhileShardsMove(t *testing.T) {
 			if w.Chance(0.5) {
 				c.restoreFromArchive(world.Pick(w, [][]*world.Process{nil, lost, c.nodes})...)
 			} else {
+				c.forgetFedChanges()
 				wipe(lost...)
 				start(lost...)
 			}
 			c.await("the move", func() bool { return !c.status.Moving && c.allReady() })
 		}
 		c.awaitRecovery()
+	})
+}
+
+func TestANewGroupIsLostWithTheCatalogJustAfterItsHandOver(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := stillArchived(t, w, 3, "")
+		c.startSpares()
+		w.Run(5 * time.Second)
+		crash(c.workers...)
+		c.orders = append(c.orders, control.Order{AddGroups: 1})
+		if !w.RunUntil(recoveryTimeout, func() bool { return c.newestState().PublishedMap().Owns(2) }) {
+			t.Fatal("no hand-over")
+		}
+		w.Run(20 * time.Millisecond) // The nodes have heard of its publication, and the archive has not.
+		crash(c.members...)
+		w.Run(world.Pick(w, []time.Duration{0, 10 * time.Second})) // They may have flushed it.
+		c.restoreFromArchive(c.nodes[3:]...)
+		c.awaitRecovery()
+	})
+}
+
+func TestARefillEndsInAQuietCluster(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := stillArchived(t, w, 3, string(archive.IndexCopy))
+		c.awaitAcknowledged()
+		w.Run(3 * time.Second)
+		crash(c.workers...)
+		c.workers = nil
+		c.restoreFromArchive(c.nodes...)
+		w.Run(10 * time.Second)
+		if !c.allReady() || slices.ContainsFunc(c.status.Nodes, func(n control.NodeStatus) bool { return n.Trouble != "" }) {
+			t.Fatalf("%+v", c.status.Nodes)
+		}
 	})
 }

@@ -307,3 +307,19 @@ func TestACopyOfTheMembersLeavesARunningCatalogsArchiveAlone(t *testing.T) {
 	live, _ = r.start()
 	r.publish(live, 1)
 }
+
+// A new cluster is restored from its log alone only if the first segment has its founding.
+func TestTheFirstSegmentHasAllFromBeforeTheAttachment(t *testing.T) {
+	r := newRig(t)
+	r.AttachedAfter = 2
+	a, _ := r.start()
+	r.world.Run(time.Second)
+	r.catalog.applied.Store(2)
+	a.Advance(r.catalog.position())
+	r.eventually("archived", func() bool { return a.Progress().Tail.Through() == 2 })
+	for s, err := range r.Archive.Segments(t.Context(), 1, 1) {
+		if err != nil || s.Through() != 2 {
+			t.Fatalf("it ends at position %d: %v", s.Through(), err)
+		}
+	}
+}

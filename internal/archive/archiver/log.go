@@ -62,6 +62,7 @@ func (a *Archiver) keepLog() {
 	l, at, through := &a.log, a.position, a.progress.Tail.Through()
 	switch checkDue := a.cfg.Env.Now() >= l.checkAt; {
 	case l.busy || errors.Is(a.progress.LogTrouble, archive.ErrFenced):
+	case at.Applied < a.cfg.AttachedAfter: // A new cluster's first segment must have its founding.
 	case l.writer == nil:
 		a.openLog()
 	case a.mustClaim():

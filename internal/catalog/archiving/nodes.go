@@ -26,6 +26,11 @@ func (g *Gate) Receive(from loop.Addr, wrapped replication.ArchiveMessage) {
 			Need:     g.needOf(published.Group(published.GroupOf(request.Node)), published),
 			Contents: c.archive.Describe(c.newest.Folder, c.newestTail(), g.log.Published), Published: uint64(g.log.Published), Map: published.Append(nil),
 		}
+		// A restored catalog lacks its last publications, and repeats them. That may wait for a node which has
+		// copied its records from past them, and so can use no other node's pages. It must start again from the archive.
+		if s := g.cfg.Nodes.Latest(request.Node); s != nil && s.Published > g.log.Published {
+			offer.Need = max(offer.Need, archivepb.RefillOffer_NEED_LIKELY)
+		}
 		for at := c.newest.ReadFrom(); at < g.log.Published; {
 			end := g.log.EpochEnd(at + 1)
 			offer.Contents.Epochs, at = append(offer.Contents.Epochs, &archivepb.Epoch{Id: uint64(end.Epoch), Last: uint64(end.Position)}), end.Position

@@ -33,6 +33,7 @@ func (r *Repairer) OnOffer(m *archivepb.RefillOffer) { r.cfg.Archive.OnOffer(m, 
 // planRefill returns nil unless only the archive can fill the node, and cannot fill the store that it has.
 func (r *Repairer) planRefill() *Restart {
 	archive, stored := r.cfg.Archive, r.cfg.Stored
+	r.replaysArchive = r.replaysArchive && archive.Reaches(r.cfg.Log.Durable().Position)
 	if r.records == nil && !r.cfg.Log.Trimmed() && !r.replaysArchive && len(stored.Missing()) == 0 {
 		archive.Release()
 		return nil
@@ -88,7 +89,8 @@ func (r *Repairer) FetchFromArchive() bool {
 // awaitsArchivedLog reports whether a refill should go on, though the members cannot feed it.
 func (r *Repairer) awaitsArchivedLog() bool {
 	archive := r.cfg.Archive
-	return r.refilling() && (archive.Needed() || archive.Reaches(r.cfg.Log.Durable().Position) || r.cfg.Env.Now()-r.pager.receivedAt < starvedAfter)
+	mayYetReach := r.proof == nil && r.cfg.Env.Now()-r.pager.receivedAt < starvedAfter // The pages of a proof are no progress.
+	return r.refilling() && (archive.Needed() || archive.Reaches(r.cfg.Log.Durable().Position) || mayYetReach)
 }
 
 // describeRefill returns "" unless the node depends on the archive.
