@@ -1,5 +1,9 @@
 /** How long a URL's slowest answer is held against it. */
 const memoryMs = 60_000
+/** The same for its first probe, which may have been slow only because the client was. This doubles with each further one. */
+const probeMemoryMs = 500
+/** The quickest of so many probes shows how far away a URL is. */
+const enoughProbes = 3
 /** Any machine stands still for so long now and then. */
 const marginMs = 20
 
@@ -8,17 +12,24 @@ class Delay {
   /** Set while a probe is under way. */
   probing = false
   #quickest: number | undefined
-  #slowest = { ms: 0, at: -Infinity }
+  #slowest = { ms: 0, until: -Infinity }
+  #probes = 0
 
-  /** Takes the time to an answer, or Infinity for a failure. */
-  note(ms: number): void {
+  /** Takes the time to an answer. */
+  note(ms: number, lastsMs = memoryMs): void {
     if (ms < (this.#quickest ?? Infinity)) this.#quickest = ms
-    if (ms >= this.expected()) this.#slowest = { ms, at: performance.now() }
+    if (ms >= this.expected()) this.#slowest = { ms, until: performance.now() + lastsMs }
   }
 
-  /** Goes by the slowest recent answer, since a server that pauses is quick in between. It is 0 for a URL that has not been tried. */
+  /** Takes the time that a probe took, or Infinity if it failed. */
+  noteProbe(ms: number): void {
+    this.note(ms, Math.min(probeMemoryMs * 2 ** this.#probes++, memoryMs))
+  }
+
+  /** Goes by the slowest recent answer, since a server that pauses is quick in between. It is 0 for a URL that is worth a probe in any case. */
   expected(): number {
-    return performance.now() - this.#slowest.at < memoryMs ? this.#slowest.ms : this.#quickest ?? 0
+    if (performance.now() < this.#slowest.until) return this.#slowest.ms
+    return this.#probes < enoughProbes ? 0 : this.#quickest ?? 0
   }
 }
 
@@ -73,7 +84,7 @@ export class Preference {
   async #measure(other: Delay): Promise<void> {
     const asked = performance.now()
     other.probing = true
-    other.note(await this.probe(this.#delays.indexOf(other)).then(() => performance.now() - asked, () => Infinity))
+    other.noteProbe(await this.probe(this.#delays.indexOf(other)).then(() => performance.now() - asked, () => Infinity))
     other.probing = false
   }
 }

@@ -56,5 +56,10 @@ test('a client finds the sound front among far and dead ones, and sends those no
 test('a client stays, and seldom probes, if its own link is what pauses', async (t) => {
   const { asked, probes } = await run(t, pausing, pausing, pausing)
   assert.deepEqual(asked, [lookups, 0, 0])
-  assert.ok(probes <= 6, `${probes} probes`)
+  assert.ok(probes <= 20, `${probes} probes`)
+})
+
+test('a slow start of its own does not keep a client at a slow front', async (t) => {
+  const { late } = await run(t, (now) => (now < 50 ? 200 : pausing(now)), (now) => (now < 50 ? 200 : quick()))
+  assert.ok(late <= 15, `${late} were late`)
 })
