@@ -128,7 +128,7 @@ func (s *Scanner) Append(dst []byte, v *replica.Reading, q lookup.Query, held *l
 func (s *Scanner) collect(v *replica.Reading, q lookup.Query, budget int) (*selection, error) {
 	s.cost, s.denied = 0, s.denied[:0]
 	keys := q.Range()
-	// Even to find that a bucket is long takes megabytes of reads, if its entries have their records beside them.
+	// Even to find that a bucket is long takes a megabyte of reads, if its entries have their records beside them.
 	if kept, found := v.Recall(keys).(*selection); found && !q.All {
 		return s.adopt(v, kept, budget)
 	}

@@ -122,12 +122,12 @@ func TestALongBucketHasTheSameAnswerWithSmallContexts(t *testing.T) {
 	}
 }
 
-// With records beside its entries, a bucket's first key alone can be megabytes.
+// With records beside its entries, even a bucket's first page takes a megabyte of reads.
 func TestARememberedBucketIsNotReadAtAll(t *testing.T) {
 	t.Parallel()
 	_, _, n := start(t, func(c *crowd) {
-		for p, left := c.provider(), 5000; left > 0; left-- {
-			c.context(p, 1, 150, crowdOf(1)[0])
+		for p, left := c.provider(), 1500; left > 0; left-- {
+			c.context(p, 1, 150, crowdOf(6)...)
 		}
 	})
 	want := answer(t, n, crowdedBucket, lookup.Held{})
