@@ -92,10 +92,14 @@ type Job struct {
 	Task Task
 	// Cost is the time of a core or a slot that the job will probably take.
 	Cost time.Duration
+	// Lone marks a request of one lookup, whose refusal costs half as much as its answer.
+	Lone bool
 
 	// A job that is added again counts only once toward its network's lateness, and toward the time spent waiting.
 	counted, taken bool
-	older, newer   *Job
+	// spared is set for one that is to be served although its crowd is being refused.
+	spared       bool
+	older, newer *Job
 }
 
 // A share is a reader's or a network's place in the queue for one resource. The shares form a tree, in which
@@ -136,6 +140,7 @@ type Queue struct {
 	lens  [Resources]int
 	// refusable is the cost of the jobs for the CPU that are not patient.
 	refusable time.Duration
+	futility  futility
 }
 
 // Len returns how many jobs wait for a resource.
@@ -259,6 +264,9 @@ func (q *Queue) judge(r Resource, j *Job, now time.Time) (_ Verdict, late bool) 
 			}
 		}
 	}
+	if !late && !j.counted && r == CPU {
+		q.futility.timely++
+	}
 	j.counted = true
 	if now.After(j.Deadline) {
 		return Expired, late
@@ -271,11 +279,22 @@ func (q *Queue) judge(r Resource, j *Job, now time.Time) (_ Verdict, late bool) 
 		if relieves && (shedding || !s.lateSince.IsZero() && now.Sub(s.lateSince) > Patience) {
 			s.sheddingUntil, shedding = now.Add(calm), true
 		}
+		if shedding && reader != j.Reader && r == CPU {
+			shedding = !q.spares(j, now)
+		}
 		if shedding {
 			return Shed, late
 		}
 	}
 	return Start, late
+}
+
+// spares reports whether a late job for the CPU is to be served, although its crowd is being refused.
+func (q *Queue) spares(j *Job, now time.Time) bool {
+	if j.spared = j.spared || j.Lone && j.newer == nil && q.futility.spares(j.Arrived.Sub(j.Reader.refusedAt), now); !j.spared {
+		j.Reader.refusedAt = now
+	}
+	return j.spared
 }
 
 // Rest tells the queue that a reader has found nobody waiting for a resource. That ends any lateness, and its debts.

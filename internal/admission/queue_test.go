@@ -229,6 +229,42 @@ func TestACrowdsBacklogIsRefusedToTheLastOfEachPart(t *testing.T) {
 	}
 }
 
+// Their requests wait in the sockets, where each refusal makes room for its own repetition.
+func TestACrowdThatAsksAgainAtOnceGetsAnswersInTheEnd(t *testing.T) {
+	d, apps := newDesk(), connections(NewNetwork(1), 100)
+	servedOfLast := func(period time.Duration) int {
+		for end := d.now.Add(period); d.now.Before(end); d.run(2*ms, func(int) {}) {
+			clear(d.served)
+			for _, r := range apps {
+				j := d.add(r, 15*time.Microsecond)
+				j.Arrived, j.Lone = d.now.Add(-3*Timely), true
+			}
+			d.Sweep(CPU, d.now, func(*Job, Verdict) {})
+		}
+		return len(d.served)
+	}
+	if served := servedOfLast(8 * Patience); served != len(apps)/2 {
+		t.Errorf("%d of %d were served", served, len(apps))
+	}
+	d.now = d.now.Add(2 * calm)
+	if served := servedOfLast(Patience + calm); served > 0 {
+		t.Errorf("%d late lookups were served at the start of the next overload", served)
+	}
+}
+
+func TestRefusalsAreFutileIfTheyAreRepeatedAtOnceAlthoughSomeJobsAreTimely(t *testing.T) {
+	for pause, want := range map[time.Duration]int{ms: sparedAtFirst, 100 * ms: 0} {
+		var f futility
+		for now := opening; now.Sub(opening) < 8*Patience; now = now.Add(ms) {
+			f.timely++
+			f.spares(pause, now)
+		}
+		if f.periods != want {
+			t.Errorf("with pauses of %v, %d periods were futile", pause, f.periods)
+		}
+	}
+}
+
 func TestAFewReadersThatAreLateForAnotherReasonAreServed(t *testing.T) {
 	d := newDesk()
 	d.run(4*time.Second, func(int) {

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"net/netip"
 	"sync/atomic"
+	"time"
 )
 
 // A Reader has a share of each resource, equal to those of its siblings. One that has jobs has no children.
@@ -15,6 +16,8 @@ type Reader struct {
 	Weight  int
 	account account
 	shares  [Resources]share
+	// refusedAt is when it was last refused a core along with its crowd.
+	refusedAt time.Time
 }
 
 // A Network is the readers behind one address. Its connections are its children.

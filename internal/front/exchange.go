@@ -109,7 +109,7 @@ func (x *exchange) prepare() *admission.Job {
 		x.server.prefixes.note(bits, x.sealed, x.server.keys(), x.Arrived)
 	}
 	x.each = int(min(x.server.keys()>>bits, serve.LargeAt/2)+1) * x.keySize()
-	x.place, x.job = x.server.place(), admission.Job{Ticket: x.Ticket, Task: x, Cost: web.RequestCost}
+	x.place, x.job = x.server.place(), admission.Job{Ticket: x.Ticket, Task: x, Cost: web.RequestCost, Lone: len(x.Queries) == 1 && !x.choosesReplica}
 	x.unsettled.Store(int32(len(x.Queries)))
 	x.server.open.Add(int64(len(x.Queries)))
 	name, ofNetwork := x.Reader.Open(len(x.Queries))
