@@ -101,7 +101,7 @@ func RestoreAndReplay(files vfs.FS, dir string, backup io.Reader, replay func(Dr
 	// Equal restores get equal lineages.
 	lineage := fnv.New64a()
 	err = readPages(io.TeeReader(backup, lineage), []string{backupMagic}, func(pairs []byte) error {
-		return update(t.incoming.db, func(w *tableWriter) { w.setPage(pairs) })
+		return t.incoming.update(func(w *tableWriter) { w.setPage(pairs) })
 	})
 	if err == nil {
 		err = replay(Draft{t.incoming})
@@ -109,7 +109,7 @@ func RestoreAndReplay(files vfs.FS, dir string, backup io.Reader, replay func(Dr
 	if err != nil {
 		return err
 	}
-	err = update(t.incoming.db, func(w *tableWriter) {
+	err = t.incoming.update(func(w *tableWriter) {
 		w.Delete(membersKey)
 		must(edit(w))
 		lineage.Write(w.batch.Repr())

@@ -156,7 +156,7 @@ func (t *tables) takePage(p page) error {
 			return err
 		}
 	}
-	if err := update(t.incoming.db, func(w *tableWriter) { w.setPage(p.pairs) }); err != nil || p.next != nil {
+	if err := t.incoming.update(func(w *tableWriter) { w.setPage(p.pairs) }); err != nil || p.next != nil {
 		return err
 	}
 	return t.install()

@@ -81,7 +81,7 @@ type Config struct {
 	SegmentSize int64
 	// Slack is how large the log may grow for the sake of a member that is down or cannot write, or 0 for the default.
 	Slack int64
-	// CacheSize is the memory for blocks of the table. They also get what its memtables leave free.
+	// CacheSize is the memory for blocks of the table and the filter of its keys. Blocks also get what its memtables leave free.
 	CacheSize int64
 }
 
@@ -204,6 +204,7 @@ func (m *Member) tick() {
 	m.tickPaces()
 	m.tickRepair()
 	m.tickCopy()
+	m.fillFilter()
 	if m.ticks%secondTicks == 0 {
 		m.probeAll()
 		m.logMove()

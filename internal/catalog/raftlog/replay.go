@@ -40,7 +40,7 @@ var errRehearsed = errors.New("only a rehearsal")
 
 // Rehearse returns the error of an edit, and discards its changes.
 func (d Draft) Rehearse(edit func(table.Writer) error) error {
-	err := update(d.db.db, func(w *tableWriter) {
+	err := d.db.update(func(w *tableWriter) {
 		must(edit(w))
 		must(errRehearsed)
 	})
@@ -52,7 +52,7 @@ func (d Draft) Rehearse(edit func(table.Writer) error) error {
 
 // Replay calls apply for those of some consecutive entries that the table lacks, and records them as a member would.
 func (d Draft) Replay(entries []Entry, apply func(Entry, table.Writer) error) error {
-	return update(d.db.db, func(w *tableWriter) {
+	return d.db.update(func(w *tableWriter) {
 		applied := w.applied()
 		for _, e := range entries {
 			id := entryID{e.Term, e.Index}
@@ -73,13 +73,13 @@ func (d Draft) Replay(entries []Entry, apply func(Entry, table.Writer) error) er
 
 // Edit changes the table.
 func (d Draft) Edit(edit func(table.Writer) error) error {
-	return update(d.db.db, func(w *tableWriter) { must(edit(w)) })
+	return d.db.update(func(w *tableWriter) { must(edit(w)) })
 }
 
 // Extend is Replay for one new entry, in the table's last term.
 func (d Draft) Extend(data []byte, apply func(Entry, table.Writer) error) error {
 	var last entryID
-	if err := update(d.db.db, func(w *tableWriter) { last = w.applied() }); err != nil {
+	if err := d.db.update(func(w *tableWriter) { last = w.applied() }); err != nil {
 		return err
 	}
 	return d.Replay([]Entry{{Index: last.index + 1, Term: last.term, Data: data}}, apply)

@@ -25,12 +25,19 @@ var (
 // so that the machine never acts on a table with a hole in it.
 type reader struct {
 	from pebble.Reader
-	// points serve Get, one for each kind of row, so that each stays in the files where its rows are.
+	// filter may be nil.
+	filter *keyFilter
+	// Without it, points serve Get, one for each kind of row, so that each stays in the files where its rows are.
 	points map[rowKind]*pebble.Iterator
 }
 
 // A rowKind is the start of a key.
 type rowKind [2]byte
+
+func kindOf(key []byte) (kind rowKind) {
+	copy(kind[:], key)
+	return kind
+}
 
 // pointOptions let a key that is absent, as most are, be ruled out by the last level's filter. Pebble's own Get does not use it.
 var pointOptions = pebble.IterOptions{UseL6Filters: true}
@@ -67,8 +74,7 @@ func attempt(f func()) (err error) {
 }
 
 func (r *reader) pointIterator(key []byte) *pebble.Iterator {
-	var kind rowKind
-	copy(kind[:], key)
+	kind := kindOf(key)
 	if it := r.points[kind]; it != nil {
 		it.SetOptions(&pointOptions) // shows it what has been written to a batch since
 		return it
@@ -83,6 +89,22 @@ func (r *reader) pointIterator(key []byte) *pebble.Iterator {
 }
 
 func (r *reader) Get(key []byte) ([]byte, bool) {
+	if r.filter == nil {
+		return r.seek(key)
+	} else if r.filter.lacks(key) {
+		return nil, false
+	}
+	value, closer, err := r.from.Get(key) // which, unlike a seek, stops at the first level that has the key
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false
+	}
+	must(err)
+	value = bytes.Clone(value)
+	must(closer.Close())
+	return value, true
+}
+
+func (r *reader) seek(key []byte) ([]byte, bool) {
 	it := r.pointIterator(key)
 	if !it.SeekPrefixGE(key) { // a key is its own prefix
 		must(it.Error())
@@ -94,7 +116,7 @@ func (r *reader) Get(key []byte) ([]byte, bool) {
 }
 
 func (r *reader) Scan(first, end []byte, visit func(key, value []byte) bool) {
-	if end != nil && bytes.Compare(first, end) >= 0 {
+	if end != nil && bytes.Compare(first, end) >= 0 || r.filter.lacksRange(first, end) {
 		return
 	}
 	it, err := r.from.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: end})
@@ -166,10 +188,21 @@ func (r *reader) page(first []byte, size int, rewrite Rewrite) (pairs, next []by
 type tableWriter struct {
 	reader
 	batch *pebble.Batch
+	// nextFilter is being filled, or is nil.
+	nextFilter *keyFilter
 }
 
-func (w *tableWriter) Set(key, value []byte) { must(w.batch.Set(key, value, nil)) }
-func (w *tableWriter) Delete(key []byte)     { must(w.batch.Delete(key, nil)) }
+func (w *tableWriter) Set(key, value []byte) {
+	w.filter.add(key)
+	w.nextFilter.add(key)
+	must(w.batch.Set(key, value, nil))
+}
+
+func (w *tableWriter) Delete(key []byte) {
+	if !w.filter.lacks(key) {
+		must(w.batch.Delete(key, nil))
+	}
+}
 
 func (w *tableWriter) DeleteRange(first, end []byte) {
 	if bytes.Compare(first, end) < 0 {
@@ -186,10 +219,12 @@ func (w *tableWriter) setPage(pairs []byte) {
 	must(in.Close())
 }
 
-func update(db *pebble.DB, write func(*tableWriter)) error {
-	batch := db.NewIndexedBatch()
+func (g *tableDB) update(write func(*tableWriter)) error {
+	g.filters.writing.Lock()
+	defer g.filters.writing.Unlock()
+	batch := g.db.NewIndexedBatch()
 	err := attempt(func() {
-		w := &tableWriter{reader{from: batch}, batch}
+		w := &tableWriter{reader{from: batch, filter: g.filters.inUse.Load()}, batch, g.filters.next}
 		defer w.close()
 		write(w)
 	})

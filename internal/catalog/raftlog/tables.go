@@ -33,9 +33,10 @@ var errClosed = errors.New("the table is closed")
 // A tableDB is one Pebble database. It has no log of its own: it records the
 // index that it has applied, and the replicated log supplies the rest.
 type tableDB struct {
-	number uint64
-	db     *pebble.DB // nil if it would not open
-	damage atomic.Pointer[error]
+	number  uint64
+	db      *pebble.DB // nil if it would not open
+	damage  atomic.Pointer[error]
+	filters filters
 	// snapshots holds the states that other members are copying. Only snapshotQueue uses it.
 	snapshots map[loop.Addr]*pebble.Snapshot
 }
@@ -67,6 +68,8 @@ type tables struct {
 	pace  *pacingFS     // under reads
 	// incoming is used by one goroutine at a time: that of applyQueue.
 	incoming *tableDB
+	// filling is set while fillFilter is under way. Only the loop uses it.
+	filling bool
 
 	mu      sync.RWMutex // held to replace or close current, and shared to use it
 	current atomic.Pointer[tableDB]
@@ -166,7 +169,7 @@ func (t *tables) open(number uint64) (g *tableDB, err error) {
 	options := &pebble.Options{
 		FS: t.disk, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
 		// Pebble takes its memtables out of the cache.
-		CacheSize: t.cfg.CacheSize + memTables*memTableSize, MemTableSize: memTableSize, MemTableStopWritesThreshold: memTables,
+		CacheSize: t.cfg.CacheSize - t.cfg.filterSize() + memTables*memTableSize, MemTableSize: memTableSize, MemTableStopWritesThreshold: memTables,
 		MaxOpenFiles: int(min(files.Cur/2, maxOpenFiles)),
 		Logger:       libraryLog{t.cfg.Log},
 		EventListener: &pebble.EventListener{
@@ -254,9 +257,9 @@ func (t *tables) use(f func(*tableDB) error) error {
 
 func (t *tables) view(read func(*reader)) error {
 	return t.use(func(g *tableDB) error {
-		snapshot := g.db.NewSnapshot()
+		snapshot, filter := g.snapshot()
 		return errors.Join(attempt(func() {
-			r := &reader{from: snapshot}
+			r := &reader{from: snapshot, filter: filter}
 			defer r.close()
 			read(r)
 		}), snapshot.Close())
@@ -264,7 +267,7 @@ func (t *tables) view(read func(*reader)) error {
 }
 
 func (t *tables) update(write func(*tableWriter)) error {
-	return t.use(func(g *tableDB) error { return update(g.db, write) })
+	return t.use(func(g *tableDB) error { return g.update(write) })
 }
 
 // flush reports whether the table is now durable. It does not wait for space, which would hold up a shutdown.
