@@ -9,7 +9,9 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
+	"hash"
 	"slices"
+	"sync"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
@@ -115,15 +117,30 @@ func (s Sealer) appendBox(header, secret, plaintext []byte) []byte {
 	return cipherFor(secret).Seal(slices.Concat(header, nonce), nonce, plaintext, header)
 }
 
+// A keyedHash is an HMAC and its buffer. Making one costs more than using it.
+type keyedHash struct {
+	secret  [32]byte
+	mac     hash.Hash
+	message []byte
+}
+
+var keyedHashes = sync.Pool{New: func() any { return new(keyedHash) }}
+
 // derive returns a keyed hash of a purpose and its inputs, each after its length.
 func (s Sealer) derive(purpose string, inputs ...[]byte) []byte {
-	message := codec.AppendBytes(nil, purpose)
-	for _, input := range inputs {
-		message = codec.AppendBytes(message, input)
+	h := keyedHashes.Get().(*keyedHash)
+	defer keyedHashes.Put(h)
+	if h.mac == nil || h.secret != s.secret {
+		h.secret = s.secret
+		h.mac = hmac.New(sha256.New, h.secret[:])
 	}
-	mac := hmac.New(sha256.New, s.secret[:])
-	mac.Write(message)
-	return mac.Sum(nil)
+	h.message = codec.AppendBytes(h.message[:0], purpose)
+	for _, input := range inputs {
+		h.message = codec.AppendBytes(h.message, input)
+	}
+	h.mac.Reset()
+	h.mac.Write(h.message)
+	return h.mac.Sum(nil)
 }
 
 // valueKey is IPNI's name for a context. A peer ID states its own length, so no two contexts share one.

@@ -75,7 +75,7 @@ func (a *Ad) code(c *coder) {
 }
 
 // Size returns the length of a's encoding.
-func (a *Ad) Size() int { return len(encode(a)) }
+func (a *Ad) Size() int { return encodedSize(a) }
 
 // Ads is a list of advertisements.
 type Ads []Ad

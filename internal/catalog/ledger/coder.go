@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -50,12 +52,29 @@ type pointerTo[T any] interface {
 	coded
 }
 
-func encode(parts ...coded) []byte {
-	c := coder{out: append(make([]byte, 0, 128), newestEncoding), encoding: newestEncoding}
+// writers saves growing a buffer for each encoding.
+var writers = sync.Pool{New: func() any { return &coder{encoding: newestEncoding} }}
+
+// write returns one of writers, which holds the parts' encoding.
+func write(parts []coded) *coder {
+	c := writers.Get().(*coder)
+	c.out = append(c.out[:0], newestEncoding)
 	for _, part := range parts {
-		part.code(&c)
+		part.code(c)
 	}
-	return c.out
+	return c
+}
+
+func encode(parts ...coded) []byte {
+	c := write(parts)
+	defer writers.Put(c)
+	return bytes.Clone(c.out)
+}
+
+func encodedSize(parts ...coded) int {
+	c := write(parts)
+	defer writers.Put(c)
+	return len(c.out)
 }
 
 // decode fills v, which then aliases data.
@@ -94,7 +113,15 @@ func text[T ~string](c *coder, v *T) {
 
 func list[T any](c *coder, v *[]T, item func(*coder, *T)) {
 	if c.in != nil {
-		*v = codec.List(c.in, func(*codec.Reader) (read T) { item(c, &read); return read })
+		var read *T // one for all, since it escapes
+		*v = codec.List(c.in, func(*codec.Reader) (zero T) {
+			if read == nil {
+				read = new(T)
+			}
+			*read = zero
+			item(c, read)
+			return *read
+		})
 		return
 	}
 	c.out = codec.AppendCount(c.out, len(*v))

@@ -115,7 +115,7 @@ func (s *state) ingested(ad *Ad) bool {
 // hasIngested is ingested, with what this step has added.
 func (x *tx) hasIngested(ad *Ad) bool {
 	number := x.provider(ad.Provider).Number
-	return x.newLinks[string(linkKey(number, x.context(number, ad.ContextID).Generation, ad.Entries))] || x.ingested(ad)
+	return len(x.newLinks) > 0 && x.newLinks[string(linkKey(number, x.context(number, ad.ContextID).Generation, ad.Entries))] || x.ingested(ad)
 }
 
 func (s *state) hasLink(number index.ProviderNumber, c *contextRecord, link cid.Cid) bool {
@@ -176,7 +176,6 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op, whole bool) *Refu
 		x.global.LastGeneration++
 		c.Generation = x.global.LastGeneration
 	}
-	link := linkKey(p.Number, c.Generation, ad.Entries)
 	known := x.hasIngested(ad)
 	x.compareLink(ad.Provider, ad.ContextID, ad.Entries)
 	switch {
@@ -186,6 +185,7 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op, whole bool) *Refu
 	case len(c.Links) < inlineLinks:
 		c.Links = append(c.Links, ad.Entries)
 	default:
+		link := linkKey(p.Number, c.Generation, ad.Entries)
 		x.newLinks[string(link)] = true
 		x.set(link)
 	}

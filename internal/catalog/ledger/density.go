@@ -37,9 +37,30 @@ func (recent *recentKeys) crowdedBy(run index.Run, r *RuleSet) bool {
 		}
 	}
 	*recent = (*recent)[max(len(*recent)-4*size, 0):]
+	if !mayBeDense(*recent, r) {
+		return false
+	}
 	sorted := slices.Clone(*recent)
 	slices.Sort(sorted)
 	return dense(len(sorted), func(i int) uint64 { return sorted[i] }, r)
+}
+
+// denseSpan returns the least that r.DenseKeys of so many keys may take.
+func (r *RuleSet) denseSpan(keys int) uint64 {
+	return math.MaxUint64 >> (64 - leadingBits) / uint64(max(keys, 1)) * r.DenseKeys / r.DenseFactor
+}
+
+// mayBeDense spares most advertisements a sort. Keys that span less than a region lie in two neighbouring ones.
+func mayBeDense(keys []uint64, r *RuleSet) bool {
+	const regionBits = leadingBits - 8
+	var counts [regions]uint16
+	for _, key := range keys {
+		region := uint8(key >> regionBits)
+		if counts[region]++; 2*uint64(counts[region]) >= r.DenseKeys {
+			return true
+		}
+	}
+	return r.denseSpan(len(keys)) > 1<<regionBits
 }
 
 // dense reports whether r.DenseKeys in a row, of n rising keys, lie r.DenseFactor times closer than they would on average.
@@ -48,7 +69,7 @@ func dense(n int, key func(int) uint64, r *RuleSet) bool {
 	if n < size {
 		return false
 	}
-	least := math.MaxUint64 >> (64 - leadingBits) / uint64(n) * r.DenseKeys / r.DenseFactor
+	least := r.denseSpan(n)
 	for last := size - 1; last < n; last += size / 2 {
 		if key(last)-key(last-size+1) < least {
 			return true

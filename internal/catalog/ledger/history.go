@@ -165,9 +165,14 @@ const (
 )
 
 // row returns an advertisement's row, even if a rebuild has voided it.
-func (s *state) row(ad cid.Cid) (a applied, found bool) {
-	found = s.load(key(appliedSpace, ad.KeyString()), &a)
-	return a, found
+func (s *state) row(ad cid.Cid) (_ applied, found bool) {
+	data, found := s.t.Get(key(appliedSpace, ad.KeyString()))
+	if !found {
+		return applied{}, false
+	}
+	var a applied // which escapes, so it is made only now
+	mustDecode(data, &a)
+	return a, true
 }
 
 func (s *state) void(a *applied) bool { return s.provider(a.Provider).Number != a.Number }

@@ -134,9 +134,7 @@ func (Ledger) Query(t table.Reader, published, acknowledged index.Position, data
 	case noticesQuery:
 		p.fill(s, key(noticeSpace), q.After, func(rest string) { p.add(&named{peer.ID(rest[orderedSize:])}) })
 	case verdictsQuery:
-		for i := range q.Ads {
-			p.add(s.verdict(q.Peer, &q.Ads[i], q.Open))
-		}
+		p.listVerdicts(s, &q)
 	case adQuery:
 		for _, ad := range q.Ads {
 			p.add(s.adStatus(ad.CID, acknowledged))

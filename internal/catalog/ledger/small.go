@@ -60,7 +60,8 @@ func (x *tx) countEntries(c *contextRecord, run index.Run) {
 // sendContext settles whether a live context is small, and adds to the change what nodes need of it.
 // It reports whether the change must list it as small.
 func (x *tx) sendContext(old *oldContext, c *contextRecord, change *index.Change) (listed bool) {
-	born, changed := old.Generation != c.Generation, !bytes.Equal(encode(&old.description), encode(&c.description))
+	born := old.Generation != c.Generation
+	changed := born || !bytes.Equal(encode(&old.description), encode(&c.description))
 	mayBeSmall, filled := c.WithinLimit && c.Extension.empty(), x.filled[c.Generation]
 	if !changed && mayBeSmall == old.Small && (!old.Small || !filled) {
 		return false

@@ -54,7 +54,11 @@ const (
 )
 
 func key(space byte, parts ...string) []byte {
-	k := append(make([]byte, 0, 96), table.LedgerSpace, space)
+	size := 2
+	for _, part := range parts {
+		size += len(part)
+	}
+	k := append(make([]byte, 0, size), table.LedgerSpace, space)
 	for _, part := range parts {
 		k = append(k, part...)
 	}
@@ -183,6 +187,10 @@ func (s *state) provider(id peer.ID) *provider { return cached(s, s.providers, p
 func (s *state) chain(id peer.ID) *Chain { return cached(s, s.chains, chainSpace, id) }
 
 func (s *state) context(number index.ProviderNumber, id []byte) *contextRecord {
+	name := append(binary.BigEndian.AppendUint64(make([]byte, 0, 96), uint64(number)), id...)
+	if c := s.contexts[string(name)]; c != nil { // which allocates nothing
+		return c
+	}
 	return cached(s, s.contexts, contextSpace, contextName(number, id))
 }
 

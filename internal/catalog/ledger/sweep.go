@@ -124,8 +124,11 @@ func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (drop
 	return true
 }
 
-// needed reports whether an advertisement's row must stay. The cases that need no further read come first.
+// needed reports whether an advertisement's row must stay. Most are of live contexts, which is told without decoding a chain and a provider.
 func (s *state) needed(ad string, row *applied, settled index.Position) bool {
+	if row.Generation != 0 && s.context(row.Number, row.ContextID).life() == row.Generation {
+		return true
+	}
 	ch, p := s.chain(row.Publisher), s.provider(row.Provider)
 	switch recent := row.Sequence+s.rules().RecentAds > ch.Sequence; {
 	case row.Sequence == 0 || ad == ch.Cursor.KeyString():
@@ -138,7 +141,7 @@ func (s *state) needed(ad string, row *applied, settled index.Position) bool {
 	case slices.ContainsFunc(p.History, func(m milestone) bool { return m.Ad.KeyString() == ad }):
 		return true // on a chain of several providers, this shows that all of this one's earlier advertisements were applied
 	}
-	return row.Generation != 0 && (s.context(p.Number, row.ContextID).life() == row.Generation || s.removedLately(row))
+	return s.removedLately(row)
 }
 
 // stillNeeded reports whether a row is of addresses or extended providers that are in force, or is its provider's last

@@ -37,6 +37,7 @@ type Verdict struct {
 	// Gap is the End of the gap that chain By was in after it, or 0.
 	Gap uint64
 	// Queued means that an earlier walk of this chain has found it, or has found too many to tell.
+	// It is set only for the first advertisement of a query, which is where a walk has its head.
 	Queued bool
 	// LeftOut means that it was applied once, and that a rebuild has left it out. It would undo whatever its provider has advertised
 	// in its place. So only a walk that ends at Present may go through it: the cursor of the chain that last spoke for that provider.
@@ -87,8 +88,6 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 	if v.Done {
 		return v
 	}
-	m, marked := s.markOf(ad.CID, publisher)
-	v.Queued = marked && m.Kind == markQueued || ch.Marked >= s.rules().QueuedMarks
 	switch v.Action, _ = s.decide(publisher, ad, open); {
 	case v.Action == Pass && s.listOf == "":
 		// A publisher that speaks for only some providers of a chain must not be
@@ -125,4 +124,15 @@ func (s *state) cursorShownAt(publisher peer.ID) index.Position {
 		return row.shownAt(s.provider(row.Provider))
 	}
 	return s.markFor(cursor, publisher).Position
+}
+
+// listVerdicts answers a query for them.
+func (p *page) listVerdicts(s *state, q *query) {
+	for i := range q.Ads {
+		v := s.verdict(q.Peer, &q.Ads[i], q.Open)
+		if i == 0 && !v.Done {
+			v.Queued = s.markFor(q.Ads[0].CID, q.Peer).Kind == markQueued || s.chain(q.Peer).Marked >= s.rules().QueuedMarks
+		}
+		p.add(v)
+	}
 }
