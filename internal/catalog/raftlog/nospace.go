@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -163,6 +164,9 @@ func (f *spaceWaitingFile) retry(call func() error) error {
 }
 
 func (f *spaceWaitingFile) Write(p []byte) (int, error) {
+	if len(p) > cap(f.unsynced)-len(f.unsynced) { // append would grow it by a quarter, and so copy it five times over
+		f.unsynced = slices.Grow(f.unsynced, len(p)+min(3*len(f.unsynced), max(maxUnsynced-len(f.unsynced), 0)))
+	}
 	f.unsynced = append(f.unsynced, p...)
 	err := f.retry(func() error { return nil })
 	if err == nil && len(f.unsynced) >= maxUnsynced {
