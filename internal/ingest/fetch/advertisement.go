@@ -171,13 +171,13 @@ func (ad *Advertisement) readProvider(id string, addrs []string, metadata []byte
 }
 
 // Verify checks the fields and the signatures, and sets every Signer. An error
-// is the reason to reject the advertisement. Verify does no I/O and costs about
+// is the reason to reject the advertisement. Verify does no I/O and costs up to
 // 50 µs a signature, so a caller with many should spread them over its cores.
 func (ad *Advertisement) Verify() error {
 	if ad.invalid != nil {
 		return ad.invalid
 	}
-	signer, err := ad.signed.VerifySignature()
+	signer, err := signerOf(&ad.signed)
 	if err != nil {
 		return failure(errors.New("bad signature"), err)
 	}

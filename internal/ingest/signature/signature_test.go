@@ -1,0 +1,98 @@
+package signature
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha512"
+	"encoding/hex"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"filippo.io/edwards25519"
+)
+
+// agree checks a signature with the key's table, and returns the verdict if crypto/ed25519 has the same.
+func agree(t *testing.T, v *Verifier, key, message, signature []byte) bool {
+	t.Helper()
+	for range tableAfter {
+		v.use([32]byte(key))
+	}
+	got := v.Verify([32]byte(key), message, signature)
+	if got != ed25519.Verify(key, message, signature) {
+		t.Fatalf("key %x, message %x and signature %x give %v", key, message, signature, got)
+	}
+	return got
+}
+
+func TestOnlyAnUnchangedSignaturePasses(t *testing.T) {
+	var v Verifier
+	random := rand.NewChaCha8([32]byte{})
+	for i := range 2 * mostKeys {
+		message := make([]byte, 32)
+		_, _ = random.Read(message)
+		private := ed25519.NewKeyFromSeed(message)
+		all := slices.Concat([]byte(private[32:]), message, ed25519.Sign(private, message))
+		if !agree(t, &v, all[:32], all[32:64], all[64:]) || agree(t, &v, all[:32], all[32:64], all[65:]) {
+			t.Fatal("a good signature fails, or a short one passes")
+		}
+		for bit := 4 * i; bit < 4*i+4; bit++ {
+			changed := bytes.Clone(all)
+			if changed[bit/8] ^= 1 << (bit % 8); agree(t, &v, changed[:32], changed[32:64], changed[64:]) {
+				t.Fatalf("it passes with bit %d changed", bit)
+			}
+		}
+	}
+	if len(v.keys) > mostKeys {
+		t.Errorf("%d keys are kept", len(v.keys))
+	}
+}
+
+// Libraries differ on keys and signatures with a part of small order, and on encodings that are not canonical.
+func TestOddPointsAreJudgedAsByTheStandardLibrary(t *testing.T) {
+	var v Verifier
+	encoded, _ := hex.DecodeString("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05")
+	order8, _ := new(edwards25519.Point).SetBytes(encoded)
+	hashed := func(parts ...[]byte) *edwards25519.Scalar {
+		digest := sha512.Sum512(slices.Concat(parts...))
+		s, _ := edwards25519.NewScalar().SetUniformBytes(digest[:])
+		return s
+	}
+	secret, nonce, passed := hashed(), hashed(encoded), 0
+	key, r := new(edwards25519.Point).ScalarBaseMult(secret), new(edwards25519.Point).ScalarBaseMult(nonce)
+	for i := range 256 {
+		if key.Add(key, order8); i%8 == 0 {
+			r.Add(r, order8)
+		}
+		message := []byte{byte(i)}
+		s := edwards25519.NewScalar().MultiplyAdd(hashed(r.Bytes(), key.Bytes(), message), secret, nonce)
+		if agree(t, &v, key.Bytes(), message, slices.Concat(r.Bytes(), s.Bytes())) {
+			passed++
+		}
+	}
+	if passed < 16 || passed > 48 {
+		t.Errorf("%d of 256 pass, where one in eight should", passed)
+	}
+	identity, unreduced := edwards25519.NewIdentityPoint().Bytes(), slices.Concat([]byte{0xee}, bytes.Repeat([]byte{0xff}, 30), []byte{0x7f})
+	order, _ := hex.DecodeString("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010")
+	if zero := make([]byte, 32); !agree(t, &v, unreduced, nil, slices.Concat(identity, zero)) ||
+		agree(t, &v, identity, nil, slices.Concat(unreduced, zero)) || agree(t, &v, identity, nil, slices.Concat(identity, order)) {
+		t.Error("an encoding that is not canonical is misjudged")
+	}
+}
+
+func BenchmarkVerify(b *testing.B) {
+	var v Verifier
+	private, message := ed25519.NewKeyFromSeed(make([]byte, 32)), make([]byte, 70)
+	signature := ed25519.Sign(private, message)
+	b.Run("standard", func(b *testing.B) {
+		for b.Loop() {
+			ed25519.Verify([]byte(private[32:]), message, signature)
+		}
+	})
+	b.Run("table", func(b *testing.B) {
+		for b.Loop() {
+			v.Verify([32]byte(private[32:]), message, signature)
+		}
+	})
+}
