@@ -2,10 +2,13 @@ package fetch
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
+	"sync"
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
@@ -83,4 +86,25 @@ func resized(b *bytes.Buffer, size int64) *bytes.Buffer {
 
 func errOversize(r request) error {
 	return fmt.Errorf("%w: it is past the limit of %d bytes", ErrCorrupt, r.limit)
+}
+
+// decompress makes an answer's body yield what was compressed, if it is. Nothing is read until that is.
+func decompress(resp *http.Response) {
+	if compressed := resp.Body; strings.EqualFold(resp.Header.Get("Content-Encoding"), "gzip") {
+		resp.Body = gzipBody{compressed, sync.OnceValues(func() (*gzip.Reader, error) { return gzip.NewReader(compressed) })}
+		resp.ContentLength = -1
+	}
+}
+
+type gzipBody struct {
+	io.Closer
+	reader func() (*gzip.Reader, error)
+}
+
+func (b gzipBody) Read(into []byte) (int, error) {
+	r, err := b.reader()
+	if err != nil {
+		return 0, err
+	}
+	return r.Read(into)
 }

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/ingest/plainhttp"
 	"github.com/hushdex/hushdex/internal/platform/socket"
 )
 
@@ -74,7 +75,7 @@ func NewNetwork(opts Options) *Network {
 		}
 		return n.guard(to)
 	}}
-	n.web, n.streams = n.httpClient(n.dialer.DialContext), n.httpClient(n.dialStream)
+	n.web, n.streams = n.httpClient(n.dialer.DialContext), newClient(n.transport(n.dialStream))
 	return n
 }
 
@@ -98,26 +99,35 @@ type dialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 // A dialError is a failure to connect, as opposed to a connection that was lost.
 type dialError struct{ error }
 
-// httpClient uses no proxy, which would hide addresses from the guard.
-func (n *Network) httpClient(dial dialFunc) *http.Client {
-	return &http.Client{
-		Transport: &http.Transport{
-			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-				conn, err := dial(ctx, network, address)
-				if err != nil {
-					return nil, dialError{err}
-				}
-				return socket.New(conn), nil
-			},
-			TLSClientConfig:        &tls.Config{RootCAs: n.roots},
-			TLSHandshakeTimeout:    n.timeout,
-			ForceAttemptHTTP2:      true,
-			HTTP2:                  &http.HTTP2Config{SendPingTimeout: n.timeout, PingTimeout: n.timeout},
-			MaxIdleConns:           maxIdleConns,
-			MaxIdleConnsPerHost:    maxIdleConns,
-			IdleConnTimeout:        idleTimeout,
-			MaxResponseHeaderBytes: maxHeaderSize,
+// transport uses no proxy, which would hide addresses from the guard.
+func (n *Network) transport(dial dialFunc) *http.Transport {
+	return &http.Transport{
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dial(ctx, network, address)
+			if err != nil {
+				return nil, dialError{err}
+			}
+			return socket.New(conn), nil
 		},
+		TLSClientConfig:        &tls.Config{RootCAs: n.roots},
+		TLSHandshakeTimeout:    n.timeout,
+		ForceAttemptHTTP2:      true,
+		HTTP2:                  &http.HTTP2Config{SendPingTimeout: n.timeout, PingTimeout: n.timeout},
+		MaxIdleConns:           maxIdleConns,
+		MaxIdleConnsPerHost:    maxIdleConns,
+		IdleConnTimeout:        idleTimeout,
+		MaxResponseHeaderBytes: maxHeaderSize,
+	}
+}
+
+// httpClient returns one for HTTP over TCP.
+func (n *Network) httpClient(dial dialFunc) *http.Client {
+	return newClient(&plainhttp.Transport{Usual: n.transport(dial)})
+}
+
+func newClient(transport http.RoundTripper) *http.Client {
+	return &http.Client{
+		Transport: transport,
 		CheckRedirect: func(_ *http.Request, via []*http.Request) error {
 			if len(via) > maxRedirects {
 				return fmt.Errorf("more than %d redirects", maxRedirects)

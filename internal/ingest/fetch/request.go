@@ -138,7 +138,7 @@ func (n *Network) send(ctx context.Context, r request, wait time.Duration, progr
 	if err != nil {
 		return body{}, failure(ErrUnreachable, err)
 	}
-	req.Header = http.Header{"User-Agent": {userAgent}}
+	req.Header = http.Header{"User-Agent": {userAgent}, "Accept-Encoding": {"gzip"}}
 	if r.schema != "" {
 		req.Header.Set("Ipni-Cid-Schema-Type", r.schema)
 	}
@@ -173,6 +173,7 @@ func (n *Network) send(ctx context.Context, r request, wait time.Duration, progr
 		_, _ = io.CopyN(io.Discard, resp.Body, 4096) // so that the connection can be used again
 		return body{}, &statusError{resp.StatusCode, r.url, retryAfter(resp.Header)}
 	}
+	decompress(resp)
 	resp.Body = &progressReader{ReadCloser: resp.Body, progress: func() { timer.Reset(pause); progress() }}
 	got, err := readBody(ctx, resp, r, func(wait func() error) error {
 		timer.Stop() // the publisher is not the one who is late
