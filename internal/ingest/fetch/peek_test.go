@@ -161,7 +161,7 @@ func TestOnlyAFarAddressThatKeepsUpGetsMoreRequestsAtOnce(t *testing.T) {
 					c.at(adPath)(w, r)
 				})
 				var wg sync.WaitGroup
-				for range 1200 {
+				for range 2400 { // enough for the limit to reach its top, in whatever order they run
 					wg.Go(func() { must(client.Advertisement(t.Context(), c.head)) })
 				}
 				if wg.Wait(); most < test.least || most > test.most {
