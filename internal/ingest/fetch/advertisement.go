@@ -11,8 +11,6 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/record"
 	"github.com/multiformats/go-multiaddr"
-
-	"github.com/hushdex/hushdex/internal/outside"
 )
 
 // An Advertisement is one link of a chain. CID, Previous and Block are always
@@ -147,7 +145,7 @@ func (ad *Advertisement) readExtended(x *schema.ExtendedProvider) (*Extended, er
 
 // readProvider drops the addresses that readers could not use. They are no reason to lose the content, or to keep it after its removal.
 func (ad *Advertisement) readProvider(id string, addrs []string, metadata []byte) (p ExtendedProvider, err error) {
-	p.ID, err = outside.Peer(id)
+	p.ID, err = providerID(id)
 	if err != nil {
 		return p, fmt.Errorf("the provider %w", err)
 	}
@@ -156,7 +154,7 @@ func (ad *Advertisement) readProvider(id string, addrs []string, metadata []byte
 		return p, fmt.Errorf("%w: metadata may have %d bytes", ErrLimit, schema.MaxMetadataLen)
 	}
 	for _, text := range addrs {
-		addr, err := parseAddr(text)
+		addr, err := providerAddr(text)
 		switch {
 		case err != nil:
 			ad.Dropped = cmp.Or(ad.Dropped, err)

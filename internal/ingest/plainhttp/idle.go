@@ -70,9 +70,12 @@ func (p *idleConns) remove(c *idleConn) net.Conn {
 	c.expiry.Stop()
 	p.all.Remove(c.place)
 	c.place = nil
-	if rest := slices.DeleteFunc(p.byHost[c.host], func(other *idleConn) bool { return other == c }); len(rest) > 0 {
-		p.byHost[c.host] = rest
-	} else {
+	conns := p.byHost[c.host]
+	i := len(conns) - 1
+	if conns[i] != c {
+		i = slices.Index(conns, c)
+	}
+	if p.byHost[c.host] = slices.Delete(conns, i, i+1); len(conns) == 1 {
 		delete(p.byHost, c.host)
 	}
 	return c.Conn
