@@ -119,6 +119,8 @@ type Follower struct {
 	early *ahead.Reader
 	// steps and spools count those made, to name the next.
 	steps, spools uint64
+	// firstStretch is how many advertisements a walk reads before it first asks the ledger, if that is over one.
+	firstStretch int
 	// mostAds is the chain's quota, as of the last round.
 	mostAds uint64
 	// The backlog goes on from where the chain was at token basis, and from
@@ -208,7 +210,7 @@ func (f *Follower) startOver() {
 	f.backlog.clear()
 	f.dropWalk()
 	f.dropAside()
-	f.refilling, f.list = refilling{}, listReader{}
+	f.refilling, f.list, f.firstStretch = refilling{}, listReader{}, 0
 }
 
 // firstRetry is the least wait after a failure. Later ones are a quarter of the time since the chain last advanced.

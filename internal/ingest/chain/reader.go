@@ -56,7 +56,7 @@ type reader struct {
 
 func (r *round) newReader() *reader {
 	ctx, cancel := context.WithCancel(r.ctx)
-	return &reader{round: r, ctx: ctx, cancel: cancel, size: 1, guessed: map[cid.Cid]*stretch{}}
+	return &reader{round: r, ctx: ctx, cancel: cancel, size: min(max(r.firstStretch, 1), segmentAds-1), guessed: map[cid.Cid]*stretch{}}
 }
 
 func (rd *reader) close() {

@@ -153,6 +153,10 @@ func (r *round) finish(w *walk, inUse bool) (news bool, err error) {
 		return false, err
 	}
 	defer r.dropWalk()
+	// The next walk of a chain that just grows will end at its cursor too, so it need not feel its way.
+	if r.firstStretch = 0; w.next.Defined() && w.next == r.chain.Cursor && w.found.ads > 1 {
+		r.firstStretch = 4 * int(min(w.found.ads, segmentAds))
+	}
 	extends := w.next.Defined() && w.next == r.backlog.head
 	forks := w.forks && !extends && r.chain.Cursor.Defined() && w.next != r.chain.Cursor
 	if w.found.ads == 0 && inUse && forks {
