@@ -13,7 +13,7 @@ const (
 	stretchTime = 2 * time.Second
 	busiestRate = 1000
 	// The pause between samples stays within these, and doubles while the head stands still.
-	shortestPause = 50 * time.Millisecond
+	shortestPause = 25 * time.Millisecond
 	longestPause  = 2 * time.Second
 	// Samples must not crowd out blocks at a publisher that limits its rate. So past a burst they are earned: samplesPerAd for
 	// each advertisement that is fetched ahead, and as much for each that is walked. One comes free each longestPause.
