@@ -68,7 +68,6 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - Lists of rejected advertisements (`fetchListed`) and a rebuild's `leadsThrough` use no batches.
 - The simulation's followers have no Shortcuts, so only chain/ahead_test.go and real processes cover package `ahead`.
 - What is published while no worker is up (or in the 2 s before a takeover) is one serial stretch: 24 s of walk for each second at 300/s and 80 ms. So `far-uploads --kill-workers` probably cannot meet 10 s.
-- While lookups suffer, the throttle's floor is about 890 advertisements a second for each worker, below far-uploads' 2,000 on two workers. Consider a lower `adWork` once the catalog is cheaper.
 - `providers` fills 6 cores for its first second (p99 74 ms in that second at best). Pacing announces or new chains needs a quiet machine to judge.
 - The reported double fetch of small advertisements was not reproduced on f9691e9 or now.
 - `hushdex status`, `provider list` and `provider allow/deny` still list all chains on the leader's query queues, which workers share.

@@ -12,10 +12,10 @@ import (
 type Work int
 
 const (
-	// adWork is a little under the cost of applying an advertisement: about 450 µs in all processes together, against 3.5 for a hash.
-	adWork Work = 120
+	// adWork is a little under the cost of applying an advertisement: about 250 µs in all processes together, against 3.5 for a hash.
+	adWork Work = 64
 	// walkWork is that of finding one. It takes over half as long, but one at a time and mostly in the worker, so lookups feel it less.
-	walkWork Work = 15
+	walkWork Work = 8
 	// MinRate is the Work a second that a worker may always do. It is half as much again as the largest expected burst, which may all be one worker's.
 	MinRate = 120_000
 	// startRate is where the limit stands after a pause, while lookups are being answered. A large advertisement
