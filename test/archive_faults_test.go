@@ -121,7 +121,7 @@ func TestOrdersThatTheArchiveLacksAreNotUndoneSilently(t *testing.T) {
 		check(os.Remove(segment))
 	}
 	c.restore(2, "the archive ends at", "--reindex") // No node is left to refuse it.
-	c.restore(0, "Repeat the last orders")
+	c.restore(0, "Repeat the last commands")
 
 	t.Log("the nodes, which hold the takedown, refuse the catalog")
 	for _, p := range slices.Concat(c.members, c.Role(auth.Node)) {
@@ -142,7 +142,7 @@ func TestARestoreHeedsADetachThatIsNotedBesideAdminOrders(t *testing.T) {
 	check(order.Process.Kill())
 	c.loseCatalog()
 	putBack()
-	c.restore(0, "Repeat the last orders")
+	c.restore(0, "Repeat the last commands")
 	startAll(t, c.Processes...)
 
 	putBack = c.hideArchive() // admin/orders has the lost order, so it is not replaced.
@@ -169,7 +169,7 @@ func TestAnArchiveThatTheClusterHasLeftIsOnlyABackup(t *testing.T) {
 		c := startArchived(t, local.Options{Nodes: 3})
 		c.publish("first")
 		destroy(slices.Concat(c.members, c.Role(auth.Node))...)
-		c.restore(0, "founds a new cluster", "--reindex")
+		c.restore(0, "creates a new cluster", "--reindex")
 		for _, member := range c.members {
 			member.SetFlags("--archive", c.url+"-second")
 		}
@@ -186,6 +186,6 @@ func TestAnArchiveThatTheClusterHasLeftIsOnlyABackup(t *testing.T) {
 		c.loseCatalog()
 		c.offline(1, "only an old backup", "archive", "verify")
 		c.restore(2, "only an old backup", "--reindex")
-		c.restore(0, "founds a new cluster", "--reindex", "--keep", c.Admin().OrdersFile())
+		c.restore(0, "creates a new cluster", "--reindex", "--keep", c.Admin().OrdersFile())
 	})
 }

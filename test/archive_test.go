@@ -286,7 +286,7 @@ func TestChangesWaitForTheArchiveAndLookupsDoNot(t *testing.T) {
 	awaitStatus(t, c.Cluster, 0, `The archive is detached\.`)
 	check(os.Remove(c.Admin().OrdersFile()))
 	c.offline(2, "only an old backup", "catalog", "restore", "--nodes-stopped", "--dir", t.TempDir())
-	c.order(0, "attached, and whole", "archive", "attach")
+	c.order(0, "attached, and complete", "archive", "attach")
 	c.publish("attached")()
 	c.offline(0, "can be restored", "archive", "verify")
 }
@@ -334,7 +334,7 @@ func TestARunningClusterGainsAnArchive(t *testing.T) {
 		startAll(t, member)
 	}
 	awaitStatus(t, c.Cluster, 1, `entries cannot be copied to the archive: node "node-.": it was started without --archive`)
-	c.order(1, "no whole copy", "archive", "verify")
+	c.order(1, "no complete copy", "archive", "verify")
 	for _, node := range c.Role(auth.Node) {
 		node.Stop()
 		node.SetFlags("--archive", c.url)
@@ -359,7 +359,7 @@ func TestARunningClusterGainsAnArchive(t *testing.T) {
 	t.Log("without the nodes' folders, the chains are read again")
 	c.order(0, "Denied: 1", "content", "deny", exampleCID)
 	destroy(slices.Concat(c.members, c.Role(auth.Node))...)
-	c.restore(0, "founds a new cluster", "--reindex")
+	c.restore(0, "creates a new cluster", "--reindex")
 	for _, p := range slices.Concat(c.members, c.Role(auth.Node)) {
 		if p.Role == auth.Catalog {
 			p.SetFlags("--archive", c.url+"/second")

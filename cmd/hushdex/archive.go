@@ -114,8 +114,8 @@ func withArchive(cmd *cobra.Command, url, credentials string, run func(admin.Arc
 func snapshotArchiveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "snapshot",
-		Short: "Copy the nodes' entries to the archive now, and wait until the copy is whole",
-		Long: `Copy the nodes' entries to the archive now, and wait until the copy is whole.
+		Short: "Copy the nodes' entries to the archive now, and wait until the copy is complete",
+		Long: `Copy the nodes' entries to the archive now, and wait until the copy is complete.
 
 The cluster does this by itself every week. A fresh copy makes a restore quicker,
 since there is less log to read. The copy yields to lookups, and goes on if this
@@ -130,7 +130,7 @@ command is interrupted. The command fails once the copy has been stuck for 30 s.
 				if s.Obstacle == "" {
 					movedAt = time.Now()
 				} else if time.Since(movedAt) >= snapshotPatience {
-					return fmt.Errorf("the copy is stuck, and goes on once that is mended: %s", asText(s.Obstacle))
+					return fmt.Errorf("the copy is stuck, and will continue once this is fixed: %s", asText(s.Obstacle))
 				}
 				if time.Since(toldAt) >= progressPeriod {
 					toldAt = time.Now()
@@ -151,7 +151,7 @@ func detachArchiveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "detach",
 		Short: "Go on without the archive, which becomes an old backup",
-		Long: `Go on without the archive, as when it is away for too long. Changes stop waiting
+		Long: `Go on without the archive, as when it is down for too long. Changes stop waiting
 for it, and it can no longer restore the catalog for the nodes as they are. The
 catalog marks it as detached as soon as it can be reached.`,
 		Args: cobra.NoArgs,
@@ -166,7 +166,7 @@ catalog marks it as detached as soon as it can be reached.`,
 			addToHistory(ctx, cmd, client)
 			noteOrders(ctx, cmd, flags, client)
 			if status, err := admin.AwaitArchive(ctx, client, archiveWait, func(s control.Status) bool { return !s.Archive.Unmarked }); err != nil || status.Archive.Unmarked {
-				cmd.PrintErrf("The archive is not marked as detached yet. Until it is, a restore trusts it, unless this order was saved in or beside %s.\n", flags.OrdersFile())
+				cmd.PrintErrf("The archive is not marked as detached yet. Until it is, a restore trusts it, unless this command was recorded in or beside %s.\n", flags.OrdersFile())
 			}
 			return nil
 		})
@@ -180,7 +180,7 @@ func attachArchiveCommand() *cobra.Command {
 		Short: "Use the members' --archive again after a detach",
 		Long: `Use the members' --archive again after a detach. It must be empty, or be the one
 that was detached. Changes wait for it from now on. The command ends once it has a
-whole copy of the catalog's table.`,
+complete copy of the catalog's table.`,
 		Args: cobra.NoArgs,
 	}
 	flags := process.AddAdminFlags(cmd.Flags())
@@ -197,9 +197,9 @@ whole copy of the catalog's table.`,
 				err = errors.New(asText(result.Problem))
 			}
 			if err != nil {
-				return fmt.Errorf("the archive is attached, so changes wait for it, but it is not whole yet; `hushdex status` says more: %w", err)
+				return fmt.Errorf("the archive is attached, so changes wait for it, but it is not complete yet; `hushdex status` says more: %w", err)
 			}
-			fmt.Fprintln(cmd.OutOrStdout(), "the archive is attached, and whole")
+			fmt.Fprintln(cmd.OutOrStdout(), "the archive is attached, and complete")
 			return nil
 		})
 	}
@@ -241,7 +241,7 @@ func restoreFromArchive(cmd *cobra.Command, f restoreFlags) error {
 		}
 		next := "the same --archive"
 		if f.reindex {
-			next = "an empty place as --archive, since this founds a new cluster"
+			next = "an empty place as --archive, since this creates a new cluster"
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Restored the catalog up to position %d, archived at %s.\nStart this member, and the others with empty folders, all with %s.\n",
 			tail.Through(), tail.Written().Format(time.RFC3339), next)

@@ -54,7 +54,7 @@ func backupCommand() *cobra.Command {
 		Long: `Save one consistent state of the running catalog: the operator's policy, the
 publishers and their chains, the shard map and the sealing secret. It has all that was
 confirmed before the command began, but no acknowledged entries. Guard it as you do the
-credentials. FILE is replaced only by a whole backup of the same cluster that is no older.`,
+credentials. FILE is replaced only by a complete backup of the same cluster that is no older.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := process.AddAdminFlags(cmd.Flags())
@@ -64,7 +64,7 @@ credentials. FILE is replaced only by a whole backup of the same cluster that is
 				return err
 			}
 			if _, err := admin.SaveOrders(ctx, client, flags.OrdersFile()); err != nil {
-				cmd.PrintErrf("The backup is whole, but %s could not be brought up to date: %v\n", flags.OrdersFile(), err)
+				cmd.PrintErrf("The backup is complete, but %s could not be brought up to date: %v\n", flags.OrdersFile(), err)
 			}
 			return nil
 		})
@@ -115,7 +115,7 @@ chain is ingested again. Lookups are refused until "hushdex catalog open".`,
 	set.BoolVar(&f.reindex, "reindex", false, "start with empty nodes, and ingest every chain again")
 	set.StringArrayVar(&f.keep, "keep", nil, "take the keys and the policy from this `file`: admin/orders, or a newer backup; of several, the newest counts")
 	set.BoolVar(&f.rollback, "accept-rollback", false, "take the keys and the policy from the backup, undoing any later change")
-	set.BoolVar(&f.nodesStopped, "nodes-stopped", false, "wait neither 40 s nor for a longer --outlast: your word that no node is running, not even one that is cut off")
+	set.BoolVar(&f.nodesStopped, "nodes-stopped", false, "wait neither 40 s nor for a longer --outlast: you confirm that no node is running, not even one that is cut off")
 	set.StringVar(&f.until, "until", "", "with --archive: make a separate index as it was at this `point`: a position, or a time such as 2027-01-08T14:30:00Z")
 	set.StringVar(&f.into, "into", "", "with --until: the `URL` of an empty place for that index's archive")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
@@ -155,7 +155,7 @@ func restoreFromBackup(cmd *cobra.Command, path string, f restoreFlags) error {
 	case !f.rollback:
 		return errors.New("nothing was restored. The backup would undo every later change of keys and policy: a retired key would work again, " +
 			"a newer pin would not, and denied providers would return. Keep the present ones with --keep CREDENTIALS/admin/orders, " +
-			"once for each machine that gives orders, or add --accept-rollback")
+			"once for each machine that runs operator commands, or add --accept-rollback")
 	}
 	if err := process.ClaimCatalogFolder(f.dir); err != nil {
 		return err

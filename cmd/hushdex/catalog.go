@@ -24,7 +24,7 @@ import (
 
 var catalogCommand = &cobra.Command{
 	Use:   "catalog",
-	Short: "Run a catalog member, which orders and publishes every change",
+	Short: "Run a catalog member, which replicates the log of all changes",
 	Long: `Run one of the catalog's 3 or 5 members. Give each the same --catalog list,
 in which its own entry is the address that it advertises.`,
 	Args: cobra.NoArgs,
@@ -38,7 +38,7 @@ func init() {
 	set.IntVar(&cfg.Nodes, "nodes", placement.GroupSize, "how many nodes a new cluster waits for before it forms groups of three")
 	retention := set.Uint16("log-retention", catalog.DefaultRetention>>20, "`MiB` of log to keep for a node that is behind; past that it copies from its group")
 	budget := set.Uint32("log-budget", catalog.DefaultLogBudget>>20, "`MiB` of further log to keep for groups that lack a majority; additions wait once three quarters are used")
-	set.DurationVar(&cfg.ReplaceAfter, "replace-after", catalog.DefaultReplaceAfter, "how long a node may be silent before a spare takes its place")
+	set.DurationVar(&cfg.ReplaceAfter, "replace-after", catalog.DefaultReplaceAfter, "how long a node may be unresponsive before a spare takes its place")
 	set.DurationVar(&cfg.Outlast, "outlast", 0, fmt.Sprintf("how long lookups go on without the catalog, and changes wait if most nodes of its panel are lost at once; "+
 		"the log keeps what a majority of the members was last given (at first %v)", panel.DefaultTerm))
 	var cache cacheSize

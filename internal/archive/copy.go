@@ -65,7 +65,7 @@ func (a Archive) getMessage(ctx context.Context, name string, m proto.Message) e
 }
 
 // ErrNoCopy reports that no copy has been finished since the archive was attached.
-var ErrNoCopy = errors.New("the archive has no whole copy yet")
+var ErrNoCopy = errors.New("the archive has no complete copy yet")
 
 // A Folder holds one copy, finished or not. Its name starts with the first segment that the copy needs,
 // which keeps the log from expiring while the copy is being made.

@@ -198,7 +198,7 @@ func (l *leader) onOpen(from caller, acceptRollback bool) {
 		l.reply(from, control.Unavailable, nil)
 	case !l.state.Closed && l.orders.Lineage().Refoundings == 0 && lost == "":
 		l.refuse(from, "this index was never restored with --reindex, so there is nothing to open. If you did restore it so, "+
-			"the members have not found that folder, and have founded an empty index: stop everything, check --dir, and restore again")
+			"the members have not found that folder, and have created an empty index: stop everything, check --dir, and restore again")
 	case wait > 0: // for the workers' notes
 		l.env.After(wait, func() { l.onOpen(from, acceptRollback) })
 	case lost != "" && !acceptRollback:

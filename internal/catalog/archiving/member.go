@@ -50,8 +50,8 @@ func NewMember(location Location, registry prometheus.Registerer) *Member {
 		attached:    gauge("attached", "1 if nothing is published until it is archived."),
 		lag:         gauge("lag_seconds", "How long the oldest change that the archive lacks has waited for it. Leader only."),
 		problems:    gauge("problems", "Problems of the archive that hushdex status lists. Leader only."),
-		tableCopied: gauge("table_timestamp_seconds", "When the newest whole copy of the table was finished, or 0 if none is known. Leader only."),
-		indexCopied: gauge("index_timestamp_seconds", "When the newest whole copy of the nodes' entries was finished, or 0 if none is known. Leader only."),
+		tableCopied: gauge("table_timestamp_seconds", "When the newest complete copy of the table was finished, or 0 if none is known. Leader only."),
+		indexCopied: gauge("index_timestamp_seconds", "When the newest complete copy of the nodes' entries was finished, or 0 if none is known. Leader only."),
 		appendTime: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "append_seconds", Help: "The time to write a segment of the log.", Buckets: prometheus.ExponentialBuckets(0.004, 2, 13),
 		}),

@@ -14,7 +14,7 @@ import (
 const (
 	fencedProblem = "a catalog that was restored from the archive has taken this one's place, so no node answers. Stop these members, and give " +
 		"the other processes the restored catalog's addresses. Only if that one will never run, go on here with `hushdex archive detach`"
-	orDetach = ". Changes wait until that is mended, or until `hushdex archive detach`"
+	orDetach = ". Changes wait until that is fixed, or until `hushdex archive detach`"
 	// foreignAdvice is for a cluster that has never published, and cannot use what it finds.
 	foreignAdvice = ". A new cluster needs an empty place. If the catalog was lost, stop the members, empty their folders, and run `hushdex catalog restore --archive`"
 )
@@ -109,7 +109,7 @@ func (c *indexCopier) obstacle() error {
 	case d == nil || d.complete() || c.log.Now()-d.progressAt < stuckAfter:
 		return nil
 	case d.failure == nil && len(d.tasks) == 0:
-		return errors.New("it waits for a group that has no whole node, or for a change to be published")
+		return errors.New("it waits for a group that has no complete node, or for a change to become visible")
 	default:
 		return d.failure
 	}
@@ -131,6 +131,6 @@ func (c *indexCopier) describe(s *control.ArchiveStatus) {
 		s.Problems = append(s.Problems, fmt.Sprintf("the nodes' entries cannot be copied to the archive: %v", err))
 	}
 	if c.damage != nil {
-		s.Problems = append(s.Problems, fmt.Sprintf("the archive cannot refill a group until the nodes' entries have been copied again: %v", c.damage))
+		s.Problems = append(s.Problems, fmt.Sprintf("the archive cannot restore a group until the nodes' entries have been copied again: %v", c.damage))
 	}
 }

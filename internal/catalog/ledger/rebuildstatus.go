@@ -55,9 +55,9 @@ func (s *state) rebuildStatus(id peer.ID, published index.Position) *RebuildStat
 	status.State, status.Reason = d.progress()
 	if d.complete() && d.needsAcceptance() {
 		status.State, status.Differences = NeedsAcceptance, d.differences(MaxDifferences)
-		status.Reason = "its publishers took turns, and reading each chain whole gives other answers than the live ones"
+		status.Reason = "its publishers alternated, and reading their chains one after another changes some answers"
 		if r.OrderInDoubt != "" {
-			status.Reason = "its publishers may have taken turns, so reading each chain whole may let an old advertisement undo a newer one"
+			status.Reason = "its publishers may have alternated, so reading their chains one after another may let an old advertisement undo a newer one"
 		}
 		status.Reason += "; `hushdex provider reset --forget --accept` swaps all the same" + s.adviseCancel(r)
 	}

@@ -422,7 +422,7 @@ func TestTurnsCountAlsoOnceTheirRowsAreSwept(t *testing.T) {
 	}
 	w.forget(id)
 	w.syncAll()
-	w.wantRebuild(id, ledger.NeedsAcceptance, "took turns")
+	w.wantRebuild(id, ledger.NeedsAcceptance, "publishers alternated")
 	w.wantShown(0, 1)
 }
 
@@ -533,7 +533,7 @@ func TestANewHeadThatOnlyARebuildFollowsIsATurn(t *testing.T) {
 	wantText(t, fmt.Sprint(p.try()), "reset --forget")
 	w.forget(p.id)
 	w.syncAll()
-	w.wantRebuild(p.id, ledger.NeedsAcceptance, "taken turns")
+	w.wantRebuild(p.id, ledger.NeedsAcceptance, "may have alternated")
 }
 
 func TestThePiecesOfASkippedAdvertisementAreATurn(t *testing.T) {
@@ -548,7 +548,7 @@ func TestThePiecesOfASkippedAdvertisementAreATurn(t *testing.T) {
 	w.forget(p.id)
 	w.syncAll()
 	w.wantShown(0, 2, 3, 4)
-	w.wantRebuild(p.id, ledger.NeedsAcceptance, "took turns")
+	w.wantRebuild(p.id, ledger.NeedsAcceptance, "publishers alternated")
 }
 
 func TestAPublisherOfNothingButPiecesKeepsItsPlaceInARebuild(t *testing.T) {
@@ -634,7 +634,7 @@ func TestASwapAsksBeforeItDropsOneOfManyLinks(t *testing.T) {
 	w.forget(p.id)
 	w.syncAll()
 	w.wantShown(1)
-	w.wantRebuild(p.id, ledger.NeedsAcceptance, "took turns")
+	w.wantRebuild(p.id, ledger.NeedsAcceptance, "publishers alternated")
 }
 
 func TestThePiecesOfASkippedAdvertisementAreNoDifference(t *testing.T) {
@@ -666,5 +666,5 @@ func TestTurnsThatPublishersTookDuringADenialCount(t *testing.T) {
 	all[0].sync()
 	w.forget(id)
 	w.syncAll()
-	w.wantRebuild(id, ledger.NeedsAcceptance, "taken turns")
+	w.wantRebuild(id, ledger.NeedsAcceptance, "may have alternated")
 }

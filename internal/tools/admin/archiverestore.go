@@ -248,7 +248,7 @@ func (r *restoreAttempt) resumeOrRefound(t table.Writer, restored lineage.Lineag
 func (r *restoreAttempt) warnOfLostOrders(t table.Writer) error {
 	restored, err := lineage.Read(t)
 	if later := r.known.laterThan(restored); later != nil && r.Keep == nil {
-		fmt.Fprintf(r.Out, "%s. Repeat the last orders that `hushdex catalog history` does not show.\n", describeLater(later, restored))
+		fmt.Fprintf(r.Out, "%s. Repeat the last commands that `hushdex catalog history` does not show.\n", describeLater(later, restored))
 	}
 	return err
 }

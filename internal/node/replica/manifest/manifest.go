@@ -1,4 +1,4 @@
-// Package manifest is what a node saves with its store: whose the contents are, and as of which position and shard map.
+// Package manifest is what a node saves with its store: which node and cluster it belongs to, and its position and shard map.
 package manifest
 
 import (
