@@ -2,6 +2,7 @@
 package readindex
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// repeatAfter is the wait for a known leader's reply. A request is seldom lost, and repeating it slows a busy leader.
 	repeatAfter = 400 * time.Millisecond
 	maxWaiters  = 16 << 10
+
+	unbounded = index.Position(math.MaxUint64)
 )
 
 // An Outcome says what a lookup that has waited may read.
@@ -57,9 +60,10 @@ type Queue struct {
 }
 
 type waiter struct {
-	done      func(Outcome)
-	deadline  time.Duration
-	published index.Position
+	done     func(Outcome)
+	deadline time.Duration
+	// bound is at or past the published position of some instant of the wait. It is unbounded until a lease or the leader gives one.
+	bound index.Position
 }
 
 // New takes a function that returns the store's position, and a counter of the requests to the leader.
@@ -71,7 +75,7 @@ func New(env loop.Env, catalog *contact.Catalog, lease Lease, stored func() inde
 func (q *Queue) Wait(done func(Outcome)) {
 	admitted := q.count.Add(1) <= maxWaiters
 	q.env.Post(func() {
-		if w := (waiter{done: done, deadline: q.env.Now() + timeout}); admitted {
+		if w := (waiter{done: done, deadline: q.env.Now() + timeout, bound: unbounded}); admitted {
 			q.dispatch(w)
 		} else {
 			q.finish(w, Failed)
@@ -88,21 +92,27 @@ func (q *Queue) OnReply(m replication.ReadIndexReply) {
 		return
 	}
 	for _, w := range q.asked {
-		w.published = m.Published
+		w.bound = min(w.bound, m.Published)
 		q.told = append(q.told, w)
 	}
 	q.asked = nil
 	q.OnStored()
+}
+
+// OnStored serves the lookups whose bound the store has reached. A distant leader's notice of a publication often comes before its reply.
+func (q *Queue) OnStored() {
+	for _, waiters := range q.lists() {
+		*waiters = slices.DeleteFunc(*waiters, q.serveStored)
+	}
 	q.ask()
 }
 
-// OnStored serves the lookups whose position the store has reached.
-func (q *Queue) OnStored() { q.told = slices.DeleteFunc(q.told, q.serveStored) }
+func (q *Queue) lists() [3]*[]waiter { return [...]*[]waiter{&q.told, &q.asked, &q.unasked} }
 
 // Tick ends the waits that have lasted too long, and repeats a request that seems lost.
 func (q *Queue) Tick() {
 	now := q.env.Now()
-	for _, waiters := range [...]*[]waiter{&q.told, &q.asked, &q.unasked} {
+	for _, waiters := range q.lists() {
 		for len(*waiters) > 0 && (*waiters)[0].deadline <= now {
 			q.finish((*waiters)[0], Failed)
 			*waiters = (*waiters)[1:]
@@ -124,9 +134,12 @@ func (q *Queue) Tick() {
 
 // dispatch picks the quickest way to an outcome for w.
 func (q *Queue) dispatch(w waiter) {
-	switch leased := q.lease.Held(); {
-	case leased && q.catalog.Published() >= q.lease.Bound(): // only the store is behind
-		w.published = q.catalog.Published()
+	leased := q.lease.Held()
+	if leased {
+		w.bound = min(w.bound, max(q.lease.Bound(), q.catalog.Published()))
+	}
+	switch {
+	case q.catalog.Published() >= w.bound: // only the store is behind
 		if !q.serveStored(w) {
 			q.told = append(q.told, w)
 		}
@@ -150,10 +163,10 @@ func (q *Queue) ask() {
 	q.catalog.SendToLeader(q.request)
 }
 
-// serveStored serves w if the store has reached its position. If the store has
+// serveStored serves w if the store has reached its bound. If the store has
 // gone further, that position too was published while w waited.
 func (q *Queue) serveStored(w waiter) bool {
-	if w.published > q.stored() {
+	if w.bound > q.stored() {
 		return false
 	}
 	q.finish(w, Stored)

@@ -98,3 +98,16 @@ func TestWaitsAreBoundedInNumberAndTime(t *testing.T) {
 	r.Tick()
 	r.expect(slices.Repeat([]Outcome{Failed}, maxWaiters)...)
 }
+
+func TestALookupNeedsNoReplyOnceAllThatWasPreparedIsStored(t *testing.T) {
+	r := newRig(t)
+	r.wait(2)
+	r.held = false
+	r.wait(1)
+	r.position = 3
+	r.OnStored()
+	r.expect(Stored, Stored)
+	if len(scripted.Take[replication.ReadIndexRequest](r.env)) != 2 {
+		t.Error("the lookup without a lease has no request of its own")
+	}
+}
