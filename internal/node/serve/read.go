@@ -174,7 +174,8 @@ func (r *attempt) end(p *admission.Pass) {
 	if len(r.inDoubt) > 0 {
 		d := &doubted{batch: r.batch, sink: r.sink, ids: r.inDoubt}
 		s.readIndex(len(d.ids), func(v *pinnedReading) {
-			d.reading, d.job = v, admission.Job{Ticket: d.batch.TicketAt(time.Now()), Task: d}
+			d.reading, d.resolved = v, time.Now()
+			d.job = admission.Job{Ticket: d.batch.TicketAt(d.resolved), Task: d}
 			d.job.Patient = true // it has been admitted once
 			s.queue.Add(admission.CPU, &d.job, nil)
 		})
@@ -219,6 +220,8 @@ type doubted struct {
 	sink    Sink
 	ids     []int
 	reading *pinnedReading
+	// resolved is when the reading came.
+	resolved time.Time
 }
 
 func (d *doubted) Run(p *admission.Pass) time.Duration {
@@ -228,6 +231,7 @@ func (d *doubted) Run(p *admission.Pass) time.Duration {
 	}
 	defer d.reading.Release()
 	r := newAttempt(d.batch, d.sink, d.reading)
+	r.arrived = d.resolved // The wait for a distant leader is no sign of load, and must not slow ingestion or repair.
 	for _, id := range d.ids {
 		r.try(p, d.reading.server.Scratch(p), id)
 	}

@@ -20,6 +20,9 @@ const (
 	searchPeriod = 300 * time.Millisecond
 	// keepAlivePeriod is shorter than the mesh keeps an unused connection.
 	keepAlivePeriod = 10 * time.Second
+	// A feeder is taken to be in another region once slowFetches in a row have each taken over nearFetch.
+	nearFetch   = 40 * time.Millisecond
+	slowFetches = 8
 )
 
 // A Catalog is what one node knows of the catalog. Its methods run on the loop.
@@ -32,6 +35,8 @@ type Catalog struct {
 	leader loop.Addr
 	// feeder picks the member to fetch from. It starts at random, to spread the nodes over the members.
 	feeder int
+	// slowFetches counts its replies since its last quick one.
+	slowFetches int
 	// reportAt is when to ask for a notice next. awaiting is set from asking until a reply.
 	reportAt    time.Duration
 	awaiting    bool
@@ -206,7 +211,16 @@ func (c *Catalog) SendToFeeder(m replication.Fetch) {
 }
 
 // NextFeeder turns to another member for the log.
-func (c *Catalog) NextFeeder() { c.feeder++ }
+func (c *Catalog) NextFeeder() { c.feeder, c.slowFetches = c.feeder+1, 0 }
+
+// NoteFetch takes how long the feeder took to reply. A node goes round the members until it finds one that is near.
+func (c *Catalog) NoteFetch(took time.Duration) {
+	if c.slowFetches++; took <= nearFetch {
+		c.slowFetches = 0
+	} else if c.slowFetches >= slowFetches {
+		c.NextFeeder()
+	}
+}
 
 // UseFeeder turns to one member for the log, and reports whether that is a member.
 func (c *Catalog) UseFeeder(member loop.Addr) bool {

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+// spreadOverRegions puts each role's processes in three regions in turn, which are 80, 120 and 150 ms apart.
+func (c *cluster) spreadOverRegions() {
+	var regions [3][]*world.Process
+	for _, role := range [][]*world.Process{c.members, c.nodes, c.workers} {
+		for n, p := range role {
+			regions[n%3] = append(regions[n%3], p)
+		}
+	}
+	for from := range regions {
+		for to := range regions {
+			if from != to {
+				c.w.Delay(regions[from], regions[to], [...]time.Duration{40, 60, 75}[from+to-1]*time.Millisecond)
+			}
+		}
+	}
+}
+
+// timeChanges makes one change at a time. It returns the median time to publish one, and of how long the node that doubted it longest did so.
+func (c *cluster) timeChanges() (publish, doubt time.Duration) {
+	var publishes, doubts []time.Duration
+	for range 15 {
+		c.change()
+		p, began, doubted, took := c.providers[0], c.w.Now(), make([]time.Duration, len(c.nodes)), time.Duration(0)
+		for ; took == 0 || c.w.Now()-began < took+time.Second/2; c.w.Run(2 * time.Millisecond) {
+			if took == 0 && c.history.includes(c.published(), p, p.chain[len(p.chain)-1]) {
+				took = c.w.Now() - began
+			}
+			for i, n := range c.nodes {
+				if c.inDoubt(n) {
+					doubted[i] += 2 * time.Millisecond
+				}
+			}
+		}
+		publishes, doubts = append(publishes, took), append(doubts, slices.Max(doubted))
+	}
+	slices.Sort(publishes)
+	slices.Sort(doubts)
+	return publishes[len(publishes)/2], doubts[len(doubts)/2]
+}
+
+func TestWhatRegionsCost(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 6, 0)
+		c.spreadOverRegions()
+		c.timeChanges()
+		publish, doubt := c.timeChanges()
+		t.Logf("with %s of %d leading, a change takes %v, and is in doubt for %v", c.leader().Addr, len(c.members), publish, doubt)
+	})
+}
