@@ -17,6 +17,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/admission"
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
+	"github.com/hushdex/hushdex/internal/catalog/distance"
 	"github.com/hushdex/hushdex/internal/catalog/feed"
 	"github.com/hushdex/hushdex/internal/catalog/fronts"
 	"github.com/hushdex/hushdex/internal/catalog/lease"
@@ -121,6 +122,10 @@ type Catalog struct {
 	// shortage is that of this member's disk.
 	shortage admission.Shortage
 
+	distances *distance.Meter
+	// offerLeadAt is when this member starts to offer itself as a more central leader.
+	offerLeadAt time.Duration
+
 	feeder      *feed.Feeder
 	unreachable unreachableNodes
 	proxy       proxy
@@ -145,6 +150,7 @@ func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	c := &Catalog{env: env, cfg: cfg, startedAt: env.Now(), metrics: newMetrics(cfg.Metrics), rules: cfg.Ledger.Rules()}
 	c.archiveState = archiving.NewMember(cfg.Archive, cfg.Metrics)
 	c.trust.process = env.Rand().Uint64()
+	c.distances, c.offerLeadAt = distance.New(cfg.Self, env.Now, c.sendPing), env.Now()+steadyAfter
 	c.proxy.clients = map[loop.Addr]reportSpan{}
 	c.feeder = feed.New(env, &c.state, memberLog{c}, cfg.Log, c.metrics.fed)
 	c.readiness.set("starting")
@@ -168,38 +174,6 @@ func (l memberLog) View(read func(table.Reader, uint64)) error { return l.c.memb
 
 func (l memberLog) Read(first, last uint64, maxBytes int) ([]raftlog.Entry, error) {
 	return l.c.member.Read(first, last, maxBytes)
-}
-
-// HandOver asks another member to lead, if this one does, and calls done once one has or the time is up.
-// It first lets the nodes' doubt about the open round end, since the next leader would inherit that.
-func (c *Catalog) HandOver(done func()) {
-	l := c.lead
-	if l != nil {
-		l.rounds.Pause(2 * handOverWait)
-	}
-	c.await(func() bool { return l == nil || !l.current() || l.rounds.Settled() }, func() {
-		asked := c.member.HandOver()
-		// Until the next leader has won, it may need this member's vote.
-		c.await(func() bool { return !asked || c.member.Leader() != "" && c.member.Leader() != c.cfg.Self }, done)
-	})
-}
-
-// handOverWait bounds each of the two waits of a hand-over.
-const handOverWait = time.Second
-
-// await calls then once a condition holds, or after handOverWait. Its first look leaves time for reports that are on their way.
-func (c *Catalog) await(condition func() bool, then func()) {
-	const poll = 10 * time.Millisecond
-	deadline := c.env.Now() + handOverWait
-	var check func()
-	check = func() {
-		if condition() || c.env.Now() >= deadline {
-			then()
-		} else {
-			c.env.After(poll, check)
-		}
-	}
-	c.env.After(poll, check)
 }
 
 // Close releases the member's files, after its loop has stopped.
@@ -320,6 +294,7 @@ func (c *Catalog) tick() {
 	c.feeder.Expire()
 	c.claimLeadIfUnreachable()
 	c.expireProxied()
+	c.distances.Tick(c.members())
 	if c.lead != nil {
 		c.lead.tick()
 	}

@@ -56,6 +56,8 @@ type leader struct {
 	reviewing bool
 	// committingAt is when the log last committed something, or had nothing to commit.
 	committingAt time.Duration
+	// moveLeadAt is when it may next try to hand over to a more central member.
+	moveLeadAt time.Duration
 }
 
 func newLeader(c *Catalog) *leader {
@@ -189,6 +191,7 @@ func (l *leader) tick() {
 	l.steps.NoteMember(l.cfg.Self, l.shortage)
 	l.steps.Tick()
 	l.watchers.wake(l.env.Now())
+	l.moveLeadToCentre()
 	l.review()
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/admission"
 	"github.com/hushdex/hushdex/internal/catalog/agreement"
+	"github.com/hushdex/hushdex/internal/catalog/distance/distancepb"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
@@ -25,6 +26,7 @@ const (
 	termQuestion
 	termAnswer
 	trustNotice
+	distancePing
 )
 
 // A memberReport goes from a follower to the leader.
@@ -109,6 +111,12 @@ func (c *Catalog) receiveFromMember(m loop.Message) {
 		answer := codec.Proto(r, new(panelpb.TermAnswer))
 		if err = r.Close(); err == nil && c.lead != nil {
 			c.lead.panels.NoteAnswer(answer)
+		}
+	case distancePing:
+		r := codec.NewReader(body)
+		ping := codec.Proto(r, new(distancepb.Ping))
+		if err = r.Close(); err == nil {
+			c.distances.Receive(ping, c.offersToLead())
 		}
 	case trustNotice:
 		r := codec.NewReader(body)

@@ -52,6 +52,7 @@ func TestWhatRegionsCost(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 6, 0)
 		c.spreadOverRegions()
+		w.Run(30 * time.Second)
 		c.timeChanges()
 		publish, doubt := c.timeChanges()
 		t.Logf("with %s of %d leading, a change takes %v, and is in doubt for %v", c.leader().Addr, len(c.members), publish, doubt)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
 const (
@@ -153,9 +155,17 @@ func (m *Member) HandOver() bool {
 			successor = p
 		}
 	}
-	if successor != nil && m.node.BasicStatus().LeadTransferee == raft.None {
-		m.node.TransferLeader(successor.id)
+	return successor != nil && m.HandOverTo(successor.addr)
+}
+
+// HandOverTo is HandOver to one member.
+func (m *Member) HandOverTo(successor loop.Addr) bool {
+	if m.role != raft.StateLeader || !m.members.has(successor) {
+		return false
+	}
+	if m.node.BasicStatus().LeadTransferee == raft.None {
+		m.node.TransferLeader(m.peer(successor).id)
 		m.pump()
 	}
-	return successor != nil
+	return true
 }
