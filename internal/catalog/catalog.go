@@ -131,6 +131,8 @@ type Catalog struct {
 	proxy       proxy
 	// lead is nil unless this member leads.
 	lead *leader
+	// publishedAsLeader is where it stood when it last stopped leading, which its log may lack.
+	publishedAsLeader index.Position
 	// queries counts those being answered.
 	queries int
 

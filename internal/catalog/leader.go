@@ -82,7 +82,7 @@ func newLeader(c *Catalog) *leader {
 	})
 	l.rounds = publish.New(log, l.nodes, publish.Config{
 		Leases: l.leases, Panels: l.panels, Rollback: l.rollback, Backlog: l.steps, Answering: l.answering, Followers: l.followers, Send: c.tell, Wake: l.reviewIn,
-		Retention: c.cfg.Retention, RoundTime: c.metrics.roundTime, Withdrawn: c.metrics.withdrawn,
+		MajorityIsFar: c.distances.MajorityIsFar, Retention: c.cfg.Retention, RoundTime: c.metrics.roundTime, Withdrawn: c.metrics.withdrawn,
 	})
 	l.planner = reshape.New(log, l.nodes, reshape.Config{
 		Credentials: c.cfg.Credentials,
@@ -118,6 +118,7 @@ func (l *leader) start() {
 func (l *leader) resign() {
 	l.watchers.wake(math.MaxInt64)
 	l.steps.Close()
+	l.publishedAsLeader, _ = l.rounds.Visible()
 	l.archive.Close()
 }
 
@@ -140,8 +141,8 @@ func (l *leader) confirm(f func()) {
 
 func (l *leader) onCommit(record any) {
 	l.committingAt = l.env.Now()
+	l.rounds.Announce()
 	if _, published := record.(logstate.Publication); published {
-		l.rounds.Broadcast()
 		l.steps.Published()
 		l.env.Post(func() { // not from inside the log's own callback
 			if l.current() {

@@ -109,7 +109,8 @@ func (l *leader) onReadIndexRequest(from loop.Addr, q replication.ReadIndexReque
 		})
 	case l.state.Published >= l.rollback.PossiblyPublished():
 		l.confirm(func() {
-			l.tell(from, replication.ReadIndexReply{ID: q.ID, Cluster: l.state.Cluster, Published: l.state.Published, Digest: l.state.Digest})
+			published, digest := l.rounds.Visible()
+			l.tell(from, replication.ReadIndexReply{ID: q.ID, Cluster: l.state.Cluster, Published: published, Digest: digest})
 		})
 	case len(l.readIndexes) < maxQueries:
 		l.readIndexes = append(l.readIndexes, readIndexRequest{q, from, l.env.Now()})

@@ -16,7 +16,13 @@ import (
 )
 
 // Published returns the newest position that this member knows to be published.
-func (c *Catalog) Published() index.Position { return c.state.Published }
+func (c *Catalog) Published() index.Position {
+	published := c.state.Published
+	if c.lead != nil {
+		published, _ = c.lead.rounds.Visible()
+	}
+	return max(published, c.publishedAsLeader)
+}
 
 // State returns what this member's log says. The caller must not change it.
 func (c *Catalog) State() *logstate.View { return &c.state }

@@ -55,6 +55,43 @@ func TestWhatRegionsCost(t *testing.T) {
 		w.Run(30 * time.Second)
 		c.timeChanges()
 		publish, doubt := c.timeChanges()
-		t.Logf("with %s of %d leading, a change takes %v, and is in doubt for %v", c.leader().Addr, len(c.members), publish, doubt)
+		// The furthest region is 120 ms from the central one, and a commit takes 80 ms.
+		if publish > 1200*time.Millisecond || doubt > 140*time.Millisecond {
+			t.Fatalf("with %s leading, a change takes %v, and is in doubt for %v", c.leader().Addr, publish, doubt)
+		}
+	})
+}
+
+func TestPromisesHoldAcrossRegionsUnderRandomFaults(t *testing.T) {
+	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
+		c := newCluster(t, w, randomShape(w))
+		c.spreadOverRegions()
+		c.await("the first answer", func() bool { return c.tally.atOnce > 0 })
+		c.keepCheckingCopies()
+		c.chaos().Run(25*time.Second, t.Failed)
+		c.awaitRecovery()
+	})
+}
+
+// The leader has published a round to the nodes of its own region, and no other member has heard of that.
+func TestAcrossRegionsALeaderIsCutOffAsItPublishes(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		c.spreadOverRegions()
+		for range 3 {
+			w.Run(5 * time.Second)
+			c.getBusy()
+			w.Run(time.Second / 2)
+			leader := c.leader()
+			state := leader.Program().(member).State()
+			if !w.RunUntil(5*time.Second, func() bool { return state.MayBePublished() > state.Published }) {
+				continue // The lead has just moved.
+			}
+			island := []*world.Process{leader, c.nodes[slices.Index(c.members, leader)%3]}
+			mend := w.Cut(island, slices.DeleteFunc(c.servers(), func(p *world.Process) bool { return slices.Contains(island, p) }))
+			w.Run(2 * pastLease)
+			mend()
+			c.awaitRecovery()
+		}
 	})
 }

@@ -43,6 +43,7 @@ const (
 	KindDisputers
 	KindDegraded
 	KindEndOfPause
+	KindIntent
 )
 
 // A Founding gives a cluster its identity. Only the first one counts.
@@ -159,6 +160,8 @@ func Decode(data []byte, others ...Readers) (record any, err error) {
 		record = Opening{}
 	case KindDegraded:
 		record = readDegraded(r)
+	case KindIntent:
+		record = readIntent(r)
 	case KindResumption:
 		record = codec.Uint[Resumption](r)
 	default:

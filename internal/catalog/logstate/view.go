@@ -17,6 +17,7 @@ type View struct {
 	// RestoredKeys are those of the cluster that a restore replaced. They go into the first shard map.
 	RestoredKeys index.OHTTPKeys
 	Degraded     Degraded
+	intent       Intent
 
 	// Committed and Applied are the newest records that the State and the table reflect.
 	Committed, Applied index.Position
@@ -32,6 +33,9 @@ func (v *View) Load(t table.Reader, applied index.Position) (err error) {
 	if v.Degraded, err = ReadDegraded(t); err != nil {
 		return err
 	}
+	if err = LoadRow(t, intentKey, &v.intent, readIntent); err != nil {
+		return err
+	}
 	v.Committed, v.Applied, v.earlier = applied, applied, loadEarlierEpochs(t)
 	v.Checkpoints = loadCheckpoints(t, &v.State)
 	return v.loadMaps(t)
@@ -43,8 +47,11 @@ func (v *View) Commit(at index.Position, record any) {
 	if v.Advance(at, record) {
 		v.commitMaps(record)
 	}
-	if degraded, ok := record.(Degraded); ok {
-		v.Degraded = degraded
+	switch record := record.(type) {
+	case Degraded:
+		v.Degraded = record
+	case Intent:
+		v.intent = record
 	}
 }
 

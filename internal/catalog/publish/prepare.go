@@ -109,6 +109,9 @@ func (r *Rounds) advancePrepare() bool {
 		due := r.shortGrace && !p.probe && r.failedProbes < maxProbes
 		*p = prepare{id: replication.PrepareID(r.log.Random() | 1), probe: due, first: map[string]bool{}}
 	}
+	if !p.probe {
+		r.proposeIntent()
+	}
 	median := r.medianPrepareTime()
 	r.askSlowNodes(median)
 	if r.obstacle() != nil {

@@ -64,6 +64,8 @@ type Config struct {
 	Backlog  Backlog
 	// Answering reports whether the leader grants leases at all.
 	Answering func() bool
+	// MajorityIsFar reports whether a commit has to reach another region.
+	MajorityIsFar func() bool
 	// Followers returns the sessions of the nodes and of the fronts.
 	Followers func() []*session.Session
 	Send      func(to loop.Addr, m replication.Message)
@@ -85,6 +87,8 @@ type Rounds struct {
 	// proposed is the newest position whose publication is in the log, committed or not.
 	// A round is open while its target is past that.
 	proposed index.Position
+	// intended is the position of this leader's last Intent, committed or not, and announced that of its last Announce.
+	intended, announced index.Position
 	round
 	// shortGrace is set from when the round finds an overdue node with a lease until it ends. Grants then have a short
 	// grace. If they did not, and nodes died so often that some dead one always had a lease, no round would end.
@@ -124,7 +128,7 @@ type round struct {
 // New starts from the published position.
 func New(log *logstate.Leader, nodes *session.Table, cfg Config) *Rounds {
 	return &Rounds{
-		log: log, nodes: nodes, cfg: cfg, proposed: log.Published, degraded: log.Degraded,
+		log: log, nodes: nodes, cfg: cfg, proposed: log.Published, announced: log.Published, degraded: log.Degraded,
 		round: round{target: log.Published, targetDigest: log.Digest}, timings: map[*session.Session]prepareTiming{},
 	}
 }
@@ -162,16 +166,15 @@ func (r *Rounds) Tick() {
 
 // Advance takes the open round as far as the nodes allow, and opens the next, whose target is at most limit.
 func (r *Rounds) Advance(limit index.Position) {
-	if r.log.Now() < r.pausedUntil {
-		return
-	}
-	if r.open() && r.advancePrepare() {
+	paused := r.log.Now() < r.pausedUntil
+	if r.open() && (!paused || r.intended == r.target) && r.advancePrepare() {
 		if _, ok := r.log.Propose(logstate.Publication{Published: r.target, Oldest: r.oldestNeeded(), Digest: r.targetDigest}.Encode()); ok {
 			r.cfg.RoundTime.Observe(r.Waited().Seconds())
 			r.proposed, r.prepare, r.shortGrace = r.target, prepare{}, false
+			r.Announce()
 		}
 	}
-	if limit <= r.target || limit < max(r.log.MapAt, r.cfg.Rollback.PossiblyPublished()) || r.open() && !r.outdated() {
+	if paused || limit <= r.target || limit < max(r.log.MapAt, r.cfg.Rollback.PossiblyPublished()) || r.open() && !r.outdated() {
 		return
 	}
 	gap := max(minRoundGap, time.Duration(math.Sqrt(float64(len(r.nodes.All()))))*roundGapPerRoot)
@@ -229,8 +232,9 @@ func changedGroups(before, after *index.Map) (growing, reseated map[index.GroupI
 func (r *Rounds) Notice(s *session.Session) replication.Notice {
 	notice := replication.Notice{
 		Cluster: r.log.Cluster, Incarnation: s.Incarnation,
-		Published: r.log.Published, Target: r.target, TargetDigest: r.targetDigest, Prepared: r.preparedFor(s.Node.Name),
+		Target: r.target, TargetDigest: r.targetDigest, Prepared: r.preparedFor(s.Node.Name),
 	}
+	notice.Published, _ = r.Visible()
 	if r.prepare.asks(s.Node.Name) {
 		notice.Prepare = r.prepare.id
 	}

@@ -13,7 +13,7 @@ import (
 //
 // The log's own word is not enough: members that were rolled back may have a round's steps without its publication, and nodes
 // forget a publication in a crash. But every publication was prepared for by nodes that were EnoughToPublish, and was on the disk of every node with a lease.
-func (d *Detector) PossiblyPublished() index.Position { return d.possiblyPublished }
+func (d *Detector) PossiblyPublished() index.Position { return max(d.possiblyPublished, d.intended) }
 
 // NoteMember takes the position past which a member has been running for every record, or 0 if it cannot say. If all members but
 // one have run since before the unpublished steps, the log has lost no publication of those, since it outlasts one member's rollback.

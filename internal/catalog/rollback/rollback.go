@@ -34,6 +34,8 @@ type Detector struct {
 	reportedPublished index.Position
 	// possiblyPublished starts at the head of the log, and falls as nodes report.
 	possiblyPublished index.Position
+	// intended is what earlier leaders may have published by the log's own word. One of them may still do so, whatever the nodes report now.
+	intended index.Position
 	// prepared is how far each node of the published map had prepared when this leader first heard from it.
 	prepared map[string]index.Position
 	// continuous holds the members that have run since before the unpublished steps were made.
@@ -44,6 +46,7 @@ type Detector struct {
 func NewDetector(log *logstate.Leader, nodes *session.Table, disputers Disputers, intact func() bool) *Detector {
 	d := &Detector{log: log, nodes: nodes, intact: intact, disputers: map[string]*session.Session{}, possiblyPublished: log.Head, prepared: map[string]index.Position{}}
 	d.continuous, d.agreeing, d.logged = map[loop.Addr]bool{}, map[string]bool{}, disputers
+	d.intended = log.MayBePublished()
 	for _, name := range disputers {
 		d.disputers[name] = &session.Session{HeardAt: log.Since - session.SilentAfter}
 	}
@@ -64,7 +67,7 @@ func (d *Detector) NoteReport(s *session.Session) {
 
 // Trusted reports whether nodes may answer by this log.
 func (d *Detector) Trusted() bool {
-	return d.verified && d.log.Published >= d.reportedPublished && !d.Disputed()
+	return d.verified && d.log.MayBePublished() >= d.reportedPublished && !d.Disputed()
 }
 
 // Verified reports whether nodes have shown that the log holds every step that was ever published.

@@ -142,6 +142,51 @@ func (x *DegradedGroup) GetAcknowledged() uint64 {
 	return 0
 }
 
+// Intent is the position that a leader may publish before it logs that.
+type Intent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Intent) Reset() {
+	*x = Intent{}
+	mi := &file_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Intent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Intent) ProtoMessage() {}
+
+func (x *Intent) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Intent.ProtoReflect.Descriptor instead.
+func (*Intent) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Intent) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
@@ -156,7 +201,9 @@ const file_log_proto_rawDesc = "" +
 	"replicated\x12\x16\n" +
 	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x1a\n" +
 	"\bunserved\x18\x04 \x01(\bR\bunserved\x12\"\n" +
-	"\facknowledged\x18\x05 \x01(\x04R\facknowledgedB<Z:github.com/hushdex/hushdex/internal/catalog/logstate/logpbb\x06proto3"
+	"\facknowledged\x18\x05 \x01(\x04R\facknowledged\"$\n" +
+	"\x06Intent\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bpositionB<Z:github.com/hushdex/hushdex/internal/catalog/logstate/logpbb\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once
@@ -170,10 +217,11 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_log_proto_goTypes = []any{
 	(*Degraded)(nil),      // 0: hushdex.logstate.Degraded
 	(*DegradedGroup)(nil), // 1: hushdex.logstate.DegradedGroup
+	(*Intent)(nil),        // 2: hushdex.logstate.Intent
 }
 var file_log_proto_depIdxs = []int32{
 	1, // 0: hushdex.logstate.Degraded.groups:type_name -> hushdex.logstate.DegradedGroup
@@ -195,7 +243,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
