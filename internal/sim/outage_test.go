@@ -11,7 +11,6 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
-	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/sim/world"
@@ -359,7 +358,7 @@ func TestWithoutTheCatalogAWholeGroupIsNotReplacedOnATwinsWord(t *testing.T) {
 	})
 }
 
-func TestWithoutTheCatalogADrainedGroupHoldsUpItsOwnEnd(t *testing.T) {
+func TestWithoutTheCatalogADrainedGroupThatIsCutOffHidesNothing(t *testing.T) {
 	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 6, 0)
 		drained, staying := c.nodesOf(1), c.nodesOf(2)
@@ -377,18 +376,10 @@ func TestWithoutTheCatalogADrainedGroupHoldsUpItsOwnEnd(t *testing.T) {
 			c.change()
 			w.Run(time.Second)
 		}
-		if c.published() >= c.status.Committed {
-			t.Fatal("the hand-over is published")
-		}
-		if w.Chance(0.5) {
-			mend()
-		} else { // they are lost, and the operator does what the status says
-			c.lose(drained...)
-			for _, p := range drained[:2] {
-				c.startTwin(int(p.Addr[len(auth.Node)]-'1'), world.Image{})
-			}
-		}
 		c.awaitAcknowledged()
+		c.expectRefusing(drained...)
+		mend()
+		c.awaitRecovery()
 	})
 }
 

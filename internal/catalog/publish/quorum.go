@@ -51,13 +51,6 @@ func (r *Rounds) obstacle() func() string {
 			return func() string { return r.describeGroup(group) }
 		}
 	}
-	for _, group := range r.dissolved {
-		if !r.groupKnowsTarget(group) {
-			return func() string {
-				return r.describeGroup(group) + "; the group has been drained, and must learn of that: if its nodes are lost, start two with their names and empty folders"
-			}
-		}
-	}
 	if !r.enoughGroups() {
 		return r.describeGroups
 	}
@@ -131,8 +124,7 @@ func (r *Rounds) groupHasTarget(group index.Group) bool {
 	return complete >= r.needed(group)
 }
 
-// groupKnowsTarget reports whether a majority of a group has followed the log to the target. A group that
-// loses its last slots must have: it would otherwise agree with a catalog that was rolled back to when it had them.
+// groupKnowsTarget reports whether a majority of a group has followed the log to the target.
 func (r *Rounds) groupKnowsTarget(group index.Group) bool {
 	reached := 0
 	for _, node := range group.Nodes {

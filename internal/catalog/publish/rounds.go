@@ -110,8 +110,6 @@ type round struct {
 	targetDigest replication.Digest
 	// targetMap is the shard map in force at target. publishedMap is the one at the last target that was proposed, if known.
 	targetMap, publishedMap *index.Map
-	// dissolved are the groups that own slots in publishedMap and none in targetMap.
-	dissolved []index.Group
 	// growing are the groups that gain slots from one to the other, and reseated those that gain nodes.
 	growing, reseated map[index.GroupID]bool
 	openedAt          time.Duration
@@ -185,7 +183,7 @@ func (r *Rounds) Advance(limit index.Position) {
 	target, published := r.nextTarget(limit), r.log.MapFor(r.proposed)
 	r.round = round{
 		target: target, targetDigest: r.log.Checkpoints.DigestAt(target), openedAt: r.log.Now(), cutShort: target < limit,
-		targetMap: r.log.Shards, publishedMap: published, dissolved: dissolvedGroups(published, r.log.Shards),
+		targetMap: r.log.Shards, publishedMap: published,
 	}
 	r.growing, r.reseated = changedGroups(published, r.targetMap)
 	r.Broadcast()
@@ -194,20 +192,6 @@ func (r *Rounds) Advance(limit index.Position) {
 // outdated reports whether the open round should move on to a newer shard map,
 // which may have replaced the very nodes that it waits for.
 func (r *Rounds) outdated() bool { return r.log.Shards != r.targetMap && r.Waited() >= StallAfter }
-
-// dissolvedGroups returns the groups that own slots in one map, which may be nil, and none in a later one.
-// It returns none if a rollback to the first map would be noticed without them.
-func dissolvedGroups(before, after *index.Map) (dissolved []index.Group) {
-	if before == nil || before == after || len(slices.DeleteFunc(slices.Clone(before.Groups), func(g index.Group) bool { return !before.Owns(g.ID) })) > 2 {
-		return nil
-	}
-	for _, group := range before.Groups {
-		if before.Owns(group.ID) && !after.Owns(group.ID) {
-			dissolved = append(dissolved, group)
-		}
-	}
-	return dissolved
-}
 
 // changedGroups returns the groups that have slots, and those that have nodes, which they lacked in an earlier map. That may be nil.
 func changedGroups(before, after *index.Map) (growing, reseated map[index.GroupID]bool) {
