@@ -70,6 +70,9 @@ func (l *leader) answerReport(s *session.Session, decision replication.LeaseDeci
 		l.panels.FillReply(s, &notice)
 		if m := l.state.PublishedMap(); m != nil {
 			notice.MapVersion, notice.KeyIDs = m.Version, m.OHTTP.IDs()
+			if len(l.state.Degraded) > 0 { // which spares a healthy cluster the search for the group
+				_, notice.Degraded = l.state.Degraded.Group(m.GroupOf(s.Node.Name))
+			}
 		}
 		if decision == replication.Contradicted {
 			notice = replication.Notice{Cluster: l.state.Cluster}

@@ -85,6 +85,7 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 	}
 	if len(m.Members) > 0 {
 		r.prober.Keys.Compare(r.disk.Manifest().Map, m.MapVersion, m.KeyIDs, m.Sent)
+		r.lookups.pacer.Degraded = m.Degraded
 	}
 	if m.LeaseDecision == replication.Granted || m.LeaseDecision == replication.Enrolling {
 		r.admitted = true

@@ -148,6 +148,8 @@ type Notice struct {
 	// MapVersion is that of the published shard map, and KeyIDs is as in a ReadyProbe.
 	MapVersion uint64
 	KeyIDs     string
+	// Degraded is set while the node's group is.
+	Degraded bool
 }
 
 // Grace returns how long after Sent a grant lets the node go by Prepared.
@@ -164,7 +166,7 @@ func (m Notice) append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Target), m.TargetDigest)
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, m.Prepared), m.Prepare), m.Authoritative)
 	dst = codec.AppendList(m.Panel.append(codec.AppendBool(dst, m.Wary)), m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
-	return codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs)
+	return codec.AppendBool(codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs), m.Degraded)
 }
 
 func readNotice(r *codec.Reader) Message {
@@ -172,7 +174,7 @@ func readNotice(r *codec.Reader) Message {
 		codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(), time.Duration(r.Uint64()), codec.Uint[LeaseDecision](r),
 		codec.Uint[index.Position](r), codec.Uint[index.Position](r), codec.Uint[Digest](r),
 		codec.Uint[index.Position](r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(), readPanelNotice(r),
-		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }), r.Uint64(), r.Text(),
+		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }), r.Uint64(), r.Text(), r.Bool(),
 	}
 }
 

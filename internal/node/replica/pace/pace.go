@@ -20,6 +20,8 @@ const (
 	// node that is overloaded anyway still helps its group back to three copies.
 	minGap = 100 * time.Microsecond
 	maxGap = 16 * time.Millisecond
+	// A degraded group may have one copy, whose lookups suffer until there is a second. Its pages slow only to 128 MiB a second.
+	maxDegradedGap = maxGap / 4
 	// A copy for the archive is in no hurry, and slows to 2 MiB a second. A group then copies 2 TB in four days.
 	maxArchiveGap = 250 * time.Millisecond
 
@@ -31,6 +33,9 @@ const (
 
 // A Pacer paces one node. Its methods run on the loop unless they say otherwise. The zero value is ready for use.
 type Pacer struct {
+	// Degraded is set while the node's group lacks a majority.
+	Degraded bool
+
 	times           lookupTimes
 	pages, archived pagePacer
 	merges          restPacer
@@ -71,7 +76,12 @@ func (p *Pacer) Idle(now time.Duration) bool {
 }
 
 // PageWait returns how long the next page that the node gives or takes has to wait.
-func (p *Pacer) PageWait(now time.Duration) time.Duration { return p.pages.turn(&p.times, now, maxGap) }
+func (p *Pacer) PageWait(now time.Duration) time.Duration {
+	if p.Degraded {
+		return p.pages.turn(&p.times, now, maxDegradedGap)
+	}
+	return p.pages.turn(&p.times, now, maxGap)
+}
 
 // ArchiveWait returns how long the next page for the archive has to wait.
 func (p *Pacer) ArchiveWait(now time.Duration) time.Duration {

@@ -67,3 +67,16 @@ func TestANodeIsIdleOnlyAWhileAfterItsLastLookup(t *testing.T) {
 		t.Errorf("a lookup does not count for just %v from when it is seen", idleAfter)
 	}
 }
+
+func TestADegradedGroupsPagesYieldLess(t *testing.T) {
+	took := func(p *Pacer) (now time.Duration) {
+		for range 1000 {
+			p.Answered(1, time.Second, false)
+			now += p.PageWait(now)
+		}
+		return now
+	}
+	if usual, degraded := took(&Pacer{}), took(&Pacer{Degraded: true}); degraded > usual/3 || degraded < usual/5 {
+		t.Fatalf("the pages take %v, against %v", degraded, usual)
+	}
+}
