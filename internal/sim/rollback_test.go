@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
@@ -58,12 +59,12 @@ func (c *cluster) rollBackCatalogBehind(behind []*world.Process) {
 	}
 	w.Run(15 * time.Second)
 	c.awaitAcknowledged()
-	// Nobody may write to the rolled-back log, since the checker knows only one history.
 	for _, p := range append(slices.Concat(c.workers, c.members), c.operator) {
 		p.Crash(false)
 	}
 	for i, p := range c.members {
 		p.Disk.Restore(images[i])
+		c.ledgers[p.Addr] = ledger.New() // The checker knows only one history, and the leader may make steps of its own.
 		p.Start()
 	}
 	for _, p := range behind {

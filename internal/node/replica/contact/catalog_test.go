@@ -96,3 +96,19 @@ func TestARequestForAWorkerIsRelayedOnlyOnce(t *testing.T) {
 		t.Fatal("a late reply counts from its arrival")
 	}
 }
+
+func TestANodeFindsTheNearMemberAndKeepsIt(t *testing.T) {
+	env, c := ledByM2(t)
+	for i := range 10 * slowFetches {
+		c.SendToFeeder(replication.Fetch{})
+		near := scripted.Take[replication.Fetch](env)[0].To == "m3"
+		if !near && i >= 2*slowFetches {
+			t.Fatalf("fetch %d went to a distant member", i)
+		}
+		if near && i%3 == 0 { // The others are large.
+			c.NoteFetch(nearFetch)
+		} else {
+			c.NoteFetch(2 * nearFetch)
+		}
+	}
+}
