@@ -37,7 +37,7 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - Once, 3 of 120 nodes did not pass a 2 s probe of `/ready`, 15 s after their zone restarted without the catalog. Two later runs did not show it.
 - A restore from the archive holds the log that is kept for degraded groups in memory (`catalog.Replay`): up to `--log-budget`.
 - Announces, and the progress steps of chains whose additions wait, use the quarter of the log's budget that is kept for removals.
-- A degraded group's repair is first only in getting spares. Its pages are paced as all others are, and `--replace-after` is no shorter.
+- `--replace-after` is no shorter for a degraded group.
 - A map that gives a group slots still waits for its majority, and all changes wait with it, until `group cancel`.
 
 ## The archive

@@ -1,0 +1,37 @@
+# Lookups in doubt across regions
+
+## The problem
+
+With regions 80, 120 and 150 ms apart, `bench regions` had a p99 of 14 ms when idle, and 377 ms during ingestion. We suspected lookups in doubt, and distant nodes that lose their lease. A renewal takes at most 270 ms of the 2 s that it has, so we looked at the first.
+
+Only about 0.3% of lookups are in doubt, but they come in bursts. A bucket has about 32 entries, so a large provider's change of address puts nearly every lookup in doubt, and a large removal a fifth. A 10-second window allows 100 ms of late lookups in all. So such a change must be in doubt for under 140 ms, and no lookup may wait longer than the doubt lasts.
+
+## The floor
+
+Without synchronized clocks, a node cannot show a change until it has heard that the others have stopped showing the old state. If all hear that through one leader, a node is in doubt for its round trip to the leader: 120 ms at worst from the most central region. If every node told every other, it would be 75 ms.
+
+## What we changed
+
+These are medians from the simulation (`TestWhatRegionsCost`), over six seeds. Each row includes those above it.
+
+| | In doubt, at the furthest node | From advertising to visible |
+|---|---|---|
+| Before, with the election's leader | 208 to 280 ms | 1.0 to 2.0 s |
+| The most central member leads | 208 to 210 ms | 1.0 to 1.1 s |
+| The commit overlaps the prepare | Under 140 ms | Under 1.2 s |
+
+- **A lookup waited longer than the doubt lasted.** It waited for the leader's reply, which takes a round trip to the leader and one to a majority, and may queue behind another request. It now also ends when the node has stored what it had prepared.
+- **That wait counted as load,** and slowed ingestion, merges and repair.
+- **Nodes fetched from a random member,** so two thirds of the log crossed a region twice.
+
+## Overlapping the commit
+
+| Option | Verdict |
+|---|---|
+| Let a change of address show without doubt | Not built. One reader could see it and a later one not. |
+| A follower tells its region once it has the record | Not built. It is as quick, but works only with three members, and would decide outside Raft what is committed. |
+| Publish before logging, and let a new leader ask the nodes what they prepared | Unsound. A deposed leader can collect its last reply after that. |
+| **Log the intent first** | Chosen. It needs no new rule for a new leader, which already doubts what a rollback may have lost. |
+| Every node tells a member in each region | Not built. It reaches 75 ms, but no prepare could then be withdrawn, so each dead node would keep a round in doubt for a lease. |
+
+The price of an intent: if the leader dies within about 100 ms of one, that round stays in doubt until the next leader finishes it. If the leader's region went with it, that takes the 2.75 s of its nodes' leases, and those lookups are refused. So only a leader whose majority is 20 ms away logs intents.
