@@ -39,7 +39,7 @@ func RotateCredentials(dir string) (auth.SetID, error) {
 		return "", err
 	}
 	defer lock.Close()
-	if newest, err := newestOfAll(dir, held); err == nil && slices.ContainsFunc(Roles, func(r auth.Role) bool { return len(held[r].trusted()) > 1 }) {
+	if newest, err := newestOfAll(dir, held); err == nil && isRotating(held) {
 		return newest, nil
 	}
 	for role, all := range held { // a rotation that was cut short starts again
@@ -65,7 +65,9 @@ func RetireCredentials(dir string, allow func(auth.SetID) error) (auth.SetID, er
 	}
 	defer lock.Close()
 	newest, err := newestOfAll(dir, held)
-	if err == nil {
+	if err == nil && !isRotating(held) {
+		err = fmt.Errorf("nothing was retired, since %s trusts only one set of credentials: to replace that, run `hushdex credentials rotate` first", dir)
+	} else if err == nil {
 		err = allow(newest)
 	}
 	if err != nil {
@@ -80,6 +82,10 @@ func RetireCredentials(dir string, allow func(auth.SetID) error) (auth.SetID, er
 		}
 	}
 	return newest, nil
+}
+
+func isRotating(held map[auth.Role]sets) bool {
+	return slices.ContainsFunc(Roles, func(r auth.Role) bool { return len(held[r].trusted()) > 1 })
 }
 
 // readRoles locks dir, and returns each role's sets.

@@ -85,7 +85,7 @@ func TestARotationThatWasCutShortIsNotRetiredAndCanBeRepeated(t *testing.T) {
 	for _, role := range Roles {
 		for _, name := range []string{keyFile, certificateFile, authorityFile} {
 			dir := copyOf(t, before)
-			if set, err := RetireCredentials(dir, allowAny); err == nil && set != auth.FirstSet {
+			if _, err := RetireCredentials(dir, allowAny); err == nil {
 				t.Fatalf("without the new %s/%s, the old set was retired", role, name)
 			}
 			want := []auth.SetID{auth.FirstSet, must(RotateCredentials(dir))}
