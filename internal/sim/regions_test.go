@@ -19,7 +19,7 @@ func (c *cluster) spreadOverRegions() {
 	for from := range regions {
 		for to := range regions {
 			if from != to {
-				c.w.Delay(regions[from], regions[to], [...]time.Duration{40, 60, 75}[from+to-1]*time.Millisecond)
+				c.w.Delay(regions[from], regions[to], time.Duration([...]int{40, 60, 75}[from+to-1])*time.Millisecond)
 			}
 		}
 	}
