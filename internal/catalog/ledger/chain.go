@@ -204,6 +204,8 @@ type Chain struct {
 	Forgets uint64
 	// Accepted is the operator's last Accept order for it.
 	Accepted Acceptance
+	// PartlyRebuilt is the Sequence up to which its rows may lie on an abandoned branch, of which a rebuild has left out other providers' advertisements.
+	PartlyRebuilt uint64
 	// Guess is the cursor that an upgrade gave it, if the earlier release had kept none.
 	Guess cid.Cid
 	// Settles is set once it has gone past an advertisement without applying it. Until then, no mark need be read to find that out.
@@ -241,6 +243,7 @@ func (ch *Chain) code(c *coder) {
 	number(c, &ch.Inherited)
 	number(c, &ch.Forgets)
 	ch.Accepted.code(c)
+	number(c, &ch.PartlyRebuilt)
 	c.cid(&ch.Guess)
 	c.flag(&ch.Settles)
 }

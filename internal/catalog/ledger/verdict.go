@@ -43,6 +43,8 @@ type Verdict struct {
 	// in its place. So only a walk that ends at Present may go through it: the cursor of the chain that last spoke for that provider.
 	LeftOut bool
 	Present cid.Cid
+	// MayFollowLeftOut means that it is applied, and that one before it may be LeftOut all the same.
+	MayFollowLeftOut bool
 }
 
 func (v *Verdict) code(c *coder) {
@@ -64,6 +66,7 @@ func (v *Verdict) code(c *coder) {
 	c.flag(&v.Queued)
 	c.flag(&v.LeftOut)
 	c.cid(&v.Present)
+	c.flag(&v.MayFollowLeftOut)
 }
 
 func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
@@ -75,7 +78,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 		v.Present = s.chain(cmp.Or(s.provider(row.Provider).Publisher, publisher)).Cursor
 	}
 	if found = found && !s.void(&row) && !s.repeats(publisher, &row); found {
-		v.By = row.Publisher
+		v.By, v.MayFollowLeftOut = row.Publisher, max(row.Sequence, 1) <= s.chain(row.Publisher).PartlyRebuilt
 	} else {
 		v.ForgottenBy = s.mayHaveForgotten(publisher, ad)
 	}

@@ -132,3 +132,29 @@ func TestAPublisherThatARebuildLeftOutCannotReplayItsChain(t *testing.T) {
 	earlier.sync()
 	w.wantShown(2, 3, 5)
 }
+
+func TestAChainGoesOnFromNoBranchThatARebuildHasLeftOutInPart(t *testing.T) {
+	w := newWorld(t)
+	shared, a, b := w.sharedChain()
+	shared.publishFor(a, shared.adding("removed", "m", 0))
+	shared.publishFor(b, shared.adding("base", "m", 1))
+	base := shared.head
+	shared.publishFor(a, removing("removed"))
+	shared.publishFor(b, shared.adding("abandoned", "m", 2))
+	abandoned := shared.head
+	shared.sync()
+	forkFrom := func(ad cid.Cid, n int) error {
+		shared.head = ad
+		shared.publishFor(a, shared.adding("fork", "m", n))
+		return shared.try()
+	}
+	_ = forkFrom(base, 3)
+	w.forget(a)
+	shared.sync()
+	_ = forkFrom(base, 4)
+	w.wantShown(0, 1, 2, 3, 4)
+	wantText(t, fmt.Sprint(forkFrom(abandoned, 5)), "reset --forget")
+	w.forget(a, b)
+	shared.sync()
+	w.wantShown(1, 2, 5)
+}

@@ -22,7 +22,7 @@ func (r *round) checkHeads(live *round) error {
 		return blockedAt(cid.Undef, "fetching the head: %w", err)
 	}
 	for _, head := range append([]cid.Cid{inUse}, r.Source.OtherHeads(r.ctx, lastAnnounced(&live.chain))...) {
-		shown, err := r.followBack(live, probe{head: head, cursor: r.chain.Goal.Cursor, toApplied: true})
+		shown, err := r.followBack(live, probe{head: head, cursor: r.chain.Goal.Cursor, seeks: appliedByAny})
 		if err != nil && head != inUse && isBlocking(err) {
 			continue // the address may be a stranger's
 		} else if err != nil {

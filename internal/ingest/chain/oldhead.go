@@ -7,6 +7,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 // errOldHead means that a head may lie before advertisements that were applied. Anyone can replay such a head.
@@ -24,6 +25,22 @@ func (r *round) declineOld(head cid.Cid) error {
 // mayBeReplay reports whether a finished walk may have found advertisements that are older than some which are applied.
 func (w *walk) mayBeReplay() bool {
 	return w.age == ledger.Old || w.age != ledger.Latest && slices.ContainsFunc(w.mustEndAt, func(end cid.Cid) bool { return end != w.next })
+}
+
+// lookForLeftOut is for a walk that has ended on what may be an abandoned branch. If a rebuild has left
+// out some of that, the chain may not go on from there: nothing would bring those advertisements back.
+func (r *round) lookForLeftOut(w *walk) error {
+	end, err := r.followBack(r, probe{head: w.next, cursor: r.chain.Cursor, seeks: leftOutOrKept})
+	if errors.Is(err, fetch.ErrMissing) {
+		return nil // the publisher has pruned its chain, and no rebuild could read more
+	} else if err != nil {
+		return err
+	}
+	v, err := r.verdictOn(end)
+	if r.probes = nil; v.LeftOut {
+		w.age = ledger.Old
+	}
+	return err
 }
 
 // meet notes the age of an advertisement that the walk has come to.

@@ -8,11 +8,28 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 )
 
-// A probe follows a head back for a rebuild, and only reads. It ends at the chain's start, or at what the live chain has gone past.
+// A probe follows a head back, and only reads. It ends at the chain's start, at the live cursor, or at what it seeks.
 type probe struct {
 	head, cursor cid.Cid
-	// toApplied also ends it at what another chain has applied.
-	toApplied bool
+	seeks        sought
+}
+
+type sought uint8
+
+const (
+	// passedByChain is an advertisement that the live chain has gone past.
+	passedByChain sought = iota
+	// appliedByAny is also one that another chain has applied.
+	appliedByAny
+	// leftOutOrKept is one that a rebuild has left out, or before which none can have been.
+	leftOutOrKept
+)
+
+func (s sought) is(v ledger.Verdict) bool {
+	if s == leftOutOrKept {
+		return v.LeftOut || v.By != "" && !v.MayFollowLeftOut
+	}
+	return v.Own || s == appliedByAny && v.By != ""
 }
 
 // leadsThrough reports whether a head leads through the live cursor.
@@ -27,7 +44,9 @@ func (r *round) followBack(live *round, p probe) (next cid.Cid, _ error) {
 		r.probes = map[probe]cid.Cid{}
 	}
 	defer func() { r.probes[p] = next }()
-	r.Source.Walk(p.head)
+	if p.seeks != leftOutOrKept { // which starts in the middle of a walk
+		r.Source.Walk(p.head)
+	}
 	next = r.furthestFrom(p.head, p)
 	for size := 1; next.Defined() && next != p.cursor; size = min(4*size, segmentAds) {
 		ads, stuck := r.linksFrom(next, p, size)
@@ -35,7 +54,7 @@ func (r *round) followBack(live *round, p probe) (next cid.Cid, _ error) {
 		if err != nil {
 			return next, err
 		}
-		if i := slices.IndexFunc(verdicts, func(v ledger.Verdict) bool { return v.Own || p.toApplied && v.By != "" }); i >= 0 {
+		if i := slices.IndexFunc(verdicts, p.seeks.is); i >= 0 {
 			return ads[i].CID, nil
 		}
 		if next = ads[len(ads)-1].CID; stuck != nil {

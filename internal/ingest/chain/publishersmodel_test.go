@@ -34,6 +34,8 @@ type syndicate struct {
 	inForce   map[cid.Cid]bool
 	contexts  map[string][]int
 	swappedAt index.Position
+	// dropped holds all that were in force before any swap.
+	dropped map[cid.Cid]bool
 }
 
 func newSyndicate(t *testing.T, seed uint64) *syndicate {
@@ -41,7 +43,7 @@ func newSyndicate(t *testing.T, seed uint64) *syndicate {
 	w.forgetful([]uint64{2, 1000, 1000}[seed%3])
 	m := &syndicate{
 		world: w, random: rand.New(rand.NewPCG(seed, 0)), rebuilt: peerID("p"), other: peerID("q"),
-		revoked: map[*source]bool{}, served: map[*source][]cid.Cid{}, recorded: map[*source][]cid.Cid{}, inForce: map[cid.Cid]bool{},
+		revoked: map[*source]bool{}, served: map[*source][]cid.Cid{}, recorded: map[*source][]cid.Cid{}, inForce: map[cid.Cid]bool{}, dropped: map[cid.Cid]bool{},
 	}
 	m.publishers = append([]*source{w.publisher("p")}, w.publishersOf(m.rebuilt, "m", "n")...)
 	for i, s := range m.publishers {
@@ -111,6 +113,7 @@ func (m *syndicate) check() {
 	swapped := at != m.swappedAt
 	if m.swappedAt = at; swapped {
 		m.inForce = map[cid.Cid]bool{}
+		maps.Copy(m.dropped, before)
 	}
 	m.contexts = map[string][]int{}
 	for i, ad := range m.made {
@@ -124,12 +127,22 @@ func (m *syndicate) check() {
 			if m.inForce[ad] = true; !slices.Contains(m.applied, ad) {
 				m.applied = append(m.applied, ad)
 			}
+			m.checkAncestors(ad)
 		}
 	}
 	if swapped {
 		m.applied = slices.DeleteFunc(m.applied, func(ad cid.Cid) bool { return !m.inForce[ad] })
 		m.checkKept(before)
 		m.checkOrder(before, contextsBefore)
+	}
+}
+
+// checkAncestors fails if an advertisement has taken effect without an earlier one that a rebuild had dropped.
+func (m *syndicate) checkAncestors(ad cid.Cid) {
+	for _, earlier := range m.branch(ad) {
+		if m.dropped[earlier] && !m.inForce[earlier] && m.status(earlier).State == ledger.Unknown {
+			m.t.Fatalf("the swap has dropped advertisement %d, and %d is applied on top of it", slices.Index(m.made, earlier), slices.Index(m.made, ad))
+		}
 	}
 }
 

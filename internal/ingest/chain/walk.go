@@ -168,6 +168,11 @@ func (r *round) finish(w *walk, inUse bool) (news bool, err error) {
 	if forks && !w.next.Defined() && r.chain.BlindStart && r.chain.Retracts {
 		w.meet(ledger.Old)
 	}
+	if w.end.MayFollowLeftOut && w.news && !extends {
+		if err := r.lookForLeftOut(w); err != nil {
+			return false, err
+		}
+	}
 	if w.mayBeReplay() && w.found.ads > 0 && !extends {
 		r.oldHead, r.progress.Lag = w.found.head, r.backlog.ads
 		return false, r.declineOld(w.found.head)
