@@ -38,6 +38,7 @@ class Publishers:
         self.blocks, self.pool, self.unique, self.links = first.blocks, hashes("w%d" % seed, 2500), [], []
         self.made, self.by_link, self.base = [], collections.defaultdict(list), {}
         self.flaky, self.failing, self.prunable, self.restored = 0, {}, lambda ad: False, set()
+        self.self_listed = set()
         self.server, self.earlier, self.old_addresses, self.mirror = self.serve(first), [], [], None
         if "mirror" in F and r.random() < 0.6:
             self.mirror = self.serve(Chain(Key("m%d" % seed)))
@@ -117,6 +118,7 @@ class Publishers:
         """Names the server in an advertisement of the publisher's own, as one must that forks at a new address."""
         ad = Ad(self.chain.id, self.chain.id, b"filler", ["/ip4/127.0.0.1/tcp/%d/http" % self.server.port], len(self.log))
         ad.cid = self.chain.ad(ad.context, addrs=ad.addrs)
+        self.self_listed.add(ad.provider)
         if ad.provider in self.model.live:
             self.made.append(ad)
             self.model.publish(ad)

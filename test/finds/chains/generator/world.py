@@ -202,6 +202,15 @@ class World:
             command.wait()
             self.begin_rebuild(ids + others)
 
+    def name_publishers(self, orders):
+        """A later publisher that has listed its address is a provider too, though not the model's. Status may want it named."""
+        command, ids = self.rebuild
+        wanted = " ".join(re.findall(r"has content of \[(.*?)\]", " ".join(orders))).split()
+        if publishers := [id for id in self.pub.self_listed if id in wanted and id not in self.ids]:
+            command.kill()
+            command.wait()
+            self.rebuild = self.c.forget(*ids, *publishers), ids
+
     def rebuild_has_ended(self):
         command, ids = self.rebuild
         if command.poll() is None:
@@ -300,6 +309,8 @@ class World:
             # A mirror that has gone over to another chain or branch no longer serves the one that it applied.
             if self.rebuild and pub.mirror and (pub.earlier or self.forked) and any(pub.mirror.chain.id + " no longer serves" in line for line in orders):
                 self.widen_rebuild()
+            if self.rebuild:
+                self.name_publishers(orders)
             if time.time() > end:
                 states = {id: (st.get("State"), st.get("LastError")) for id, st in providers.items()}
                 listed = c.admin("provider", "list", check=False).stdout
