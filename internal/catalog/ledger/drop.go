@@ -58,7 +58,7 @@ func (x *tx) startDropping(p *provider) {
 	x.forgetCrowding(p)
 	x.deleteAll(key(resendSpace, ordered(p.Number)))
 	old := p.Refill
-	p.Refill = refill{Stage: dropping, Unsent: old.Unsent, Owed: old.Owed, Behind: old.Behind, Deleted: old.Deleted, Returned: old.Returned}
+	p.Refill = refill{Stage: dropping, Unsent: old.Unsent, Owed: old.Owed, Behind: old.Behind, Judged: old.Judged, Deleted: old.Deleted, Returned: old.Returned}
 	if old.Stage == dropping {
 		p.Refill.Context, p.Refill.Link = old.Context, old.Link
 	}

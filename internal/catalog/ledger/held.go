@@ -33,19 +33,18 @@ func (x *tx) await(publisher peer.ID) {
 func (s *state) shortOf(id peer.ID) (short Problem) {
 	for _, publisher := range s.sources(id) {
 		ch, problem := s.chain(publisher), Problem{State: Waiting}
+		polled := s.followed(publisher) && ch.Presence != Gone // the table does not show that this very step forgets it
 		switch u := &ch.CatchUp; {
 		case s.awaitsAnnounce(publisher) && s.speaksFor(publisher, id):
 			problem.Reason = "must announce again"
-		case !s.followed(publisher):
-			continue
-		case s.openList(publisher, id) != nil:
+		case polled && s.openList(publisher, id) != nil:
 			problem.Reason = "has yet to apply what an earlier policy had rejected"
 			if stuck := s.openList(publisher, id).Waiting; stuck == "" {
 				problem.State = InProgress
 			} else {
 				problem.Reason += ": " + stuck
 			}
-		case s.behind(publisher) && (s.mustCatchUp(publisher, id) || !s.passed(u.Expected, publisher)):
+		case polled && s.behind(publisher) && (s.mustCatchUp(publisher, id) || !s.passed(u.Expected, publisher)):
 			stuck := ch.Problem()
 			problem.Reason, problem.Since = "has not been read to its head", stuck.Since
 			if stuck.State == "" {
@@ -89,7 +88,7 @@ func (x *tx) hold(id peer.ID) {
 
 // holdBack is for a provider that is hidden, or new: opening the index need not have waited for its chains.
 func (x *tx) holdBack(id peer.ID) {
-	if slices.ContainsFunc(x.sources(id), func(publisher peer.ID) bool {
+	if !x.provider(id).Refill.Judged && slices.ContainsFunc(x.sources(id), func(publisher peer.ID) bool {
 		u := &x.chain(publisher).CatchUp
 		return u.Behind || !x.passed(u.Expected, publisher) || u.mayLackRemovals() != ""
 	}) {
@@ -105,8 +104,19 @@ func (x *tx) noteCaughtUp(id peer.ID) {
 	}
 }
 
+// noteOpened is for the opening of a restored index, which judges every provider that is not hidden.
+func (x *tx) noteOpened() {
+	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
+		if p := x.provider(peer.ID(id)); p.Number != 0 && !p.Hidden {
+			x.editProvider(peer.ID(id)).Refill.Judged = true
+		}
+		return true
+	})
+}
+
 // openByForce shows what is back of each provider whose chains have caught up, and holds the others.
 func (x *tx) openByForce() {
+	x.noteOpened()
 	x.scan(key(chainSpace), "", func(id string, _ []byte) bool {
 		if u := x.chain(peer.ID(id)).CatchUp; (u.Unheard || u.Lost != "") && x.showsAny(peer.ID(id)) {
 			u.Unheard, u.Lost = false, "" // the next restore starts without them

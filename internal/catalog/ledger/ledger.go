@@ -175,8 +175,8 @@ func applyStep(live *state, sealer seal.Sealer, at index.Position, by auth.Role,
 	if refusal := s.Command.apply(x); refusal != nil {
 		return nil, refusal
 	}
-	if order, ok := s.Command.(operatorCommand); ok {
-		x.keepOrder(order, s.Reason)
+	if command, ok := s.Command.(operatorCommand); ok && (order == nil || order.Verb != Open) { // which gets a Note once it is done
+		x.keepOrder(command, s.Reason)
 	}
 	return x, nil
 }

@@ -124,6 +124,8 @@ const (
 	CancelRebuild
 	// SetSmallLimit sets SmallLimit, and judges every context by it.
 	SetSmallLimit
+	// Open says that a restored index is about to be opened, and lacks nothing.
+	Open
 )
 
 // An Order is the operator's. Each Verb reads only the fields that it names.
@@ -172,6 +174,9 @@ func (o *Order) apply(x *tx) *Refusal {
 		return x.setOnMissing(o.Peer, o.OnMissing)
 	case o.Verb == Skip && o.Peer == "":
 		x.openByForce()
+		return nil
+	case o.Verb == Open:
+		x.noteOpened()
 		return nil
 	case o.Peer == "":
 		return refuse(Invalid, "the order names no peer")
@@ -229,7 +234,7 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 		if listed >= 0 {
 			policy.Publishers, policy.Revoked = slices.Delete(policy.Publishers, listed, listed+1), append(policy.Revoked, o.Publisher)
 			x.delete(right)
-			if x.provider(o.Peer).Refill.wants() {
+			if r := x.provider(o.Peer).Refill; r.wants() || r.Behind {
 				x.set(key(formerSpace, string(o.Publisher), string(o.Peer)))
 			}
 		}

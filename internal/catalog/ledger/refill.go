@@ -34,6 +34,8 @@ type refill struct {
 	Owed, Resends uint64
 	// Behind is set for a provider that was hidden or new during a reindex, until its chain has caught up.
 	Behind bool
+	// Judged is set once opening the index has shown or held it, so that hiding it later holds it no more.
+	Judged bool
 	// Lacking are the publishers that have none of what is owed, and need not.
 	Lacking []peer.ID
 	// GivenUp lets the provider into answers although something is owed.
@@ -53,6 +55,7 @@ func (r *refill) code(c *coder) {
 	number(c, &r.Owed)
 	number(c, &r.Resends)
 	c.flag(&r.Behind)
+	c.flag(&r.Judged)
 	list(c, &r.Lacking, text)
 	c.flag(&r.GivenUp)
 	number(c, &r.WholeAt)

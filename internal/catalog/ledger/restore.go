@@ -59,7 +59,7 @@ func ForgetIngested(t table.Writer) error {
 			p.Refill.Unsent = true
 			x.startDropping(p)
 			p.StillShown = false
-			p.Refill.Restored, p.CaughtUpBy = true, ""
+			p.Refill.Restored, p.Refill.Judged, p.CaughtUpBy = true, false, ""
 		}
 		return true
 	})

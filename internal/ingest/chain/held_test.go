@@ -233,3 +233,41 @@ func TestAProviderThatIsDeniedToOpenTheIndexIsStillInDoubtWhenAllowed(t *testing
 	r.order(ledger.Order{Verb: ledger.AcceptRollback, Peer: r.p.id})
 	r.wantShown(1, 2, 3)
 }
+
+func TestDroppingASilentPublisherEndsNoDoubtAboutItsChain(t *testing.T) {
+	r := afterBackupOf(t, func(p, other *source) {
+		p.allowPublisher(p.id, other.id)
+		p.add("gone", "m", 1)
+		other.publishFor(p.id, removing("none"))
+		p.syncAll()
+	})
+	shortChains["a publisher that only the orders know is down"](r)
+	r.force()
+	r.other.expire()
+	r.p.sync()
+	r.wantFound(1)
+	wantText(t, r.provider(r.p.id).Problem.Reason, "accept-rollback")
+}
+
+func TestAProviderThatARestoredIndexHasShownReturnsAfterADenial(t *testing.T) {
+	for _, opening := range []ledger.Verb{ledger.Open, ledger.Skip} {
+		w := newWorld(t)
+		p := w.publisher("p")
+		late := w.publishersOf(p.id, "late")[0]
+		late.head = p.add("a", "m", 1)
+		p.sync()
+		late.sync()
+		late.expire()
+		w.Reindex()
+		p.sync()
+		w.order(ledger.Order{Verb: opening})
+		w.skipMissing(p.id)
+		late.publishFor(p.id, p.adding("a", "other metadata", 2))
+		w.failing[w.link([]int{2})] = fetch.ErrMissing
+		late.sync()
+		w.wantShown(1)
+		w.setStanding(p.id, ledger.Denied)
+		w.setStanding(p.id, ledger.Allowed)
+		w.wantShown(1)
+	}
+}

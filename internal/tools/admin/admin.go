@@ -237,7 +237,11 @@ func Show(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) er
 		fmt.Fprintf(w, "Not followed\t%q\n", progress.Unfollowed)
 	}
 	if r := v.publisher.Rejections; r.Count > 0 {
-		fmt.Fprintf(w, "Rejected\t%d advertisements, the last %s: %q\n", r.Count, r.Last, r.Reason)
+		fmt.Fprintf(w, "Rejected\t%d advertisements", r.Count)
+		if r.Last.Defined() { // or it has since been applied
+			fmt.Fprintf(w, ", the last %s: %q", r.Last, r.Reason)
+		}
+		fmt.Fprintln(w)
 	}
 	for _, l := range v.publisher.Lists {
 		fmt.Fprintf(w, "Judged again\t%d advertisements of %s: %q\n", l.Lag, l.Provider, cmp.Or(l.Waiting, "in progress"))

@@ -44,7 +44,8 @@ func CheckReindexed(ctx context.Context, catalog *control.Client, force, acceptR
 		return 0, fmt.Errorf("the workers %q have not said which publishers they have read, and may know of some that the backup lacks; "+
 			"start them with their folders, or give up each with `hushdex ingest forget NAME`", workers.IngestedUnknown)
 	case len(missing) == 0:
-		return through, nil
+		_, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Open})(ctx)
+		return through, err
 	case !force:
 		return 0, fmt.Errorf("the content of some providers is not back yet, as listed above, such as that of %s; wait, or open without it with --force", missing[0].Peer)
 	}
