@@ -19,6 +19,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
+	"github.com/hushdex/hushdex/publisher"
 )
 
 // appear announces p's head at a new port, which the caller closes to silence p. Closing
@@ -41,11 +42,11 @@ func TestASilentProviderExpires(t *testing.T) {
 		path    string
 		status  int
 		silence time.Duration
-		// reads is how often its entries are fetched, by the time that it is back.
-		reads int64
+		// refetches is whether its entries are fetched again when it is back.
+		refetches bool
 	}{
-		{"hidden", time.Hour, "/providers/", http.StatusNotFound, hideAfter, 1},
-		{"deleted", deleteAfter, "/sync/status/", http.StatusNoContent, deleteAfter, 2},
+		{"hidden", time.Hour, "/providers/", http.StatusNotFound, hideAfter, false},
+		{"deleted", deleteAfter, "/sync/status/", http.StatusNoContent, deleteAfter, true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
@@ -92,6 +93,7 @@ func TestASilentProviderExpires(t *testing.T) {
 			r.expect(shared, steady.record("c", "m"), p.record("c", "m"))
 			expectOwn(0, p.record("c", "m"))
 
+			reads.Store(0)
 			silenced := time.Now()
 			front.Close()
 			awaitStatus(p, test.path, test.status)
@@ -109,8 +111,13 @@ func TestASilentProviderExpires(t *testing.T) {
 			awaitPublication()
 			r.expect(shared, steady.record("c", "m"), p.record("c", "m"))
 			expectOwn(0, p.record("c", "m"))
-			if got := reads.Load(); got != test.reads {
-				t.Fatalf("the entries were fetched %d times, want %d", got, test.reads)
+			// A fetch is repeated if it is slow, or if the chain changes workers meanwhile. Only one may be committed.
+			if got := reads.Load(); got > 0 != test.refetches {
+				t.Fatalf("the entries were fetched %d more times", got)
+			}
+			page := must(must(publisher.NewIndex(ingest)).Contexts(t.Context(), p.id, ""))
+			if len(page.Contexts) != 1 || page.Contexts[0].Hashes != 6 {
+				t.Fatalf("the provider has %+v", page.Contexts)
 			}
 		})
 	}
