@@ -104,6 +104,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [silence](silence.md) | Silence hides and deletes nothing by default, where it did after 7 and 14 days. A chain moves to a worker that can fetch it. | |
 | [addresses](addresses.md) | Only a publisher's first address, or one that its key vouches for, can call a block missing or replace a chain. A move with a new chain cannot be told from a replay. | |
 | [one-way-to-read-again](one-way-to-read-again.md) | A live chain is never rewound. A refill keeps every decision, a rebuild fills a hidden draft and swaps it in, and rejections wait on lists. Old logs replay in a frozen copy of the ledger. | |
+| [rebuilds-with-mirrors](rebuilds-with-mirrors.md) | Before a swap, each publisher's worker proves that the draft has all that lookups show under its heads. Inferring that from the live chain lost content in four ways. | |
 | [refilling](refilling.md) | A reset or a reindex keeps every decision and fetches only entries, and the provider returns all at once. One missing block hides it until the operator gives that up. | Partly: a reset, and reading anew, by [one-way-to-read-again](one-way-to-read-again.md). |
 | [shared-bare-url](shared-bare-url.md) | A request for the head names the index and the head that it follows, so an old `publish` folder can refuse another folder's index. | |
 | [ipni-status](ipni-status.md) | IPNI's status API is a second form of the same handlers, under `/ipni`. Without a pause between queries, two pollers went from 47 to 1,480 answers a second each. | |
@@ -232,7 +233,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [hostile-input-runs](hostile-input-runs.md) | The guards held under a limit of 1 GiB, and a minute of fuzzing for each parser found nothing. | |
 | [stated-limits](stated-limits.md) | Why each exception to the promises stays. A node that is paused with its clocks can be mended only by a question for each lookup. | |
 | [open-leads](open-leads.md) | Suspected bugs that have no script yet. | |
-| [testing-the-rebuild](testing-the-rebuild.md) | Resets are tested at every moment, against a model without exceptions. Aimed cases and upgrades found 17 bugs, and random chains none. | |
+| [testing-the-rebuild](testing-the-rebuild.md) | Resets are tested at every moment, against a model without exceptions. Aimed cases and upgrades found 17 bugs, and random chains none. | Partly: a departed mirror's stretch, by [rebuilds-with-mirrors](rebuilds-with-mirrors.md). |
 | [testing-small-contexts](testing-small-contexts.md) | Reading found four bugs, two of which lost entries in a refill from the archive. Random runs found none. | |
 | [counting-copies](counting-copies.md) | The simulation requires two disks from which the log can rebuild each slot. It catches publishing on one node's word. | |
 | [bug-rollback-goes-unnoticed](bug-rollback-goes-unnoticed.md) | Nodes that were down agreed with a rolled-back catalog, and a rollback or an old backup forgot a panel. Both now reach disks that a later leader must hear. | |

@@ -4,13 +4,13 @@ Most come from reading the code, and none is in CI. Those with a script are [the
 
 ## Lost content or wrong answers
 
-None has been shown and left open, beyond the README's. The sections below suspect some, from reading: a rebuild without a departed mirror's stretch, and a forked archive.
+None has been shown and left open, beyond the README's. The sections below suspect some, from reading: a forked archive.
 
 ## Waits and errors
 
 - A chain that starts again with over 999 of the same advertisements waits for `provider reset --forget`.
 - A plain `provider reset` of 212,000 small contexts [delays other providers' acknowledgements](bug-after-the-conversion.md) by up to 7 s, since nodes read the disk for each context in turn.
-- A rebuild needs one `provider skip` for each missing advertisement, also for those that the live chain had skipped. That is too many for a provider with thousands.
+- A rebuild needs one `provider skip` for each advertisement that lookups show, and whose entries are gone without a removal. That is too many for a provider with thousands.
 - An I/O error other than a lack of space, at the manifest of its table, ends a member with a panic.
 - If the archive's store loses its newest segments, and the leader then dies between writing one and deleting it, changes wait until a detach.
 - `TestOneFaultAtATimeLeavesEveryShardAnswered` fails on 5 of 200 seeds, all past its quick set, and failed on 4 at f9691e9. In seeds 7 and 60 the leader dies, the election takes 0.9 s, and a group then gives no answer for a second. Lookups in doubt are the likely cause.
@@ -24,11 +24,8 @@ None has been shown and left open, beyond the README's. The sections below suspe
 
 ## Rebuilds and the chain generator
 
-- The chain generator has not been clean on 30 seeds in a row. Of 25 finished seeds from 601 to 638, 18 were clean. Three wrong answers of rebuilds with several publishers were found and fixed, so more are likely. Seeds from 645 on are unused.
-  - Seeds 606 and 610: `catalog open` waits for ever at "the signed head is an old one". In world 606000 the home is stale, and only a mirror has applied the head at the new address, which `discover` does not count as known. 610 is not traced.
-  - World 634000: after a reindex, a cancelled rebuild and `accept-rollback`, a chain stays `in-progress` with no lag. Not traced.
-- A rebuild can still drop a stretch that only a departed mirror applied, if the publisher's chain is stuck and never recorded that head, or is no longer followed (from reading `ledger/borrowed.go`). A publisher whose only content is the pieces of a skipped advertisement has no place in the order of publishers.
-- A rebuild's comparison probably reports "other entries" for the pieces of a skipped advertisement, and so asks needlessly.
+- The generator's seed 610 once left `catalog open` waiting at an old head, and world 634000 a chain `in-progress` with no lag. Neither has repeated, and [bugs with the same symptoms](rebuilds-with-mirrors.md#the-generators-failures) are fixed.
+- After `catalog open --force`, a provider is released if a second publisher that has not caught up is hidden or dropped for silence, and nothing shows that its chain had gone further.
 
 ## The panel and degraded groups
 
@@ -65,7 +62,7 @@ None has been shown and left open, beyond the README's. The sections below suspe
 
 ## Fetching
 
-- Lists of rejected advertisements (`fetchListed`) and a rebuild's `leadsThrough` use no batches.
+- Lists of rejected advertisements (`fetchListed`) use no batches.
 - The simulation's followers have no Shortcuts, so only chain/ahead_test.go and real processes cover package `ahead`.
 - What is published while no worker is up (or in the 2 s before a takeover) is one serial stretch: 24 s of walk for each second at 300/s and 80 ms. So `far-uploads --kill-workers` probably cannot meet 10 s.
 - `providers` fills 6 cores for its first second (p99 74 ms in that second at best). Pacing announces or new chains needs a quiet machine to judge.

@@ -81,3 +81,9 @@ Whatever is published while no worker samples or takes announces is one stretch.
 | Less CPU in the worker for each upload | The profile is flat: a quarter is Ed25519, about half is two HTTP requests, and under a tenth is decoding. Batches remove the requests. |
 
 **We did not find blocks that were fetched twice,** which had been reported of f9691e9 for small advertisements. Neither build did that with 1 to 200 chains, released 75 to 60,000 at a time or as a stream, unless a worker was killed. The tests and the lab count fetches.
+
+## Trying to break it
+
+A model that did not write it ran `chains/parallel-walk-cases`: batches that hang, fail, never end or answer other requests, announces of a branch that is never signed, forks, moves, heads that go back and forth, a rate limit and killed workers. No answer was wrong.
+
+But a stranger could all but stop a chain whose publisher answers 500 or 503 for a CID that it lacks. With 120 such announces, a walk found 64 or 110 of 600 advertisements in 40 s. Each was asked for again for 2 s, with pauses that held up every other request, and a 503 counted as an outage, so it never ended. The catalog also repeats its last announces, so ten wrong ones used up all the credit. An announced CID is now asked for once, or twice if the first failure looks like an outage, and is then remembered as missing.
