@@ -25,7 +25,6 @@ None has been shown and left open, beyond the README's. The sections below suspe
 ## Rebuilds and the chain generator
 
 - The generator's seed 610 once left `catalog open` waiting at an old head, and world 634000 a chain `in-progress` with no lag. Neither has repeated, and [bugs with the same symptoms](rebuilds-with-mirrors.md#the-generators-failures) are fixed.
-- After `catalog open --force`, a provider is released if a second publisher that has not caught up is hidden or dropped for silence, and nothing shows that its chain had gone further.
 
 ## The panel and degraded groups
 

@@ -35,7 +35,7 @@ What is left: if a publisher is down and the index never saw it serve the stretc
 | An addition was missing after `allow`. | Publishers had taken turns during a denial, which leaves lists and no rows. | Listed advertisements have a place in the order too. |
 | Removed content came back after an upgrade from 92966d8. | Two chains whose tips were unknown counted as being at the same place, and did not wait for each other. | They wait. |
 | A removal under an acknowledged head was never applied. | A rebuild had left it out, and another provider's row after it ended the walk. | A revoked chain's rows end no walk. From a row that may be on an abandoned branch, the worker first looks further back. |
-| Removed content showed after `catalog open --force`. | Dropping a silent publisher ended the doubt about its chain. | Only `accept-rollback` does. |
+| Removed content showed after `catalog open --force`. | Dropping a silent publisher ended the doubt about its chain. | Only catching up or `accept-rollback` does. |
 
 ## How they were found
 

@@ -184,7 +184,7 @@ func (x *tx) reachHead(publisher peer.ID) {
 		ch.Restart = restart{}
 	}
 	if u := &ch.CatchUp; u.underWay() && ch.Unfollowed == "" {
-		u.Behind, u.Unheard, u.Narrowed, u.At = false, false, false, x.at
+		u.Behind, u.Unheard, u.Awaited, u.Narrowed, u.At = false, false, false, false, x.at
 	}
 }
 

@@ -16,6 +16,8 @@ type catchUp struct {
 	Behind bool
 	// Unheard stands in for Behind if the policy allows the chain, and nothing else is known of it. It may never come.
 	Unheard bool
+	// Awaited means that the index was opened by force meanwhile. Its silence then does not end the wait.
+	Awaited bool
 	// At is when it did.
 	At index.Position
 	// Expected is an advertisement that the chain is known to have gone past, until it has again.
@@ -40,6 +42,7 @@ func (u *catchUp) code(c *coder) {
 	text(c, &u.Rejected)
 	if c.has(fifthEncoding) {
 		text(c, &u.Lost)
+		c.flag(&u.Awaited)
 	}
 }
 

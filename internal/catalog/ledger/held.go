@@ -44,7 +44,7 @@ func (s *state) shortOf(id peer.ID) (short Problem) {
 			} else {
 				problem.Reason += ": " + stuck
 			}
-		case polled && s.behind(publisher) && (s.mustCatchUp(publisher, id) || !s.passed(u.Expected, publisher)):
+		case (polled && s.behind(publisher) || u.Awaited && ch.Presence >= Silent) && (s.mustCatchUp(publisher, id) || !s.passed(u.Expected, publisher)):
 			stuck := ch.Problem()
 			problem.Reason, problem.Since = "has not been read to its head", stuck.Since
 			if stuck.State == "" {
@@ -74,7 +74,7 @@ func (s *state) mustCatchUp(publisher, id peer.ID) bool {
 		return false
 	}
 	return !slices.ContainsFunc(s.served(id), func(mirror peer.ID) bool {
-		return s.speaksFor(mirror, id) && s.chain(mirror).Head == ch.Head && !s.behind(mirror) // a revoked one catches up by rejecting
+		return s.speaksFor(mirror, id) && s.chain(mirror).Head == ch.Head && !s.behind(mirror) && !s.chain(mirror).CatchUp.Awaited // a revoked one catches up by rejecting
 	})
 }
 
@@ -122,6 +122,9 @@ func (x *tx) openByForce() {
 			u.Unheard, u.Lost = false, "" // the next restore starts without them
 			x.editChain(peer.ID(id)).CatchUp = u
 		}
+		if x.chain(peer.ID(id)).CatchUp.Behind && x.followed(peer.ID(id)) && x.behind(peer.ID(id)) {
+			x.editChain(peer.ID(id)).CatchUp.Awaited = true
+		}
 		return true
 	})
 	x.scan(key(providerSpace), "", func(name string, _ []byte) bool {
@@ -150,8 +153,8 @@ func (x *tx) acceptRollback(id peer.ID) *Refusal {
 		if slices.ContainsFunc(x.spokenFor(publisher), func(other peer.ID) bool { return x.provider(other).Number != 0 && !x.provider(other).Refill.accepted() }) {
 			continue
 		}
-		if u := x.chain(publisher).CatchUp; u.Doubted() != "" || u.Expected.Defined() {
-			u.Doubt, u.Rejected, u.Lost, u.Expected = "", "", "", cid.Undef
+		if u := x.chain(publisher).CatchUp; u.Doubted() != "" || u.Expected.Defined() || u.Awaited {
+			u.Doubt, u.Rejected, u.Lost, u.Expected, u.Awaited = "", "", "", cid.Undef, false
 			x.editChain(publisher).CatchUp = u
 		}
 	}

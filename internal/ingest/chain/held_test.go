@@ -235,18 +235,26 @@ func TestAProviderThatIsDeniedToOpenTheIndexIsStillInDoubtWhenAllowed(t *testing
 }
 
 func TestDroppingASilentPublisherEndsNoDoubtAboutItsChain(t *testing.T) {
-	r := afterBackupOf(t, func(p, other *source) {
-		p.allowPublisher(p.id, other.id)
-		p.add("gone", "m", 1)
-		other.publishFor(p.id, removing("none"))
-		p.syncAll()
-	})
-	shortChains["a publisher that only the orders know is down"](r)
-	r.force()
-	r.other.expire()
-	r.p.sync()
-	r.wantFound(1)
-	wantText(t, r.provider(r.p.id).Problem.Reason, "accept-rollback")
+	for _, ordersKnow := range []bool{false, true} {
+		r := afterBackupOf(t, func(p, other *source) {
+			p.allowPublisher(p.id, other.id)
+			p.add("gone", "m", 1)
+			other.publishFor(p.id, removing("none"))
+			p.syncAll()
+		})
+		if r.other.publishFor(r.p.id, removing("gone")); ordersKnow {
+			r.other.sync()
+		}
+		r.other.down = true
+		r.restore()
+		r.force()
+		r.other.expire()
+		r.p.sync()
+		r.wantFound(1)
+		wantText(t, r.provider(r.p.id).Problem.Reason, "accept-rollback")
+		r.other.sync()
+		r.wantWhole()
+	}
 }
 
 func TestAProviderThatARestoredIndexHasShownReturnsAfterADenial(t *testing.T) {

@@ -34,7 +34,7 @@ func (s sought) is(v ledger.Verdict) bool {
 
 // leadsThrough reports whether a head leads through the live cursor.
 func (r *round) leadsThrough(live *round, head, cursor cid.Cid) (bool, error) {
-	end, err := r.followBack(live, probe{head: head, cursor: cursor})
+	end, err := r.followBack(live, probe{head, cursor, passedByChain})
 	return err == nil && end.Defined() && end == cursor, err
 }
 
