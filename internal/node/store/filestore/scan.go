@@ -13,6 +13,8 @@ import (
 const (
 	// leastBudget takes any usual bucket at once.
 	leastBudget = 8 << 10
+	// A budget that gives few rows grows to 1/budgetsInPiece of a piece. A long bucket with inline records would otherwise take hundreds of reads in turn.
+	budgetsInPiece = 8
 	// bytesPerRow is how much a scan that is AllOrNothing reads for each entry of its limit.
 	bytesPerRow = 256
 	// A scan keeps inline records until it holds keptPieces pieces of them. Later ones are read again if they are wanted.
@@ -99,7 +101,9 @@ func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more b
 			start.last.put(&buf.Through)
 			return more, nil
 		}
-		done.Add(len(b.rows))
+		if done.Add(len(b.rows)); b.most == 0 && len(b.rows) < min(limit.Matches, chunkBytes/32)/2 {
+			budget = max(min(4*budget, v.store.piece/budgetsInPiece), budget)
+		}
 	}
 }
 
