@@ -26,6 +26,8 @@ const (
 	worthRefusing = time.Millisecond
 	// A reader that waits with fewer than fewReaders has its turn soon, however much they ask. If it is late, the process has stood still.
 	fewReaders = 8
+	// Thousands may wait for Spare for seconds. Only their deadlines end that, which is not worth a visit to each at every sweep.
+	spareSweepEvery = 250 * time.Millisecond
 )
 
 // A Resource is a kind of slot.
@@ -139,8 +141,9 @@ type Queue struct {
 	order uint64
 	lens  [Resources]int
 	// refusable is the cost of the jobs for the CPU that are not patient.
-	refusable time.Duration
-	futility  futility
+	refusable    time.Duration
+	futility     futility
+	spareSweptAt time.Time
 }
 
 // Len returns how many jobs wait for a resource.
@@ -223,6 +226,12 @@ func (q *Queue) Next(r Resource, now time.Time) (*Job, Verdict) {
 
 // Sweep removes the jobs that are to be refused, without waiting for their turn. It visits every reader that has a job.
 func (q *Queue) Sweep(r Resource, now time.Time, refuse func(*Job, Verdict)) {
+	if r == Spare {
+		if now.Sub(q.spareSweptAt) < spareSweepEvery {
+			return
+		}
+		q.spareSweptAt = now
+	}
 	readers := []*Reader{&q.root}
 	for i := 0; i < len(readers); i++ {
 		readers = append(readers, readers[i].shares[r].waiting.readers...)

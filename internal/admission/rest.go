@@ -5,8 +5,8 @@ import "time"
 const (
 	// Lookups that wait over pressing for a core have little time left, since a cold one waits two or three times.
 	pressing = Timely / 5
-	// Spare work always has one part in 1<<maxHalvings of the cores.
-	maxHalvings = 5
+	// Spare work always has one part in 1<<maxHalvings of the cores, and large work one in 1<<largeHalvings.
+	maxHalvings, largeHalvings = 5, 4
 	// maxRest keeps one costly job from holding up all others for longer than they may wait.
 	maxRest = timelyIfLarge / 2
 )

@@ -95,3 +95,17 @@ func TestHandshakesThatOutrunTheirShareAreDoneBeforeTheirClientsGiveUp(t *testin
 		}
 	}
 }
+
+func TestLargeWorkRestsOnlyWhileLookupsWait(t *testing.T) {
+	s, now := State{Cores: 4}, opening
+	for _, wait := range []time.Duration{0, Timely, 0} {
+		for range 2000 {
+			now = now.Add(ms)
+			s.rest.waited(wait, now)
+		}
+		cores := float64(s.slots(Large)) * float64(ms) / float64(ms+s.RestAfter(Large, ms, now))
+		if wait > 0 && cores != 0.25 || wait == 0 && cores < 4 {
+			t.Errorf("while lookups wait %v, large work may have %.2f cores", wait, cores)
+		}
+	}
+}

@@ -325,9 +325,12 @@ func (s *Scheduler) workOn(r Resource) {
 		p := Begin(now)
 		cost := s.run(r, j, verdict, p)
 		p.End()
-		if (r == Bulk || r == PeerBulk) && cost > 0 {
+		s.mu.Lock()
+		rest := s.queue.RestAfter(r, cost, time.Now())
+		s.mu.Unlock()
+		if rest > 0 {
 			select {
-			case <-time.After(min(bulkRest*cost, maxRest)):
+			case <-time.After(rest):
 			case <-s.closing:
 			}
 		}

@@ -108,3 +108,16 @@ func (s *State) Fetched(began, now time.Time) {
 	s.depth.Read(now.Sub(began), s.busy[Disk], now)
 	s.busy[Disk]--
 }
+
+// RestAfter returns how long a slot for large or bulk work stays unused after a job of some cost. Large work gives way as
+// spare work does. A few readers of a large bucket would otherwise take every idle moment.
+func (s *State) RestAfter(r Resource, cost time.Duration, now time.Time) time.Duration {
+	switch {
+	case r == Bulk || r == PeerBulk:
+		return min(bulkRest*cost, maxRest)
+	case s.rest.halvings == 0 || !s.rest.needed(now):
+		return 0
+	}
+	ofAllSlots := cost * time.Duration(s.slots(r)) / time.Duration(s.Cores)
+	return min(ofAllSlots<<min(s.rest.halvings, largeHalvings)-cost, maxRest)
+}
