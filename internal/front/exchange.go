@@ -61,15 +61,15 @@ type exchange struct {
 	lonePost post
 }
 
-// A receiver takes an exchange's answers in the form that its reader wants.
+// A receiver takes an exchange's answers in the form that its reader wants. A pointer to a result would put each on the heap.
 type receiver interface {
 	// begin notes that some lookups have started, and reports whether the reader is a forward.Flood.
 	begin(p *admission.Pass, lookups int, behind bool) (busy bool)
 	// add takes a result that is OK, and completes it with the records that the reader lacks.
 	// If that fails as a scan.Scanner does, it has added nothing.
-	add(p *admission.Pass, sc *serve.Scratch, x *exchange, r *result) error
+	add(p *admission.Pass, sc *serve.Scratch, x *exchange, r result) error
 	// refuse takes a status that is not OK. Only lookup.Later settles nothing.
-	refuse(p *admission.Pass, x *exchange, r *result)
+	refuse(p *admission.Pass, x *exchange, r result)
 }
 
 // A result is what has become of one lookup.
@@ -257,7 +257,7 @@ func (x *exchange) settle(p *admission.Pass, sc *serve.Scratch, r *result) {
 		r.Status = lookup.Unavailable
 	}
 	if r.Status == lookup.OK {
-		err := x.out.add(p, sc, x, r)
+		err := x.out.add(p, sc, x, *r)
 		if err == nil {
 			x.count(p)
 			return
@@ -283,7 +283,7 @@ func (x *exchange) settle(p *admission.Pass, sc *serve.Scratch, r *result) {
 		defer x.addLarge(r.ID)
 	}
 	x.countRefusal(r)
-	if x.out.refuse(p, x, r); r.Status != lookup.Later {
+	if x.out.refuse(p, x, *r); r.Status != lookup.Later {
 		x.count(p)
 	}
 }

@@ -86,11 +86,11 @@ func whole(sc *serve.Scratch, r *result) (_ []lookup.Entry, err error) {
 	return sc.Entries, err
 }
 
-func (o *output) add(p *admission.Pass, sc *serve.Scratch, x *exchange, r *result) (err error) {
+func (o *output) add(p *admission.Pass, sc *serve.Scratch, x *exchange, r result) (err error) {
 	var entries []lookup.Entry
 	reply := lookup.Reply{ID: x.firstID + r.ID, Bucket: r.Bucket}
 	if o.protocol == lookup.Protocol1 {
-		entries, err = whole(sc, r)
+		entries, err = whole(sc, &r)
 	} else if r.records != nil && !r.records.serves(&x.Held) {
 		sc.Bucket, err = sc.Scanner.Join(sc.Bucket[:0], r.records.records, x.Queries[r.ID].Query, r.Bucket, &x.Held, r.budget)
 		reply.Bucket = sc.Bucket
@@ -111,13 +111,13 @@ func (o *output) add(p *admission.Pass, sc *serve.Scratch, x *exchange, r *resul
 		return scan.ErrTooLarge
 	}
 	// A POST that is complete has nothing to share. Sent now, it leaves its buffers to the next while they are in the processor's cache.
-	if o.count(r); o.open == 0 && o.protocol != lookup.Protocol3 {
+	if o.count(&r); o.open == 0 && o.protocol != lookup.Protocol3 {
 		o.send()
 	}
 	return nil
 }
 
-func (o *output) refuse(p *admission.Pass, x *exchange, r *result) {
+func (o *output) refuse(p *admission.Pass, x *exchange, r result) {
 	if r.Status == lookup.Later && o.protocol != lookup.Protocol3 {
 		return
 	}
@@ -134,7 +134,7 @@ func (o *output) refuse(p *admission.Pass, x *exchange, r *result) {
 		o.pending.replies = lookup.Reply{ID: x.firstID + r.ID, Status: r.Status}.Append(o.pending.replies)
 	}
 	if r.Status != lookup.Later {
-		o.count(r)
+		o.count(&r)
 	}
 }
 

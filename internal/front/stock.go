@@ -163,8 +163,8 @@ type stockLookup struct {
 
 func (l *stockLookup) begin(*admission.Pass, int, bool) bool { return false }
 
-func (l *stockLookup) add(_ *admission.Pass, sc *serve.Scratch, x *exchange, r *result) error {
-	entries, err := whole(sc, r)
+func (l *stockLookup) add(_ *admission.Pass, sc *serve.Scratch, x *exchange, r result) error {
+	entries, err := whole(sc, &r)
 	if err != nil {
 		return err
 	}
@@ -225,7 +225,7 @@ func (l *stockLookup) sendOnceWorkerUp(x *exchange, room int, answer response) {
 	})
 }
 
-func (l *stockLookup) refuse(_ *admission.Pass, x *exchange, r *result) {
+func (l *stockLookup) refuse(_ *admission.Pass, x *exchange, r result) {
 	if r.Status != lookup.Later {
 		l.refusal(r.Status, x.server.allDown(x.Queries)).send(l.response)
 		l.end(x, r.Status, r.room)
