@@ -35,6 +35,8 @@ type Conn struct {
 	arrived, working time.Time
 	// steps counts the frames or requests that have been taken from those bytes.
 	steps int
+	// behind is set if they had waited long, and queued if the frame that is being taken has given the queue a job.
+	behind, queued bool
 	// shaking is set during the handshake.
 	shaking bool
 
@@ -214,9 +216,9 @@ func (o *socketOwner) Drained(bytes int)    { (*Conn)(o).sent(bytes) }
 
 func (o *socketOwner) Received(arrived, now time.Time, waited bool) {
 	c := (*Conn)(o)
-	if c.arrived, c.steps = arrived, 0; waited {
+	if c.arrived, c.steps, c.behind = arrived, 0, now.Sub(arrived) > behindAfter; waited {
 		c.working = now
 	} else {
-		c.pace(now)
+		c.pace(now, admission.Stint)
 	}
 }

@@ -14,6 +14,15 @@ import (
 // lingerTimeout is how long a client is still read after its last answer. Closing on unread bytes would reset the connection, and could lose that answer.
 const lingerTimeout = 500 * time.Millisecond
 
+const (
+	// Connections are read in the order of their bytes' arrival, and only the queue is fair. So once those have waited for behindAfter, work
+	// that is no job gets only a briefStint. With a stint each, thousands of one address's connections would hold up all others for seconds.
+	behindAfter = admission.Timely / 4
+	briefStint  = 4 * RequestCost
+	// A TLS record of under tinyRecord bytes counts as a frame.
+	tinyRecord = 16
+)
+
 // A protocol reads a connection's input.
 type protocol interface {
 	// serve takes requests or frames until nothing is unread, and waits for the rest of any that has begun. It reports whether more may follow.
@@ -84,7 +93,13 @@ func (o *socketOwner) Readable() (open bool) {
 // An input is a Conn as its protocol reads it.
 type input Conn
 
-func (c *input) Read(p []byte) (int, error) { return readFirst(&c.unread, c.stream, p) }
+func (c *input) Read(p []byte) (int, error) {
+	n, err := readFirst(&c.unread, c.stream, p)
+	if n > 0 && n < min(len(p), tinyRecord) {
+		(*Conn)(c).step()
+	}
+	return n, err
+}
 
 // readFirst reads from what is unread, or if that is nothing from the stream.
 func readFirst(unread *[]byte, stream io.Reader, p []byte) (int, error) {
@@ -113,14 +128,17 @@ func (c *Conn) finish() {
 
 // step follows each frame or request. One read may hold thousands, and each may cost a system call.
 func (c *Conn) step() {
-	if c.steps++; c.steps%32 == 0 {
-		c.pace(time.Now())
+	queued := c.queued
+	if c.steps, c.queued = c.steps+1, false; c.behind && !queued {
+		c.pace(time.Now(), briefStint)
+	} else if c.steps%32 == 0 {
+		c.pace(time.Now(), admission.Stint)
 	}
 }
 
-// pace makes a connection that always has more to read take turns, whatever it is that it sends.
-func (c *Conn) pace(now time.Time) {
-	if worked := now.Sub(c.working); worked > admission.Stint && !c.peer {
+// pace makes a connection take a turn once it has been read for some time, whatever it is that it sends.
+func (c *Conn) pace(now time.Time, stint time.Duration) {
+	if worked := now.Sub(c.working); worked > stint && !c.peer {
 		// It may have spent some of that time waiting for a core or an answer.
 		ticket := patiently(&c.reader, now)
 		if c.shaking { // with a new share each, a storm of connections would keep the older ones from their turns

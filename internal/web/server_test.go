@@ -221,7 +221,7 @@ func TestAConnectedReaderGoesBeforeAStormOfHandshakes(t *testing.T) {
 			// On a real socket a hello may be there at once, and the connection then takes a turn before it reads it.
 			early := s.newConn(socket.New(conn), s.networkOf(netip.MustParseAddr("192.0.2.1")))
 			early.shaking = true
-			storm.Go(func() { early.pace(time.Now().Add(time.Millisecond)); signed.Add(1) })
+			storm.Go(func() { early.pace(time.Now().Add(time.Millisecond), admission.Stint); signed.Add(1) })
 		}
 		time.Sleep(time.Millisecond)
 		reader.ask(1, "/p", true)
