@@ -60,4 +60,4 @@ that the server really consults its admission.
 
 ## One that random faults stopped finding
 
-Since the panel, 8 minutes of random seeds did not catch "doubt only what differs at the two ends". It needs a publication between an addition and its removal that one fetch has brought together, and a lookup of that key just then. We did not find out why that has become rarer. A test of the node alone now catches it every time.
+Since the panel, 8 minutes of random seeds did not catch "doubt only what differs at the two ends". It needs a publication between an addition and its removal that one fetch has brought together, and a lookup of that key just then. A node with a lease fetches round by round, so only one that has just caught up can meet that. In a later count, one of 100 seeds caught it, so the search was probably only too short. A test of the node alone now catches it every time.

@@ -98,7 +98,7 @@ var shortcuts = []shortcut{
 	{"take the log's word that a round was not published", "catalog/rollback/rollback.go", "possiblyPublished: log.Head,", "",
 		".", "EveryNodeHasForgotten", "WRONG ANSWER"},
 	{"overlook an earlier leader's intent", "catalog/rollback/rollback.go", "d.intended = log.MayBePublished()", "", ".", "CutOffAsItPublishes", "WRONG ANSWER"},
-	{"give lookups in doubt the log's position", "catalog/nodes.go", "l.rounds.Visible()", "l.state.Published, l.state.Digest", ".", "AcrossRegionsUnder", "WRONG ANSWER"},
+	{"give lookups in doubt the log's position", "catalog/nodes.go", "l.rounds.Visible()", "l.state.Published, l.state.Digest", ".", "AcrossRegionsSlowDisks", "WRONG ANSWER"},
 	wrongAnswer("publish before the nodes have prepared", "catalog/publish/quorum.go",
 		"(s.Prepare == r.prepare.id || !r.prepare.asks(s.Node.Name))", "true"),
 	wrongAnswer("end a doubt on a reply that is older than the prepare", "node/replica/lease/prepare.go",

@@ -95,3 +95,19 @@ func TestAcrossRegionsALeaderIsCutOffAsItPublishes(t *testing.T) {
 		}
 	})
 }
+
+// The leader's reply to a lookup in doubt comes before its log has the publication, and before the node's store does.
+func TestAcrossRegionsSlowDisksShowNoPast(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		c.spreadOverRegions()
+		for _, p := range slices.Concat(c.members, c.nodes) {
+			p.Slowness = 500 * time.Millisecond
+		}
+		for range 30 {
+			c.change()
+			w.Run(time.Second)
+		}
+		c.awaitRecovery()
+	})
+}
