@@ -109,7 +109,7 @@ func (x *exchange) prepare() *admission.Job {
 		x.server.prefixes.note(bits, x.sealed, x.server.keys(), x.Arrived)
 	}
 	x.each = int(min(x.server.keys()>>bits, serve.LargeAt/2)+1) * x.keySize()
-	x.place, x.job = x.server.place(), admission.Job{Ticket: x.Ticket, Task: x, Cost: web.RequestCost, Lone: len(x.Queries) == 1 && !x.choosesReplica}
+	x.place, x.job = x.server.place(), admission.Job{Ticket: x.Ticket, Task: x, Cost: web.RequestCost, Lone: x.lone()}
 	x.unsettled.Store(int32(len(x.Queries)))
 	x.server.open.Add(int64(len(x.Queries)))
 	name, ofNetwork := x.Reader.Open(len(x.Queries))
@@ -120,6 +120,9 @@ func (x *exchange) prepare() *admission.Job {
 	}
 	return &x.job
 }
+
+// lone reports whether the request is an app's, whose one lookup has a response to itself.
+func (x *exchange) lone() bool { return len(x.Queries) == 1 && !x.choosesReplica }
 
 func (x *exchange) keySize() int {
 	if x.Held == (lookup.Held{}) {

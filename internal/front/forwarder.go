@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -35,6 +36,8 @@ type forwarder struct {
 	// keys is the estimate in the latest frame that had one, and heard is set by any.
 	keys  atomic.Uint64
 	heard atomic.Bool
+	// manyCores is set if the process has more than one.
+	manyCores bool
 }
 
 // A lane is a router with a stream to each node.
@@ -53,7 +56,7 @@ type pin struct {
 }
 
 func newForwarder(s *Server, dial func(context.Context, string, string) (net.Conn, error), secure *tls.Config) *forwarder {
-	f := &forwarder{server: s}
+	f := &forwarder{server: s, manyCores: runtime.GOMAXPROCS(0) > 1}
 	for _, l := range f.lanes() {
 		l.router = route.New(route.Config[forward.Query]{Send: l.send, Room: s.queue.Room, Hedged: s.metrics.hedged.Inc})
 		l.own = l.router.NewOwn()
@@ -144,7 +147,7 @@ func (f *forwarder) Forget(kept *pin) {
 // Unsent implements stream.User.
 func (f *forwarder) Unsent(r *route.Request[forward.Query], why error) { r.End(why) }
 
-// Receive implements stream.User. Answers are completed and sent on this goroutine: they have had their turn.
+// Receive implements stream.User. Answers are completed and sent without the queue: they have had their turn.
 func (f *forwarder) Receive(frame *stream.Frame[forward.Query, *pin]) error {
 	if frame.Keys > 0 && !frame.Behind && frame.Keys != f.keys.Load() {
 		f.keys.Store(frame.Keys)
@@ -154,10 +157,25 @@ func (f *forwarder) Receive(frame *stream.Frame[forward.Query, *pin]) error {
 	}
 	p := admission.Begin(time.Now())
 	defer p.End()
+	var later *spill
+	lone := 0
 	for request, records, reply := frame.Next(); request != nil; request, records, reply = frame.Next() {
 		for caller := range request.Answered(reply.ID) {
+			if c, usual := caller.(*forwarded); usual && f.manyCores && c.exchange.lone() {
+				if lone++; lone > spillSize {
+					later = later.with(c, reply, records)
+					continue
+				}
+			}
 			caller.(answerer).answer(p, reply, records)
 		}
+		if later != nil && len(later.replies) >= spillSize { // not before the loop above has ended, since a call that is answered is used again
+			go later.answerApart()
+			later = nil
+		}
+	}
+	if later != nil {
+		later.answer(p)
 	}
 	return nil
 }

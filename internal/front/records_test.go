@@ -108,6 +108,19 @@ func TestAFrontCompletesAnswersFromColdRecords(t *testing.T) {
 	})
 }
 
+func TestManyAppsAtOnceGetTheirOwnAnswersAndLeaveNoRecordsPinned(t *testing.T) {
+	t.Parallel()
+	c, _, front := newRealCluster(t)
+	for range 3 {
+		var apps sync.WaitGroup
+		for _, q := range slices.Repeat(distinct(256, 8), 2) {
+			apps.Go(func() { front.wantTruth(q) })
+		}
+		apps.Wait()
+	}
+	c.eventually("nothing is held", front.holdsNothing)
+}
+
 // hangUp has many readers send batches by POST and by stream, and leave before they have all their answers.
 func (n *testNode) hangUp(queries []lookup.Query) {
 	var readers sync.WaitGroup
