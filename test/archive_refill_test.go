@@ -85,6 +85,8 @@ func TestEverythingAndThenOneGroupComeBackFromTheArchive(t *testing.T) {
 	c.offline(0, "the entries of", "archive", "verify")
 	c.restore(0, "Restored the catalog")
 	c.moveNodes()
+	startAll(t, slices.Concat(c.members, c.Role(auth.Node))...)
+	c.order(0, "", "catalog", "ended", "--all")
 	startAll(t, c.Processes...)
 	expect()
 	expectLater := c.publish("later")
