@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/url"
@@ -75,11 +76,12 @@ func (b bucket) Get(ctx context.Context, name string) ([]byte, error) {
 		return nil, ErrTooLarge
 	}
 	deadline.Reset(timeFor(r.Size()))
-	data, err := io.ReadAll(io.LimitReader(r, MaxSize+1))
-	if err == nil && len(data) > MaxSize { // The server did not say how long it is.
+	data := bytes.NewBuffer(make([]byte, 0, max(r.Size(), 0)+bytes.MinRead))
+	_, err = data.ReadFrom(io.LimitReader(r, MaxSize+1))
+	if err == nil && data.Len() > MaxSize { // The server did not say how long it is.
 		err = ErrTooLarge
 	}
-	return data, err
+	return data.Bytes(), err
 }
 
 func (b bucket) Exists(ctx context.Context, name string) (bool, error) {
