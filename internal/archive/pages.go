@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/hushdex/hushdex/internal/archive/archivepb"
 	"github.com/hushdex/hushdex/internal/index"
 )
@@ -39,9 +41,44 @@ func (a Archive) WritePages(ctx context.Context, folder Folder, piece *Piece, pa
 
 // ReadPages returns what WritePages stored.
 func (a Archive) ReadPages(ctx context.Context, folder Folder, piece *Piece, part uint64) ([]*Page, error) {
-	var m archivepb.Pages
-	err := a.getMessage(ctx, partName(folder, piece, part), &m)
-	return m.Pages, err
+	o, err := a.get(ctx, partName(folder, piece, part))
+	if err != nil {
+		return nil, err
+	}
+	var pages []*Page
+	sound := true
+	sound = visitBytes(o.inCopy(), func(_ protowire.Number, encoded []byte) {
+		page := new(Page)
+		pages = append(pages, page)
+		sound = visitBytes(encoded, func(field protowire.Number, value []byte) {
+			if field == 1 {
+				page.Request = value
+			} else {
+				page.Reply = value
+			}
+		}) && sound
+	}) && sound
+	if !sound {
+		return nil, damage(o.name, "is malformed")
+	}
+	return pages, nil
+}
+
+// visitBytes reads a message that has only fields of bytes, and reports whether it is one. proto.Unmarshal would copy them.
+func visitBytes(message []byte, visit func(field protowire.Number, value []byte)) bool {
+	for len(message) > 0 {
+		field, kind, tagSize := protowire.ConsumeTag(message)
+		if tagSize < 0 || kind != protowire.BytesType {
+			return false
+		}
+		value, size := protowire.ConsumeBytes(message[tagSize:])
+		if size < 0 {
+			return false
+		}
+		visit(field, value)
+		message = message[tagSize+size:]
+	}
+	return true
 }
 
 // Accept makes a piece that a node has written count toward its copy.

@@ -740,7 +740,7 @@ func (x *Piece) GetLastEpoch() uint64 {
 	return 0
 }
 
-// Pages is a part of a node's piece.
+// Pages is a part of a node's piece. Archive.ReadPages decodes it by hand.
 type Pages struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pages         []*Pages_Page          `protobuf:"bytes,1,rep,name=pages,proto3" json:"pages,omitempty"`
