@@ -145,9 +145,9 @@ func (c *entriesCopy) nextArchived(free index.Spans) *transfer {
 	if free = free.Within(archivedSlots(c.stored, offer)); !readable || len(free) == 0 {
 		return nil
 	}
-	random := c.pager.env.Rand()
-	span := free[random.IntN(len(free))]
-	if c.archive.Trouble() != nil { // so that a damaged piece does not hold up the rest
+	span := append(free.Within(index.Spans{{First: c.firstArchived(), Last: index.Everything.Last}}), free...)[0]
+	if random := c.pager.env.Rand(); c.archive.Trouble() != nil { // so that a damaged piece does not hold up the rest
+		span = free[random.IntN(len(free))]
 		span.First += index.Slot(random.IntN(span.Len()))
 	}
 	span = archive.SlotsOf(offer.Copy.PieceWith(span.First))
@@ -156,6 +156,19 @@ func (c *entriesCopy) nextArchived(free index.Spans) *transfer {
 	}}
 	c.transfers = append(c.transfers, t)
 	return t
+}
+
+// firstArchived returns the slot at which a refill begins. Each node of a group has another, so that together they have every slot after a third of the time.
+func (c *entriesCopy) firstArchived() index.Slot {
+	nodes := c.stored.Map.Group(c.stored.Group).Nodes
+	skipped := c.stored.Wanted.Len() * slices.IndexFunc(nodes, func(n index.Node) bool { return n.Name == c.stored.Name }) / len(nodes)
+	for _, span := range c.stored.Wanted {
+		if skipped < span.Len() {
+			return span.First + index.Slot(skipped)
+		}
+		skipped -= span.Len()
+	}
+	return 0
 }
 
 // laneAwaiting returns the lane that sent a request, or nil.
