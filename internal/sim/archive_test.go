@@ -249,7 +249,7 @@ func TestNodesGiveUpTheirSlotsOnlyForASoundCopy(t *testing.T) {
 		}
 		w.Run(20 * time.Second)
 		for _, p := range c.nodes {
-			if s := c.nodeStatus(p); s.Entries == 0 || !strings.Contains(s.Trouble, "is cut short") {
+			if s := c.nodeStatus(p); !s.Complete || !strings.Contains(s.Trouble, "is cut short") {
 				t.Fatalf("%+v", s)
 			}
 		}
