@@ -98,6 +98,7 @@ func TestEverythingAndThenOneGroupComeBackFromTheArchive(t *testing.T) {
 	sound := must(os.ReadFile(victim))
 	check(os.Truncate(victim, int64(len(sound)-1)))
 	destroy(lost...)
+	awaitStatus(t, c.Cluster, 1, "empty folders, and they restore from the archive")
 	for _, p := range lost {
 		check(p.Start())
 	}

@@ -78,7 +78,7 @@ func restoreUntil(cmd *cobra.Command, f restoreFlags) error {
 		restore.AcceptRollback = f.rollback
 		branch, err := restore.RunUntil(cmd.Context(), vfs.Default, f.dir, until, archive.New(into))
 		if err != nil {
-			return fmt.Errorf("nothing was restored, and anything under --into can be deleted: %w", err)
+			return fmt.Errorf("nothing was restored: %w", err)
 		}
 		return describeBranch(cmd.OutOrStdout(), branch)
 	})

@@ -129,7 +129,7 @@ func checkArchiveFor(ctx context.Context, o local.Options) error {
 		return err
 	}
 	defer store.Close()
-	if local.Exists(o.Dir) {
+	if _, err := os.Stat(filepath.Join(o.Dir, "catalog-1")); err == nil || local.Exists(o.Dir) { // The first may have been restored.
 		return nil
 	}
 	return archive.CheckUnused(ctx, store)

@@ -293,7 +293,7 @@ func TestACopyOfTheMembersLeavesARunningCatalogsArchiveAlone(t *testing.T) {
 	copied.catalog.published.Store(3)
 	other, _ := copied.start()
 	r.world.Run(20 * time.Second)
-	r.awaitTrouble(other, errStillRunning.Error())
+	r.awaitTrouble(other, ErrStillRunning.Error())
 	if tail := must(r.Archive.Tail(t.Context())); tail.Through() != 3 || other.Progress().Tail.Number != 0 {
 		t.Fatalf("the copy has written up to position %d", tail.Through())
 	}

@@ -28,7 +28,8 @@ const (
 	markRetry = 5 * time.Second
 )
 
-var errStillRunning = errors.New("another catalog with the same log is writing there: if these members run on copies of its folders, stop them")
+// ErrStillRunning reports that another catalog has answered a claim.
+var ErrStillRunning = errors.New("another catalog with the same log is writing there: if these members run on copies of its folders, stop them")
 
 type logState struct {
 	// writer is nil until the log has been opened, and after any error. While busy is set, a job may be using it.
@@ -80,6 +81,9 @@ func (a *Archiver) workOnLog(job func(context.Context) error, succeeded func()) 
 	l := &a.log
 	l.busy = true
 	a.Work(logQueue, func(ctx context.Context, _ archive.Archive) error { return job(ctx) }, func(err error) {
+		if errors.Is(err, archive.ErrOvertaken) && l.claimed && l.unproven {
+			err = ErrStillRunning
+		}
 		if err != nil {
 			a.rest(&l.busy, l.retry)
 			a.progress.LogTrouble, l.writer, l.retry = err, nil, min(2*l.retry, checkPeriod)
@@ -118,9 +122,6 @@ func (a *Archiver) mustClaim() bool {
 // segment, and waits. A running catalog answers with the next one, so the copy finds that name taken, and can only claim again.
 func (a *Archiver) claim() {
 	l, w := &a.log, a.log.writer
-	if errors.Is(a.progress.LogTrouble, archive.ErrOvertaken) && l.appendAt != 0 {
-		a.progress.LogTrouble = errStillRunning
-	}
 	a.workOnLog(func(ctx context.Context) error { return w.Append(ctx, nil) }, func() {
 		l.claimed, l.appendAt = true, a.cfg.Env.Now()+claimWait
 		a.cfg.Env.After(claimWait, a.drive)

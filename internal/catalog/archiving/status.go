@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/archive/archiver"
 	"github.com/hushdex/hushdex/internal/catalog/publish"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -35,6 +36,8 @@ func (g *Gate) obstacle() string {
 	case !g.member.Attached():
 	case !g.member.Located():
 		return fmt.Sprintf("the catalog's leader, %s, was started without --archive%s", g.cfg.Self, orDetach)
+	case errors.Is(trouble, archiver.ErrStillRunning) && g.failing():
+		return fmt.Sprint("the archive cannot be written: ", trouble)
 	case trouble != nil && g.failing() && g.log.Published == 0 && archive.IsDamage(trouble):
 		return fmt.Sprintf("the archive cannot be written: %v%s", trouble, foreignAdvice)
 	case trouble != nil && g.failing():

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
@@ -33,6 +34,10 @@ func markRestrictions(orders []*LaterOrder) {
 			}
 			if left := slices.DeleteFunc(slices.Clone(command.Content), func(c ledger.Content) bool { return allowed[c.Key] }); len(left) > 0 {
 				o.kept = &ledger.Takedown{Deny: true, Content: left}
+			}
+		case *ledger.Note:
+			if strings.HasPrefix(command.Text, "key ") { // for the history: the keys themselves come with the shard map
+				o.kept = command
 			}
 		case *ledger.Order:
 			if about := (right{command.Peer, command.Publisher}); slices.Contains([]ledger.Verb{ledger.SetStanding, ledger.AllowPublisher, ledger.RevokePublisher}, command.Verb) && !decided[about] {

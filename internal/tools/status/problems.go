@@ -159,10 +159,10 @@ func (l *problemList) addGroups(s control.Status) {
 			lost.add("only a replaced node has all the shards of group %d: keep it running, and start the group's nodes, which copy from it", g.ID)
 		case count.complete == 0 && s.Moving:
 			lost.add("no node of group %d is serving with all its shards: start one with the folder that it had, or give replaced nodes their places "+
-				"back with `hushdex group cancel`. If all are lost, take a backup and run `hushdex catalog restore --reindex`", g.ID)
+				"back with `hushdex group cancel`. If all are lost, %s", g.ID, restoreGroup(s))
 		case count.complete == 0:
 			lost.add("no node of group %d is serving with all its shards, so its lookups are refused: start one with the folder that it had. "+
-				"If all three are lost, take a backup and run `hushdex catalog restore --reindex`", g.ID)
+				"If all three are lost, %s", g.ID, restoreGroup(s))
 		case count.serving == 0 && !s.Closed:
 			refusing.add("no node of group %d is serving, so its lookups may be refused until one has caught up", g.ID)
 		case count.up < g.Majority():
@@ -275,4 +275,12 @@ func MoveObstacles(s control.Status) (obstacles []string) {
 		}
 	}
 	return obstacles
+}
+
+// restoreGroup says what brings back a group that has lost every disk.
+func restoreGroup(s control.Status) string {
+	if s.Archive.State == control.ArchiveAttached {
+		return "start them with their names and empty folders, and they restore from the archive"
+	}
+	return "take a backup and run `hushdex catalog restore --reindex`"
 }
