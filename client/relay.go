@@ -30,8 +30,8 @@ type relays struct {
 	all    []*relay
 	// offered holds the relays' pin, for a reader that gave none.
 	offered ohttp.PinCache
-	// turns has a value for each lookup that is using POSTs, and abandoned for each whose POSTs outlast it.
-	turns, abandoned chan struct{}
+	// turns has a value for each lookup that is under way, posting for each that is using POSTs, and abandoned for each whose POSTs outlast it.
+	turns, posting, abandoned chan struct{}
 }
 
 // A relay is the way to one of them.
@@ -51,7 +51,7 @@ type relay struct {
 
 func newRelays(c *Client, urls []string) (*relays, error) {
 	o := &c.options
-	rs := &relays{client: c, turns: make(chan struct{}, maxPosting), abandoned: make(chan struct{}, maxPosting)}
+	rs := &relays{client: c, turns: make(chan struct{}, maxRelayed), posting: make(chan struct{}, maxPosting), abandoned: make(chan struct{}, maxPosting)}
 	rs.offered.Fetch = rs.fetchPin
 	dialer, dials := stream.DialerOf(o.Transport)
 	for _, raw := range urls {

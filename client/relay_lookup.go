@@ -23,6 +23,12 @@ func (l *call) viaRelay() {
 	c := l.client
 	ctx, cancel := c.withDeadline(l.begun)
 	defer cancel()
+	select {
+	case c.relays.turns <- struct{}{}:
+	case <-ctx.Done():
+		l.Fail(fmt.Errorf("%w: %d lookups are waiting for the relay", ErrOverloaded, maxRelayed))
+		return
+	}
 	protocol, read := lookup.Protocol1, wholeBucket
 	if c.records != nil && c.records.HoldsAll() {
 		protocol, read = lookup.Protocol5, namedBucket
@@ -35,14 +41,15 @@ func (l *call) viaRelay() {
 		found, err = read(response.Body)
 		return err
 	}
-	if err := c.relays.withPin(ctx, func(pin ohttp.Pin) error {
+	err := c.relays.withPin(ctx, func(pin ohttp.Pin) error {
 		body := lookup.AppendSealedRequest(nil, protocol, l.query(c.prefixBitsFor(pinnedKeys(pin))))
 		t := tries{
 			relays: c.relays, key: pin.Key, request: ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: body},
 			last: l.begun.Add(c.options.Timeout), end: l.begun.Add(c.maxTimeout), take: take,
 		}
 		return t.run(ctx)
-	}); err != nil {
+	})
+	if <-c.relays.turns; err != nil {
 		l.Fail(err)
 		return
 	}

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxPosting bounds the lookups that are using POSTs. Others wait their turn.
-	maxPosting = 512
+	// maxRelayed bounds the lookups that are under way, so that a relay takes them all, and maxPosting those that are using POSTs. Others wait their turn.
+	maxRelayed, maxPosting = 2000, 512
 	// relayTries bounds one lookup's requests, unless there are more relays than that.
 	relayTries = 4
 )
@@ -89,7 +89,7 @@ func (t *tries) stop(ctx context.Context) {
 	if t.next.Stop(); t.posts == nil {
 		return
 	}
-	if <-t.turns; ctx.Err() != nil {
+	if <-t.posting; ctx.Err() != nil {
 		select {
 		case t.abandoned <- struct{}{}:
 			context.AfterFunc(t.posts, func() { <-t.abandoned })
@@ -212,7 +212,7 @@ func (r *relay) arriving(asked time.Time) {
 func (t *tries) post(ctx context.Context, r *relay) {
 	if t.posts == nil {
 		select {
-		case t.turns <- struct{}{}:
+		case t.posting <- struct{}{}:
 			t.posts, t.endPosts = context.WithDeadline(t.client.life, t.end)
 		case <-time.After(time.Until(t.last)):
 		case <-ctx.Done():

@@ -83,12 +83,7 @@ func startRelayedGateway(t *testing.T, c *local.Cluster) string {
 	succeed(t, "catalog", "small-contexts", "0", "--dir", c.Dir) // since only large ones are held
 	relay := startRelay(t, c.PublicURLs()...)
 	gateway := startGatewayWith(t, "--relay", relay, "--pin", pinOf(t, c))
-	localtest.Eventually(t, func() error {
-		if metric(relay, `hushdex_relay_responses_total{status="200"}`) < 3 {
-			return errors.New("the gateway has not had three updates")
-		}
-		return nil
-	})
+	awaitNamedAnswers(t, c, func() { must(get(gateway + "/cid/" + exampleCID)) })
 	return gateway
 }
 

@@ -37,8 +37,11 @@ func BenchmarkRelay(b *testing.B) {
 	relay := strings.Fields(must(output.ReadString('\n')))[2]
 	check(own.Pin(cmd.Process.Pid))
 
-	for _, name := range []string{"http1", "http2"} {
-		transport := &http.Transport{TLSClientConfig: c.TLSConfig(), ForceAttemptHTTP2: name == "http2", MaxIdleConnsPerHost: 64}
+	for _, name := range []string{"stream", "http1", "http2"} {
+		var transport http.RoundTripper = &http.Transport{TLSClientConfig: c.TLSConfig(), ForceAttemptHTTP2: name == "http2", MaxIdleConnsPerHost: 64}
+		if name != "stream" {
+			transport = struct{ http.RoundTripper }{transport} // in which the client cannot look for a way to dial
+		}
 		reader := must(client.New(nil, client.Options{Relay: relay, Transport: transport}))
 		b.Cleanup(reader.Close)
 		b.Run(name, func(b *testing.B) {

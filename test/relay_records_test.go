@@ -12,6 +12,21 @@ import (
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
+// awaitNamedAnswers looks up until every public server has given a sealed answer that names records.
+func awaitNamedAnswers(t *testing.T, c *local.Cluster, lookUp func()) {
+	t.Helper()
+	const named = "hushdex_sealed_named_total"
+	for _, url := range c.PublicURLs() {
+		before := metric(url, named)
+		localtest.Eventually(t, func() error {
+			if lookUp(); metric(url, named) == before {
+				return errors.New("no answer has named records")
+			}
+			return nil
+		})
+	}
+}
+
 func TestAGatewaysCopyThroughRelaysAcrossAnElectionAndARestore(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 3, Fronts: 2})
@@ -25,12 +40,7 @@ func TestAGatewaysCopyThroughRelaysAcrossAnElectionAndARestore(t *testing.T) {
 	p.publish()
 	relays := []string{startRelay(t, c.PublicURLs()...), startRelay(t, c.PublicURLs()...)}
 	r.add(nil, client.Options{Relays: relays, RecordsBytes: 1 << 20})
-	localtest.Eventually(t, func() error {
-		if _, used := r.clients[0].RecordsHeld(); !used {
-			return errors.New("the copy is not in use")
-		}
-		return nil
-	})
+	awaitNamedAnswers(t, c, func() { r.find(hashes[0]) })
 	p.remove("removed")
 	round := 0
 	showsChanges := func() {
@@ -50,6 +60,7 @@ func TestAGatewaysCopyThroughRelaysAcrossAnElectionAndARestore(t *testing.T) {
 		process.Kill()
 	}
 	startAll(t, restarted...)
+	awaitNamedAnswers(t, c, func() { r.find(hashes[0]) })
 	p.addrs = p.newAddrs()
 	showsChanges()
 	for _, relay := range relays {
@@ -67,5 +78,7 @@ func TestAGatewaysCopyThroughRelaysAcrossAnElectionAndARestore(t *testing.T) {
 		check(process.Start())
 	}
 	localtest.Eventually(t, func() error { return hushdex(t, "catalog", "open", "--dir", c.Dir).differs(0, "is open") })
+	showsChanges()
+	awaitNamedAnswers(t, c, func() { r.expect(changed[:1], p.record("changed", fmt.Sprint(round))) })
 	showsChanges()
 }

@@ -2,6 +2,7 @@ package front
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
@@ -22,13 +23,16 @@ type baseline struct {
 	old atomic.Pointer[lookup.Held]
 	// longest is nil until it is as old as old should be.
 	longest atomic.Pointer[lookup.Held]
-	recent  []*lookup.Held // only for advance
+	// startedAt is when it last began afresh, in Unix nanoseconds.
+	startedAt atomic.Int64
+	recent    []*lookup.Held // only for advance
 }
 
 // advance takes the front's present version once a tick. One from before it had caught up would have nodes send whole records for seconds more.
 func (b *baseline) advance(present lookup.Held, catchingUp bool) {
-	if catchingUp {
+	if catchingUp || len(b.recent) == 0 || b.recent[0].Mark.Cluster != present.Mark.Cluster && present.Mark.Cluster != 0 {
 		b.recent = nil
+		b.startedAt.Store(time.Now().UnixNano())
 	}
 	b.recent = append(b.recent[max(len(b.recent)-longestTicks, 0):], &present)
 	if older := len(b.recent) - 1 - baselineTicks; older >= 0 {

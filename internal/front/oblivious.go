@@ -39,19 +39,27 @@ func (s *Server) key() response {
 	if keys == nil || s.keys() == 0 { // a pin made now would have far too short a prefix
 		return refusals[lookup.Unavailable]
 	}
-	bits := strconv.Itoa(max(lookup.PrefixBits(float64(s.keys()), ohttp.PinCandidates), int(s.place().OHTTP.PlannedBits)))
+	bits := strconv.Itoa(int(s.pinBits()))
 	fields := append([]string{ohttp.PrefixBitsHeader, bits, "Access-Control-Expose-Headers", ohttp.PrefixBitsHeader}, s.identity().fields()...)
 	return response{newHead(http.StatusOK, ohttp.KeysType, fields...), keys.Offered.Keys()}
+}
+
+// pinBits returns the prefix length of the present pin. It needs a placement.
+func (s *Server) pinBits() uint8 {
+	return uint8(max(lookup.PrefixBits(float64(s.keys()), ohttp.PinCandidates), int(s.place().OHTTP.PlannedBits)))
 }
 
 // A sealedLookup is a request of Oblivious HTTP. It waits for its turn before it is opened, since that is most of its cost.
 type sealedLookup struct {
 	output
-	job      admission.Job
+	job admission.Job
+	// keys are those of when it arrived, or nil.
+	keys     *ohttp.Keyring
 	request  []byte
 	reply    sealedReply
 	exchange ohttp.Exchange
-	// naming is set in protocol 5.
+	// bits is the length of the prefix, and naming is set in protocol 5.
+	bits   uint8
 	naming *naming
 }
 
@@ -79,12 +87,12 @@ func (s *Server) sealed(r *web.Request) {
 		reject(r, failure(http.StatusRequestEntityTooLarge, fmt.Sprintf("A sealed request may take %d bytes.", ohttp.MaxRequestSize)))
 		return
 	}
-	s.addSealed(r.Conn, r.Reader, r.Arrived, bytes.Clone(r.Body), postReply{s, r.Response})
+	s.addSealed(r.Conn, r.Reader, r.Arrived, s.keyring(), bytes.Clone(r.Body), postReply{s, r.Response})
 }
 
 // addSealed leaves a request to the queue's workers. On the loop that read it, its X25519 would hold up the loop's other connections.
-func (s *Server) addSealed(conn *web.Conn, reader *admission.Reader, arrived time.Time, request []byte, reply sealedReply) {
-	l := &sealedLookup{request: request, reply: reply}
+func (s *Server) addSealed(conn *web.Conn, reader *admission.Reader, arrived time.Time, keys *ohttp.Keyring, request []byte, reply sealedReply) {
+	l := &sealedLookup{keys: keys, request: request, reply: reply}
 	l.output = output{server: s, conn: conn, carrier: l, open: 1}
 	l.job = admission.Job{Ticket: admission.Ticket{Reader: reader, Arrived: arrived, Deadline: arrived.Add(answerTimeout)}, Task: l, Cost: sealingCost}
 	conn.Hold(exchangeSize + len(request))
@@ -110,9 +118,13 @@ func (l *sealedLookup) Refuse(*admission.Pass, admission.Resource, admission.Ver
 
 // Run implements admission.Task.
 func (l *sealedLookup) Run(p *admission.Pass) time.Duration {
-	s, keys := l.server, l.server.keyring()
+	s, keys := l.server, l.keys
 	if keys == nil {
 		l.refuseUnopened(lookup.Unavailable, notServing)
+		return 0
+	}
+	if l.conn.Closed() {
+		l.refuseUnopened(lookup.Unavailable, readerGone)
 		return 0
 	}
 	var inner sealedRequest
@@ -149,7 +161,7 @@ func (l *sealedLookup) serve(p *admission.Pass, inner *sealedRequest) time.Durat
 		return 0
 	}
 	var held lookup.Held
-	if l.protocol = inner.protocol; inner.protocol == lookup.Protocol5 {
+	if l.protocol, l.bits = inner.protocol, inner.query.Bits; inner.protocol == lookup.Protocol5 {
 		l.protocol, l.naming = lookup.Protocol2, l.server.naming()
 		held = l.naming.from
 	}
@@ -197,8 +209,12 @@ func (l *sealedLookup) carry(frame []byte, _, _ bool, refusal lookup.Status) {
 	if l.naming != nil {
 		l.sealNamed(plain)
 	} else {
-		l.seal(plain, ohttp.PaddedSize)
+		l.sealAnswer(plain, false)
 	}
+}
+
+func (l *sealedLookup) sealAnswer(plain ohttp.Response, named bool) {
+	l.seal(plain, func(n int) int { return l.server.padding.sample().PaddedSize(l.bits, named, n) })
 }
 
 // seal ends a request with a sealed response.

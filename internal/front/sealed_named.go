@@ -3,11 +3,33 @@ package front
 import (
 	"net/http"
 	"slices"
+	"sync/atomic"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/web"
 )
+
+// relayedGateways is what a front keeps for the readers of protocol 5.
+type relayedGateways struct {
+	// followers has the share of the requests that keep a copy of the records up to date.
+	followers *admission.Network
+	// No record is named before namesFrom, in Unix nanoseconds.
+	namesFrom atomic.Int64
+	named     prometheus.Counter
+}
+
+func (g *relayedGateways) init(metrics prometheus.Registerer) {
+	g.followers = admission.NewNetwork(followersWeight)
+	g.named = promauto.With(metrics).NewCounter(prometheus.CounterOpts{
+		Name: "hushdex_sealed_named_total", Help: "Answers through a relay that name records, and so take a fraction of the bytes.",
+	})
+}
 
 // A naming says which records an answer of protocol 5 may name: those that have not changed from the front's
 // longest baseline to its present version. It is the same for every reader. The zero naming names none.
@@ -19,6 +41,13 @@ type naming struct {
 
 // naming must be called before the lookup begins, so that its answer is made from this version or a later one.
 func (s *Server) naming() *naming {
+	if time.Now().UnixNano() < s.gateways.namesFrom.Load() {
+		return new(naming)
+	}
+	return s.usualNaming()
+}
+
+func (s *Server) usualNaming() *naming {
 	own, from := s.replica.Records(), s.forwarder.baseline.longest.Load()
 	if own == nil {
 		return new(naming)
@@ -51,9 +80,9 @@ func (l *sealedLookup) sealNamed(plain ohttp.Response) {
 	} else {
 		plain = ohttp.Response{Status: http.StatusServiceUnavailable, ContentType: web.TextType}
 	}
-	if l.naming.span.IsZero() {
-		l.seal(plain, ohttp.PaddedSize)
-	} else {
-		l.seal(plain, func(n int) int { return ohttp.NamedSize(n, 2048) })
+	named := !l.naming.span.IsZero()
+	if named {
+		l.server.gateways.named.Inc()
 	}
+	l.sealAnswer(plain, named)
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica/replicatest"
@@ -109,6 +110,22 @@ func TestEveryVersionInASpanGivesTheTruth(t *testing.T) {
 					}
 				}
 			}
+		}
+	}
+
+	t.Log("soon after its start, a front names nothing while a copy is being downloaded")
+	var large index.Change
+	for g := index.Generation(1); g <= contexts; g++ {
+		large.Contexts = append(large.Contexts, index.Context{Generation: contexts + g, Provider: 1, Class: 1, Sealed: make([]byte, 4<<10)})
+	}
+	live.Publish(large)
+	download := ohttp.Request{Method: http.MethodPost, Path: records.Path, Body: records.NewCopy(1 << 20).Request()}
+	for _, age := range []time.Duration{restartLasts, 0} {
+		front.forwarder.baseline.startedAt.Store(time.Now().Add(-age).UnixNano())
+		_, err := ohttp.RoundTrip(t.Context(), c.client.Transport, front.url+ohttp.GatewayPath, front.keyring().Offered, download)
+		storetest.Must(t, err)
+		if span, _ := front.askNamed(everything); span.IsZero() != (age == 0) {
+			t.Errorf("%v after its start, the span is %+v", age, span)
 		}
 	}
 }

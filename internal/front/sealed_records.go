@@ -2,6 +2,7 @@ package front
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/records"
@@ -11,8 +12,24 @@ import (
 // sealedRecords is the web.Response of a sealed request for records.
 type sealedRecords sealedLookup
 
+const (
+	// followersWeight is that of as many readers. Their requests cost little.
+	followersWeight = 32
+	// After a restart or a restore of the index, every gateway may have to download the records again, and none can ask for
+	// whole answers meanwhile. So for restartLasts, a front names nothing within pagePause of sending a page of fullPage bytes.
+	restartLasts, pagePause = 15 * time.Minute, 2 * time.Second
+	fullPage                = 256 << 10
+)
+
+// serveRecords gives the copies that only follow changes a share apart from their relay's. Their lookups fail if they
+// fall behind, so another of its readers must not crowd them out with requests for pages or for wide prefixes.
 func (l *sealedLookup) serveRecords(body []byte) {
-	l.server.records(&web.Request{Conn: l.conn, Reader: l.job.Reader, Arrived: l.job.Arrived, Body: body, Response: (*sealedRecords)(l)})
+	s, reader := l.server, l.job.Reader
+	if from := s.forwarder.baseline.longest.Load(); from != nil && records.Follows(body, from) {
+		reader = &s.gateways.followers.Others
+	}
+	s.padding.sample() // which this reader will soon need
+	s.records(&web.Request{Conn: l.conn, Reader: reader, Arrived: l.job.Arrived, Body: body, Response: (*sealedRecords)(l)})
 }
 
 // Send does not pad, since the size of an update depends on no lookup.
@@ -20,6 +37,10 @@ func (l *sealedRecords) Send(head *web.Head, body []byte, _ bool) {
 	plain := ohttp.Response{Status: head.Code(), ContentType: web.TextType, Body: body}
 	if plain.Status == http.StatusOK {
 		plain.ContentType = records.ContentType
+	}
+	s, now := l.server, time.Now()
+	if len(body) >= fullPage && l.job.Reader != &s.gateways.followers.Others && now.UnixNano()-s.forwarder.baseline.startedAt.Load() < int64(restartLasts) {
+		s.gateways.namesFrom.Store(now.Add(pagePause).UnixNano())
 	}
 	(*sealedLookup)(l).seal(plain, func(n int) int { return n })
 }

@@ -26,8 +26,9 @@ func (s *Server) sealedStream(r *web.Request) {
 		if s.place(); s.identity().cluster != cluster || s.turnsAway(conn) {
 			return false // the relay opens another, and learns whose answers those are
 		}
+		keys := s.keyring()
 		for _, request := range requests {
-			s.addSealed(conn, reader, arrived, request.Sealed, streamReply{stream, request.ID})
+			s.addSealed(conn, reader, arrived, keys, request.Sealed, streamReply{stream, request.ID})
 		}
 		return true
 	})

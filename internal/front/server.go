@@ -79,6 +79,8 @@ type Server struct {
 	warnings     rate.Sometimes
 	metrics      *metrics
 	prefixes     prefixes
+	gateways     relayedGateways
+	padding      padding
 
 	placement atomic.Pointer[placement]
 	// placing keeps the routers' tables and the placement from following two maps in opposite orders.
@@ -108,7 +110,10 @@ func New(c Config) *Server {
 	var life context.Context
 	life, s.stop = context.WithCancel(context.Background())
 	vitals := newVitals(s, c.Metrics, c.Report)
+	s.padding.wanted = make(chan struct{}, 1)
+	s.gateways.init(c.Metrics)
 	s.tasks.Go(func() { s.upkeep(life, vitals) })
+	s.tasks.Go(func() { s.keepPadding(life) })
 	return s
 }
 

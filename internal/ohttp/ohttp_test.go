@@ -32,7 +32,11 @@ func TestARequestAndItsResponseGetThrough(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		asked := Request{"POST", someLookup.Path, rapid.SliceOfN(rapid.Byte(), 1, 15).Draw(t, "query")}
 		sealed, reader, err := keys.Offered.Seal(asked)
-		if err != nil || len(sealed) != headerSize+publicSize+paddedRequest+tagSize {
+		padded := paddedRequest
+		if asked.Body[0] == 5 {
+			padded = paddedNamedRequest
+		}
+		if err != nil || len(sealed) != headerSize+publicSize+padded+tagSize {
 			t.Fatalf("sealed to %d bytes: %v", len(sealed), err)
 		}
 		message, gateway, err := keys.Open(sealed)

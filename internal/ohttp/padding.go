@@ -1,8 +1,10 @@
 package ohttp
 
+import "github.com/hushdex/hushdex/internal/proto/lookup"
+
 const (
-	// paddedRequest is the size of every request that Hushdex's clients seal. One lookup takes 64 bytes at most.
-	paddedRequest = 128
+	// paddedRequest is the size of every request that Hushdex's clients seal, but for those of protocol 5. One lookup takes 64 bytes at most.
+	paddedRequest, paddedNamedRequest = 128, 64
 	// MaxRequestSize bounds a sealed request. It leaves other software room for its fields and its padding.
 	MaxRequestSize = 8 << 10
 
@@ -14,6 +16,13 @@ const (
 	MaxResponseSize = responseNonceSize + largestResponse + tagSize
 )
 
+func (r Request) paddedSize() int {
+	if r.Path == lookup.LookupPath && len(r.Body) > 0 && lookup.Protocol(r.Body[0]) == lookup.Protocol5 {
+		return paddedNamedRequest
+	}
+	return paddedRequest
+}
+
 // PaddedSize returns the size to which a response of n bytes is padded: 16 KiB, or that times a power of four.
 func PaddedSize(n int) int {
 	size := smallestResponse
@@ -21,14 +30,6 @@ func PaddedSize(n int) int {
 		size *= 4
 	}
 	return max(n, min(size, largestResponse))
-}
-
-// NamedSize is PaddedSize for an answer that names its records, in an index where nearly all of those fit the usual size.
-func NamedSize(n, usual int) int {
-	if n <= usual {
-		return usual
-	}
-	return PaddedSize(n)
 }
 
 // pad appends zeros to the message that starts at buf[start], until it has the given size.

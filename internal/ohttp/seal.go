@@ -34,18 +34,18 @@ type Exchange struct {
 	enc [publicSize]byte
 }
 
-// Seal seals a request for the key's holder, under a new ephemeral key. Every result has the same size.
+// Seal seals a request for the key's holder, under a new ephemeral key. All results of one protocol have the same size.
 func (c KeyConfig) Seal(r Request) (sealed []byte, x Exchange, err error) {
-	message := r.append(make([]byte, 0, paddedRequest))
-	if len(message) > paddedRequest {
-		return nil, Exchange{}, fmt.Errorf("a request of %d bytes would stand out from those of %d", len(message), paddedRequest)
+	message, size := r.append(make([]byte, 0, paddedRequest+1)), r.paddedSize()
+	if message = message[:len(message)-1]; len(message) > size { // an empty trailer may be left out
+		return nil, Exchange{}, fmt.Errorf("a request of %d bytes would stand out from those of %d", len(message), size)
 	}
 	header := c.header()
 	enc, sealer, err := setUpSender(c.Public, append([]byte(requestLabel), header...))
 	if err != nil {
 		return nil, Exchange{}, fmt.Errorf("the index's key is unusable: %w", err)
 	}
-	box, err := sealer.Seal(pad(message, 0, paddedRequest), nil)
+	box, err := sealer.Seal(pad(message, 0, size), nil)
 	if err != nil {
 		return nil, Exchange{}, err
 	}

@@ -40,7 +40,7 @@ func TestThePublishedStream(t *testing.T) {
 	}
 	message, exchange, err := keys.Open(requests[0].Sealed)
 	want := Request{http.MethodPost, lookup.LookupPath, named["request"]}
-	if err != nil || !bytes.Equal(message, v["binary request"]) || !bytes.Equal(message, pad(want.append(nil), 0, paddedRequest)) {
+	if err != nil || !bytes.Equal(message, v["binary request"]) || !bytes.Equal(message, pad(want.append(nil), 0, paddedNamedRequest)) {
 		t.Fatalf("%x, %v", message, err)
 	}
 	in := bytes.NewBuffer(v["responses"])

@@ -60,6 +60,12 @@ func (c *Copy) Within(s lookup.Span) (*Version, error) {
 	return nil, ErrOutOfStep
 }
 
+// Follows reports whether a request is from a copy that has all of some version, and so needs no more than has changed since.
+func Follows(request []byte, version *lookup.Held) bool {
+	q, err := parseRequest(request)
+	return err == nil && q.held.Includes(version)
+}
+
 func (c *Copy) recent() recent {
 	if r := c.versions.Load(); r != nil {
 		return *r

@@ -13,16 +13,20 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"sync"
+	"time"
 
+	"github.com/hushdex/hushdex/internal/lab/curious/fullscale"
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/synth"
 )
 
-// Options describe an index that holds the Base of a world, and nothing else.
+// Options describe an index that holds the Base of a world and all of its uploaders' chains, and nothing else.
 type Options struct {
 	Progress *synth.Progress
-	// Find holds the index's find URLs, which Transport reaches.
-	Find      []string
+	// Find is one find URL of the index, which Transport reaches. Each server chooses its padding itself, and a relay knows which has answered.
+	Find      string
 	Transport http.RoundTripper
 	// Keys are the operator's.
 	Keys *ohttp.Keyring
@@ -33,7 +37,8 @@ type Options struct {
 
 var (
 	lengths = []int{1, 2, 3, 5, 10, 20}
-	windows = []int{10, 100, 1000}
+	// windows are in ms. The first is the relay's period, and a random delay at the relay would add to it.
+	windows = []int{4, 8, 16, 100}
 )
 
 // maxUnpadded bounds the costliest guesses: without padding no two sessions look alike, so each is worked out anew.
@@ -41,12 +46,32 @@ const maxUnpadded = 1000
 
 // A Result holds percentages of sessions whose first hash was named.
 type Result struct {
-	Candidates float64   `json:"candidates"`
-	ByLength   []Figures `json:"by_length"`
-	// ByTiming is for single lookups, and an operator that knows when the reader asked to within so many lookups.
-	ByTiming map[int]float64 `json:"by_timing"`
-	// Usual is the percentage of responses that have the smallest padded size.
+	Candidates float64 `json:"candidates"`
+	// UploadShare is the percentage of the hashes that are of uploads.
+	UploadShare float64 `json:"upload_share"`
+	// Who asks what one given reader has fetched, which is what a relay should hide. It has a Reader for "apps" and for "gateways".
+	Who map[string]Reader `json:"who"`
+	// WhoByTiming is simulated at full scale, by the ms to which the operator knows when each of a reader's lookups left the relay.
+	WhoByTiming map[int]fullscale.Named `json:"who_by_timing"`
+	// What asks only what somebody has fetched, which a relay does not hide. It is simulated at full scale too.
+	What fullscale.Named `json:"what"`
+}
+
+// A Reader holds the figures of one kind of reader.
+type Reader struct {
+	ByLength []Figures `json:"by_length"`
+	// Usual is the percentage of responses that have the commonest size, and Bytes their mean size.
 	Usual float64 `json:"usual_size"`
+	Bytes int     `json:"bytes"`
+}
+
+// Excess returns by how many points the better of the operator and the relay beats a blind guess at any reader's single lookups.
+func (r Result) Excess() (points float64) {
+	for _, reader := range r.Who {
+		singles := reader.ByLength[0]
+		points = max(points, singles.Operator-singles.Blind, singles.Relay-singles.Blind)
+	}
+	return points
 }
 
 // Figures are for the sessions of one length.
@@ -67,43 +92,78 @@ type Figures struct {
 
 // Run records the traffic and plays the adversaries. It fails on a wrong answer.
 func Run(ctx context.Context, o Options) (Result, error) {
-	pin, _, err := ohttp.FetchPin(ctx, o.Transport, o.Find[0]+ohttp.GatewayPath)
+	pin, _, err := ohttp.FetchPin(ctx, o.Transport, o.Find+ohttp.GatewayPath)
 	if err != nil {
 		return Result{}, err
 	}
 	o.Log.Info("tabulating the advertisements", "pin", pin)
 	t := newTable(o.Progress, pin.PrefixBits)
 	sessions := t.drawSessions(o.Progress, o.Sessions)
-	o.Log.Info("recording", "lengths", lengths)
-	if err := record(ctx, o, pin, sessions); err != nil {
-		return Result{}, err
+	result := Result{
+		Candidates: math.Round(10*float64(t.stored)/float64(int(1)<<pin.PrefixBits)) / 10, UploadShare: math.Round(1e3*float64(len(t.uploads))/float64(t.stored)) / 10,
+		Who: map[string]Reader{}, WhoByTiming: map[int]fullscale.Named{},
 	}
-	o.Log.Info("asking for every bucket, as the relay", "buckets", 1<<pin.PrefixBits)
-	sizes, err := measureBuckets(ctx, o, pin)
+	for name, protocol := range map[string]lookup.Protocol{"apps": lookup.Protocol1, "gateways": lookup.Protocol5} {
+		r := &recorder{Options: o, table: t, pin: pin, protocol: protocol}
+		r.Log = o.Log.With("readers", name)
+		if result.Who[name], err = r.run(ctx, sessions); err != nil {
+			return Result{}, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	o.Log.Info("simulating 69 billion hashes")
+	seed := o.Progress.World().Config.Seed
+	var simulating sync.WaitGroup
+	who := make([]fullscale.Named, len(windows))
+	for i, ms := range windows { // a trial's work grows with its window
+		simulating.Go(func() {
+			who[i] = fullscale.Who(seed, time.Duration(ms)*time.Millisecond, max(o.Sessions/max(2*ms, 20), 1))
+		})
+	}
+	result.What = rounded(fullscale.What(seed))
+	simulating.Wait()
+	for i, ms := range windows {
+		result.WhoByTiming[ms] = rounded(who[i])
+	}
+	return result, nil
+}
+
+func rounded(named fullscale.Named) fullscale.Named {
+	for i := range named {
+		named[i] = math.Round(10*named[i]) / 10
+	}
+	return named
+}
+
+func (r *recorder) run(ctx context.Context, sessions [][]*session) (Reader, error) {
+	r.Log.Info("recording", "lengths", lengths)
+	if err := r.record(ctx, sessions); err != nil {
+		return Reader{}, err
+	}
+	r.Log.Info("asking for every bucket, as the relay", "buckets", 1<<r.pin.PrefixBits)
+	sizes, err := r.measureBuckets(ctx)
 	if err != nil {
-		return Result{}, err
+		return Reader{}, err
 	}
 	// A relay whose table is wrong would guess badly, and that would pass for privacy.
 	for _, s := range slices.Concat(sessions...) {
 		for _, x := range s.exchanges {
-			if want := sizes[x.bucket].unpadded; x.unpadded != want {
-				return Result{}, fmt.Errorf("bucket %d took %d bytes for a reader, and %d for the relay", x.bucket, x.unpadded, want)
+			if want := sizes[x.bucket]; x.responseSizes != want {
+				return Reader{}, fmt.Errorf("bucket %d had the sizes %+v for a reader, and %+v for the relay", x.bucket, x.responseSizes, want)
 			}
 		}
 	}
-	o.Log.Info("guessing")
-	return t.play(sessions, sizes), nil
+	r.Log.Info("guessing")
+	return r.table.play(sessions, sizes), nil
 }
 
 // play takes the sessions of each length, and the response's sizes for each bucket.
-func (t *table) play(sessions [][]*session, sizes []responseSizes) Result {
+func (t *table) play(sessions [][]*session, sizes []responseSizes) (result Reader) {
 	nothing := t.observer(func(bucket) int { return 0 })
 	prefixes := t.observer(func(b bucket) int { return int(b) })
 	padded := t.observer(func(b bucket) int { return sizes[b].padded })
 	unpadded := t.observer(func(b bucket) int { return sizes[b].unpadded })
 	blind := nothing.guess([]int{0})
 
-	result := Result{Candidates: math.Round(10*float64(t.stored)/float64(len(sizes))) / 10, ByTiming: map[int]float64{}}
 	for _, group := range sessions {
 		by := func(o *observer, limit int, sees func(exchange) int) float64 {
 			return percent(group[:min(len(group), limit)], func(s *session) bool { return o.guess(s.seen(sees)) == s.hashes[0] })
@@ -125,19 +185,15 @@ func (t *table) play(sessions [][]*session, sizes []responseSizes) Result {
 			Linked:   by(prefixes, len(group), func(x exchange) int { return int(x.bucket) }),
 		})
 	}
-	singles := sessions[0]
-	for _, window := range windows {
-		named := map[*session]synth.Hash{}
-		for from := 0; from < len(singles); from += window {
-			crowd := singles[from:min(from+window, len(singles))]
-			hash := prefixes.likeliestAmong(crowd)
-			for _, s := range crowd {
-				named[s] = hash
-			}
+	singles, counts, commonest := sessions[0], map[int]int{}, 0
+	for _, s := range singles {
+		size := s.exchanges[0].padded
+		if counts[size]++; counts[size] > counts[commonest] {
+			commonest = size
 		}
-		result.ByTiming[window] = percent(singles, func(s *session) bool { return named[s] == s.hashes[0] })
+		result.Bytes += size
 	}
-	result.Usual = percent(singles, func(s *session) bool { return s.exchanges[0].padded < 2*ohttp.PaddedSize(0) })
+	result.Usual, result.Bytes = percent(singles, func(s *session) bool { return s.exchanges[0].padded == commonest }), result.Bytes/len(singles)
 	return result
 }
 

@@ -24,15 +24,26 @@ import (
 
 const (
 	// atOnce is how many readers ask at the same time.
-	atOnce = 16
+	atOnce = 64
 	// maxRefusals bounds how often a lookup is made again, on a machine that is too busy for it.
 	maxRefusals = 20
+	// gatewayCount is small, since each holds a copy of the records.
+	gatewayCount = 3
+	// settling is longer than a record comes whole after it has changed, and than a server keeps its padding.
+	settling = 12 * time.Second
 )
 
 type responseSizes struct{ padded, unpadded int }
 
-// unpaddedSize leaves out the estimate of the index's size, whose length may differ between nodes.
-func unpaddedSize(response ohttp.Response) int {
+// unpaddedSize leaves out the span and the estimate of the index's size, whose lengths may change.
+func (r *recorder) unpaddedSize(response ohttp.Response) int {
+	if r.protocol == lookup.Protocol5 {
+		_, frame, _ := lookup.CutSpan(response.Body) // the reader fails if it is malformed
+		var replies lookup.Replies
+		replies.Reset(frame)
+		reply, _ := replies.Next()
+		return len(reply.Bucket)
+	}
 	var p lookup.Parser
 	p.Reset(response.Body)
 	return len(response.Body) - len(binary.AppendUvarint(nil, p.Keys))
@@ -58,10 +69,13 @@ func peek(body *io.ReadCloser) ([]byte, error) {
 	return data, err
 }
 
-// A recorder stands between the relay and the index, with the operator's keys.
+// A recorder stands between the relay and the index, with the operator's keys. It is for the readers of one protocol.
 type recorder struct {
 	Options
-	// exchanges holds those that were answered, by sealed request.
+	table    *table
+	pin      ohttp.Pin
+	protocol lookup.Protocol
+	// exchanges holds the lookups that were answered, by sealed request.
 	exchanges sync.Map
 }
 
@@ -82,12 +96,15 @@ func (r *recorder) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	x, err := r.read(request.Header, sealed, bytes.Clone(sealedResponse))
-	if err != nil {
+	if err == nil {
+		r.exchanges.Store(string(sealed), x)
+	} else if !errors.Is(err, errNoAnswer) {
 		return nil, err
 	}
-	r.exchanges.Store(string(sealed), x)
 	return response, nil
 }
+
+var errNoAnswer = errors.New("it is a refusal, or an update of the records")
 
 func (r *recorder) read(header http.Header, sealed, sealedResponse []byte) (exchange, error) {
 	message, secret, err := r.Keys.Open(sealed)
@@ -98,20 +115,25 @@ func (r *recorder) read(header http.Header, sealed, sealedResponse []byte) (exch
 	if err != nil {
 		return exchange{}, err
 	}
-	var parsed lookup.Request
-	if err := parsed.Parse(request.Body); err != nil {
+	if request.Path != lookup.LookupPath {
+		return exchange{}, errNoAnswer
+	}
+	_, q, err := lookup.ParseSealedRequest(request.Body)
+	if err != nil {
 		return exchange{}, err
 	}
-	q := parsed.Queries[0]
 	clear(request.Body[len(request.Body)-int(q.Bits+7)/8:]) // the prefix, in message
 	response, err := secret.OpenResponse(sealedResponse)
-	return exchange{responseSizes{len(sealedResponse), unpaddedSize(response)}, bucketOf(q.Key, q.Bits), fmt.Sprint(header, sealed[0], string(message))}, err
+	if err == nil && response.Status != http.StatusOK {
+		err = errNoAnswer
+	}
+	unpadded := r.unpaddedSize(response)
+	return exchange{responseSizes{len(sealedResponse), unpadded}, bucketOf(q.Key, q.Bits), fmt.Sprint(header, sealed[0], string(message))}, err
 }
 
-// record plays each session with a client of its own, through a relay, and fills in its exchanges.
-func record(ctx context.Context, o Options, pin ohttp.Pin, sessions [][]*session) error {
-	r := &recorder{Options: o}
-	handler, err := relay.New(o.Find, r, nil)
+// record plays each session through a relay, and fills in its exchanges. An app has one session, and the gateways share them.
+func (r *recorder) record(ctx context.Context, sessions [][]*session) error {
+	handler, err := relay.New([]string{r.Find}, r, nil)
 	if err != nil {
 		return err
 	}
@@ -127,19 +149,59 @@ func record(ctx context.Context, o Options, pin ohttp.Pin, sessions [][]*session
 	serving.Go(func() { _ = web.Serve(ctx, listener, handler.Web(), 0) }) // the readers' lookups fail if it does
 	toRelay := &http.Transport{MaxIdleConnsPerHost: atOnce}
 	defer toRelay.CloseIdleConnections()
+	options := client.Options{Relay: "http://" + listener.Addr().String(), Pin: r.pin.String(), Transport: toRelay}
+	var gateways []*reader
+	for r.protocol == lookup.Protocol5 && len(gateways) < gatewayCount {
+		options.RecordsBytes = (len(gateways) + 1) << 30 // so that they would stand apart if their lookups showed it
+		gateway, err := r.newReader(options)
+		if err != nil {
+			return err
+		}
+		defer gateway.Close()
+		gateways = append(gateways, gateway)
+	}
+	if err := r.settle(ctx, gateways); err != nil {
+		return err
+	}
 	readers, playing := errgroup.WithContext(ctx)
 	readers.SetLimit(atOnce)
-	for _, s := range slices.Concat(sessions...) {
+	for i, s := range slices.Concat(sessions...) {
 		readers.Go(func() error {
-			return r.play(playing, s, client.Options{Relay: "http://" + listener.Addr().String(), Pin: pin.String()}, toRelay)
+			if len(gateways) > 0 {
+				return r.play(playing, s, gateways[i%len(gateways)])
+			}
+			app, err := r.newReader(options)
+			if err != nil {
+				return err
+			}
+			defer app.Close()
+			return r.play(playing, s, app)
 		})
 	}
 	return readers.Wait()
 }
 
-func (r *recorder) play(ctx context.Context, s *session, o client.Options, toRelay http.RoundTripper) error {
-	var mu sync.Mutex
-	var last exchange
+// settle returns once any gateways hold the records, and the sizes of the index's answers have settled after its last change.
+func (r *recorder) settle(ctx context.Context, gateways []*reader) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
+	defer cancel()
+	lacks := func(g *reader) bool { _, holds := g.RecordsHeld(); return !holds }
+	for began := time.Now(); time.Since(began) < settling || slices.ContainsFunc(gateways, lacks); time.Sleep(100 * time.Millisecond) {
+		if _, err := r.measureBucket(ctx, 0); ctx.Err() != nil {
+			return fmt.Errorf("wait for the gateways' records: %w", err)
+		}
+	}
+	return nil
+}
+
+// A reader is a client, with the last exchange that it has had for each bucket.
+type reader struct {
+	*client.Client
+	last sync.Map
+}
+
+func (r *recorder) newReader(o client.Options) (_ *reader, err error) {
+	own, toRelay := new(reader), o.Transport
 	o.Transport = roundTripper(func(request *http.Request) (*http.Response, error) {
 		sealed, err := peek(&request.Body)
 		if err != nil {
@@ -147,21 +209,20 @@ func (r *recorder) play(ctx context.Context, s *session, o client.Options, toRel
 		}
 		response, err := toRelay.RoundTrip(request)
 		if x, answered := r.exchanges.LoadAndDelete(string(sealed)); answered {
-			mu.Lock()
-			defer mu.Unlock()
-			last = x.(exchange)
+			own.last.Store(x.(exchange).bucket, x)
 		}
 		return response, err
 	})
-	reader, err := client.New(nil, o)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
+	own.Client, err = client.New(nil, o)
+	return own, err
+}
+
+func (r *recorder) play(ctx context.Context, s *session, reader *reader) error {
+	s.exchanges = nil
 	for _, h := range s.hashes {
 		var records []client.Record
 		if err := despiteRefusals(func() (err error) {
-			records, err = reader.Find(ctx, r.Progress.World().Multihash(h))
+			records, err = reader.Find(ctx, r.Progress.World().Multihash(r.table.inWorld(h)))
 			return err
 		}); err != nil {
 			return err
@@ -169,7 +230,11 @@ func (r *recorder) play(ctx context.Context, s *session, o client.Options, toRel
 		if !slices.ContainsFunc(records, func(r client.Record) bool { return r.Provider == s.context.Provider.ID }) {
 			return fmt.Errorf("the answer for hash %d lacks provider %s", h, s.context.Provider.ID)
 		}
-		s.exchanges = append(s.exchanges, last) // no request outlasts Find
+		x, seen := reader.last.Load(r.table.buckets[h])
+		if !seen {
+			return fmt.Errorf("hash %d was found without a request for its bucket", h)
+		}
+		s.exchanges = append(s.exchanges, x.(exchange))
 	}
 	return nil
 }
@@ -185,14 +250,14 @@ func despiteRefusals(try func() error) error {
 }
 
 // measureBuckets asks for every bucket, as any relay can, and returns the sizes of the responses.
-func measureBuckets(ctx context.Context, o Options, pin ohttp.Pin) ([]responseSizes, error) {
-	sizes := make([]responseSizes, 1<<pin.PrefixBits)
+func (r *recorder) measureBuckets(ctx context.Context) ([]responseSizes, error) {
+	sizes := make([]responseSizes, 1<<r.pin.PrefixBits)
 	askers, ctx := errgroup.WithContext(ctx)
 	for first := range atOnce {
 		askers.Go(func() error {
 			for b := first; b < len(sizes); b += atOnce {
 				if err := despiteRefusals(func() (err error) {
-					sizes[b], err = measureBucket(ctx, o.Transport, o.Find[b%len(o.Find)], pin, bucket(b))
+					sizes[b], err = r.measureBucket(ctx, bucket(b))
 					return err
 				}); err != nil {
 					return err
@@ -204,11 +269,11 @@ func measureBuckets(ctx context.Context, o Options, pin ohttp.Pin) ([]responseSi
 	return sizes, askers.Wait()
 }
 
-func measureBucket(ctx context.Context, transport http.RoundTripper, findURL string, pin ohttp.Pin, b bucket) (sizes responseSizes, err error) {
-	q := lookup.Query{Bits: pin.PrefixBits}
+func (r *recorder) measureBucket(ctx context.Context, b bucket) (sizes responseSizes, err error) {
+	q := lookup.Query{Bits: r.pin.PrefixBits}
 	binary.BigEndian.PutUint64(q.Key[:], uint64(b)<<(64-q.Bits))
 	measuring := roundTripper(func(request *http.Request) (*http.Response, error) {
-		response, err := transport.RoundTrip(request)
+		response, err := r.Transport.RoundTrip(request)
 		if err != nil {
 			return nil, err
 		}
@@ -216,14 +281,14 @@ func measureBucket(ctx context.Context, transport http.RoundTripper, findURL str
 		sizes.padded = len(sealed)
 		return response, err
 	})
-	request := ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendRequest(nil, []lookup.Query{q})}
-	response, err := ohttp.RoundTrip(ctx, measuring, findURL+ohttp.GatewayPath, pin.Key, request)
+	request := ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendSealedRequest(nil, r.protocol, q)}
+	response, err := ohttp.RoundTrip(ctx, measuring, r.Find+ohttp.GatewayPath, r.pin.Key, request)
 	if err == nil && response.Status != http.StatusOK {
 		err = ohttp.StatusError(response.Status)
 	}
 	if status, refused := errors.AsType[ohttp.StatusError](err); refused {
 		return sizes, fmt.Errorf("%w: bucket %d: %w", client.ErrUnavailable, b, status)
 	}
-	sizes.unpadded = unpaddedSize(response)
+	sizes.unpadded = r.unpaddedSize(response)
 	return sizes, err
 }

@@ -1,6 +1,7 @@
 package curious
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"math/rand/v2"
@@ -26,6 +27,10 @@ type table struct {
 	contexts []*synth.Context
 	entries  []synth.Entries
 	stored   int
+	// The hashes of uploads lie far apart. Here they are numbered on from the base's: uploads has the world's number of each, and places the reverse.
+	base    synth.Hash
+	uploads []synth.Hash
+	places  map[synth.Hash]synth.Hash
 
 	// These are by hash. A hash that is not stored has no context, and a popularity of 0.
 	buckets    []bucket
@@ -36,8 +41,7 @@ type table struct {
 
 func newTable(progress *synth.Progress, bits uint8) *table {
 	world := progress.World()
-	n := world.Config.Hashes
-	t := &table{buckets: make([]bucket, n), popularity: make([]float32, n), starts: make([]uint32, n+2)}
+	t := &table{base: synth.Hash(world.Config.Hashes), places: map[synth.Hash]synth.Hash{}}
 	live := map[*synth.Context]synth.Entries{}
 	for _, ad := range world.Base {
 		if ad.Removes() {
@@ -53,6 +57,9 @@ func newTable(progress *synth.Progress, bits uint8) *table {
 			}
 		}
 	}
+	t.addUploads(world)
+	n := uint64(t.base) + uint64(len(t.uploads))
+	t.buckets, t.popularity, t.starts = make([]bucket, n), make([]float32, n), make([]uint32, n+2)
 	// A counting sort, in which starts[h+1] moves from the start of h's contexts to their end.
 	t.eachEntry(func(h synth.Hash, _ uint32) { t.starts[h+2]++ })
 	for i := range t.starts[1:] {
@@ -66,20 +73,57 @@ func newTable(progress *synth.Progress, bits uint8) *table {
 
 	var multihash seal.ContentHash
 	for h := range synth.Hash(n) {
-		multihash = world.AppendMultihash(multihash[:0], h)
+		multihash = world.AppendMultihash(multihash[:0], t.inWorld(h))
 		t.buckets[h] = bucketOf(multihash.Second().Key(), bits)
 		if t.has(h) {
 			t.popularity[h] = 1
 			t.stored++
 		}
 	}
-	watched := synth.NewMix(progress, 0, synth.MixOptions{})
+	watched := t.lookups(progress, 0)
 	for range drawsPerHash * n {
-		if h := watched.Next(0); t.has(h) {
+		if h := watched(); t.has(h) {
 			t.popularity[h]++
 		}
 	}
 	return t
+}
+
+// addUploads adds those that are never removed.
+func (t *table) addUploads(world *synth.World) {
+	for _, p := range world.Uploaders {
+		for seq := range p.Len() {
+			ad := p.Ad(seq)
+			if len(ad.New) == 0 || ad.Removal != nil {
+				continue
+			}
+			first := t.base + synth.Hash(len(t.uploads))
+			for h := range each(ad.New) {
+				t.places[h], t.uploads = t.base+synth.Hash(len(t.uploads)), append(t.uploads, h)
+			}
+			t.contexts, t.entries = append(t.contexts, ad.Context), append(t.entries, synth.Entries{{First: first, End: first + synth.Hash(ad.New.Len())}})
+		}
+	}
+}
+
+// lookups returns a stream of them, in which the uploads have as large a share of those that find something as they have of the hashes.
+func (t *table) lookups(progress *synth.Progress, stream uint64) func() synth.Hash {
+	uploads := float64(len(t.uploads))
+	mix := synth.NewMix(progress, stream, synth.MixOptions{Uploads: uploads / (2*float64(t.base) + uploads)})
+	return func() synth.Hash {
+		h := mix.Next(0)
+		if h < t.base {
+			return h
+		}
+		return cmp.Or(t.places[h], synth.Absent)
+	}
+}
+
+func (t *table) inWorld(h synth.Hash) synth.Hash {
+	if h < t.base {
+		return h
+	}
+	return t.uploads[h-t.base]
 }
 
 func (t *table) eachEntry(visit func(h synth.Hash, context uint32)) {
@@ -112,7 +156,7 @@ func (t *table) contextsOf(h synth.Hash) []uint32 { return t.members[t.starts[h]
 type session struct {
 	context   *synth.Context
 	hashes    []synth.Hash
-	exchanges []exchange
+	exchanges []exchange // of the kind of reader that was recorded last
 }
 
 func (s *session) seen(sees func(exchange) int) (seen []int) {
@@ -124,7 +168,7 @@ func (s *session) seen(sees func(exchange) int) (seen []int) {
 
 // drawSessions returns the sessions of each length, from other draws than those that the adversaries watched.
 func (t *table) drawSessions(progress *synth.Progress, singles int) [][]*session {
-	mix, rng := synth.NewMix(progress, 1, synth.MixOptions{}), rand.New(rand.NewPCG(progress.World().Config.Seed, 0))
+	next, rng := t.lookups(progress, 1), rand.New(rand.NewPCG(progress.World().Config.Seed, 0))
 	sessions := make([][]*session, len(lengths))
 	for i, length := range lengths {
 		count := singles
@@ -132,7 +176,7 @@ func (t *table) drawSessions(progress *synth.Progress, singles int) [][]*session
 			count = max(singles/5, 1)
 		}
 		for len(sessions[i]) < count {
-			first := mix.Next(0)
+			first := next()
 			if !t.has(first) {
 				continue
 			}
