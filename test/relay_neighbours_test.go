@@ -32,13 +32,14 @@ func (p place) Take(ohttp.StreamResponse, io.Reader) stream.Flusher { <-p; retur
 func (p place) Silent()                                             {}
 func (p place) Ended()                                              { <-p }
 
-// floodRelay keeps a thousand copies of a request under way, from another address.
+// floodRelay keeps 4,000 copies of a request under way, from another address.
 func floodRelay(ctx context.Context, relay string, key ohttp.KeyConfig, request ohttp.Request) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
 	pool := stream.NewSealedPool(stream.SealedConfig{Dialer: stream.Dialer{Dial: dialer.DialContext}, URL: relay, Streams: 1})
 	defer pool.Close()
-	for places := make(place, 1000); ctx.Err() == nil; time.Sleep(time.Millisecond) {
-		if s, _, _ := pool.Get(); s != nil && len(places) < cap(places) {
+	for places := make(place, 4000); ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		s, _, _ := pool.Get()
+		for burst := 0; s != nil && burst < 4 && len(places) < cap(places); burst++ {
 			sealed, _, err := key.Seal(request)
 			check(err)
 			if places <- struct{}{}; !s.Add(sealed, places) {

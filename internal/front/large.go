@@ -18,6 +18,14 @@ import (
 // largeRoom is what a large lookup takes of its connection's window. Its memory is bounded by its slot, and then as any that waits for a reader.
 const largeRoom = 64 << 10
 
+// largeRoom is next to nothing on a relay's connection, where one reader's large lookups would otherwise keep all others' waiting.
+func (x *exchange) largeRoom() int {
+	if x.sealed {
+		return 1
+	}
+	return largeRoom
+}
+
 // largeLookups are those of an exchange that read thousands of entries, or span shards. They
 // are answered one at a time, each in a slot for large work, where it may block.
 type largeLookups struct {
@@ -51,7 +59,7 @@ func (l *largeLookups) first() int {
 // Resume queues the first lookup if the window has room. It implements web.Waiter.
 func (l *largeLookups) Resume() {
 	x := l.exchange
-	if x.conn.Reserve(largeRoom, 1, l) == 0 {
+	if x.conn.Reserve(x.largeRoom(), 1, l) == 0 {
 		return
 	}
 	x.allowForReader()
@@ -113,7 +121,7 @@ func (l *largeLookups) refuseAll(p *admission.Pass, why cause) {
 }
 
 func (l *largeLookups) settle(p *admission.Pass, sc *serve.Scratch, r result) {
-	r.ID, r.budget, r.room = l.first(), scan.MaxBudget, largeRoom
+	r.ID, r.budget, r.room = l.first(), scan.MaxBudget, l.exchange.largeRoom()
 	l.exchange.settle(p, sc, &r)
 	p.Finally(l)
 }
