@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/stream"
@@ -45,6 +48,7 @@ type relay struct {
 	handshakes handshakes
 	// heard is set by any response, and probing while it is being found out whether the relay is down.
 	heard, probing, down atomic.Bool
+	asking               singleflight.Group
 	// cluster is the one that came with its last pin, or nil.
 	cluster atomic.Pointer[string]
 }
@@ -111,7 +115,7 @@ func (r *relay) suspect() {
 			if r.down.Load() {
 				sleep(life, downFor)
 			}
-			if r.probe(life) {
+			if r.probe() {
 				r.down.Store(false)
 				return
 			}
@@ -125,21 +129,39 @@ func (r *relay) avoid() {
 	r.suspect()
 }
 
-func (r *relay) probe(ctx context.Context) (up bool) {
-	ctx, cancel := context.WithTimeout(ctx, probeWait)
-	defer cancel()
+func (r *relay) probe() (up bool) {
 	r.heard.Store(false)
+	status, _, err := r.options()
+	if err != nil {
+		return errors.Is(err, context.DeadlineExceeded) && r.heard.Load() // its answer may be behind others
+	}
+	return status < http.StatusBadGateway // which a balancer before a dead relay gives
+}
+
+// mayHaveEvicted reports whether the relay may have ended a stream because of the index's answers. See ohttp.EvictingHeader.
+func (r *relay) mayHaveEvicted() bool {
+	may, _, _ := r.asking.Do("", func() (any, error) {
+		status, header, err := r.options()
+		return errors.Is(err, context.DeadlineExceeded) || status == http.StatusTooManyRequests || header.Get(ohttp.EvictingHeader) != "", nil
+	})
+	return may.(bool)
+}
+
+// options asks the relay something that it answers by itself.
+func (r *relay) options() (status int, _ http.Header, _ error) {
+	ctx, cancel := context.WithTimeout(r.client.life, probeWait)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodOptions, r.url, nil)
 	if err != nil {
-		return false
+		return 0, nil, err
 	}
 	request.Header = http.Header{"User-Agent": nil}
 	response, err := r.pool.RoundTrip(request)
 	if err != nil {
-		return errors.Is(ctx.Err(), context.DeadlineExceeded) && r.heard.Load() // its answer may be behind others
+		return 0, nil, cmp.Or(ctx.Err(), err)
 	}
 	response.Body.Close()
-	return response.StatusCode < http.StatusBadGateway // which a balancer before a dead relay gives
+	return response.StatusCode, response.Header, nil
 }
 
 func sleep(ctx context.Context, d time.Duration) {

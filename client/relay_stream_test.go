@@ -271,3 +271,21 @@ func TestACopyWithoutRoomToGrowIsNotUsedThroughARelay(t *testing.T) {
 		g.wantTruth(tight, 1)
 	})
 }
+
+func TestAStreamThatBreaksCostsItsLookupsOnlyTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		g.fail(stall(100*time.Millisecond), 0)
+		var dials atomic.Int32
+		c := g.client(0, Options{Relay: g.relay, Pin: g.pin(3, 8).String(), Transport: &http.Transport{DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := g.network.Dial(ctx, network, addr)
+			if dials.Add(1) == 1 {
+				time.AfterFunc(50*time.Millisecond, func() { conn.Close() })
+			}
+			return conn, err
+		}}})
+		if failed, took := burst(c); failed > 0 || took > 200*time.Millisecond {
+			t.Errorf("%d failed, after %v", failed, took)
+		}
+	})
+}

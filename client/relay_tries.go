@@ -19,7 +19,10 @@ const (
 	relayTries = 4
 )
 
-var errNoStream = errors.New("the connection was lost, or not made in time")
+var (
+	errNoStream    = errors.New("no connection was made in time")
+	errStreamEnded = errors.New("the connection was lost")
+)
 
 // tries are those of one request through the relays.
 //
@@ -148,7 +151,8 @@ func (t *tries) judge(got tried) (again bool, err error) {
 		err = fmt.Errorf("%w: %w", ErrBadAnswer, got.err)
 	default:
 		got.relay.suspect()
-		return true, fmt.Errorf("%w: through the relay %s: %w", ErrUnavailable, got.relay.url, got.err)
+		again = !errors.Is(got.err, errStreamEnded) || !got.relay.mayHaveEvicted()
+		return again, fmt.Errorf("%w: through the relay %s: %w", ErrUnavailable, got.relay.url, got.err)
 	}
 	if got.streamed == nil {
 		return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrStalePin), err
@@ -191,7 +195,7 @@ func (s *streamTry) Take(response ohttp.StreamResponse, body io.Reader) stream.F
 
 func (s *streamTry) Silent() { s.next.Reset(0) }
 
-func (s *streamTry) Ended() { s.results <- tried{relay: s.relay, err: errNoStream} }
+func (s *streamTry) Ended() { s.results <- tried{relay: s.relay, err: errStreamEnded} }
 
 func (s *streamTry) open() (ohttp.Response, error) {
 	switch s.status {

@@ -37,6 +37,8 @@ type connections struct {
 	held    atomic.Int64
 	maxHeld int64
 	evicted prometheus.Counter
+	// evictedAt is when the last one was, in Unix nanoseconds.
+	evictedAt atomic.Int64
 	// evicting is held while memory is being looked for.
 	evicting sync.Mutex
 
@@ -180,6 +182,7 @@ func (cs *connections) closeIdlest() {
 }
 
 func (cs *connections) evict(c *Conn) {
+	cs.evictedAt.Store(time.Now().UnixNano())
 	c.Abort()
 	cs.evicted.Inc()
 }

@@ -120,6 +120,8 @@ func (r *Relay) handle(in *web.Request) {
 	switch to := (postReader{in.Response}); {
 	case streamserver.Wanted(in):
 		r.openStream(in)
+	case in.Method == http.MethodOptions:
+		serveOptions(in)
 	case in.Method != http.MethodPost:
 		r.describe(in)
 	case !in.Turn(postCost):
@@ -130,11 +132,6 @@ func (r *Relay) handle(in *web.Request) {
 	}
 }
 
-// linkTestHeader asks for linkTest, which is as long as a usual answer. A reader can so time its link without the index.
-const linkTestHeader = "Hushdex-Link-Test"
-
-var linkTest = make([]byte, ohttp.PaddedSize(0))
-
 func (r *Relay) serveOthers(w http.ResponseWriter, request *http.Request) {
 	for _, f := range commonFields {
 		w.Header().Set(f.Name, f.Value)
@@ -142,16 +139,6 @@ func (r *Relay) serveOthers(w http.ResponseWriter, request *http.Request) {
 	switch request.Method {
 	case http.MethodGet:
 		r.servePin(w, request)
-	case http.MethodOptions:
-		w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
-		w.Header().Set("Access-Control-Allow-Methods", http.MethodOptions) // by which a page asks whether the relay is up
-		w.Header().Set("Access-Control-Max-Age", "86400")
-		if request.Header.Get(linkTestHeader) == "" {
-			w.WriteHeader(http.StatusNoContent)
-		} else {
-			w.Header().Set("Content-Type", "application/octet-stream")
-			w.Write(linkTest)
-		}
 	default:
 		w.Header().Set("Allow", "GET, HEAD, POST, OPTIONS")
 		http.Error(w, "POST a sealed request, or GET the index's key", http.StatusMethodNotAllowed)

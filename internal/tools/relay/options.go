@@ -1,0 +1,35 @@
+package relay
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/web"
+)
+
+// linkTestHeader asks for linkTest, which is as long as a usual answer. A reader can so time its link without the index.
+const linkTestHeader = "Hushdex-Link-Test"
+
+var linkTest = make([]byte, ohttp.PaddedSize(0))
+
+// serveOptions answers a browser's preflight, and a reader that asks about the relay itself.
+func serveOptions(in *web.Request) {
+	if !in.Turn(2 * web.RequestCost) {
+		return
+	}
+	fields := append(slices.Clip(commonFields),
+		web.Field{Name: "Access-Control-Allow-Headers", Value: "Content-Type"},
+		web.Field{Name: "Access-Control-Allow-Methods", Value: http.MethodOptions},
+		web.Field{Name: "Access-Control-Max-Age", Value: "86400"})
+	if time.Since(in.Conn.LastEviction()) < time.Minute {
+		fields = append(fields, web.Field{Name: ohttp.EvictingHeader, Value: "1"})
+	}
+	if in.Header(strings.ToLower(linkTestHeader)) == "" {
+		in.Response.Send(web.NewHead(http.StatusNoContent, fields...), nil, true)
+	} else {
+		in.Response.Send(web.NewHead(http.StatusOK, append(fields, web.Field{Name: "Content-Type", Value: "application/octet-stream"})...), linkTest, true)
+	}
+}
