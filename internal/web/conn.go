@@ -37,6 +37,8 @@ type Conn struct {
 	steps int
 	// behind is set if they had waited long, and queued if the frame that is being taken has given the queue a job.
 	behind, queued bool
+	// inTLS is how long the stream's reads have taken while it was behind, since it last had to wait.
+	inTLS time.Duration
 	// shaking is set during the handshake.
 	shaking bool
 
@@ -217,7 +219,7 @@ func (o *socketOwner) Drained(bytes int)    { (*Conn)(o).sent(bytes) }
 func (o *socketOwner) Received(arrived, now time.Time, waited bool) {
 	c := (*Conn)(o)
 	if c.arrived, c.steps, c.behind = arrived, 0, now.Sub(arrived) > behindAfter; waited {
-		c.working = now
+		c.working, c.inTLS = now, 0
 	} else {
 		c.pace(now, admission.Stint)
 	}

@@ -19,8 +19,6 @@ const (
 	// that is no job gets only a briefStint. With a stint each, thousands of one address's connections would hold up all others for seconds.
 	behindAfter = admission.Timely / 4
 	briefStint  = 4 * RequestCost
-	// A TLS record of under tinyRecord bytes counts as a frame.
-	tinyRecord = 16
 )
 
 // A protocol reads a connection's input.
@@ -75,7 +73,7 @@ func (o *socketOwner) Readable() (open bool) {
 	defer firstReads.Put(buffer)
 	c.Prefetch()
 	for open = true; open; c.unread = nil {
-		n, err := c.socket.TryRead(c.stream, buffer[:])
+		n, err := c.socket.TryRead((*pacedStream)(c), buffer[:])
 		if err != nil {
 			c.protocol.hangUp(err)
 			break
@@ -93,10 +91,23 @@ func (o *socketOwner) Readable() (open bool) {
 // An input is a Conn as its protocol reads it.
 type input Conn
 
-func (c *input) Read(p []byte) (int, error) {
-	n, err := readFirst(&c.unread, c.stream, p)
-	if n > 0 && n < min(len(p), tinyRecord) {
-		(*Conn)(c).step()
+func (c *input) Read(p []byte) (int, error) { return readFirst(&c.unread, (*pacedStream)(c), p) }
+
+// A pacedStream is a Conn's stream. TLS has floods of its own, such as of key updates or tiny records, in which no protocol sees a frame.
+type pacedStream Conn
+
+func (c *pacedStream) Read(p []byte) (int, error) {
+	var began time.Time
+	if c.behind {
+		began = time.Now()
+	}
+	n, err := c.stream.Read(p)
+	if c.behind {
+		now := time.Now()
+		if c.inTLS += min(now.Sub(began), now.Sub(c.working)); c.inTLS > briefStint {
+			c.inTLS = 0
+			(*Conn)(c).pace(now, 0)
+		}
 	}
 	return n, err
 }

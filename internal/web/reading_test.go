@@ -1,6 +1,8 @@
 package web
 
 import (
+	"io"
+	"net"
 	"testing"
 	"time"
 
@@ -24,6 +26,26 @@ func TestAServerThatIsBehindMakesShortFloodsOfFramesTakeTurns(t *testing.T) {
 			}
 			if c.working.After(began) != test.takesTurn {
 				t.Errorf("%+v was not so", test)
+			}
+		}
+	})
+}
+
+// A costlyStream takes as long over each byte as TLS does over a key update.
+type costlyStream struct{ net.Conn }
+
+func (costlyStream) Read([]byte) (int, error) {
+	time.Sleep(RequestCost)
+	return 1, nil
+}
+
+func TestAServerThatIsBehindMakesFloodsInsideTLSTakeTurns(t *testing.T) {
+	run(t, false, func(t *testing.T, s *testServer) {
+		for reads, takesTurn := range map[int]bool{2: false, 20: true} {
+			c, began := &Conn{server: s.Server, socket: new(socket.Conn), stream: costlyStream{}}, time.Now()
+			(*socketOwner)(c).Received(began.Add(-admission.Timely), began, true)
+			if must(io.ReadFull((*input)(c), make([]byte, reads))); c.working.After(began) != takesTurn {
+				t.Errorf("%d reads took a turn: %v", reads, !takesTurn)
 			}
 		}
 	})
