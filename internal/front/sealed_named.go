@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/web"
@@ -21,6 +22,9 @@ type relayedGateways struct {
 	followers *admission.Network
 	// No record is named before namesFrom, in Unix nanoseconds.
 	namesFrom atomic.Int64
+	// behind is set while the process's records lack what it knew to be published behindTicks ago, which is the first of published.
+	behind    atomic.Bool
+	published []index.Position
 	named     prometheus.Counter
 }
 
@@ -29,6 +33,16 @@ func (g *relayedGateways) init(metrics prometheus.Registerer) {
 	g.named = promauto.With(metrics).NewCounter(prometheus.CounterOpts{
 		Name: "hushdex_sealed_named_total", Help: "Answers through a relay that name records, and so take a fraction of the bytes.",
 	})
+}
+
+// behindTicks is a second. A gateway keeps its versions for three.
+const behindTicks = 10
+
+// advance is called once a tick. A front that is cut off from the catalog still answers, through the nodes. But its
+// records stand still, so it can neither update a copy nor name records in a version that gateways still have.
+func (g *relayedGateways) advance(own, published index.Position) {
+	g.published = append(g.published[max(len(g.published)-behindTicks, 0):], published)
+	g.behind.Store(own < g.published[0])
 }
 
 // A naming says which records an answer of protocol 5 may name: those that have not changed from the front's
@@ -41,7 +55,7 @@ type naming struct {
 
 // naming must be called before the lookup begins, so that its answer is made from this version or a later one.
 func (s *Server) naming() *naming {
-	if time.Now().UnixNano() < s.gateways.namesFrom.Load() {
+	if s.gateways.behind.Load() || time.Now().UnixNano() < s.gateways.namesFrom.Load() {
 		return new(naming)
 	}
 	return s.usualNaming()

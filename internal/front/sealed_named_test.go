@@ -128,4 +128,13 @@ func TestEveryVersionInASpanGivesTheTruth(t *testing.T) {
 			t.Errorf("%v after its start, the span is %+v", age, span)
 		}
 	}
+
+	t.Log("a front whose records stand still names nothing, and leaves updates to others")
+	front.gateways.namesFrom.Store(0)
+	frontReplica.Lag()
+	change(ownerReplica, live)
+	c.eventually("the front finds that it is behind", func() bool { span, _ := front.askNamed(everything); return span.IsZero() })
+	if update, err := ohttp.RoundTrip(t.Context(), c.client.Transport, front.url+ohttp.GatewayPath, front.keyring().Offered, download); update.Status != http.StatusServiceUnavailable {
+		t.Errorf("it gives an update: %d, %v", update.Status, err)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/web"
 )
@@ -25,6 +26,10 @@ const (
 // fall behind, so another of its readers must not crowd them out with requests for pages or for wide prefixes.
 func (l *sealedLookup) serveRecords(body []byte) {
 	s, reader := l.server, l.job.Reader
+	if s.gateways.behind.Load() {
+		refusals[lookup.Unavailable].send((*sealedRecords)(l))
+		return
+	}
 	if from := s.forwarder.baseline.longest.Load(); from != nil && records.Follows(body, from) {
 		reader = &s.gateways.followers.Others
 	}

@@ -144,6 +144,7 @@ func (s *Server) upkeep(life context.Context, vitals *vitals) {
 		catchingUp := s.replica.IsFront() && !ready
 		if own := s.replica.Records(); own != nil {
 			f.baseline.advance(own.Held(), s.catchingUp.Load())
+			s.gateways.advance(own.Position(), f.published())
 			own.Release()
 		}
 		s.catchingUp.Store(catchingUp)
