@@ -57,6 +57,10 @@ func TestTheBudgetDoesNotChangeAnAnswer(t *testing.T) {
 	}{
 		{"after a removal", index.Change{Removed: []index.Generation{2, 9, 28, 1001}}},
 		{"after new metadata", context(65, changes[4].Contexts[0].Provider, 1, "changed")},
+		{"with a small context among the large", bornSmall(context(5000, 1, 1, "", keys[:60]...))},
+		{"with an override", renewed(context(5000, 1, 1, "changed"))},
+		{"with a small context's long record", bornSmall(context(6000, 1, 1, string(make([]byte, 3000)), keys[:10]...))},
+		{"with a small context that has grown", context(6000, 1, 1, "grown")},
 		{"after a move", provider(2, "moved")},
 		{"after a deny", deny(3)},
 		{"after a hidden provider's new context", context(1<<23, 3, 1, "", keys[:120]...)},

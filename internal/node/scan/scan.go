@@ -147,6 +147,7 @@ func (s *Scanner) collect(v *replica.Reading, q lookup.Query, budget int) (*sele
 	}
 	long := more || len(s.buf.Matches) > limit.Matches
 	if !long {
+		s.gatherIfUnusual()
 		s.mask()
 	}
 	var chosen *selection
@@ -157,7 +158,7 @@ func (s *Scanner) collect(v *replica.Reading, q lookup.Query, budget int) (*sele
 		if chosen, err = s.chooseFromLong(v, keys, expected, budget); err != nil {
 			return nil, err
 		}
-	case q.All || needsNoCut(s.buf.Matches, usualAim):
+	case q.All || len(s.buf.Passed.List) > 0 || needsNoCut(s.buf.Matches, usualAim):
 		s.chosen.reset(s.denied) // and the matches stay where they are
 		return &s.chosen, nil
 	default:
@@ -178,7 +179,7 @@ func (s *Scanner) adopt(v *replica.Reading, chosen *selection, budget int) (*sel
 	if size > budget {
 		return nil, exceeded(budget == MaxBudget)
 	}
-	s.cost, s.buf.Passed.List = max(s.cost, size), s.buf.Passed.List[:0]
+	s.cost = max(s.cost, size)
 	s.buf.Matches = append(s.buf.Matches[:0], chosen.matches...)
 	return chosen, nil
 }
@@ -244,12 +245,14 @@ func exceeded(atLimit bool) error {
 // write adds the matches to the bucket, and reads only the records that it does not name.
 func (s *Scanner) write(records *replica.Records, chosen *selection, maxSize int) error {
 	matches, n, marked := s.buf.Matches, &s.naming, markers{chosen.withheld, chosen.denied}
-	s.writer.AddAllNamed(&s.buf.Passed)
-	read := false
+	passed, read := s.buf.Passed, false
 	var done yield.Counter
 	for i := range matches {
 		done.Add(1)
 		m := &matches[i]
+		if len(passed.List) > 0 {
+			s.writer.AddAllNamed(passed.CutBefore(&m.Key, m.Generation))
+		}
 		if len(marked.withheld)+len(marked.denied) > 0 { // which spares the usual entry a call
 			marked.writeBefore(&s.writer, &m.Key)
 		}
@@ -273,6 +276,7 @@ func (s *Scanner) write(records *replica.Records, chosen *selection, maxSize int
 			break
 		}
 	}
+	s.writer.AddAllNamed(passed)
 	marked.writeBefore(&s.writer, nil)
 	if s.writer.Len() > maxSize {
 		return exceeded(maxSize == lookup.MaxBucketSize)

@@ -177,8 +177,8 @@ type Buffer struct {
 	// Fetch may be set by the caller. Scan and ReadContexts then never wait for the disk, and may fail with ErrNotFetched.
 	Fetch   *Fetch
 	Matches []Match
-	// Passed may take the place of Matches in a scan that is AllOrNothing, if all live entries pass the filter and
-	// no key has over MaxPassedPerKey. That is the usual answer to an asker who holds the records.
+	// Passed may have entries that pass the filter, which Matches then lacks, if the scan is AllOrNothing and
+	// no key has over MaxPassedPerKey. That is most of a usual answer to an asker who holds the records.
 	Passed index.Rows
 	// Skipped counts the entries that the scan passed, and Hidden lists the hidden providers among them.
 	Skipped int

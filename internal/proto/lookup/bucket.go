@@ -78,16 +78,16 @@ const (
 	compactValueSize = 16
 )
 
-// AddAllNamed is AddNamed for each of some rows, which are the whole bucket.
-func (w *BucketWriter) AddAllNamed(rows *index.Rows) {
+// AddAllNamed is AddNamed for each of some rows.
+func (w *BucketWriter) AddAllNamed(rows index.Rows) {
 	list, data := rows.List, rows.Data
 	if len(list) == 0 {
 		return
 	}
 	head, tail := list[0].Head, list[0].Tail
-	binary.BigEndian.PutUint64(w.key[:], head)
-	binary.BigEndian.PutUint32(w.key[8:], tail)
-	w.open(&w.key, int(list[0].ValueSize))
+	if first := list[0].Key(); w.group == 0 || first != w.key {
+		w.open(&first, int(list[0].ValueSize))
+	}
 	out, at, group := slices.Grow(w.dst, len(list)*namedRoom+len(data)), len(w.dst), w.group
 	out = out[:cap(out)]
 	keyRest, tailAt := index.KeySize-w.shared, max(8-w.shared, 0)
@@ -119,7 +119,7 @@ func (w *BucketWriter) AddAllNamed(rows *index.Rows) {
 		*(*[compactValueSize]byte)(entry[size:]) = words
 		at += size + compactValueSize
 	}
-	w.dst, w.group = out[:at], group
+	w.dst, w.group, w.key = out[:at], group, list[len(list)-1].Key()
 }
 
 // shortUvarint returns the varint of a number under 2^28, in little-endian order. It has no branch to mispredict.

@@ -146,8 +146,12 @@ func TestRowsGiveTheSameBucketAsEntries(t *testing.T) {
 			rows.List = append(rows.List, index.Row{
 				Head: key.Head(), Tail: binary.BigEndian.Uint32(key[8:]), ValueAt: uint32(at), Generation: g, ValueSize: uint8(size),
 			})
+			if random.IntN(10) == 0 {
+				all.AddAllNamed(rows)
+				rows.List = nil
+			}
 		}
-		all.AddAllNamed(&rows)
+		all.AddAllNamed(rows)
 		if got, want := all.End(), one.End(); !bytes.Equal(got, want) {
 			t.Fatalf("round %d: got %x, want %x", round, got, want)
 		}

@@ -8,12 +8,12 @@ import (
 // maxPassed bounds the rows that a scan tries to return as Buffer.Passed. It is eight usual buckets.
 const maxPassed = 256
 
-// passAll puts b's live rows into buf.Passed, unless one of them needs its locator or has an inline record, or a key has too many.
-func (v *view) passAll(b *batch, buf *store.Buffer) (done bool) {
+// pass moves the rows that pass the filter from b into buf.Passed, unless a key has too many. It leaves those that need their locator or have an inline record.
+func (v *view) pass(b *batch, buf *store.Buffer) {
 	rows, f := b.rows, buf.Filter
 	for i := store.MaxPassedPerKey; i < len(rows); i++ {
 		if rows[i].key() == rows[i-store.MaxPassedPerKey].key() {
-			return false
+			return
 		}
 	}
 	// The bits say nothing of providers that have changed, so while the filter stops one, every row needs its tag.
@@ -36,15 +36,16 @@ func (v *view) passAll(b *batch, buf *store.Buffer) (done bool) {
 		v.passUntagged(rows, f, &usual)
 	}
 	list, _ := extend(buf.Passed.List[:0], len(rows))
-	n, previous := 0, &row{}
+	n, left, previous := 0, 0, &row{}
 	for i := range rows {
 		r := &rows[i]
 		g := r.generation()
-		twin := r.tag == previous.tag && r.key() == previous.key() // the tag first, since keys often repeat
+		twin := r.twin(previous)
 		previous = r
 		if usual[i%maxPassed] == 0 || !f.Allows(g) || twin || r.hasInline() {
-			if r.hasInline() || !twin && !dead(g, v.tags.get(g)) && (g < maxTagged || v.contexts.get(g) != nil) {
-				return false
+			if !twin {
+				rows[left] = *r
+				left++
 			}
 			continue
 		}
@@ -53,8 +54,7 @@ func (v *view) passAll(b *batch, buf *store.Buffer) (done bool) {
 		passed.Head, passed.Tail, passed.ValueAt, passed.Generation, passed.ValueSize = r.head, r.tail, r.at, g, r.size()
 		n++
 	}
-	buf.Passed, buf.Skipped = index.Rows{List: list[:n], Data: b.data}, len(rows)-n
-	return true
+	buf.Passed, buf.Skipped, b.rows = index.Rows{List: list[:n], Data: b.data}, len(rows)-n-left, rows[:left]
 }
 
 // passUntagged marks as usual the rows that have no tag, and whose locators say that they pass.

@@ -82,7 +82,9 @@ func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more b
 		if err != nil {
 			return false, err
 		}
-		if mayPass && start == allOf(whole) && len(b.rows) <= min(limit.Matches, maxPassed) && v.passAll(b, buf) {
+		if mayPass && start == allOf(whole) && len(b.rows) <= min(limit.Matches, maxPassed) {
+			v.pass(b, buf)
+			v.match(b, limit.Matches, buf)
 			buf.Through = r.Last
 			return false, nil
 		}

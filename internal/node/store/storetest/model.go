@@ -3,7 +3,6 @@ package storetest
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -257,11 +256,17 @@ func (m Model) CheckFiltered(v store.View, r index.Range) error {
 	if more, err := v.Scan(r, store.Limit{Matches: 1 << 20, Skipped: 1 << 20, AllOrNothing: true}, &buf); err != nil || more {
 		return fmt.Errorf("filtered scan of %x: more is %v: %w", r, more, err)
 	}
-	got := buf.Matches
-	for _, row := range buf.Passed.List {
-		key := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, row.Head), row.Tail)
-		got = append(got, store.Match{Key: index.Key(key), Generation: row.Generation, Value: buf.Passed.Data[row.ValueAt:][:row.ValueSize]})
+	var got []store.Match
+	add := func(passed index.Rows) {
+		for _, row := range passed.List {
+			got = append(got, store.Match{Key: row.Key(), Generation: row.Generation, Value: passed.Data[row.ValueAt:][:row.ValueSize]})
+		}
 	}
+	for _, match := range buf.Matches {
+		add(buf.Passed.CutBefore(&match.Key, match.Generation))
+		got = append(got, match)
+	}
+	add(buf.Passed)
 	want := slices.DeleteFunc(m.Matches(r), func(e store.Match) bool { return m.providers[e.Provider].Hidden })
 	if !slices.EqualFunc(got, want, func(a, b store.Match) bool {
 		return a.Key == b.Key && a.Generation == b.Generation && bytes.Equal(a.Value, b.Value) && (a.Provider == b.Provider || a.Provider == 0 && !m.small[a.Generation])
