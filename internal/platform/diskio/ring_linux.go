@@ -102,9 +102,9 @@ func (r *ring) submit(reads []*Read) {
 		}
 		if reads = reads[len(blocks):]; r.mayBlock.Load() { // and the caller may be all that reads a listener's connections
 			kept := append([]*iocb(nil), blocks...)
-			r.queue.Go(func() { r.start(kept) })
+			r.queue.Go(func() { r.start(kept, true) })
 		} else {
-			r.start(blocks)
+			r.start(blocks, false)
 		}
 	}
 }
@@ -139,11 +139,9 @@ func (r *ring) release(slot uint64) *Read {
 	return read
 }
 
-func (r *ring) start(blocks []*iocb) {
+func (r *ring) start(blocks []*iocb, mayBlock bool) {
 	for len(blocks) > 0 {
-		// Despite RWF_NOWAIT this may wait, if ext4 has had to drop a file's extents from memory. A raw call would then stall the next
-		// garbage collection, and with it the whole process.
-		n, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, r.context, uintptr(len(blocks)), uintptr(unsafe.Pointer(&blocks[0])))
+		n, _, errno := r.ioSubmit(blocks, mayBlock)
 		if errno != 0 { // which is about the first alone
 			if errno == unix.EOPNOTSUPP {
 				r.mayBlock.Store(true)
@@ -156,6 +154,17 @@ func (r *ring) start(blocks []*iocb) {
 		}
 		blocks = blocks[n:]
 	}
+}
+
+// ioSubmit makes a raw call for a busy goroutine. During an ordinary one, the runtime gives the processor to another thread, which then waits for a core.
+//
+// Despite RWF_NOWAIT the call waits for one read if ext4 has had to drop a file's extents from memory. If the disk hangs
+// just then, the process stops at its next garbage collection, and the cluster treats it as any frozen node.
+func (r *ring) ioSubmit(blocks []*iocb, mayBlock bool) (n, _ uintptr, _ unix.Errno) {
+	if mayBlock || r.bell != nil {
+		return unix.Syscall(unix.SYS_IO_SUBMIT, r.context, uintptr(len(blocks)), uintptr(unsafe.Pointer(&blocks[0])))
+	}
+	return unix.RawSyscall(unix.SYS_IO_SUBMIT, r.context, uintptr(len(blocks)), uintptr(unsafe.Pointer(&blocks[0])))
 }
 
 // reap never reads the bell: Go's poller is edge-triggered, and hears each ring whatever the count.

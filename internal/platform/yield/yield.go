@@ -12,7 +12,7 @@ import (
 type bell struct {
 	read, write *os.File
 	raw         syscall.RawConn
-	writeFD     int
+	writeFD     uintptr
 	rung        bool
 	ringOrHear  func(fd uintptr) bool
 	room        [1]byte
@@ -51,13 +51,13 @@ func takeBell() (b *bell) {
 	if err != nil {
 		return nil
 	}
-	b = &bell{read: read, write: write, writeFD: int(write.Fd())}
+	b = &bell{read: read, write: write, writeFD: write.Fd()}
 	b.raw, _ = read.SyscallConn() // fails only for a nil file
 	b.ringOrHear = func(fd uintptr) (heard bool) {
 		if heard, b.rung = b.rung, true; heard {
-			_, _ = syscall.Read(int(fd), b.room[:])
+			readByte(fd, &b.room)
 		} else {
-			_, _ = syscall.Write(b.writeFD, b.room[:])
+			writeByte(b.writeFD, &b.room)
 		}
 		return heard
 	}
