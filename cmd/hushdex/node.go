@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -157,7 +158,13 @@ func (f *nodeFlags) run(ctx context.Context) error {
 	public := server.Web()
 	public.TrustedProxies, public.Shares = trusted, relayShares
 	ready := func() error { return cmp.Or(shards.Ready(), shards.Warm()) }
-	err = p.Serve(ctx, process.Service{Public: public, MetricsFor: audience, Ready: ready, Work: process.LimitGarbage, Drain: func(ctx context.Context) {
+	tune := func(ctx context.Context) error {
+		var raising sync.WaitGroup
+		defer raising.Wait()
+		raising.Go(func() { process.RaisePriority(ctx, p.Queue.HasLookups, p.Log) })
+		return process.LimitGarbage(ctx)
+	}
+	err = p.Serve(ctx, process.Service{Public: public, MetricsFor: audience, Ready: ready, Work: tune, Drain: func(ctx context.Context) {
 		p.Loop.Post(shards.Resign)
 		awaitUnlisted(ctx, shards)
 		time.Sleep(resignGrace)

@@ -68,6 +68,13 @@ func (s *Scheduler) Shedding(now time.Time) bool {
 	return now.UnixNano()-s.refusedAt.Load() < int64(calm)
 }
 
+// HasLookups reports whether any have come lately.
+func (s *Scheduler) HasLookups() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.queue.rest.needed(time.Now())
+}
+
 // use returns how many jobs wait for a resource, how many of its slots are in use, and how many it has.
 func (s *Scheduler) use(r Resource) (waiting, busy, slots int) {
 	s.mu.Lock()

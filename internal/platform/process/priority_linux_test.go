@@ -1,0 +1,61 @@
+package process
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+func TestPriorityLastsOnlyWhileTheCoresHaveIdleTime(t *testing.T) {
+	nice, idle := 0, time.Hour
+	p := priority{idleTime: func() (time.Duration, error) { return idle, nil }, setNice: func(n int) error { nice = n; return nil }}
+	for _, phase := range []struct {
+		name         string
+		length, idle time.Duration
+		busy         bool
+		want         int
+	}{
+		{"without lookups", time.Minute, priorityPeriod, false, 0},
+		{"on full cores", time.Minute, 0, true, 0},
+		{"with idle time", 2 * time.Second, 10 * time.Millisecond, true, highestPriority},
+		{"a second after the cores filled", time.Second, 0, true, -7},
+		{"after three", 2 * time.Second, 0, true, 0},
+		{"with idle time again", time.Minute, 10 * time.Millisecond, true, highestPriority},
+		{"after the last lookup", priorityPeriod, priorityPeriod, false, 0},
+	} {
+		for range phase.length / priorityPeriod {
+			idle += phase.idle
+			if err := p.adjust(phase.busy); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if nice != phase.want {
+			t.Errorf("%s, nice is %d, want %d", phase.name, nice, phase.want)
+		}
+	}
+}
+
+func TestEveryThreadGetsThePriority(t *testing.T) {
+	if idle, err := idleTime(); err != nil || idle <= 0 {
+		t.Errorf("the cores have been idle for %v: %v", idle, err)
+	}
+	for _, nice := range []int{-1, 0} {
+		if err := setNice(nice); errors.Is(err, os.ErrPermission) {
+			t.Skip("this user may not raise a priority")
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		threads, err := procfs.AllThreads(os.Getpid())
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, thread := range threads {
+			if stat, err := thread.Stat(); err == nil && stat.Nice != nice {
+				t.Errorf("thread %d has nice %d, want %d", thread.PID, stat.Nice, nice)
+			}
+		}
+	}
+}
