@@ -9,8 +9,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/hushdex/hushdex/internal/platform/offheap"
+	"github.com/hushdex/hushdex/internal/platform/prefetch"
 )
 
 const (
@@ -124,6 +126,14 @@ func (c *Cache) lock(hash uint64) (*set, *sync.Mutex) {
 		return nil, nil
 	}
 	return &t.slabs[i>>c.slabShift][i&(1<<c.slabShift-1)], mu
+}
+
+// Prefetch hints that a piece is about to be passed to Get or Put.
+func (c *Cache) Prefetch(file, offset uint32) {
+	if s, mu := c.lock(slot{file: file, offset: offset}.hash()); s != nil {
+		prefetch.Value((*setHead)(unsafe.Pointer(s)))
+		mu.Unlock()
+	}
 }
 
 // Get fills dst with a piece that was Put with the same offset and size, and reports whether it could.

@@ -18,6 +18,9 @@ type set struct {
 	room   [setBytes - 264]byte
 }
 
+// A setHead covers the counts and slots of a usual set.
+type setHead [448]byte
+
 // A slot names a block.
 type slot struct{ file, offset, size uint32 }
 

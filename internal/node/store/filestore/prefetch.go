@@ -167,6 +167,40 @@ func (s *segment) prefetch(ranges []keyRange) (sum uint64) {
 	return sum
 }
 
+// prefetchCells starts to fetch what each source's directory says of a key.
+func (t *tree) prefetchCells(in *stripe, k key) {
+	for _, p := range in.parts {
+		if !p.lost {
+			p.prefetchCell(p.starts, k)
+		}
+	}
+	for _, s := range t.mem.segments {
+		s.prefetchCell(s.starts, k)
+	}
+}
+
+func (g *grid) prefetchCell(starts []uint32, k key) {
+	cell := g.cell(k.head)
+	if prefetch.Value(&starts[cell]); g.occupied != nil {
+		prefetch.Value(&g.occupied[cell])
+	}
+}
+
+// prefetchRead starts to fetch the memory that a read of an extent will use.
+func (f *file) prefetchRead(e extent, r *reader) {
+	if e.size() == 0 || r.purpose != forLookup {
+		return
+	}
+	if body := f.inMemory(); body != nil {
+		prefetch.Bytes(body[e.from:e.to])
+		return
+	}
+	f.memory.blocks.Prefetch(uint32(f.number), e.from)
+	if p := r.fetch.find(place{f, e}); p != nil && p.held {
+		prefetch.Bytes(p.Data)
+	}
+}
+
 // prefetchRecords starts to fetch some records, if they are in memory.
 func (v *view) prefetchRecords(locators []locator) {
 	for i := range locators {

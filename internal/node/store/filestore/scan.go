@@ -7,6 +7,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/prefetch"
 	"github.com/hushdex/hushdex/internal/platform/yield"
 )
 
@@ -219,6 +220,7 @@ func undescribe(m *store.Match) {
 
 func (v *view) describe(m *store.Match, l *locator) (hidden bool) {
 	p := v.providers.get(l.provider)
+	prefetch.Bytes(p.Sealed)
 	m.Provider, m.Class, m.ContextSize = l.provider, l.class(), l.sealedSize()
 	m.ContextChanged, m.ProviderChanged = l.changed, p.changed
 	if m.Small = l.isOverride(); m.Small {

@@ -48,6 +48,7 @@ func (t *tree) gather(b *batch, r entryRange, budget int) (_ entryRange, err err
 		r.last = r.first
 	}
 	b.extents = b.extents[:0]
+	t.prefetchCells(stripe, r.first)
 	for _, p := range stripe.parts {
 		if p.lost {
 			return r, p.explain(errDamaged, p.live)
@@ -57,6 +58,7 @@ func (t *tree) gather(b *batch, r entryRange, budget int) (_ entryRange, err err
 			e = p.find(r.keyRange)
 		}
 		b.extents = append(b.extents, e)
+		p.prefetchRead(e, &b.reader)
 	}
 	if r.first != r.last {
 		t.shorten(stripe, b.extents, &r.keyRange, budget)
