@@ -31,11 +31,13 @@ const (
 	minTargets = 3
 )
 
-// newTable follows a layout only if a given URL is one of those that it names, now or
-// earlier, which shows that this reader can reach them and is meant to. It needs mu.
-func (c *Client) newTable(layout lookup.Layout) *route.Table[lookup.Query] {
+// newTable follows a layout only if a given URL is, or once was, a server's own and not a balancer's.
+// That shows that this reader can reach the servers and is meant to. It needs mu.
+func (c *Client) newTable(layout fetchedLayout) *route.Table[lookup.Query] {
 	urls := slices.Concat(layout.Groups...)
-	c.direct = c.direct || slices.ContainsFunc(c.given, func(u string) bool { return slices.Contains(urls, u) })
+	c.direct = c.direct || slices.ContainsFunc(c.given, func(u string) bool {
+		return slices.Contains(urls, u) || u == layout.source && slices.Contains(layout.Away, lookup.URLDigest(u)) // as a spare's is
+	})
 	old := c.router.Table()
 	fresh := c.streams.NewFresh(c.given[rand.IntN(len(c.given))])
 	balanced := len(urls) > 1 && len(slices.Compact(slices.Clone(urls))) == 1 // all have their balancer's URL
@@ -148,7 +150,7 @@ func (c *Client) refresh(sources []string) {
 			}
 			c.identity.Store(found)
 			c.mapVersion.Store(layout.MapVersion)
-			c.router.SetTable(c.newTable(layout.Layout))
+			c.router.SetTable(c.newTable(layout))
 			c.routed.Store(true)
 			c.streams.ConnectAhead()
 		} else if errors.Is(err, ErrMixedIndexes) {

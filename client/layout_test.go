@@ -50,3 +50,18 @@ func TestFrontsThatShareABalancersURLLeaveSomewhereToTryAgain(t *testing.T) {
 		x.wantTruth(x.client(0, Options{}), 0)
 	})
 }
+
+func TestAReaderThatWasGivenOnlyASpareOutlivesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x := newFakeIndex(t)
+		x.layout.Groups, x.layout.Away = [][]string{x.urls[1:4]}, []string{lookup.URLDigest(x.urls[0])}
+		x.respond = func(w http.ResponseWriter, _ *http.Request, node int, queries []lookup.Query) {
+			if node == 0 {
+				x.send(w, refused(queries, lookup.Unavailable))
+			} else {
+				x.send(w, honest(queries))
+			}
+		}
+		x.wantTruth(x.client(0, Options{}), 0)
+	})
+}

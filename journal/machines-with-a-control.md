@@ -16,3 +16,7 @@ f3a290d ran 1,002 node processes on 32 cores, with their folders in memory and `
 Then came 3,000 checked lookups a second for 170 s, during the stream. All members were killed for 106 s. In that time a zone of 334 nodes was killed, and started again 20 s later. None of the 510,000 lookups was refused or wrong. The worst seconds had a p99 of 410 ms when the zone died, and 1.1 s when its processes started on the same cores. The cluster was healthy 8 s after the members started.
 
 To look for a loop of panels that replace each other, we gave all nodes three cores for 39 s, and restarted a zone meanwhile. Most lost their leases. Acknowledgements had resumed 12 s after they got their cores back.
+
+## A question for 1,000 machines
+
+On 249 nodes the control missed the same windows as we did. With 900, a gateway sends each node only 7 lookups a second, and a node of the panel is asked by all. Do we still follow the control there, and are acknowledgements within 5 s?
