@@ -1,9 +1,5 @@
-/** How long a URL's slowest answer is held against it. */
-const memoryMs = 60_000
-/** The same for its first probe, which may have been slow only because the client was. This doubles with each further one. */
-const probeMemoryMs = 500
-/** The quickest of so many probes shows how far away a URL is. */
-const enoughProbes = 3
+/** A URL is judged by the last few seconds in which it answered, once there are enough of those, and for a minute. */
+const [secondMs, enoughSeconds, mostSeconds, memoryMs] = [1000, 3, 5, 60_000]
 /** Any machine stands still for so long now and then. */
 const marginMs = 20
 
@@ -11,25 +7,29 @@ const marginMs = 20
 class Delay {
   /** Set while a probe is under way. */
   probing = false
-  #quickest: number | undefined
-  #slowest = { ms: 0, until: -Infinity }
-  #probes = 0
+  #quickest = Infinity
+  /** The slowest answer of each second, since a server that pauses is quick in between. The newest is first, and began at `#since`. */
+  #slowest: number[] = []
+  #since = -Infinity
 
-  /** Takes the time to an answer. */
-  note(ms: number, lastsMs = memoryMs): void {
-    if (ms < (this.#quickest ?? Infinity)) this.#quickest = ms
-    if (ms >= this.expected()) this.#slowest = { ms, until: performance.now() + lastsMs }
+  /** Takes the time to an answer, or Infinity for a failure. */
+  note(ms: number): void {
+    if (performance.now() - this.#since >= secondMs) {
+      this.#slowest = [0, ...this.#slowest].slice(0, mostSeconds)
+      this.#since = performance.now()
+    }
+    this.#slowest[0] = Math.max(this.#slowest[0] ?? 0, ms)
+    this.#quickest = Math.min(this.#quickest, ms)
   }
 
-  /** Takes the time that a probe took, or Infinity if it failed. */
-  noteProbe(ms: number): void {
-    this.note(ms, Math.min(probeMemoryMs * 2 ** this.#probes++, memoryMs))
-  }
-
-  /** Goes by the slowest recent answer, since a server that pauses is quick in between. It is 0 for a URL that is worth a probe in any case. */
+  /** Goes by the median second, since one slow answer may be the client's own doing. It is 0 for a URL of which too little is known. */
   expected(): number {
-    if (performance.now() < this.#slowest.until) return this.#slowest.ms
-    return this.#probes < enoughProbes ? 0 : this.#quickest ?? 0
+    const age = performance.now() - this.#since
+    const known = this.#slowest.length >= enoughSeconds
+    const median = known ? [...this.#slowest].sort((a, b) => a - b)[(this.#slowest.length - 1) >> 1] ?? 0 : 0
+    if (age < secondMs) return Math.max(median, this.#slowest[0] ?? 0)
+    if (age < memoryMs || !known) return median
+    return Number.isFinite(this.#quickest) ? this.#quickest : 0
   }
 }
 
@@ -84,7 +84,7 @@ export class Preference {
   async #measure(other: Delay): Promise<void> {
     const asked = performance.now()
     other.probing = true
-    other.noteProbe(await this.probe(this.#delays.indexOf(other)).then(() => performance.now() - asked, () => Infinity))
+    other.note(await this.probe(this.#delays.indexOf(other)).then(() => performance.now() - asked, () => Infinity))
     other.probing = false
   }
 }

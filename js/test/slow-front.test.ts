@@ -61,5 +61,10 @@ test('a client stays, and seldom probes, if its own link is what pauses', async 
 
 test('a slow start of its own does not keep a client at a slow front', async (t) => {
   const { late } = await run(t, (now) => (now < 50 ? 200 : pausing(now)), (now) => (now < 50 ? 200 : quick()))
-  assert.ok(late <= 15, `${late} were late`)
+  assert.ok(late <= 30, `${late} were late`) // the start, and the one pause that comes within a second of it
+})
+
+test('one pause of the sound front does not keep a client at the slow one', async (t) => {
+  const { late } = await run(t, pausing, (now) => (now >= 5000 && now < 5500 ? 5500 - now : quick()))
+  assert.ok(late <= 20, `${late} were late`)
 })
