@@ -173,11 +173,13 @@ func (s *Server) native(r *web.Request) {
 	}
 	x := s.newExchange(r.Conn, r.Reader, r.Arrived, len(parsed.Queries))
 	out := &x.lonePost
-	out.response = r.Response
-	x.life.usual.Store(len(x.Queries) == 1) // the answers of several may linger
-	if r.Header(repeatsHeader) != "" {
+	if !x.lone() { // the answers of several may linger, and so outlast the exchange
+		out = new(post)
+	}
+	if out.response = r.Response; r.Header(repeatsHeader) != "" {
 		out.repeated = x.Queries
 	}
+	x.life.usual.Store(x.lone() || out.repeated == nil)
 	out.output = output{server: s, conn: r.Conn, protocol: parsed.Protocol, carrier: out, open: len(parsed.Queries), positions: parsed.Protocol == lookup.Protocol4}
 	x.setQueries(parsed)
 	x.out = &out.output
