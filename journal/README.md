@@ -13,7 +13,7 @@ A new entry needs a row here. An empty last column means that the decision still
 | [main-job](main-job.md) | The number to raise is correct lookups a second per server core, at a p99 under 40 ms, during ingestion. Lookups outnumber new entries 30 to 1. | |
 | [one-queue](one-queue.md) | All work waits in one fair queue, and only 1.5 s of lateness is an overload. It replaced ten mechanisms and the event loops. Beside bad neighbours, refusals went from 9,741 of 15,000 in its first version to 283, and 40 ms is still missed. The four packages have 12% fewer lines, and not a third. | Partly: floods, by [spare-work](spare-work.md). |
 | [spare-work](spare-work.md) | Handshakes, other paths and bulk work rest while lookups wait. Beside bad neighbours none is refused, at a p99 of 58 to 121 ms. It met 40 only while a fault kept new readers out. | |
-| [overload-by-apps](overload-by-apps.md) | An overloaded crowd's late lookups are all refused, also the last of each batch. At three times the held rate, timely answers went from 0.02 of it to 0.7 or more. Bad neighbours still cost a p99 of 94 ms. | |
+| [overload-by-apps](overload-by-apps.md) | An overloaded crowd's late lookups are all refused, also the last of each batch. At three times the held rate, timely answers went from 0.02 of it to 0.7 or more. A crowd that asks again at once is served in part, and large lookups give way. | |
 | [naming-readers](naming-readers.md) | A front names a reader to the nodes while it has over 4 lookups open, so that a flood fails only itself. | |
 | [read-path-profiles](read-path-profiles.md) | Why apps, relayed and lone lookups miss their targets: sockets, TLS and waking take most of each budget. A refusal costs half an answer, which bounds an overload. | |
 | [idle-connections](idle-connections.md) | Idle connections wait in one epoll set, and a loop runs the same blocking code for those that are ready. One costs a collection 2.5 µs, from 11. nbio cost more than goroutines. | |
@@ -168,7 +168,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [witness-of-orders](witness-of-orders.md) | Workers keep a note of the last order, so a restore that lacks it stays closed. An order takes up to half a second longer. | |
 | [dead-ends](dead-ends.md) | A round waits only for groups that own slots, and a move can be cancelled until its hand-over is published. | |
 | [moving-in](moving-in.md) | `provider import` takes over another indexer's providers and blocks, and says when readers may come. 420 providers took 7 s. | |
-| [balancers](balancers.md) | nginx and HAProxy must repeat failed requests. With a bare `proxy_pass`, a rolling restart failed 39% of lookups. | |
+| [balancers](balancers.md) | nginx and HAProxy must repeat failed requests. With a bare `proxy_pass`, a rolling restart failed 39% of lookups. Streams must be counted apart, or a slow front gets every request. | |
 | [first-use](first-use.md) | Following the docs found two faults. `publish` now signs with a nonce, and a publisher gets longer than 10 s for a block. | Partly: the growing wait, by [untidy-publishers](untidy-publishers.md). |
 | [staged-replacement](staged-replacement.md) | `publish --replace` has three stages, which any run reads from the chain and continues. | |
 | [forced-open](forced-open.md) | `catalog open --force` leaves out providers whose chains are short, until they catch up or the operator names them. | |

@@ -65,7 +65,9 @@ Instead the loop runs the same blocking code. Only the first read of a request d
 
 On 6 cores at 64,000 a second, with a generator that was short of CPU, fronts took 45 and 46 µs a lookup against 57 and 55, and for browsers 46 against 60. But nodes took 19 against 15 for apps, which the races above do not explain.
 
-A front with one core of its own, kept full by 400 requests on 5,000 connections, answered 31,600 a second against 27,100. With three, the nodes and the load set the rate at about 50,000, and it took 33 µs for each against 48. So its cost no longer grows from one core to three. More were not measured. Each node's answers are still finished on that stream's one goroutine, which is two thirds of the work, so a front before only three nodes probably stops at four or five cores.
+A front with one core of its own, kept full by 400 requests on 5,000 connections, answered 31,600 a second against 27,100. With three, the nodes and the load set the rate at about 50,000, and it took 33 µs for each against 48. So its cost no longer grows from one core to three.
+
+Each node's answers were finished on that stream's one goroutine, which is two thirds of the work. So before a single node, a front of three cores used 1.1 of them, and answered 25,000, 26,000 and 29,000 a second. Now that other cores take a long frame's answers, it gave 31,000, 32,000 and 42,000 in turn with those, and the node and the load set the rate. Gateways' answers stay where they are: each costs little, and split up they would share fewer frames.
 
 A front's 50 µs on the shared cores, with the loops and before the last three changes:
 
@@ -80,6 +82,20 @@ A front's 50 µs on the shared cores, with the loops and before the last three c
 | Go's scheduler, and the rest | 5 | |
 
 The bare server above takes 24.5 µs with `crypto/tls` on a core of its own, and the front 30.6. So **a front is within a quarter of its floor,** and no work on it alone can double the rate. What is left is smaller answers, and the tail on shared cores.
+
+## Trying to break the loops
+
+A second reader went through the code, and ran HTTP/2 with resets and changing header tables, WebSocket pings inside messages, TLS key updates inside requests, h2spec (144 passed, 1 skipped) and f9691e9's clients. None got a wrong answer. Two things could silence a listener.
+
+**Short floods.** A connection took a turn in the queue only after half a millisecond of reading without a pause. Bursts of 31 pings stay under that. With 8,000 such connections from one address, another address's lookups took 2 s, since epoll's order knows no addresses.
+
+| Option | |
+|---|---|
+| Carry a connection's time over from read to read | Not built. Thousands can still spend their allowance at one instant, and the kernel's preemptions would count against honest ones. |
+| Keep that account for each address | Not built. All readers behind the flooder's address would need goroutines. |
+| **Shrink the allowance while bytes have waited over 5 ms** | A median of 16 ms, and 530 at worst, as the flood began. Frames that bring a job are exempt, since the queue charges for those. |
+
+**A hung disk.** `io_submit` ran on the loop, and waits on a file system that lacks `RWF_NOWAIT` once its queue is full. More loops would not have helped, since each would have hung in turn. Such reads are now submitted from the disk's threads, and ext4 is asked to keep a file's extents in memory. Only the former has a test.
 
 ## Wrong turns
 

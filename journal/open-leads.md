@@ -76,11 +76,10 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - Once, after an overload in a prototype of the rounds, 7% of lookups (about one node's apps) were forwarded for over 10 s. Not reproduced in four tries. Suspect a request to the own disk that is never answered, which leaves `awaitedSince` set for good.
 - A cold lookup is still scanned twice, though the first scan now stops at the missing block. The Go client still allocates for each lookup.
 - Askers connect ahead only to groups that own no shard. A former owner that never forwarded has no streams to its successor.
-- Thousands of connections that repeat a refused request at once keep each other late, and get almost no answers (22 a second; 620 at f9691e9). See journal/overload-by-apps.md.
-- In `neighbours`, honest readers of the deep bucket have a p99 of 590 to 1,900 ms, against 176 at f9691e9, and the deep readers get a third as many answers. With the new connections but before small contexts and store format 4 it was 197 ms. Suspect: that bucket's records now lie with its entries. Not bisected.
-- In `neighbours` a node has 150 to 220 MB of live heap and marks for 200 to 600 ms. What is live is unknown. One run refused 0.2% on an overloaded machine, and one on a store that had just been migrated, beside CI, refused 35%.
-- A front finishes each node's answers on that stream's one goroutine. Before three nodes it probably cannot use more than four or five cores. Only 1 and 3 were measured.
-- With one core there is one loop, and no relief for it. A job that blocks in a system call, such as `io_submit` on a hung disk, silences the whole listener, `/health` too.
+- With one core there is one loop, and no relief for it. A job that blocks, as in writing to a log whose pipe is full, silences the whole listener.
+- In an overload by gateways, a fifth of the answers take just over 40 ms. [Refusing sooner](overload-by-apps.md#the-floor-under-a-refusal) cured that in one run, but the simulation forbids it.
+- An HTTP/2 request that waits for spare time, such as a preflight, holds up the lookups behind it on its connection.
+- One `neighbours` run, on a store that had just been migrated and beside CI, refused 35%.
 - `lookup-apps` loses its rate at 80% of the cores, to the run queue. In the migrated cluster the catalog took 0.3 to 0.45 cores, against 0.22 at f9691e9.
 - In `lookup-apps` at 64,000 a second, nodes take 19 µs a lookup against 15 at f9691e9, which eats a third of the fronts' gain. Not bisected; the loops alone saved nodes 5%.
 - At twice the held rate from apps, nodes start and stop refusing. A lull of 1.5 s cured it (1237b4f), but broke the simulation's check of bursts.

@@ -27,22 +27,50 @@ Gateways that offered 270,000 a second got 131,000 in time, and 77% of the rest 
 
 **The shares are met, and 99% of prompt refusals is not.** With both changes, from the fifth second on under 30 answers a second were late. Nothing is refused for the first 1.5 s, and what has gathered by then takes up to 2 s more to refuse. Refusing sooner would refuse the burst after a reader's pause too: with one request on each connection, the two look alike for a second.
 
+## The floor under a refusal
+
+A one-core front that did nothing else refused 55,000 to 75,000 requests a second, and answered 32,000. Most of a refusal's 15 µs is the kernel's, and no function of ours takes over 1%. Three nodes on two shared cores took 22 µs. So those cores refuse about 80,000 a second, and three times a held rate of 26,000 leaves nothing for answers, whatever the queue does. **The better the held rate, the lower that share.**
+
+Nor can 99% be refused promptly after 2 s. At twice that rate the backlog of the first 1.5 s is about 30,000 lookups, and what the refusals leave of the cores clears it in another second or two.
+
+Gateways' refusals are cheap, but a fifth of their answers take just over 40 ms: up to 20 in the queue, and as long again in the gateway, which has room for one request. A throwaway build refused their jobs after 7 ms while it was refusing any. In the one valid run, 97% of the rest was refused promptly, and 1.7 times the given rate was timely. We did not keep it, since the simulation holds that no job is refused before it is late.
+
 ## Readers that ask again at once
 
-4,500 connections that repeat a refused request without waiting keep each other late at a one-core front. They got 22 answers a second, and 620 from f9691e9, where the core could give 30,000 late ones. With 1,500 they got 13,300 and 23,000 refusals, where f9691e9 gave 21,100 late answers and refused none. So **such readers are now worse off.**
+4,500 connections that repeat a refused request without waiting keep each other late at a one-core front. A round of refusals alone takes 70 ms. They got 0 to 22 answers a second, and 620 from f9691e9, where the core could give 30,000 late ones.
 
-Serving the last of each part again after 6 s of lateness gave 87, since the queue then holds them all, and was dropped. Stopping the refusals for good would leave a passing flood's backlog standing for ever.
+| Option | |
+|---|---|
+| Serve the last of each part again after 6 s of lateness | 87 a second, since the queue then holds them all |
+| Stop refusing for good | Not built. A passing flood's backlog would stand for ever. |
+| Hold a repeated request back, or its refusal | Not built. A pool of connections that is working off its own backlog repeats at once too, and would never catch up. |
+| **Serve a share that grows while refusals are futile** | 760 a second after 3 s, 5,000 after 7, and 15,000 to 23,000 from the tenth on |
+
+Time is all that tells such a crowd from a backlog, which is why the share starts at one in 64. At first refusals counted as futile only while almost nothing was timely. But 1,500 connections then settled at 4,000 timely answers and 57,000 refusals a second, so quick repetitions now count too. That second rule has a unit test, and was not seen at work: in the one run since, the front served all of 1,800 connections late, and refused none.
+
+Only lone lookups are spared. A gateway's request is refused for a hundredth of what it costs to answer, and serving late ones would make all late.
 
 ## Neighbours
 
-**The p99 of 40 ms is still missed.** With 12,000 honest lookups a second, 1237b4f had 94 ms and f9691e9 98, with none refused. At 16,000, on a machine with a load average of over 1,000, one run refused 0.2%.
+With 12,000 honest lookups a second, 1237b4f had a p99 of 94 ms and f9691e9 98. [Performance](../docs/performance.md) has the present figure.
 
-Readers of the deepest bucket took a third of the nodes' CPU, so we let the slots for large work rest while lookups wait. One run changed the rule every 5 s:
+**The deep bucket.** Its honest readers had a p99 of 590 to 1,900 ms, against 176 at f9691e9. Its answer was remembered, but each lookup first scanned the bucket to learn that it was long. That used to fail at once, by the size of the blocks. With records beside the entries it read a megabyte, in pieces that each began the scan again. Looking for the remembered answer first gave 100 ms. What is left is the first reading, now of 24 MB, and each one after a change. Its pieces now grow to 1 MiB, which took that second's p99 from 620 to 870 ms down to 230, in runs of unlike sizes.
 
-| Large work is held to | Median of the seconds' p99, ms |
+**The heap.** Of 194 MB that were live after 35 s, no part was a leak.
+
+| | MB |
 |---|---|
-| No limit | 75 |
-| An eighth of a core | 64 |
-| A 32nd | 149 |
+| Reused buffers of scans and large answers | about 55 |
+| TLS and the rest of 4,500 connections | about 40 |
+| Answers that wait for readers who do not read | 29 |
+| Their requests of 1,024 lookups | 17 |
+| The store's filter, tables and the rest | about 50 |
 
-That shows no gain, and it was dropped. Each node still collected every 5 to 15 s, with 150 to 220 MB live, and marked for 200 to 600 ms. Large answers now reuse their memory, in the backlog and in a long bucket's shared reading. We did not measure that by itself, or find what is live.
+A collection took 40 ms of CPU, spread over 150. The node made 34 MB of garbage a second, and the largest part, a sixth, was those requests. They are now reused.
+
+**The tail.** We took `perf`'s samples of both cores for each stretch of over 22 ms in which a node answered almost nothing. In those the node itself ran for under a third of the time. It was waiting for the catalog, the workers and the other nodes. So the neighbours matter by taking the idle time, which is all that evens out the kernel's sharing.
+
+| Change | By itself |
+|---|---|
+| Large work rests while lookups wait, down to a 16th of the cores | Side by side on an idle machine at 18,000 a second, the median second's p99 was about 55, 54 and 48 ms against 59, 84 and 57. The cores were 92% busy against 96%. The price is that the deep bucket's greedy readers get 40% as many answers. An earlier try on a busy machine had shown no gain. |
+| The queue of spare work is swept every 250 ms, not 20 | With a thousand waiting, that had taken 1% of a core in each node, under the queue's lock. |
