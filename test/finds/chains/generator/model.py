@@ -1,6 +1,7 @@
 """What lookups must show, as the manual has it. Nothing here talks to a cluster."""
 
 import dataclasses
+import itertools
 
 EXTENDED_ADDRS = ("/dns4/e.example/tcp/1",)
 
@@ -141,6 +142,16 @@ class Model:
             if ad.provider == id:
                 provider.apply(ad)
         self.bounds[id].see(provider)
+
+    def whole_chain_orders(self):
+        """Returns each branch that reading the chains one after another can give, first the one by when they last spoke."""
+        spoke = list(dict.fromkeys(ad.publisher for ad in reversed(self.branch)))[::-1]
+        return [sorted(self.branch, key=lambda ad: order.index(ad.publisher)) for order in itertools.permutations(spoke)]
+
+    def rebuild_as(self, branch, ids):
+        self.branch = branch
+        for id in ids:
+            self.rebuild(id)
 
     def swap(self, id):
         self.rebuilt[id].turned = self.live[id].took_turns()

@@ -49,6 +49,7 @@ class World:
         self.heads, self.forked, self.swept, self.may_be_hidden = [], False, False, set()
         self.refilling = set()  # providers that have had a plain reset
         self.rebuild = None  # the running `reset --forget`, and its providers
+        self.must_swap, self.accepted_orders = False, []  # for a rebuild without which the chain cannot go on
         self.mirrored = [id for id in self.ids if pub.mirror and self.r.random() < 0.8]
         self.skip_missing = "skip" in F and self.r.random() < 0.5
         # Under skip-missing, entries that are pruned before their removal is read would be skipped, with the advertisement's addresses.
@@ -217,14 +218,17 @@ class World:
             return False
         said = command.stdout.read()
         if command.returncode == 0:
-            for id in ids:
-                self.model.swap(id)
+            self.swap(ids)
         elif "Differs:" in said and self.pub.mirror and not self.pub.earlier:
             # A mirror takes turns with its publisher. They have one chain, so the rebuild must be right all the same.
             self.rebuild = self.c.forget("--accept", *ids), ids
             self.note("accepted")
             return False
         elif "Differs:" in said and (self.pub.mirror or any(self.model.live[id].took_turns() for id in ids)):
+            if self.must_swap:
+                self.rebuild, self.accepted_orders = (self.c.forget("--accept", *ids), ids), self.model.whole_chain_orders()
+                self.note("accepted turns")
+                return False
             for id in ids:
                 self.c.admin("provider", "reset", "--cancel", id, check=False)
             self.model.rebuilt.clear()
@@ -240,6 +244,18 @@ class World:
             raise Mismatch("`reset --forget` fails: " + said)
         self.rebuild = None
         return True
+
+    def swap(self, ids):
+        """Once turns are accepted, the result must be that of some order of whole chains. The model goes on from that one."""
+        for id in ids:
+            self.model.swap(id)
+        orders, self.must_swap, self.accepted_orders = self.accepted_orders, False, []
+        for branch in orders:
+            self.model.rebuild_as(branch, ids)
+            for id in ids:
+                self.model.swap(id)
+            with contextlib.suppress(*[Mismatch] * (branch is not orders[-1])):
+                return self.check_answers()
 
     def cancel_rebuild(self):
         """A rebuild that cannot read its chain changes no answer, and is cancelled."""
@@ -305,6 +321,7 @@ class World:
                 return
             # A real fork from far back may look like a replay.
             if "--forget" in own.get("Reason", "") and self.forked and self.swept and not self.rebuild:
+                self.must_swap = True
                 self.begin_rebuild(self.stored())
             # A mirror that has gone over to another chain or branch no longer serves the one that it applied.
             if self.rebuild and pub.mirror and (pub.earlier or self.forked) and any(pub.mirror.chain.id + " no longer serves" in line for line in orders):
