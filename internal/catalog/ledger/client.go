@@ -205,6 +205,12 @@ func (c Client) Shown(ctx context.Context) (index.Position, error) {
 	return s.Through, err
 }
 
+// Published returns that position.
+func (c Client) Published(ctx context.Context) (index.Position, error) {
+	_, published, err := c.AdStatusesAt(ctx, nil)
+	return published, err
+}
+
 // Rules returns every policy that the operator has set.
 func (c Client) Rules(ctx context.Context) ([]Rule, error) {
 	return ask[Rule](ctx, c, &query{Kind: policiesQuery})

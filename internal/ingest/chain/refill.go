@@ -11,6 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -45,7 +46,12 @@ type pass struct {
 	lacked, lackingSince time.Time
 	// lackedAt are the addresses that were then in use.
 	lackedAt []string
+	// pageEnds are the positions of the last two pages' last steps, older first.
+	pageEnds [2]index.Position
 }
+
+// errAheadOfNodes means that a refill which nothing waits for has stopped until more of it is published.
+var errAheadOfNodes = errors.New("the nodes have yet to take the entries that were sent again")
 
 // An unfilledError is a failure to fetch the entries of a debt.
 type unfilledError struct{ error }
@@ -136,9 +142,16 @@ func (r *round) takeTurn(d ledger.Debtor, p *pass, began time.Time) (err error) 
 		if r.Runtime.Now().Sub(began) > refillTurn {
 			return errPaused
 		}
+		// A repeat costs a node a read of its disk, which the catalog's limit in bytes does not count. All other chains would wait behind those.
+		if d.Optional && p.pageEnds[0] != 0 {
+			if published, err := r.Ledger.Published(r.ctx); err != nil || published < p.pageEnds[0] {
+				return cmp.Or(err, errAheadOfNodes)
+			}
+		}
 		if more, err = r.refillPage(d.Provider, p); err != nil {
 			return err
 		}
+		p.pageEnds = [2]index.Position{p.pageEnds[1], r.committedAt}
 	}
 	ended := *p
 	*p = pass{}

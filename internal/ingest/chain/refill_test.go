@@ -549,3 +549,21 @@ func TestAResetKeepsAnExtendedProviderWhoseSignerWasRevoked(t *testing.T) {
 	w.wantShown(0, 1, 2, 3)
 	p.wantRefillToChangeNothing("reset")
 }
+
+func TestAResetStaysCloseToWhatIsPublished(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.uploads(p.head, 0, 2100)
+	p.sync()
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+	w.Refresh()
+	w.Hold(true)
+	p.remove("0")
+	if _ = p.try(); w.provider(p.id).Resends != 2099-2048 {
+		t.Fatalf("%d advertisements are left", w.provider(p.id).Resends)
+	}
+	w.Hold(false)
+	if p.sync(); w.provider(p.id).Resends != 0 {
+		t.Fatal("the reset does not go on")
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
 )
 
 // A blockingError is why a chain waits. Unlike a failure of the catalog, it is put on the record.
@@ -53,6 +54,8 @@ type round struct {
 	token    ledger.Token
 	progress ledger.Progress
 	pending  []*pendingStep
+	// committedAt is the position of the last step that was committed.
+	committedAt index.Position
 	// commitsQuickly is whether the last step took less than quickCommit.
 	commitsQuickly bool
 	// advanced is whether the round has found advertisements, or is the first since an announce.

@@ -28,7 +28,7 @@ func (r *round) readOnTheSide(err error) error {
 		r.closeSides(nil)
 		return err
 	}
-	if err != nil && !isBlocking(err) && !errors.Is(err, errPaused) && !isUnfilled(err) {
+	if err != nil && !isBlocking(err) && !errors.Is(err, errPaused) && !errors.Is(err, errAheadOfNodes) && !isUnfilled(err) {
 		return err
 	}
 	r.turn.give()

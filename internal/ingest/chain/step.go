@@ -203,9 +203,11 @@ func (r *round) awaitSteps(keep int) error {
 		f := r.pending[0]
 		f.sent()
 		r.pending = r.pending[1:]
-		if _, err := f.committed(r.ctx); err != nil {
+		at, err := f.committed(r.ctx)
+		if err != nil {
 			return r.aborted(f.step, err)
 		}
+		r.committedAt = at
 		r.commitsQuickly = r.Runtime.Now().Sub(f.sentAt) < quickCommit
 		r.backlog.drop(f.segments)
 		r.basis, r.basisSteps, r.reported = f.To, f.To.Step, f.Progress
