@@ -34,12 +34,12 @@ What is left: if a publisher is down and the index never saw it serve the stretc
 | One link of a large context was dropped unasked. | Past four links the comparison used counts of hashes, which a plain reset clears. | It notes whether a removal took a link that the live context has. |
 | An addition was missing after `allow`. | Publishers had taken turns during a denial, which leaves lists and no rows. | Listed advertisements have a place in the order too. |
 | Removed content came back after an upgrade from 92966d8. | Two chains whose tips were unknown counted as being at the same place, and did not wait for each other. | They wait. |
-| A removal under an acknowledged head was never applied. | A rebuild had left it out, and another provider's row after it ended the walk. | A revoked chain's rows end no walk. From a row that may be on an abandoned branch, the worker first looks further back. |
+| A removal under an acknowledged head was never applied. | A rebuild had left it out, and a rejection or another provider's row after it ended the walk. | A revoked chain's rows end no walk. From anything that may be on an abandoned branch, the worker first looks further back. |
 | Removed content showed after `catalog open --force`. | Dropping a silent publisher ended the doubt about its chain. | Only catching up or `accept-rollback` does. |
 
 ## How they were found
 
-Ten of the eleven came from reading the code or from a test that a fix broke, and each then got a short test. `TestASwapKeepsWhatAnyPublisherServes` plays three publishers that extend, copy and fork each other's chains, in about 60 ms for a seed. On the old code 5 of 600 seeds lost content, and 3 waited for ever. On our first version 3 of 6,000 failed: two waits, and the turns during a denial.
+Ten of the eleven came from reading the code or from a test that a fix broke, and each then got a short test. `TestASwapKeepsWhatAnyPublisherServes` plays three publishers that extend, copy and fork each other's chains, in about 60 ms for a seed. On the old code 5 of 600 seeds lost content, and 3 waited for ever. On our first version it found two waits and the turns during a denial, in 6,000 seeds. Later, 2 of 8,000 showed that we had forgotten rejections in the fix for abandoned branches.
 
 Its first form drew events with `rapid`, and found nothing in 700 cases, since that favours short lists. What made it work was one event for "the mirror gets there first".
 

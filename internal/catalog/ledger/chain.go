@@ -206,6 +206,8 @@ type Chain struct {
 	Accepted Acceptance
 	// PartlyRebuilt is the Sequence up to which its rows may lie on an abandoned branch, of which a rebuild has left out other providers' advertisements.
 	PartlyRebuilt uint64
+	// SwappedAt is when a rebuild that read it last ended, or 0.
+	SwappedAt index.Position
 	// Guess is the cursor that an upgrade gave it, if the earlier release had kept none.
 	Guess cid.Cid
 	// Settles is set once it has gone past an advertisement without applying it. Until then, no mark need be read to find that out.
@@ -244,6 +246,7 @@ func (ch *Chain) code(c *coder) {
 	number(c, &ch.Forgets)
 	ch.Accepted.code(c)
 	number(c, &ch.PartlyRebuilt)
+	number(c, &ch.SwappedAt)
 	c.cid(&ch.Guess)
 	c.flag(&ch.Settles)
 }

@@ -106,7 +106,8 @@ func (x *tx) swapChain(d draft, p *part) {
 	}
 	ch, read := x.editChain(publisher), d.chain(publisher)
 	ch.Erased = ch.Erased && (d.rebuild.Converted || !x.onlyOf(d.rebuild, publisher))
-	if x.fence(publisher); !x.onlyOf(d.rebuild, publisher) {
+	x.fence(publisher)
+	if ch.SwappedAt = x.at; !x.onlyOf(d.rebuild, publisher) {
 		ch.PartlyRebuilt = ch.Branched
 	}
 	if d.rebuild.names(ch.Partial.Provider) { // Its pieces go with the old provider, and no skip may come before they are fetched again.

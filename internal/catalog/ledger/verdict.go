@@ -43,7 +43,7 @@ type Verdict struct {
 	// in its place. So only a walk that ends at Present may go through it: the cursor of the chain that last spoke for that provider.
 	LeftOut bool
 	Present cid.Cid
-	// MayFollowLeftOut means that it is applied, and that one before it may be LeftOut all the same.
+	// MayFollowLeftOut means that it is applied or passed, and that one before it may be LeftOut all the same.
 	MayFollowLeftOut bool
 }
 
@@ -87,6 +87,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 		v.Done = !listed
 	} else if ad.CID == ch.Cursor || s.settled(ad.CID, publisher) || s.ignored(ad.CID, publisher) {
 		v.Done, v.Own = true, true
+		v.MayFollowLeftOut = v.MayFollowLeftOut || !found && s.settled(ad.CID, publisher) && s.markFor(ad.CID, publisher).Position < ch.SwappedAt
 	}
 	if v.Done {
 		return v

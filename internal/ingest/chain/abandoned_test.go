@@ -158,3 +158,23 @@ func TestAChainGoesOnFromNoBranchThatARebuildHasLeftOutInPart(t *testing.T) {
 	shared.sync()
 	w.wantShown(1, 2, 5)
 }
+
+func TestAChainGoesOnFromNoRejectionOnABranchThatARebuildHasLeftOut(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	base := p.add("removed", "m", 0)
+	p.remove("removed")
+	abandoned := p.publish(ledger.Ad{Invalid: "invalid"})
+	p.sync()
+	p.head = base
+	p.add("fork", "m", 1)
+	p.sync()
+	w.forget(p.id)
+	p.sync()
+	p.head = abandoned
+	p.add("return", "m", 2)
+	wantText(t, fmt.Sprint(p.try()), "reset --forget")
+	w.forget(p.id)
+	p.sync()
+	w.wantShown(2)
+}
