@@ -97,12 +97,12 @@ func (s *Scheduler) SubmitRound(p *Pass, found time.Time, jobs []*Job) {
 	if len(jobs) == 0 {
 		return
 	}
-	if jobs = s.runPassing(p, found, jobs); len(jobs) > 0 && s.addAll(jobs) && s.stint(p, Round) {
+	if jobs = s.runPassing(p, found, jobs); len(jobs) > 0 && s.addAll(jobs) && s.stint(p, yield.LoopStint(s.queue.Cores)) {
 		s.wake <- struct{}{} // a worker takes the slot over
 	}
 }
 
-// runPassing runs the first jobs that need not queue, for a Round at most, and returns the rest.
+// runPassing runs the first jobs that need not queue, for a loop's stint at most, and returns the rest.
 func (s *Scheduler) runPassing(p *Pass, found time.Time, jobs []*Job) (rest []*Job) {
 	passed := 0
 	s.mu.Lock()
@@ -110,7 +110,7 @@ func (s *Scheduler) runPassing(p *Pass, found time.Time, jobs []*Job) (rest []*J
 		passed++
 	}
 	s.mu.Unlock()
-	for began := p.Now; passed > 0 && p.Now.Sub(began) < Round; passed-- {
+	for began := p.Now; passed > 0 && p.Now.Sub(began) < yield.LoopStint(s.queue.Cores); passed-- {
 		ticket := jobs[0].Ticket // the job may be reused once it has run
 		if extra := jobs[0].Task.Run(p); ticket.Spare {
 			s.Charge(ticket, extra)

@@ -8,18 +8,16 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/yield"
 )
 
-const (
-	// maxTaken is how many connections a loop takes at once. That many requests take half a millisecond to read.
-	maxTaken = 64
-	// stint is how long a loop works before it lets other goroutines hear from the network, and wakes another loop.
-	stint = time.Millisecond
-)
+// maxTaken is how many connections a loop takes at once. That many requests take half a millisecond to read.
+const maxTaken = 64
 
 // A loop serves rounds of connections. When a handler keeps its goroutine, the loop goes on in a new one.
 type loop struct {
 	*Poller
 	round Round
 	timer *time.Timer
+	// stint is how long the loop works before it lets other goroutines hear from the network, and wakes another loop.
+	stint time.Duration
 	// The round's connections are the first taken of these, and those before served have had their events.
 	events        [maxTaken]unix.EpollEvent
 	ready         [maxTaken]*polled
@@ -38,7 +36,7 @@ func (l *loop) run() {
 			if l.served++; s != nil && s.notify(events) && !s.run(l) {
 				return
 			}
-			if time.Since(l.working) > stint {
+			if time.Since(l.working) > l.stint {
 				l.end()
 			}
 		}
@@ -53,7 +51,7 @@ func (l *loop) run() {
 }
 
 func (l *loop) end() {
-	if l.due = l.round.End(l.began, l.resting); time.Since(l.working) > stint {
+	if l.due = l.round.End(l.began, l.resting); time.Since(l.working) > l.stint {
 		l.wakeAnother()
 		yield.ToNetwork()
 		l.working = time.Now()

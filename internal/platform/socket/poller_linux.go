@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hushdex/hushdex/internal/platform/yield"
 )
 
 // stuckAfter is how long the sockets may go unwatched, while there are other processors.
@@ -49,7 +51,7 @@ func (p *Poller) start() (err error) {
 	}
 	for range runtime.GOMAXPROCS(0) {
 		p.loops.Add(1)
-		go (&loop{Poller: p, round: p.newRound(), timer: time.NewTimer(0)}).run()
+		go (&loop{Poller: p, round: p.newRound(), timer: time.NewTimer(0), stint: yield.LoopStint(runtime.GOMAXPROCS(0))}).run()
 	}
 	if runtime.GOMAXPROCS(0) > 1 {
 		p.loops.Go(p.relieve)

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // A bell is a pipe that one goroutine rings and then waits for.
@@ -37,6 +38,15 @@ func ToNetwork() {
 		bells.Unlock()
 	}
 	runtime.Gosched() // that look may have found others too
+}
+
+// LoopStint returns how long a goroutine that serves the network works before it leaves the rest to others.
+// On one core those add no speed, and would only split its batches.
+func LoopStint(cores int) time.Duration {
+	if cores == 1 {
+		return 3 * time.Millisecond
+	}
+	return time.Millisecond
 }
 
 // takeBell returns nil if the process is out of files.
