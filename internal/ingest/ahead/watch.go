@@ -19,6 +19,8 @@ const (
 	// each advertisement that is fetched ahead, and as much for each that is walked. One comes free each longestPause.
 	sampleBurst  = 16
 	samplesPerAd = 1.0 / 16
+	// mostSamples may be saved up. A walk earns its share all at once, and that must last until the next round's.
+	mostSamples = 128
 	// announcesPause is the least time between two questions to the catalog.
 	announcesPause = 250 * time.Millisecond
 	// headsKept is how many sampled heads are remembered as ends for batches.
@@ -38,7 +40,11 @@ type watch struct {
 	unstored []cid.Cid
 }
 
-func newWatch() watch { return watch{samples: newBucket(sampleBurst, 1/longestPause.Seconds())} }
+func newWatch() watch {
+	samples := newBucket(mostSamples, 1/longestPause.Seconds())
+	samples.tokens = sampleBurst
+	return watch{samples: samples}
+}
 
 // startWatching and stopWatching need r.mu.
 func (r *Reader) startWatching() {
