@@ -136,7 +136,7 @@ func (a *applier) prefetch() error {
 func (a *applier) widen() {
 	most := usualWindow
 	if a.Shortcuts != nil {
-		most = max(most, a.Shortcuts.Pace().Most)
+		most = max(most, a.Shortcuts.Pace().Most*3/4) // or samples of the head would queue behind entries, and come in bunches
 	}
 	a.window = min(2*a.window, most)
 }
