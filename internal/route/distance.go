@@ -12,6 +12,8 @@ const (
 	// A distant target gets a copy of a lookup every probeEvery, but no more than one lookup in probeShare is copied.
 	probeEvery = time.Second
 	probeShare = 100
+	// otherRegion is more than a node's queue adds to all of its answers.
+	otherRegion = 30 * time.Millisecond
 	// otherZoneDelay is added to what is expected of a target outside the asker's zone, if the table tells them apart.
 	otherZoneDelay = 5 * time.Millisecond
 )
@@ -35,6 +37,19 @@ func (d *distance) far() time.Duration {
 		return min(least, lostAfter)
 	}
 	return 0
+}
+
+// wellBeyond reports whether t is in another region than a target at some distance. One that sheds load only seems so.
+func (t *Target[Q]) wellBeyond(other, now time.Duration) bool {
+	return t.distance.far() > 2*other+otherRegion && now-t.shedAt > 2*distancePeriod
+}
+
+func leastDistance[Q comparable](targets []*Target[Q]) time.Duration {
+	least := lostAfter
+	for _, t := range targets {
+		least = min(least, t.distance.far())
+	}
+	return least
 }
 
 // probe also sends a lookup to a distant replica that has had none for a while, to learn whether it still is. It needs mu.

@@ -55,3 +55,17 @@ func TestLookupsStayInTheirZoneOnlyWhileItIsWell(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyMomentSendsNoLookupToAnotherRegionButAStallDoes(t *testing.T) {
+	r := newRig(t, 1)
+	r.peers[0].delay, r.peers[2].delay = 120*ms, 150*ms
+	r.sample(1500)
+	r.peers[1].delay = 90 * ms
+	if _, shares := r.sample(150); shares[0]+shares[2] > 0.02 {
+		t.Errorf("while the near replica was still the quickest, the shares were %v", shares)
+	}
+	r.peers[1].delay = time.Minute
+	if _, shares := r.sample(1000); shares[0]+shares[2] < 0.9 {
+		t.Errorf("once it had stalled, the shares were %v", shares)
+	}
+}

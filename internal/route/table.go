@@ -92,7 +92,7 @@ func (r *Router[Q]) chooseKept(c *Call[Q], now time.Duration) (best *Target[Q]) 
 	if len(replicas) == 0 {
 		return best
 	}
-	near := len(replicas)
+	near, nearest := len(replicas), leastDistance(replicas)
 	if r.table.inZone != nil {
 		near = r.table.inZone[group]
 	}
@@ -101,11 +101,18 @@ func (r *Router[Q]) chooseKept(c *Call[Q], now time.Duration) (best *Target[Q]) 
 			// The slots of a replica that is left go to the others in equal parts.
 			first, step := lookup.Preferred(c.Slot, len(some), len(r.table.Groups)), 1+int(c.Slot%2)*(len(some)-2)
 			for i := range some {
-				consider(some[(first+i*step)%len(some)])
+				if t := some[(first+i*step)%len(some)]; !t.wellBeyond(nearest, now) {
+					consider(t)
+				}
 			}
 		}
 		if r.table.inZone != nil {
 			penalty = otherZoneDelay
+		}
+	}
+	for _, t := range replicas { // No gain in cache is worth a trip to another region, so no slot prefers one.
+		if t.wellBeyond(nearest, now) {
+			consider(t)
 		}
 	}
 	inReach := func(t *Target[Q]) bool { return !t.lost(now) && now >= t.shunnedUntil }
