@@ -52,3 +52,5 @@ Its first form drew events with `rapid`, and found nothing in 700 cases, since t
 | 652002 | `provider allow` failed. | A denial held back a provider that had been showing since a restore, for a mirror's old doubt. Opening the index now judges each provider once. |
 | 654004 | A provider and its chain stayed `in-progress` with no lag. | The same, and the mirror was then dropped. The reason was gone, and nothing looked again. World 634000 had this symptom, but did not repeat in 16 runs. |
 | 657001 | A rebuild wanted a publisher named. | The generator. That publisher had listed its own address, and so was a provider. |
+| 657001, later | It never ended. | The generator. It cancelled each rebuild that asked, though the chain needed one. It now accepts, and expects some order of whole chains. |
+| 673004 | A rebuild waited for a dropped mirror, whose chain its publisher contained. | Nothing had shown that it did, so the publisher waited for its turn. Others are now read first, and the rebuild starts again if the silent one returns and is needed. |

@@ -160,7 +160,13 @@ func (a *Advance) advanceChain(x *tx) *Refusal {
 	}
 	if x.global.LastRebuild > 0 {
 		x.noteMoved(a.Publisher, forked || a.Restart.Defined())
+		if ch.Silence == 0 && ch.Presence == Present && (was.Silence > 0 || was.Presence == Unheard) {
+			x.noteReturn(a.Publisher)
+		}
 		for _, r := range x.rebuildsReading(a.Publisher) {
+			if ch.Silence > 0 && was.Silence == 0 && !r.Converted {
+				x.wakeOtherParts(r, a.Publisher)
+			}
 			if len(a.Ops) == 0 { // or the step's own changes would belong to the old providers
 				x.swapIfReady(r)
 			}

@@ -30,9 +30,25 @@ func (d draft) othersMayHaveLeft(publisher peer.ID) bool {
 	return slices.ContainsFunc(d.rebuild.Providers, func(id peer.ID) bool {
 		return slices.ContainsFunc(d.everSpeakers(id), func(other peer.ID) bool {
 			p, ch := d.rebuild.part(other), d.live.chain(other)
-			return other != publisher && ch.Walked && (p == nil || p.Goal.Replaces || ch.Branched > 0)
+			return other != publisher && ch.Walked && (p == nil || p.Goal.Replaces || ch.Branched > 0 || d.absent(p))
 		})
 	})
+}
+
+// absent reports whether a part has served no head to the rebuild. The others are read meanwhile, since one may contain it.
+func (d draft) absent(p *part) bool {
+	return !d.rebuild.Converted && !p.Named && !p.Goal.Chosen && (!d.followed(p.Publisher) || d.live.chain(p.Publisher).Silence > 0)
+}
+
+// noteReturn starts the rebuilds again that need a publisher's chain after all, and have read a later one in its absence.
+func (x *tx) noteReturn(publisher peer.ID) {
+	for _, r := range x.rebuildsReading(publisher) {
+		d, p := x.draftOf(r), r.part(publisher)
+		overtaken := slices.ContainsFunc(r.Parts[r.place(publisher)+1:], func(later part) bool { return later.Goal.Chosen })
+		if overtaken && !r.Converted && !p.Goal.Chosen && !d.caughtUp(p) && !d.comesLast(p) {
+			x.restartRebuild(r)
+		}
+	}
 }
 
 // mayBeShort reports whether the swap must wait for a check of a part's heads.

@@ -77,6 +77,9 @@ func (d draft) contains(publisher peer.ID, ad cid.Cid) bool {
 // so if another chain has gone on from it. If that one may since have forked away, the part keeps its place unless it is stuck.
 func (d draft) comesLast(p *part) bool {
 	live := d.live.chain(p.Publisher)
+	if d.absent(p) {
+		return true
+	}
 	if p.Named || !live.Cursor.Defined() || live.Tip.Defined() || live.Sequence == 0 && live.Skips > 0 { // pieces make no tip
 		return false
 	}

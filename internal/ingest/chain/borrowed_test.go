@@ -177,3 +177,20 @@ func TestWhatARebuildDroppedWithAMirrorIsAppliedOnceItsPublisherServesIt(t *test
 	p.sync()
 	w.wantShown(1)
 }
+
+func TestARebuildDoesWithoutASilentMirrorThatSpokeLast(t *testing.T) {
+	for _, dropped := range []bool{false, true} {
+		w := newWorld(t)
+		p := w.publisher("p")
+		mirror := w.publishersOf(p.id, "mirror")[0]
+		_ = mirror.mirrorAt(p.add("a", "m", 0))
+		if p.sync(); dropped {
+			mirror.expire()
+		}
+		mirror.down = true
+		w.afterEachStep(func() { w.wantShown(0) })
+		w.forget(p.id)
+		_, _ = mirror.settle(), p.settle()
+		w.wantNoRebuild()
+	}
+}
