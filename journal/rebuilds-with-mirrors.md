@@ -23,6 +23,8 @@ If any publisher may have left what it applied, the swap needs proof from each o
 | Treat every such head as a new chain | The command would have to name all providers, and a busy chain would restart the rebuild for ever. It is the last resort, for a head that the live chain declines as old. |
 | **Check the heads, and move the cursor** | Chosen. The live walk no longer knows of rebuilds. |
 
+A second tester found two parts that the check passed over: one that had been found empty and served a chain later, and one whose only head had been declined.
+
 What is left: if a publisher is down and the index never saw it serve the stretch, the stretch is dropped with its mirror.
 
 ## Other wrong answers

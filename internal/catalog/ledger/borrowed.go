@@ -55,9 +55,9 @@ func (x *tx) noteReturn(publisher peer.ID) {
 func (d draft) mayBeShort(p *part) bool {
 	ch := d.live.chain(p.Publisher)
 	switch {
-	case d.rebuild.Converted || p.Goal.Replaces || !ch.known() || !d.othersMayHaveLeft(p.Publisher):
+	case d.rebuild.Converted || !ch.known() && ch.Presence == Unheard || !d.othersMayHaveLeft(p.Publisher):
 		return false
-	case p.Checked.At > d.rebuild.LeftAt:
+	case p.Checked.At > d.rebuild.LeftAt || p.Goal.Replaces:
 		_, shown := d.live.applied(ch.Head)
 		return shown && ch.Head != p.Checked.Head && ch.Head != ch.Cursor && !d.contains(p.Publisher, ch.Head)
 	case d.followed(p.Publisher) && ch.Silence == 0 && d.standing(p.Publisher) != Denied:

@@ -146,7 +146,7 @@ func (a *Advance) advanceDraft(x *tx) *Refusal {
 			x.noteLeft(x.rebuild)
 		}
 	}
-	if a.HeadsChecked {
+	if a.HeadsChecked || a.Goal.Replaces {
 		p.Checked = headCheck{x.at, d.live.chain(a.Publisher).Head}
 	}
 	if len(a.Ops) > 0 && (!p.Goal.Chosen || d.awaited(p) != "" || d.barred(p, a.Open) != "") {

@@ -101,7 +101,7 @@ func (x *tx) swapChain(d draft, p *part) {
 	if d.chain(publisher).Settles { // its marks become the live chain's
 		x.editChain(publisher).Settles = true
 	}
-	if !x.chain(publisher).known() {
+	if !x.chain(publisher).known() && !p.Goal.Chosen {
 		return
 	}
 	ch, read := x.editChain(publisher), d.chain(publisher)

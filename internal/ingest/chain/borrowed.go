@@ -21,6 +21,19 @@ func (r *round) checkHeads(live *round) error {
 	if err != nil {
 		return blockedAt(cid.Undef, "fetching the head: %w", err)
 	}
+	if r.chain.Goal.Replaces {
+		err = r.checkGoal(live) // which moves it to a newer head
+	} else {
+		err = r.checkAgainstCursor(live, inUse)
+	}
+	if err != nil {
+		return err
+	}
+	r.resume()
+	return r.commit(&step{Advance: ledger.Advance{HeadsChecked: true}})
+}
+
+func (r *round) checkAgainstCursor(live *round, inUse cid.Cid) error {
 	for _, head := range append([]cid.Cid{inUse}, r.Source.OtherHeads(r.ctx, lastAnnounced(&live.chain))...) {
 		shown, err := r.followBack(live, probe{head: head, cursor: r.chain.Goal.Cursor, seeks: appliedByAny})
 		if err != nil && head != inUse && isBlocking(err) {
@@ -35,8 +48,7 @@ func (r *round) checkHeads(live *round) error {
 	if inUse != live.progress.Head && !r.Source.AllHeard() {
 		return blockedAt(cid.Undef, "an address that has served the chain has just stopped answering")
 	}
-	r.resume()
-	return r.commit(&step{Advance: ledger.Advance{HeadsChecked: true}})
+	return nil
 }
 
 // checkHead returns nil if the rebuild need read no more of a head. shown is the newest advertisement under it that is known to be applied.

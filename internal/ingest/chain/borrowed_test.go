@@ -194,3 +194,44 @@ func TestARebuildDoesWithoutASilentMirrorThatSpokeLast(t *testing.T) {
 		w.wantNoRebuild()
 	}
 }
+
+func TestARebuildKeepsWhatAPublisherServesAfterItWasFoundEmpty(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	others := w.publishersOf(p.id, "mirror", "other")
+	mirror, other := others[0], others[1]
+	p.add("old", "m", 0)
+	p.sync()
+	other.publishFor(p.id, other.adding("other", "m", 1))
+	other.sync()
+	p.head = cid.Undef
+	w.forget(p.id)
+	_ = p.settle()
+	_ = mirror.mirrorAt(p.add("new", "m", 2))
+	_ = p.try()
+	w.afterEachStep(func() { w.wantFound(2, "new=m@") })
+	_ = mirror.mirrorAt(other.head)
+	_ = other.try()
+	w.syncAll()
+	w.wantShown(1, 2)
+}
+
+func TestARebuildKeepsWhatLookupsShowUnderAHeadThatWasNeverFollowed(t *testing.T) {
+	w := newWorld(t)
+	w.forgetful(1)
+	p := w.publisher("p")
+	p.follower.Positions = allAcknowledged
+	mirror := w.publishersOf(p.id, "mirror")[0]
+	back := p.add("first", "m", 0)
+	mirror.head = p.add("second", "m", 1)
+	for range 3 {
+		p.fill(p.id, 3)
+	}
+	mirror.publishFor(p.id, p.adding("fork", "m", 2))
+	wantText(t, mirror.try().Error(), "reset --forget")
+	p.head = back
+	w.forget(p.id)
+	w.syncAll()
+	w.wantShown(0, 1, 2)
+	mirror.sync()
+}
