@@ -80,7 +80,7 @@ var shortcuts = []shortcut{
 			net = append(net, c)
 		}
 		touched = append(touched, changeset.New(net))`, "../node/replica", "AddedAndRemovedAgain", "is not in doubt"},
-	{"pass a denial on to a holder of the records", "node/scan/denial.go", "return r.ValueSize == 0", "return false", ".", "AnswersThatName", "WRONG ANSWER"},
+	{"pass a denial on to a holder of the records", "node/scan/passed.go", "s.buf.Passed.List[i].ValueSize == 0", "i < 0", ".", "AnswersThatName", "WRONG ANSWER"},
 	wrongAnswer("answer without a lease", "node/replica/access.go",
 		"reading.unbounded = now >= limits.HeldUntil", "reading.unbounded = limits.HeldUntil == 0"),
 	wrongAnswer("stop waiting for a node before its lease ends", "catalog/lease/lease.go",
