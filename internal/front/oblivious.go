@@ -87,15 +87,15 @@ func (s *Server) sealed(r *web.Request) {
 		reject(r, failure(http.StatusRequestEntityTooLarge, fmt.Sprintf("A sealed request may take %d bytes.", ohttp.MaxRequestSize)))
 		return
 	}
-	s.addSealed(r.Conn, r.Reader, r.Arrived, s.keyring(), bytes.Clone(r.Body), postReply{s, r.Response})
+	s.addSealed(r.Conn, r.Reader, r.Arrived, &sealedLookup{keys: s.keyring(), request: bytes.Clone(r.Body), reply: postReply{s, r.Response}})
 }
 
 // addSealed leaves a request to the queue's workers. On the loop that read it, its X25519 would hold up the loop's other connections.
-func (s *Server) addSealed(conn *web.Conn, reader *admission.Reader, arrived time.Time, keys *ohttp.Keyring, request []byte, reply sealedReply) {
-	l := &sealedLookup{keys: keys, request: request, reply: reply}
+func (s *Server) addSealed(conn *web.Conn, reader *admission.Reader, arrived time.Time, l *sealedLookup) {
 	l.output = output{server: s, conn: conn, carrier: l, open: 1}
 	l.job = admission.Job{Ticket: admission.Ticket{Reader: reader, Arrived: arrived, Deadline: arrived.Add(answerTimeout)}, Task: l, Cost: sealingCost}
-	conn.Hold(exchangeSize + len(request))
+	conn.Hold(exchangeSize + len(l.request))
+	s.opened.expect()
 	s.queue.Add(admission.CPU, &l.job, nil)
 }
 
@@ -112,20 +112,27 @@ func (l *sealedLookup) refuseUnopened(status lookup.Status, why cause) {
 }
 
 // Refuse implements admission.Task.
-func (l *sealedLookup) Refuse(*admission.Pass, admission.Resource, admission.Verdict) {
+func (l *sealedLookup) Refuse(p *admission.Pass, _ admission.Resource, _ admission.Verdict) {
 	l.refuseUnopened(lookup.Overloaded, cpuShort)
+	l.server.opened.join(p, nil)
 }
 
 // Run implements admission.Task.
 func (l *sealedLookup) Run(p *admission.Pass) time.Duration {
+	l.server.opened.join(p, l.open())
+	return 0
+}
+
+// open returns the lookup that is still to be started, or nil if the request needs no more.
+func (l *sealedLookup) open() *exchange {
 	s, keys := l.server, l.keys
 	if keys == nil {
 		l.refuseUnopened(lookup.Unavailable, notServing)
-		return 0
+		return nil
 	}
 	if l.conn.Closed() {
 		l.refuseUnopened(lookup.Unavailable, readerGone)
-		return 0
+		return nil
 	}
 	var inner sealedRequest
 	err := contain.Call(func() (err error) {
@@ -146,19 +153,19 @@ func (l *sealedLookup) Run(p *admission.Pass) time.Duration {
 		l.decline(replayed)
 	default:
 		s.metrics.opened.Inc()
-		return l.serve(p, &inner)
+		return l.serve(&inner)
 	}
-	return 0
+	return nil
 }
 
-func (l *sealedLookup) serve(p *admission.Pass, inner *sealedRequest) time.Duration {
+func (l *sealedLookup) serve(inner *sealedRequest) *exchange {
 	switch {
 	case inner.code != 0:
 		l.seal(ohttp.Response{Status: inner.code, ContentType: web.TextType, Body: []byte(inner.text + "\n")}, ohttp.PaddedSize)
-		return 0
+		return nil
 	case inner.forRecords:
 		l.serveRecords(inner.body)
-		return 0
+		return nil
 	}
 	var held lookup.Held
 	if l.protocol, l.bits = inner.protocol, inner.query.Bits; inner.protocol == lookup.Protocol5 {
@@ -168,7 +175,7 @@ func (l *sealedLookup) serve(p *admission.Pass, inner *sealedRequest) time.Durat
 	x := l.server.newExchange(l.conn, l.job.Reader, l.job.Arrived, 1)
 	x.Queries[0].Query, x.Held = inner.query, held
 	x.out, x.sealed = &l.output, true
-	return x.prepare().Task.Run(p)
+	return x
 }
 
 // A sealedRequest is an HTTP error if it has a code, and otherwise one lookup or a request for records.

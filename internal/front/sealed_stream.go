@@ -28,7 +28,7 @@ func (s *Server) sealedStream(r *web.Request) {
 		}
 		keys := s.keyring()
 		for _, request := range requests {
-			s.addSealed(conn, reader, arrived, keys, request.Sealed, streamReply{stream, request.ID})
+			s.addSealed(conn, reader, arrived, &sealedLookup{keys: keys, request: request.Sealed, reply: streamReply{stream, request.ID}})
 		}
 		return true
 	})

@@ -80,6 +80,7 @@ type Server struct {
 	metrics      *metrics
 	prefixes     prefixes
 	gateways     relayedGateways
+	opened       sealedBatch
 	padding      padding
 
 	placement atomic.Pointer[placement]
