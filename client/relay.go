@@ -42,8 +42,8 @@ type relay struct {
 	client *Client
 	url    string
 	pool   *ohttp.Pool
-	// streams is nil if the transport allows none.
-	streams *stream.SealedPool
+	// Lookups and updates of the records have a stream each, so that neither waits behind the other. Both are nil if the transport allows none.
+	streams, updates *stream.SealedPool
 	// handshakes is nil without TLS, and for a transport that does not tell of its connections.
 	handshakes handshakes
 	// heard is set by any response, and probing while it is being found out whether the relay is down.
@@ -71,7 +71,8 @@ func newRelays(c *Client, urls []string) (*relays, error) {
 			r.handshakes = newHandshakes()
 		}
 		if dials {
-			r.streams = stream.NewSealedPool(stream.SealedConfig{Dialer: dialer, URL: u.String(), Streams: 1, Spacing: relaySpacing, Admit: (*stream.Sealed).Bound})
+			config := stream.SealedConfig{Dialer: dialer, URL: u.String(), Streams: 1, Spacing: relaySpacing, Admit: (*stream.Sealed).Bound}
+			r.streams, r.updates = stream.NewSealedPool(config), stream.NewSealedPool(config)
 		}
 		rs.all = append(rs.all, r)
 	}
@@ -82,6 +83,7 @@ func (rs *relays) close() {
 	for _, r := range rs.all {
 		if r.pool.CloseIdleConnections(); r.streams != nil {
 			r.streams.Close()
+			r.updates.Close()
 		}
 	}
 }

@@ -289,3 +289,29 @@ func TestAStreamThatBreaksCostsItsLookupsOnlyTime(t *testing.T) {
 		}
 	})
 }
+
+// The index can tell one gateway's updates from another's. They must not show it when that gateway is taking a large answer.
+func TestALargeAnswerHoldsUpNoUpdate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		g.fail(func(_ *fakeIndex, w http.ResponseWriter, _ *http.Request, queries []lookup.Query) {
+			g.send(w, honest(queries))
+			w.Write(make([]byte, 500<<10))
+		}, 0)
+		g.span.Store(new(lookup.Span))
+		eachConnection := &middlebox{network: g.network, perKiB: 10 * time.Millisecond}
+		c := g.client(0, Options{Relay: g.relay, Pin: g.pin(3, 8).String(), RecordsBytes: 1 << 20, Transport: &http.Transport{DialContext: eachConnection.dial}})
+		time.Sleep(5 * time.Second)
+		c.FindAsync(hash(0), func([]Record, error) {})
+		time.Sleep(30 * time.Second)
+		var gaps []time.Duration
+		g.change(func() {
+			for i := 1; i < len(g.updatedAt); i++ {
+				gaps = append(gaps, g.updatedAt[i].Sub(g.updatedAt[i-1]))
+			}
+		})
+		if slices.Max(gaps) > 2*time.Second || slices.Max(gaps)-slices.Min(gaps) < time.Second/3 {
+			t.Errorf("the updates were %v apart", gaps)
+		}
+	})
+}

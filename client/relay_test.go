@@ -39,8 +39,9 @@ type fakeGateway struct {
 	// With manyServers it answers a request again, as another front would. With onePin it offers the same each time.
 	manyServers, onePin bool
 	// span goes with answers of protocol 5. update, if set, replaces each update of the records, and if it is nil refuses them.
-	span   atomic.Pointer[lookup.Span]
-	update atomic.Pointer[[]byte]
+	span      atomic.Pointer[lookup.Span]
+	update    atomic.Pointer[[]byte]
+	updatedAt []time.Time
 
 	openedMu sync.Mutex
 	opened   []string
@@ -136,6 +137,7 @@ func (g *fakeGateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (g *fakeGateway) records(request []byte) ohttp.Response {
+	g.change(func() { g.updatedAt = append(g.updatedAt, time.Now()) })
 	update, _ := records.Respond(nil, fakeRecords{}, request)
 	if other := g.update.Load(); other != nil {
 		update = *other

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/stream"
 )
 
@@ -106,8 +107,12 @@ func (t *tries) stop(ctx context.Context) {
 // start seals the request anew, since no front answers the same bytes twice.
 func (t *tries) start(ctx context.Context, r *relay) {
 	t.next.Stop()
-	for r.streams != nil {
-		s, _, opened := r.streams.Get()
+	streams := r.streams
+	if t.request.Path == records.Path {
+		streams = r.updates
+	}
+	for streams != nil {
+		s, _, opened := streams.Get()
 		if s != nil {
 			t.send(s, r)
 			return
@@ -121,7 +126,7 @@ func (t *tries) start(ctx context.Context, r *relay) {
 			return
 		}
 		if len(t.all) > 1 && time.Since(began) >= ohttp.HedgeAfter/2 {
-			if s, _, _ = r.streams.Get(); s == nil { // the next relay may be quicker than a POST to this one
+			if s, _, _ = streams.Get(); s == nil { // the next relay may be quicker than a POST to this one
 				t.results <- tried{relay: r, err: errNoStream}
 				return
 			}

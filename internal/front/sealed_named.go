@@ -35,7 +35,7 @@ func (g *relayedGateways) init(metrics prometheus.Registerer) {
 	})
 }
 
-// behindTicks is a second. A gateway keeps its versions for three.
+// behindTicks is a second. A gateway keeps its versions for over two.
 const behindTicks = 10
 
 // advance is called once a tick. A front that is cut off from the catalog still answers, through the nodes. But its

@@ -60,7 +60,7 @@ func (c *Copy) Follow(ctx context.Context, fetch Fetch, report func(error)) {
 		if !more {
 			select {
 			case <-ctx.Done():
-			case <-time.After(pollEvery):
+			case <-time.After(c.pause()):
 			}
 		}
 	}

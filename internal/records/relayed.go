@@ -2,7 +2,9 @@ package records
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
@@ -10,9 +12,9 @@ import (
 // ErrOutOfStep means that no version of the copy lies in an answer's span. It must cause no fetch, and no other request.
 var ErrOutOfStep = errors.New("the copy of the records is out of date, since its updates are not getting through")
 
-// keptVersions is how many a copy keeps. They are a second apart, and share all that has not changed.
+// keptVersions is how many a copy keeps. They are about a second apart, and share all that has not changed.
 // The older ones serve the answers of a server that is a little behind the one which gave the newest.
-const keptVersions = 4
+const keptVersions = 6
 
 // recent is the versions that a copy keeps, the newest first. It is replaced, and never changed.
 type recent []*Version
@@ -30,6 +32,15 @@ func NewRelayedCopy(maxSize int) *Copy {
 	c := NewCopy(maxSize)
 	c.relayed = true
 	return c
+}
+
+// pause returns the time between an update and the next request. Through a relay it is random: if it were not, the index could
+// see how long the update took over the reader's link, and so whether a large answer to some lookup was on that link too.
+func (c *Copy) pause() time.Duration {
+	if c.relayed {
+		return pollEvery/2 + rand.N(pollEvery)
+	}
+	return pollEvery
 }
 
 // HoldsAll reports whether a relayed reader asks for answers that name records. Once it does, it always will:
