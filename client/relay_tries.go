@@ -29,7 +29,7 @@ var (
 //
 // The index sees when each try comes. If it could move one lookup's tries by how it answers another, it would learn that both
 // are one reader's. On a stream, a request is therefore sent again only if the relay is lost or has not passed it on, and
-// the relay repeats what the index has failed. A POST is sent again by its own clock and its own responses alone.
+// the relay repeats what the index has failed. A POST is sent again when it is itself late or fails, which a full link can cause.
 type tries struct {
 	*relays
 	key     ohttp.KeyConfig
