@@ -119,7 +119,12 @@ func (l *sealedLookup) Refuse(p *admission.Pass, _ admission.Resource, _ admissi
 
 // Run implements admission.Task.
 func (l *sealedLookup) Run(p *admission.Pass) time.Duration {
-	l.server.opened.join(p, l.open())
+	x := l.open()
+	if x != nil && l.server.place().grouped { // a node's own reading may cost much, and belongs in its reader's turn
+		l.server.opened.join(p, nil)
+		return x.prepare().Task.Run(p)
+	}
+	l.server.opened.join(p, x)
 	return 0
 }
 

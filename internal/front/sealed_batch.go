@@ -8,7 +8,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/serve"
 )
 
-// A sealedBatch holds opened lookups back while other sealed requests wait to be opened. Each of those takes a
+// A sealedBatch holds a front's opened lookups back while other sealed requests wait to be opened. Each of those takes a
 // turn of its own, on any worker. The lookups then start together, so that they share their messages to the nodes.
 type sealedBatch struct {
 	mu       sync.Mutex
@@ -36,12 +36,8 @@ func (b *sealedBatch) join(p *admission.Pass, x *exchange) {
 	}
 	b.mu.Unlock()
 	for _, x := range due {
-		if x == nil {
-			continue
-		}
-		queue, ticket := x.server.queue, x.Ticket
-		if cost := x.prepare().Task.Run(p); cost > sealingCost/2 { // less is part of that
-			queue.Charge(ticket, cost)
+		if x != nil {
+			x.prepare().Task.Run(p) // which costs little beside the opening
 		}
 	}
 }
