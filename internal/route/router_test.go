@@ -412,26 +412,38 @@ func TestLookupsThatMayGatherShareARequestEveryFewMilliseconds(t *testing.T) {
 	}
 }
 
-func TestRequestsAreSpacedOnlyForAHotKeyAtATargetThatIsShortOfCPU(t *testing.T) {
-	for _, test := range []struct {
+func TestRequestsAreSpacedOnlyForAHotKeyAtABusyTarget(t *testing.T) {
+	for name, test := range map[string]struct {
 		room, keys int
+		queueing   time.Duration
 		spaced     bool
-	}{{1, 1, true}, {2, 1, false}, {1, 400, false}} {
+	}{
+		"short of CPU":       {1, 1, 0, true},
+		"a queue on the way": {4, 1, 3 * ms / 2, true},
+		"idle":               {2, 1, 0, false},
+		"many keys":          {1, 400, 0, false},
+	} {
 		r := newRig(t, 1)
 		p := r.peers[0]
 		p.word.Room = test.room
 		for range 50 {
 			if l := r.find(0); l.took != p.delay {
-				t.Fatalf("%+v: a caller that awaits each answer waited for %v", test, l.took)
+				t.Fatalf("%s: a caller that awaits each answer waited for %v", name, l.took)
 			}
 		}
-		for i := range 400 {
+		p.delay += test.queueing
+		for i := range 600 {
+			if i == 200 {
+				p.got = nil
+			}
 			r.ask(i % test.keys << 16)
-			r.wait(gatherFor / 10)
+			r.wait(hotGap / 20)
 		}
-		r.wait(2 * gatherFor)
-		if requests := len(p.got) - 50; requests < 40 || requests <= 42 != test.spaced {
-			t.Errorf("%+v: 400 lookups made %d requests", test, requests)
+		if requests := len(p.got); requests < 20 || requests <= 21 != test.spaced {
+			t.Errorf("%s: 400 lookups made %d requests", name, requests)
+		}
+		if l := r.find(1 << 30); l.took > 2*p.delay {
+			t.Errorf("%s: another key waited for %v", name, l.took)
 		}
 	}
 }

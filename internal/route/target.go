@@ -16,8 +16,8 @@ const (
 	nearby = 4 * time.Millisecond
 	// gatherFor gives a busy front about ten lookups for each request to a node, for 3 ms on average. See journal/gathering.md.
 	gatherFor = 6 * time.Millisecond
-	// A key counts as hot for hotFor after it was last repeated.
-	hotFor = 5 * gatherFor
+	// A target whose answers take queueingFrom longer than its quickest has a queue somewhere, perhaps in its network.
+	queueingFrom = time.Millisecond
 	// queryTime is about what a query that is under way delays the next. It spreads a burst before any answer has come.
 	queryTime = 10 * time.Microsecond
 	// A target that has failed, or is behind, is left for shunFor.
@@ -40,11 +40,9 @@ type Target[Q comparable] struct {
 	waiting      []*Call[Q]
 	waitingSince time.Duration
 	waitingWatch watch
-	// hurried is set if one of those may not wait for others, and gathering while a timer is due to send them.
-	hurried, gathering bool
-	// repeatedAt is when a lookup last repeated lastQuery while others were here.
-	repeatedAt time.Duration
-	lastQuery  Q
+	// gap is how long after the last request all of those may wait for others. A timer is due to send them at sendAt, unless that has passed.
+	gap, sendAt time.Duration
+	heat        heat[Q]
 	// underWay is in the order of sending, and open counts its unsettled queries.
 	underWay []*Request[Q]
 	open     int
@@ -142,13 +140,9 @@ func (t *Target[Q]) enqueue(c *Call[Q], now time.Duration) {
 	c.tried++
 	c.open++
 	if len(t.waiting) == 0 {
-		t.waitingSince, t.waitingWatch, t.hurried = now, watch{}, false
+		t.waitingSince, t.waitingWatch, t.gap = now, watch{}, hotGap
 	}
-	if c.Query == t.lastQuery && len(t.waiting)+t.open > 0 {
-		t.repeatedAt = now
-	}
-	t.lastQuery = c.Query
-	t.hurried = t.hurried || !c.Gathers && !t.wantsFewer(now) || c.tried > 1
+	t.gap = min(t.gap, t.gapFor(c, now))
 	t.waitingWatch.include(c.Deadline.Sub(t.router.epoch))
 	t.lookAt = min(t.lookAt, t.waitingWatch.deadline)
 	t.waiting = append(t.waiting, c)
@@ -158,10 +152,18 @@ func (t *Target[Q]) enqueue(c *Call[Q], now time.Duration) {
 	t.stir()
 }
 
-// wantsFewer reports whether requests to the target are to be spaced: it is short of CPU, and a hot key's lookups would share a query.
-// For other lookups the wait costs more than it saves. See journal/cold-rounds.md.
-func (t *Target[Q]) wantsFewer(now time.Duration) bool {
-	return t.room == 1 && now-t.repeatedAt < hotFor
+// gapFor returns how long after the last request a lookup may wait for others. A hot key's lookups share a query, which relieves
+// a busy target. For most others the wait costs more than it saves: see journal/cold-rounds.md.
+func (t *Target[Q]) gapFor(c *Call[Q], now time.Duration) time.Duration {
+	switch hot := t.heat.note(c.Query, len(t.waiting)+t.open > 0, now); {
+	case c.tried > 1:
+		return 0
+	case hot && !t.own && (t.room == 1 || t.delay > t.quickest+queueingFrom):
+		return hotGap
+	case c.Gathers:
+		return gatherFor
+	}
+	return 0
 }
 
 func (t *Target[Q]) stir() {
@@ -187,18 +189,17 @@ func (t *Target[Q]) hasRoom(now time.Duration) bool {
 
 // gathers reports whether the lookups that wait are to be joined by more first, and then sees to it that they leave.
 func (t *Target[Q]) gathers(now time.Duration) bool {
-	r, end := t.router, t.launchedAt+gatherFor
-	if t.hurried || now >= end || len(t.waiting) >= MaxBatch {
+	r, end := t.router, t.launchedAt+t.gap
+	if t.gap == 0 || now >= end || len(t.waiting) >= MaxBatch {
 		return false
 	}
 	t.waitingSince = end // since that wait says nothing of the target
-	if !t.gathering {
-		t.gathering = true
+	if t.sendAt != end {
+		t.sendAt = end
 		r.config.Clock.After(end-now, func() {
 			defer r.Flush()
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			t.gathering = false
 			t.stir()
 		})
 	}
