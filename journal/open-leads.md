@@ -84,3 +84,4 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - In `lookup-apps` at 64,000 a second, nodes take 19 µs a lookup against 15 at f9691e9, which eats a third of the fronts' gain. Not bisected; the loops alone saved nodes 5%.
 - At twice the held rate from apps, nodes start and stop refusing. A lull of 1.5 s cured it (1237b4f), but broke the simulation's check of bursts.
 - With zones far apart, lookups are late and leave their zone [only during ingestion](nearness.md). Lookups in doubt, and distant nodes that lose their lease, are the suspects.
+- On 282 machines, one gateway of 32 once needed over 33 s to copy the records, where others need about 15. A node was lost at about that time.
