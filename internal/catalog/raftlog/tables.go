@@ -170,8 +170,8 @@ func (t *tables) open(number uint64) (g *tableDB, err error) {
 		FS: t.disk, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
 		// Pebble takes its memtables out of the cache.
 		CacheSize: t.cfg.CacheSize - t.cfg.filterSize() + memTables*memTableSize, MemTableSize: memTableSize, MemTableStopWritesThreshold: memTables,
-		// Keys are random, so each compaction out of level 0 rewrites all of the next. It waits for four flushes, and not two.
-		L0CompactionThreshold: 8, L0StopWritesThreshold: 24, LBaseMaxBytes: 256 << 20,
+		// Keys are random, so each compaction out of level 0 rewrites all of the next. It waits for eight flushes, and not two.
+		L0CompactionThreshold: 16, L0StopWritesThreshold: 36, LBaseMaxBytes: 512 << 20,
 		MaxOpenFiles: int(min(files.Cur/2, maxOpenFiles)),
 		Logger:       libraryLog{t.cfg.Log},
 		EventListener: &pebble.EventListener{
