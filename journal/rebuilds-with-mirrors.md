@@ -23,7 +23,7 @@ If any publisher may have left what it applied, the swap needs proof from each o
 | Treat every such head as a new chain | The command would have to name all providers, and a busy chain would restart the rebuild for ever. It is the last resort, for a head that the live chain declines as old. |
 | **Check the heads, and move the cursor** | Chosen. The live walk no longer knows of rebuilds. |
 
-A second tester found two parts that the check passed over: one that had been found empty and served a chain later, and one whose only head had been declined.
+A second tester found two parts that the check passed over: one that had been found empty and served a chain later, and one whose only head had been declined. It also showed that a stale head, served for a moment at the wrong time, made the swap drop all that followed it. A head that replaces a chain is now asked for again once every chain is read.
 
 What is left: if a publisher is down and the index never saw it serve the stretch, the stretch is dropped with its mirror.
 

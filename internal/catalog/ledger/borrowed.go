@@ -18,11 +18,14 @@ type headCheck struct {
 	At index.Position
 	// Head was the live chain's.
 	Head cid.Cid
+	// AfterAllRead is set once one has been made with every chain read.
+	AfterAllRead bool
 }
 
 func (h *headCheck) code(c *coder) {
 	number(c, &h.At)
 	c.cid(&h.Head)
+	c.flag(&h.AfterAllRead)
 }
 
 // othersMayHaveLeft reports whether the rebuild may not find something on the chain that applied it, other than publisher's.
@@ -55,6 +58,8 @@ func (x *tx) noteReturn(publisher peer.ID) {
 func (d draft) mayBeShort(p *part) bool {
 	ch := d.live.chain(p.Publisher)
 	switch {
+	case p.Goal.Replaces && !p.Checked.AfterAllRead && d.allRead():
+		return true // the head that it goes by may have been served only for a moment, and long ago
 	case d.rebuild.Converted || !ch.known() && ch.Presence == Unheard || !d.othersMayHaveLeft(p.Publisher):
 		return false
 	case p.Checked.At > d.rebuild.LeftAt || p.Goal.Replaces:

@@ -137,6 +137,7 @@ func (a *Advance) advanceDraft(x *tx) *Refusal {
 	if p == nil {
 		return refuse(Outdated, "the rebuild does not read this publisher's chain")
 	}
+	afterAllRead := p.Checked.AfterAllRead || p.Goal.Replaces && d.allRead()
 	if a.Goal.Chosen {
 		first := !p.Goal.Chosen
 		if refusal := d.choose(p, a.Goal); refusal != nil {
@@ -147,7 +148,7 @@ func (a *Advance) advanceDraft(x *tx) *Refusal {
 		}
 	}
 	if a.HeadsChecked || a.Goal.Replaces {
-		p.Checked = headCheck{x.at, d.live.chain(a.Publisher).Head}
+		p.Checked = headCheck{x.at, d.live.chain(a.Publisher).Head, afterAllRead}
 	}
 	if len(a.Ops) > 0 && (!p.Goal.Chosen || d.awaited(p) != "" || d.barred(p, a.Open) != "") {
 		return refuse(Outdated, "it is not this chain's turn in the rebuild")

@@ -62,10 +62,10 @@ func (r *round) readForRebuild(live *round) error {
 	return cmp.Or(r.awaitSteps(0), errPaused) // the goal has moved on during the walk
 }
 
-// checkGoal chooses the rebuild's goal. One that replaces the chain is chosen again whenever another head is served.
+// checkGoal chooses the rebuild's goal. One that replaces the chain is chosen again if another head is served when it is stuck, or has been read.
 func (r *round) checkGoal(live *round) error {
 	old := r.chain.Goal
-	if old.Chosen && !old.Replaces {
+	if old.Chosen && (!old.Replaces || r.progress.Waiting == "" && !r.chain.ChecksHeads) { // or a busy chain would never be read
 		return nil
 	}
 	head, err := live.servedHead()
@@ -82,6 +82,10 @@ func (r *round) checkGoal(live *round) error {
 		return errMisled
 	case old.Chosen && goal.Head == old.Head:
 		return nil
+	case old.Chosen && goal.Head != r.chain.Cursor:
+		if v, err := r.verdictOn(goal.Head); err != nil || v.Own { // it has gone further back
+			return cmp.Or(err, errMisled)
+		}
 	}
 	return r.commitGoal(goal)
 }
@@ -97,6 +101,12 @@ func (r *round) servedHead() (cid.Cid, error) {
 		return r.askHead(r.ctx, &r.chain)
 	}
 	return r.head, r.headErr
+}
+
+// servesCursor reports whether the address in use serves the live cursor as its head.
+func (r *round) servesCursor() bool {
+	head, _ := r.servedHead() // which is undefined with any error
+	return head.Defined() && head == r.chain.Cursor
 }
 
 func (r *round) chooseGoal(live *round, inUse cid.Cid) (ledger.Goal, error) {

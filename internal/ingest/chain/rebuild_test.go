@@ -668,3 +668,48 @@ func TestTurnsThatPublishersTookDuringADenialCount(t *testing.T) {
 	w.syncAll()
 	w.wantRebuild(id, ledger.NeedsAcceptance, "may have alternated")
 }
+
+func TestARebuildGoesByNoHeadThatWasServedOnlyForAWhile(t *testing.T) {
+	for _, brief := range []string{"empty", "older"} {
+		for _, then := range []string{"announces", "is quiet", "is denied and goes on"} {
+			t.Run(brief+"/"+then, func(t *testing.T) {
+				w := newWorld(t)
+				p := w.publisher("p")
+				other := w.publishersOf(p.id, "other")[0]
+				older, newest := p.add("a", "m", 0), p.add("b", "m", 1)
+				p.sync()
+				other.publishFor(p.id, p.adding("c", "m", 2))
+				if other.sync(); then == "is denied and goes on" {
+					w.setStanding(p.id, ledger.Denied)
+					newest = p.remove("none")
+				}
+				p.head = map[string]cid.Cid{"older": older}[brief]
+				w.forget(p.id)
+				_ = p.settle()
+				if p.head = newest; then == "announces" {
+					p.sync()
+				}
+				_ = other.settle()
+				w.syncAll()
+				w.wantNoRebuild()
+				w.setStanding(p.id, ledger.Allowed)
+				w.wantShown(0, 1, 2)
+			})
+		}
+	}
+}
+
+func TestARebuildReadsANewChainThatNeverRests(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.add("old", "m", 0)
+	p.sync()
+	w.setStanding(p.id, ledger.Denied)
+	p.head = cid.Undef
+	w.forget(p.id)
+	for n := range 10 {
+		p.add("new", "m", 100+n)
+		_ = p.round()
+	}
+	w.wantNoRebuild()
+}

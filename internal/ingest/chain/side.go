@@ -42,6 +42,9 @@ func (r *round) readOnTheSide(err error) error {
 		scopes = append(scopes, ledger.Scope{List: l.Provider})
 	}
 	for _, task := range now.Rebuilds {
+		if task.Replaces && r.servesCursor() {
+			return cmp.Or(r.commit(&step{Advance: ledger.Advance{Misled: task.ID}}), errPaused)
+		}
 		if task.Due {
 			scopes = append(scopes, ledger.Scope{Rebuild: task.ID})
 		}
