@@ -25,7 +25,7 @@ func TestASwapUndoesNothingThatIsStillServed(t *testing.T) {
 		all := append(w.publishersOf(p.id, "first", "second"), p)
 		additions, removals := []cid.Cid{p.add("0", "m", 0)}, map[int]cid.Cid{}
 		p.sync()
-		// served has the head that each publisher with a right last announced, if it was followed.
+		// served has the head that each publisher with a right last announced.
 		served, revoked := map[*source]cid.Cid{p: p.head}, map[*source]bool{}
 		isServed := func(ad cid.Cid) bool {
 			return slices.ContainsFunc(all, func(s *source) bool {
@@ -50,9 +50,8 @@ func TestASwapUndoesNothingThatIsStillServed(t *testing.T) {
 			if revoked[s] || !s.head.Defined() || s.announce() != nil {
 				return
 			}
-			if s.settle() == nil {
-				served[s] = s.head
-			}
+			t.Log(s.settle())
+			served[s] = s.head
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
