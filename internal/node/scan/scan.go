@@ -179,7 +179,7 @@ func (s *Scanner) adopt(v *replica.Reading, chosen *selection, budget int) (*sel
 	if size > budget {
 		return nil, exceeded(budget == MaxBudget)
 	}
-	s.cost = max(s.cost, size)
+	s.cost, s.buf.Passed.List = max(s.cost, size), s.buf.Passed.List[:0] // A remembered selection follows no scan.
 	s.buf.Matches = append(s.buf.Matches[:0], chosen.matches...)
 	return chosen, nil
 }

@@ -139,3 +139,28 @@ func TestARememberedBucketIsNotReadAtAll(t *testing.T) {
 		t.Errorf("%d entries cost %d: %v", len(want), s.Cost(), err)
 	}
 }
+
+func TestARememberedBucketHasNothingOfTheScannersLastOne(t *testing.T) {
+	t.Parallel()
+	other := lookup.Query{Key: index.Key{^hot[0]}, Bits: crowdedBucket.Bits}
+	_, _, n := start(t, func(c *crowd) {
+		c.context(honest, 1, 150, other.Key)
+		for p, left := c.provider(), 1500; left > 0; left-- {
+			c.context(p, 1, 150, crowdOf(6)...)
+		}
+	})
+	v, err := n.Begin()
+	must(t, err)
+	defer v.Release()
+	var s scan.Scanner
+	scanned := func(q lookup.Query, held lookup.Held) []byte {
+		bucket, err := s.Append(nil, v, q, &held, scan.MaxBudget)
+		must(t, err)
+		return bucket
+	}
+	want := scanned(crowdedBucket, lookup.Held{})
+	scanned(other, v.Records().Held())
+	if got := scanned(crowdedBucket, lookup.Held{}); !slices.Equal(got, want) {
+		t.Errorf("the bucket has %d bytes after another lookup, and had %d", len(got), len(want))
+	}
+}
