@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,12 +59,17 @@ func heldBy(n *replicatest.Node) lookup.Held {
 	return records.Held()
 }
 
+// scanners are used again, as a node's are, so that what one lookup leaves behind shows in the next.
+var scanners = sync.Pool{New: func() any { return new(scan.Scanner) }}
+
 func ask(t *testing.T, n *replicatest.Node, q lookup.Query, held lookup.Held, budget int) (lookup.Bucket, error) {
 	t.Helper()
 	v, err := n.Begin()
 	must(t, err)
 	defer v.Release()
-	return new(scan.Scanner).Append(nil, v, q, &held, budget)
+	s := scanners.Get().(*scan.Scanner)
+	defer scanners.Put(s)
+	return s.Append(nil, v, q, &held, budget)
 }
 
 func answer(t *testing.T, n *replicatest.Node, q lookup.Query, held lookup.Held) []lookup.Entry {
