@@ -37,3 +37,20 @@ One provider had 212,697 contexts and 2 million hashes, on three nodes that shar
 | The return | | 0.10 s | 0.4 s |
 
 A reset's entries are all repeats. A node reads its disk for up to 16 entries of each context, one context after another, and other providers wait behind that.
+
+## Pacing a reset
+
+The catalog limits what is unpublished in bytes, so over 50,000 small contexts could queue there. A worker now sends a page of 1,024 only once the page before the last is published.
+
+One provider had 60,000 contexts of 30 hashes, on three nodes with 2 MiB of cache. The six cores were overloaded by other tests, and the last run had more of those beside it. The runs are in order.
+
+| Worker | The reset took | The other's acknowledgements: median | Slowest |
+|---|---|---|---|
+| Old | 84 s | 3.8 s | 10.3 s |
+| New | 72 s | 1.9 s | 3.9 s |
+| Old | 93 s | 3.5 s | 10.9 s |
+| New | 63 s | 1.8 s | 3.0 s |
+| Old | 92 s | 3.4 s | 14.6 s |
+| New | 175 s | 3.6 s | 9.9 s |
+
+Not tried: having nodes read for many contexts at once, which would remove the cause.

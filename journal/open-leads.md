@@ -9,7 +9,7 @@ None has been shown and left open, beyond the README's. The sections below suspe
 ## Waits and errors
 
 - A chain that starts again with over 999 of the same advertisements waits for `provider reset --forget`.
-- A plain `provider reset` of 212,000 small contexts [delays other providers' acknowledgements](bug-after-the-conversion.md) by up to 7 s, since nodes read the disk for each context in turn.
+- A plain `provider reset` of many small contexts still [delays other providers' acknowledgements](bug-after-the-conversion.md#pacing-a-reset) by 3 to 4 s on busy cores, since nodes read the disk for each context in turn.
 - A rebuild needs one `provider skip` for each advertisement that lookups show, and whose entries are gone without a removal. That is too many for a provider with thousands.
 - An I/O error other than a lack of space, at the manifest of its table, ends a member with a panic.
 - If the archive's store loses its newest segments, and the leader then dies between writing one and deleting it, changes wait until a detach.

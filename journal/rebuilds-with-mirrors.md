@@ -23,7 +23,9 @@ If any publisher may have left what it applied, the swap needs proof from each o
 | Treat every such head as a new chain | The command would have to name all providers, and a busy chain would restart the rebuild for ever. It is the last resort, for a head that the live chain declines as old. |
 | **Check the heads, and move the cursor** | Chosen. The live walk no longer knows of rebuilds. |
 
-A second tester found two parts that the check passed over: one that had been found empty and served a chain later, and one whose only head had been declined. It also showed that a stale head, served for a moment at the wrong time, made the swap drop all that followed it. A head that replaces a chain is now asked for again once every chain is read.
+The same check runs if another publisher is silent, since this one may contain its chain.
+
+A second tester, with a model of its own, found two parts that the check passed over: one that had been found empty and served a chain later, and one whose only head had been declined. It also showed that a stale head, served for a moment at the wrong time, made the swap drop all that followed it. A head that replaces a chain is now asked for again once every chain is read.
 
 What is left: if a publisher is down and the index never saw it serve the stretch, the stretch is dropped with its mirror.
 
@@ -41,7 +43,7 @@ What is left: if a publisher is down and the index never saw it serve the stretc
 
 ## How they were found
 
-Ten of the eleven came from reading the code or from a test that a fix broke, and each then got a short test. `TestASwapKeepsWhatAnyPublisherServes` plays three publishers that extend, copy and fork each other's chains, in about 60 ms for a seed. On the old code 5 of 600 seeds lost content, and 3 waited for ever. On our first version it found two waits and the turns during a denial, in 6,000 seeds. Later, 2 of 8,000 showed that we had forgotten rejections in the fix for abandoned branches.
+Most came from reading the code, and each then got a short test. `TestASwapKeepsWhatAnyPublisherServes` plays three publishers that extend, copy and fork each other's chains, in about 60 ms for a seed. On the old code 5 of 600 seeds lost content, and 3 waited for ever. On our first version it found two waits and the turns during a denial, in 6,000 seeds. Later, 2 of 8,000 showed that we had forgotten rejections in the fix for abandoned branches.
 
 Its first form drew events with `rapid`, and found nothing in 700 cases, since that favours short lists. What made it work was one event for "the mirror gets there first".
 
