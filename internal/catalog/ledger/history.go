@@ -202,7 +202,7 @@ func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age 
 	case found && s.void(&row) && s.chain(row.Publisher).Erased && ad != s.chain(row.Publisher).Tip:
 		return Old
 	case found && !s.void(&row):
-	case ad == own.Cursor && !s.settled(ad, publisher):
+	case ad == own.Cursor && !s.settled(ad, publisher) && !s.passedLatelyByOther(ad, publisher):
 		return Old // the chain passed it for another publisher, and has been left far behind
 	case s.passedLongAgo(ad, publisher):
 		return Old
@@ -229,6 +229,11 @@ func (s *state) passedLongAgo(ad cid.Cid, publisher peer.ID) bool {
 		forgotten := ch.Horizon > 0 && m.Sequence <= ch.Horizon || m.Sequence+1 < ch.Blind && ch.Retracts
 		return s.settled(ad, other) && ad != ch.Cursor && forgotten && m.Sequence < ch.Sequence
 	})
+}
+
+// passedLatelyByOther reports whether a mirror has skipped or rejected ad, and forgotten nothing since. A swap may put a cursor there.
+func (s *state) passedLatelyByOther(ad cid.Cid, publisher peer.ID) bool {
+	return slices.ContainsFunc(s.sharingWith(publisher), func(other peer.ID) bool { return s.settled(ad, other) && !s.passedLongAgo(ad, other) })
 }
 
 // neverApplied reports whether an overtaken advertisement cannot be a forgotten one, since the chain that went on from it had skipped or rejected it.

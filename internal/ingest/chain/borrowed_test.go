@@ -235,3 +235,44 @@ func TestARebuildKeepsWhatLookupsShowUnderAHeadThatWasNeverFollowed(t *testing.T
 	w.wantShown(0, 1, 2)
 	mirror.sync()
 }
+
+func TestAChainGoesOnFromWhatOnlyItsMirrorRejectedInARebuild(t *testing.T) {
+	w := newWorld(t)
+	w.forgetful(1)
+	p := w.publisher("p")
+	p.follower.Positions = allAcknowledged
+	mirror := w.publishersOf(p.id, "mirror")[0]
+	base := p.add("first", "m", 0)
+	_ = mirror.mirrorAt(p.add("abandoned", "m", 1))
+	for range 3 {
+		p.fill(p.id, 3)
+	}
+	w.setStanding(p.id, ledger.Denied)
+	p.head = base
+	mirror.head = p.publish(ledger.Ad{Invalid: "invalid"})
+	w.forget(p.id)
+	w.syncAll()
+	w.wantNoRebuild()
+	w.setStanding(p.id, ledger.Allowed)
+	p.add("new", "m", 2)
+	p.sync()
+	w.wantFound(2, "new=m@")
+}
+
+func TestStatusSaysWhyAnAnnouncedHeadAtAnotherAddressIsDeclined(t *testing.T) {
+	w := newWorld(t)
+	w.forgetful(1)
+	p := w.publisher("p")
+	p.follower.Positions = allAcknowledged
+	base := p.add("first", "m", 0)
+	for range 3 {
+		p.fill(p.id, 3)
+	}
+	stale := p.head
+	p.head = base
+	p.otherHeads = []cid.Cid{p.add("fork", "m", 1)}
+	_ = p.announce()
+	p.head = stale
+	_ = p.settle()
+	wantText(t, p.chain().Unfollowed, "reset --forget")
+}

@@ -58,6 +58,8 @@ func (r *round) checkFollowed() error {
 	case !r.awaitsAnnounced:
 	case slices.Contains(r.unvouched, announced):
 		r.unfollowed = r.declineFork(announced).Error()
+	case announced == r.oldHead:
+		r.unfollowed = r.declineOld(announced).Error()
 	case r.unfollowed != "":
 	case !r.head.Defined():
 		r.unfollowed = fmt.Sprintf("%s was announced, but the publisher says that its chain is empty", announced)
