@@ -25,7 +25,7 @@ If any publisher may have left what it applied, the swap needs proof from each o
 
 The same check runs if another publisher is silent, since this one may contain its chain.
 
-A second tester, with a model of its own, found two parts that the check passed over: one that had been found empty and served a chain later, and one whose only head had been declined. It also showed that a stale head, served for a moment at the wrong time, made the swap drop all that followed it. A head that replaces a chain is now asked for again once every chain is read.
+A second tester, with a model of its own, found two parts that the check passed over: one that had been found empty and served a chain later, and one whose only head had been declined. It also showed that a stale head, served for a moment at the wrong time, made the swap drop all that followed it. A head that replaces a chain is now asked for again once every chain is read, and any later head that does not just add to it restarts the rebuild. Having every announce undo the check was simpler, but a busy publisher or a stranger could then put the swap off for ever.
 
 What is left: if a publisher is down and the index never saw it serve the stretch, the stretch is dropped with its mirror.
 
@@ -58,3 +58,4 @@ Its first form drew events with `rapid`, and found nothing in 700 cases, since t
 | 657001 | A rebuild wanted a publisher named. | The generator. That publisher had listed its own address, and so was a provider. |
 | 657001, later | It never ended. | The generator. It cancelled each rebuild that asked, though the chain needed one. It now accepts, and expects some order of whole chains. |
 | 673004 | A rebuild waited for a dropped mirror, whose chain its publisher contained. | Nothing had shown that it did, so the publisher waited for its turn. Others are now read first, and the rebuild starts again if the silent one returns and is needed. |
+| 746001 | A head at a new address was not followed, and status did not say why. | Probably a swap had put the cursor at an advertisement that only the mirror had skipped, which counted as forgotten. A test shows that wait. |

@@ -11,7 +11,7 @@ import (
 // checkSizes refuses a step with a field that is too long.
 func (a *Advance) checkSizes(r *RuleSet) *Refusal {
 	p := &a.Progress
-	if r.longName(len(a.Publisher)) || r.longLink(p.Head, p.Blocked, p.Repeat.Head, a.Restart, a.Goal.Head, a.Goal.Cursor) || r.longLink(a.Queued...) {
+	if r.longName(len(a.Publisher)) || r.longLink(p.Head, p.Blocked, p.Repeat.Head, a.Restart, a.Goal.Head, a.Goal.Cursor, a.Goal.InUse) || r.longLink(a.Queued...) {
 		return refuse(OverLimit, "a link or a peer ID may take %d bytes", r.NameSize)
 	}
 	if r.longText(p.Waiting, p.Unfollowed, p.Unfilled) || r.longText(p.Addrs...) || r.longText(p.Copies...) || uint64(len(p.Addrs)+len(p.Copies)) > 2*r.Candidates {

@@ -81,6 +81,8 @@ type Goal struct {
 	// empty, and the swap moves the live cursor there. Otherwise it is read up to the live cursor, wherever that gets to.
 	Replaces     bool
 	Head, Cursor cid.Cid
+	// InUse is the head that the address in use served when it was chosen.
+	InUse cid.Cid
 }
 
 func (g *Goal) code(c *coder) {
@@ -88,6 +90,7 @@ func (g *Goal) code(c *coder) {
 	c.flag(&g.Replaces)
 	c.cid(&g.Head)
 	c.cid(&g.Cursor)
+	c.cid(&g.InUse)
 }
 
 func (r *rebuild) names(provider peer.ID) bool {

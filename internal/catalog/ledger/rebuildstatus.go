@@ -116,8 +116,7 @@ type RebuildTask struct {
 	ID RebuildID
 	// Due means that the chain is to be read now. Ready means that the next step of the live chain makes the swap.
 	Due, Ready bool
-	// Replaces is that of the chain's Goal.
-	Replaces bool
+	Goal       Goal
 	// Reading is the draft's.
 	Reading
 }
@@ -126,7 +125,7 @@ func (t *RebuildTask) code(c *coder) {
 	number(c, &t.ID)
 	c.flag(&t.Due)
 	c.flag(&t.Ready)
-	c.flag(&t.Replaces)
+	t.Goal.code(c)
 	t.Reading.code(c)
 }
 
@@ -134,7 +133,7 @@ func (s *state) rebuildTasks(publisher peer.ID) (tasks []RebuildTask) {
 	for _, r := range s.rebuildsReading(publisher) {
 		d, p := s.draftOf(r), r.part(publisher)
 		due := d.awaited(p) == "" && (!d.caughtUp(p) && d.goal(p).Head.Defined() || d.caughtUp(p) && d.mayBeShort(p)) || d.unnamed(p) != ""
-		tasks = append(tasks, RebuildTask{r.ID, due, s.globals().Merging == 0 && d.ready(), p.Goal.Replaces, d.chain(publisher).Reading})
+		tasks = append(tasks, RebuildTask{r.ID, due, s.globals().Merging == 0 && d.ready(), p.Goal, d.chain(publisher).Reading})
 	}
 	return tasks
 }

@@ -240,12 +240,12 @@ func TestAChainGoesOnFromWhatOnlyItsMirrorRejectedInARebuild(t *testing.T) {
 	w := newWorld(t)
 	w.forgetful(1)
 	p := w.publisher("p")
-	p.follower.Positions = allAcknowledged
 	mirror := w.publishersOf(p.id, "mirror")[0]
 	base := p.add("first", "m", 0)
-	_ = mirror.mirrorAt(p.add("abandoned", "m", 1))
+	p.sync()
+	mirror.head, mirror.follower.Positions = base, allAcknowledged
 	for range 3 {
-		p.fill(p.id, 3)
+		mirror.fill(p.id, 3)
 	}
 	w.setStanding(p.id, ledger.Denied)
 	p.head = base

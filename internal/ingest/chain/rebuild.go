@@ -103,14 +103,18 @@ func (r *round) servedHead() (cid.Cid, error) {
 	return r.head, r.headErr
 }
 
-// servesCursor reports whether the address in use serves the live cursor as its head.
-func (r *round) servesCursor() bool {
+// hasLeft reports whether the address in use has changed its head since a goal was chosen, other than by adding to that goal.
+func (r *round) hasLeft(goal ledger.Goal) bool {
 	head, _ := r.servedHead() // which is undefined with any error
-	return head.Defined() && head == r.chain.Cursor
+	if !head.Defined() || head == goal.InUse {
+		return false
+	}
+	adds, err := r.leadsThrough(r, head, goal.Head)
+	return err == nil && !adds
 }
 
 func (r *round) chooseGoal(live *round, inUse cid.Cid) (ledger.Goal, error) {
-	goal, announced := ledger.Goal{Chosen: true, Cursor: r.chain.Goal.Cursor}, lastAnnounced(&live.chain)
+	goal, announced := ledger.Goal{Chosen: true, Cursor: r.chain.Goal.Cursor, InUse: inUse}, lastAnnounced(&live.chain)
 	if inUse == goal.Cursor {
 		return goal, nil
 	}

@@ -42,7 +42,7 @@ func (r *round) readOnTheSide(err error) error {
 		scopes = append(scopes, ledger.Scope{List: l.Provider})
 	}
 	for _, task := range now.Rebuilds {
-		if task.Replaces && r.servesCursor() {
+		if task.Goal.Replaces && r.hasLeft(task.Goal) {
 			return cmp.Or(r.commit(&step{Advance: ledger.Advance{Misled: task.ID}}), errPaused)
 		}
 		if task.Due {
