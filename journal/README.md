@@ -59,7 +59,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [the-tail](the-tail.md) | One estimate of each target's delay, and no probes. Hedging sooner and priorities gained nothing. A wider margin beside busy replicas costs a lost zone about 6 ms. | Partly: the slow disk, by [own-disk](own-disk.md); failed targets, by [silent-targets](silent-targets.md); priorities, by [cold-at-full-size](cold-at-full-size.md). |
 | [own-disk](own-disk.md) | A node's router leaves and hedges its own disk like any target. With that at a tenth, the worst second went from about 700 ms to between 15 and 76. | |
 | [silent-targets](silent-targets.md) | A new connection when every stream is silent: 0.28 s, not 3.9. A failed target's lookups also go to a sound one, so a lost zone delays lookups only once. | |
-| [regions](regions.md) | Across regions, a change is in doubt for 128 ms where it was 208 to 280: the most central member leads, and the commit overlaps the prepare. | |
+| [regions](regions.md) | No slot prefers a replica in another region. A change is in doubt for under 140 ms where it was 208 to 280, since the most central member leads and the commit overlaps the prepare. | |
 | [nearness](nearness.md) | A target that never answers quickly is left, and probed with copies. Keeping to a close zone is a setting, since it costs cache. | |
 
 ## Store

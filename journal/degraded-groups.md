@@ -44,3 +44,5 @@ The doubt about what an earlier leader may have published has no such exception.
 ## On real processes
 
 In one run of `bench weak-group`, with its full 5-minute phases on 2^20 hashes, removals and takedowns showed within 2.81 s with two nodes down, and 2.76 s with three. No answer was wrong. The machine was overloaded, and some lookups were refused late in the first of those phases.
+
+A second run had 2^25 hashes, all cached, and 1,500 lookups a second. Changes showed within 2.55 s with two nodes down, and 2.30 s with three. No answer was wrong, and none was refused while one node was left.

@@ -30,4 +30,4 @@ These are single runs of `bench regions --quick --rate 6000 --apps 600`, on a bu
 | Far apart, no ingestion: leaving their zone; worst p99 | Not run | 1.0 to 1.4%; 14 ms |
 | Far apart, with ingestion: leaving their zone; worst p99 | 5 to 19%; 328 ms | 1 to 24%; 377 ms |
 
-So the routing works, and the target was still missed during ingestion, [because of lookups in doubt](regions.md).
+So the routing works, and the target was still missed during ingestion, [for two reasons](regions.md).

@@ -29,7 +29,8 @@ None has been shown and left open, beyond the README's. The sections below suspe
 ## The panel and degraded groups
 
 - `record/replace-wait-early` gives no verdict at d23fe32: its first copy, at 3 Mbit/s, takes over the 60 s that the set-up allows. It took 51 s at e970bc7, which has the panel and not the stored small contexts. So pages have probably grown.
-- `bench no-catalog` gave 1.81%. Most of it was a stall in seconds 505 to 531, whose cause is unchecked. Run it on quiet cores.
+- In a cluster of one group, changes wait while two nodes are down. [The journal](bug-rollback-goes-unnoticed.md) has the trade-off.
+- The Promela models have neither the stored panel nor a round's intent. Only the simulation checks those.
 - Once, 3 of 120 nodes did not pass a 2 s probe of `/ready`, 15 s after their zone restarted without the catalog. Two later runs did not show it.
 - A restore from the archive holds the log that is kept for degraded groups in memory (`catalog.Replay`): up to `--log-budget`.
 - Announces, and the progress steps of chains whose additions wait, use the quarter of the log's budget that is kept for removals.
@@ -83,5 +84,5 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - `lookup-apps` loses its rate at 80% of the cores, to the run queue. In the migrated cluster the catalog took 0.3 to 0.45 cores, against 0.22 at f9691e9.
 - In `lookup-apps` at 64,000 a second, nodes take 19 µs a lookup against 15 at f9691e9, which eats a third of the fronts' gain. Not bisected; the loops alone saved nodes 5%.
 - At twice the held rate from apps, nodes start and stop refusing. A lull of 1.5 s cured it (1237b4f), but broke the simulation's check of bursts.
-- With zones far apart, lookups are late and leave their zone [only during ingestion](nearness.md). Lookups in doubt, and distant nodes that lose their lease, are the suspects.
+- `bench regions` has had no valid run since [its two causes](regions.md) were addressed. Acknowledgements took 5 to 6 s at p99 on busy cores, against a target of 3, and that is not traced.
 - On 282 machines, one gateway of 32 once needed over 33 s to copy the records, where others need about 15. A node was lost at about that time.

@@ -77,6 +77,8 @@ The machine was shared and very busy, and each figure is from one run.
 
 `bench no-catalog --only additions` ran its ten minutes with 2^25 hashes and 2,000 lookups a second. **It gave 1.81%, which misses the target of 1.** No answer was wrong. Before the zone died and while it was down, 0.42% were refused, as being in doubt. Most of the rest fell into 26 s of the last third, in which lookups were also slow. We suspect other work on the servers' cores, and did not confirm it. `--quick` gave 1.40%, of which 0.78 points were refusals.
 
+A later run of the same size and rate, with all data cached and on quieter cores, gave **0.39%**. Nearly all of that was refusals of lookups in doubt: 7 of 1.2 million were slow.
+
 With 402 node processes, every running node stayed ready as the members died, and as a zone was killed. The zone's nodes were ready again when first asked, 11 s after their restart. A seat took 3 to 5% of a core and 53 MiB, and another node 0.7% and 17 MiB.
 
 **1,002 nodes never became healthy,** in three tries, so their outage was not measured. They filled their 9 to 18 shared cores. In the last try 997 had leases, but no panel stayed ready, and the lead changed ten times. We suspect a loop: every node connects to each new seat, a seat with a hundredth of a core falls silent under those handshakes, and is replaced. The simulation of 999 nodes has no handshakes. That guess was wrong: [on 32 cores they ran](machines-with-a-control.md#first-on-one-machine).

@@ -1,10 +1,20 @@
-# Lookups in doubt across regions
+# Late lookups across regions
 
 ## The problem
 
-With regions 80, 120 and 150 ms apart, `bench regions` had a p99 of 14 ms when idle, and 377 ms during ingestion. We suspected lookups in doubt, and distant nodes that lose their lease. A renewal takes at most 270 ms of the 2 s that it has, so we looked at the first.
+With regions 80, 120 and 150 ms apart, `bench regions` had a p99 of 14 ms when idle, and 377 ms during ingestion. We suspected lookups in doubt, and distant nodes that lose their lease. We worked on doubt first, and it was the smaller cause.
 
-Only about 0.3% of lookups are in doubt, but they come in bursts. A bucket has about 32 entries, so a large provider's change of address puts nearly every lookup in doubt, and a large removal a fifth. A 10-second window allows 100 ms of late lookups in all. So such a change must be in doubt for under 140 ms, and no lookup may wait longer than the doubt lasts.
+## The larger cause: a busy moment
+
+In three runs on 2^25 hashes, at 9,000 lookups a second on 4 server cores, 0.1 to 0.2% of lookups were in doubt, but 1 to 9% were late. They took just a round trip to another region, in the seconds when ingestion filled the cores.
+
+A lookup left its slot's preferred replica only for one that was twice as quick. So once the near one had a request open for 60 ms, two thirds of the lookups went 120 ms away. A front that forwarded those then looked slow to its gateways, which left too. Now no slot prefers a replica in another region. In the router's test, with 90 ms at the near replica, under 2% of lookups leave where half did.
+
+The first version applied to any target that always took over 10 ms. An overloaded node looks like that, and the simulated overload's timely answers fell to 0.80 of the held rate. So the rule needs 30 ms, and leaves out a target that sheds load.
+
+## The smaller cause: doubt
+
+Few lookups are in doubt, but they come in bursts. A bucket has about 32 entries, so a large provider's change of address puts nearly every lookup in doubt, and a large removal a fifth. A 10-second window allows 100 ms of late lookups in all. So such a change must be in doubt for under 140 ms, and no lookup may wait longer than the doubt lasts.
 
 ## The floor
 
@@ -22,6 +32,7 @@ These are medians from the simulation (`TestWhatRegionsCost`), over six seeds. E
 
 - **A lookup waited longer than the doubt lasted.** It waited for the leader's reply, which takes a round trip to the leader and one to a majority, and may queue behind another request. It now also ends when the node has stored what it had prepared.
 - **That wait counted as load,** and slowed ingestion, merges and repair.
+- **A distance was first the least of four pings.** During a bulk load on one overloaded machine, that moved the lead twice for nothing. It is now the least of 50, over 10 s.
 - **Nodes fetched from a random member,** so two thirds of the log crossed a region twice.
 
 ## Overlapping the commit

@@ -8,6 +8,9 @@ import (
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
+// measuringTime lets the members learn their distances.
+const measuringTime = 15 * time.Second
+
 // spreadOverRegions puts each role's processes in three regions in turn, which are 80, 120 and 150 ms apart.
 func (c *cluster) spreadOverRegions() {
 	var regions [3][]*world.Process
@@ -67,6 +70,7 @@ func TestPromisesHoldAcrossRegionsUnderRandomFaults(t *testing.T) {
 		c := newCluster(t, w, randomShape(w))
 		c.spreadOverRegions()
 		c.await("the first answer", func() bool { return c.tally.atOnce > 0 })
+		w.Run(measuringTime)
 		c.keepCheckingCopies()
 		c.chaos().Run(25*time.Second, t.Failed)
 		c.awaitRecovery()
@@ -78,6 +82,7 @@ func TestAcrossRegionsALeaderIsCutOffAsItPublishes(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 3, 0)
 		c.spreadOverRegions()
+		w.Run(measuringTime)
 		for range 3 {
 			w.Run(5 * time.Second)
 			c.getBusy()
@@ -101,6 +106,7 @@ func TestAcrossRegionsSlowDisksShowNoPast(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 3, 0)
 		c.spreadOverRegions()
+		w.Run(measuringTime)
 		for _, p := range slices.Concat(c.members, c.nodes) {
 			p.Slowness = 500 * time.Millisecond
 		}

@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	pingPeriod = time.Second
-	// A round trip is the least of the last samples, so that a busy moment is not taken for distance.
-	samples = 4
+	pingPeriod = 200 * time.Millisecond
+	// A round trip is the least of the last samples. On a busy machine, a few in a row can all be slow.
+	samples = 50
+	// A member that has not replied for lostAfter has no distance.
+	lostAfter = 2 * time.Second
 	// far is a round trip that no data centre has, and the least gain for which the lead moves.
 	far = 20 * time.Millisecond
 )
@@ -49,7 +51,7 @@ func (m *Meter) Tick(members []loop.Addr) {
 	}
 	m.pingAt, m.members = now+pingPeriod, len(members)
 	maps.DeleteFunc(m.peers, func(addr loop.Addr, p *peer) bool {
-		return now-p.heardAt > 2*pingPeriod || !slices.Contains(members, addr)
+		return now-p.heardAt > lostAfter || !slices.Contains(members, addr)
 	})
 	for _, addr := range members {
 		if addr != m.self {

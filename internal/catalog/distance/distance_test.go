@@ -1,6 +1,7 @@
 package distance
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,15 +12,15 @@ import (
 const ms = time.Millisecond
 
 func TestOnlySteadyDistancesMoveTheLead(t *testing.T) {
-	steady := func(d time.Duration) [samples]time.Duration { return [...]time.Duration{d, d, d, d} }
+	steady := func(d time.Duration) []time.Duration { return slices.Repeat([]time.Duration{d}, samples) }
 	for name, test := range map[string]struct {
-		toB, toC [samples]time.Duration // 0 is no reply
+		toB, toC []time.Duration // 0 is no reply
 		offerOfB time.Duration
 		better   loop.Addr
 		far      bool
 	}{
 		"one data centre":     {steady(2 * ms), steady(9 * ms), ms, "", false},
-		"a busy moment":       {[...]time.Duration{80 * ms, ms, 80 * ms, 80 * ms}, [...]time.Duration{ms, 90 * ms, 90 * ms, 90 * ms}, ms, "", false},
+		"a busy machine":      {slices.Insert(steady(80*ms), samples-40, ms), slices.Insert(steady(90*ms), 0, ms), ms, "", false},
 		"b is central":        {steady(120 * ms), steady(150 * ms), 200 * ms, "b", true},
 		"b is barely better":  {steady(120 * ms), steady(150 * ms), 260 * ms, "", true},
 		"b does not offer":    {steady(120 * ms), steady(150 * ms), 0, "", true},
