@@ -2,8 +2,11 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,15 +17,48 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-// The index holds back two readers' lookups, and gives one reader answers so large that the relay runs short of memory.
-// It must not learn which of the held lookups are that reader's, as it would if those were sealed anew.
 func TestFillingTheRelaysMemoryShowsNoReadersLookups(t *testing.T) {
+	seals := fillRelay(t, func(g *fakeGateway, link *middlebox) *Client {
+		return g.client(0, Options{Relay: g.relay, Pin: g.pin(3, 24).String(), Transport: &http.Transport{DialContext: link.dial}})
+	})
+	for reader, lookups := range seals {
+		for _, times := range lookups {
+			if len(times) != 1 {
+				t.Errorf("a lookup of reader %d was sealed anew, and came at %v", reader, times)
+			}
+		}
+	}
+}
+
+// The POSTs on a connection of HTTP/2 fail together, and are repeated sooner than another reader's. This test fails once that is no longer so.
+func TestKnownIssueFillingTheRelaysMemoryShowsWhichPOSTsAreOneReaders(t *testing.T) {
+	seals := fillRelay(t, func(g *fakeGateway, link *middlebox) *Client {
+		g.noStreams.Store(true)
+		return g.readerBehind(link, &middlebox{network: g.network}, true, g.pin(3, 24).String())
+	})
+	early := func(times []time.Duration) bool {
+		for i := 1; i < len(times); i++ {
+			if times[i]-times[i-1] < ohttp.HedgeAfter-4*mixed {
+				return true
+			}
+		}
+		return false
+	}
+	if !slices.ContainsFunc(seals[0], early) || slices.ContainsFunc(seals[1], early) {
+		t.Errorf("the readers can no longer be told apart so: %v", seals)
+	}
+}
+
+// fillRelay has the index hold back two readers' lookups, and give the first reader answers so large that its relay runs
+// short of memory. It returns, for each reader and each lookup that was held, when the index first saw each sealing of it.
+func fillRelay(t *testing.T, newReader func(*fakeGateway, *middlebox) *Client) (seen [2][][]time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
 		g := newFakeGateway(t)
 		const large, each = 4, 5
-		number, seals := map[index.Key]int{}, map[int]map[string]bool{}
+		number, seals := map[index.Key]int{}, map[int]map[string]time.Duration{}
 		for i := range large + 2*each {
-			number[index.Bucket(key(i), 24).First], seals[i] = i, map[string]bool{}
+			number[index.Bucket(key(i), 24).First], seals[i] = i, map[string]time.Duration{}
 		}
 		answer := make([]byte, ohttp.MaxResponseSize)
 		g.url = "http://" + g.serveRelay(streamtest.Web(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -33,7 +69,8 @@ func TestFillingTheRelaysMemoryShowsNoReadersLookups(t *testing.T) {
 			}
 			inner, _ := ohttp.ParseRequest(message)
 			_, q, _ := lookup.ParseSealedRequest(inner.Body)
-			g.change(func() { seals[number[q.Key]][string(sealed)] = true })
+			own := seals[number[q.Key]]
+			g.change(func() { own[string(sealed)] = cmp.Or(own[string(sealed)], time.Since(began)) })
 			if number[q.Key] < large {
 				w.Write(answer)
 			} else {
@@ -43,8 +80,7 @@ func TestFillingTheRelaysMemoryShowsNoReadersLookups(t *testing.T) {
 		g.relay, _ = g.newRelay(g.network.Dial)
 		var readers [2]*Client
 		for i := range readers {
-			link := &middlebox{network: g.network, perKiB: 16 * time.Millisecond} // 512 kbit/s
-			readers[i] = g.client(0, Options{Relay: g.relay, Pin: g.pin(3, 24).String(), Transport: &http.Transport{DialContext: link.dial}})
+			readers[i] = newReader(g, &middlebox{network: g.network, perKiB: 16 * time.Millisecond}) // 512 kbit/s
 		}
 		for i := large; i < large+2*each; i++ {
 			readers[i%2].FindAsync(hash(i), func([]Record, error) {})
@@ -56,10 +92,9 @@ func TestFillingTheRelaysMemoryShowsNoReadersLookups(t *testing.T) {
 		time.Sleep(3 * MaxDefaultTimeout)
 		g.change(func() {
 			for i := large; i < large+2*each; i++ {
-				if len(seals[i]) != 1 {
-					t.Errorf("lookup %d, of reader %d, was sealed %d times", i, i%2, len(seals[i]))
-				}
+				seen[i%2] = append(seen[i%2], slices.Sorted(maps.Values(seals[i])))
 			}
 		})
 	})
+	return seen
 }

@@ -134,12 +134,13 @@ func burst(c *Client) (failed int, took time.Duration) {
 }
 
 func TestABurstOfRelayedLookupsCrossesANarrowLink(t *testing.T) {
-	for _, kbit := range []int{400, 128} {
+	// Each is repeated for every second that it waits, up to four tries. Fewer would take the other lookups' answers into account.
+	for kbit, most := range map[int]int64{400: 62, 128: 77} {
 		synctest.Test(t, func(t *testing.T) {
 			g := newFakeGateway(t)
 			link := &narrowLink{next: g.network.Transport(), kbit: kbit}
 			o := Options{Relay: g.relay, Pin: g.pin(3, 8).String(), Transport: link}
-			if failed, took := burst(g.client(0, o)); failed > 0 {
+			if failed, took := burst(g.client(0, o)); failed > 0 || link.requests.Load() > most {
 				t.Errorf("at %d kbit/s, %d failed, after %v and %d requests", kbit, failed, took, link.requests.Load())
 			}
 			o.Timeout = DefaultTimeout

@@ -1,5 +1,7 @@
 # Retries showed the index which relayed lookups are one reader's
 
+**Superseded:** `Hushdex-Index-Ms` is gone, see [sealed-streams](sealed-streams.md#retries).
+
 **Found by** the author of [the allowance for narrow links](narrow-links.md), who took it for a cost. It breaks the rule that through a relay the index sees nothing of a reader but when it asked. No release has it.
 
 ## What the index could do

@@ -140,7 +140,7 @@ const silent = { index: Infinity }
 test('relayed lookups on a narrow link do not time out', async (t) => {
   const next = queue(1050)
   const { sent, took } = await relayedLookups(t, 20, () => ({ index: 0, link: next() }))
-  assert.ok(took === 21_000, `${sent.length} requests in ${took} ms`)
+  assert.ok(sent.length <= 77 && took === 21_000, `${sent.length} requests in ${took} ms`)
 })
 
 test('relayed lookups on a dead connection are repeated after a second', async (t) => {
