@@ -153,7 +153,7 @@ func testVerifiedFetch(t *testing.T, app string) {
 	if shown := runInChromium(t, bundle, relay, provider.URL); shown != string(file) {
 		t.Errorf("the page shows %.500q", shown)
 	}
-	if secrets.find(served.all()) == "" || !bytes.Contains(atIndex.all(), []byte(ohttp.RequestType)) || !bytes.Contains(atRelay.all(), []byte("Chrome")) {
+	if secrets.find(served.all()) == "" || !bytes.Contains(atIndex.all(), []byte(ohttp.StreamProtocol)) || !bytes.Contains(atRelay.all(), []byte("Chrome")) {
 		t.Fatal("the taps or the scanner do not see the traffic")
 	}
 	opened := bytes.Join(atIndex.openRequests(c), nil)
@@ -266,12 +266,18 @@ func (c *capture) openRequests(cluster *local.Cluster) (opened [][]byte) {
 	keys := must(cluster.Keyring(context.Background()))
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	open := func(sealed []byte) {
+		message, _, err := keys.Open(sealed)
+		opened = append(opened, must(message, err))
+	}
 	for _, stream := range c.streams {
+		for _, request := range must(ohttp.ParseStreamRequests(unmasked(stream))) {
+			open(request.Sealed)
+		}
 		requests := bufio.NewReader(bytes.NewReader(stream))
 		for r, err := http.ReadRequest(requests); err == nil; r, err = http.ReadRequest(requests) {
 			if sealed := must(io.ReadAll(r.Body)); r.Method == http.MethodPost {
-				message, _, err := keys.Open(sealed)
-				opened = append(opened, must(message, err))
+				open(sealed)
 			}
 		}
 	}
