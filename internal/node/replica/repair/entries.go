@@ -186,11 +186,7 @@ func (c *entriesCopy) onPage(l *lane, m replication.EntriesPage) {
 	if m.Last < t.span.First {
 		return
 	}
-	if t.archived && c.archive.Needed() { // Lookups that are slow are better than those that fail for want of these slots.
-		c.pager.receivedAndWait(&l.pageStream, size, 0)
-	} else {
-		c.pager.received(&l.pageStream, size)
-	}
+	c.pager.received(&l.pageStream, size)
 	if size > 0 { // The archive has no data for the time before its first copy.
 		t.pages, t.pagesSize, t.size = append(t.pages, m.Page.Data), t.pagesSize+size, t.size+size
 	}

@@ -73,12 +73,9 @@ func (p *pager) next(s *pageStream, sources []Source) Source {
 
 // received notes that a page has arrived, and paces the next.
 func (p *pager) received(s *pageStream, size int) {
-	p.receivedAndWait(s, size, p.pacer.PageWait(p.env.Now()))
-}
-
-func (p *pager) receivedAndWait(s *pageStream, size int, wait time.Duration) {
 	p.copied.Add(float64(size))
 	now := p.env.Now()
+	wait := p.pacer.PageWait(now)
 	s.request, s.askAt, p.receivedAt = 0, now+wait, now
 	p.extraWait -= p.extraWait / 32
 	if wait > 0 {
