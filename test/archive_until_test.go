@@ -67,7 +67,7 @@ func TestGoingBackUndoesRemovalsAndKeepsTakedowns(t *testing.T) {
 	hidden := segments[len(segments)-4]
 	check(os.Rename(hidden, hidden+".hidden"))
 	goBack(2, must(filepath.Rel(c.folder, hidden))+" is missing. So a later takedown may be undone", point, past.url)
-	goBack(0, "Some later operator commands may be missing", point, past.url+"-other", "--accept-rollback", "--dir", t.TempDir())
+	c.offline(0, "commands may be missing", "catalog", "restore", "--dir", t.TempDir(), "--until", point, "--into", past.url+"-other", "--accept-rollback")
 	check(os.Rename(hidden+".hidden", hidden))
 	goBack(0, "kept      provider deny "+banned.id.String(), point, past.url)
 

@@ -29,7 +29,7 @@ func (g *Gate) Receive(from loop.Addr, wrapped replication.ArchiveMessage) {
 		// A restored catalog lacks its last publications, and repeats them. That may wait for a node which has
 		// copied its records from past them, and so can use no other node's pages. It must start again from the archive.
 		if s := g.cfg.Nodes.Latest(request.Node); s != nil && s.Published > g.log.Published {
-			offer.Need = max(offer.Need, archivepb.RefillOffer_NEED_LIKELY)
+			offer.Need = archivepb.RefillOffer_NEED_CERTAIN
 		}
 		for at := c.newest.ReadFrom(); at < g.log.Published; {
 			end := g.log.EpochEnd(at + 1)
