@@ -156,4 +156,29 @@ One run of `restore --quick --hashes 8000000` on SeaweedFS, on an overloaded mac
 
 Still open: when everything is lost, the workers' notes are not consulted about a detach that left no mark.
 
+## The speed of a refill
+
+The target is 60% of what the store gives. The 51% above was of an overloaded store. On an idle machine SeaweedFS gives 2.3 to 3.4 GiB/s, and a folder in the page cache 5 to 6.
+
+A profile of three nodes that each took 243 MiB had 6.9 ms of CPU for each MiB. Of that, 26% was reading from S3, 11% SHA-256 and AES, 9% protobuf's copy, and 25% the store's import, which decodes and encodes every entry. A third of all, spread over those, was the kernel clearing pages for a growing heap.
+
+**The roofline.** Receiving, checking and decrypting take about 1.5 ms a MiB, and the import 1.7. That is 310 MiB/s for a node with one core, or 930 for the group: a third of that store. So 60% needs a store of under 1.5 GiB/s, or pages that become files unread, or imports on several cores.
+
+| Change | By itself, in three runs |
+|---|---|
+| Reading into a buffer of the object's size | CPU to get a part's pages: from 3.3-3.8 to 2.7-2.8 ms a MiB |
+| Not copying pages out of their object | From there to 2.1-2.4 |
+| Each node starts at another third of the slots | Only measured with the next |
+| No pacing while the group has no whole node (7e33e29e) | Taken out again |
+
+All four together, in turn with the commit before, at 33 million hashes and 15,000 lookups a second on SeaweedFS:
+
+| | Before | After |
+|---|---|---|
+| Seconds for the group | 7.4, 10.4, 6.0 | 9.1, 7.9, 6.0 |
+| Lookups that failed meanwhile | 39,000, 54,000, 37,000 | 23,000, 24,000, 26,000 |
+| Lookups that were slow | 5,100, 8,300, 3,400 | 19,000, 10,900, 5,700 |
+
+So the group answers sooner, but the saved CPU did not show in its time. We had guessed that the pacer held a refill at its floor of 32 MiB/s. It did not, and without it a node with one core answers slowly. The manual's figures are from these runs, and so still without pacing. The lab does not time the other groups' lookups apart. In the worst second 43% of all were timely, and about 44% were the other group's.
+
 [Testing the archive](testing-the-archive.md) has what a third reader found, and [going back in time](going-back-in-time.md) has `--until`.

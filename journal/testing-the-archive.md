@@ -21,3 +21,13 @@ We tried to break [the archive](archive.md): by reading it, then with one test f
 For the hand-over, we first counted the newest map's slots as needed too. That left 3 of the first 24 seeds stuck: one node was refilled, and was then too old a source for the other two.
 
 **The simulation had hardly read the archived log.** Members feed nodes from 16 MiB of memory long after their log is trimmed, and a simulated cluster never fills that. The overtaken refill showed only once we shrank it to 256 bytes, along with pages, pieces and parts.
+
+## What held
+
+**On real processes,** with SeaweedFS or a folder, both formats, and the same shrunken buffers. Two providers added, renewed and removed contexts, between copies, takedowns, rebuilds and changes of the limit for small contexts. We then degraded a group, began a move or began a copy, and destroyed a group, the catalog, both or everything. While the cluster came back, the store was slow, full or away, and random processes were killed. We compared 300 hashes with a model after each of 57 such losses, and after going back in time three times. Every answer was right. One run ended early, on the status of a quiet cluster.
+
+- Killing a restore 12 times did no harm. Restoring on all three members makes them refuse each other, and say why.
+- Copies of real members' folders, in a network namespace, left the original healthy.
+- A scan of all that a node can decrypt finds no secret and no plaintext. One of the catalog's part finds no advertised hash. That part does hold the CIDs that an operator has denied.
+
+We did not try Amazon's S3, a table of more than a few MB, or a restore of more than 2 GiB.
