@@ -62,7 +62,9 @@ func TestGoingBackUndoesRemovalsAndKeepsTakedowns(t *testing.T) {
 	for _, outside := range []string{"1", "999999", "2020-01-01T00:00:00Z", time.Now().Add(time.Hour).Format(time.RFC3339)} {
 		goBack(2, "the archive has only positions", outside, past.url)
 	}
-	goBack(2, "needs an empty place", point, c.url)
+	for _, into := range []string{c.url, c.url + "/log/x", c.url + "/.."} {
+		goBack(2, "neither contains --archive nor lies inside it", point, into)
+	}
 	segments := c.segments()
 	hidden := segments[len(segments)-4]
 	check(os.Rename(hidden, hidden+".hidden"))

@@ -63,6 +63,9 @@ func restoreUntil(cmd *cobra.Command, f restoreFlags) error {
 	if f.into == "" {
 		return errors.New("--until makes a separate index, which needs an archive of its own: give the URL of an empty place as --into")
 	}
+	if objects.Overlap(f.archive, f.into) {
+		return errors.New("--into needs an empty place that neither contains --archive nor lies inside it")
+	}
 	into, err := objects.Open(cmd.Context(), f.into)
 	if err != nil {
 		return fmt.Errorf("--into: %w", err)

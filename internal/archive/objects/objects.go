@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"path"
 	"path/filepath"
+	"strings"
 )
 
 // MaxSize bounds an object, and so the memory that reading one takes.
@@ -61,4 +63,15 @@ func Parse(location string) (*url.URL, error) {
 		return u, nil
 	}
 	return nil, errors.New("an archive's URL is file:///PATH, with an absolute path, or s3://BUCKET[/PREFIX]")
+}
+
+// Overlap reports whether one store lies within another, by their URLs. It is false if either is malformed.
+func Overlap(first, second string) bool {
+	a, errA := Parse(first)
+	b, errB := Parse(second)
+	if errA != nil || errB != nil || a.Host != b.Host {
+		return false
+	}
+	folder := func(u *url.URL) string { return strings.TrimSuffix(path.Clean("/"+u.Path), "/") + "/" }
+	return strings.HasPrefix(folder(a), folder(b)) || strings.HasPrefix(folder(b), folder(a))
 }
