@@ -10,7 +10,7 @@ We tried to break [the archive](archive.md): by reading it, then with one test f
 | A node that was replaced during a refill let its store drop overrides. | If it got its place back, the store would refuse the archived pages. | It keeps them while it follows any slot. | `TestAReplacedNodeKeepsTheOverridesOfItsRefill` |
 | Three nodes with all their slots, but older than the newest copy, never turned to the archive. | The group stayed down until they were emptied. | They do, after the same proof. | The first test |
 | A new copy overtook a refill, and the node began to prove that its group could replace its store. Each page of the proof counted as progress of the refill, which ended the proof. | The node never came back. | Those pages do not count. | `TestARefillThatANewCopyOvertakesEndsFromTheGroup` |
-| The catalog and a new group were lost just after the hand-over. The new nodes copied records from past the restored publication, and could use no source. | Every lookup failed, for good. | A node that is ahead of the catalog is offered the archive. | `TestANewGroupIsLostWithTheCatalogJustAfterItsHandOver` |
+| The catalog and a new group were lost just after the hand-over. The new nodes copied records from past the restored publication, and could use no source. | Every lookup failed, for good. | While any node is ahead of the catalog, those that lack slots use the archive. | `TestANewGroupIsLostWithTheCatalogJustAfterItsHandOver` |
 | Before the first copy, a refill replayed the log with its old maps. A group that was added later then asked the former owner. | It started again for ever, though `verify` passed. | No copy is an empty copy, with no special path. | `TestAnAddedGroupIsRefilledFromTheLogAlone` |
 | A slow leader began the log before it had applied the founding. | A new cluster's groups could not be restored until the first copy. | It waits. | `TestTheFirstSegmentHasAllFromBeforeTheAttachment` |
 | The chain of checksums shows a fork only at its end. | Nodes logged the other history and disputed the catalog, which stops every lookup. | The offer lists the epochs, and each change is checked. | `TestARefillTakesNothingFromAForkedLog` |
@@ -18,7 +18,7 @@ We tried to break [the archive](archive.md): by reading it, then with one test f
 | A copy was finished from the notes in the store. One whose write only seemed to fail could overlap its replacement. | Hours of copying were thrown away. | The leader uses its own list. | `TestAPieceThatSeemedNotToBeAcceptedDoesNotSpoilItsCopy` |
 | A restore held a degraded group's whole log in memory, and wrote it in one batch. | Up to `--log-budget` | 32 MiB at a time | `TestAReplayKeepsLittleOfAnUnreplicatedLogInMemory` |
 
-For the hand-over, we first counted the newest map's slots as needed too. That left 3 of the first 24 seeds stuck: one node was refilled, and was then too old a source for the other two.
+For the hand-over, we first counted the newest map's slots as needed too. That left 3 of the first 24 seeds stuck: one node was refilled, and was then too old a source for the other two. We then offered the archive to each node that was ahead. That left about 1 seed in 100, in which only the sources were.
 
 **The simulation had hardly read the archived log.** Members feed nodes from 16 MiB of memory long after their log is trimmed, and a simulated cluster never fills that. The overtaken refill showed only once we shrank it to 256 bytes, along with pages, pieces and parts.
 

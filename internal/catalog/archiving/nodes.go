@@ -6,6 +6,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/archivepb"
+	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/replication"
@@ -26,9 +27,9 @@ func (g *Gate) Receive(from loop.Addr, wrapped replication.ArchiveMessage) {
 			Need:     g.needOf(published.Group(published.GroupOf(request.Node)), published),
 			Contents: c.archive.Describe(c.newest.Folder, c.newestTail(), g.log.Published), Published: uint64(g.log.Published), Map: published.Append(nil),
 		}
-		// A restored catalog lacks its last publications, and repeats them. That may wait for a node which has
-		// copied its records from past them, and so can use no other node's pages. It must start again from the archive.
-		if s := g.cfg.Nodes.Latest(request.Node); s != nil && s.Published > g.log.Published {
+		// A restored catalog lacks its last publications, and repeats them. That may wait for a node that lacks
+		// slots, while its sources are past those publications, or it is and they are not. Only the archive can fill it then.
+		if slices.ContainsFunc(g.cfg.Nodes.All(), func(s *session.Session) bool { return s.Published > g.log.Published && !s.Contradicted }) {
 			offer.Need = archivepb.RefillOffer_NEED_CERTAIN
 		}
 		for at := c.newest.ReadFrom(); at < g.log.Published; {

@@ -20,7 +20,11 @@ const starvedAfter = 10 * time.Second
 
 var errGroupLost = errors.New("no node of the group is whole, so it is refilled from the archive")
 
-func (r *Repairer) lackedSlots() index.Spans { return r.cfg.Stored.Owned.Without(r.cfg.Stored.Held) }
+// lackedSlots returns the missing ones that the node's group owns, or will once all that the node has logged is published.
+func (r *Repairer) lackedSlots() index.Spans {
+	stored := r.cfg.Stored
+	return stored.Owned.With(r.cfg.Log.Ahead().Owned.Within(stored.Wanted)...).Without(stored.Held)
+}
 
 // refilling reports whether the store was begun from the archive, and is not whole yet.
 func (r *Repairer) refilling() bool {
