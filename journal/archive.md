@@ -181,4 +181,6 @@ All four together, in turn with the commit before, at 33 million hashes and 15,0
 
 So the group answers sooner, but the saved CPU did not show in its time. We had guessed that the pacer held a refill at its floor of 32 MiB/s. It did not, and without it a node with one core answers slowly. The manual's figures are from these runs, and so still without pacing. The lab does not time the other groups' lookups apart. In the worst second 43% of all were timely, and about 44% were the other group's.
 
+**Lookups during a copy are not measured yet.** We ran `lookup-cold --quick` with and without `--copying`, in turn, on a machine with a load of 100 to 160. Without, it held 14,108, 2,912 and 3,527 a second for each core. With, it held 64, no rate, and 2,648. The first row says how little that is worth, but the target of 90% was met in no pair. We suspect that a part's 4 MiB are encoded, encrypted and read back without yielding, and that the pacer does not see lookups that wait in the socket.
+
 [Testing the archive](testing-the-archive.md) has what a third reader found, and [going back in time](going-back-in-time.md) has `--until`.

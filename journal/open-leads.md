@@ -41,6 +41,7 @@ None has been shown and left open, beyond the README's. The sections below suspe
 
 - Every refilled node reads the whole archived log since the copy. Only `archive verify` rereads a finished copy, through the leader.
 - After a restore, an advertisement of the last second can go from acknowledged back to in-progress, until every group is served again. Lookups are errors meanwhile, not wrong. Seen in 2 of 150 seeds with shrunken buffers.
+- `lookup-cold --copying` has not been shown to keep 90% of its rate. [The journal](archive.md#the-speed-of-a-refill) has a suspect.
 - `archive verify` reads only the newest copies, not those that are kept for `--until`.
 - Members that run on copied folders can still mark the real archive, by `archive detach`.
 
