@@ -81,7 +81,7 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - A cold lookup is still scanned twice, though the first scan now stops at the missing block. The Go client still allocates for each lookup.
 - Askers connect ahead only to groups that own no shard. A former owner that never forwarded has no streams to its successor.
 - With one core there is one loop, and no relief for it. A job that blocks, as in writing to a log whose pipe is full, silences the whole listener.
-- In an overload by gateways, a fifth of the answers take just over 40 ms. [Refusing sooner](overload-by-apps.md#the-floor-under-a-refusal) cured that in one run, but the simulation forbids it.
+- In an overload by gateways, a sixth of the answers took over 40 ms. [Refusing sooner](overload-by-apps.md#the-floor-under-a-refusal) cured that in one run, but the simulation forbids it.
 - An HTTP/2 request that waits for spare time, such as a preflight, holds up the lookups behind it on its connection.
 - One `neighbours` run, on a store that had just been migrated and beside CI, refused 35%.
 - `lookup-apps` loses its rate at 80% of the cores, to the run queue. In the migrated cluster the catalog took 0.3 to 0.45 cores, against 0.22 at f9691e9.

@@ -33,7 +33,7 @@ A one-core front that did nothing else refused 55,000 to 75,000 requests a secon
 
 Nor can 99% be refused promptly after 2 s. At twice that rate the backlog of the first 1.5 s is about 30,000 lookups, and what the refusals leave of the cores clears it in another second or two.
 
-Gateways' refusals are cheap, but a fifth of their answers take just over 40 ms: up to 20 in the queue, and as long again in the gateway, which has room for one request. A throwaway build refused their jobs after 7 ms while it was refusing any. In the one valid run, 97% of the rest was refused promptly, and 1.7 times the given rate was timely. We did not keep it, since the simulation holds that no job is refused before it is late.
+Gateways' refusals are cheap, but in one run on one core a sixth of their answers took over 40 ms. A lookup may wait 20 in the queue, and as long again in the gateway, which has room for one request. A throwaway build refused their jobs after 7 ms while it was refusing any. In the one valid run, 97% of the rest was refused promptly, and 1.7 times the given rate was timely. We did not keep it, since the simulation holds that no job is refused before it is late.
 
 ## Readers that ask again at once
 
