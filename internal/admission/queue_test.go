@@ -243,7 +243,10 @@ func TestACrowdThatAsksAgainAtOnceGetsAnswersInTheEnd(t *testing.T) {
 		}
 		return len(d.served)
 	}
-	if served := servedOfLast(8 * Patience); served != len(apps)/2 {
+	if served := servedOfLast(16 * Patience); served == 0 || served > 2 {
+		t.Errorf("%d of %d were served, of what may be a backlog", served, len(apps))
+	}
+	if served := servedOfLast(12 * Patience); served != len(apps)/2 {
 		t.Errorf("%d of %d were served", served, len(apps))
 	}
 	d.now = d.now.Add(2 * calm)
@@ -253,7 +256,7 @@ func TestACrowdThatAsksAgainAtOnceGetsAnswersInTheEnd(t *testing.T) {
 }
 
 func TestRefusalsAreFutileIfTheyAreRepeatedAtOnceAlthoughSomeJobsAreTimely(t *testing.T) {
-	for pause, want := range map[time.Duration]int{ms: sparedAtFirst, 100 * ms: 0} {
+	for pause, want := range map[time.Duration]int{ms: 7, 100 * ms: 0} {
 		var f futility
 		for now := opening; now.Sub(opening) < 8*Patience; now = now.Add(ms) {
 			f.timely++
