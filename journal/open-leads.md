@@ -74,9 +74,9 @@ None has been shown and left open, beyond the README's. The sections below suspe
 
 ## The read path
 
-- `lookup-cold` [held far less on reopened folders](cold-rounds.md#on-an-idle-machine) than f9691e9 did. The cause is unknown.
-- `lookup-cold`'s tail is the kernel's sharing of cores (journal/cold-rounds.md). Catalog and workers at nice 4 took about 28% off p90 in two runs; whether that starves ingestion is unchecked.
-- With 16 cold lookups in a request, one core on a memory disk took 12.9 µs a lookup against f9691e9's 8.5, in one noisy run each. Buckets with a small context leave the scan's fast path. A quick `lookup` at a fixed rate cost the same as f9691e9; its held rate is unchecked.
+- `lookup-cold` [still loses runs](lookup-priority.md#the-result) at rates that leave CPU to spare. The refilling of the cache after a restart is a suspect.
+- A node that may not raise its priority still has ingestion's bursts in its tail. A late node spends 1% of its CPU on reading its threads' times.
+- With 16 cold lookups in a request, one core on a memory disk took 12.9 µs a lookup against f9691e9's 8.5, in one noisy run each. That was before buckets with a small context stayed on the scan's fast path, and has not been measured since.
 - Once, after an overload in a prototype of the rounds, 7% of lookups (about one node's apps) were forwarded for over 10 s. Not reproduced in four tries. Suspect a request to the own disk that is never answered, which leaves `awaitedSince` set for good.
 - A cold lookup is still scanned twice, though the first scan now stops at the missing block. The Go client still allocates for each lookup.
 - Askers connect ahead only to groups that own no shard. A former owner that never forwarded has no streams to its successor.
