@@ -31,6 +31,8 @@ Gateways that offered 270,000 a second got 131,000 in time, and 77% of the rest 
 
 A one-core front that did nothing else refused 55,000 to 75,000 requests a second, and answered 32,000. Most of a refusal's 15 µs is the kernel's, and no function of ours takes over 1%. Three nodes on two shared cores took 22 µs. So those cores refuse about 80,000 a second, and three times a held rate of 26,000 leaves nothing for answers, whatever the queue does. **The better the held rate, the lower that share.**
 
+One quick `overload` on a busy machine found held rates of 20,300 for apps and 17,000 for browsers. Twice and three times those gave 0.69 and 0.10 for apps, and 1.21 and 0.62 for browsers, with the first version of the rule below. In no run of apps was over 92% of the rest refused promptly. Gateways held 269,000, and the generator could not offer three times that.
+
 Nor can 99% be refused promptly after 2 s. At twice that rate the backlog of the first 1.5 s is about 30,000 lookups, and what the refusals leave of the cores clears it in another second or two.
 
 Gateways' refusals are cheap, but in one run on one core a sixth of their answers took over 40 ms. A lookup may wait 20 in the queue, and as long again in the gateway, which has room for one request. A throwaway build refused their jobs after 7 ms while it was refusing any. In the one valid run, 97% of the rest was refused promptly, and 1.7 times the given rate was timely. We did not keep it, since the simulation holds that no job is refused before it is late.
@@ -44,15 +46,23 @@ Gateways' refusals are cheap, but in one run on one core a sixth of their answer
 | Serve the last of each part again after 6 s of lateness | 87 a second, since the queue then holds them all |
 | Stop refusing for good | Not built. A passing flood's backlog would stand for ever. |
 | Hold a repeated request back, or its refusal | Not built. A pool of connections that is working off its own backlog repeats at once too, and would never catch up. |
-| **Serve a share that grows while refusals are futile** | 760 a second after 3 s, 5,000 after 7, and 15,000 to 23,000 from the tenth on |
+| Serve one in 64 while refusals are futile, and double that every 1.5 s (commit 153296a1) | 760 a second after 3 s, and 15,000 to 23,000 from the tenth on. But at three times the held rate, a backlog that had not drained in 5 s never did. Timely answers were 0.10 and 0.04 of that rate, against 0.81 and 0.54 without the rule. |
+| **The same, doubling only after 30 s** | About 900 a second after 3 s, and 19,000 after 40. At three times the held rate, 0.21 and 0.90. |
 
-Time is all that tells such a crowd from a backlog, which is why the share starts at one in 64. At first refusals counted as futile only while almost nothing was timely. But 1,500 connections then settled at 4,000 timely answers and 57,000 refusals a second, so quick repetitions now count too. That second rule has a unit test, and was not seen at work: in the one run since, the front served all of 1,800 connections late, and refused none.
+Time is all that tells such a crowd from a backlog, which is why the share stays small for long. At first refusals counted as futile only while almost nothing was timely. But 1,500 connections then settled at 4,000 timely answers and 57,000 refusals a second, so quick repetitions now count too. That second rule has a unit test, and was not seen at work: in the one run since, the front served all of 1,800 connections late, and refused none.
 
 Only lone lookups are spared. A gateway's request is refused for a hundredth of what it costs to answer, and serving late ones would make all late.
 
 ## Neighbours
 
-With 12,000 honest lookups a second, 1237b4f had a p99 of 94 ms and f9691e9 98. [Performance](../docs/performance.md) has the present figure.
+With 12,000 honest lookups a second, 1237b4f had a p99 of 94 ms and f9691e9 98. These runs of `neighbours --quick --rate 32000`, and so of 16,000 a second, were in turn on 2 cores of a busy machine. 4dd67435 has the changes below, and also raises the nodes' priority.
+
+| | f9691e9 | 4dd67435 |
+|---|---|---|
+| Others' p99, ms | 68; 3,895 were not answered; 148 | 37; **47**; 37, with all answered |
+| In the deep bucket | 131; not answered; 188 | 156; 250; 129 |
+
+So **40 ms was met in two runs of three,** and not at the standard size.
 
 **The deep bucket.** Its honest readers had a p99 of 590 to 1,900 ms, against 176 at f9691e9. Its answer was remembered, but each lookup first scanned the bucket to learn that it was long. That used to fail at once, by the size of the blocks. With records beside the entries it read a megabyte, in pieces that each began the scan again. Looking for the remembered answer first gave 100 ms. What is left is the first reading, now of 24 MB, and each one after a change. Its pieces now grow to 1 MiB, which took that second's p99 from 620 to 870 ms down to 230, in runs of unlike sizes.
 
