@@ -89,3 +89,13 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - At twice the held rate from apps, nodes start and stop refusing. A lull of 1.5 s cured it (1237b4f), but broke the simulation's check of bursts.
 - `bench regions` has had no valid run since [its two causes](regions.md) were addressed. Acknowledgements took 5 to 6 s at p99 on busy cores, against a target of 3. From reading, the workers' throttle explains most of it: it starts at 240,000 hashes a second and may fall to half, so the largest advertisement takes 3 to 8 s.
 - On 282 machines, one gateway of 32 once needed over 33 s to copy the records, where others need about 15. A node was lost at about that time.
+- A busy loop's `io_submit` is a raw call. If ext4 has dropped a file's extents and the disk hangs just then, the node freezes instead of reporting a hung disk.
+- The raised priority has not been tried with many nodes on one machine, or beside heavy network interrupts.
+
+## Messages and tidiness
+
+- `publish --replace` prints "unknown: no announce or chain has named this advertisement" between the stages of a successful run.
+- Policy commands say "The last backup is now out of date" on a cluster that never had one.
+- With `--outlast 15m`, `catalog restore --reindex` without `--nodes-stopped` prints only "Waiting 40s", and the cluster then waits 16 minutes.
+- test/finds has seven different harnesses for starting a cluster.
+- Exported names, the ledger's refusals and a few other messages do not use the manual's terms yet.
