@@ -46,3 +46,7 @@ These are medians from the simulation (`TestWhatRegionsCost`), over six seeds. E
 | Every node tells a member in each region | Not built. It reaches 75 ms, but no prepare could then be withdrawn, so each dead node would keep a round in doubt for a lease. |
 
 The price of an intent: if the leader dies within about 100 ms of one, that round stays in doubt until the next leader finishes it. If the leader's region went with it, that takes the 2.75 s of its nodes' leases, and those lookups are refused. So only a leader whose majority is 20 ms away logs intents.
+
+## Results
+
+One run on 2^24 hashes, all cached, at 1,200 lookups a second on 2 server cores, had a worst window of 9 ms apart and 18 ms with a region cut off. 1.5% of lookups left their zone, which is about the share of probes at that rate. Acknowledgements took 4.2 to 5.5 s at p99, which **misses** the target of 3. Two earlier runs gave 111 to 360 ms, but their generator was short of CPU. The standard size and rate were not run.

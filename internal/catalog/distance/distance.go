@@ -17,6 +17,8 @@ const (
 	samples = 50
 	// A member that has not replied for lostAfter has no distance.
 	lostAfter = 2 * time.Second
+	// An offer must stand for steadyFor, since the members learn of a change in their distances at different times.
+	steadyFor = 2 * time.Second
 	// far is a round trip that no data centre has, and the least gain for which the lead moves.
 	far = 20 * time.Millisecond
 )
@@ -31,6 +33,9 @@ type Meter struct {
 	members int
 	// peers has the other members that have replied lately.
 	peers map[loop.Addr]*peer
+	// best has had the best offer since bestSince.
+	best      loop.Addr
+	bestSince time.Duration
 }
 
 type peer struct {
@@ -53,6 +58,9 @@ func (m *Meter) Tick(members []loop.Addr) {
 	maps.DeleteFunc(m.peers, func(addr loop.Addr, p *peer) bool {
 		return now-p.heardAt > lostAfter || !slices.Contains(members, addr)
 	})
+	if best := m.bestOffer(); best != m.best {
+		m.best, m.bestSince = best, now
+	}
 	for _, addr := range members {
 		if addr != m.self {
 			m.send(addr, &distancepb.Ping{From: []byte(m.self), Sent: int64(now)})
@@ -107,7 +115,14 @@ func (m *Meter) MajorityIsFar() bool {
 }
 
 // BetterLeader returns the member that offers the quickest rounds, if those are clearly quicker than this member's. Otherwise it returns "".
-func (m *Meter) BetterLeader() (best loop.Addr) {
+func (m *Meter) BetterLeader() loop.Addr {
+	if m.now()-m.bestSince < steadyFor {
+		return ""
+	}
+	return m.best
+}
+
+func (m *Meter) bestOffer() (best loop.Addr) {
 	least := m.cost() - far
 	for _, addr := range slices.Sorted(maps.Keys(m.peers)) {
 		if cost := m.peers[addr].cost; cost > 0 && cost < least {

@@ -33,11 +33,14 @@ func TestOnlySteadyDistancesMoveTheLead(t *testing.T) {
 				m.Receive(&distancepb.Ping{From: []byte(from), Sent: int64(now - roundTrip), Reply: true, Cost: int64(cost)}, false)
 			}
 		}
-		for i := range samples {
+		for i := range 2 * samples {
 			now += pingPeriod
 			m.Tick([]loop.Addr{"a", "b", "c"})
-			reply("b", test.toB[i], test.offerOfB)
-			reply("c", test.toC[i], 0)
+			reply("b", test.toB[i%samples], test.offerOfB)
+			reply("c", test.toC[i%samples], 0)
+			if i == samples+1 && m.BetterLeader() != "" {
+				t.Errorf("%s: a new offer is taken at once", name)
+			}
 		}
 		if m.BetterLeader() != test.better || m.MajorityIsFar() != test.far {
 			t.Errorf("%s: the better leader is %q, and a far majority is %v", name, m.BetterLeader(), m.MajorityIsFar())
