@@ -49,4 +49,4 @@ The price of an intent: if the leader dies within about 100 ms of one, that roun
 
 ## Results
 
-One run on 2^24 hashes, all cached, at 1,200 lookups a second on 2 server cores, had a worst window of 9 ms apart and 18 ms with a region cut off. 1.5% of lookups left their zone, which is about the share of probes at that rate. Acknowledgements took 4.2 to 5.5 s at p99, which **misses** the target of 3. Two earlier runs gave 111 to 360 ms, but their generator was short of CPU. The standard size and rate were not run.
+One run on 2^24 hashes, all cached, at 1,200 lookups a second on 2 server cores, had a worst window of 9 ms apart and 18 ms with a region cut off. 1.5% of lookups left their zone, which is about the share of probes at that rate. Acknowledgements took 4.2 to 5.5 s at p99, which **misses** the target of 3. Another had 17 ms with a region cut off. Its first part, and two earlier runs, gave 86 to 360 ms, but their generator was short of CPU. The standard size and rate were not run.
