@@ -83,6 +83,18 @@ A front's 50 µs on the shared cores, with the loops and before the last three c
 
 The bare server above takes 24.5 µs with `crypto/tls` on a core of its own, and the front 30.6. So **a front is within a quarter of its floor,** and no work on it alone can double the rate. What is left is smaller answers, and the tail on shared cores.
 
+Later runs, in turn on 3 cores of a busy machine, with 2^22 hashes in 250,000 contexts. The new builds also raise their priority.
+
+| | f9691e9 | 8eb29ebf for the searches, and 672f6058 |
+|---|---|---|
+| Apps held a second per core | 3,670; 2,920; 4,510 | 7,790; 4,510; 8,720 |
+| Browsers | | 9,260; 8,720; 7,340 |
+| At 28,000 a second: fronts' µs | 58; 58; 58 | 53; 53; 47 |
+| Nodes' µs | 22; 23; 24 | 27; 27; 23 |
+| p99, ms | 250; 184; over 1% not answered | 48; 56; 34 |
+
+The medians of the searches differ by 2.1 times, and the pairs by 2.1, 1.5 and 1.9. **That gain is in the tail, and not in the CPU,** so an idle machine will probably show less. On 6 idle cores, a build from before the priority had a p99 of at most 24 ms at 64,000 a second, and 41 to 76 at 80,000. Its fronts took 51 µs, its nodes 14 and ingestion 6, so the cores allow about 14,000 a second each. By `perf`, 22 of a front's 47 µs are the kernel's, 4.5 encryption and 8 the records.
+
 ## Trying to break the loops
 
 A second reader went through the code, and ran HTTP/2 with resets and changing header tables, WebSocket pings inside messages, TLS key updates inside requests, h2spec (144 passed, 1 skipped) and f9691e9's clients. None got a wrong answer. Two things could silence a listener.

@@ -85,7 +85,7 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - An HTTP/2 request that waits for spare time, such as a preflight, holds up the lookups behind it on its connection.
 - One `neighbours` run, on a store that had just been migrated and beside CI, refused 35%.
 - `lookup-apps` loses its rate at 80% of the cores, to the run queue. In the migrated cluster the catalog took 0.3 to 0.45 cores, against 0.22 at f9691e9.
-- In `lookup-apps` at 64,000 a second, nodes take 19 µs a lookup against 15 at f9691e9, which eats a third of the fronts' gain. Not bisected; the loops alone saved nodes 5%.
+- In `lookup-apps` at 28,000 a second, nodes take 23 to 27 µs a lookup against 22 to 24 at f9691e9, although small contexts no longer leave the scan's fast path. Suspect: fronts that are less late gather less, and so send more messages.
 - At twice the held rate from apps, nodes start and stop refusing. A lull of 1.5 s cured it (1237b4f), but broke the simulation's check of bursts.
 - `bench regions` has had valid runs only at a quarter of its size and a low rate, since [its two causes](regions.md) were addressed. Acknowledgements took 5 to 6 s at p99 on busy cores, against a target of 3. From reading, the workers' throttle explains most of it: it starts at 240,000 hashes a second and may fall to half, so the largest advertisement takes 3 to 8 s.
 - On 282 machines, one gateway of 32 once needed over 33 s to copy the records, where others need about 15. A node was lost at about that time.
