@@ -242,8 +242,8 @@ func TestAChainGoesOnFromWhatOnlyItsMirrorRejectedInARebuild(t *testing.T) {
 	p := w.publisher("p")
 	mirror := w.publishersOf(p.id, "mirror")[0]
 	base := p.add("first", "m", 0)
+	mirror.head, mirror.follower.Positions = p.add("abandoned", "m", 1), allAcknowledged
 	p.sync()
-	mirror.head, mirror.follower.Positions = base, allAcknowledged
 	for range 3 {
 		mirror.fill(p.id, 3)
 	}
