@@ -96,6 +96,7 @@ class Model:
         self.live = {id: Provider(id) for id in ids}
         self.rebuilt = {}  # by `reset --forget`, until the swap
         self.rejected = {}  # for a provider whose publisher is revoked, its advertisements since
+        self.rejected_before_fork = {}
         self.branch = []  # the advertisements of all present chains, oldest first
         self.bounds, self.before_round = {}, 0
 
@@ -121,7 +122,12 @@ class Model:
         """A fork leaves what was applied, and drops what was only rejected."""
         self.before_round -= sum(ad in ads for ad in self.branch[: self.before_round])
         self.branch = [ad for ad in self.branch if ad not in ads]
+        self.rejected_before_fork = self.rejected
         self.rejected = {id: [ad for ad in listed if ad not in ads] for id, listed in self.rejected.items()}
+
+    def decline_fork(self):
+        """A fork that is not followed leaves the lists as they were."""
+        self.rejected = {id: self.rejected_before_fork.get(id, listed) for id, listed in self.rejected.items()}
 
     def revoke(self, id):
         self.rejected[id] = []
@@ -129,7 +135,7 @@ class Model:
     def allow(self, id):
         """What was rejected is applied in chain order, before anything new."""
         listed = self.rejected.pop(id)
-        self.before_round = min([self.before_round] + [self.branch.index(ad) for ad in listed])
+        self.before_round = min([self.before_round] + [self.branch.index(ad) for ad in listed if ad in self.branch])
         for ad in listed:
             self.apply(ad)
 

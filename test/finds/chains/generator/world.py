@@ -322,6 +322,7 @@ class World:
             # A real fork from far back may look like a replay.
             if "--forget" in own.get("Reason", "") and self.forked and self.swept and not self.rebuild:
                 self.must_swap = True
+                self.model.decline_fork()
                 self.begin_rebuild(self.stored())
             # A mirror that has gone over to another chain or branch no longer serves the one that it applied.
             if self.rebuild and pub.mirror and (pub.earlier or self.forked) and any(pub.mirror.chain.id + " no longer serves" in line for line in orders):
