@@ -24,6 +24,7 @@ None has been shown and left open, beyond the README's. The sections below suspe
 
 ## Rebuilds and the chain generator
 
+- The chain generator has yet to be clean on 30 seeds in a row. At ef37cd9c it was on 29 of 30, and the other failure was its own. Of about 55 other runs since seed 645, four found a wait of the index, so more are likely. Seeds from 801 on are unused.
 - The generator's seed 610 once left `catalog open` waiting at an old head, and world 634000 a chain `in-progress` with no lag. Neither has repeated, and [bugs with the same symptoms](rebuilds-with-mirrors.md#the-generators-failures) are fixed.
 
 ## The panel and degraded groups
