@@ -36,7 +36,7 @@ The clients had put off retries by the lag of their link, less the index's time 
 | Authenticate the header | Browsers cannot, and the real lag remains. |
 | The reader sends spare sealings in advance | It doubles a reader's CPU. |
 | **On a stream, the relay repeats the same bytes** | It is not behind the reader's link. A burst of 20 at 128 kbit/s is 20 requests. |
-| **A POST is repeated each second, by its own clock** | RFC 9458 forbids the relay to. The same burst is up to 77 requests, where it was 40. All 20 were still found at 400 and 128 kbit/s, by `find`, a gateway, Node and Helia. |
+| **A POST is repeated each second, by its own clock** | RFC 9458 forbids the relay to. The same burst is up to 80 requests, where it was 40. All 20 were still found at 400 and 128 kbit/s, by `find`, a gateway, Node and Helia. |
 
 Three more leaks of that kind turned up:
 
@@ -83,6 +83,8 @@ What keeps a cluster from the roofline is messages to nodes. With 12 nodes at th
 
 Half of the relay's time is system calls, chiefly one write for each answer and its wake-ups, and a fifth is Go's scheduler. Both shrink as lookups share messages: 93 µs at 1,250 a second, and 48 at 4,000.
 
-**We have no valid held rate.** Three pairs of `--quick --cores 4` runs on a separate machine gave 1,834, 377 and 977 a core for f9691e9's `lookup-private`, and 94, 282 and 2,124 for ours, before the last change above. `lookup-relayed` gave 2,181, 545 and 982, and 112, 753 and 1,682. In all but the first run, that machine's cores waited 100 to 550 s for their host. Those runs also ingested into a small index, and took 2.8 to 3.3 kB a lookup, so the padding had probably stepped to 3 KiB. In the last pair the relay's period and the gaps between messages raised p99 at a low rate from 8 ms to 18, which leaves less of the 40.
+On one core with 3 nodes and no ingestion, gateways held 1.7 to 2.0 times the old rate, and apps 1.3 to 1.9 times. Gateways held less than apps although their answers are smaller, and we did not find out why. A sample taken just after a bulk load also kept their padding at 16 KiB for 10 s.
+
+**The standard set-up has no valid held rate.** Three pairs of `--quick --cores 4` runs on a separate machine gave 1,834, 377 and 977 a core for f9691e9's `lookup-private`, and 94, 282 and 2,124 for ours, before the last change above. `lookup-relayed` gave 2,181, 545 and 982, and 112, 753 and 1,682. In all but the first run, that machine's cores waited 100 to 550 s for their host. Those runs also ingested into a small index, and took 2.8 to 3.3 kB a lookup, so the padding had probably stepped to 3 KiB. In the last pair the relay's period and the gaps between messages raised p99 at a low rate from 8 ms to 18, which leaves less of the 40.
 
 One reader's thousand large lookups filled the window of the shared stream, and another's p99 was 635 ms. They now take none of it, and p99 is 90 ms beside 4,000: `go test ./test -run XXX -bench RelayNeighbours -benchtime 1x`.
