@@ -43,19 +43,21 @@ func (c *Copy) pause() time.Duration {
 	return pollEvery
 }
 
-// HoldsAll reports whether a relayed reader asks for answers that name records. Once it does, it always will:
-// if a stale copy changed its lookups, the index could single the reader out by stalling its updates.
+// HoldsAll reports whether a relayed reader asks for answers that name records. That ends only if the records outgrow the
+// copy, and then for good. If a stale copy changed its lookups, the index could single the reader out by stalling its updates.
 func (c *Copy) HoldsAll() bool { return c.holdsAll.Load() }
 
-// decide takes a relayed copy's update from one version to the next, until it holds all or is found too small for that. Since
-// there is no way back, it needs room for the records to grow by a third. It also waits for a second complete version,
-// by when every server has reached the first.
+// decide takes a relayed copy's update from one version to the next. A copy comes into use only with room for the records
+// to grow by a third, and with its second complete version, by when every server has reached the first.
 func (c *Copy) decide(old, next *Version) {
 	switch {
-	case c.HoldsAll():
+	case c.HoldsAll() && next.size <= c.maxSize/8*7:
 	case next.size > c.maxSize/4*3:
-		c.tooSmall = true
-		c.versions.Store(nil)
+		if c.tooSmall = true; c.holdsAll.Swap(false) {
+			time.AfterFunc(time.Minute, func() { c.versions.Store(nil) }) // after the lookups that are under way
+		} else {
+			c.versions.Store(nil)
+		}
 	case old.Complete() && next.complete:
 		c.holdsAll.Store(true)
 	}
