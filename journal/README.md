@@ -80,6 +80,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [small-contexts](small-contexts.md) | A small context's record is stored beside its entries. A change is an override that each node merges away by itself. | |
 | [inline-records](inline-records.md) | Files note how many overrides they have seen, so records need no version. Two billion generations open in 4 s and 970 MiB, and a slot can pass 1 GiB. | |
 | [room-for-uploads](room-for-uploads.md) | A conversion waits for room, a bucket gets few copies of records, and endless chains leave room on every disk. | |
+| [cheaper-uploads](cheaper-uploads.md) | One filter for the table, tables for signatures, and fewer goroutines and compactions. Profile, roofline and results. | |
 | [cost-of-an-upload](cost-of-an-upload.md) | An upload costs the catalog about 15% less than at f9691e9, and all servers together hardly less. Point reads are still a third. | |
 | [contexts](contexts.md) | Five million contexts fit: no process passed 511 MiB. The catalog limited the load, to 6,000 advertisements a second. | Partly: the cost of a lookup, by [named-records](named-records.md); a node's memory, by [block-cache](block-cache.md). |
 | [outside-assumptions](outside-assumptions.md) | `io_submit` can wait, so the runtime is told of it, at no cost that we could measure. The linknames are tied to a version of Go. | |
@@ -90,7 +91,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 |---|---|---|
 | [ingest-state](ingest-state.md) | All of ingestion's state is in the ledger, fenced by a random token, so any worker gives the true status. That costs a write and a delete for each advertisement. | Partly: expiry is off by default, see [silence](silence.md). |
 | [decoding](decoding.md) | A scanner for the spelling that encoders write, with the library behind it: 102 ns a hash against 2,564. | |
-| [fetching](fetching.md) | The address that last delivered is asked first, and a guard sits in the dialer. Our own transport took a fetch from about 230 µs to 160. | Partly: the transport is gone, see [untidy-publishers](untidy-publishers.md). |
+| [fetching](fetching.md) | The address that last delivered is asked first, and a guard sits in the dialer. Our own transport took a fetch from about 230 µs to 160. | Partly: that transport is gone, see [untidy-publishers](untidy-publishers.md) and [cheaper-uploads](cheaper-uploads.md). |
 | [long-chains](long-chains.md) | Waypoints let a successor walk in parallel (2.9 s against 8.2), and 16 turns bound a worker's memory. | Partly: by [replay](replay.md) and [far-chains](far-chains.md). |
 | [replay](replay.md) | A restarted worker reuses its spool. With busy-polling 100,000 advertisements took 34 s, and missed 30. A lower priority starved ingestion, and was taken out. | Partly: polling is gone, see [untidy-publishers](untidy-publishers.md). [yielding](yielding.md) has the pace that was wanted. |
 | [untidy-publishers](untidy-publishers.md) | Retry inside the fetch, behind one pacer for each address, and ask past caches. A chain that had nothing after 120 s takes 1.1 s. | |

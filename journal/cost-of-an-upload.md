@@ -1,6 +1,6 @@
 # What an upload costs the catalog
 
-**Not solved.** The aim was half of f9691e9's CPU for an upload, and at most 1.3 times as much at 20 million as at one. We gained about 15% in the catalog, little overall, and ran only a million.
+**Continued in [cheaper-uploads](cheaper-uploads.md).** The aim was half of f9691e9's CPU for an upload, and at most 1.3 times as much at 20 million as at one. We gained about 15% in the catalog, little overall, and ran only a million.
 
 ## Where the time went
 

@@ -87,3 +87,17 @@ Whatever is published while no worker samples or takes announces is one stretch.
 A model that did not write it ran `chains/parallel-walk-cases`: batches that hang, fail, never end or answer other requests, announces of a branch that is never signed, forks, moves, heads that go back and forth, a rate limit and killed workers. No answer was wrong.
 
 But a stranger could all but stop a chain whose publisher answers 500 or 503 for a CID that it lacks. With 120 such announces, a walk found 64 or 110 of 600 advertisements in 40 s. Each was asked for again for 2 s, with pauses that held up every other request, and a 503 counted as an outage, so it never ended. The catalog also repeats its last announces, so ten wrong ones used up all the credit. An announced CID is now asked for once, or twice if the first failure looks like an outage, and is then remembered as missing.
+
+## Shorter rounds
+
+A round of the far chain took 3 s, of which the walk waited 1.9 for one stretch. We first sampled the head twice as often, and then let earned samples be saved up. Neither helped by itself. A trace showed why: entries took all 160 requests, so samples queued behind them and came in bunches, a round trip apart. With a quarter of the requests left free, a round takes 1.6 s.
+
+These runs came after [uploads got cheaper](cheaper-uploads.md). They had 3 server cores of a busy machine, the small index of `--quick` in memory, and only 1,000 lookups a second. So they do not show that the full rate holds. No answer was wrong.
+
+| | Result | That rate |
+|---|---|---|
+| `far-uploads --kill-workers`, 5 minutes | p99 7.5 s, and p50 2.5 | Not held: the generator caused 15 of 16 slow seconds. |
+| `far-backlog`, a million | 4,603 a second | Held |
+| `providers` | 4.8, 3.4 and 3.8 s, with no announce refused | Not held: the generator, and in two runs the servers' run queue |
+
+The first depends on how long both workers are down. In a run of 40 s, one walk after the kill took 9.7 s, and p99 was 12.6.

@@ -91,6 +91,8 @@ The conversion was first urgent upkeep. It then made the sweep run flat out too,
 
 The aim for the last row was 0.8, and the new program had 0.58. The machine was busy, as the old program's 1.59 shows, so that needs a quiet run. But over two entries in five are inline here, and a true loss is likely.
 
+A later single run, at a thirty-second of the size with that step scaled alike, had **0.92**: 10,879 lookups a second before, and 9,976 after. An upload added 0.6 bytes to a front and to a gateway. A node's heap rose by 2 MB in all, which is 3.9 bytes for each, and too little to tell from its buffers.
+
 With the real thresholds, an index this small keeps the limit of 16. One upload in 17 is then large, which would be 11 bytes each in a gateway.
 
 **The upgrade.** f9691e9 loaded 627,000 contexts in format `compact` on 6 nodes. The new program converted them during 5 minutes of ingestion and 450,000 checked lookups, of which none failed or was wrong. When next started, each node had 170,000 records and no override. The front's folder fell from 75 MiB to 22, and a node's rose from 194 to 353, new entries included. In format `ipni`, with 326,000 contexts, a node rose from 173 MiB to 283, and 30,000 lookups from 90 s after the start were right.
