@@ -53,3 +53,16 @@ Larger blocks gained nothing. Every scan pays for each waiting flush, so we took
 | Counting a small context's entry by its bytes when a node picks its merge policy | A steady 2,000 uploads a second would then count as a bulk load, which costs cold lookups reads. |
 
 ## Results
+
+**Half is missed: an upload costs about two thirds of what it did.** These are `bench uploads --quick --only many`, old and new in turn, on a memory disk. No answer was wrong.
+
+| µs for each upload | f9691e9 | New | Catalog; workers; nodes, in the median run |
+|---|---|---|---|
+| 250,000 on 3 cores of a busy machine | 668, 725, 672 | 456, 485, 453 | 364 to 197; 278 to 210; 31 to 50 |
+| 300,000 on 6 cores of another, beside the run below | 920, 800, 731 | 576, 519, 513 | 400 to 201; 364 to 265; 36 to 53 |
+
+So the profile's 406 was a lucky run. The catalog has halved, and the workers are now the larger part.
+
+One run of the new program on 17 cores and a real disk was stopped after 5 million, before its answers were checked. It took about 16,000 a second, and its millions cost 730, 708, 800, 784 and 754 µs. That is flat so far, but far more than on 6 cores. We did not find out why, or run f9691e9 there. Idle threads that spin and wake are our guess. Twenty million were not run.
+
+From one chain, a single run of 150,000 took 536 µs on 3 cores.

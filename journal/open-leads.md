@@ -57,7 +57,8 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - Contexts from f9691e9 are judged by their hashes with repeats, so one that was often advertised again stays large until a rebuild.
 - A changed limit does not reach the draft of a rebuild that is under way.
 - A refresh (reset, deletion, reindex) of a provider with 100 million contexts takes hours, and orders wait for it before they report success. A sweep of 2 billion rows takes over 11 days.
-- `uploads` is missed: 765 to 845 µs against 822 to 843 (journal/cost-of-an-upload.md). `contexts` had 0.58 of 0.8 at a sixteenth of its size on a busy machine. Neither was run at 20 million, and "twice the groups halve a node's disk" was not run.
+- `uploads` is missed: [0.63 to 0.70 of f9691e9](cheaper-uploads.md) at 250,000 and 300,000. It is flat up to 5 million, but costs 750 µs on 17 cores against 520 on 6, for an unknown reason. `contexts` had 0.92 in one run at a thirty-second of its size. Neither was run at 20 million, and "twice the groups halve a node's disk" was not run.
+- The simulation gives members no cache, so only unit tests and real processes cover the filter of the table's keys (`raftlog/filling.go`).
 - A small context's bit stays set when its provider is removed whole, as in a rebuild: 12 MB on each node for 100 million.
 - A node keeps every override for as long as it lacks any slot. Nothing slows a provider that renews faster than merges take overrides away.
 - The three days that a few overrides may wait are counted from the node's start, so a node that restarts more often keeps them (under 1/256 of its store at rest).
