@@ -36,3 +36,9 @@ The front's tests went from 8.8 s to 3.0 s, and three allowances became exact ch
 ## Time
 
 The detector costs Pebble far more than other code, since it also turns on Pebble's own checks. The Raft log's 70 seeds took 774 s on a share of three cores. A simulated world runs one goroutine at a time, so under the detector each test now runs three seeds, and without it all of them, as before. We expected a slow test helper in the chain's and the store's tests, and the profiles showed none. Their longest tests now run side by side.
+
+## A test that destroyed a group's only copies
+
+`TestWithoutTheCatalogTermsEndAmidRandomFaults` failed on seed 2 with small buffers. It runs a twin of every node, and ends by destroying the twins. In that run all three nodes of group 1 had been cut off for most of 30 s, and still were. Their twins had acknowledged everything, and the log had been trimmed past the originals. So the test destroyed all three copies of acknowledged data, and the group rightly refused to answer.
+
+The test now retains 16 times as much log, so the originals can always catch up. Its faults, timing and checks are the same, but it no longer trims the log. No second model has checked that change.

@@ -210,7 +210,8 @@ func TestWithoutTheCatalogTermsEndAmidRandomFaults(t *testing.T) {
 	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
 		s := randomShape(w)
 		s.Nodes, s.Spares, s.Reshaping, s.Outlast = world.Pick(w, []int{3, 3, 6}), 0, false, panel.MinTerm
-		s.Pace, s.Retention = 3*time.Second, 1<<20
+		// The twins may hold a group's only new copies when they are destroyed, so the log must still reach the other nodes.
+		s.Pace, s.Retention = 3*time.Second, 16<<20
 		c := newCluster(t, w, s)
 		c.await("the first answer", func() bool { return c.status.Map != nil && c.allReady() })
 		for n, p := range c.nodes {

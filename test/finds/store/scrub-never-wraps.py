@@ -14,7 +14,7 @@ from hx import *
 def test(c):
     v = "node-1"
     c.up()
-    c.must_publish("p", "c", hashes("c", 10))
+    c.must_publish("p", "c", hashes("c", 100))  # too many for a small context
     time.sleep(6)  # the first flush writes the records to file 1
     records = c.dir(v) + "/data/store/00000001.hx"
     c.must_publish("p", "c", hashes("load", 3000000), timeout=120)
