@@ -41,3 +41,7 @@ A reindex empties the nodes, so workers keep the latest panel beside [their note
 
 - Status showed a constant wait for a dismissed panel, where it should count down.
 - A restore from the archive lacks the last record of visibility. Until the next round, a worker could report an acknowledged advertisement as in progress. Workers' queries now wait for that round.
+
+## The first fix broke the way back
+
+Workers first kept the latest panel at the end of the file that notes the last operator command. f9691e9 took that file for damaged, so going back to it undid takedowns without a warning. `tools/way-back-undoes-takedowns` showed it. The panel now has a file of its own.

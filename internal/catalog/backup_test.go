@@ -252,7 +252,7 @@ func TestEarlierBackupWithoutItsPendingEntriesTakesAReindex(t *testing.T) {
 	}
 }
 
-func (s *stage) join(worker *stagedClient, memo []byte) []byte {
+func (s *stage) join(worker *stagedClient, memo control.Memo) control.Memo {
 	s.Helper()
 	roster, err := outcomeOf(s, func(done func(control.Roster, error)) {
 		worker.Join(control.Joining{Worker: control.Worker{Name: "worker"}, Memo: memo}, done)
@@ -267,12 +267,12 @@ func TestNothingMovesPastABackupUntilAWorkerRuns(t *testing.T) {
 	s := newStage(t)
 	s.useLedger(generousLedger{chores: true})
 	worker := s.startClient("worker", auth.Ingest, s.members...)
-	s.join(worker, nil)
+	s.join(worker, control.Memo{})
 	head := s.headOf(s.mustBackUp(s.startClient("operator", auth.Admin, s.members...)))
 	_, l := s.leader()
 	moved := func() bool { return l.state.Head > head }
 	s.notWithin(3*upkeep.Gap, "the log has moved past the backup", moved)
-	s.join(worker, nil)
+	s.join(worker, control.Memo{})
 	s.within(upkeep.Gap, "upkeep goes on", moved)
 }
 
@@ -308,7 +308,7 @@ func TestRestoreThatUndoesAnOrderStaysClosed(t *testing.T) {
 		return s.mustBackUp(operator)
 	}
 	first, second := give("on the first machine"), give("on the second machine")
-	memo := s.join(worker, nil)
+	memo := s.join(worker, control.Memo{})
 
 	// The worker first meets an index that members with empty disks have founded by mistake.
 	_ = s.restore(nil, nil) // It fails, and leaves the disks empty.

@@ -43,12 +43,12 @@ func TestClientFollowsTheMembers(t *testing.T) {
 		}
 		old.Crash(true)
 		for range 4 {
-			s.join(worker, nil)
+			s.join(worker, control.Memo{})
 			s.w.Run(soon)
 		}
 	}
 	leader.Crash(true)
-	s.join(worker, nil)
+	s.join(worker, control.Memo{})
 }
 
 func TestTwoRestoresOfOneBackupDoNotMix(t *testing.T) {

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -238,9 +237,9 @@ func (l *leader) noteOrder(from caller, text string) {
 }
 
 func (l *leader) awaitNoteStored(from caller, at index.Position, deadline time.Duration) {
-	stored := func(memo []byte) bool { return bytes.Equal(memo, l.orders.ReviewMemo(memo, l.answering)) }
+	stored := func(memo control.Memo) bool { return memo.Equal(l.orders.ReviewMemo(memo, l.answering)) }
 	switch {
-	case l.env.Now() < deadline && (l.current() && l.archive.Awaits(at) || l.workers.UntilComplete() > 0 || l.workers.AnyMemo(func(memo []byte) bool { return !stored(memo) })):
+	case l.env.Now() < deadline && (l.current() && l.archive.Awaits(at) || l.workers.UntilComplete() > 0 || l.workers.AnyMemo(func(memo control.Memo) bool { return !stored(memo) })):
 		l.env.After(tickPeriod/4, func() { l.awaitNoteStored(from, at, deadline) })
 	case l.workers.AnyMemo(stored):
 		l.replyJSON(from, "")

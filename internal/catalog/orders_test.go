@@ -55,7 +55,7 @@ func TestLateNoteIsToldUntilTheOperatorAcceptsIt(t *testing.T) {
 	operator, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
 	first := s.giveOrder(operator, "on the first machine")
 	s.giveOrder(operator, "on the second machine")
-	memo := s.join(worker, nil)
+	memo := s.join(worker, control.Memo{})
 	s.reindex(first, s.rowsOf(first))
 	if err := s.order(operator, control.Order{Open: true}); err != nil {
 		t.Fatal(err)
@@ -73,7 +73,7 @@ func TestLateNoteIsToldUntilTheOperatorAcceptsIt(t *testing.T) {
 		}
 		s.mustBackUp(operator)
 	}
-	if held := s.join(worker, memo); string(held) != string(memo) || !told() {
+	if held := s.join(worker, memo); !held.Equal(memo) || !told() {
 		t.Fatalf("the worker is to keep %q, and the operator is told: %v", held, told())
 	}
 	answers := func() bool {
@@ -115,7 +115,7 @@ func TestLateNoteStopsLookupsAlsoAfterASecondRestore(t *testing.T) {
 	operator, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
 	backup := s.giveOrder(operator, "on the first machine")
 	s.giveOrder(operator, "on the second machine")
-	memo := s.join(worker, nil)
+	memo := s.join(worker, control.Memo{})
 	for range 2 {
 		s.reindex(backup, s.rowsOf(backup))
 		if err := s.order(operator, control.Order{Open: true}); err != nil {
@@ -136,7 +136,7 @@ func TestAnOrderThatNoWorkerHasNotedSaysSo(t *testing.T) {
 	for _, running := range []bool{false, true} {
 		var untold *string
 		operator.Administer(control.Order{NoteOrder: "here"}, func(effect string, _ error) { untold = &effect })
-		for memo := []byte(nil); untold == nil; s.w.Run(tickPeriod) {
+		for memo := (control.Memo{}); untold == nil; s.w.Run(tickPeriod) {
 			if running {
 				memo = s.join(worker, memo)
 			}

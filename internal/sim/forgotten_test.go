@@ -100,7 +100,7 @@ func TestWithoutTheCatalogAPanelThatOnlyADiskRemembersIsOutlived(t *testing.T) {
 }
 
 // join has a worker show its memo to the leader, and returns the one that it is to keep.
-func (c *cluster) join(memo []byte) (next []byte) {
+func (c *cluster) join(memo control.Memo) (next control.Memo) {
 	joined := false
 	c.await("a worker to join", func() bool {
 		if w, running := c.workers[0].Program().(*worker); running && !joined {
@@ -120,7 +120,7 @@ func TestWithoutTheCatalogARestoreWaitsOutATermThatOnlyAWorkerRemembers(t *testi
 	forSizes(t, []int{3}, func(t *testing.T, old *cluster) {
 		backup := old.backup()
 		old.outlast(2 * time.Minute)
-		memo := old.join(nil)
+		memo := old.join(control.Memo{})
 		var survivors []*world.Process
 		for n := range 3 {
 			old.moveNode(n)

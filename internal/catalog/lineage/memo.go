@@ -4,15 +4,10 @@ import (
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/proto/replication/panelpb"
 )
-
-// A memo is what a worker keeps for the catalog, so that it outlasts a restore. Each list has at most one item for an index.
-type memo struct {
-	notes  []Note
-	panels []keptPanel
-}
 
 type keptPanel struct {
 	origin replication.ClusterID
@@ -22,32 +17,30 @@ type keptPanel struct {
 // Panels takes the panel that a worker keeps for this index, and returns the one that it should. Either may be zero.
 type Panels func(kept replication.LatestPanel) replication.LatestPanel
 
-func (m memo) encode() []byte {
-	dst := codec.AppendList(nil, m.notes, Note.append)
-	for _, p := range m.panels {
-		dst = codec.AppendProto(codec.AppendUint(dst, p.origin), p.Proto())
-	}
-	return dst
+func (p keptPanel) append(dst []byte) []byte {
+	return codec.AppendProto(codec.AppendUint(dst, p.origin), p.Proto())
 }
 
-// decodeMemo takes a damaged one for empty.
-func decodeMemo(data []byte) memo {
+func readKeptPanel(r *codec.Reader) keptPanel {
+	return keptPanel{codec.Uint[replication.ClusterID](r), replication.LatestPanelOf(codec.Proto(r, new(panelpb.LatestPanel)))}
+}
+
+// decodeKept reads one list of a memo, which has at most one item for an index. It takes a damaged one for empty.
+func decodeKept[T any](data []byte, read func(*codec.Reader) T) []T {
 	r := codec.NewReader(data)
-	m := memo{notes: codec.List(r, readNote)}
-	for r.Len() > 0 && len(m.panels) < memoNotes {
-		m.panels = append(m.panels, keptPanel{codec.Uint[replication.ClusterID](r), replication.LatestPanelOf(codec.Proto(r, new(panelpb.LatestPanel)))})
+	if list := codec.List(r, read); r.Close() == nil {
+		return list
 	}
-	if r.Close() != nil {
-		return memo{}
-	}
-	return m
+	return nil
 }
 
 // ReviewMemo returns what a worker should keep, given what it does.
 // A note that the log lacks is kept, at least until answering reports that the nodes agree with the log.
-func (o *Orders) ReviewMemo(kept []byte, answering func() bool) []byte {
-	m := decodeMemo(kept)
-	return memo{o.reviewNotes(m.notes, answering), o.reviewPanels(m.panels)}.encode()
+func (o *Orders) ReviewMemo(kept control.Memo, answering func() bool) control.Memo {
+	return control.Memo{
+		Orders: codec.AppendList(nil, o.reviewNotes(decodeKept(kept.Orders, readNote), answering), Note.append),
+		Panels: codec.AppendList(nil, o.reviewPanels(decodeKept(kept.Panels, readKeptPanel)), keptPanel.append),
+	}
 }
 
 func (o *Orders) reviewPanels(panels []keptPanel) []keptPanel {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
 	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
@@ -25,7 +26,7 @@ func TestAWorkersNoteShowsThatARestoreLacksAnOrder(t *testing.T) {
 	before := original.Lineage()
 	original.ProposeNote("a takedown")
 	log.CommitAll()
-	memo := original.ReviewMemo(nil, answering)
+	memo := original.ReviewMemo(control.Memo{}, answering)
 
 	for lost, saved := range map[bool]Lineage{true: before, false: original.Lineage()} {
 		rows := logtest.Rows{Rows: table.Rows{}}

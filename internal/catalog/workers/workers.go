@@ -132,6 +132,6 @@ func (r *Roster) HeardSince(t time.Duration) bool {
 }
 
 // AnyMemo reports whether the notes that some worker has stored pass a test.
-func (r *Roster) AnyMemo(test func(memo []byte) bool) bool {
+func (r *Roster) AnyMemo(test func(control.Memo) bool) bool {
 	return slices.ContainsFunc(r.workers, func(w joined) bool { return test(w.Memo) })
 }

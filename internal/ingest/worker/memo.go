@@ -9,15 +9,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/platform/wal"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
+// panelsFile holds a memo's Panels. MemoFile must have nothing but its Orders: an earlier release
+// that cannot read that file would undo takedowns without a warning, if the operator went back to it.
+func (w *Worker) panelsFile() string { return w.FS.PathJoin(w.FS.PathDir(w.MemoFile), "last-panel") }
+
 // readMemo returns what the catalog has last asked this worker to keep.
-func (w *Worker) readMemo() []byte {
-	memo, err := w.readFile(w.MemoFile)
-	if err != nil {
-		w.Log.Warn("cannot read the note of the last operator command", "error", err)
+func (w *Worker) readMemo() control.Memo {
+	orders, ordersErr := w.readFile(w.MemoFile)
+	panels, panelsErr := w.readFile(w.panelsFile())
+	if err := errors.Join(ordersErr, panelsErr); err != nil {
+		w.Log.Warn("cannot read the notes that a restore needs", "error", err)
 	}
-	return memo
+	return control.Memo{Orders: orders, Panels: panels}
 }
 
 // readFile returns nil if there is none, or with an error.
@@ -36,20 +42,24 @@ func (w *Worker) readFile(name string) ([]byte, error) {
 }
 
 // keepMemo stores next in place of memo, and returns the one that is then on the disk.
-func (w *Worker) keepMemo(memo, next []byte) ([]byte, error) {
-	if len(memo) == 0 { // The file may have been unreadable, and the catalog must see it before it is replaced.
-		if stored, err := w.readFile(w.MemoFile); err != nil || len(stored) > 0 {
+func (w *Worker) keepMemo(memo, next control.Memo) (control.Memo, error) {
+	orders, ordersErr := w.keepNote(w.MemoFile, memo.Orders, next.Orders)
+	panels, panelsErr := w.keepNote(w.panelsFile(), memo.Panels, next.Panels)
+	return control.Memo{Orders: orders, Panels: panels}, errors.Join(ordersErr, panelsErr)
+}
+
+// keepNote is keepMemo for one file.
+func (w *Worker) keepNote(name string, note, next []byte) ([]byte, error) {
+	if len(note) == 0 { // The file may have been unreadable, and the catalog must see it before it is replaced.
+		if stored, err := w.readFile(name); err != nil || len(stored) > 0 {
 			return stored, err
 		}
 	}
-	if len(next) == 0 {
-		return memo, nil
+	if len(next) == 0 || bytes.Equal(note, next) {
+		return note, nil
 	}
-	if bytes.Equal(memo, next) {
-		return memo, nil
-	}
-	if err := w.replaceFile(w.MemoFile, next); err != nil {
-		return memo, err
+	if err := w.replaceFile(name, next); err != nil {
+		return note, err
 	}
 	return next, nil
 }

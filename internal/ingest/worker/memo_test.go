@@ -6,21 +6,30 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
+
+func memoOf(text string) control.Memo {
+	return control.Memo{Orders: []byte(text), Panels: []byte("the panel of " + text)}
+}
 
 func TestMemoOutlastsAPowerCutAndAFailedHeartbeat(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	w := &Worker{Config: Config{FS: disk, MemoFile: "memo", Log: slog.New(slog.DiscardHandler)}}
 	memo := w.readMemo()
-	for _, next := range []string{"first", "second", ""} {
+	for _, next := range []control.Memo{memoOf("first"), memoOf("second"), {}} {
 		var err error
-		if memo, err = w.keepMemo(memo, []byte(next)); err != nil {
+		if memo, err = w.keepMemo(memo, next); err != nil {
 			t.Fatal(err)
 		}
 	}
 	w.FS = disk.CrashClone(vfs.CrashCloneCfg{})
-	if got := w.readMemo(); string(got) != "second" || string(memo) != "second" {
+	if got := w.readMemo(); !got.Equal(memoOf("second")) || !memo.Equal(got) {
 		t.Fatalf("the disk has %q, and memory %q", got, memo)
+	}
+	if got, _ := w.readFile(w.MemoFile); string(got) != "second" {
+		t.Errorf("the file that earlier releases read has %q", got)
 	}
 }
 
@@ -33,15 +42,15 @@ func TestMemoThatCannotBeReadIsNotReplaced(t *testing.T) {
 		return nil
 	}))
 	w := &Worker{Config: Config{FS: disk, MemoFile: "memo", Log: slog.New(slog.DiscardHandler)}}
-	if _, err := w.keepMemo(nil, []byte("the takedown")); err != nil {
+	if _, err := w.keepMemo(control.Memo{}, memoOf("the takedown")); err != nil {
 		t.Fatal(err)
 	}
 	failing = true
-	memo, err := w.keepMemo(w.readMemo(), []byte("another"))
+	memo, err := w.keepMemo(w.readMemo(), memoOf("another"))
 	if failing = false; err == nil {
 		t.Error("the read error is not reported")
 	}
-	if memo, err = w.keepMemo(memo, nil); err != nil || string(memo) != "the takedown" {
+	if memo, err = w.keepMemo(memo, control.Memo{}); err != nil || !memo.Equal(memoOf("the takedown")) {
 		t.Fatalf("the catalog is shown %q, with %v", memo, err)
 	}
 }

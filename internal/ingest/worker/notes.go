@@ -11,7 +11,7 @@ import (
 type noteKeeper struct {
 	w *Worker
 	// memo is the one on the disk. taken is the last roster that the notes have been brought up to.
-	memo       []byte
+	memo       control.Memo
 	taken      control.Roster
 	unwritable bool
 	// pending gives the outcome of the work under way, and is nil without any.
@@ -20,7 +20,7 @@ type noteKeeper struct {
 
 type keptNotes struct {
 	roster control.Roster
-	memo   []byte
+	memo   control.Memo
 	err    error
 }
 

@@ -76,7 +76,7 @@ type Joining struct {
 	// StepsLost is set by the Client while large messages reach no member.
 	StepsLost bool `json:",omitempty"`
 	// Memo is the last Roster's Memo that it has stored.
-	Memo []byte `json:",omitempty"`
+	Memo Memo `json:",omitzero"`
 	// Ingested lists, while the index is closed, the publishers whose chains it has ever read for that index.
 	// IngestedFor is then the index's Roster.Origin, also if the list is empty.
 	Ingested    []string `json:",omitempty"`
@@ -104,8 +104,8 @@ type Roster struct {
 	Lookups, SlowLookups uint64
 	// StepEntries, unless 0, is the most that one step should add, so that it puts few lookups in doubt.
 	StepEntries int
-	// Memo is for the worker to keep on its disk. It tells a restored catalog of the operator's last order.
-	Memo []byte `json:",omitempty"`
+	// Memo is for the worker to keep on its disk.
+	Memo Memo `json:",omitzero"`
 	// Closed is as in Status.
 	Closed bool `json:",omitempty"`
 	// Ingested is that of all workers but those that IngestedUnknown names. Both are only for the admin credential, while the index is closed.
