@@ -67,6 +67,7 @@ None has been shown and left open, beyond the README's. The sections below suspe
 
 ## Fetching
 
+- From reading: `plainhttp` takes bytes that a server sends on an idle connection, other than a closing 408, for the next answer.
 - Lists of rejected advertisements (`fetchListed`) use no batches.
 - The simulation's followers have no Shortcuts, so only chain/ahead_test.go and real processes cover package `ahead`.
 - What is published while no worker is up (or in the 2 s before a takeover) is one serial stretch: 24 s of walk for each second at 300/s and 80 ms. So `far-uploads --kill-workers` probably cannot meet 10 s.
@@ -101,3 +102,14 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - With `--outlast 15m`, `catalog restore --reindex` without `--nodes-stopped` prints only "Waiting 40s", and the cluster then waits 16 minutes.
 - test/finds has seven different harnesses for starting a cluster.
 - Exported names, the ledger's refusals and a few other messages do not use the manual's terms yet.
+
+## Relays
+
+- One reader's large answers share the relay's streams with everyone's: another's p99 was 90 ms beside 4,000 of 4 MiB. Answers of 32 MiB, and a slow link from relay to index, were not tried. Such a flood can still get other relayed readers' own large lookups refused.
+- A stream's lookup fails with no retry if the relay's connection to its only front breaks after the front has opened it, since the repeat is then a replay.
+- The relay's repeats count as replays where one URL leads to one server, and may raise `HushdexSealedRequestsRefused` while a group is down.
+- Lookups that begin while a reader's stream is being opened again leave together, which the index may see after it has caused an eviction.
+- The TypeScript client makes four tries at most, so with five or more relays its first lookups may miss the only live one.
+- A relayed gateway keeps six versions of its copy. Scattered changes to many large contexts could take several times `--records-mib` for some seconds.
+- The padding follows the index up to 10 s late. When a bulk change makes many records come whole, a gateway's answers vary more in size for that long, and are too large for up to 20 s after it.
+- `lookup-private` and `lookup-relayed` have not run at the standard size. On one core, gateways held less than apps, for no known reason.
