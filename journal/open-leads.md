@@ -42,7 +42,7 @@ None has been shown and left open, beyond the README's. The sections below suspe
 
 - Every refilled node reads the whole archived log since the copy. Only `archive verify` rereads a finished copy, through the leader.
 - After a restore, an advertisement of the last second can go from acknowledged back to in-progress, until every group is served again. Lookups are errors meanwhile, not wrong. Seen in 2 of 150 seeds with shrunken buffers.
-- `lookup-cold --copying` has not been shown to keep 90% of its rate. [The journal](archive.md#the-speed-of-a-refill) has a suspect.
+- `lookup-cold --copying` kept 97% of its rate in quick runs on an idle machine, but almost none on an overloaded one. [The journal](archive.md#the-speed-of-a-refill) has a suspect.
 - `archive verify` reads only the newest copies, not those that are kept for `--until`.
 - Members that run on copied folders can still mark the real archive, by `archive detach`.
 
@@ -90,7 +90,7 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - `lookup-apps` loses its rate at 80% of the cores, to the run queue. In the migrated cluster the catalog took 0.3 to 0.45 cores, against 0.22 at f9691e9.
 - In `lookup-apps` at 28,000 a second, nodes take 23 to 27 µs a lookup against 22 to 24 at f9691e9, although small contexts no longer leave the scan's fast path. Suspect: fronts that are less late gather less, and so send more messages.
 - At twice the held rate from apps, nodes start and stop refusing. A lull of 1.5 s cured it (1237b4f), but broke the simulation's check of bursts.
-- `bench regions` has had valid runs only at a quarter of its size and a low rate, since [its two causes](regions.md) were addressed. Acknowledgements took 5 to 6 s at p99 on busy cores, against a target of 3. From reading, the workers' throttle explains most of it: it starts at 240,000 hashes a second and may fall to half, so the largest advertisement takes 3 to 8 s.
+- `bench regions` meets 40 ms at a low rate, since [its two causes](regions.md) were addressed. Quick runs with `--rate 16000` give 70 to 82 ms, for a reason that is not traced. Acknowledgements took 5 to 6 s at p99 on busy cores, against a target of 3. From reading, the workers' throttle explains most of it: it starts at 240,000 hashes a second and may fall to half, so the largest advertisement takes 3 to 8 s.
 - On 282 machines, one gateway of 32 once needed over 33 s to copy the records, where others need about 15. A node was lost at about that time.
 - A busy loop's `io_submit` is a raw call. If ext4 has dropped a file's extents and the disk hangs just then, the node freezes instead of reporting a hung disk.
 - The raised priority has not been tried with many nodes on one machine, or beside heavy network interrupts.
