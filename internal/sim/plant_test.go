@@ -27,6 +27,9 @@ type shortcut struct {
 	pkg, run, caught string
 }
 
+// blockCache is a package whose tests have no seeds.
+const blockCache = "../node/store/blockcache"
+
 func wrongAnswer(name, file, rule, broken string) shortcut {
 	return shortcut{name, file, rule, broken, ".", "RandomFaults", "WRONG ANSWER"}
 }
@@ -169,7 +172,7 @@ var shortcuts = []shortcut{
 		var forAllMu sync.Mutex
 		func (c *Cache) lock(hash uint64) (*set, *sync.Mutex) {
 			forAllMu.Lock()
-			return &forAll, &forAllMu`, ".", "RandomFaults", "WRONG ANSWER|UNRECOVERABLE|store file .* is corrupt"},
+			return &forAll, &forAllMu`, blockCache, "OfAnEarlierOne", "another store's block"},
 	wrongAnswer("take what is cached for live", "node/store/filestore/scan.go", "n := len(buf.Matches)\n", `
 		if b.hits > 0 && buf.Filter != nil {
 			passed, gone = passed|gone, 0
@@ -207,7 +210,11 @@ func TestShortcutsAreCaught(t *testing.T) {
 			} else if s.pkg == readPath { // each must fail on the seeds that it always runs
 				seeds = "0"
 			}
-			found, output := b.search(t, s.pkg, regexp.MustCompile(".*("+s.caught+").*"), "-test.run", s.run, "-seeds", seeds)
+			args := []string{"-test.run", s.run}
+			if s.pkg != blockCache {
+				args = append(args, "-seeds", seeds)
+			}
+			found, output := b.search(t, s.pkg, regexp.MustCompile(".*("+s.caught+").*"), args...)
 			if found == "" && s.name == closeTooEarly {
 				found = readOfAClosedFile.FindString(output)
 			}

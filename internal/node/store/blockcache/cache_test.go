@@ -124,3 +124,17 @@ func TestASmallChangeOfSizeKeepsMostBlocks(t *testing.T) {
 		}
 	}
 }
+
+// Every store numbers its files from 1.
+func TestANewCacheHasNoBlockOfAnEarlierOne(t *testing.T) {
+	const size = 8 << 20
+	earlier, later, block := New(size), New(size), make([]byte, 512)
+	earlier.Grow(size)
+	later.Grow(size)
+	if earlier.Put(block, 1, 0); !earlier.Get(block, 1, 0) {
+		t.Fatal("an empty cache did not keep a block")
+	}
+	if later.Get(block, 1, 0) {
+		t.Error("a cache has another store's block")
+	}
+}
