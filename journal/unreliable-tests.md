@@ -46,3 +46,9 @@ The test now retains 16 times as much log, so the originals can always catch up.
 ## A planted fault that random seeds stopped finding
 
 "Let the block cache outlive its store" shows only if two stores read the same place of the same file number in turn. After a change to the workers' messages, five minutes of seeds did not do that. It now has a test of its own.
+
+## A count of allocations that came late
+
+`FuzzMeshRequest` failed once in CI: 80 bytes "took 17 MiB", where they take 5. Alone, 900 runs all took 4 to 6. After the package's other tests, two runs of four had a seed that took 13 or 15.
+
+The product had allocated nothing more. The bound read `/gc/heap/allocs:bytes`, which counts a processor's small allocations only when it gives their span back, at the latest in the next collection. In a trial on 32 cores, a collection alone added 40 MiB to that count. `runtime.ReadMemStats` collects the spans first. With it the same runs took 4.6 to 5.2 MiB. The limit is unchanged, and all fuzz tests share the fix.

@@ -3,7 +3,7 @@ package fuzzing
 
 import (
 	"flag"
-	"runtime/metrics"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -34,10 +34,12 @@ func Bound(t *testing.T, size int) (check func()) {
 	}
 }
 
+// allocated counts exactly. Package runtime/metrics does not: it books what each processor has allocated
+// as late as the next collection, which on 32 cores charges a run with tens of MiB from before it.
 func allocated() uint64 {
-	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	metrics.Read(sample)
-	return sample[0].Value.Uint64()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return stats.TotalAlloc
 }
 
 func processorTime() time.Duration {
