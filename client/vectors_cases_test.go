@@ -115,7 +115,7 @@ func TestPublishedCases(t *testing.T) {
 			b.line("response", frame(nil, lookup.Answer{Entries: entries}))
 			b.results(t, hello, entries)
 		},
-		"Named records": func(b *vectorBlock) {
+		"Record references": func(b *vectorBlock) {
 			change := func(g index.Generation, e lookup.Entry) index.Change {
 				return index.Change{
 					Contexts: []index.Context{{Generation: g, Provider: 1, Class: 1, Sealed: e.Context}},
@@ -159,7 +159,7 @@ func TestPublishedCases(t *testing.T) {
 	}
 	page, err := os.ReadFile("../docs/test-vectors.md")
 	storetest.Must(t, err)
-	cases["Named records through a relay"] = func(b *vectorBlock) {
+	cases["Record references through a relay"] = func(b *vectorBlock) {
 		var bucket lookup.BucketWriter
 		bucket.Begin(nil, 22)
 		bucket.AddNamed(&plain[0].Key, 1, plain[0].Value)

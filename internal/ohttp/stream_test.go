@@ -27,7 +27,7 @@ func publishedLines(t *testing.T, heading string) map[string][]byte {
 }
 
 func TestThePublishedStream(t *testing.T) {
-	v, named := publishedLines(t, "A sealed stream"), publishedLines(t, "Named records through a relay")
+	v, named := publishedLines(t, "Oblivious HTTP on a stream"), publishedLines(t, "Record references through a relay")
 	private, err := kem.NewPrivateKey(v["private key"])
 	if err != nil {
 		t.Fatal(err)
