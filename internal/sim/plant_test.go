@@ -23,33 +23,48 @@ var plant = flag.Bool("plant", false, "also simulate altered builds of the produ
 // A shortcut replaces the one occurrence of some text in a file under internal/.
 type shortcut struct {
 	name, file, rule, broken string
-	// The tests that match run in pkg must fail, with a message that matches caught.
-	pkg, run, caught string
+	// One of the tests must fail, with a message that matches caught.
+	tests  testRun
+	caught string
 }
 
-// blockCache is a package whose tests have no seeds.
-const blockCache = "../node/store/blockcache"
+// A testRun is a package, and the arguments for its test program.
+type testRun struct {
+	pkg  string
+	args []string
+}
+
+// usualRun runs the tests that match a pattern as go test would, with their usual seeds if they have any.
+func usualRun(pkg, pattern string, flags ...string) testRun {
+	return testRun{pkg, append([]string{"-test.run", pattern}, flags...)}
+}
+
+// seedSearch tries seeds until one fails. Each change to the product deals the seeds anew, and the rarest shortcuts take hundreds.
+func seedSearch(pkg, pattern string) testRun { return usualRun(pkg, pattern, "-seeds", "3000") }
+
+// scriptedRun is for this package's scripted scenarios, which leave little to chance.
+func scriptedRun(pattern string) testRun { return usualRun(".", pattern, "-seeds", "12") }
 
 func wrongAnswer(name, file, rule, broken string) shortcut {
-	return shortcut{name, file, rule, broken, ".", "RandomFaults", "WRONG ANSWER"}
+	return shortcut{name, file, rule, broken, seedSearch(".", "RandomFaults"), "WRONG ANSWER"}
 }
 
 func wrongWhileARoundWaits(name, file, rule, broken string) shortcut {
-	return shortcut{name, file, rule, broken, ".", "CutOffWhileARoundWaits", "WRONG ANSWER"}
+	return shortcut{name, file, rule, broken, seedSearch(".", "CutOffWhileARoundWaits"), "WRONG ANSWER"}
 }
 
 const outageTests = "WithoutTheCatalog"
 
 // wrongInOutage is caught by the test that has that name after that prefix.
 func wrongInOutage(name, file, rule, broken, test string) shortcut {
-	return shortcut{name, file, rule, broken, ".", outageTests + test, "WRONG ANSWER"}
+	return shortcut{name, file, rule, broken, scriptedRun(outageTests + test), "WRONG ANSWER"}
 }
 
 const askerFile, seatFile = "node/replica/panel/asker.go", "node/replica/panel/seat.go"
 
 // whileDegraded is caught by the test that has that name after its prefix.
 func whileDegraded(name, file, rule, broken, test, caught string) shortcut {
-	return shortcut{name, file, rule, broken, ".", degradedTests + test, caught}
+	return shortcut{name, file, rule, broken, scriptedRun(degradedTests + test), caught}
 }
 
 const degradedTests, keptLogRule = "ADegradedGroup", "oldest = min(oldest, g.Oldest)"
@@ -82,8 +97,8 @@ var shortcuts = []shortcut{
 			}
 			net = append(net, c)
 		}
-		touched = append(touched, changeset.New(net))`, "../node/replica", "AddedAndRemovedAgain", "is not in doubt"},
-	{"pass a denial on to a holder of the records", "node/scan/passed.go", "s.buf.Passed.List[i].ValueSize == 0", "i < 0", ".", "AnswersThatName", "WRONG ANSWER"},
+		touched = append(touched, changeset.New(net))`, seedSearch("../node/replica", "AddedAndRemovedAgain"), "is not in doubt"},
+	{"pass a denial on to a holder of the records", "node/scan/passed.go", "s.buf.Passed.List[i].ValueSize == 0", "i < 0", seedSearch(".", "AnswersThatName"), "WRONG ANSWER"},
 	wrongAnswer("answer without a lease", "node/replica/access.go",
 		"reading.unbounded = now >= limits.HeldUntil", "reading.unbounded = limits.HeldUntil == 0"),
 	wrongAnswer("stop waiting for a node before its lease ends", "catalog/lease/lease.go",
@@ -95,13 +110,13 @@ var shortcuts = []shortcut{
 		}
 		s.Report, s.From, s.HeardAt = report, from, t.log.Now()`),
 	{"lease without regard to a proposed publication", "catalog/publish/quorum.go",
-		"s.Durable.Position < r.proposed", "s.Durable.Position < r.log.Published", ".", "NoLeaseBehind", "WRONG ANSWER"},
+		"s.Durable.Position < r.proposed", "s.Durable.Position < r.log.Published", seedSearch(".", "NoLeaseBehind"), "WRONG ANSWER"},
 	wrongAnswer("publish as a new leader before old leases end", "catalog/lease/lease.go",
 		"inheritedUntil: log.Since + Wait", "inheritedUntil: log.Since"),
 	{"take the log's word that a round was not published", "catalog/rollback/rollback.go", "possiblyPublished: log.Head,", "",
-		".", "EveryNodeHasForgotten", "WRONG ANSWER"},
-	{"overlook an earlier leader's intent", "catalog/rollback/rollback.go", "d.intended = log.MayBePublished()", "", ".", "CutOffAsItPublishes", "WRONG ANSWER"},
-	{"give lookups in doubt the log's position", "catalog/nodes.go", "l.rounds.Visible()", "l.state.Published, l.state.Digest", ".", "AcrossRegionsSlowDisks", "WRONG ANSWER"},
+		seedSearch(".", "EveryNodeHasForgotten"), "WRONG ANSWER"},
+	{"overlook an earlier leader's intent", "catalog/rollback/rollback.go", "d.intended = log.MayBePublished()", "", seedSearch(".", "CutOffAsItPublishes"), "WRONG ANSWER"},
+	{"give lookups in doubt the log's position", "catalog/nodes.go", "l.rounds.Visible()", "l.state.Published, l.state.Digest", seedSearch(".", "AcrossRegionsSlowDisks"), "WRONG ANSWER"},
 	wrongAnswer("publish before the nodes have prepared", "catalog/publish/quorum.go",
 		"(s.Prepare == r.prepare.id || !r.prepare.asks(s.Node.Name))", "true"),
 	wrongAnswer("end a doubt on a reply that is older than the prepare", "node/replica/lease/prepare.go",
@@ -138,7 +153,7 @@ var shortcuts = []shortcut{
 	wrongInOutage("time a term by one member's clock", "catalog/panel/term.go", "2*len(c.witnesses[q]) >= len(c.renewers(l))", "true", "AMemberThatForgets"),
 	wrongInOutage("renew a closed panel's term", "catalog/panel/state.go", "l.stage < closed && ", "", "TermsThatMembersRenewed"),
 	whileDegraded("trim the log of a degraded group", "catalog/publish/trim.go", keptLogRule, "_ = g", "AmidFaults", "UNRECOVERABLE"),
-	{"trim what only one node of a group has", "catalog/publish/trim.go", keptLogRule, "_ = g", ".", "OutlivesTheLastNode", "UNRECOVERABLE"},
+	{"trim what only one node of a group has", "catalog/publish/trim.go", keptLogRule, "_ = g", seedSearch(".", "OutlivesTheLastNode"), "UNRECOVERABLE"},
 	whileDegraded("forget the degraded groups in an election", "catalog/publish/rounds.go", " degraded: log.Degraded,", "", "WithNoNode", "TOO SOON|UNRECOVERABLE"),
 	whileDegraded("acknowledge what no node of a group has", "catalog/logstate/degraded.go", "if g.Unserved {", "if false {", "WithNoNode", "TOO SOON"),
 	whileDegraded("acknowledge as soon as a node is back", "catalog/publish/degraded.go",
@@ -154,17 +169,17 @@ var shortcuts = []shortcut{
 	whileDegraded("let any one group vouch for the log", "catalog/rollback/quorum.go", "return !EnoughToPublish(m, func(node string) bool { return !counts(node) })",
 		"_, majorities := tally(m, counts); return majorities > 0", "DoesNotVouch", "WRONG ANSWER"),
 	{"dissolve a group behind its back", "catalog/publish/quorum.go", "len(r.growing) > 0 &&", "false &&",
-		"../catalog", "AGroupMustLearn", "already so that the step is published"},
+		seedSearch("../catalog", "AGroupMustLearn"), "already so that the step is published"},
 	wrongInOutage("take part on the word of a closed catalog", "catalog/nodes.go",
 		"notice.Authoritative = l.answering()", "notice.Authoritative = l.rollback.Verified()", "ARestoreThat"),
 	wrongAnswer("name a context that has changed", "node/scan/scan.go", "m.ContextChanged <= n.held.Mark.Position && ", ""),
 	wrongAnswer("name a provider that has changed", "node/scan/scan.go", "m.ProviderChanged <= n.held.Mark.Position && ", ""),
 	wrongAnswer("name records for a holder from before a restart", "node/replica/records.go", " && m.Position >= version.Oldest", ""),
 	wrongAnswer("let a hidden provider pass the filter", "node/store/filestore/tags.go", "f.StopProvider(n)", "_ = n"),
-	{"copy no bits of small contexts", "node/replica/repair/records.go", "change.Small = small.Without(c.replayedThrough(reached))", "", ".", "SmallContexts", "WRONG ANSWER"},
+	{"copy no bits of small contexts", "node/replica/repair/records.go", "change.Small = small.Without(c.replayedThrough(reached))", "", seedSearch(".", "SmallContexts"), "WRONG ANSWER"},
 	wrongAnswer("leave changed contexts out of the feed", "records/serve.go", "if held.HasContext(g) {", "if false {"),
 	{"name records for a holder from another cluster", "node/scan/scan.go", "if records.Knows(held.Mark) {", "if true {",
-		".", "NameRecords", "WRONG ANSWER"},
+		seedSearch(".", "NameRecords"), "WRONG ANSWER"},
 
 	// Another store's blocks fail their checksums, so the nodes take sound files for damaged ones, and give up their copies.
 	{"let the block cache outlive its store", "node/store/blockcache/cache.go", "func (c *Cache) lock(hash uint64) (*set, *sync.Mutex) {", `
@@ -172,7 +187,7 @@ var shortcuts = []shortcut{
 		var forAllMu sync.Mutex
 		func (c *Cache) lock(hash uint64) (*set, *sync.Mutex) {
 			forAllMu.Lock()
-			return &forAll, &forAllMu`, blockCache, "OfAnEarlierOne", "another store's block"},
+			return &forAll, &forAllMu`, usualRun("../node/store/blockcache", "OfAnEarlierOne"), "another store's block"},
 	wrongAnswer("take what is cached for live", "node/store/filestore/scan.go", "n := len(buf.Matches)\n", `
 		if b.hits > 0 && buf.Filter != nil {
 			passed, gone = passed|gone, 0
@@ -180,14 +195,14 @@ var shortcuts = []shortcut{
 		n := len(buf.Matches)
 		`),
 	wrongAnswer(closeTooEarly, "node/store/filestore/store.go", "len(unused) > 0 && v.refs.Load() > 0", "false"),
-	{"scrub the cache in place of the disk", "node/store/filestore/read.go", " && r.purpose != forScrub", "", ".", "UnderTheCache", "still on disk"},
+	{"scrub the cache in place of the disk", "node/store/filestore/read.go", " && r.purpose != forScrub", "", seedSearch(".", "UnderTheCache"), "still on disk"},
 
 	{"vote after a restart without a survey", "catalog/raftlog/survey.go", "return answered == n-1 ||", "return true ||",
-		"../catalog/raftlog", "RandomFaults", "unlike the one committed|both led|was confirmed at"},
+		seedSearch("../catalog/raftlog", "RandomFaults"), "unlike the one committed|both led|was confirmed at"},
 	{"back a log older than the survey's", "catalog/raftlog/survey.go", "return !last.before(m.incarnation.floor)", "return true",
-		"../catalog/raftlog", "StaleOne", "unlike the one committed|went on without"},
+		seedSearch("../catalog/raftlog", "StaleOne"), "unlike the one committed|went on without"},
 	{"count an acknowledgement of any age", "catalog/raftlog/raft.go", "if !p.lapsed && !m.alive(p) {", "if false {",
-		"../catalog/raftlog", "DiesWithItsIncarnation", "on the word of"},
+		seedSearch("../catalog/raftlog", "DiesWithItsIncarnation"), "on the word of"},
 }
 
 // TestShortcutsAreCaught shows that the simulation can fail.
@@ -203,18 +218,7 @@ func TestShortcutsAreCaught(t *testing.T) {
 			t.Parallel()
 			atOnce <- struct{}{}
 			defer func() { <-atOnce }()
-			// Each change to the product deals the seeds anew, and the rarest shortcuts take hundreds. The search ends at the first.
-			seeds := "3000"
-			if strings.HasPrefix(s.run, outageTests) || strings.HasPrefix(s.run, degradedTests) { // they are scripted, and leave little to chance
-				seeds = "12"
-			} else if s.pkg == readPath { // each must fail on the seeds that it always runs
-				seeds = "0"
-			}
-			args := []string{"-test.run", s.run}
-			if s.pkg != blockCache {
-				args = append(args, "-seeds", seeds)
-			}
-			found, output := b.search(t, s.pkg, regexp.MustCompile(".*("+s.caught+").*"), args...)
+			found, output := b.search(t, s.tests.pkg, regexp.MustCompile(".*("+s.caught+").*"), s.tests.args...)
 			if found == "" && s.name == closeTooEarly {
 				found = readOfAClosedFile.FindString(output)
 			}

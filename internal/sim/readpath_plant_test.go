@@ -1,11 +1,11 @@
 package sim
 
+// inReadPath must be caught on the seeds that its test always runs.
 func inReadPath(name, file, rule, broken, test, caught string) shortcut {
-	return shortcut{name, file, rule, broken, readPath, test, caught}
+	return shortcut{name, file, rule, broken, usualRun("./readpath", test), caught}
 }
 
 const (
-	readPath    = "./readpath"
 	queueFile   = "admission/queue.go"
 	controlFile = "admission/control.go"
 )
