@@ -38,29 +38,6 @@ type member struct {
 
 const audienceFile = "indexes.json"
 
-// A Disclosure is the error of a run that would give an index advertisements that were not meant for it.
-type Disclosure struct {
-	// Others are the URLs of the indexes that the chain is known to have been meant for.
-	Others []string
-	// Contexts and Addrs are what those advertisements name, newest first.
-	Contexts []DisclosedContext
-	Addrs    []string
-	// Unasked is why the index could not say what it has already, if it could not.
-	Unasked error
-	// Doubtful is set if the index is of the audience, and only a 404, as from a proxy, suggests that another has its URL.
-	Doubtful bool
-}
-
-// A DisclosedContext is a context that would go along. A withdrawn one is not listed there, but its hashes can be fetched.
-type DisclosedContext struct {
-	ID        []byte
-	Withdrawn bool
-}
-
-func (*Disclosure) Error() string {
-	return "the chain holds advertisements that were not meant for this index"
-}
-
 // name leaves out what does not tell one index from another, and any password.
 func (x Index) name() string {
 	return (&url.URL{Scheme: x.URL.Scheme, Host: strings.ToLower(x.URL.Host), Path: strings.TrimRight(x.URL.Path, "/")}).String()
@@ -248,29 +225,6 @@ func (c *chain) PathFor(index Index) (string, error) {
 func (x Index) acknowledged(ctx context.Context, ad cid.Cid) bool {
 	status, err := x.status(ctx, ad)
 	return err == nil && status.Indexed
-}
-
-// disclose fills in what the advertisements after seen name.
-func (c *chain) disclose(d *Disclosure, seen cid.Cid) error {
-	named := map[string]bool{}
-	for ad, err := range c.advertisements() {
-		if err != nil || ad.CID == seen {
-			return err
-		}
-		if target := targetOf(ad); target != nil && !named[string(ad.ContextID)] {
-			ad.ContextID = target
-		}
-		if id := string(ad.ContextID); id != "" && !named[id] && (!ad.Remove || !strings.HasPrefix(id, temporaryPrefix)) {
-			d.Contexts = append(d.Contexts, DisclosedContext{ad.ContextID, ad.Remove})
-		}
-		named[string(ad.ContextID)] = true
-		for _, addr := range ad.Addrs {
-			if !slices.Contains(d.Addrs, addr.String()) {
-				d.Addrs = append(d.Addrs, addr.String())
-			}
-		}
-	}
-	return nil
 }
 
 func (c *chain) lockAudience() (audience, *flock.Flock, error) {

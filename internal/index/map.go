@@ -206,16 +206,7 @@ func (m *Map) Valid() bool {
 	return next == Slots
 }
 
-// AppendOptionalMap encodes a map that may be nil.
-func AppendOptionalMap(dst []byte, m *Map) []byte {
-	dst = codec.AppendBool(dst, m != nil)
-	if m != nil {
-		return m.Append(dst)
-	}
-	return dst
-}
-
-// ReadOptionalMap decodes what AppendOptionalMap wrote.
+// ReadOptionalMap decodes a flag, and then a map if the flag is set.
 func ReadOptionalMap(r *codec.Reader) *Map {
 	if r.Bool() {
 		return ReadMap(r)

@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/catalog"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/lineage"
+	"github.com/hushdex/hushdex/internal/catalog/panel"
+	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/catalog/table"
+)
+
+// Restore makes a member's folder from a backup. With reindex it founds a new cluster for empty nodes. Without, the
+// catalog is exactly as it was, and suits only nodes that have not moved on. If keep is nil, keys and policy are the backup's.
+// ready is called once nothing speaks against the restore, which is not whole until it has returned nil.
+// A nil ready is the operator's word that no node is running.
+func Restore(fs vfs.FS, dir string, backup io.Reader, reindex bool, keep *Orders, ready func() error) error {
+	return raftlog.Restore(fs, dir, backup, func(t table.Writer) error {
+		nodes := panel.Restore{NewCluster: reindex, NodesStopped: ready == nil}
+		if err := keepingPanels(t, nodes, keep, func() error { return editRestored(t, reindex, keep) }); err != nil || ready == nil {
+			return err
+		}
+		return ready()
+	})
+}
+
+// keepingPanels edits a restored table, and has it wait for the panels under which the old nodes may be answering. keep may be nil.
+func keepingPanels(t table.Writer, nodes panel.Restore, keep *Orders, edit func() error) error {
+	var newest table.Reader
+	if keep != nil {
+		newest = keep.rows
+	}
+	row, err := nodes.Row(t, newest)
+	if err := cmp.Or(edit(), err); err != nil {
+		return err
+	}
+	t.Set(panel.Key, row)
+	return nil
+}
+
+func editRestored(t table.Writer, reindex bool, keep *Orders) error {
+	if v, err := lineage.Read(t); err != nil || v.Origin == 0 {
+		return cmp.Or(err, errors.New("the backup is of an empty catalog: use an earlier one"))
+	}
+	var newest table.Reader
+	if keep != nil {
+		if err := keep.checkAgainst(t, reindex); err != nil {
+			return err
+		}
+		newest = keep.rows
+	}
+	if !reindex {
+		return catalog.Resume(t)
+	}
+	if err := cmp.Or(catalog.Refound(t, newest), ledger.ForgetIngested(t)); err != nil {
+		return err
+	}
+	if keep != nil {
+		ledger.KeepPolicy(t, newest)
+	}
+	return nil
+}
+
+// OutlastOldNodes returns a ready for Restore that waits until the nodes of a catalog which has ended by now have stopped
+// answering. No backup knows the nodes that joined after it, and they may be running where nothing reaches them.
+func OutlastOldNodes(ctx context.Context, out io.Writer) (ready func() error) {
+	return outlastFor(ctx, out, panel.RestoreWait)
+}
+
+func outlastFor(ctx context.Context, out io.Writer, wait time.Duration) (ready func() error) {
+	until := time.Now().Add(wait)
+	return func() error {
+		if left := time.Until(until); left > 0 {
+			fmt.Fprintf(out, "Waiting %v, since a node that was left running may answer for that long without its catalog.\n", left.Round(time.Second))
+		}
+		select {
+		case <-time.After(time.Until(until)):
+			return nil
+		case <-ctx.Done():
+			return fmt.Errorf("the restore was cut short, so run it again: %w", ctx.Err())
+		}
+	}
+}
