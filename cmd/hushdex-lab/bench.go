@@ -32,8 +32,8 @@ name, value, unit and wrong to standard output.`,
 	flags.Uint64Var(&o.Seed, "seed", 1, "the workload's seed")
 	flags.Uint64Var(&o.Hashes, "hashes", 0, "distinct hashes in the index (default 2^26; with --quick, 2^21, or 2^19 on under 6 cores); a power of two gives 16 candidates")
 	flags.IntVar(&o.Contexts, "contexts", 0, "contexts that hold them (default a million; with --quick, 40,000 or 10,000)")
-	flags.IntVar(&o.Ads, "ads", 0, "advertisements in the chain of replay (default 100,000; with --quick, 20,000), far-chain (5,000; 1,000) or far-backlog (a million; 20,000)")
-	flags.IntVar(&o.Uploads, "uploads", 0, "how many uploads contexts and uploads load (default 20 million; with --quick, 40,000), and privacy (one for every 32 hashes)")
+	flags.Var((*uploadCount)(&o.Ads), "ads", "advertisements in the chain of replay (default 100,000; with --quick, 20,000), far-chain (5,000; 1,000) or far-backlog (a million; 20,000)")
+	flags.Var((*uploadCount)(&o.Uploads), "uploads", "how many uploads contexts and uploads load (default 20 million; with --quick, 40,000), and privacy (one for every 32 hashes)")
 	flags.BoolVar(&o.KillWorkers, "kill-workers", false, "kill and restart the workers half way through far-uploads, far-backlog or providers")
 	flags.Func("format", "`name` of the cluster's format (default "+string(index.DefaultFormat)+"; ipni for lookup-ipni)", func(name string) (err error) {
 		o.Format, err = index.ParseFormat(name)

@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -78,6 +79,21 @@ func addScheduleFlags(set *pflag.FlagSet, s *load.Schedule, recent float64) {
 
 func addPostsFlag(set *pflag.FlagSet, posts *bool) {
 	set.BoolVar(posts, "posts", false, "have the gateways send a request for each batch, as where no stream gets through")
+}
+
+// An uploadCount is a flag's number of uploads, or of advertisements that may be uploads.
+type uploadCount int
+
+func (c *uploadCount) String() string { return strconv.Itoa(int(*c)) }
+func (*uploadCount) Type() string     { return "int" }
+
+func (c *uploadCount) Set(text string) error {
+	n, err := strconv.ParseUint(text, 0, 64)
+	if err != nil || n > synth.MaxUploads {
+		return fmt.Errorf("want a whole number from 0 to %d", synth.MaxUploads)
+	}
+	*c = uploadCount(n)
+	return nil
 }
 
 // providerFlags describe a workload, and where its providers listen.

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -28,14 +27,12 @@ follow through the URL that is logged at the start.`,
 	cmd.Flags().Var(&flags.options.Part, "part", "run only this share of the providers; give every part the same workload flags")
 	cmd.Flags().Uint64Var(&flags.config.Huge, "huge", 0, "hashes in the one context of the scripts huge and huge-removal")
 	cmd.Flags().IntVar(&flags.config.Replay, "replay", 0, "ten-hash advertisements in the script replay")
-	cmd.Flags().IntVar(&flags.config.Uploads, "uploads", 0, uploadsUsage)
+	cmd.Flags().Var((*uploadCount)(&flags.config.Uploads), "uploads", uploadsUsage)
 	bookmarks := cmd.Flags().String("bookmarks", "", "`file` that keeps how far the chains have come, which spares a later run signing them again")
 	stay := cmd.Flags().Bool("stay", false, "after the result, serve readers and 'hushdex-lab play' until interrupted")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		ctx := cmd.Context()
-		if flags.config.Uploads < 0 || flags.config.Uploads > synth.MaxUploads {
-			return fmt.Errorf("--uploads must be from 0 to %d", synth.MaxUploads)
-		} else if flags.config.Uploads > 0 {
+		if flags.config.Uploads > 0 {
 			flags.config.Uploaders = synth.StandardUploaders
 		}
 		publishers, err := flags.start(cluster)

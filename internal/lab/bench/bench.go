@@ -15,7 +15,6 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/lab/load"
-	"github.com/hushdex/hushdex/internal/synth"
 	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
@@ -199,9 +198,6 @@ func (b Benchmark) Run(ctx context.Context, o Options) (Report, error) {
 	o.Cached = cmp.Or(o.Cached, 1)
 	if slices.ContainsFunc(o.FixedRates, func(rate float64) bool { return !(rate >= 1) }) {
 		return nil, errors.New("each rate of --cpu-at must be at least 1")
-	}
-	if min(o.Uploads, o.Ads) < 0 || max(o.Uploads, o.Ads) > synth.MaxUploads {
-		return nil, fmt.Errorf("--uploads and --ads must be from 0 to %d", synth.MaxUploads)
 	}
 	r, err := newRig(o, b)
 	if err != nil {
