@@ -45,3 +45,5 @@ A reindex empties the nodes, so workers keep the latest panel beside [their note
 ## The first fix broke the way back
 
 Workers first kept the latest panel at the end of the file that notes the last operator command. f9691e9 took that file for damaged, so going back to it undid takedowns without a warning. `tools/way-back-undoes-takedowns` showed it. The panel now has a file of its own.
+
+That file at first had no checksum. With `--outlast 15m`, one flipped bit in one worker's copy named a panel that the log lacked, and a healthy cluster then held up all changes for 16 minutes. A worker now ignores a damaged copy, as it does a lost one (`TestADamagedPanelIsNotShownToTheCatalog`).

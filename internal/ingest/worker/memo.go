@@ -2,7 +2,9 @@ package worker
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"io/fs"
 
@@ -19,7 +21,7 @@ func (w *Worker) panelsFile() string { return w.FS.PathJoin(w.FS.PathDir(w.MemoF
 // readMemo returns what the catalog has last asked this worker to keep.
 func (w *Worker) readMemo() control.Memo {
 	orders, ordersErr := w.readFile(w.MemoFile)
-	panels, panelsErr := w.readFile(w.panelsFile())
+	panels, panelsErr := w.readChecked(w.panelsFile())
 	if err := errors.Join(ordersErr, panelsErr); err != nil {
 		w.Log.Warn("cannot read the notes that a restore needs", "error", err)
 	}
@@ -43,22 +45,22 @@ func (w *Worker) readFile(name string) ([]byte, error) {
 
 // keepMemo stores next in place of memo, and returns the one that is then on the disk.
 func (w *Worker) keepMemo(memo, next control.Memo) (control.Memo, error) {
-	orders, ordersErr := w.keepNote(w.MemoFile, memo.Orders, next.Orders)
-	panels, panelsErr := w.keepNote(w.panelsFile(), memo.Panels, next.Panels)
+	orders, ordersErr := keepNote(w.MemoFile, memo.Orders, next.Orders, w.readFile, w.replaceFile)
+	panels, panelsErr := keepNote(w.panelsFile(), memo.Panels, next.Panels, w.readChecked, w.replaceChecked)
 	return control.Memo{Orders: orders, Panels: panels}, errors.Join(ordersErr, panelsErr)
 }
 
 // keepNote is keepMemo for one file.
-func (w *Worker) keepNote(name string, note, next []byte) ([]byte, error) {
+func keepNote(name string, note, next []byte, read func(string) ([]byte, error), replace func(string, []byte) error) ([]byte, error) {
 	if len(note) == 0 { // The file may have been unreadable, and the catalog must see it before it is replaced.
-		if stored, err := w.readFile(name); err != nil || len(stored) > 0 {
+		if stored, err := read(name); err != nil || len(stored) > 0 {
 			return stored, err
 		}
 	}
 	if len(next) == 0 || bytes.Equal(note, next) {
 		return note, nil
 	}
-	if err := w.replaceFile(name, next); err != nil {
+	if err := replace(name, next); err != nil {
 		return note, err
 	}
 	return next, nil
@@ -76,4 +78,27 @@ func (w *Worker) replaceFile(name string, data []byte) error {
 		return err
 	}
 	return errors.Join(w.FS.Rename(draft, name), wal.SyncDir(w.FS, w.FS.PathDir(name)))
+}
+
+func withChecksum(data []byte) []byte {
+	return binary.BigEndian.AppendUint32(bytes.Clone(data), crc32.ChecksumIEEE(data))
+}
+
+// replaceChecked is replaceFile for a file that ends in a checksum.
+func (w *Worker) replaceChecked(name string, data []byte) error {
+	return w.replaceFile(name, withChecksum(data))
+}
+
+// readChecked is readFile for such a file, and takes a damaged one for missing.
+// The catalog would take a garbled panel for one that its log has lost, and hold up all changes until that had expired.
+func (w *Worker) readChecked(name string) ([]byte, error) {
+	stored, err := w.readFile(name)
+	if len(stored) == 0 {
+		return nil, err
+	}
+	if data := stored[:max(len(stored)-crc32.Size, 0)]; bytes.Equal(withChecksum(data), stored) {
+		return data, nil
+	}
+	w.Log.Warn("a damaged note is ignored", "file", name)
+	return nil, nil
 }

@@ -54,3 +54,21 @@ func TestMemoThatCannotBeReadIsNotReplaced(t *testing.T) {
 		t.Fatalf("the catalog is shown %q, with %v", memo, err)
 	}
 }
+
+func TestADamagedPanelIsNotShownToTheCatalog(t *testing.T) {
+	w := &Worker{Config: Config{FS: vfs.NewMem(), MemoFile: "memo", Log: slog.New(slog.DiscardHandler)}}
+	kept := memoOf("today")
+	for bit := range 8 * len(kept.Panels) {
+		if _, err := w.keepMemo(w.readMemo(), kept); err != nil || !w.readMemo().Equal(kept) {
+			t.Fatalf("the disk has %q, with %v", w.readMemo(), err)
+		}
+		stored, _ := w.readFile(w.panelsFile())
+		stored[bit/8] ^= 1 << (bit % 8)
+		if err := w.replaceFile(w.panelsFile(), stored); err != nil {
+			t.Fatal(err)
+		}
+		if got := w.readMemo(); !got.Equal(control.Memo{Orders: kept.Orders}) {
+			t.Fatalf("with bit %d flipped, the catalog is shown %q", bit, got)
+		}
+	}
+}
