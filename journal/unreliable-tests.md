@@ -41,11 +41,11 @@ The detector costs Pebble far more than other code, since it also turns on Pebbl
 
 `TestWithoutTheCatalogTermsEndAmidRandomFaults` failed on seed 2 with small buffers. It runs a twin of every node, and ends by destroying the twins. In that run all three nodes of group 1 had been cut off for most of 30 s, and still were. Their twins had acknowledged everything, and the log had been trimmed past the originals. So the test destroyed all three copies of acknowledged data, and the group rightly refused to answer.
 
-The test now retains 16 times as much log, so the originals can always catch up. Its faults, timing and checks are the same, but it no longer trims the log. No second model has checked that change.
+The test now retains 16 times as much log, so the originals can always catch up. Its faults, timing and checks are the same, but it no longer trims the log. So a second model added `TestTermsEndAmidFaultsWhileTheLogIsTrimmed`, which has the same faults and a short log, and destroys the twins one at a time. It passed 16 seeds.
 
 ## A planted fault that random seeds stopped finding
 
-"Let the block cache outlive its store" shows only if two stores read the same place of the same file number in turn. After a change to the workers' messages, five minutes of seeds did not do that. It now has a test of its own.
+"Let the block cache outlive its store" shows only if two stores read the same place of the same file number in turn. After a change to the workers' messages, five minutes of seeds did not do that. It now has a test of its own. That test still passed with one cache given to every store, which is the likelier mistake. `TestAStoreCachesNothingOfAnEarlierOne` fails then.
 
 ## A count of allocations that came late
 

@@ -208,45 +208,63 @@ func TestWithoutTheCatalogNewSeatsKnowWhatWasPublished(t *testing.T) {
 // Terms are short here, so that many end while members and nodes are cut apart, restarted and rolled back.
 func TestWithoutTheCatalogTermsEndAmidRandomFaults(t *testing.T) {
 	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
-		s := randomShape(w)
-		s.Nodes, s.Spares, s.Reshaping, s.Outlast = world.Pick(w, []int{3, 3, 6}), 0, false, panel.MinTerm
 		// The twins may hold a group's only new copies when they are destroyed, so the log must still reach the other nodes.
-		s.Pace, s.Retention = 3*time.Second, 16<<20
-		c := newCluster(t, w, s)
-		c.await("the first answer", func() bool { return c.status.Map != nil && c.allReady() })
-		for n, p := range c.nodes {
-			c.startTwin(n, p.Disk.Image())
-		}
-		nodes, forgetful := slices.Concat(c.nodes, c.twins), world.Pick(w, c.members)
-		older := forgetful.Disk.Image()
-		w.Weather.Straggle, w.Weather.StraggleDelay = world.Pick(w, []float64{0, 0.02}), 3*time.Second
-		some := func(of []*world.Process) []*world.Process {
-			return slices.DeleteFunc(slices.Clone(of), func(*world.Process) bool { return w.Chance(0.5) })
-		}
-		for range 16 {
-			lasts := w.Upto(2 * panel.MinTerm)
-			switch w.Rand.IntN(6) {
-			case 0:
-				c.reboots += w.Rand.IntN(2)
-				c.restartAfter(world.Pick(w, nodes), lasts/4)
-			case 1:
-				c.restartAfter(forgetful, 0)
-				forgetful.Disk.Restore(older)
-			case 2:
-				w.After(lasts, w.Split(some(c.members), c.members))
-			case 3:
-				island := slices.Concat(some(nodes), some(c.members))
-				w.After(lasts, w.Split(island, slices.DeleteFunc(slices.Concat(nodes, c.members), func(p *world.Process) bool { return slices.Contains(island, p) })))
-			default:
-				w.After(lasts, w.Split(world.Pick(w, [][]*world.Process{c.nodes, c.twins, some(nodes)}), c.members))
-			}
-			w.Run(w.Upto(panel.MinTerm))
-		}
-		w.Weather = world.Calm
-		w.Run(panel.MinTerm / 2)
+		c := twinsAmidFaults(t, w, 16<<20)
 		crash(c.twins...)
 		c.awaitRecovery()
 	})
+}
+
+// With a short log, a node may have to copy what only twins hold. So they are destroyed one at a time.
+func TestTermsEndAmidFaultsWhileTheLogIsTrimmed(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := twinsAmidFaults(t, w, 16<<10)
+		for n, twin := range c.twins {
+			crash(twin)
+			w.Run(2 * panel.MinTerm)
+			c.await("the node to take over from its twin", func() bool { return ready(c.nodes[n]) == nil })
+		}
+		c.awaitRecovery()
+	})
+}
+
+func twinsAmidFaults(t *testing.T, w *world.World, retention int64) *cluster {
+	s := randomShape(w)
+	s.Nodes, s.Spares, s.Reshaping, s.Outlast = world.Pick(w, []int{3, 3, 6}), 0, false, panel.MinTerm
+	s.Pace, s.Retention = 3*time.Second, retention
+	c := newCluster(t, w, s)
+	c.await("the first answer", func() bool { return c.status.Map != nil && c.allReady() })
+	for n, p := range c.nodes {
+		c.startTwin(n, p.Disk.Image())
+	}
+	nodes, forgetful := slices.Concat(c.nodes, c.twins), world.Pick(w, c.members)
+	older := forgetful.Disk.Image()
+	w.Weather.Straggle, w.Weather.StraggleDelay = world.Pick(w, []float64{0, 0.02}), 3*time.Second
+	some := func(of []*world.Process) []*world.Process {
+		return slices.DeleteFunc(slices.Clone(of), func(*world.Process) bool { return w.Chance(0.5) })
+	}
+	for range 16 {
+		lasts := w.Upto(2 * panel.MinTerm)
+		switch w.Rand.IntN(6) {
+		case 0:
+			c.reboots += w.Rand.IntN(2)
+			c.restartAfter(world.Pick(w, nodes), lasts/4)
+		case 1:
+			c.restartAfter(forgetful, 0)
+			forgetful.Disk.Restore(older)
+		case 2:
+			w.After(lasts, w.Split(some(c.members), c.members))
+		case 3:
+			island := slices.Concat(some(nodes), some(c.members))
+			w.After(lasts, w.Split(island, slices.DeleteFunc(slices.Concat(nodes, c.members), func(p *world.Process) bool { return slices.Contains(island, p) })))
+		default:
+			w.After(lasts, w.Split(world.Pick(w, [][]*world.Process{c.nodes, c.twins, some(nodes)}), c.members))
+		}
+		w.Run(w.Upto(panel.MinTerm))
+	}
+	w.Weather = world.Calm
+	w.Run(panel.MinTerm / 2)
+	return c
 }
 
 // The leader has closed the panel, since its seats were silent.

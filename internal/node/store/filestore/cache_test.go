@@ -139,6 +139,18 @@ func TestColdRecordsAreReadTogether(t *testing.T) {
 	}
 }
 
+// A node that starts its copy over opens a new store, whose files have the same numbers.
+func TestAStoreCachesNothingOfAnEarlierOne(t *testing.T) {
+	stores := []*coldStore{newColdStore(t, 600<<10), newColdStore(t, 600<<10)}
+	for _, c := range stores {
+		if first, again := c.look(1, 1, false), c.look(1, 1, false); first == 0 {
+			t.Fatal("a lookup was answered from another store's block")
+		} else if again > 0 {
+			t.Fatal("the block was not cached")
+		}
+	}
+}
+
 func TestUpkeepEvictsNothingHot(t *testing.T) {
 	t.Parallel()
 	c := newColdStore(t, 600<<10)
