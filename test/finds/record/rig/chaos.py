@@ -173,22 +173,12 @@ def episode():
     return True
 
 
-def content_orders():
-    r, denied = random.Random(a.seed + 1), set()
-    while not stop.wait(r.uniform(0.2, 2)):
-        h = r.randrange(8)
-        load.order("content allow" if h in denied else "content deny", h)
-        denied ^= {h}
-    for h in denied:
-        load.order("content allow", h)
-
-
 def provider_orders():
     r = random.Random(a.seed + 2)
     while not stop.wait(r.uniform(1, 6)):
         p = r.choice([0, 1, 2] + [4, 5] * bool(a.crowd))
         if r.random() < 0.3:
-            load.order("provider reset", r.choice([1, 2] + [4] * bool(a.crowd)))
+            load.order("provider reset", r.choice([1, 2] + [4] * bool(a.crowd)), *r.choice([[], ["--forget"]]))
         else:
             load.order("provider deny", p)
             stop.wait(r.uniform(0, 3))
@@ -250,11 +240,15 @@ flags = ["--log-retention", str(a.retention), "--format", a.format, "--replace-a
 with Cluster(a.members, a.nodes, a.spares, a.fronts, a.workers, a.cache, flags, a.worker_flags.split()) as c:
     load = Load(c, "-ads", a.ads, seed=a.seed)
     load.every_reader()
+    if c.fronts:
+        load.relayed_readers()
     load.do("quiet", N=0)
     load.do("rate", N=a.rate)
     load.do("crowd-share", N=10 * bool(a.crowd))
-    jobs = [threading.Thread(target=job, daemon=True) for job in [content_orders, provider_orders] * a.orders + [reshape] * a.reshape + [backups] * a.upkeep + [bulk]]
+    jobs = [threading.Thread(target=job, daemon=True) for job in [provider_orders] * a.orders + [reshape] * a.reshape + [backups] * a.upkeep + [bulk]]
     [t.start() for t in jobs]
+    if a.orders:
+        load.repeat(load.takedown, (0.2, 2))
     time.sleep(3)
     while time.time() - c.began < a.seconds and (time.sleep(1) or True if CONTROL else episode()):
         if a.upkeep and rng.random() < 0.3 and not replace_member():
@@ -263,6 +257,7 @@ with Cluster(a.members, a.nodes, a.spares, a.fronts, a.workers, a.cache, flags, 
     stop.set()
     load.note("settling")
     [t.join() for t in jobs]
+    load.finish()
     load.do("rate", N=200)
     if c.healthy(90) is None:
         load.note(c.cli("status")[1], fault="not-healthy(C11)")

@@ -66,8 +66,8 @@ def unacknowledged_goes_back(e, r):
 
 
 def hidden_shows(e):
-    orders = [o for o in events if o["K"] == "order" and o["Text"] in ("provider deny", "provider allow")]
-    for deny, allow in zip(orders[::2], orders[1::2]):
+    given = [o for o in orders if o["Text"] in ("provider deny", "provider allow")]
+    for deny, allow in zip(given[::2], given[1::2]):
         if deny["T1"] < e["T0"] and e["T1"] < allow["T0"]:
             p = deny.get("P", 0)
             return e["Recs"].append({"P": p, "C": 7, "Who": p, "Meta": 1, "Addr": 1})
@@ -75,10 +75,18 @@ def hidden_shows(e):
 
 
 def takedown_served(e):
-    orders = [o for o in events if o["K"] == "order" and o.get("H") == e["H"] and o["T0"] < e["T1"]]
-    return e.pop("Err") if orders and orders[-1]["T1"] < e["T0"] and orders[-1]["Text"] == "content deny" else False
+    given = [o for o in orders if o.get("H") == e["H"] and o["T0"] < e["T1"]]
+    return e.pop("Err") if given and given[-1]["T1"] < e["T0"] and given[-1]["Text"] == "content deny" else False
 
 
+def lost_in_reset(e):
+    """Leaves out a provider while it is reset, and no order hides it."""
+    near = lambda what, margin: {o.get("P", 0) for o in orders if o["Text"] in what and o["T0"] - margin < e["T1"] and e["T0"] < o["T1"] + margin}
+    lost = near(["provider reset"], 0) - near(["provider deny", "provider allow"], 10**6)
+    return e.update(Recs=[r for r in e["Recs"] if r["P"] not in lost]) if lost else False
+
+
+orders = [o for o in events if o["K"] == "order"]
 of = lambda test: [i for i, e in enumerate(events) if test(e)]
 PLANTS = {
     "empty answer": lambda: edit(stable, lambda e: e.update(Recs=[])),
@@ -105,6 +113,10 @@ PLANTS = {
     "LastAdvertisement goes back": lambda: edit(of(lambda e: e["K"] == "status" and e.get("P", 0) >= 3 and e.get("Seq", 0) > 20), lambda e: e.update(Seq=2)),
     "acknowledged too early": lambda: edit(
         of(lambda e: e["K"] == "status" and e.get("P") == 7 and 5 < e.get("Seq", 0) < 30), lambda e: e.update(Seq=e["Seq"] + 6)
+    ),
+    "provider missing during a reset": lambda: edit(stable, lost_in_reset),
+    "a change that is due does not show": lambda: edit(
+        of(lambda e: e["K"] == "status" and e.get("P") == 7 and 5 < e.get("Seq", 0) < 30), lambda e: e.update(K="due", Seq=e["Seq"] + 6)
     ),
     "a replica lacks one entry": lambda: edit(of(lambda e: e["K"] == "audit"), lambda e: e["Sums"][9].__setitem__(0, e["Sums"][9][0] - 1)),
 }

@@ -110,6 +110,7 @@ def members(c, load):
 
 def no_catalog(c, load):
     """The catalog is killed, frozen or cut off, with or without a node that was down before."""
+    changing(c, load)
     while time.time() - c.began < 100:
         down, how = rng.choice([[], [rng.choice(c.nodes)]]), rng.choice(["kill", "freeze", "cut"])
         load.note("down", down)
@@ -249,7 +250,207 @@ def rolling(c, load):
         time.sleep(3)
 
 
+def changing(c, load, contexts=150, bulk=100000):
+    """Adds many small contexts. From then on it converts them, resets providers, takes content down and adds enough to trim the log."""
+
+    def reset():
+        p, kind = rng.randrange(6), rng.choice(["plain", "forget", "cancel"])
+        if kind == "cancel":
+            c.cli("provider", "reset", "--forget", "--wait=50ms", load.providers[p])
+            c.cli("provider", "reset", "--cancel", load.providers[p])
+        else:
+            load.order("provider reset", p, *["--forget"] * (kind == "forget"))
+
+    def burst():
+        load.do("steps", P=rng.randrange(8), N=40)
+        if load.do("lag")[6] < 10:
+            load.do("remove", P=6, C=(context := rng.choice([20, 21])))
+            load.do("add", P=6, C=context, N=bulk)
+
+    for p in range(8):
+        load.do("contexts", P=p, N=contexts)
+    load.do("quiet", N=0)
+    load.repeat(load.takedown, (0.2, 2))
+    load.repeat(reset, (1, 5))
+    load.repeat(burst, (1, 4))
+    load.repeat(lambda: c.cli("catalog", "small-contexts", rng.choice(["0", "4", "128", "1024", "auto"])), (2, 8))
+
+
+def restart(some, wipe=False, pause=0):
+    for p in some:
+        p.kill()
+    time.sleep(pause)
+    for p in some:
+        if wipe:
+            p.disk()
+        p.start()
+
+
+def command(c, load, *words, timeout=120):
+    """Runs a command that must succeed."""
+    code, text = c.cli(*words, timeout=timeout)
+    load.note("   ", *words, text * bool(code), fault="command-failed" * bool(code))
+
+
+def small(c, load):
+    """Small contexts change, convert and are reset while a node copies them, and it, its source, a worker or the leader fails."""
+    changing(c, load, bulk=300000)
+    while time.time() - c.began < SECONDS:
+        copier, source, _ = rng.sample(rng.choice(list(c.groups().values())), 3)
+        victim = rng.choice([copier, copier, source, c.leader(), *c.workers])
+        load.note(copier, "copies, and", victim, "fails")
+        copier.shape("tbf rate 20mbit burst 64k latency 1s")
+        restart([copier, rng.choice(c.fronts)], wipe=True)
+        for _ in range(2):
+            time.sleep(rng.uniform(0.3, 3))
+            restart([victim])
+        copier.shape()
+        settle(c, load, "copy")
+
+
+def degraded(c, load):
+    """A group loses two nodes, and then the third. Removals and takedowns must show in the other groups. Any one disk may be all that returns."""
+    changing(c, load)
+    while time.time() - c.began < SECONDS:
+        group, how = rng.sample(rng.choice(list(c.groups().values())), 3), rng.choice(["kill", "cut", "freeze"])
+        handles = []
+        for some in group[:2], group[2:]:
+            load.note(how, some)
+            handles.append(c.isolate(some * (how == "cut")))
+            for p in some:
+                {"kill": p.kill, "freeze": p.freeze, "cut": int}[how]()
+            time.sleep(6)
+            load.note("  later")
+            time.sleep(4)
+        load.finish()
+        load.takedown()
+        load.do("quiet", N=1)
+        time.sleep(10)
+        load.do("due")
+        load.do("sweep", URLs=[c.fronts[0].url] * (how == "kill"))
+        time.sleep(2)
+        if not all(load.do("lag")):
+            load.note(load.do("lag"), fault="acknowledged-without-a-group")
+        kept = rng.choice(group)
+        load.note("  all return, and only", kept, "has its disk")
+        changing(c, load, contexts=10)
+        restart([p for p in group if p is not kept], wipe=True)
+        for handle in handles:
+            c.mend(handle)
+        time.sleep(rng.choice([0, 3]))
+        kept.thaw()
+        kept.start()
+        settle(c, load, "degraded")
+
+
+def restores(c, load):
+    """A group, the catalog and everything are restored from the archive, with no provider up. The copy is from before many changes, and perhaps a move."""
+    changing(c, load)
+    for what in rng.sample(["group", "catalog", "everything"], 3):
+        time.sleep(3)
+        command(c, load, "archive", "snapshot")
+        if rng.random() < 0.6:
+            groups = list(c.groups())
+            command(c, load, "group", *(["add"] if len(groups) == 2 else ["drain", str(rng.choice(groups))]), *["--wait"] * (rng.random() < 0.6))
+        time.sleep(rng.choice([0, 0.3, 6]))
+        lost = {"group": rng.choice(list(c.groups().values())), "catalog": c.members, "everything": c.servers()}[what]
+        load.note("lost:", what, lost)
+        load.do("offline", N=1)
+        for p in lost:
+            p.freeze()
+        for p in lost:
+            p.kill()
+            p.disk()
+        if what != "group":
+            sh(f"{HUSHDEX} catalog restore --archive {c.archive} --dir {rng.choice(c.members).dir} --credentials {c.dir}/credentials" + " --nodes-stopped" * (what == "everything"))
+        load.note("  starting")
+        restart(lost)
+        if rng.random() < 0.5:
+            time.sleep(rng.uniform(1, 6))
+            restart([c.leader(), *rng.sample(c.nodes, 2)])
+        settle(c, load, what)
+        load.do("sweep", URLs=[p.url for p in c.nodes[:3]])
+        load.do("offline", N=0)
+        load.do("announce")
+        if c.healthy(90) is None:
+            load.note(c.cli("status")[1].split("PROVIDER")[0], fault="not-healthy(C11)")
+        command(c, load, "archive", "verify")
+
+
+def stale_copies(c, load):
+    """Gateways, relays and fronts fall behind or start afresh, while the records that gateways hold change."""
+    changing(c, load, bulk=1000)
+    gateways, relays = [c.all["g0"], c.all["g2"]], [c.all["relay"], c.all["tls-relay"]]
+    while time.time() - c.began < SECONDS:
+        what, sides = rng.choice(
+            [
+                ("gateways are cut off", (gateways, c.servers() + relays)),
+                ("relays lose a front", (relays, c.fronts[:1])),
+                ("a front loses the catalog", (c.fronts[:1], c.members)),
+                ("both fronts lose the catalog", (c.fronts, c.members)),
+                ("a zone loses the catalog", (c.fronts[:1] + c.nodes[::3], c.members)),
+            ]
+        )
+        again = rng.choice([[], [], c.fronts[1:], c.fronts, relays])
+        load.note(what, again)
+        handle = c.cut(*sides)
+        time.sleep(rng.choice([1, 3, 12]))
+        restart(again, wipe=rng.random() < 0.5)
+        time.sleep(1)
+        c.mend(handle)
+        settle(c, load, what)
+
+
+def credentials(c, load):
+    """The credentials and the relay's key are replaced as the manual says. Read the timeline: nothing should be refused. The new ones then restore the catalog."""
+    changing(c, load)
+    for stage in "rotate", "retire":
+        command(c, load, "credentials", stage)
+        for p in c.servers():
+            p.kill(signal.SIGTERM)
+            p.start()
+            if not p.ready(60) or c.healthy(60) is None:
+                load.note(p, c.cli("status")[1].split("PROVIDER")[0], fault="not-healthy(C11)")
+                raise StopIteration
+    command(c, load, "key", "rotate")
+    time.sleep(5)
+    command(c, load, "key", "retire")
+    time.sleep(5)
+    load.note("lost: catalog")
+    for p in c.members:
+        p.kill()
+        p.disk()
+    sh(f"{HUSHDEX} catalog restore --archive {c.archive} --dir {c.members[0].dir} --credentials {c.dir}/credentials")
+    restart(c.members)
+    settle(c, load, "restore")
+
+
+def growth(c, load):
+    """Groups are added and drained, while a node loses its disk and the leader or another node dies."""
+    changing(c, load, bulk=300000)
+    while time.time() - c.began < SECONDS:
+        groups = list(c.groups())
+        command(c, load, "group", *(["add"] if len(groups) < rng.choice([2, 3]) else ["drain", str(rng.choice(groups))]))
+        time.sleep(rng.uniform(0, 0.6))
+        restart([rng.choice(c.nodes)], wipe=True)
+        restart([rng.choice([c.leader(), *c.nodes[:2]])])
+        settle(c, load, "move")
+        while "moving" in c.cli("status")[1].lower() or c.healthy(0) is None:
+            time.sleep(0.5)
+            if time.time() - c.began > SECONDS + 90:
+                return
+
+
+SECONDS = int(os.environ.get("SECONDS_OF_FAULTS", 80))
+# With an odd seed each node reads its own store, so that the audit and the sweep reach every replica.
+VARIED = dict(cache=2, node_flags=["--prefer-own-zone"] * (seed % 2), catalog_flags=["--log-retention", "1", "--format", "ipni" if seed % 3 == 0 else "compact"])
 SCENES = {
+    "small": (small, VARIED),
+    "degraded": (degraded, VARIED | dict(nodes=[6, 9][seed // 2 % 2])),
+    "restores": (restores, VARIED | dict(spares=3, archive=True)),
+    "stale-copies": (stale_copies, VARIED),
+    "credentials": (credentials, VARIED | dict(archive=True)),
+    "growth": (growth, VARIED | dict(nodes=3, spares=6)),
     "rolling": (rolling, dict(nodes=6)),
     "no-publishers": (no_publishers, dict(nodes=3, workers=1)),
     "catalog-back": (catalog_back, dict(nodes=3)),
@@ -265,12 +466,14 @@ scene, settings = SCENES[sys.argv[1]]
 with Cluster(**settings) as c:
     load = Load(c, seed=seed)
     load.every_reader()
+    load.relayed_readers()
     load.do("quiet", N=0)
     load.do("rate", N=int(os.environ.get("RATE", 1000)))
     try:
         scene(c, load)
     except StopIteration:
         pass
+    load.finish()
     load.do("rate", N=200)
     if scene is not group_lost:
         if c.healthy(60) is None:

@@ -36,8 +36,6 @@ type chain struct {
 	last    *Event // the newest status
 	loose   []stay // from a superseded advertisement to the removal of its context
 	hidden  []window
-	resets  []window
-	wholeAt int64 // when an advertisement was last seen to be acknowledged
 }
 
 // A window is an order that began at t0 and had succeeded at t1.
@@ -189,12 +187,6 @@ func (j *judge) same(got map[Rec]int, want []Rec, e *Event, cut bool) bool {
 	return matched == len(got) && (!cut || len(want) == 0 || contexts[newest])
 }
 
-func (c *chain) resetting(e *Event) bool {
-	return slices.ContainsFunc(c.resets, func(w window) bool {
-		return w.t0 < e.T1 && (c.acked == 0 || c.ads[c.acked-1].T0 < w.t1)
-	})
-}
-
 func (j *judge) lookup(e *Event) {
 	j.counts["lookups"]++
 	if e.T1-e.T0 > 6500_000 {
@@ -238,16 +230,6 @@ func (j *judge) lookup(e *Event) {
 			continue
 		} else if !shown {
 			j.fault("hidden-provider-shown(I15,O15)", e, "provider %d", p)
-			continue
-		}
-		if c.resetting(e) {
-			j.counts["during-reset"]++
-			for r := range got {
-				if !slices.ContainsFunc(c.stays[block], func(s *stay) bool { return s.c == r.C && s.to > c.floor/2 && c.ads[s.from-1].T0 < e.T1 }) {
-					j.fault("removed-shown-in-reread(I13)", e, "%v floor %d", r, c.floor/2)
-					break
-				}
-			}
 			continue
 		}
 		// A gateway does not say that contexts were left out.
@@ -312,17 +294,10 @@ func (j *judge) status(e *Event) {
 	c := j.chains[e.P]
 	j.counts["statuses"]++
 	_, hidden := inForce(c.hidden, e)
-	steady := !hidden && !c.resetting(e)
+	steady := !hidden
 	if e.K == "state" {
 		j.counts["state-"+e.Text]++
-		// A denied provider's entries stay out after a reset, unless they were seen to be back.
-		dropped := hidden && c.resetting(e) && slices.ContainsFunc(c.resets, func(w window) bool {
-			return w.t0 < e.T1 && c.ads[e.Seq-1].T0 < w.t1 && c.wholeAt < w.t1
-		})
-		if e.All {
-			c.wholeAt = max(c.wholeAt, e.T0)
-		}
-		if e.All != (e.Text == "acknowledged") || e.Text == "rejected" && !dropped || e.Text == "skipped" {
+		if e.All != (e.Text == "acknowledged") || e.Text == "rejected" || e.Text == "skipped" {
 			j.fault("state(I6)", e, "")
 		}
 		if !e.All {
@@ -425,8 +400,6 @@ func check(args []string) {
 				j.denied[e.H] = append(j.denied[e.H], w)
 			case "provider deny", "provider allow":
 				c.hidden = append(c.hidden, w)
-			case "provider reset":
-				c.resets = append(c.resets, w)
 			}
 		default:
 			if e.Text == "superseded" && !strings.Contains(e.Err, "again") {
@@ -452,11 +425,13 @@ func check(args []string) {
 		case "status", "state":
 			if (e.K == "status" || e.All) && e.Seq > j.chains[e.P].acked {
 				span.gap, span.ack = max(span.gap, e.T1-span.ack), max(span.ack, e.T1)
-				if c := j.chains[e.P]; c.hidden == nil && c.resets == nil {
+				if c := j.chains[e.P]; c.hidden == nil {
 					span.slowest = max(span.slowest, e.T1-c.ads[c.acked].T0)
 				}
 			}
 			j.status(e)
+		case "due":
+			j.raise(j.chains[e.P], 2*e.Seq, e)
 		case "audit":
 			j.audit(e, memo)
 		case "note":

@@ -47,6 +47,7 @@ var (
 	rate      atomic.Int64
 	crowdPct  atomic.Int64
 	quiet     atomic.Bool
+	offline   atomic.Bool
 	underWay  sync.WaitGroup
 
 	shared struct {
@@ -261,6 +262,28 @@ func (r *reader) viaCommand(e *Event, mh []byte) {
 	}
 }
 
+// sweep looks up one hash of every block that was ever advertised. Unlike the audit, it opens the records.
+func sweep(url string) {
+	r := &reader{Name: "only-sweep-" + url, Most: 64, client: must(client.New([]string{url}, client.Options{OnlyGivenURLs: true, Exact: true}))}
+	defer r.client.Close()
+	await := func(most int64) {
+		for r.pending.Load() > most {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	shared.Lock()
+	all, asked := shared.blocks, map[[2]int64]bool{}
+	shared.Unlock()
+	for _, b := range all {
+		if !asked[b] {
+			asked[b] = true
+			await(r.Most - 1)
+			ask(r, within(b))
+		}
+	}
+	await(0)
+}
+
 // audit reads every entry from one find URL, with its own reading of protocol 1.
 func audit(url string, bits int) {
 	e := Event{K: "audit", Via: url, T0: now(), Sums: make([][2]int64, 256)}
@@ -375,6 +398,20 @@ func load() {
 			crowdPct.Store(int64(c.N))
 		case "quiet":
 			quiet.Store(c.N != 0)
+		case "offline":
+			offline.Store(c.N != 0)
+		case "due": // all that is published must show from now on, though it cannot be acknowledged
+			for _, p := range providers {
+				p.mu.Lock()
+				write(Event{K: "due", P: p.n, Seq: len(p.cids), T0: now(), T1: now()})
+				p.mu.Unlock()
+			}
+		case "sweep":
+			var all sync.WaitGroup
+			for _, url := range c.URLs {
+				all.Go(func() { sweep(url) })
+			}
+			all.Wait()
 		case "announce":
 			for _, p := range providers {
 				announced[p.n].Store(0)
@@ -410,6 +447,10 @@ func load() {
 				}
 			}
 			p.edit.Unlock()
+		case "steps":
+			for range c.N {
+				p.step()
+			}
 		case "audit":
 			var all sync.WaitGroup
 			for _, url := range c.URLs {

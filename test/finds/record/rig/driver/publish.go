@@ -167,6 +167,11 @@ func (p *provider) publish(e Event) {
 
 func fresh(size int) [2]int64 { return [2]int64{nextBlock.Add(1), int64(size)} }
 
+// usualBlock is mostly one that leaves a context small, until it has had several.
+func (p *provider) usualBlock() [2]int64 {
+	return fresh(1 + p.rng.IntN([]int{3, 8, 20, *small}[p.rng.IntN(4)]))
+}
+
 func (p *provider) someBlock() [2]int64 {
 	switch r := p.rng.IntN(100); {
 	case r < 35:
@@ -177,7 +182,7 @@ func (p *provider) someBlock() [2]int64 {
 	case r < 40:
 		return fresh(1 + p.rng.IntN(*large))
 	}
-	return fresh(1 + p.rng.IntN(*small))
+	return p.usualBlock()
 }
 
 // step publishes one advertisement of a random kind. Contexts 1 to 6 come and go, 7 stays, and those from 100 on mostly stay.
@@ -185,13 +190,13 @@ func (p *provider) step() {
 	p.edit.Lock()
 	defer p.edit.Unlock()
 	c := 1 + p.rng.IntN(6)
-	if p.next > 100 && p.rng.IntN(5) == 0 {
+	if p.next > 100 && p.rng.IntN(2) == 0 {
 		c = 100 + p.rng.IntN(p.next-100)
 	}
 	e := Event{C: c}
 	switch r := p.rng.IntN(100); {
 	case r < 12:
-		e.C, e.Blocks = p.next, [][2]int64{fresh(1 + p.rng.IntN(*small))}
+		e.C, e.Blocks = p.next, [][2]int64{p.usualBlock()}
 		p.next++
 	case r < 40:
 		e.Blocks = [][2]int64{p.someBlock(), p.someBlock()}[:1+p.rng.IntN(2)]
@@ -325,6 +330,9 @@ func (p *provider) findSuperseded() {
 }
 
 func serveChains(w http.ResponseWriter, r *http.Request) {
+	if offline.Load() {
+		panic(http.ErrAbortHandler)
+	}
 	var n int
 	if _, err := fmt.Sscanf(r.URL.Path, "/%d/ipni/v1/ad/", &n); err != nil || n < 0 || n >= len(providers) {
 		http.NotFound(w, r)

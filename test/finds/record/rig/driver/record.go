@@ -56,7 +56,7 @@ type Rec struct {
 
 // An Event is one line of the record. Times are microseconds of CLOCK_MONOTONIC.
 type Event struct {
-	K      string // seed, ad, status, state, get, audit, order, note
+	K      string // seed, ad, status, state, due, get, audit, order, note
 	T0, T1 int64
 	P      int        `json:",omitempty"`
 	Seq    int        `json:",omitempty"`
