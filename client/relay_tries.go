@@ -146,6 +146,8 @@ func (t *tries) judge(got tried) (again bool, err error) {
 		err = t.take(got.relay, got.response)
 	case refused && status == http.StatusTooManyRequests:
 		err = ErrOverloaded
+	case refused && status == http.StatusMethodNotAllowed: // as a find URL answers
+		err = fmt.Errorf("%w: %s answered %w: check that it is a relay", ErrUnavailable, got.relay.url, got.err)
 	case refused:
 		err = fmt.Errorf("%w: the relay %s answered %w", ErrUnavailable, got.relay.url, got.err)
 	case errors.Is(got.err, ErrOverloaded):

@@ -21,6 +21,7 @@ func TestAWrongAddressIsExplained(t *testing.T) {
 	notMesh := strings.TrimPrefix(c.URLs(auth.Catalog)[0], "http://")
 	for want, args := range map[string][]string{
 		"check that it is a find URL":   {"find", "--index", ingest, exampleCID},
+		"check that it is a relay":      {"find", "--relay", find, "--pin", pinOf(t, c), exampleCID},
 		"Announces go to an ingest URL": append(publishTo, find),
 		"--mesh addresses":              {"status", "--catalog", notMesh, "--credentials", filepath.Join(c.Dir, "credentials")},
 	} {

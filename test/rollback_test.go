@@ -28,7 +28,7 @@ func TestARestoreKeepsLaterKeysAndPolicyOrNeedsTheOperatorsWord(t *testing.T) {
 	orders, backup, stale := filepath.Join(c.Credentials(), "admin", "orders"), filepath.Join(files, "backup"), filepath.Join(files, "stale")
 	change := func(args ...string) {
 		t.Helper()
-		ends(t, 0, "last backup is now out of date.*--keep "+orders, append(args, "--dir", c.Dir)...)
+		ends(t, 0, "No backup has this change yet.*--keep "+orders, append(args, "--dir", c.Dir)...)
 	}
 	restores := func(code int, want string, flags ...string) {
 		t.Helper()

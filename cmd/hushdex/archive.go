@@ -191,6 +191,8 @@ complete copy of the catalog's table.`,
 				return err
 			}
 			addToHistory(ctx, cmd, client)
+			// After a failed attach and a repair, the leader has yet to try again. The verification reports any problem that stays.
+			_, _ = admin.AwaitArchive(ctx, client, archiveWait, func(s control.Status) bool { return !s.Archive.TableCopied.IsZero() && !s.Archive.IndexCopied.IsZero() })
 			result, err := admin.VerifyArchive(ctx, client)
 			noteOrders(ctx, cmd, flags, client)
 			if err == nil && result.Problem != "" {

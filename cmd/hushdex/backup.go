@@ -19,7 +19,7 @@ import (
 
 // noteOrders follows each change of keys or policy. The change stands even if they cannot be saved.
 func noteOrders(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, client *control.Client) {
-	const outdated = "The last backup is now out of date: run `hushdex catalog backup`."
+	const outdated = "No backup has this change yet: run `hushdex catalog backup`."
 	host, _ := os.Hostname() // it only helps to find the file
 	note := control.Order{NoteOrder: fmt.Sprintf("at %s on %s", time.Now().Format(time.RFC3339), cmp.Or(host, "an unknown machine"))}
 	var untold strings.Builder
@@ -169,6 +169,10 @@ func restoreFromBackup(cmd *cobra.Command, path string, f restoreFlags) error {
 	}
 	if info, err := os.Stat(source); err == nil {
 		cmd.PrintErrf("Keys and policy are those of %s, last written at %s. Any later change is undone.\n", source, info.ModTime().Format(time.RFC3339))
+	}
+	fmt.Fprintln(cmd.OutOrStdout(), "Restored the catalog. Start this member, and the others with empty folders.")
+	if f.reindex {
+		fmt.Fprintln(cmd.OutOrStdout(), "This creates a new cluster, so any --archive must be an empty place. Then start empty nodes and fronts, and run `hushdex catalog open`.")
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -23,7 +24,7 @@ import (
 func (c *cluster) restored(backup []byte, reindex bool) world.Image {
 	var err error
 	restorer := c.w.Add("restorer", auth.Admin, func(_ loop.Env, fs vfs.FS, _ *slog.Logger) (world.Program, error) {
-		err = admin.Restore(fs, "catalog", bytes.NewReader(backup), reindex, nil, func() error { return nil })
+		err = admin.Restore(fs, "catalog", bytes.NewReader(backup), reindex, nil, func(table.Reader) error { return nil })
 		return nil, errors.Join(err, context.Canceled)
 	})
 	if restorer.Start(); err != nil {

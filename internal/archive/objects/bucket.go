@@ -3,12 +3,14 @@ package objects
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/url"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/s3blob"
 	"gocloud.dev/gcerrors"
@@ -36,6 +38,10 @@ func openBucket(ctx context.Context, u *url.URL) (Store, error) {
 	b, err := new(s3blob.URLOpener).OpenBucketURL(ctx, u)
 	if err != nil {
 		return nil, err
+	}
+	var client *s3.Client
+	if b.As(&client) && client.Options().Region == "" { // Every request would fail, saying only that a DNS name is not valid.
+		return nil, errors.Join(errors.New("the bucket's region is not known: set AWS_REGION"), b.Close())
 	}
 	if prefix := strings.Trim(u.Path, "/"); prefix != "" { // The library would ignore it.
 		b = blob.PrefixedBucket(b, prefix+"/")

@@ -137,6 +137,18 @@ func TestBadURLsAreRefused(t *testing.T) {
 	}
 }
 
+func TestAMissingRegionIsNamed(t *testing.T) {
+	for _, name := range []string{"AWS_REGION", "AWS_DEFAULT_REGION", "AWS_PROFILE"} {
+		t.Setenv(name, "")
+	}
+	t.Setenv("AWS_CONFIG_FILE", t.TempDir()+"/none")
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	if _, err := objects.Open(t.Context(), "s3://bucket"); err == nil || !strings.Contains(err.Error(), "AWS_REGION") {
+		t.Errorf("without a region: %v", err)
+	}
+	open(t, "s3://bucket?region=here")
+}
+
 func TestSeaweedFS(t *testing.T) {
 	server := s3test.StartSeaweedFS(t)
 	server.Setenv(t)

@@ -3,6 +3,7 @@ package panel
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/former"
 	"github.com/hushdex/hushdex/internal/catalog/table"
@@ -56,4 +57,13 @@ func (how Restore) Row(restored, newest table.Reader) ([]byte, error) {
 		r.panels = append(r.panels, listing{Panel: replication.Panel{ID: sinceBackup, Term: r.term, Promise: maxPromise}, stage: dismissed})
 	}
 	return r.append(nil), err
+}
+
+// UnknownTerm returns the term that a restored catalog waits out for the panels that it cannot know of, or 0 if there are none.
+func UnknownTerm(restored table.Reader) (time.Duration, error) {
+	r, _, err := loadRoster(restored)
+	if l := r.find(sinceBackup); l != nil {
+		return l.Term, err
+	}
+	return 0, err
 }

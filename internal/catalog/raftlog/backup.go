@@ -87,7 +87,7 @@ func RestoreAndReplay(files vfs.FS, dir string, backup io.Reader, replay func(Dr
 	defer func() { err = errors.Join(err, lock.Close()) }()
 	t := newTables(Config{FS: files, Dir: dir, Log: slog.Default()})
 	if used, _, err := folderUse(t); err != nil || used {
-		return errors.Join(fmt.Errorf("%s already holds a catalog", dir), err)
+		return errors.Join(fmt.Errorf("%s already holds a catalog, and a restore needs an empty folder", dir), err)
 	}
 	defer func() {
 		if !errors.Is(err, context.Canceled) {

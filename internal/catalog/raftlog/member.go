@@ -174,7 +174,7 @@ func lockDir(fs vfs.FS, dir string) (io.Closer, error) {
 	}
 	lock, err := fs.Lock(fs.PathJoin(dir, "consensus.lock"))
 	if err != nil {
-		return nil, fmt.Errorf("is another process using it? %w", err)
+		return nil, fmt.Errorf("is another process using %s? %w", dir, err)
 	}
 	return lock, nil
 }

@@ -153,7 +153,7 @@ func (r *restoreAttempt) run(fs vfs.FS, dir string, from archive.Copy) error {
 		if err := r.edit(t); err != nil || r.NodesStopped {
 			return err
 		}
-		return outlastFor(r.ctx, r.Out, r.wait)()
+		return outlastFor(r.ctx, r.Out, r.wait)(t)
 	})
 }
 

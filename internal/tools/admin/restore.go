@@ -22,13 +22,13 @@ import (
 // catalog is exactly as it was, and suits only nodes that have not moved on. If keep is nil, keys and policy are the backup's.
 // ready is called once nothing speaks against the restore, which is not whole until it has returned nil.
 // A nil ready is the operator's word that no node is running.
-func Restore(fs vfs.FS, dir string, backup io.Reader, reindex bool, keep *Orders, ready func() error) error {
+func Restore(fs vfs.FS, dir string, backup io.Reader, reindex bool, keep *Orders, ready func(restored table.Reader) error) error {
 	return raftlog.Restore(fs, dir, backup, func(t table.Writer) error {
 		nodes := panel.Restore{NewCluster: reindex, NodesStopped: ready == nil}
 		if err := keepingPanels(t, nodes, keep, func() error { return editRestored(t, reindex, keep) }); err != nil || ready == nil {
 			return err
 		}
-		return ready()
+		return ready(t)
 	})
 }
 
@@ -71,15 +71,23 @@ func editRestored(t table.Writer, reindex bool, keep *Orders) error {
 
 // OutlastOldNodes returns a ready for Restore that waits until the nodes of a catalog which has ended by now have stopped
 // answering. No backup knows the nodes that joined after it, and they may be running where nothing reaches them.
-func OutlastOldNodes(ctx context.Context, out io.Writer) (ready func() error) {
+func OutlastOldNodes(ctx context.Context, out io.Writer) (ready func(restored table.Reader) error) {
 	return outlastFor(ctx, out, panel.RestoreWait)
 }
 
-func outlastFor(ctx context.Context, out io.Writer, wait time.Duration) (ready func() error) {
+func outlastFor(ctx context.Context, out io.Writer, wait time.Duration) (ready func(restored table.Reader) error) {
 	until := time.Now().Add(wait)
-	return func() error {
+	return func(restored table.Reader) error {
+		term, err := panel.UnknownTerm(restored)
+		if err != nil {
+			return err
+		}
 		if left := time.Until(until); left > 0 {
 			fmt.Fprintf(out, "Waiting %v, since a node that was left running may answer for that long without its catalog.\n", left.Round(time.Second))
+		}
+		if term > panel.RestoreWait {
+			fmt.Fprintf(out, "Since --outlast is %v, the restored catalog then makes no change visible for up to %v. "+
+				"If you are sure that no old node is running, end that wait with `hushdex catalog ended --all`.\n", term, term+term/10)
 		}
 		select {
 		case <-time.After(time.Until(until)):

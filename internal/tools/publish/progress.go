@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"golang.org/x/term"
@@ -18,7 +19,12 @@ import (
 	"github.com/hushdex/hushdex/publisher"
 )
 
-const barWidth = 24
+const (
+	barWidth = 24
+	// obstacleDelay is how long an obstacle must last to be shown. Just after an announce, the index may not know
+	// the advertisement yet, or may still report that it could not reach the chain between two runs.
+	obstacleDelay = time.Second
+)
 
 // A Progress shows how much of an advertisement the index has fetched, and its
 // state: as a bar on a terminal, and elsewhere as a line for each change of state.
@@ -27,6 +33,8 @@ type Progress struct {
 	columns int // 0 unless out is a terminal
 	chunks  int
 	last    string
+	// stuckSince is when the status became unknown or waiting. It is zero in other states.
+	stuckSince time.Time
 
 	mu     sync.Mutex
 	unsent map[cid.Cid]bool
@@ -62,6 +70,11 @@ func (p *Progress) sent(block cid.Cid) {
 
 // Report shows a status.
 func (p *Progress) Report(s publisher.Status) {
+	if s.State != "unknown" && s.State != "waiting" {
+		p.stuckSince = time.Time{}
+	} else if p.stuckSince = cmp.Or(p.stuckSince, time.Now()); time.Since(p.stuckSince) < obstacleDelay {
+		s.State, s.Reason = "waiting", ""
+	}
 	state := cmp.Or(s.State, "waiting")
 	if s.Indexed {
 		state = "acknowledged"

@@ -3,6 +3,8 @@ package publish
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ipfs/go-cid"
 
@@ -31,4 +33,19 @@ func TestProgressElsewhereIsALineForEachChange(t *testing.T) {
 	if want := "queued\nrejected: \\x1b[2J\nacknowledged\n"; shown.String() != want {
 		t.Errorf("showed %q", &shown)
 	}
+}
+
+func TestProgressShowsAnObstacleOnlyOnceItLasts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var shown strings.Builder
+		p := NewProgress(&shown, nil)
+		unknown, stale, quota := publisher.Status{State: "unknown", Reason: "no announce"}, publisher.Status{State: "waiting", Reason: "refused"}, publisher.Status{State: "waiting", Reason: "quota"}
+		for _, status := range []publisher.Status{stale, {Indexed: true}, unknown, {State: "queued"}, quota, quota, quota} {
+			p.Report(status)
+			time.Sleep(600 * time.Millisecond)
+		}
+		if want := "waiting\nacknowledged\nwaiting\nqueued\nwaiting\nwaiting: quota\n"; shown.String() != want {
+			t.Errorf("showed %q", &shown)
+		}
+	})
 }

@@ -16,7 +16,7 @@ func rotation(s control.Status) []string {
 		if lacking := auth.DescribeHolders(s.Credentials, lacksNew); lacking != "" {
 			return []string{"The credentials are being replaced, and these have yet to restart with the new ones: " + lacking + "."}
 		}
-		return []string{"The old credentials still work until you run `hushdex credentials retire`, and restart these with its files: " + auth.DescribeHolders(s.Credentials, hasBoth) + "."}
+		return []string{"The old credentials still work until these restart with the files that `hushdex credentials retire` leaves: " + auth.DescribeHolders(s.Credentials, hasBoth) + "."}
 	}
 	retired := func(key index.OHTTPKey) bool {
 		return slices.ContainsFunc(s.Credentials, func(h auth.Holder) bool {

@@ -44,7 +44,10 @@ func newReport(cluster control.Status, providers []admin.Summary) Report {
 }
 
 func (r Report) summary() string {
-	return fmt.Sprintf("Format %s. Committed to position %d, acknowledged to %d. %s%s", r.Format, r.Committed, r.Acknowledged, describeArchive(r.Archive), r.describePanel())
+	if r.Leader == "" && r.Format == "" {
+		return "No member that answers has a log yet. A new cluster starts once all its members are up."
+	}
+	return fmt.Sprintf("Format %s. Committed to position %d, acknowledged to %d. %s%s", r.Format, r.Committed, r.Acknowledged, r.describeArchive(), r.describePanel())
 }
 
 func (r Report) describePanel() string {
@@ -57,7 +60,8 @@ func (r Report) describePanel() string {
 	return " Lookups would not outlast the catalog, since no panel is ready."
 }
 
-func describeArchive(a control.ArchiveStatus) string {
+func (r Report) describeArchive() string {
+	a := r.Archive
 	switch {
 	case a.State == control.ArchiveDetached && a.Unmarked:
 		return "The archive is detached, and not marked so yet."
@@ -65,6 +69,8 @@ func describeArchive(a control.ArchiveStatus) string {
 		return "The archive is detached."
 	case a.State != control.ArchiveAttached:
 		return "No archive."
+	case r.Leader == "": // Only a leader knows what it holds.
+		return "The archive is attached."
 	case a.TableCopied.IsZero():
 		return fmt.Sprintf("Archived to %d, %v behind; no copy of the table is known.", a.Archived, a.Lag.Round(100*time.Millisecond))
 	}

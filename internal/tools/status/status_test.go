@@ -131,3 +131,15 @@ func TestStatusSaysWhenReadersCapsAreOutgrown(t *testing.T) {
 		t.Errorf("past the cap: %q", notices)
 	}
 }
+
+func TestWithoutALeaderTheSummarySaysOnlyWhatIsKnown(t *testing.T) {
+	attached := control.Status{Format: index.Compact, Committed: 9, Acknowledged: 8, Archive: control.ArchiveStatus{State: control.ArchiveAttached}}
+	for want, cluster := range map[string]control.Status{
+		"No member that answers has a log yet. A new cluster starts once all its members are up.": {},
+		"Format compact. Committed to position 9, acknowledged to 8. The archive is attached.":    attached,
+	} {
+		if got := newReport(cluster, nil).summary(); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
