@@ -52,3 +52,7 @@ The test now retains 16 times as much log, so the originals can always catch up.
 `FuzzMeshRequest` failed once in CI: 80 bytes "took 17 MiB", where they take 5. Alone, 900 runs all took 4 to 6. After the package's other tests, two runs of four had a seed that took 13 or 15.
 
 The product had allocated nothing more. The bound read `/gc/heap/allocs:bytes`, which counts a processor's small allocations only when it gives their span back, at the latest in the next collection. In a trial on 32 cores, a collection alone added 40 MiB to that count. `runtime.ReadMemStats` collects the spans first. With it the same runs took 4.6 to 5.2 MiB. The limit is unchanged, and all fuzz tests share the fix.
+
+## Memory that was not yet free
+
+The tests of `web` on real sockets end by checking that no memory is still counted. On overloaded cores one failed that in two runs of seven, with one stream's 1,024 bytes. It cancels requests whose handler answers a millisecond later, and a stream rightly counts until it is answered. So the check could come before the last answer. It now waits for zero, which a leak never reaches, and passed 52 runs.

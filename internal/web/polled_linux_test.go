@@ -75,9 +75,11 @@ func onSockets(t *testing.T, test func(*testing.T, *socketServer)) {
 			defer func() {
 				s.Close()
 				queue.Close()
-				if err, held := <-served, s.conns.held.Load(); err != nil || held != 0 {
-					t.Errorf("%d bytes are still held: %v", held, err)
+				if err := <-served; err != nil {
+					t.Error(err)
 				}
+				// A request that its client gave up holds memory until its handler answers, which may be after Close.
+				eventually(t, "no memory is held", func() bool { return s.conns.held.Load() == 0 })
 			}()
 			test(t, s)
 		})
