@@ -271,9 +271,10 @@ def changing(c, load, contexts=150, bulk=100000):
         load.do("contexts", P=p, N=contexts)
     load.do("quiet", N=0)
     load.repeat(load.takedown, (0.2, 2))
-    load.repeat(reset, (1, 5))
     load.repeat(burst, (1, 4))
-    load.repeat(lambda: c.cli("catalog", "small-contexts", rng.choice(["0", "4", "128", "1024", "auto"])), (2, 8))
+    if seed % 4 != 1:  # Both write records afresh, which would hide an outdated one.
+        load.repeat(reset, (1, 5))
+        load.repeat(lambda: c.cli("catalog", "small-contexts", rng.choice(["0", "4", "128", "1024", "auto"])), (2, 8))
 
 
 def restart(some, wipe=False, pause=0):
@@ -381,16 +382,14 @@ def stale_copies(c, load):
     """Gateways, relays and fronts fall behind or start afresh, while the records that gateways hold change."""
     changing(c, load, bulk=1000)
     gateways, relays = [c.all["g0"], c.all["g2"]], [c.all["relay"], c.all["tls-relay"]]
-    while time.time() - c.began < SECONDS:
-        what, sides = rng.choice(
-            [
-                ("gateways are cut off", (gateways, c.servers() + relays)),
-                ("relays lose a front", (relays, c.fronts[:1])),
-                ("a front loses the catalog", (c.fronts[:1], c.members)),
-                ("both fronts lose the catalog", (c.fronts, c.members)),
-                ("a zone loses the catalog", (c.fronts[:1] + c.nodes[::3], c.members)),
-            ]
-        )
+    cuts = [
+        ("gateways are cut off", (gateways, c.servers() + relays)),
+        ("relays lose a front", (relays, c.fronts[:1])),
+        ("gateways lose the nodes", (gateways, c.nodes)),
+        ("both fronts lose the catalog", (c.fronts, c.members)),
+        ("a zone loses the catalog", (c.fronts[:1] + c.nodes[::3], c.members)),
+    ]
+    for what, sides in rng.sample(cuts * 2, 10):
         again = rng.choice([[], [], c.fronts[1:], c.fronts, relays])
         load.note(what, again)
         handle = c.cut(*sides)
