@@ -41,7 +41,7 @@ func TestARestoreKeepsLaterKeysAndPolicyOrNeedsTheOperatorsWord(t *testing.T) {
 	succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
 	began := time.Now()
 	succeed(t, "catalog", "restore", backup, "--dir", t.TempDir(), "--keep", orders) // nothing has changed yet
-	if took := time.Since(began); took < panel.DefaultTerm {
+	if took := time.Since(began); took < panel.DefaultOutlast {
 		t.Fatalf("the restore ended after %v, while nodes that it does not know may still answer", took)
 	}
 

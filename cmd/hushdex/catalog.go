@@ -40,7 +40,7 @@ func init() {
 	budget := set.Uint32("log-budget", catalog.DefaultLogBudget>>20, "`MiB` of further log to keep for groups that lack a majority; additions wait once three quarters are used")
 	set.DurationVar(&cfg.ReplaceAfter, "replace-after", catalog.DefaultReplaceAfter, "how long a node may be unresponsive before a spare takes its place")
 	set.DurationVar(&cfg.Outlast, "outlast", 0, fmt.Sprintf("how long lookups go on without the catalog, and changes wait if most nodes of its panel are lost at once; "+
-		"the log keeps what a majority of the members was last given (at first %v)", panel.DefaultTerm))
+		"the log keeps what a majority of the members was last given (at first %v)", panel.DefaultOutlast))
 	var cache cacheSize
 	set.Var(&cache, "cache-mib", "`MiB` of memory for what was read from the table (default: a quarter of the machine's or container's)")
 	gone := set.StringSlice("gone", nil, "`address` of a member that is lost for good, so that this one, whose disk was not rolled back, starts without it")
@@ -62,8 +62,8 @@ func init() {
 		if cfg.Retention == 0 || cfg.ReplaceAfter <= 0 {
 			return errors.New("--log-retention and --replace-after must be above 0")
 		}
-		if cmd.Flags().Changed("outlast") && (cfg.Outlast < panel.MinTerm || cfg.Outlast > panel.MaxTerm) {
-			return fmt.Errorf("--outlast must be from %v to %v", panel.MinTerm, panel.MaxTerm)
+		if cmd.Flags().Changed("outlast") && (cfg.Outlast < panel.MinOutlast || cfg.Outlast > panel.MaxOutlast) {
+			return fmt.Errorf("--outlast must be from %v to %v", panel.MinOutlast, panel.MaxOutlast)
 		}
 		if _, err := objects.Parse(cfg.Archive.URL); err != nil && cmd.Flags().Changed("archive") {
 			return fmt.Errorf("--archive: %w", err)

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// insistFor covers several elections, and the term of a node that has just died. A hand-over refuses orders at once, so attempts are insistPause apart.
+	// insistFor covers several elections, and the outlast period of a node that has just died. A hand-over refuses orders at once, so attempts are insistPause apart.
 	insistFor   = 65 * time.Second
 	insistPause = 200 * time.Millisecond
 )

@@ -123,7 +123,7 @@ func (f *nodeFlags) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	footing, err := p.Footing()
+	locks, err := p.HostLocks()
 	if err != nil {
 		return err
 	}
@@ -137,7 +137,7 @@ func (f *nodeFlags) run(ctx context.Context) error {
 		location.Archive = new(archive.New(store))
 	}
 	shards, err := replica.Open(p.Loop, replica.Config{
-		Node: index.Node{Name: p.Name, Zone: f.zone, Mesh: string(p.Mesh), URL: p.URL}, Footing: footing,
+		Node: index.Node{Name: p.Name, Zone: f.zone, Mesh: string(p.Mesh), URL: p.URL}, HostLocks: locks,
 		Archive: location,
 		Front:   f.isFront, Catalog: p.Catalog, FS: diskio.Disk, Dir: p.Dir, OpenStore: filestore.Options{CacheBytes: int64(cache) << 20}.Open, Log: p.Log, Metrics: p.Metrics,
 	})

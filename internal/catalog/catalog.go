@@ -76,7 +76,7 @@ type Config struct {
 	CacheSize int64
 	// ReplaceAfter is how long a node may be silent before a spare takes its place. 0 means DefaultReplaceAfter.
 	ReplaceAfter time.Duration
-	// Outlast is the panel's term: how long lookups outlast the catalog. The log takes it once a majority of the members has it. 0 keeps the log's.
+	// Outlast is how long lookups outlast the catalog. The log takes it once a majority of the members has it. 0 keeps the log's.
 	Outlast time.Duration
 	// Archive is zero for a member that was started without one.
 	Archive archiving.Location
@@ -221,7 +221,7 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 	if !c.leading() {
 		if report, isReport := decoded.(replication.Report); isReport {
 			c.noteUnreachable(report.Node.Name)
-			c.vouch(m.From, &report)
+			c.renewSeat(m.From, &report)
 		}
 		c.tell(m.From, replication.Redirect{Leader: c.member.Leader()})
 		return
@@ -240,13 +240,13 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 	}
 }
 
-// vouch tells a seat if this member has no leader, which can renew the panel's term.
-func (c *Catalog) vouch(to loop.Addr, report *replication.Report) {
+// renewSeat tells a panel node if this member has no leader, which can renew its outlast period.
+func (c *Catalog) renewSeat(to loop.Addr, report *replication.Report) {
 	if c.member.Leader() != "" || report.Cluster != c.state.Cluster || c.archiveState.Fenced {
 		return
 	}
-	if vouch, due := c.panelState.Vouch(report); due {
-		c.tell(to, vouch)
+	if renewal, due := c.panelState.Renewal(report); due {
+		c.tell(to, renewal)
 	}
 }
 

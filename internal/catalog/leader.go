@@ -77,7 +77,7 @@ func newLeader(c *Catalog) *leader {
 		Env: c.env, Self: c.cfg.Self, Log: c.member, Nodes: l.nodes, Fetched: l.fetched, Wake: l.review,
 	})
 	l.panels = panel.NewKeeper(log, l.nodes, &c.panelState, panel.Config{
-		Self: c.cfg.Self, Term: c.cfg.Outlast, Trusted: l.rollback.Trusted, Answering: l.answering, Unarchived: l.archive.Awaits, Ask: c.askAboutTerms,
+		Self: c.cfg.Self, Outlast: c.cfg.Outlast, Trusted: l.rollback.Trusted, Answering: l.answering, Unarchived: l.archive.Awaits, Ask: c.askAboutOutlast,
 		MembersAt: func() index.Position { return index.Position(c.member.MembersChangedAt()) },
 	})
 	l.rounds = publish.New(log, l.nodes, publish.Config{

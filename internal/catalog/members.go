@@ -82,7 +82,7 @@ func (c *Catalog) onCheckpoint(p logstate.Checkpoint, empty bool) {
 	}
 }
 
-func (c *Catalog) askAboutTerms(member loop.Addr, q *panelpb.TermQuestion) {
+func (c *Catalog) askAboutOutlast(member loop.Addr, q *panelpb.OutlastQuestion) {
 	c.env.Send(member, loop.Control, codec.AppendProto([]byte{loop.CatalogProtocol, termQuestion}, q))
 }
 
@@ -102,13 +102,13 @@ func (c *Catalog) receiveFromMember(m loop.Message) {
 		}
 	case termQuestion:
 		r := codec.NewReader(body)
-		q := codec.Proto(r, new(panelpb.TermQuestion))
+		q := codec.Proto(r, new(panelpb.OutlastQuestion))
 		if err = r.Close(); err == nil {
 			c.env.Send(m.From, loop.Control, codec.AppendProto([]byte{loop.CatalogProtocol, termAnswer}, c.panelState.Answer(q, c.cfg.Self, c.env.Now())))
 		}
 	case termAnswer:
 		r := codec.NewReader(body)
-		answer := codec.Proto(r, new(panelpb.TermAnswer))
+		answer := codec.Proto(r, new(panelpb.OutlastAnswer))
 		if err = r.Close(); err == nil && c.lead != nil {
 			c.lead.panels.NoteAnswer(answer)
 		}

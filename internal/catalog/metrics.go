@@ -117,7 +117,7 @@ func (m *metrics) observe(c *Catalog) {
 	m.fronts.Set(serving)
 	m.frontsDown.Set(frontsDown)
 	m.roundAge.Set(roundAge)
-	m.outlast.Set(c.panelState.Term().Seconds())
+	m.outlast.Set(c.panelState.Outlast().Seconds())
 	m.seats.Set(float64(len(panel.Seats)))
 	m.quorum.Set(float64(panel.Quorum))
 	m.panelWait.Set(panel.Wait.Seconds())

@@ -78,7 +78,7 @@ func (l *leader) answerReport(s *session.Session, decision replication.LeaseDeci
 			notice = replication.Notice{Cluster: l.state.Cluster}
 		}
 		notice.Incarnation, notice.Serial, notice.Sent = incarnation, serial, sent
-		notice.LeaseDecision, notice.Wary, notice.Members = decision, shortGrace, l.members()
+		notice.LeaseDecision, notice.ShortGrace, notice.Members = decision, shortGrace, l.members()
 		l.tell(from, notice)
 		l.tellFronts(s)
 	})

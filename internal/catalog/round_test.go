@@ -157,7 +157,7 @@ func TestEmptyNodesCountOnlyInTheRoundThatGivesThemAPlace(t *testing.T) {
 	s.nodes[1].Crash(false)
 	s.startNode("d").report.HoldsOwned = false
 	s.w.Run(lease.Wait)
-	at := s.remap(func(m *index.Map) *index.Map { return placement.Seat(m, map[string]index.Node{"a": {Name: "d"}}) })
+	at := s.remap(func(m *index.Map) *index.Map { return placement.Replace(m, map[string]index.Node{"a": {Name: "d"}}) })
 	if _, l := s.leader(); l.state.Published < at {
 		t.Fatalf("the map is not published: %s", l.stalled())
 	}

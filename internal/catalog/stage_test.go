@@ -78,7 +78,7 @@ func (s *stage) startNode(name string) *fakeNode {
 		Node: index.Node{Name: name}, Incarnation: replication.Incarnation(len(s.nodes) + 1), HoldsOwned: true,
 	}}
 	id := uint64(n.report.Incarnation)
-	n.report.Panel.Process, n.report.Footing = replication.ProcessID(id), replication.Footing{id, uint64(name[0])}
+	n.report.Panel.Process, n.report.HostLocks = replication.ProcessID(id), replication.HostLocks{id, uint64(name[0])}
 	for _, m := range s.members {
 		n.members = append(n.members, m.Addr)
 	}
@@ -123,7 +123,7 @@ func (n *fakeNode) Receive(m loop.Message) {
 	if notice.Panel.Listed {
 		n.report.Panel.Roster, n.report.Panel.Panels = notice.Panel.Roster, nil
 		for _, p := range notice.Panel.Panels {
-			n.report.Panel.Panels = append(n.report.Panel.Panels, replication.KnownPanel{ID: p.ID, Number: p.Number, Term: p.Term, Seated: true})
+			n.report.Panel.Panels = append(n.report.Panel.Panels, replication.KnownPanel{ID: p.ID, Number: p.Number, Outlast: p.Outlast, Seated: true})
 		}
 	}
 	if !n.stuck && notice.Target > n.report.Durable.Position {

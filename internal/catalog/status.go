@@ -33,7 +33,7 @@ func (c *Catalog) localStatus() control.Status {
 	status := control.Status{
 		Format: s.Sealing.Format, Committed: s.Head, Published: s.Published, Closed: s.Closed, Rules: s.Rules,
 		Map: s.Shards, Moving: s.Shards != nil && (placement.Moving(s.Shards) || s.MapAt > s.Published), Archive: c.archiveState.LocalStatus(),
-		Panel: control.PanelStatus{Term: c.panelState.Term()}, Acknowledged: s.Acknowledged(), Degraded: c.degradedStatus(),
+		Panel: control.PanelStatus{Outlast: c.panelState.Outlast()}, Acknowledged: s.Acknowledged(), Degraded: c.degradedStatus(),
 	}
 	consensus := c.member.Status()
 	for _, member := range consensus.Members {

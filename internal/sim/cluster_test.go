@@ -229,9 +229,9 @@ func (c *cluster) bootNode(n int, self loop.Addr) world.Boot {
 	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
 		machine := uint64(c.reboots)<<32 | uint64(crc32.ChecksumIEEE([]byte(self)))
 		opened, err := replica.Open(reportingEnv{env, func(r replication.Report) { c.noteCopy(self, r) }}, replica.Config{
-			Node:    index.Node{Name: fmt.Sprint(auth.Node, n+1), Mesh: string(self), URL: "http://" + string(self), Zone: c.zone(n)},
-			Footing: replication.Footing{machine, machine},
-			Catalog: c.catalog, FS: fs, Dir: "node", Archive: c.nodeArchive(env), OpenStore: c.openStore(self), Log: log,
+			Node:      index.Node{Name: fmt.Sprint(auth.Node, n+1), Mesh: string(self), URL: "http://" + string(self), Zone: c.zone(n)},
+			HostLocks: replication.HostLocks{machine, machine},
+			Catalog:   c.catalog, FS: fs, Dir: "node", Archive: c.nodeArchive(env), OpenStore: c.openStore(self), Log: log,
 		})
 		return node{opened}, err
 	}

@@ -20,7 +20,7 @@ func (c *cluster) outlast(term time.Duration) {
 	c.shape.Outlast = term
 	crash(c.members...)
 	start(c.members...)
-	c.await("the new term", func() bool { return c.status.Panel.Term == term && c.allReady() })
+	c.await("the new term", func() bool { return c.status.Panel.Outlast == term && c.allReady() })
 	c.w.Run(2 * pastLease)
 }
 
@@ -221,7 +221,7 @@ func TestTermsEndAmidFaultsWhileTheLogIsTrimmed(t *testing.T) {
 		c := twinsAmidFaults(t, w, 16<<10)
 		for n, twin := range c.twins {
 			crash(twin)
-			w.Run(2 * panel.MinTerm)
+			w.Run(2 * panel.MinOutlast)
 			c.await("the node to take over from its twin", func() bool { return ready(c.nodes[n]) == nil })
 		}
 		c.awaitRecovery()
@@ -230,7 +230,7 @@ func TestTermsEndAmidFaultsWhileTheLogIsTrimmed(t *testing.T) {
 
 func twinsAmidFaults(t *testing.T, w *world.World, retention int64) *cluster {
 	s := randomShape(w)
-	s.Nodes, s.Spares, s.Reshaping, s.Outlast = world.Pick(w, []int{3, 3, 6}), 0, false, panel.MinTerm
+	s.Nodes, s.Spares, s.Reshaping, s.Outlast = world.Pick(w, []int{3, 3, 6}), 0, false, panel.MinOutlast
 	s.Pace, s.Retention = 3*time.Second, retention
 	c := newCluster(t, w, s)
 	c.await("the first answer", func() bool { return c.status.Map != nil && c.allReady() })
@@ -244,7 +244,7 @@ func twinsAmidFaults(t *testing.T, w *world.World, retention int64) *cluster {
 		return slices.DeleteFunc(slices.Clone(of), func(*world.Process) bool { return w.Chance(0.5) })
 	}
 	for range 16 {
-		lasts := w.Upto(2 * panel.MinTerm)
+		lasts := w.Upto(2 * panel.MinOutlast)
 		switch w.Rand.IntN(6) {
 		case 0:
 			c.reboots += w.Rand.IntN(2)
@@ -260,10 +260,10 @@ func twinsAmidFaults(t *testing.T, w *world.World, retention int64) *cluster {
 		default:
 			w.After(lasts, w.Split(world.Pick(w, [][]*world.Process{c.nodes, c.twins, some(nodes)}), c.members))
 		}
-		w.Run(w.Upto(panel.MinTerm))
+		w.Run(w.Upto(panel.MinOutlast))
 	}
 	w.Weather = world.Calm
-	w.Run(panel.MinTerm / 2)
+	w.Run(panel.MinOutlast / 2)
 	return c
 }
 

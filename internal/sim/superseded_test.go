@@ -135,11 +135,11 @@ func TestWithoutTheCatalogsLeaderLookupsOutlastATerm(t *testing.T) {
 		for _, m := range c.members {
 			w.Split([]*world.Process{m}, c.members)
 		}
-		for end := w.Now() + 3*panel.DefaultTerm; w.Now() < end; w.Run(w.Upto(3 * time.Second)) {
+		for end := w.Now() + 3*panel.DefaultOutlast; w.Now() < end; w.Run(w.Upto(3 * time.Second)) {
 			c.expectAnswering(c.nodes...)
 		}
 		crash(c.members[:len(c.members)/2+1]...)
-		w.Run(panel.DefaultTerm * 11 / 10)
+		w.Run(panel.DefaultOutlast * 11 / 10)
 		c.expectRefusing(c.nodes...)
 	})
 }

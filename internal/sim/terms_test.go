@@ -27,7 +27,7 @@ func TestWithoutTheCatalogAnEmptyMemberRenewsNoTerm(t *testing.T) {
 		majority := len(c.members)/2 + 1
 		crash(c.members[majority:]...)
 		empty(c.members[1:majority]...)
-		w.Run(panel.DefaultTerm * 12 / 10)
+		w.Run(panel.DefaultOutlast * 12 / 10)
 		c.expectRefusing(c.nodes...)
 	})
 }

@@ -39,7 +39,7 @@ func readTerms(outer *codec.Reader) Terms {
 	r, count := codec.NewReader(t.row), replication.ProcessID(0)
 	readProcess := func(r *codec.Reader) replication.Seat {
 		count++
-		return replication.Seat{Name: r.Text(), Mesh: r.Text(), Footing: replication.ReadFooting(r), Process: count}
+		return replication.Seat{Name: r.Text(), Mesh: r.Text(), HostLocks: replication.ReadHostLocks(r), Process: count}
 	}
 	t.Processes, t.Disputers = codec.List(r, readProcess), codec.List(r, (*codec.Reader).Text)
 	codec.List(r, readProcess) // those of them that were silent

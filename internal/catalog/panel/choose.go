@@ -13,10 +13,10 @@ import (
 const (
 	// maxSeats lets lookups go on without a zone and one more seat.
 	maxSeats = 9
-	// A promise lasts a second for each nodesPerSecond nodes, up to maxPromise. That keeps each seat to about 500 requests
+	// A grant lasts a second for each nodesPerSecond nodes, up to maxGrant. That keeps each seat to about 500 requests
 	// a second up to 1,000 nodes. Shorter is better otherwise, since changes wait that long when the catalog returns.
 	nodesPerSecond = 125
-	maxPromise     = 4 * time.Second
+	maxGrant       = 4 * time.Second
 )
 
 type candidate struct {
@@ -38,7 +38,7 @@ func choose(candidates []candidate) (seats []replication.Seat) {
 		inZone[next.Node.Zone]++
 		inGroup[next.group]++
 	}
-	// If a group or a zone has a bare quorum, its loss would make changes wait for a term. With one seat less it has only half.
+	// If a group or a zone has a bare quorum, its loss would make changes wait for the outlast period. With one seat less it has only half.
 	if quorum := quorumOf(len(chosen)); len(chosen) > 3 && len(chosen)%2 == 1 {
 		excess := func(c candidate) (score int) {
 			if inGroup[c.group] == quorum {
@@ -53,16 +53,16 @@ func choose(candidates []candidate) (seats []replication.Seat) {
 		chosen = slices.DeleteFunc(chosen, func(c candidate) bool { return c == worst && excess(c) > 0 })
 	}
 	for _, c := range chosen {
-		seats = append(seats, replication.Seat{Name: c.Node.Name, Mesh: c.Node.Mesh, Process: c.Panel.Process, Footing: c.Footing})
+		seats = append(seats, replication.Seat{Name: c.Node.Name, Mesh: c.Node.Mesh, Process: c.Panel.Process, HostLocks: c.HostLocks})
 	}
 	slices.SortFunc(seats, func(a, b replication.Seat) int { return cmp.Compare(a.Name, b.Name) })
 	return seats
 }
 
-// quorumOf returns how many promises an answer needs. A publication needs the other seats and one more, which is half or a majority.
+// quorumOf returns how many grants an answer needs. A publication needs the other seats and one more, which is half or a majority.
 func quorumOf(seats int) int { return seats/2 + 1 }
 
-// promiseFor returns how long promises last in a cluster of so many nodes.
-func promiseFor(nodes int) time.Duration {
-	return min(time.Duration(1+(nodes-1)/nodesPerSecond)*time.Second, maxPromise)
+// grantFor returns how long grants last in a cluster of so many nodes.
+func grantFor(nodes int) time.Duration {
+	return min(time.Duration(1+(nodes-1)/nodesPerSecond)*time.Second, maxGrant)
 }

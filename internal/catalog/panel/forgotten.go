@@ -18,7 +18,7 @@ func (r roster) knows(p replication.LatestPanel) bool {
 	case p.ID == 0 || r.find(p.ID) != nil || slices.Contains(r.ended, p.ID):
 		return true
 	case p.Restore != r.latest.Restore:
-		return p.Term <= r.outlasted
+		return p.Outlast <= r.outlasted
 	}
 	return p.Number+keptEnded/2 < r.latest.Number
 }
@@ -29,7 +29,7 @@ func (r roster) lacking(report replication.PanelReport) (lacked []replication.La
 		lacked = append(lacked, report.Latest)
 	}
 	for _, known := range report.Panels {
-		if p := (replication.LatestPanel{ID: known.ID, Number: known.Number, Term: known.Term, Restore: r.latest.Restore}); !r.knows(p) {
+		if p := (replication.LatestPanel{ID: known.ID, Number: known.Number, Outlast: known.Outlast, Restore: r.latest.Restore}); !r.knows(p) {
 			lacked = append(lacked, p)
 		}
 	}
@@ -39,8 +39,8 @@ func (r roster) lacking(report replication.PanelReport) (lacked []replication.La
 // remembering returns r with a panel whose seats it does not know. It changes r's slices.
 func (r roster) remembering(p replication.LatestPanel) roster {
 	r = r.without(func(l listing) bool { return l.stage == named }) // Nodes take only a number that is higher than p's.
-	r.panels = append(r.panels, listing{Panel: replication.Panel{ID: p.ID, Number: p.Number, Term: min(p.Term, MaxTerm), Promise: maxPromise}, stage: dismissed})
-	r.latest.ID, r.latest.Number, r.latest.Term = p.ID, max(r.latest.Number, p.Number)+1, max(r.latest.Term, p.Term)
+	r.panels = append(r.panels, listing{Panel: replication.Panel{ID: p.ID, Number: p.Number, Outlast: min(p.Outlast, MaxOutlast), Grant: maxGrant}, stage: dismissed})
+	r.latest.ID, r.latest.Number, r.latest.Outlast = p.ID, max(r.latest.Number, p.Number)+1, max(r.latest.Outlast, p.Outlast)
 	return r
 }
 
@@ -56,13 +56,13 @@ func (k *Keeper) noteForgotten(panels ...replication.LatestPanel) {
 func (k *Keeper) Incomplete() bool { return len(k.forgotten) > 0 }
 
 // NoteWorker takes the panel that a worker keeps, and returns the one that it should.
-// Every restore outlasts the default term, so a worker needs none until that is raised.
+// Every restore waits out the default outlast period, so a worker needs none until that is raised.
 func (k *Keeper) NoteWorker(kept replication.LatestPanel) replication.LatestPanel {
 	k.noteForgotten(kept)
 	switch r := k.state.roster; {
 	case !r.knows(kept) || r.latest.ID == 0:
 		return kept
-	case r.latest.Term > DefaultTerm:
+	case r.latest.Outlast > DefaultOutlast:
 		return r.latest
 	}
 	return replication.LatestPanel{}

@@ -20,8 +20,8 @@ const steadyAfter = replication.RenewPeriod * 6 / 5
 // Config is what a Keeper needs besides the log and the nodes' reports.
 type Config struct {
 	Self loop.Addr
-	// Term is this member's --outlast, or 0.
-	Term time.Duration
+	// Outlast is this member's --outlast, or 0.
+	Outlast time.Duration
 	// MembersAt returns where the log made the present list of members.
 	MembersAt func() index.Position
 	// Trusted reports whether the nodes have shown that the log has lost nothing, and Answering whether the leader lets them answer.
@@ -29,16 +29,16 @@ type Config struct {
 	// Unarchived reports whether an attached archive lacks a record.
 	Unarchived func(at index.Position) bool
 	// Ask sends a question to another member, which passes it to State.Answer.
-	Ask func(member loop.Addr, q *panelpb.TermQuestion)
+	Ask func(member loop.Addr, q *panelpb.OutlastQuestion)
 }
 
 // A Keeper names, renews and ends the panels for one leader.
 type Keeper struct {
-	log   *logstate.Leader
-	state *State
-	cfg   Config
-	seats seatTracker
-	terms termClock
+	log     *logstate.Leader
+	state   *State
+	cfg     Config
+	seats   seatTracker
+	periods outlastClock
 
 	// proposed is the last roster that this leader has put in the log, at changedAt. No other is proposed until it is committed.
 	proposed  roster
@@ -62,8 +62,8 @@ func NewKeeper(log *logstate.Leader, nodes *session.Table, state *State, cfg Con
 	return &Keeper{
 		log: log, state: state, cfg: cfg, proposed: state.roster, inherited: state.roster.latest.Number, members: log.Members(), membersAt: cfg.MembersAt(),
 		seats: seatTracker{log: log, nodes: nodes, state: state, processes: map[replication.ProcessID]*process{}, leftAt: map[seatKey]time.Duration{}},
-		terms: termClock{
-			log: log, state: state, cfg: cfg, flags: map[loop.Addr]time.Duration{cfg.Self: cfg.Term},
+		periods: outlastClock{
+			log: log, state: state, cfg: cfg, flags: map[loop.Addr]time.Duration{cfg.Self: cfg.Outlast},
 			witnesses: map[question][]loop.Addr{}, overAt: map[replication.PanelID]time.Duration{},
 		},
 	}
@@ -78,10 +78,10 @@ func (k *Keeper) NoteReport(s *session.Session) {
 }
 
 // NoteMember takes another member's --outlast, or 0.
-func (k *Keeper) NoteMember(member loop.Addr, term time.Duration) { k.terms.flags[member] = term }
+func (k *Keeper) NoteMember(member loop.Addr, period time.Duration) { k.periods.flags[member] = period }
 
 // NoteAnswer takes another member's answer to Config.Ask.
-func (k *Keeper) NoteAnswer(m *panelpb.TermAnswer) { k.terms.noteAnswer(m) }
+func (k *Keeper) NoteAnswer(m *panelpb.OutlastAnswer) { k.periods.noteAnswer(m) }
 
 // FillReply adds the panels to a reply that a confirmed leader sends to s. An authoritative one renews the node's seats.
 func (k *Keeper) FillReply(s *session.Session, reply *replication.Notice) {
@@ -106,7 +106,7 @@ func (k *Keeper) FillReply(s *session.Session, reply *replication.Notice) {
 // Tick lets time pass.
 func (k *Keeper) Tick() {
 	k.seats.tick()
-	k.terms.tick()
+	k.periods.tick()
 	k.Review()
 }
 
@@ -143,7 +143,7 @@ func (k *Keeper) Review() {
 // plan returns the roster as it should be next.
 func (k *Keeper) plan() roster {
 	next := k.state.roster.clone()
-	if next.term = k.terms.agreed(); next.latest.Restore == unloggedRestore {
+	if next.period = k.periods.agreed(); next.latest.Restore == unloggedRestore {
 		next.latest.Restore = k.log.Random() | 1
 	}
 	for i := range next.panels {
@@ -155,7 +155,7 @@ func (k *Keeper) plan() roster {
 			l.Members = slices.Sorted(slices.Values(k.members))
 		}
 	}
-	next = next.without(func(l listing) bool { return len(l.Seats) < l.Quorum || k.terms.over(&l) })
+	next = next.without(func(l listing) bool { return len(l.Seats) < l.Quorum || k.periods.over(&l) })
 	for _, p := range k.forgotten {
 		next = next.remembering(p)
 	}
@@ -202,7 +202,7 @@ func knownTo(s *session.Session, l *listing) *replication.KnownPanel {
 	return nil
 }
 
-// seated returns the names of the fit seats of a panel whose terms run.
+// seated returns the names of the fit seats of a panel whose periods run.
 func (k *Keeper) seated(l *listing) (names []string) {
 	for _, seat := range l.Seats {
 		if !k.seats.fit(seat.Process) {
@@ -219,10 +219,10 @@ func (k *Keeper) seated(l *listing) (names []string) {
 func (k *Keeper) withSuccessor(next roster, nodes int) roster {
 	seats := k.best
 	best := listing{stage: named, membersAt: k.cfg.MembersAt(), Panel: replication.Panel{
-		Seats: seats, Quorum: quorumOf(len(seats)), Term: next.term, Promise: promiseFor(nodes), Members: slices.Sorted(slices.Values(k.log.Members())),
+		Seats: seats, Quorum: quorumOf(len(seats)), Outlast: next.period, Grant: grantFor(nodes), Members: slices.Sorted(slices.Values(k.log.Members())),
 	}}
 	isBest := func(l *listing) bool {
-		return slices.Equal(l.Seats, seats) && l.Quorum == best.Quorum && l.Term == best.Term && l.Promise == best.Promise &&
+		return slices.Equal(l.Seats, seats) && l.Quorum == best.Quorum && l.Outlast == best.Outlast && l.Grant == best.Grant &&
 			l.membersAt == best.membersAt && slices.Equal(l.Members, best.Members)
 	}
 	next = next.without(func(l listing) bool { return l.stage == named && !isBest(&l) })
@@ -233,11 +233,11 @@ func (k *Keeper) withSuccessor(next roster, nodes int) roster {
 		}
 	case len(opened) > 1 || slices.ContainsFunc(opened, isBest):
 	case !k.cfg.Trusted() && k.log.Published > 0: // A new cluster has its panel by its first lease.
-	case len(seats) > 1 || len(seats) == 1 && nodes == 1: // The loss of one node must not make the others wait for a term.
+	case len(seats) > 1 || len(seats) == 1 && nodes == 1: // The loss of one node must not make the others wait for the outlast period.
 		best.ID, best.Number = replication.PanelID(k.log.Random()|1), next.latest.Number+1
 		next.panels = append(next.panels, best)
-		longest := slices.MaxFunc(next.panels, func(a, b listing) int { return cmp.Compare(a.Term, b.Term) })
-		next.latest.ID, next.latest.Number, next.latest.Term = best.ID, best.Number, longest.Term
+		longest := slices.MaxFunc(next.panels, func(a, b listing) int { return cmp.Compare(a.Outlast, b.Outlast) })
+		next.latest.ID, next.latest.Number, next.latest.Outlast = best.ID, best.Number, longest.Outlast
 	}
 	return next
 }

@@ -23,7 +23,7 @@ import (
 const (
 	// settled is long enough for a panel to be replaced.
 	settled  = 2 * session.SilentAfter
-	termWait = DefaultTerm + DefaultTerm/10
+	termWait = DefaultOutlast + DefaultOutlast/10
 )
 
 var group = []string{"a1", "b1", "c1"}
@@ -88,9 +88,9 @@ func (f *fixture) restart(members ...loop.Addr) {
 	}
 	f.log.Since, f.nodes = f.log.Clock, session.NewTable(f.log.Leader)
 	f.keeper = NewKeeper(f.log.Leader, f.nodes, f.members["m1"], Config{
-		Self: "m1", Term: f.flag, MembersAt: func() index.Position { return f.membersAt }, Answering: func() bool { return true },
+		Self: "m1", Outlast: f.flag, MembersAt: func() index.Position { return f.membersAt }, Answering: func() bool { return true },
 		Trusted: func() bool { return true }, Unarchived: func(index.Position) bool { return f.unarchived },
-		Ask: func(member loop.Addr, q *panelpb.TermQuestion) {
+		Ask: func(member loop.Addr, q *panelpb.OutlastQuestion) {
 			if state := f.members[member]; state != nil {
 				f.keeper.NoteAnswer(state.Answer(q, member, f.log.Clock))
 			}
@@ -108,7 +108,7 @@ func (f *fixture) report(name string) replication.PanelNotice {
 	if f.keeper.FillReply(s, &reply); reply.Panel.Listed {
 		told = replication.PanelReport{Roster: reply.Panel.Roster}
 		for _, p := range reply.Panel.Panels {
-			told.Panels = append(told.Panels, replication.KnownPanel{ID: p.ID, Number: p.Number, Term: p.Term, Seated: true})
+			told.Panels = append(told.Panels, replication.KnownPanel{ID: p.ID, Number: p.Number, Outlast: p.Outlast, Seated: true})
 		}
 		f.told[name] = told
 	}
@@ -127,13 +127,13 @@ func (f *fixture) run(d time.Duration, names ...string) {
 	}
 }
 
-// newProcesses makes later reports come from new processes, which are on the same footing or not.
-func (f *fixture) newProcesses(sameFooting bool) {
+// newProcesses makes later reports come from new processes, which have the same host locks or not.
+func (f *fixture) newProcesses(sameHostLocks bool) {
 	clear(f.told)
 	f.edit = func(r *replication.Report) {
 		r.Incarnation, r.Panel.Process = r.Incarnation+1, r.Panel.Process+1
-		if !sameFooting {
-			r.Footing = replication.Footing{^r.Footing[0], ^r.Footing[1]}
+		if !sameHostLocks {
+			r.HostLocks = replication.HostLocks{^r.HostLocks[0], ^r.HostLocks[1]}
 		}
 	}
 }
@@ -207,7 +207,7 @@ func TestOnlyAPanelsOwnMembersTimeItsTerm(t *testing.T) {
 func TestNobodyRenewsAPanelThatIsBeingClosed(t *testing.T) {
 	f := seatedFixture(t)
 	seat := f.nodes.Latest("a1").Report
-	if _, vouches := f.members["m2"].Vouch(&seat); !vouches || len(f.report("a1").Renewed) != 1 {
+	if _, renews := f.members["m2"].Renewal(&seat); !renews || len(f.report("a1").Renewed) != 1 {
 		t.Fatal("the open panel is not renewed")
 	}
 	f.log.Clock += settled
@@ -215,15 +215,15 @@ func TestNobodyRenewsAPanelThatIsBeingClosed(t *testing.T) {
 		t.Error("the leader renews it")
 	}
 	f.log.CommitAll()
-	if _, vouches := f.members["m2"].Vouch(&seat); vouches {
-		t.Error("a member vouches for it")
+	if _, renews := f.members["m2"].Renewal(&seat); renews {
+		t.Error("a member renews for it")
 	}
 }
 
 func TestOnlyARestartInPlaceShowsThatASeatHasEnded(t *testing.T) {
-	for sameFooting, then := range map[bool]string{true: "", false: "catalog ended a1 b1 c1"} {
+	for sameHostLocks, then := range map[bool]string{true: "", false: "catalog ended a1 b1 c1"} {
 		f := seatedFixture(t)
-		f.newProcesses(sameFooting)
+		f.newProcesses(sameHostLocks)
 		f.log.AppendStep()
 		f.run(time.Second, group...)
 		f.expectWait("waiting")
@@ -245,7 +245,7 @@ func TestALateReportOfItsPredecessorDoesNotEndASeat(t *testing.T) {
 
 func TestSeatsThatCannotClearARoundDoNotCount(t *testing.T) {
 	for name, spoil := range map[string]func(*replication.PanelReport){
-		"a lower promise runs": func(r *replication.PanelReport) { r.Cleared-- },
+		"a lower grant runs": func(r *replication.PanelReport) { r.Cleared-- },
 		"a bound of a lost log": func(r *replication.PanelReport) {
 			r.Bound.Mark = replication.Mark{Position: r.Cleared, Epoch: logtest.Epoch + 2}
 		},
@@ -286,27 +286,27 @@ func TestTheTermIsWhatAMajorityOfTheMembersWasGiven(t *testing.T) {
 	for _, step := range []struct {
 		member     loop.Addr
 		flag, want time.Duration
-	}{{"m2", time.Hour, DefaultTerm}, {"m3", time.Minute, DefaultTerm}, {"m3", time.Hour, time.Hour}, {"m2", 0, time.Hour}} {
+	}{{"m2", time.Hour, DefaultOutlast}, {"m3", time.Minute, DefaultOutlast}, {"m3", time.Hour, time.Hour}, {"m2", 0, time.Hour}} {
 		f.keeper.NoteMember(step.member, step.flag)
-		if f.run(time.Second, group...); len(f.told["a1"].Panels) != 1 || f.told["a1"].Panels[0].Term != step.want {
+		if f.run(time.Second, group...); len(f.told["a1"].Panels) != 1 || f.told["a1"].Panels[0].Outlast != step.want {
 			t.Fatalf("after %+v the node has %+v", step, f.told["a1"].Panels)
 		}
 	}
 }
 
 func TestHowLongARestoredCatalogWaitsForSilentNodes(t *testing.T) {
-	const term = 2 * time.Minute
+	const period = 2 * time.Minute
 	for how, want := range map[Restore]struct{ stillRunning, lost time.Duration }{
-		{Exact: true}:        {0, term},
-		{}:                   {term - DefaultTerm, term},
-		{NewCluster: true}:   {term - DefaultTerm, term},
+		{Exact: true}:        {0, period},
+		{}:                   {period - DefaultOutlast, period},
+		{NewCluster: true}:   {period - DefaultOutlast, period},
 		{NodesStopped: true}: {0, former.Term},
 	} {
 		for i, wait := range []time.Duration{want.lost, want.stillRunning} {
 			t.Run(fmt.Sprintf("%+v/%d", how, i), func(t *testing.T) {
 				f, up := newFixture(t, 1), group[:3*i]
-				f.keeper.NoteMember("m2", term)
-				f.keeper.NoteMember("m3", term)
+				f.keeper.NoteMember("m2", period)
+				f.keeper.NoteMember("m3", period)
 				f.run(settled, group...)
 				row, err := how.Row(f.rows, nil)
 				f.check(err)
@@ -324,7 +324,7 @@ func TestHowLongARestoredCatalogWaitsForSilentNodes(t *testing.T) {
 
 func TestTheOperatorsWordIsLogged(t *testing.T) {
 	f := seatedFixture(t)
-	f.told["a1"] = replication.PanelReport{Panels: []replication.KnownPanel{{ID: 99, Number: 2, Term: time.Hour}}}
+	f.told["a1"] = replication.PanelReport{Panels: []replication.KnownPanel{{ID: 99, Number: 2, Outlast: time.Hour}}}
 	f.run(settled, "a1")
 	if _, err := f.keeper.End([]string{"b1", "typo"}); err == nil {
 		t.Fatal("an unknown name is accepted")
@@ -335,9 +335,9 @@ func TestTheOperatorsWordIsLogged(t *testing.T) {
 	}{{[]string{"b1"}, "catalog ended --all"}, {nil, ""}} {
 		logged, err := f.keeper.End(step.names)
 		if f.check(err); logged() {
-			t.Fatal("the word counts before the promises have run out")
+			t.Fatal("the word counts before the grants have run out")
 		}
-		if f.run(2*maxPromise, "a1"); !logged() {
+		if f.run(2*maxGrant, "a1"); !logged() {
 			t.Fatal("the word is not logged")
 		}
 		f.restart("m1", "m2", "m3")
@@ -346,11 +346,11 @@ func TestTheOperatorsWordIsLogged(t *testing.T) {
 }
 
 func TestAnUpgradeWaitsForEveryProcessOfReleaseF9691e9(t *testing.T) {
-	record, _ := hex.DecodeString("010b010161016d0102010162010163000000") // node a, on footing {1, 2}
+	record, _ := hex.DecodeString("010b010161016d0102010162010163000000") // node a, on locks {1, 2}
 	for name, end := range map[string]func(*fixture){
-		"its term ends": func(f *fixture) { f.run(RestoreWait-former.Term+time.Second, group...) },
+		"its period ends": func(f *fixture) { f.run(RestoreWait-former.Term+time.Second, group...) },
 		"it restarts in place": func(f *fixture) {
-			f.edit = func(r *replication.Report) { r.Footing[0] = 1 }
+			f.edit = func(r *replication.Report) { r.HostLocks[0] = 1 }
 			f.run(settled, "a1")
 		},
 	} {

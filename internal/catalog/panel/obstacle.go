@@ -37,7 +37,7 @@ func (k *Keeper) Obstacle(target index.Position, mustClear func(*session.Session
 func (k *Keeper) unaware(aware func(*session.Session) bool) (longest *listing) {
 	for i := range k.state.roster.panels {
 		l := &k.state.roster.panels[i]
-		if !k.mayHaveOpened(l) || k.terms.over(l) {
+		if !k.mayHaveOpened(l) || k.periods.over(l) {
 			continue
 		}
 		rest := slices.DeleteFunc(k.seats.remaining(l), func(seat replication.Seat) bool { return aware(k.seats.session(seat.Process)) })
@@ -50,10 +50,10 @@ func (k *Keeper) unaware(aware func(*session.Session) bool) (longest *listing) {
 
 // standsFor returns about how long a panel will stand if its silent seats stay so, or 0 if it needs no such wait.
 func (k *Keeper) standsFor(l *listing) time.Duration {
-	if k.terms.over(l) || len(k.silent(l)) < l.Quorum {
+	if k.periods.over(l) || len(k.silent(l)) < l.Quorum {
 		return 0
 	}
-	return max(k.terms.left(l), time.Second)
+	return max(k.periods.left(l), time.Second)
 }
 
 // silent returns the names of the seats of a panel that do not report, and are not known to have left.
@@ -71,9 +71,9 @@ func (k *Keeper) describe(l *listing) string {
 	if len(silent) < l.Quorum {
 		return "waiting for most panel nodes to prepare, and for their lease grants to expire; if this lasts, those nodes do not hear the leader's replies"
 	}
-	wait := fmt.Sprintf("waiting about %v more", k.terms.left(l).Round(time.Second))
-	if k.terms.left(l) == 0 {
-		wait = fmt.Sprintf("waiting until half of the members %v have run for %v", k.terms.renewers(l), k.terms.wait(l).Round(time.Second))
+	wait := fmt.Sprintf("waiting about %v more", k.periods.left(l).Round(time.Second))
+	if k.periods.left(l) == 0 {
+		wait = fmt.Sprintf("waiting until half of the members %v have run for %v", k.periods.renewers(l), k.periods.wait(l).Round(time.Second))
 	}
 	who, arguments := "nodes that the catalog does not know of", "--all"
 	if silent = slices.Compact(silent); len(silent) > maxSeats || slices.Contains(silent, former.UnknownNode) {
@@ -85,7 +85,7 @@ func (k *Keeper) describe(l *listing) string {
 }
 
 // Unreached returns why the members should not change yet, or "": a panel that has not been heard from since some time may be cut off.
-// Only half of the members that it names can tell when its term has ended, and a change may leave too few of them.
+// Only half of the members that it names can tell when its period has ended, and a change may leave too few of them.
 func (k *Keeper) Unreached(since time.Duration) string {
 	if l := k.unaware(func(s *session.Session) bool { return s != nil && s.HeardAt >= since }); l != nil {
 		return k.describe(l)
@@ -105,7 +105,7 @@ func (k *Keeper) End(names []string) (logged func() bool, err error) {
 	var ended []seatKey
 	for _, l := range k.state.roster.panels {
 		if l.Quorum == 0 && len(names) == 0 {
-			k.terms.overAt[l.ID], ended = k.log.Now()+replication.WithDrift(l.Promise), append(ended, seatKey{panel: l.ID})
+			k.periods.overAt[l.ID], ended = k.log.Now()+replication.WithDrift(l.Grant), append(ended, seatKey{panel: l.ID})
 		}
 		for _, seat := range l.Seats {
 			if k.seats.session(seat.Process) == nil && (len(names) == 0 || slices.Contains(names, seat.Name)) {
@@ -121,7 +121,7 @@ func (k *Keeper) End(names []string) (logged func() bool, err error) {
 	return func() bool { return !slices.ContainsFunc(ended, listed) }, nil
 }
 
-// unheardSinceUpgrade returns a group of which no majority has reported, if the log is of a release that listed no terms, or 0.
+// unheardSinceUpgrade returns a group of which no majority has reported, if the log is of a release that logged no former.Terms, or 0.
 // Nodes of 1f2b03a and 202b94c answer for as long as their whole group runs.
 func (k *Keeper) unheardSinceUpgrade() index.GroupID {
 	if k.state.listed {
@@ -137,10 +137,10 @@ func (k *Keeper) unheardSinceUpgrade() index.GroupID {
 
 // Status describes the open panel that can spare most seats.
 func (k *Keeper) Status() control.PanelStatus {
-	status := control.PanelStatus{Term: k.state.roster.term}
+	status := control.PanelStatus{Outlast: k.state.roster.period}
 	for _, l := range k.state.roster.at(open) {
 		if seated := k.seated(l); status.Quorum == 0 || len(seated)-l.Quorum >= len(status.Seats)-status.Quorum {
-			status.Term, status.Seats, status.Quorum = l.Term, seated, l.Quorum
+			status.Outlast, status.Seats, status.Quorum = l.Outlast, seated, l.Quorum
 		}
 	}
 	for _, l := range k.state.roster.at(closed, dismissed) {

@@ -10,7 +10,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// RestoreWait is how long a restore takes. It outlasts the default term, and that of release f9691e9.
+// RestoreWait is how long a restore takes. It covers the default outlast period, and that of release f9691e9.
 // The restored catalog waits for what is left of a longer one.
 const RestoreWait = former.Term + former.Term/10
 
@@ -32,15 +32,15 @@ func (how Restore) Row(restored, newest table.Reader) ([]byte, error) {
 	r, _, err := loadRoster(restored)
 	if newest != nil {
 		later, _, laterErr := loadRoster(newest)
-		r.term, err = max(r.term, later.term), cmp.Or(err, laterErr)
+		r.period, err = max(r.period, later.period), cmp.Or(err, laterErr)
 	}
-	r.id, r.latest.ID, r.latest.Restore, r.outlasted = unloggedRoster, 0, unloggedRestore, max(r.term, DefaultTerm)
+	r.id, r.latest.ID, r.latest.Restore, r.outlasted = unloggedRoster, 0, unloggedRestore, max(r.period, DefaultOutlast)
 	if how.Exact || how.NodesStopped {
-		r.outlasted = MaxTerm
+		r.outlasted = MaxOutlast
 	}
 	for i := range r.panels {
 		l := &r.panels[i]
-		l.Members = nil // The old members have stopped, and the new ones renew no term of theirs.
+		l.Members = nil // The old members have stopped, and the new ones renew no period of theirs.
 		if l.stage == named {
 			l.stage = open // The record that opened it may be lost.
 		}
@@ -48,22 +48,22 @@ func (how Restore) Row(restored, newest table.Reader) ([]byte, error) {
 			l.stage = dismissed
 		}
 		if how.NodesStopped {
-			l.Term = min(l.Term, former.Term)
+			l.Outlast = min(l.Outlast, former.Term)
 		}
 	}
 	if how.NodesStopped {
 		r.panels = slices.DeleteFunc(r.panels, func(l listing) bool { return l.ID == sinceBackup })
 	} else if !how.Exact && r.find(sinceBackup) == nil {
-		r.panels = append(r.panels, listing{Panel: replication.Panel{ID: sinceBackup, Term: r.term, Promise: maxPromise}, stage: dismissed})
+		r.panels = append(r.panels, listing{Panel: replication.Panel{ID: sinceBackup, Outlast: r.period, Grant: maxGrant}, stage: dismissed})
 	}
 	return r.append(nil), err
 }
 
-// UnknownTerm returns the term that a restored catalog waits out for the panels that it cannot know of, or 0 if there are none.
-func UnknownTerm(restored table.Reader) (time.Duration, error) {
+// UnknownOutlast returns the outlast period that a restored catalog waits out for the panels that it cannot know of, or 0 if there are none.
+func UnknownOutlast(restored table.Reader) (time.Duration, error) {
 	r, _, err := loadRoster(restored)
 	if l := r.find(sinceBackup); l != nil {
-		return l.Term, err
+		return l.Outlast, err
 	}
 	return 0, err
 }

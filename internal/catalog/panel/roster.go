@@ -1,5 +1,5 @@
 // Package panel lets lookups continue while the catalog is unavailable. The log names a few node processes as a panel,
-// and each is said to have a seat in it. A node may answer while a quorum of them has given it a lease grant, or promise.
+// and each is said to have a seat in it. A node may answer while a quorum of them has given it a lease grant.
 // So nothing is published until enough of them know of it that every such quorum includes one.
 //
 // Every member has a State, and the leader a Keeper. Package node/replica/panel is the nodes' side.
@@ -20,12 +20,12 @@ import (
 )
 
 const (
-	// DefaultTerm leaves a cluster that has lost most seats the time to recover within a minute.
-	DefaultTerm = 35 * time.Second
-	// MinTerm outlasts the time to notice that the catalog is away, and the longest promise.
-	MinTerm = 10 * time.Second
-	// MaxTerm bounds how long a slip of the operator's can hold up changes.
-	MaxTerm = 24 * time.Hour
+	// DefaultOutlast leaves a cluster that has lost most seats the time to recover within a minute.
+	DefaultOutlast = 35 * time.Second
+	// MinOutlast covers the time to notice that the catalog is away, and the longest grant.
+	MinOutlast = 10 * time.Second
+	// MaxOutlast bounds how long a slip of the operator's can hold up changes.
+	MaxOutlast = 24 * time.Hour
 
 	// keptEnded is how many of the newest panels are remembered once they are over.
 	keptEnded = 128
@@ -42,7 +42,7 @@ const (
 const (
 	// A panel that is only named has no seat taken, so that any archive and most groups know of every panel under which a node may answer.
 	named = panelpb.Listing_NAMED
-	// The term of an open panel is renewed.
+	// The outlast period of an open panel is renewed.
 	open = panelpb.Listing_OPEN
 	// That of a closed one is not. Nodes keep it until it has a successor, in case the catalog is back only for a moment.
 	closed = panelpb.Listing_CLOSED
@@ -62,10 +62,10 @@ type listing struct {
 // A roster is a record, which replaces the last one, and the row that keeps it.
 type roster struct {
 	id replication.RosterID
-	// term is that of new panels.
-	term   time.Duration
+	// period is the outlast period of new panels.
+	period time.Duration
 	latest replication.LatestPanel
-	// outlasted is the longest term that is waited out, or needs no wait, of the panels from before the last restore.
+	// outlasted is the longest period that is waited out, or needs no wait, of the panels from before the last restore.
 	outlasted time.Duration
 	// panels are those that are not over, oldest first.
 	panels []listing
@@ -82,7 +82,7 @@ var Key = []byte{table.CatalogSpace, 'P'}
 var Readers = logstate.Readers{logstate.KindRoster: func(r *codec.Reader) logstate.RowRecord { return readRoster(r) }}
 
 func (r roster) append(dst []byte) []byte {
-	m := &panelpb.Roster{Id: uint64(r.id), Term: int64(r.term), Latest: r.latest.Proto(), Outlasted: int64(r.outlasted)}
+	m := &panelpb.Roster{Id: uint64(r.id), Outlast: int64(r.period), Latest: r.latest.Proto(), Outlasted: int64(r.outlasted)}
 	for _, l := range r.panels {
 		m.Panels = append(m.Panels, &panelpb.Listing{Panel: l.Proto(), Stage: l.stage, MembersAt: uint64(l.membersAt)})
 	}
@@ -94,7 +94,7 @@ func (r roster) append(dst []byte) []byte {
 
 func readRoster(in *codec.Reader) roster {
 	m := codec.Proto(in, new(panelpb.Roster))
-	r := roster{id: replication.RosterID(m.Id), term: time.Duration(m.Term), latest: replication.LatestPanelOf(m.Latest), outlasted: time.Duration(m.Outlasted)}
+	r := roster{id: replication.RosterID(m.Id), period: time.Duration(m.Outlast), latest: replication.LatestPanelOf(m.Latest), outlasted: time.Duration(m.Outlasted)}
 	for _, l := range m.Panels {
 		r.panels = append(r.panels, listing{replication.PanelOf(l.Panel), l.Stage, index.Position(l.MembersAt)})
 	}
@@ -114,15 +114,15 @@ func loadRoster(t table.Reader) (r roster, listed bool, err error) {
 	if err := logstate.LoadRow(t, Key, &r, readRoster); err != nil || r.id != 0 {
 		return r, true, err
 	}
-	terms, err := former.LoadTerms(t)
-	return firstRoster(terms), terms.Logged(), err
+	periods, err := former.LoadTerms(t)
+	return firstRoster(periods), periods.Logged(), err
 }
 
 // firstRoster has a closed panel for the processes of release f9691e9, which stands while any of them may be running.
-func firstRoster(terms former.Terms) roster {
-	r := roster{id: unloggedRoster, term: DefaultTerm}
-	if len(terms.Processes) > 0 {
-		p := replication.Panel{ID: formerRelease, Seats: terms.Processes, Quorum: 1, Term: former.Term, Promise: former.PeerLease}
+func firstRoster(periods former.Terms) roster {
+	r := roster{id: unloggedRoster, period: DefaultOutlast}
+	if len(periods.Processes) > 0 {
+		p := replication.Panel{ID: formerRelease, Seats: periods.Processes, Quorum: 1, Outlast: former.Term, Grant: former.PeerLease}
 		r.panels = []listing{{Panel: p, stage: dismissed}}
 	}
 	return r

@@ -18,7 +18,7 @@ type seatTracker struct {
 	state *State
 
 	processes map[replication.ProcessID]*process
-	// leftAt is when the last promise runs out of each seat that will give no more.
+	// leftAt is when the last grant runs out of each seat that will give no more.
 	leftAt map[seatKey]time.Duration
 }
 
@@ -52,26 +52,26 @@ func (t *seatTracker) noteReport(s *session.Session, answering bool) {
 		for _, seat := range l.Seats {
 			own := seat.Process == s.Panel.Process
 			switch resigned := own && (s.Panel.Stopping || current && l.stage == dismissed); {
-			case resigned && s.Panel.Promising:
+			case resigned && s.Panel.Granting:
 				t.leave(&l, seat, s.HeardAt)
 			case resigned:
 				t.leftAt[seatKey{l.ID, seat.Process}] = 0
-			case !own && current && seat.Footing.Shares(s.Footing):
+			case !own && current && seat.HostLocks.Shares(s.HostLocks):
 				t.leave(&l, seat, p.firstHeard)
 			}
 		}
 	}
 }
 
-// leave notes that a seat has given no promise since some time, and will give none.
+// leave notes that a seat has given no grant since some time, and will give none.
 func (t *seatTracker) leave(l *listing, seat replication.Seat, since time.Duration) {
-	key, at := seatKey{l.ID, seat.Process}, since+replication.WithDrift(l.Promise)
+	key, at := seatKey{l.ID, seat.Process}, since+replication.WithDrift(l.Grant)
 	if before, known := t.leftAt[key]; !known || at < before {
 		t.leftAt[key] = at
 	}
 }
 
-// remaining returns the seats of a panel that may have a promise running, now or later.
+// remaining returns the seats of a panel that may have a grant running, now or later.
 func (t *seatTracker) remaining(l *listing) []replication.Seat {
 	return slices.DeleteFunc(slices.Clone(l.Seats), func(seat replication.Seat) bool {
 		at, left := t.leftAt[seatKey{l.ID, seat.Process}]

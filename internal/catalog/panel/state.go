@@ -12,7 +12,7 @@ import (
 // State is what every member keeps: the log's roster, and since when this process has known each panel to be closed.
 type State struct {
 	roster roster
-	// listed is set once the log has a roster, or f9691e9's list of terms.
+	// listed is set once the log has a roster, or f9691e9's former.Terms.
 	listed   bool
 	closedAt map[replication.PanelID]time.Duration
 }
@@ -48,12 +48,12 @@ func (s *State) replace(r roster, now time.Duration) {
 	}
 }
 
-// Term returns how long lookups outlast the catalog.
-func (s *State) Term() time.Duration { return s.roster.term }
+// Outlast returns how long lookups outlast the catalog.
+func (s *State) Outlast() time.Duration { return s.roster.period }
 
-// Vouch returns what a member that has no leader replies to a report of its own cluster, if anything.
-func (s *State) Vouch(report *replication.Report) (_ replication.Vouch, due bool) {
-	vouch := replication.Vouch{Process: report.Panel.Process, Sent: report.Sent}
+// Renewal returns what a member that has no leader replies to a report of its own cluster, if anything.
+func (s *State) Renewal(report *replication.Report) (_ replication.Renewal, due bool) {
+	vouch := replication.Renewal{Process: report.Panel.Process, Sent: report.Sent}
 	for _, p := range report.Panel.Panels {
 		if p.Seated && s.mayRenew(p.ID) {
 			vouch.Panels = append(vouch.Panels, p.ID)

@@ -150,8 +150,8 @@ func Mend(m *index.Map, spares []index.Node, whole func(index.Group) bool) (*ind
 		return nil, ErrMoving
 	}
 	free := slices.DeleteFunc(slices.Clone(m.Groups), func(g index.Group) bool { return !whole(g) })
-	if seats := (&mending{free, byZone(spares), map[string]index.Node{}}).plan(); len(seats) > 0 {
-		return Seat(m, seats), nil
+	if replacements := (&mending{free, byZone(spares), map[string]index.Node{}}).plan(); len(replacements) > 0 {
+		return Replace(m, replacements), nil
 	} else if len(free) < len(m.Groups) {
 		return nil, ErrNotWhole
 	}
@@ -166,9 +166,9 @@ func Mend(m *index.Map, spares []index.Node, whole func(index.Group) bool) (*ind
 // A mending is one step being planned. Each change lowers the number of pairs of nodes that share a group and a zone, so steps come to an end.
 type mending struct {
 	// free are the groups that may still change, and spares are by zone.
-	free   []index.Group
-	spares [][]index.Node
-	seats  map[string]index.Node
+	free         []index.Group
+	spares       [][]index.Node
+	replacements map[string]index.Node
 }
 
 func (m *mending) plan() map[string]index.Node {
@@ -178,12 +178,12 @@ func (m *mending) plan() map[string]index.Node {
 			continue
 		}
 		if spare, found := m.takeSpare(func(n index.Node) bool { return gain(g, place, n) > 0 }); found {
-			m.seat(g, place, spare)
+			m.replace(g, place, spare)
 		} else {
 			m.trade(g, place)
 		}
 	}
-	return m.seats
+	return m.replacements
 }
 
 // gain returns by how many the pairs that share a zone fall if n takes a place in g.
@@ -203,8 +203,8 @@ func (m *mending) trade(g index.Group, place int) {
 		}
 	}
 	if best > 0 {
-		m.seat(g, place, partner.Nodes[bestPlace])
-		m.seat(partner, bestPlace, leaving)
+		m.replace(g, place, partner.Nodes[bestPlace])
+		m.replace(partner, bestPlace, leaving)
 		return
 	}
 	for _, h := range m.free {
@@ -213,8 +213,8 @@ func (m *mending) trade(g index.Group, place int) {
 				continue
 			}
 			if spare, found := m.takeSpare(func(s index.Node) bool { return gain(h, i, s) >= 0 }); found {
-				m.seat(g, place, n)
-				m.seat(h, i, spare)
+				m.replace(g, place, n)
+				m.replace(h, i, spare)
 				return
 			}
 		}
@@ -231,7 +231,7 @@ func (m *mending) takeSpare(suits func(index.Node) bool) (spare index.Node, foun
 	return spare, false
 }
 
-func (m *mending) seat(g index.Group, place int, n index.Node) {
-	m.seats[g.Nodes[place].Name] = n
+func (m *mending) replace(g index.Group, place int, n index.Node) {
+	m.replacements[g.Nodes[place].Name] = n
 	m.free = slices.DeleteFunc(m.free, func(other index.Group) bool { return other.ID == g.ID })
 }

@@ -69,7 +69,7 @@ func (p *Planner) planCancel(proposed index.Position) (next *index.Map, why stri
 		return true
 	})
 	if published != nil && err == nil {
-		if back := placement.Unseat(cmp.Or(next, p.log.Shards), published); back != nil {
+		if back := placement.UndoReplacements(cmp.Or(next, p.log.Shards), published); back != nil {
 			back.Version = p.log.Shards.Version + 1
 			return back, "cancelled every move, and gave the replaced nodes their places back", nil
 		}
@@ -104,7 +104,7 @@ func (p *Planner) planReplacement(g index.Group, name string, spares []index.Nod
 	if err != nil {
 		return nil, "", err
 	}
-	return placement.Seat(p.log.Shards, map[string]index.Node{name: spare}), describeReplacement(spare.Name, name, g.ID), nil
+	return placement.Replace(p.log.Shards, map[string]index.Node{name: spare}), describeReplacement(spare.Name, name, g.ID), nil
 }
 
 // planMend takes one step toward three zones in every group. A node that changes its group copies that

@@ -76,7 +76,7 @@ func (p *Planner) Tick() {
 			}
 		}
 	} else if moved := p.movedNodes(); len(moved) > 0 {
-		p.Propose(placement.Seat(p.log.Shards, moved), "nodes have new addresses")
+		p.Propose(placement.Replace(p.log.Shards, moved), "nodes have new addresses")
 	} else if next := p.released(); next != nil {
 		p.Propose(next, "former owners may delete the shards that have passed")
 	} else if next := placement.Relieve(p.log.Shards, p.relieved); next != nil && p.log.MapAt <= p.log.Published {

@@ -40,7 +40,7 @@ func TestASpareThatGetsAPlaceHoldsNothingOfIt(t *testing.T) {
 	nodes := NewTable(log.Leader)
 	old := nodes.Record("b1", log.Report("b1", log.Head))
 	spare := nodes.Record("spare", log.Report("spare", log.Head))
-	log.Append(logstate.Remap{Epoch: logtest.Epoch, Map: placement.Seat(log.Shards, map[string]index.Node{"a1": spare.Node})}.Encode())
+	log.Append(logstate.Remap{Epoch: logtest.Epoch, Map: placement.Replace(log.Shards, map[string]index.Node{"a1": spare.Node})}.Encode())
 	if nodes.Complete(spare, log.Shards) || !nodes.Complete(old, log.Shards) {
 		t.Fatalf("the copies are %v", nodes.Copies(log.Shards.Groups[0], log.SlotsOf(1)))
 	}

@@ -53,7 +53,7 @@ func TestAllThatIsOnDiskIsInDoubtOnceTheGraceIsOver(t *testing.T) {
 	s := newStage(t)
 	s.w.Run(replication.Lease)
 	asked := s.report()
-	s.reply(asked, replication.Notice{LeaseDecision: replication.Granted, Wary: true, Published: 2, Prepared: 2})
+	s.reply(asked, replication.Notice{LeaseDecision: replication.Granted, ShortGrace: true, Published: 2, Prepared: 2})
 	s.expect(s.atOnce(changingKey), absent)
 	s.w.Run(replication.ShortGrace)
 	s.expect(s.atOnce(changingKey), inDoubt)

@@ -10,7 +10,7 @@ import (
 )
 
 type metrics struct {
-	readIndexRequests, promiseRequests                                                                         prometheus.Counter
+	readIndexRequests, grantRequests                                                                           prometheus.Counter
 	leased, fromPanel, seated, group, position, behind, missing, entries, contexts, overrides, bytes, troubled prometheus.Gauge
 }
 
@@ -24,7 +24,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		readIndexRequests: counter("questions_total", "Read index requests sent to the catalog for lookups in doubt."),
-		promiseRequests:   counter("peer_lease_requests_total", "Requests for a lease grant, sent to panel nodes because the catalog was unavailable."),
+		grantRequests:     counter("peer_lease_requests_total", "Requests for a lease grant, sent to panel nodes because the catalog was unavailable."),
 		leased:            gauge("leased", "1 if the node has a lease from the catalog."),
 		fromPanel:         gauge("reading_from_peers", "1 if the node answers under the panel's lease grants, because the catalog is unavailable."),
 		seated:            gauge("seated", "1 if this is a panel node. A restart ends that, until the catalog chooses it again."),

@@ -10,7 +10,7 @@ import (
 )
 
 // twoSeats is a panel of the node's peers.
-var twoSeats = replication.Panel{ID: 9, Seats: []replication.Seat{{Mesh: "b", Process: 1}, {Mesh: "c", Process: 2}}, Quorum: 2, Term: time.Minute, Promise: time.Second}
+var twoSeats = replication.Panel{ID: 9, Seats: []replication.Seat{{Mesh: "b", Process: 1}, {Mesh: "c", Process: 2}}, Quorum: 2, Outlast: time.Minute, Grant: time.Second}
 
 // promise answers the newest request that a peer has heard.
 func (sp *speaker) promise(bound replication.Bound) {
@@ -18,8 +18,8 @@ func (sp *speaker) promise(bound replication.Bound) {
 	if sp == sp.s.c {
 		seat = twoSeats.Seats[1]
 	}
-	request, _ := last[replication.PromiseRequest](sp)
-	sp.say(replication.Promise{Request: request, Seat: seat.Process, Bound: bound, Lasts: twoSeats.Promise, Published: 2})
+	request, _ := last[replication.GrantRequest](sp)
+	sp.say(replication.Grant{Request: request, Seat: seat.Process, Bound: bound, Lasts: twoSeats.Grant, Published: 2})
 }
 
 func (s *stage) boundAt(at index.Position) replication.Bound {
@@ -44,7 +44,7 @@ func TestWithoutALeaseANodeNeedsAQuorumOfPromises(t *testing.T) {
 	s.expect(s.atOnce(stableKey), found)
 	s.expect(s.atOnce(changingKey), absent)
 	s.expectReady(true)
-	s.w.Run(twoSeats.Promise)
+	s.w.Run(twoSeats.Grant)
 	s.expect(s.atOnce(stableKey), refused)
 	s.expectReady(false)
 }

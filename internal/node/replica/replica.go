@@ -38,8 +38,8 @@ const (
 
 // Config describes a node.
 type Config struct {
-	Node    index.Node
-	Footing replication.Footing
+	Node      index.Node
+	HostLocks replication.HostLocks
 	// Front is set for a front, which follows every record and is never given a shard.
 	Front bool
 	// Catalog lists some or all of the catalog's members.
@@ -161,8 +161,8 @@ func (r *Replica) receiveFromCatalog(from loop.Addr, m replication.Message) {
 	switch m := m.(type) {
 	case replication.Notice:
 		r.onNotice(from, m)
-	case replication.Vouch:
-		r.seat.OnVouch(from, m)
+	case replication.Renewal:
+		r.seat.OnRenewal(from, m)
 	case replication.Redirect:
 		r.catalog.OnRedirect(from, m, func() { r.report(replication.RequestNotice) })
 	case replication.ReadIndexReply:
@@ -179,12 +179,12 @@ func (r *Replica) receiveFromCatalog(from loop.Addr, m replication.Message) {
 
 func (r *Replica) receiveFromNode(from loop.Addr, m replication.Message) {
 	switch m := m.(type) {
-	case replication.PromiseRequest:
-		if promise, given := r.seat.Promise(m); given {
-			replication.Send(r.env, from, loop.Control, promise)
+	case replication.GrantRequest:
+		if grant, given := r.seat.Grant(m); given {
+			replication.Send(r.env, from, loop.Control, grant)
 		}
-	case replication.Promise:
-		r.asker.OnPromise(m)
+	case replication.Grant:
+		r.asker.OnGrant(m)
 		r.show()
 	case replication.PanelQuery:
 		r.asker.OnQuery(from, m)
@@ -210,8 +210,8 @@ func (r *Replica) tick() {
 	}
 	r.readIndex.Tick()
 	if r.catalog.Away() {
-		r.metrics.promiseRequests.Add(float64(r.asker.Tick()))
-		r.show() // The node's own seat promises at once.
+		r.metrics.grantRequests.Add(float64(r.asker.Tick()))
+		r.show() // The node's own seat gives its grant at once.
 	}
 	r.env.After(r.untilTick(), r.tick)
 }

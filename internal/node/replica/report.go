@@ -39,7 +39,7 @@ func (r *Replica) renew() {
 	if !r.catalog.KeepAlive() {
 		return
 	}
-	// The seats' promises must come within half a second if the catalog goes away, so their connections stay open too.
+	// The seats' grants must come within half a second if the catalog goes away, so their connections stay open too.
 	for _, seat := range r.asker.Seats() {
 		replication.Send(r.env, seat, loop.Control, replication.PanelQuery{Cluster: r.catalog.Cluster()})
 	}
@@ -56,7 +56,7 @@ func (r *Replica) report(request replication.LeaseRequest) {
 		r.catalog.AwaitNotice()
 	}
 	d.Describe(&m)
-	m.Node, m.Footing, m.Fronts, m.Panel = r.cfg.Node, r.cfg.Footing, r.fronts.digest, r.seat.Describe()
+	m.Node, m.HostLocks, m.Fronts, m.Panel = r.cfg.Node, r.cfg.HostLocks, r.fronts.digest, r.seat.Describe()
 	r.latest.Describe(&m.Panel)
 	m.Cluster, m.Published = r.catalog.Cluster(), max(r.catalog.Published(), d.Manifest().Position())
 	m.Lookups, m.SlowLookups = r.lookups.pacer.TakeCounts()

@@ -78,8 +78,8 @@ type DegradedStatus struct {
 
 // PanelStatus describes the nodes that let lookups outlast the catalog.
 type PanelStatus struct {
-	// Term is for how long.
-	Term time.Duration `json:"outlast_ns"`
+	// Outlast is for how long.
+	Outlast time.Duration `json:"outlast_ns"`
 	// Seats names the nodes that have one and are up. Lookups would need Quorum of them, which is 0 if there is no panel.
 	Seats  []string `json:"seats"`
 	Quorum int      `json:"quorum"`

@@ -58,7 +58,7 @@ type Report struct {
 	WriteTime time.Duration
 	// Lookups were answered since the last report, and SlowLookups of them took long enough to worry readers.
 	Lookups, SlowLookups uint64
-	Footing              Footing
+	HostLocks            HostLocks
 	Vitals               Vitals
 	// Full is set while the node lives on its disk's reserve, which must last through the shard maps that relieve it.
 	Full bool
@@ -85,7 +85,7 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, m.Entries), m.DiskBytes), m.Trouble)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Fronts), m.Digest), uint64(m.WriteTime))
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Lookups), m.SlowLookups)
-	dst = m.Footing.Append(dst)
+	dst = m.HostLocks.Append(dst)
 	dst = codec.AppendUint(codec.AppendBool(m.Vitals.append(dst), m.Full), m.Backlog)
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Spare), m.Overrides)
 	return m.Panel.append(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Prepared))
@@ -96,7 +96,7 @@ func readReport(r *codec.Reader) Message {
 		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
-		r.Uint64(), r.Uint64(), ReadFooting(r), readVitals(r),
+		r.Uint64(), r.Uint64(), ReadHostLocks(r), readVitals(r),
 		r.Bool(), r.Uint64(), r.Uint64(), r.Uint64(), codec.Uint[index.Position](r), codec.Uint[index.Position](r), readPanelReport(r),
 	}
 }
@@ -139,10 +139,10 @@ type Notice struct {
 	// Authoritative is set in the reply of a leader that is confirmed, vouched for and open.
 	// What the node told any leader before that report can publish nothing past Prepared.
 	Authoritative bool
-	// Wary shortens a grant's grace from Lease to ShortGrace. Once the grace of all its grants is over, a node doubts
+	// ShortGrace shortens a grant's grace from Lease to ShortGrace. Once the grace of all its grants is over, a node doubts
 	// every change that it has on disk, so that a round need not wait for the rest of its lease if it has died.
-	Wary  bool
-	Panel PanelNotice
+	ShortGrace bool
+	Panel      PanelNotice
 	// Members and the rest are set only in a reply.
 	Members []loop.Addr
 	// MapVersion is that of the published shard map, and KeyIDs is as in a ReadyProbe.
@@ -154,7 +154,7 @@ type Notice struct {
 
 // Grace returns how long after Sent a grant lets the node go by Prepared.
 func (m Notice) Grace() time.Duration {
-	if m.Wary {
+	if m.ShortGrace {
 		return ShortGrace
 	}
 	return Lease
@@ -165,7 +165,7 @@ func (m Notice) append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.Sent)), m.LeaseDecision)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Target), m.TargetDigest)
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, m.Prepared), m.Prepare), m.Authoritative)
-	dst = codec.AppendList(m.Panel.append(codec.AppendBool(dst, m.Wary)), m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
+	dst = codec.AppendList(m.Panel.append(codec.AppendBool(dst, m.ShortGrace)), m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
 	return codec.AppendBool(codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs), m.Degraded)
 }
 

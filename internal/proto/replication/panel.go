@@ -19,30 +19,30 @@ type PanelID uint64
 // A RosterID names one version of the log's list of panels. It is random too.
 type RosterID uint64
 
-// A Footing names what a process holds on its machine, and no other can meanwhile: its folder and its port, in one boot.
-type Footing [2]uint64
+// HostLocks names what a process holds on its machine, and no other can meanwhile: its folder and its port, in one boot.
+type HostLocks [2]uint64
 
-// Shares reports whether two footings have something in common, so that they are of one process, or one began after the other had ended.
-func (f Footing) Shares(other Footing) bool { return f[0] == other[0] || f[1] == other[1] }
+// Shares reports whether two processes have a lock in common. If so they are the same, or one began after the other had ended.
+func (l HostLocks) Shares(other HostLocks) bool { return l[0] == other[0] || l[1] == other[1] }
 
 // A Seat is one node process in a panel. No other process takes its place, not even a restart.
 type Seat struct {
 	Name, Mesh string
 	Process    ProcessID
-	Footing    Footing
+	HostLocks  HostLocks
 }
 
-// A Panel is the nodes that bound the published position while the catalog is away. A node may answer with the promises of
-// Quorum seats, and nothing is published until fewer than Quorum could promise an earlier position.
+// A Panel is the nodes that bound the published position while the catalog is away. A node may answer with the grants of
+// Quorum seats, and nothing is published until fewer than Quorum could grant an earlier position.
 type Panel struct {
 	ID PanelID
 	// Number counts the log's panels.
 	Number uint64
 	Seats  []Seat
 	Quorum int
-	// Term is how long a renewal lets a seat give promises, and Promise how long each lasts at most.
-	Term, Promise time.Duration
-	// Members are those of the catalog whose majority can renew the term while it has no leader.
+	// Outlast is the period for which a renewal lets a seat give lease grants, and Grant is how long each lasts at most.
+	Outlast, Grant time.Duration
+	// Members are those of the catalog whose majority can renew the period while it has no leader.
 	Members []loop.Addr
 }
 
@@ -52,12 +52,12 @@ type Bound struct {
 	Digest Digest
 }
 
-// A KnownPanel is one that the leader has told a node of. Seated is set while the node has a seat in it whose term runs.
+// A KnownPanel is one that the leader has told a node of. Seated is set while the node has a seat in it whose period runs.
 type KnownPanel struct {
-	ID     PanelID
-	Number uint64
-	Term   time.Duration
-	Seated bool
+	ID      PanelID
+	Number  uint64
+	Outlast time.Duration
+	Seated  bool
 }
 
 // A LatestPanel is the last panel that a log has named. Nodes and workers keep it on their disks, so
@@ -65,8 +65,8 @@ type KnownPanel struct {
 type LatestPanel struct {
 	ID     PanelID
 	Number uint64
-	// Term is the longest of all the panels that stood then.
-	Term time.Duration
+	// Outlast is the longest of all the panels that stood then.
+	Outlast time.Duration
 	// Restore is drawn anew when a catalog is restored, which may use the same numbers again.
 	Restore uint64
 }
@@ -82,11 +82,11 @@ type PanelReport struct {
 	// Panels are those that Roster lets it keep. The process has given up every other seat.
 	Roster RosterID
 	Panels []KnownPanel
-	// Bound is what the process would promise now. None of its promises, running or to come, is before Cleared.
+	// Bound is what the process would grant now. None of its grants, running or to come, is before Cleared.
 	Bound   Bound
 	Cleared index.Position
-	// Promising is set while one runs, Away while the process misses the leader, and Stopping once it will give no more.
-	Promising, Away, Stopping bool
+	// Granting is set while one runs, Away while the process misses the leader, and Stopping once it will give no more.
+	Granting, Away, Stopping bool
 	// Latest is the last that the node has heard of. LatestStored is set once its disk has that.
 	Latest       LatestPanel
 	LatestStored bool
@@ -101,31 +101,31 @@ type PanelNotice struct {
 	Roster RosterID
 	Listed bool
 	Panels []Panel
-	// Renewed are the panels in which the node's seat lasts for a term from the report's Sent.
+	// Renewed are the panels in which the node's seat lasts for a period from the report's Sent.
 	Renewed []PanelID
 	// Latest is set if the node lacks it.
 	Latest LatestPanel
 }
 
-// A Vouch is a member's reply to a seat's report: it has no leader, and does not know these panels to be closed.
-// Those of a majority of a panel's Members renew a term that still runs.
-type Vouch struct {
+// A Renewal is a member's reply to a seat's report: it has no leader, and does not know these panels to be closed.
+// Those of a majority of a panel's Members renew a period that still runs.
+type Renewal struct {
 	Process ProcessID
 	Sent    time.Duration
 	Panels  []PanelID
 }
 
-// A PromiseRequest asks a seat for a Promise. Sent is the asker's clock.
-type PromiseRequest struct {
+// A GrantRequest asks a seat for a Grant. Sent is the asker's clock.
+type GrantRequest struct {
 	Cluster ClusterID
 	Panel   PanelID
 	Asker   ProcessID
 	Sent    time.Duration
 }
 
-// A Promise says that nothing past Bound is published on the word of a seat, until Lasts after the request was sent.
-type Promise struct {
-	Request PromiseRequest
+// A Grant is a lease grant. Its seat counts toward no round past Bound, until Lasts after the request was sent.
+type Grant struct {
+	Request GrantRequest
 	Seat    ProcessID
 	Bound   Bound
 	Lasts   time.Duration
@@ -136,7 +136,7 @@ type Promise struct {
 // A PanelQuery asks any node for a PanelList. It is how a node that has restarted finds the seats without the catalog.
 type PanelQuery struct{ Cluster ClusterID }
 
-// A PanelList has the panels whose promises let the sender answer.
+// A PanelList has the panels whose grants let the sender answer.
 type PanelList struct {
 	Cluster ClusterID
 	Panels  []Panel

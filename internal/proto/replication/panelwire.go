@@ -23,19 +23,19 @@ func numbers[To, From ~uint64](items []From) []To {
 }
 
 // Append encodes f.
-func (f Footing) Append(dst []byte) []byte {
+func (f HostLocks) Append(dst []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(dst, f[0]), f[1])
 }
 
-// ReadFooting decodes a Footing.
-func ReadFooting(r *codec.Reader) Footing { return Footing{r.Uint64(), r.Uint64()} }
+// ReadHostLocks decodes HostLocks.
+func ReadHostLocks(r *codec.Reader) HostLocks { return HostLocks{r.Uint64(), r.Uint64()} }
 
 // Proto converts p.
 func (p Panel) Proto() *panelpb.Panel {
 	return &panelpb.Panel{
-		Id: uint64(p.ID), Number: p.Number, Quorum: uint32(p.Quorum), Term: int64(p.Term), Promise: int64(p.Promise),
+		Id: uint64(p.ID), Number: p.Number, Quorum: uint32(p.Quorum), Outlast: int64(p.Outlast), Grant: int64(p.Grant),
 		Seats: each(p.Seats, func(s Seat) *panelpb.Seat {
-			return &panelpb.Seat{Name: []byte(s.Name), Mesh: []byte(s.Mesh), Process: uint64(s.Process), Folder: s.Footing[0], Port: s.Footing[1]}
+			return &panelpb.Seat{Name: []byte(s.Name), Mesh: []byte(s.Mesh), Process: uint64(s.Process), Folder: s.HostLocks[0], Port: s.HostLocks[1]}
 		}),
 		Members: each(p.Members, func(a loop.Addr) []byte { return []byte(a) }),
 	}
@@ -44,9 +44,9 @@ func (p Panel) Proto() *panelpb.Panel {
 // PanelOf converts a Panel back.
 func PanelOf(m *panelpb.Panel) Panel {
 	return Panel{
-		ID: PanelID(m.GetId()), Number: m.GetNumber(), Quorum: int(m.GetQuorum()), Term: time.Duration(m.GetTerm()), Promise: time.Duration(m.GetPromise()),
+		ID: PanelID(m.GetId()), Number: m.GetNumber(), Quorum: int(m.GetQuorum()), Outlast: time.Duration(m.GetOutlast()), Grant: time.Duration(m.GetGrant()),
 		Seats: each(m.GetSeats(), func(s *panelpb.Seat) Seat {
-			return Seat{string(s.Name), string(s.Mesh), ProcessID(s.Process), Footing{s.Folder, s.Port}}
+			return Seat{string(s.Name), string(s.Mesh), ProcessID(s.Process), HostLocks{s.Folder, s.Port}}
 		}),
 		Members: each(m.GetMembers(), func(a []byte) loop.Addr { return loop.Addr(a) }),
 	}
@@ -57,12 +57,12 @@ func (l LatestPanel) Proto() *panelpb.LatestPanel {
 	if l == (LatestPanel{}) {
 		return nil
 	}
-	return &panelpb.LatestPanel{Id: uint64(l.ID), Number: l.Number, Term: int64(l.Term), Restore: l.Restore}
+	return &panelpb.LatestPanel{Id: uint64(l.ID), Number: l.Number, Outlast: int64(l.Outlast), Restore: l.Restore}
 }
 
 // LatestPanelOf converts a LatestPanel back.
 func LatestPanelOf(m *panelpb.LatestPanel) LatestPanel {
-	return LatestPanel{PanelID(m.GetId()), m.GetNumber(), time.Duration(m.GetTerm()), m.GetRestore()}
+	return LatestPanel{PanelID(m.GetId()), m.GetNumber(), time.Duration(m.GetOutlast()), m.GetRestore()}
 }
 
 func (b Bound) proto() *panelpb.Bound {
@@ -76,9 +76,9 @@ func boundOf(m *panelpb.Bound) Bound {
 func (m PanelReport) append(dst []byte) []byte {
 	return codec.AppendProto(dst, &panelpb.PanelReport{
 		Process: uint64(m.Process), Roster: uint64(m.Roster), Bound: m.Bound.proto(), Cleared: uint64(m.Cleared),
-		Promising: m.Promising, Away: m.Away, Stopping: m.Stopping, Latest: m.Latest.Proto(), LatestStored: m.LatestStored,
+		Granting: m.Granting, Away: m.Away, Stopping: m.Stopping, Latest: m.Latest.Proto(), LatestStored: m.LatestStored,
 		Panels: each(m.Panels, func(p KnownPanel) *panelpb.KnownPanel {
-			return &panelpb.KnownPanel{Id: uint64(p.ID), Number: p.Number, Term: int64(p.Term), Seated: p.Seated}
+			return &panelpb.KnownPanel{Id: uint64(p.ID), Number: p.Number, Outlast: int64(p.Outlast), Seated: p.Seated}
 		}),
 	})
 }
@@ -87,9 +87,9 @@ func readPanelReport(r *codec.Reader) PanelReport {
 	m := codec.Proto(r, new(panelpb.PanelReport))
 	return PanelReport{
 		Process: ProcessID(m.Process), Roster: RosterID(m.Roster), Bound: boundOf(m.Bound), Cleared: index.Position(m.Cleared),
-		Promising: m.Promising, Away: m.Away, Stopping: m.Stopping, Latest: LatestPanelOf(m.Latest), LatestStored: m.LatestStored,
+		Granting: m.Granting, Away: m.Away, Stopping: m.Stopping, Latest: LatestPanelOf(m.Latest), LatestStored: m.LatestStored,
 		Panels: each(m.Panels, func(p *panelpb.KnownPanel) KnownPanel {
-			return KnownPanel{PanelID(p.Id), p.Number, time.Duration(p.Term), p.Seated}
+			return KnownPanel{PanelID(p.Id), p.Number, time.Duration(p.Outlast), p.Seated}
 		}),
 	}
 }
@@ -106,40 +106,40 @@ func readPanelNotice(r *codec.Reader) PanelNotice {
 	return PanelNotice{boundOf(m.Bound), m.Raise, RosterID(m.Roster), m.Listed, each(m.Panels, PanelOf), numbers[PanelID](m.Renewed), LatestPanelOf(m.Latest)}
 }
 
-func (m Vouch) append(dst []byte) []byte {
-	return codec.AppendProto(append(dst, kindVouch), &panelpb.Vouch{Process: uint64(m.Process), Sent: int64(m.Sent), Panels: numbers[uint64](m.Panels)})
+func (m Renewal) append(dst []byte) []byte {
+	return codec.AppendProto(append(dst, kindRenewal), &panelpb.Renewal{Process: uint64(m.Process), Sent: int64(m.Sent), Panels: numbers[uint64](m.Panels)})
 }
 
-func readVouch(r *codec.Reader) Message {
-	m := codec.Proto(r, new(panelpb.Vouch))
-	return Vouch{ProcessID(m.Process), time.Duration(m.Sent), numbers[PanelID](m.Panels)}
+func readRenewal(r *codec.Reader) Message {
+	m := codec.Proto(r, new(panelpb.Renewal))
+	return Renewal{ProcessID(m.Process), time.Duration(m.Sent), numbers[PanelID](m.Panels)}
 }
 
-func (m PromiseRequest) proto() *panelpb.PromiseRequest {
-	return &panelpb.PromiseRequest{Cluster: uint64(m.Cluster), Panel: uint64(m.Panel), Asker: uint64(m.Asker), Sent: int64(m.Sent)}
+func (m GrantRequest) proto() *panelpb.GrantRequest {
+	return &panelpb.GrantRequest{Cluster: uint64(m.Cluster), Panel: uint64(m.Panel), Asker: uint64(m.Asker), Sent: int64(m.Sent)}
 }
 
-func promiseRequestOf(m *panelpb.PromiseRequest) PromiseRequest {
-	return PromiseRequest{ClusterID(m.GetCluster()), PanelID(m.GetPanel()), ProcessID(m.GetAsker()), time.Duration(m.GetSent())}
+func grantRequestOf(m *panelpb.GrantRequest) GrantRequest {
+	return GrantRequest{ClusterID(m.GetCluster()), PanelID(m.GetPanel()), ProcessID(m.GetAsker()), time.Duration(m.GetSent())}
 }
 
-func (m PromiseRequest) append(dst []byte) []byte {
-	return codec.AppendProto(append(dst, kindPromiseRequest), m.proto())
+func (m GrantRequest) append(dst []byte) []byte {
+	return codec.AppendProto(append(dst, kindGrantRequest), m.proto())
 }
 
-func readPromiseRequest(r *codec.Reader) Message {
-	return promiseRequestOf(codec.Proto(r, new(panelpb.PromiseRequest)))
+func readGrantRequest(r *codec.Reader) Message {
+	return grantRequestOf(codec.Proto(r, new(panelpb.GrantRequest)))
 }
 
-func (m Promise) append(dst []byte) []byte {
-	return codec.AppendProto(append(dst, kindPromise), &panelpb.Promise{
+func (m Grant) append(dst []byte) []byte {
+	return codec.AppendProto(append(dst, kindGrant), &panelpb.Grant{
 		Request: m.Request.proto(), Seat: uint64(m.Seat), Bound: m.Bound.proto(), Lasts: int64(m.Lasts), Published: uint64(m.Published),
 	})
 }
 
-func readPromise(r *codec.Reader) Message {
-	m := codec.Proto(r, new(panelpb.Promise))
-	return Promise{promiseRequestOf(m.Request), ProcessID(m.Seat), boundOf(m.Bound), time.Duration(m.Lasts), index.Position(m.Published)}
+func readGrant(r *codec.Reader) Message {
+	m := codec.Proto(r, new(panelpb.Grant))
+	return Grant{grantRequestOf(m.Request), ProcessID(m.Seat), boundOf(m.Bound), time.Duration(m.Lasts), index.Position(m.Published)}
 }
 
 func (m PanelQuery) append(dst []byte) []byte {

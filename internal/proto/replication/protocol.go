@@ -16,7 +16,7 @@ const (
 	Lease = 2500 * time.Millisecond
 	// RenewPeriod is how often a node asks for a notice.
 	RenewPeriod = 500 * time.Millisecond
-	// ShortGrace is the grace of a Wary grant. It outlasts the time between renewals.
+	// ShortGrace is the grace of a lease whose Notice has ShortGrace set. It outlasts the time between renewals.
 	ShortGrace = RenewPeriod * 3 / 2
 )
 
@@ -85,11 +85,11 @@ const (
 	kindFrontReport
 	kindFrontList
 	kindReadyProbe
-	kindPromiseRequest
-	kindPromise
+	kindGrantRequest
+	kindGrant
 	kindReach
 	kindCutFeed
-	kindVouch
+	kindRenewal
 	kindPanelQuery
 	kindPanelList
 	kindArchiveMessage
@@ -114,9 +114,9 @@ var decoders = [...]func(*codec.Reader) Message{
 	kindFrontReport:      readFrontReport,
 	kindFrontList:        readFrontList,
 	kindReadyProbe:       readReadyProbe,
-	kindPromiseRequest:   readPromiseRequest,
-	kindPromise:          readPromise,
-	kindVouch:            readVouch,
+	kindGrantRequest:     readGrantRequest,
+	kindGrant:            readGrant,
+	kindRenewal:          readRenewal,
 	kindPanelQuery:       readPanelQuery,
 	kindPanelList:        readPanelList,
 	kindReach:            readReach,

@@ -27,12 +27,12 @@ var (
 		Map:              someMap,
 	}
 	someBound = Bound{Mark{1, 2}, 3}
-	somePanel = Panel{1, 2, []Seat{{"a\xff", "a:1", 3, Footing{4, 5}}}, 6, 7, 8, []loop.Addr{"m:1"}}
+	somePanel = Panel{1, 2, []Seat{{"a\xff", "a:1", 3, HostLocks{4, 5}}}, 6, 7, 8, []loop.Addr{"m:1"}}
 	someFeed  = Feed{1, 2, Mark{300, 4}, []index.Change{someChange}, 5, 6}
 
 	// samples holds one message of each kind, with every field set.
 	samples = []Message{
-		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, 11, true, true, 7, true, true, 8, 9, "full", 10, 12, 13, 14, 15, Footing{18, 19},
+		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, 11, true, true, 7, true, true, 8, 9, "full", 10, 12, 13, 14, 15, HostLocks{18, 19},
 			Vitals{SlowDisk, 18, []string{"n"}, []Outgrown{{19, 20}}, 21, true}, true, 22, 1 << 30, 77, 23, 24,
 			PanelReport{1, 2, []KnownPanel{{3, 4, 5, true}}, someBound, 6, true, true, true, LatestPanel{1, 2, 3, 4}, true}},
 		Notice{1, 2, 6, 3, Lagging, 4, 5, 9, 7, 8, true, true, PanelNotice{someBound, true, 1, true, []Panel{somePanel}, []PanelID{2}, LatestPanel{1, 2, 3, 4}}, []loop.Addr{"a:1", "b:2"}, 11, "\x01\x02", true},
@@ -53,9 +53,9 @@ var (
 		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing, []index.GroupID{2, 3}, []index.GroupID{4}},
 		FrontList{1, []index.Node{someNode}, []string{"http://a"}, []index.GroupID{4}, []index.GroupID{5}},
 		ReadyProbe{1, true, 2, "\x03\x04", 4},
-		Vouch{1, -2, []PanelID{3, 4}},
-		PromiseRequest{1, 2, 3, -4},
-		Promise{PromiseRequest{1, 2, 3, 4}, 5, someBound, 6, 7},
+		Renewal{1, -2, []PanelID{3, 4}},
+		GrantRequest{1, 2, 3, -4},
+		Grant{GrantRequest{1, 2, 3, 4}, 5, someBound, 6, 7},
 		PanelQuery{1},
 		PanelList{1, []Panel{somePanel}},
 	}

@@ -52,9 +52,9 @@ func TestRestoreThatIsInterruptedAsItWaitsStartsNoMember(t *testing.T) {
 }
 
 func TestRestoreTellsOfALongerWaitThatFollows(t *testing.T) {
-	for term, want := range map[time.Duration]bool{panel.DefaultTerm: false, 15 * time.Minute: true} {
+	for term, want := range map[time.Duration]bool{panel.DefaultOutlast: false, 15 * time.Minute: true} {
 		synctest.Test(t, func(t *testing.T) {
-			restored := table.Rows{string(panel.Key): codec.AppendProto(nil, &panelpb.Roster{Id: 7, Term: int64(term)})}
+			restored := table.Rows{string(panel.Key): codec.AppendProto(nil, &panelpb.Roster{Id: 7, Outlast: int64(term)})}
 			var out strings.Builder
 			row, err := panel.Restore{NewCluster: true}.Row(restored, nil)
 			restored[string(panel.Key)] = row

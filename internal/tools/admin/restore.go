@@ -78,7 +78,7 @@ func OutlastOldNodes(ctx context.Context, out io.Writer) (ready func(restored ta
 func outlastFor(ctx context.Context, out io.Writer, wait time.Duration) (ready func(restored table.Reader) error) {
 	until := time.Now().Add(wait)
 	return func(restored table.Reader) error {
-		term, err := panel.UnknownTerm(restored)
+		term, err := panel.UnknownOutlast(restored)
 		if err != nil {
 			return err
 		}

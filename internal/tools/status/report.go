@@ -55,7 +55,7 @@ func (r Report) describePanel() string {
 	case r.Leader == "":
 		return ""
 	case p.Ready():
-		return fmt.Sprintf(" Lookups would outlast the catalog by %v, with %d of the panel's %d nodes.", p.Term, p.Quorum, len(p.Seats))
+		return fmt.Sprintf(" Lookups would outlast the catalog by %v, with %d of the panel's %d nodes.", p.Outlast, p.Quorum, len(p.Seats))
 	}
 	return " Lookups would not outlast the catalog, since no panel is ready."
 }

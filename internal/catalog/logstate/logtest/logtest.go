@@ -117,7 +117,7 @@ func (l *Log) Report(name string, durable index.Position) replication.Report {
 	l.Clock++
 	id := uint64(crc32.ChecksumIEEE([]byte(name)))
 	return replication.Report{
-		Node: node(name), Cluster: Cluster, Incarnation: replication.Incarnation(id), Footing: replication.Footing{id, id}, Serial: uint64(l.Clock),
+		Node: node(name), Cluster: Cluster, Incarnation: replication.Incarnation(id), HostLocks: replication.HostLocks{id, id}, Serial: uint64(l.Clock),
 		LeaseRequest: replication.RequestLease, Durable: replication.Mark{Position: durable, Epoch: l.Mark(min(durable, l.Head)).Epoch},
 		MapVersion: l.MapVersion, HoldsOwned: true, Panel: replication.PanelReport{Process: replication.ProcessID(id)},
 	}

@@ -34,7 +34,7 @@ type Holder struct {
 	enrollingUntil time.Duration
 
 	prepared prepared
-	// cover is what the panel's promises gave at the last call of Limits.
+	// cover is what the panel's grants gave at the last call of Limits.
 	cover panel.Cover
 }
 
@@ -70,7 +70,7 @@ func (h *Holder) Bound() index.Position {
 	return bound
 }
 
-// graceEnd counts the panel's promises too, which bound publication by themselves.
+// graceEnd counts the panel's grants too, which bound publication by themselves.
 func (h *Holder) graceEnd() time.Duration { return max(h.graceUntil, h.cover.Until) }
 
 // Limits say what lookups may do, so that they need only read the clock.

@@ -38,7 +38,7 @@ func (r *rig) reply(m replication.Notice) Reaction {
 func TestTheBoundIsThePrepareUntilTheGraceEndsAndThenTheDisk(t *testing.T) {
 	r := newRig(t)
 	r.env.Run(replication.Lease)
-	r.reply(replication.Notice{LeaseDecision: replication.Granted, Wary: true, Prepared: 4})
+	r.reply(replication.Notice{LeaseDecision: replication.Granted, ShortGrace: true, Prepared: 4})
 	now := r.env.Now()
 	if got, want := r.Limits(panel.Cover{}), (Limits{HeldUntil: now + replication.Lease, GraceUntil: now + replication.ShortGrace, Bound: 4}); got != want {
 		t.Errorf("the limits are %+v, want %+v", got, want)

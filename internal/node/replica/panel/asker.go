@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A promise is renewed renewMargin before half its time is over.
+	// A grant is renewed renewMargin before half its time is over.
 	renewMargin = 250 * time.Millisecond
 	// A node that cannot answer asks some other which panel it uses. Each query may cost
 	// a handshake, so the gap between them grows by queryGapStep, up to maxQueryGap.
@@ -34,7 +34,7 @@ type Log interface {
 	ServingMap() *index.Map
 }
 
-// An Asker collects the seats' promises while the catalog is away. That costs the same however many lookups there are.
+// An Asker collects the seats' grants while the catalog is away. That costs the same however many lookups there are.
 // Its methods run on the loop.
 type Asker struct {
 	env     loop.Env
@@ -54,7 +54,7 @@ type askedPanel struct {
 	seats []askedSeat
 }
 
-// An askedSeat has a seat's newest promise, which lasts until until, and when to ask for the next.
+// An askedSeat has a seat's newest grant, which lasts until until, and when to ask for the next.
 type askedSeat struct {
 	bound        replication.Bound
 	until, askAt time.Duration
@@ -118,7 +118,7 @@ func (a *Asker) wanted() bool {
 	return a.log != nil && a.log.ServingMap() != nil && !forbidden(a.catalog) && !a.seat.stopping
 }
 
-// Tick asks for the promises that are due, and returns how many requests it has sent.
+// Tick asks for the grants that are due, and returns how many requests it has sent.
 func (a *Asker) Tick() (requests int) {
 	if !a.catalog.Away() || !a.wanted() {
 		return 0
@@ -126,7 +126,7 @@ func (a *Asker) Tick() (requests int) {
 	now := a.env.Now()
 	a.query()
 	for _, p := range a.panels {
-		request := replication.PromiseRequest{Cluster: a.catalog.Cluster(), Panel: p.ID, Asker: a.seat.id, Sent: now}
+		request := replication.GrantRequest{Cluster: a.catalog.Cluster(), Panel: p.ID, Asker: a.seat.id, Sent: now}
 		for i, seat := range p.Seats {
 			if now < p.seats[i].askAt {
 				continue
@@ -135,8 +135,8 @@ func (a *Asker) Tick() (requests int) {
 			if seat.Process != a.seat.id {
 				requests++
 				replication.Send(a.env, loop.Addr(seat.Mesh), loop.Control, request)
-			} else if own, given := a.seat.Promise(request); given {
-				a.OnPromise(own)
+			} else if own, given := a.seat.Grant(request); given {
+				a.OnGrant(own)
 			}
 		}
 	}
@@ -156,10 +156,10 @@ func (a *Asker) query() {
 	}
 }
 
-func (p *askedPanel) renewAfter() time.Duration { return p.Promise/2 - renewMargin }
+func (p *askedPanel) renewAfter() time.Duration { return p.Grant/2 - renewMargin }
 
-// OnPromise keeps a promise, unless its seat has given a newer one.
-func (a *Asker) OnPromise(m replication.Promise) {
+// OnGrant keeps a grant, unless its seat has given a newer one.
+func (a *Asker) OnGrant(m replication.Grant) {
 	p := a.find(m.Request.Panel)
 	if p == nil || m.Request.Asker != a.seat.id || m.Request.Cluster != a.catalog.Cluster() || !a.wanted() {
 		return
@@ -177,7 +177,7 @@ func (a *Asker) OnPromise(m replication.Promise) {
 	}
 }
 
-// Cover returns the longest that the promises of any one panel give.
+// Cover returns the longest that the grants of any one panel give.
 func (a *Asker) Cover() (best Cover) {
 	if !a.wanted() {
 		return Cover{}
@@ -190,8 +190,8 @@ func (a *Asker) Cover() (best Cover) {
 	return best
 }
 
-// cover takes the quorum of promises that lasts longest, and of those the one that puts least in doubt.
-// A promise counts only if the node has the log through its bound, since it must know which answers to refuse.
+// cover takes the quorum of grants that lasts longest, and of those the one that puts least in doubt.
+// A grant counts only if the node has the log through its bound, since it must know which answers to refuse.
 func (p *askedPanel) cover(log Log, now time.Duration) (c Cover) {
 	var usable []askedSeat
 	for _, s := range p.seats {

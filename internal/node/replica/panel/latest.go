@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// latestName is that of an empty file, which fits on a full disk and cannot be torn. It has the number, ID, term and restore.
+	// latestName is that of an empty file, which fits on a full disk and cannot be torn. It has the number, ID, period and restore.
 	latestName = "panel-%d-%x-%d-%x"
 	storeRetry = time.Second
 )
@@ -53,7 +53,7 @@ func (l *Latest) list() (found []replication.LatestPanel, _ error) {
 	}
 	for _, name := range names {
 		var p replication.LatestPanel
-		if _, err := fmt.Sscanf(name, latestName, &p.Number, &p.ID, &p.Term, &p.Restore); err == nil && l.fs.PathBase(l.path(p)) == name {
+		if _, err := fmt.Sscanf(name, latestName, &p.Number, &p.ID, &p.Outlast, &p.Restore); err == nil && l.fs.PathBase(l.path(p)) == name {
 			found = append(found, p)
 		}
 	}
@@ -61,7 +61,7 @@ func (l *Latest) list() (found []replication.LatestPanel, _ error) {
 }
 
 func (l *Latest) path(p replication.LatestPanel) string {
-	return l.fs.PathJoin(l.dir, fmt.Sprintf(latestName, p.Number, p.ID, p.Term, p.Restore))
+	return l.fs.PathJoin(l.dir, fmt.Sprintf(latestName, p.Number, p.ID, p.Outlast, p.Restore))
 }
 
 // Describe fills in its part of a report.

@@ -13,7 +13,7 @@ import (
 
 const (
 	cluster = 7
-	term    = time.Minute
+	period  = time.Minute
 )
 
 var members = []loop.Addr{"m1", "m2", "m3"}
@@ -48,7 +48,7 @@ func newRig(t *testing.T) *rig {
 
 func (r *rig) panel(id replication.PanelID) replication.Panel {
 	seats := []replication.Seat{{Process: r.seat.id}, {Mesh: "2", Process: 2}, {Mesh: "3", Process: 3}}
-	return replication.Panel{ID: id, Seats: seats, Quorum: 2, Term: term, Promise: time.Second, Members: members}
+	return replication.Panel{ID: id, Seats: seats, Quorum: 2, Outlast: period, Grant: time.Second, Members: members}
 }
 
 func boundAt(at index.Position) replication.Bound {
@@ -76,12 +76,12 @@ func (r *rig) prepare(at index.Position) {
 	r.hear(replication.Notice{Cluster: cluster, Panel: replication.PanelNotice{Bound: boundAt(at), Raise: true}})
 }
 
-func (r *rig) request(panel replication.PanelID) replication.PromiseRequest {
-	return replication.PromiseRequest{Cluster: cluster, Panel: panel, Asker: r.seat.id, Sent: r.env.Now()}
+func (r *rig) request(panel replication.PanelID) replication.GrantRequest {
+	return replication.GrantRequest{Cluster: cluster, Panel: panel, Asker: r.seat.id, Sent: r.env.Now()}
 }
 
-func (r *rig) promises() bool {
-	_, given := r.seat.Promise(r.request(1))
+func (r *rig) grants() bool {
+	_, given := r.seat.Grant(r.request(1))
 	return given
 }
 
@@ -91,12 +91,12 @@ func TestWhenASeatPromises(t *testing.T) {
 		wait   time.Duration
 		lasts  time.Duration
 	}{
-		"usually":                    {func(*rig) {}, contact.Silence, time.Second},
-		"while it hears the leader":  {func(*rig) {}, time.Second, 0},
-		"just before the term's end": {func(*rig) {}, term - 1, 1},
-		"past the term":              {func(*rig) {}, term, 0},
-		"once it is stopping":        {func(r *rig) { r.seat.Stop(); r.hear(r.reply(1, r.panel(1))) }, contact.Silence, 0},
-		"once the panel is closed":   {func(r *rig) { r.hear(r.reply(2)) }, contact.Silence, 0},
+		"usually":                      {func(*rig) {}, contact.Silence, time.Second},
+		"while it hears the leader":    {func(*rig) {}, time.Second, 0},
+		"just before the period's end": {func(*rig) {}, period - 1, 1},
+		"past the period":              {func(*rig) {}, period, 0},
+		"once it is stopping":          {func(r *rig) { r.seat.Stop(); r.hear(r.reply(1, r.panel(1))) }, contact.Silence, 0},
+		"once the panel is closed":     {func(r *rig) { r.hear(r.reply(2)) }, contact.Silence, 0},
 		"after a late reply": {func(r *rig) {
 			late := r.reply(1, r.panel(1))
 			r.hear(r.reply(2))
@@ -106,7 +106,7 @@ func TestWhenASeatPromises(t *testing.T) {
 		r := newRig(t)
 		test.before(r)
 		r.env.Run(test.wait)
-		if got, given := r.seat.Promise(r.request(1)); got.Lasts != test.lasts || given != (test.lasts > 0) || given && got.Bound != boundAt(3) {
+		if got, given := r.seat.Grant(r.request(1)); got.Lasts != test.lasts || given != (test.lasts > 0) || given && got.Bound != boundAt(3) {
 			t.Errorf("%s: it gives %+v", name, got)
 		}
 	}
@@ -114,18 +114,18 @@ func TestWhenASeatPromises(t *testing.T) {
 
 func TestASeatClearsAPositionOnceItsLowerPromisesHaveRunOut(t *testing.T) {
 	r := newRig(t)
-	expect := func(cleared index.Position, promising bool) {
+	expect := func(cleared index.Position, granting bool) {
 		t.Helper()
-		if got := r.seat.Describe(); got.Cleared != cleared || got.Promising != promising {
+		if got := r.seat.Describe(); got.Cleared != cleared || got.Granting != granting {
 			t.Fatalf("it reports %+v", got)
 		}
 	}
 	r.env.Run(contact.Silence)
-	r.promises()
+	r.grants()
 	r.prepare(5)
 	r.prepare(4)
 	r.env.Run(time.Second)
-	r.promises()
+	r.grants()
 	expect(3, true)
 	r.env.Run(time.Second / 10)
 	expect(5, true)
@@ -142,41 +142,41 @@ func TestOnlyAMajorityOfThePanelsMembersRenewsATerm(t *testing.T) {
 		"two of three":        {time.Second, members[:2], true},
 		"one, twice":          {time.Second, []loop.Addr{"m1", "m1"}, false},
 		"one, and a stranger": {time.Second, []loop.Addr{"m1", "m4"}, false},
-		"too late":            {term, members[:2], false},
+		"too late":            {period, members[:2], false},
 	} {
 		r := newRig(t)
 		r.env.Run(test.wait)
 		for _, member := range test.from {
-			r.seat.OnVouch(member, replication.Vouch{Process: r.seat.id, Sent: r.env.Now(), Panels: []replication.PanelID{1}})
+			r.seat.OnRenewal(member, replication.Renewal{Process: r.seat.id, Sent: r.env.Now(), Panels: []replication.PanelID{1}})
 		}
-		if r.env.Run(term - 1); r.promises() != test.want {
-			t.Errorf("%s: the term runs: %v", name, !test.want)
+		if r.env.Run(period - 1); r.grants() != test.want {
+			t.Errorf("%s: the period runs: %v", name, !test.want)
 		}
 	}
 }
 
 func TestWhichPromisesCoverANode(t *testing.T) {
 	for name, test := range map[string]struct {
-		spoil func(*rig, *replication.Promise)
+		spoil func(*rig, *replication.Grant)
 		bound index.Position
 		lasts time.Duration
 	}{
-		"as they are":            {func(*rig, *replication.Promise) {}, 4, time.Second},
-		"one was slow":           {func(_ *rig, m *replication.Promise) { m.Request.Sent -= time.Second / 4 }, 4, time.Second * 3 / 4},
-		"one is ahead":           {func(_ *rig, m *replication.Promise) { m.Bound = boundAt(6) }, 0, 0},
-		"both are behind":        {func(_ *rig, m *replication.Promise) { m.Bound = boundAt(2) }, 0, 0},
-		"of two panels":          {func(_ *rig, m *replication.Promise) { m.Request.Panel = 2 }, 0, 0},
-		"of one seat":            {func(_ *rig, m *replication.Promise) { m.Seat = 2 }, 0, 0},
-		"one is of no seat":      {func(_ *rig, m *replication.Promise) { m.Seat = 4 }, 0, 0},
-		"one is for another":     {func(_ *rig, m *replication.Promise) { m.Request.Asker++ }, 0, 0},
-		"with a new map in them": {func(r *rig, _ *replication.Promise) { r.remapsAt = 4 }, 0, 0},
+		"as they are":            {func(*rig, *replication.Grant) {}, 4, time.Second},
+		"one was slow":           {func(_ *rig, m *replication.Grant) { m.Request.Sent -= time.Second / 4 }, 4, time.Second * 3 / 4},
+		"one is ahead":           {func(_ *rig, m *replication.Grant) { m.Bound = boundAt(6) }, 0, 0},
+		"both are behind":        {func(_ *rig, m *replication.Grant) { m.Bound = boundAt(2) }, 0, 0},
+		"of two panels":          {func(_ *rig, m *replication.Grant) { m.Request.Panel = 2 }, 0, 0},
+		"of one seat":            {func(_ *rig, m *replication.Grant) { m.Seat = 2 }, 0, 0},
+		"one is of no seat":      {func(_ *rig, m *replication.Grant) { m.Seat = 4 }, 0, 0},
+		"one is for another":     {func(_ *rig, m *replication.Grant) { m.Request.Asker++ }, 0, 0},
+		"with a new map in them": {func(r *rig, _ *replication.Grant) { r.remapsAt = 4 }, 0, 0},
 	} {
 		r := newRig(t)
 		r.hear(r.reply(2, r.panel(1), r.panel(2)))
-		second := replication.Promise{Request: r.request(1), Seat: 3, Bound: boundAt(4), Lasts: time.Second}
+		second := replication.Grant{Request: r.request(1), Seat: 3, Bound: boundAt(4), Lasts: time.Second}
 		test.spoil(r, &second)
-		r.asker.OnPromise(replication.Promise{Request: r.request(1), Seat: 2, Bound: boundAt(2), Lasts: time.Second})
-		r.asker.OnPromise(second)
+		r.asker.OnGrant(replication.Grant{Request: r.request(1), Seat: 2, Bound: boundAt(2), Lasts: time.Second})
+		r.asker.OnGrant(second)
 		if got := r.asker.Cover(); got.Bound != test.bound || max(got.Until-r.env.Now(), 0) != test.lasts {
 			t.Errorf("%s: the cover is %+v", name, got)
 		}

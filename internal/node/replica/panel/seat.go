@@ -1,5 +1,5 @@
 // Package panel is a node's side of answering while the catalog is unavailable. The panel's nodes give lease grants, called
-// promises (Seat), and every node collects them (Asker). Package catalog/panel is the other side, and docs/architecture.md has the rules.
+// grants (Seat), and every node collects them (Asker). Package catalog/panel is the other side, and docs/architecture.md has the rules.
 package panel
 
 import (
@@ -13,8 +13,8 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// promiseLead is how long before the catalog counts as away a seat gives promises, since the asker's last word may be a renewal older.
-const promiseLead = replication.RenewPeriod * 3 / 2
+// grantLead is how long before the catalog counts as away a seat gives grants, since the asker may have last heard from the leader one lease renewal earlier.
+const grantLead = replication.RenewPeriod * 3 / 2
 
 // A Seat is this process's part in the panels that name it. It lives only in memory, and knows nothing
 // of the node's disk, which may be slow or may have been rolled back. Its methods run on the loop.
@@ -35,19 +35,19 @@ type Seat struct {
 
 	// bound never falls, even if the leader withdraws its prepare.
 	bound replication.Bound
-	// Promises of the present bound have run out at promisedUntil. Those of lower
+	// Grants of the present bound have run out at grantedUntil. Those of lower
 	// ones, of which none is before earlierBound, have run out at earlierUntil.
-	promisedUntil, earlierUntil time.Duration
-	earlierBound                index.Position
+	grantedUntil, earlierUntil time.Duration
+	earlierBound               index.Position
 }
 
 type keptPanel struct {
 	replication.Panel
-	// named is set if it has a seat for this process, whose term runs until termEnd.
-	named   bool
-	termEnd time.Duration
-	// vouched has the Sent of the newest report that each member has vouched for.
-	vouched map[loop.Addr]time.Duration
+	// named is set if it has a seat for this process, whose outlast period runs until periodEnd.
+	named     bool
+	periodEnd time.Duration
+	// renewals has the Sent of the newest report that each member has answered with a renewal.
+	renewals map[loop.Addr]time.Duration
 }
 
 // NewSeat returns one that no panel names yet.
@@ -60,13 +60,13 @@ func (s *Seat) Describe() replication.PanelReport {
 	now := s.env.Now()
 	m := replication.PanelReport{
 		Process: s.id, Roster: s.roster, Bound: s.bound, Cleared: s.bound.Position,
-		Promising: now < max(s.promisedUntil, s.earlierUntil), Away: s.catalog.Away(), Stopping: s.stopping,
+		Granting: now < max(s.grantedUntil, s.earlierUntil), Away: s.catalog.Away(), Stopping: s.stopping,
 	}
 	if now < s.earlierUntil {
 		m.Cleared = s.earlierBound
 	}
 	for _, p := range s.panels {
-		m.Panels = append(m.Panels, replication.KnownPanel{ID: p.ID, Number: p.Number, Term: p.Term, Seated: now < p.termEnd})
+		m.Panels = append(m.Panels, replication.KnownPanel{ID: p.ID, Number: p.Number, Outlast: p.Outlast, Seated: now < p.periodEnd})
 	}
 	return m
 }
@@ -90,10 +90,10 @@ func (s *Seat) OnNotice(m replication.Notice, lastSerial uint64) (listed, awaite
 		if !p.named || s.stopping || !slices.Contains(m.Panel.Renewed, p.ID) {
 			continue
 		}
-		if p.termEnd == 0 { // What was published before this panel stood needed none of its seats.
+		if p.periodEnd == 0 { // What was published before this panel stood needed none of its seats.
 			s.raise(m.Panel.Bound)
 		}
-		p.termEnd = max(p.termEnd, m.Sent+p.Term)
+		p.periodEnd = max(p.periodEnd, m.Sent+p.Outlast)
 	}
 	return listed, awaited
 }
@@ -102,9 +102,9 @@ func (s *Seat) adopt(m replication.PanelNotice, lastSerial uint64) {
 	var panels []*keptPanel
 	for _, p := range m.Panels {
 		named := slices.ContainsFunc(p.Seats, func(seat replication.Seat) bool { return seat.Process == s.id })
-		next := &keptPanel{Panel: p, named: named, vouched: map[loop.Addr]time.Duration{}}
+		next := &keptPanel{Panel: p, named: named, renewals: map[loop.Addr]time.Duration{}}
 		if before := s.find(p.ID); before != nil && named {
-			next.termEnd = before.termEnd
+			next.periodEnd = before.periodEnd
 		}
 		panels = append(panels, next)
 	}
@@ -122,54 +122,54 @@ func (s *Seat) named() bool {
 	return slices.ContainsFunc(s.panels, func(p *keptPanel) bool { return p.named })
 }
 
-// Seated reports whether the process has a seat whose term runs.
+// Seated reports whether the process has a seat whose outlast period runs.
 func (s *Seat) Seated() bool {
-	return slices.ContainsFunc(s.panels, func(p *keptPanel) bool { return s.env.Now() < p.termEnd })
+	return slices.ContainsFunc(s.panels, func(p *keptPanel) bool { return s.env.Now() < p.periodEnd })
 }
 
 func (s *Seat) raise(to replication.Bound) {
 	if to.Position <= s.bound.Position {
 		return
 	}
-	if now := s.env.Now(); now < s.promisedUntil {
+	if now := s.env.Now(); now < s.grantedUntil {
 		if now >= s.earlierUntil {
 			s.earlierBound = s.bound.Position
 		}
-		s.earlierUntil, s.promisedUntil = max(s.earlierUntil, s.promisedUntil), 0
+		s.earlierUntil, s.grantedUntil = max(s.earlierUntil, s.grantedUntil), 0
 	}
 	s.bound = to
 }
 
-// OnVouch renews only a term that still runs. The catalog takes a panel for over once there has been a whole term without a renewal.
-func (s *Seat) OnVouch(member loop.Addr, m replication.Vouch) {
+// OnRenewal renews only a period that still runs. The catalog takes a panel for over once there has been a whole period without a renewal.
+func (s *Seat) OnRenewal(member loop.Addr, m replication.Renewal) {
 	for _, id := range m.Panels {
 		p := s.find(id)
-		if p == nil || m.Process != s.id || s.env.Now() >= p.termEnd || !slices.Contains(p.Members, member) {
+		if p == nil || m.Process != s.id || s.env.Now() >= p.periodEnd || !slices.Contains(p.Members, member) {
 			continue
 		}
-		p.vouched[member] = max(p.vouched[member], m.Sent)
-		if sent, majority := slices.Sorted(maps.Values(p.vouched)), len(p.Members)/2+1; len(sent) >= majority {
-			p.termEnd = max(p.termEnd, sent[len(sent)-majority]+p.Term)
+		p.renewals[member] = max(p.renewals[member], m.Sent)
+		if sent, majority := slices.Sorted(maps.Values(p.renewals)), len(p.Members)/2+1; len(sent) >= majority {
+			p.periodEnd = max(p.periodEnd, sent[len(sent)-majority]+p.Outlast)
 		}
 	}
 }
 
-// Promise answers a request, if this node misses the catalog too. Otherwise one node that is cut off would slow every round.
-func (s *Seat) Promise(m replication.PromiseRequest) (_ replication.Promise, given bool) {
+// Grant answers a request, if this node misses the catalog too. Otherwise one node that is cut off would slow every round.
+func (s *Seat) Grant(m replication.GrantRequest) (_ replication.Grant, given bool) {
 	p, now := s.find(m.Panel), s.env.Now()
-	if p == nil || now >= p.termEnd || !s.catalog.AwayIn(promiseLead) || forbidden(s.catalog) || m.Cluster != s.cluster {
-		return replication.Promise{}, false
+	if p == nil || now >= p.periodEnd || !s.catalog.AwayIn(grantLead) || forbidden(s.catalog) || m.Cluster != s.cluster {
+		return replication.Grant{}, false
 	}
-	lasts := min(p.Promise, p.termEnd-now)
-	s.promisedUntil = max(s.promisedUntil, now+replication.WithDrift(lasts))
-	return replication.Promise{Request: m, Seat: s.id, Bound: s.bound, Lasts: lasts, Published: min(s.catalog.Published(), s.bound.Position)}, true
+	lasts := min(p.Grant, p.periodEnd-now)
+	s.grantedUntil = max(s.grantedUntil, now+replication.WithDrift(lasts))
+	return replication.Grant{Request: m, Seat: s.id, Bound: s.bound, Lasts: lasts, Published: min(s.catalog.Published(), s.bound.Position)}, true
 }
 
 // Stop gives up every seat for good.
 func (s *Seat) Stop() {
 	s.stopping = true
 	for _, p := range s.panels {
-		p.termEnd = 0
+		p.periodEnd = 0
 	}
 }
 

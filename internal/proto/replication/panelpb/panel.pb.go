@@ -158,8 +158,8 @@ type Panel struct {
 	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Seats         []*Seat                `protobuf:"bytes,3,rep,name=seats,proto3" json:"seats,omitempty"`
 	Quorum        uint32                 `protobuf:"varint,4,opt,name=quorum,proto3" json:"quorum,omitempty"`
-	Term          int64                  `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	Promise       int64                  `protobuf:"varint,6,opt,name=promise,proto3" json:"promise,omitempty"`
+	Outlast       int64                  `protobuf:"varint,5,opt,name=outlast,proto3" json:"outlast,omitempty"`
+	Grant         int64                  `protobuf:"varint,6,opt,name=grant,proto3" json:"grant,omitempty"`
 	Members       [][]byte               `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -223,16 +223,16 @@ func (x *Panel) GetQuorum() uint32 {
 	return 0
 }
 
-func (x *Panel) GetTerm() int64 {
+func (x *Panel) GetOutlast() int64 {
 	if x != nil {
-		return x.Term
+		return x.Outlast
 	}
 	return 0
 }
 
-func (x *Panel) GetPromise() int64 {
+func (x *Panel) GetGrant() int64 {
 	if x != nil {
-		return x.Promise
+		return x.Grant
 	}
 	return 0
 }
@@ -308,7 +308,7 @@ type LatestPanel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Term          int64                  `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Outlast       int64                  `protobuf:"varint,3,opt,name=outlast,proto3" json:"outlast,omitempty"`
 	Restore       uint64                 `protobuf:"fixed64,4,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -358,9 +358,9 @@ func (x *LatestPanel) GetNumber() uint64 {
 	return 0
 }
 
-func (x *LatestPanel) GetTerm() int64 {
+func (x *LatestPanel) GetOutlast() int64 {
 	if x != nil {
-		return x.Term
+		return x.Outlast
 	}
 	return 0
 }
@@ -375,7 +375,7 @@ func (x *LatestPanel) GetRestore() uint64 {
 type Roster struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Term          int64                  `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Outlast       int64                  `protobuf:"varint,2,opt,name=outlast,proto3" json:"outlast,omitempty"`
 	Panels        []*Listing             `protobuf:"bytes,4,rep,name=panels,proto3" json:"panels,omitempty"`
 	Ended         []uint64               `protobuf:"fixed64,5,rep,packed,name=ended,proto3" json:"ended,omitempty"`
 	Latest        *LatestPanel           `protobuf:"bytes,6,opt,name=latest,proto3" json:"latest,omitempty"`
@@ -421,9 +421,9 @@ func (x *Roster) GetId() uint64 {
 	return 0
 }
 
-func (x *Roster) GetTerm() int64 {
+func (x *Roster) GetOutlast() int64 {
 	if x != nil {
-		return x.Term
+		return x.Outlast
 	}
 	return 0
 }
@@ -520,7 +520,7 @@ type KnownPanel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Term          int64                  `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Outlast       int64                  `protobuf:"varint,3,opt,name=outlast,proto3" json:"outlast,omitempty"`
 	Seated        bool                   `protobuf:"varint,4,opt,name=seated,proto3" json:"seated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -570,9 +570,9 @@ func (x *KnownPanel) GetNumber() uint64 {
 	return 0
 }
 
-func (x *KnownPanel) GetTerm() int64 {
+func (x *KnownPanel) GetOutlast() int64 {
 	if x != nil {
-		return x.Term
+		return x.Outlast
 	}
 	return 0
 }
@@ -591,7 +591,7 @@ type PanelReport struct {
 	Panels        []*KnownPanel          `protobuf:"bytes,3,rep,name=panels,proto3" json:"panels,omitempty"`
 	Bound         *Bound                 `protobuf:"bytes,4,opt,name=bound,proto3" json:"bound,omitempty"`
 	Cleared       uint64                 `protobuf:"varint,5,opt,name=cleared,proto3" json:"cleared,omitempty"`
-	Promising     bool                   `protobuf:"varint,6,opt,name=promising,proto3" json:"promising,omitempty"`
+	Granting      bool                   `protobuf:"varint,6,opt,name=granting,proto3" json:"granting,omitempty"`
 	Away          bool                   `protobuf:"varint,7,opt,name=away,proto3" json:"away,omitempty"`
 	Stopping      bool                   `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	Latest        *LatestPanel           `protobuf:"bytes,9,opt,name=latest,proto3" json:"latest,omitempty"`
@@ -665,9 +665,9 @@ func (x *PanelReport) GetCleared() uint64 {
 	return 0
 }
 
-func (x *PanelReport) GetPromising() bool {
+func (x *PanelReport) GetGranting() bool {
 	if x != nil {
-		return x.Promising
+		return x.Granting
 	}
 	return false
 }
@@ -792,7 +792,7 @@ func (x *PanelNotice) GetLatest() *LatestPanel {
 	return nil
 }
 
-type Vouch struct {
+type Renewal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Process       uint64                 `protobuf:"fixed64,1,opt,name=process,proto3" json:"process,omitempty"`
 	Sent          int64                  `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
@@ -801,20 +801,20 @@ type Vouch struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Vouch) Reset() {
-	*x = Vouch{}
+func (x *Renewal) Reset() {
+	*x = Renewal{}
 	mi := &file_panel_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Vouch) String() string {
+func (x *Renewal) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Vouch) ProtoMessage() {}
+func (*Renewal) ProtoMessage() {}
 
-func (x *Vouch) ProtoReflect() protoreflect.Message {
+func (x *Renewal) ProtoReflect() protoreflect.Message {
 	mi := &file_panel_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -826,33 +826,33 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
-func (*Vouch) Descriptor() ([]byte, []int) {
+// Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
+func (*Renewal) Descriptor() ([]byte, []int) {
 	return file_panel_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Vouch) GetProcess() uint64 {
+func (x *Renewal) GetProcess() uint64 {
 	if x != nil {
 		return x.Process
 	}
 	return 0
 }
 
-func (x *Vouch) GetSent() int64 {
+func (x *Renewal) GetSent() int64 {
 	if x != nil {
 		return x.Sent
 	}
 	return 0
 }
 
-func (x *Vouch) GetPanels() []uint64 {
+func (x *Renewal) GetPanels() []uint64 {
 	if x != nil {
 		return x.Panels
 	}
 	return nil
 }
 
-type PromiseRequest struct {
+type GrantRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Panel         uint64                 `protobuf:"fixed64,2,opt,name=panel,proto3" json:"panel,omitempty"`
@@ -862,20 +862,20 @@ type PromiseRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PromiseRequest) Reset() {
-	*x = PromiseRequest{}
+func (x *GrantRequest) Reset() {
+	*x = GrantRequest{}
 	mi := &file_panel_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PromiseRequest) String() string {
+func (x *GrantRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PromiseRequest) ProtoMessage() {}
+func (*GrantRequest) ProtoMessage() {}
 
-func (x *PromiseRequest) ProtoReflect() protoreflect.Message {
+func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_panel_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -887,42 +887,42 @@ func (x *PromiseRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PromiseRequest.ProtoReflect.Descriptor instead.
-func (*PromiseRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
+func (*GrantRequest) Descriptor() ([]byte, []int) {
 	return file_panel_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *PromiseRequest) GetCluster() uint64 {
+func (x *GrantRequest) GetCluster() uint64 {
 	if x != nil {
 		return x.Cluster
 	}
 	return 0
 }
 
-func (x *PromiseRequest) GetPanel() uint64 {
+func (x *GrantRequest) GetPanel() uint64 {
 	if x != nil {
 		return x.Panel
 	}
 	return 0
 }
 
-func (x *PromiseRequest) GetAsker() uint64 {
+func (x *GrantRequest) GetAsker() uint64 {
 	if x != nil {
 		return x.Asker
 	}
 	return 0
 }
 
-func (x *PromiseRequest) GetSent() int64 {
+func (x *GrantRequest) GetSent() int64 {
 	if x != nil {
 		return x.Sent
 	}
 	return 0
 }
 
-type Promise struct {
+type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       *PromiseRequest        `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Request       *GrantRequest          `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Seat          uint64                 `protobuf:"fixed64,2,opt,name=seat,proto3" json:"seat,omitempty"`
 	Bound         *Bound                 `protobuf:"bytes,3,opt,name=bound,proto3" json:"bound,omitempty"`
 	Lasts         int64                  `protobuf:"varint,4,opt,name=lasts,proto3" json:"lasts,omitempty"`
@@ -931,20 +931,20 @@ type Promise struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Promise) Reset() {
-	*x = Promise{}
+func (x *Grant) Reset() {
+	*x = Grant{}
 	mi := &file_panel_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Promise) String() string {
+func (x *Grant) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Promise) ProtoMessage() {}
+func (*Grant) ProtoMessage() {}
 
-func (x *Promise) ProtoReflect() protoreflect.Message {
+func (x *Grant) ProtoReflect() protoreflect.Message {
 	mi := &file_panel_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -956,40 +956,40 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Promise.ProtoReflect.Descriptor instead.
-func (*Promise) Descriptor() ([]byte, []int) {
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
 	return file_panel_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Promise) GetRequest() *PromiseRequest {
+func (x *Grant) GetRequest() *GrantRequest {
 	if x != nil {
 		return x.Request
 	}
 	return nil
 }
 
-func (x *Promise) GetSeat() uint64 {
+func (x *Grant) GetSeat() uint64 {
 	if x != nil {
 		return x.Seat
 	}
 	return 0
 }
 
-func (x *Promise) GetBound() *Bound {
+func (x *Grant) GetBound() *Bound {
 	if x != nil {
 		return x.Bound
 	}
 	return nil
 }
 
-func (x *Promise) GetLasts() int64 {
+func (x *Grant) GetLasts() int64 {
 	if x != nil {
 		return x.Lasts
 	}
 	return 0
 }
 
-func (x *Promise) GetPublished() uint64 {
+func (x *Grant) GetPublished() uint64 {
 	if x != nil {
 		return x.Published
 	}
@@ -1092,7 +1092,7 @@ func (x *PanelList) GetPanels() []*Panel {
 	return nil
 }
 
-type TermQuestion struct {
+type OutlastQuestion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Sent          int64                  `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
@@ -1100,20 +1100,20 @@ type TermQuestion struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TermQuestion) Reset() {
-	*x = TermQuestion{}
+func (x *OutlastQuestion) Reset() {
+	*x = OutlastQuestion{}
 	mi := &file_panel_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TermQuestion) String() string {
+func (x *OutlastQuestion) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TermQuestion) ProtoMessage() {}
+func (*OutlastQuestion) ProtoMessage() {}
 
-func (x *TermQuestion) ProtoReflect() protoreflect.Message {
+func (x *OutlastQuestion) ProtoReflect() protoreflect.Message {
 	mi := &file_panel_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1125,48 +1125,48 @@ func (x *TermQuestion) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TermQuestion.ProtoReflect.Descriptor instead.
-func (*TermQuestion) Descriptor() ([]byte, []int) {
+// Deprecated: Use OutlastQuestion.ProtoReflect.Descriptor instead.
+func (*OutlastQuestion) Descriptor() ([]byte, []int) {
 	return file_panel_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *TermQuestion) GetEpoch() uint64 {
+func (x *OutlastQuestion) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *TermQuestion) GetSent() int64 {
+func (x *OutlastQuestion) GetSent() int64 {
 	if x != nil {
 		return x.Sent
 	}
 	return 0
 }
 
-type TermAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Question      *TermQuestion          `protobuf:"bytes,1,opt,name=question,proto3" json:"question,omitempty"`
-	Member        []byte                 `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
-	Closed        []*TermAnswer_Closed   `protobuf:"bytes,3,rep,name=closed,proto3" json:"closed,omitempty"`
+type OutlastAnswer struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Question      *OutlastQuestion        `protobuf:"bytes,1,opt,name=question,proto3" json:"question,omitempty"`
+	Member        []byte                  `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
+	Closed        []*OutlastAnswer_Closed `protobuf:"bytes,3,rep,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TermAnswer) Reset() {
-	*x = TermAnswer{}
+func (x *OutlastAnswer) Reset() {
+	*x = OutlastAnswer{}
 	mi := &file_panel_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TermAnswer) String() string {
+func (x *OutlastAnswer) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TermAnswer) ProtoMessage() {}
+func (*OutlastAnswer) ProtoMessage() {}
 
-func (x *TermAnswer) ProtoReflect() protoreflect.Message {
+func (x *OutlastAnswer) ProtoReflect() protoreflect.Message {
 	mi := &file_panel_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1178,33 +1178,33 @@ func (x *TermAnswer) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TermAnswer.ProtoReflect.Descriptor instead.
-func (*TermAnswer) Descriptor() ([]byte, []int) {
+// Deprecated: Use OutlastAnswer.ProtoReflect.Descriptor instead.
+func (*OutlastAnswer) Descriptor() ([]byte, []int) {
 	return file_panel_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *TermAnswer) GetQuestion() *TermQuestion {
+func (x *OutlastAnswer) GetQuestion() *OutlastQuestion {
 	if x != nil {
 		return x.Question
 	}
 	return nil
 }
 
-func (x *TermAnswer) GetMember() []byte {
+func (x *OutlastAnswer) GetMember() []byte {
 	if x != nil {
 		return x.Member
 	}
 	return nil
 }
 
-func (x *TermAnswer) GetClosed() []*TermAnswer_Closed {
+func (x *OutlastAnswer) GetClosed() []*OutlastAnswer_Closed {
 	if x != nil {
 		return x.Closed
 	}
 	return nil
 }
 
-type TermAnswer_Closed struct {
+type OutlastAnswer_Closed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Panel         uint64                 `protobuf:"fixed64,1,opt,name=panel,proto3" json:"panel,omitempty"`
 	KnownFor      int64                  `protobuf:"varint,2,opt,name=known_for,json=knownFor,proto3" json:"known_for,omitempty"`
@@ -1212,20 +1212,20 @@ type TermAnswer_Closed struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TermAnswer_Closed) Reset() {
-	*x = TermAnswer_Closed{}
+func (x *OutlastAnswer_Closed) Reset() {
+	*x = OutlastAnswer_Closed{}
 	mi := &file_panel_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TermAnswer_Closed) String() string {
+func (x *OutlastAnswer_Closed) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TermAnswer_Closed) ProtoMessage() {}
+func (*OutlastAnswer_Closed) ProtoMessage() {}
 
-func (x *TermAnswer_Closed) ProtoReflect() protoreflect.Message {
+func (x *OutlastAnswer_Closed) ProtoReflect() protoreflect.Message {
 	mi := &file_panel_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1237,19 +1237,19 @@ func (x *TermAnswer_Closed) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TermAnswer_Closed.ProtoReflect.Descriptor instead.
-func (*TermAnswer_Closed) Descriptor() ([]byte, []int) {
+// Deprecated: Use OutlastAnswer_Closed.ProtoReflect.Descriptor instead.
+func (*OutlastAnswer_Closed) Descriptor() ([]byte, []int) {
 	return file_panel_proto_rawDescGZIP(), []int{15, 0}
 }
 
-func (x *TermAnswer_Closed) GetPanel() uint64 {
+func (x *OutlastAnswer_Closed) GetPanel() uint64 {
 	if x != nil {
 		return x.Panel
 	}
 	return 0
 }
 
-func (x *TermAnswer_Closed) GetKnownFor() int64 {
+func (x *OutlastAnswer_Closed) GetKnownFor() int64 {
 	if x != nil {
 		return x.KnownFor
 	}
@@ -1266,14 +1266,14 @@ const file_panel_proto_rawDesc = "" +
 	"\x04mesh\x18\x02 \x01(\fR\x04mesh\x12\x18\n" +
 	"\aprocess\x18\x03 \x01(\x06R\aprocess\x12\x16\n" +
 	"\x06folder\x18\x04 \x01(\x06R\x06folder\x12\x12\n" +
-	"\x04port\x18\x05 \x01(\x06R\x04port\"\xba\x01\n" +
+	"\x04port\x18\x05 \x01(\x06R\x04port\"\xbc\x01\n" +
 	"\x05Panel\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12)\n" +
 	"\x05seats\x18\x03 \x03(\v2\x13.hushdex.panel.SeatR\x05seats\x12\x16\n" +
-	"\x06quorum\x18\x04 \x01(\rR\x06quorum\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x03R\x04term\x12\x18\n" +
-	"\apromise\x18\x06 \x01(\x03R\apromise\x12\x18\n" +
+	"\x06quorum\x18\x04 \x01(\rR\x06quorum\x12\x18\n" +
+	"\aoutlast\x18\x05 \x01(\x03R\aoutlast\x12\x14\n" +
+	"\x05grant\x18\x06 \x01(\x03R\x05grant\x12\x18\n" +
 	"\amembers\x18\a \x03(\fR\amembers\"\xc1\x01\n" +
 	"\aListing\x12*\n" +
 	"\x05panel\x18\x01 \x01(\v2\x14.hushdex.panel.PanelR\x05panel\x122\n" +
@@ -1285,15 +1285,15 @@ const file_panel_proto_rawDesc = "" +
 	"\x04OPEN\x10\x01\x12\n" +
 	"\n" +
 	"\x06CLOSED\x10\x02\x12\r\n" +
-	"\tDISMISSED\x10\x03\"c\n" +
+	"\tDISMISSED\x10\x03\"i\n" +
 	"\vLatestPanel\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x03R\x04term\x12\x18\n" +
-	"\arestore\x18\x04 \x01(\x06R\arestore\"\xca\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
+	"\aoutlast\x18\x03 \x01(\x03R\aoutlast\x12\x18\n" +
+	"\arestore\x18\x04 \x01(\x06R\arestore\"\xd0\x01\n" +
 	"\x06Roster\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x03R\x04term\x12.\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\aoutlast\x18\x02 \x01(\x03R\aoutlast\x12.\n" +
 	"\x06panels\x18\x04 \x03(\v2\x16.hushdex.panel.ListingR\x06panels\x12\x14\n" +
 	"\x05ended\x18\x05 \x03(\x06R\x05ended\x122\n" +
 	"\x06latest\x18\x06 \x01(\v2\x1a.hushdex.panel.LatestPanelR\x06latest\x12\x1c\n" +
@@ -1301,20 +1301,20 @@ const file_panel_proto_rawDesc = "" +
 	"\x05Bound\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"`\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"f\n" +
 	"\n" +
 	"KnownPanel\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x03R\x04term\x12\x16\n" +
-	"\x06seated\x18\x04 \x01(\bR\x06seated\"\xdf\x02\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
+	"\aoutlast\x18\x03 \x01(\x03R\aoutlast\x12\x16\n" +
+	"\x06seated\x18\x04 \x01(\bR\x06seated\"\xdd\x02\n" +
 	"\vPanelReport\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\x06R\x06roster\x121\n" +
 	"\x06panels\x18\x03 \x03(\v2\x19.hushdex.panel.KnownPanelR\x06panels\x12*\n" +
 	"\x05bound\x18\x04 \x01(\v2\x14.hushdex.panel.BoundR\x05bound\x12\x18\n" +
-	"\acleared\x18\x05 \x01(\x04R\acleared\x12\x1c\n" +
-	"\tpromising\x18\x06 \x01(\bR\tpromising\x12\x12\n" +
+	"\acleared\x18\x05 \x01(\x04R\acleared\x12\x1a\n" +
+	"\bgranting\x18\x06 \x01(\bR\bgranting\x12\x12\n" +
 	"\x04away\x18\a \x01(\bR\x04away\x12\x1a\n" +
 	"\bstopping\x18\b \x01(\bR\bstopping\x122\n" +
 	"\x06latest\x18\t \x01(\v2\x1a.hushdex.panel.LatestPanelR\x06latest\x12#\n" +
@@ -1327,18 +1327,18 @@ const file_panel_proto_rawDesc = "" +
 	"\x06panels\x18\x04 \x03(\v2\x14.hushdex.panel.PanelR\x06panels\x12\x18\n" +
 	"\arenewed\x18\x05 \x03(\x06R\arenewed\x12\x14\n" +
 	"\x05raise\x18\x06 \x01(\bR\x05raise\x122\n" +
-	"\x06latest\x18\a \x01(\v2\x1a.hushdex.panel.LatestPanelR\x06latest\"M\n" +
-	"\x05Vouch\x12\x18\n" +
+	"\x06latest\x18\a \x01(\v2\x1a.hushdex.panel.LatestPanelR\x06latest\"O\n" +
+	"\aRenewal\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
-	"\x06panels\x18\x03 \x03(\x06R\x06panels\"j\n" +
-	"\x0ePromiseRequest\x12\x18\n" +
+	"\x06panels\x18\x03 \x03(\x06R\x06panels\"h\n" +
+	"\fGrantRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05panel\x18\x02 \x01(\x06R\x05panel\x12\x14\n" +
 	"\x05asker\x18\x03 \x01(\x06R\x05asker\x12\x12\n" +
-	"\x04sent\x18\x04 \x01(\x03R\x04sent\"\xb6\x01\n" +
-	"\aPromise\x127\n" +
-	"\arequest\x18\x01 \x01(\v2\x1d.hushdex.panel.PromiseRequestR\arequest\x12\x12\n" +
+	"\x04sent\x18\x04 \x01(\x03R\x04sent\"\xb2\x01\n" +
+	"\x05Grant\x125\n" +
+	"\arequest\x18\x01 \x01(\v2\x1b.hushdex.panel.GrantRequestR\arequest\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\x06R\x04seat\x12*\n" +
 	"\x05bound\x18\x03 \x01(\v2\x14.hushdex.panel.BoundR\x05bound\x12\x14\n" +
 	"\x05lasts\x18\x04 \x01(\x03R\x05lasts\x12\x1c\n" +
@@ -1348,15 +1348,14 @@ const file_panel_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\"S\n" +
 	"\tPanelList\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12,\n" +
-	"\x06panels\x18\x02 \x03(\v2\x14.hushdex.panel.PanelR\x06panels\"8\n" +
-	"\fTermQuestion\x12\x14\n" +
+	"\x06panels\x18\x02 \x03(\v2\x14.hushdex.panel.PanelR\x06panels\";\n" +
+	"\x0fOutlastQuestion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x12\n" +
-	"\x04sent\x18\x02 \x01(\x03R\x04sent\"\xd4\x01\n" +
-	"\n" +
-	"TermAnswer\x127\n" +
-	"\bquestion\x18\x01 \x01(\v2\x1b.hushdex.panel.TermQuestionR\bquestion\x12\x16\n" +
-	"\x06member\x18\x02 \x01(\fR\x06member\x128\n" +
-	"\x06closed\x18\x03 \x03(\v2 .hushdex.panel.TermAnswer.ClosedR\x06closed\x1a;\n" +
+	"\x04sent\x18\x02 \x01(\x03R\x04sent\"\xdd\x01\n" +
+	"\rOutlastAnswer\x12:\n" +
+	"\bquestion\x18\x01 \x01(\v2\x1e.hushdex.panel.OutlastQuestionR\bquestion\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\fR\x06member\x12;\n" +
+	"\x06closed\x18\x03 \x03(\v2#.hushdex.panel.OutlastAnswer.ClosedR\x06closed\x1a;\n" +
 	"\x06Closed\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\x06R\x05panel\x12\x1b\n" +
 	"\tknown_for\x18\x02 \x01(\x03R\bknownForB?Z=github.com/hushdex/hushdex/internal/proto/replication/panelpbb\x06proto3"
@@ -1376,24 +1375,24 @@ func file_panel_proto_rawDescGZIP() []byte {
 var file_panel_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_panel_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_panel_proto_goTypes = []any{
-	(Listing_Stage)(0),        // 0: hushdex.panel.Listing.Stage
-	(*Seat)(nil),              // 1: hushdex.panel.Seat
-	(*Panel)(nil),             // 2: hushdex.panel.Panel
-	(*Listing)(nil),           // 3: hushdex.panel.Listing
-	(*LatestPanel)(nil),       // 4: hushdex.panel.LatestPanel
-	(*Roster)(nil),            // 5: hushdex.panel.Roster
-	(*Bound)(nil),             // 6: hushdex.panel.Bound
-	(*KnownPanel)(nil),        // 7: hushdex.panel.KnownPanel
-	(*PanelReport)(nil),       // 8: hushdex.panel.PanelReport
-	(*PanelNotice)(nil),       // 9: hushdex.panel.PanelNotice
-	(*Vouch)(nil),             // 10: hushdex.panel.Vouch
-	(*PromiseRequest)(nil),    // 11: hushdex.panel.PromiseRequest
-	(*Promise)(nil),           // 12: hushdex.panel.Promise
-	(*PanelQuery)(nil),        // 13: hushdex.panel.PanelQuery
-	(*PanelList)(nil),         // 14: hushdex.panel.PanelList
-	(*TermQuestion)(nil),      // 15: hushdex.panel.TermQuestion
-	(*TermAnswer)(nil),        // 16: hushdex.panel.TermAnswer
-	(*TermAnswer_Closed)(nil), // 17: hushdex.panel.TermAnswer.Closed
+	(Listing_Stage)(0),           // 0: hushdex.panel.Listing.Stage
+	(*Seat)(nil),                 // 1: hushdex.panel.Seat
+	(*Panel)(nil),                // 2: hushdex.panel.Panel
+	(*Listing)(nil),              // 3: hushdex.panel.Listing
+	(*LatestPanel)(nil),          // 4: hushdex.panel.LatestPanel
+	(*Roster)(nil),               // 5: hushdex.panel.Roster
+	(*Bound)(nil),                // 6: hushdex.panel.Bound
+	(*KnownPanel)(nil),           // 7: hushdex.panel.KnownPanel
+	(*PanelReport)(nil),          // 8: hushdex.panel.PanelReport
+	(*PanelNotice)(nil),          // 9: hushdex.panel.PanelNotice
+	(*Renewal)(nil),              // 10: hushdex.panel.Renewal
+	(*GrantRequest)(nil),         // 11: hushdex.panel.GrantRequest
+	(*Grant)(nil),                // 12: hushdex.panel.Grant
+	(*PanelQuery)(nil),           // 13: hushdex.panel.PanelQuery
+	(*PanelList)(nil),            // 14: hushdex.panel.PanelList
+	(*OutlastQuestion)(nil),      // 15: hushdex.panel.OutlastQuestion
+	(*OutlastAnswer)(nil),        // 16: hushdex.panel.OutlastAnswer
+	(*OutlastAnswer_Closed)(nil), // 17: hushdex.panel.OutlastAnswer.Closed
 }
 var file_panel_proto_depIdxs = []int32{
 	1,  // 0: hushdex.panel.Panel.seats:type_name -> hushdex.panel.Seat
@@ -1407,11 +1406,11 @@ var file_panel_proto_depIdxs = []int32{
 	6,  // 8: hushdex.panel.PanelNotice.bound:type_name -> hushdex.panel.Bound
 	2,  // 9: hushdex.panel.PanelNotice.panels:type_name -> hushdex.panel.Panel
 	4,  // 10: hushdex.panel.PanelNotice.latest:type_name -> hushdex.panel.LatestPanel
-	11, // 11: hushdex.panel.Promise.request:type_name -> hushdex.panel.PromiseRequest
-	6,  // 12: hushdex.panel.Promise.bound:type_name -> hushdex.panel.Bound
+	11, // 11: hushdex.panel.Grant.request:type_name -> hushdex.panel.GrantRequest
+	6,  // 12: hushdex.panel.Grant.bound:type_name -> hushdex.panel.Bound
 	2,  // 13: hushdex.panel.PanelList.panels:type_name -> hushdex.panel.Panel
-	15, // 14: hushdex.panel.TermAnswer.question:type_name -> hushdex.panel.TermQuestion
-	17, // 15: hushdex.panel.TermAnswer.closed:type_name -> hushdex.panel.TermAnswer.Closed
+	15, // 14: hushdex.panel.OutlastAnswer.question:type_name -> hushdex.panel.OutlastQuestion
+	17, // 15: hushdex.panel.OutlastAnswer.closed:type_name -> hushdex.panel.OutlastAnswer.Closed
 	16, // [16:16] is the sub-list for method output_type
 	16, // [16:16] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name

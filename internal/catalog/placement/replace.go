@@ -6,27 +6,27 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
-// Seat puts each of the given nodes in the place of the node whose name is its key. One that loses its place and gets no
+// Replace puts each of the given nodes in the place of the node whose name is its key. One that loses its place and gets no
 // other becomes a leaver, unless the place still has one: it is then the earlier leaver that has the data.
-func Seat(m *index.Map, seats map[string]index.Node) *index.Map {
+func Replace(m *index.Map, replacements map[string]index.Node) *index.Map {
 	next := successor(m)
-	seated := map[string]bool{}
-	for _, node := range seats {
-		seated[node.Name] = true
+	incoming := map[string]bool{}
+	for _, node := range replacements {
+		incoming[node.Name] = true
 	}
 	for i, g := range m.Groups {
 		nodes, leavers := slices.Clone(g.Nodes), slices.Clone(g.Leavers)
 		for place, old := range g.Nodes {
-			node, changed := seats[old.Name]
+			node, changed := replacements[old.Name]
 			if !changed {
 				continue
 			}
 			nodes[place] = node
-			if !seated[old.Name] && !slices.ContainsFunc(leavers, func(l index.Leaver) bool { return l.Place == place }) {
+			if !incoming[old.Name] && !slices.ContainsFunc(leavers, func(l index.Leaver) bool { return l.Place == place }) {
 				leavers = append(leavers, index.Leaver{Node: old, Place: place})
 			}
 		}
-		next.Groups[i].Nodes, next.Groups[i].Leavers = nodes, without(leavers, func(l index.Leaver) bool { return seated[l.Name] })
+		next.Groups[i].Nodes, next.Groups[i].Leavers = nodes, without(leavers, func(l index.Leaver) bool { return incoming[l.Name] })
 	}
 	return next
 }
@@ -49,9 +49,9 @@ func without(leavers []index.Leaver, gone func(index.Leaver) bool) []index.Leave
 	return append([]index.Leaver(nil), slices.DeleteFunc(slices.Clone(leavers), gone)...)
 }
 
-// Unseat gives every group of m the nodes that it had in an earlier map. It returns nil if all have them.
+// UndoReplacements gives every group of m the nodes that it had in an earlier map. It returns nil if all have them.
 // Groups that were formed since must be dissolved first, since they may have taken those nodes.
-func Unseat(m, earlier *index.Map) *index.Map {
+func UndoReplacements(m, earlier *index.Map) *index.Map {
 	next, changed := successor(m), false
 	for i, g := range m.Groups {
 		if before := earlier.Group(g.ID); before.ID != 0 {

@@ -8,9 +8,9 @@ import (
 	"syscall"
 )
 
-// Footing names two things that no other process can hold while this one runs: the lock on its folder, and
+// HostLocks names two things that no other process can hold while this one runs: the lock on its folder, and
 // its mesh port. Each name includes the kernel's boot, so that a copy of the machine or its disk has other names.
-func (p *Process) Footing() ([2]uint64, error) {
+func (p *Process) HostLocks() ([2]uint64, error) {
 	folder, err := p.lock.Stat()
 	if err != nil {
 		return [2]uint64{}, err
