@@ -101,7 +101,7 @@ groups:
       - alert: HushdexOutcomesDiffer
         expr: max(hushdex_catalog_outcome_mismatch) == 1
         labels: {severity: page}
-        annotations: {summary: "A catalog member or node has had other outcomes than the rest, so nothing is published"}
+        annotations: {summary: "A catalog member or node has had other outcomes than the rest, so no change becomes visible"}
       - alert: HushdexArchiveBehind
         expr: max(hushdex_catalog_archive_lag_seconds) > 10
         for: 30s

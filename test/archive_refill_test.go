@@ -102,7 +102,7 @@ func TestEverythingAndThenOneGroupComeBackFromTheArchive(t *testing.T) {
 	for _, p := range lost {
 		check(p.Start())
 	}
-	awaitStatus(t, c.Cluster, 1, "cannot be refilled from the archive: archive object "+must(filepath.Rel(c.folder, victim))+" is cut short")
+	awaitStatus(t, c.Cluster, 1, "cannot be restored from the archive: archive object "+must(filepath.Rel(c.folder, victim))+" is cut short")
 	refused := 0
 	for _, hash := range c.p.hashes(16) {
 		if _, err := c.r.clients[0].Find(t.Context(), hash); isRefusal(err) {
@@ -116,7 +116,7 @@ func TestEverythingAndThenOneGroupComeBackFromTheArchive(t *testing.T) {
 	expect()
 	expectLater()
 	if !slices.ContainsFunc(lost, func(p *local.Process) bool {
-		return strings.Count(string(must(os.ReadFile(p.Log))), "refilled from the archive") >= 2
+		return strings.Count(string(must(os.ReadFile(p.Log))), "so it is restored from the archive") >= 2
 	}) {
 		t.Error("the group did not need the archive")
 	}
@@ -176,7 +176,9 @@ func TestCopiesAndRestoresOutlastKillsAndAFailingStore(t *testing.T) {
 	awaitStatus(t, c.Cluster, 1, "the archive cannot be written")
 	s3.Play(s3test.Full) // A refill only reads.
 	localtest.Eventually(t, func() error {
-		if !slices.ContainsFunc(nodes, func(p *local.Process) bool { return strings.Contains(p.LogTail(), "refilled from the archive") }) {
+		if !slices.ContainsFunc(nodes, func(p *local.Process) bool {
+			return strings.Contains(p.LogTail(), "so it is restored from the archive")
+		}) {
 			return fmt.Errorf("no refill has begun: %s", nodes[0].LogTail())
 		}
 		return nil

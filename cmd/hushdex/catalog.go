@@ -44,7 +44,7 @@ func init() {
 	var cache cacheSize
 	set.Var(&cache, "cache-mib", "`MiB` of memory for what was read from the table (default: a quarter of the machine's or container's)")
 	gone := set.StringSlice("gone", nil, "`address` of a member that is lost for good, so that this one, whose disk was not rolled back, starts without it")
-	set.StringVar(&cfg.Archive.URL, "archive", "", "publish nothing until it is in the archive at this `URL`: "+archiveURLs)
+	set.StringVar(&cfg.Archive.URL, "archive", "", "make no change visible until it is in the archive at this `URL`: "+archiveURLs)
 	set.DurationVar(&cfg.Archive.History, "archive-history", archiving.DefaultHistory, "how far back 'catalog restore --until' must be able to go; give every member the same")
 
 	catalogCommand.RunE = func(cmd *cobra.Command, _ []string) (err error) {

@@ -72,7 +72,7 @@ func retireCredentialsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "retire",
 		Short: "Stop trusting the old credentials, once every process has the new ones",
-		Long: "Take the trust in the old credentials out of a folder that holds every role's.\nIt refuses while a running process lacks the new ones.\n\n" +
+		Long: "Stop trusting the old credentials. Give it a folder that holds every role's.\nIt refuses while a running process lacks the new ones.\n\n" +
 			copyAndRestart + "\nEach process refuses the old credentials from its restart on.",
 		Args: cobra.NoArgs,
 	}

@@ -99,7 +99,7 @@ func awaitOpen(ctx context.Context, client *control.Client, out io.Writer) error
 			return err
 		}
 	}
-	return fmt.Errorf("the order is recorded, but after %v some group still does not answer; `hushdex status` says why", timeout)
+	return fmt.Errorf("the command is recorded, but after %v some group still does not answer; `hushdex status` says why", timeout)
 }
 
 func openCommand() *cobra.Command {

@@ -73,7 +73,7 @@ func addNodeCommand(command *cobra.Command, isFront bool) {
 	flags.StringSliceVar(&f.relays, "relay-share", nil,
 		"`CIDR=N`: in overload, let the relay at this address or network have as much work as N other readers")
 	if !isFront {
-		flags.StringVar(&f.archiveURL, "archive", "", "the `URL` of the catalog's archive, to copy entries to and be refilled from: "+archiveURLs)
+		flags.StringVar(&f.archiveURL, "archive", "", "the `URL` of the catalog's archive, to copy entries to and restore them from: "+archiveURLs)
 	}
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
 		if _, err := objects.Parse(f.archiveURL); err != nil && flags.Changed("archive") {

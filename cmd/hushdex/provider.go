@@ -70,7 +70,7 @@ func init() {
 	changesPolicy(add("allow-publisher PROVIDER PUBLISHER", "Let a publisher publish and sign for a provider", two, publisherRight(ledger.AllowPublisher)))
 	changesPolicy(add("revoke-publisher PROVIDER PUBLISHER", "Undo allow-publisher; what was ingested stays", two, publisherRight(ledger.RevokePublisher)))
 	var skipped string
-	add("skip PUBLISHER", "Give up the advertisement that a chain is waiting at, or the entries that it cannot give again", one,
+	add("skip PUBLISHER", "Give up the advertisement that a chain is waiting at, or the entries that cannot be fetched again", one,
 		func(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error {
 			if skipped == "" {
 				return admin.Skip(ctx, c, out, ids)

@@ -14,10 +14,10 @@ func trustCommand() *cobra.Command {
 		Use:   "trust",
 		Short: "Let one group of two answer alone after the members have restarted",
 		Long: `In a cluster of two groups, either can go on without the other. So once most members
-have restarted, it takes both groups to show that the catalog has lost nothing. This
-command is your word for that: the members' disks were not rolled back or restored.
+have restarted, it takes both groups to show that the catalog has lost nothing. With
+this command you confirm that the members' disks were not rolled back or restored.
 
-If they were, nodes can answer from the past until one that has later changes reports.`,
+If they were, nodes can give stale answers until one that has later changes reports.`,
 		Args: cobra.NoArgs,
 	}
 	flags := process.AddAdminFlags(cmd.Flags())

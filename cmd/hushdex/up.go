@@ -50,7 +50,7 @@ cluster on Ctrl-C or SIGTERM. DIR keeps the data, and remembers --members,
 	flags.IntVar(&o.Fronts, "fronts", 0, "`number` of fronts, which face readers in the nodes' place")
 	flags.StringVar((*string)(&o.Format), "format", "", fmt.Sprintf("`format` of sealed entries: %s or %s (default %s)", index.Compact, index.IPNI, index.DefaultFormat))
 	flags.IntVar(&o.BasePort, "base-port", 0, fmt.Sprintf("first `port` to use; each process takes two (default %d)", defaultBasePort))
-	flags.StringVar(&o.Archive, "archive", "", "publish nothing until it is in the archive at this `URL`: "+archiveURLs)
+	flags.StringVar(&o.Archive, "archive", "", "make no change visible until it is in the archive at this `URL`: "+archiveURLs)
 	cache = addCacheFlag(cmd, ", in each node and front (by default they share what one would take)")
 	flags.BoolVar(&demo, "demo", false, "also index synthetic providers, and print a lookup to try")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))

@@ -168,7 +168,7 @@ func (c *Catalog) mismatch() string {
 func (c *Catalog) observeMismatch() {
 	mismatch := c.mismatch()
 	if mismatch != "" && !c.mismatched {
-		c.cfg.Log.Error("nothing is published while outcomes differ", "mismatch", mismatch)
+		c.cfg.Log.Error("no change becomes visible while outcomes differ", "mismatch", mismatch)
 	} else if mismatch == "" && c.mismatched {
 		c.cfg.Log.Info("outcomes no longer differ")
 	}

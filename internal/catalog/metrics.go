@@ -40,7 +40,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		dropped:         counter("dropped_messages_total", "Messages that were malformed or not for the catalog. The log has one a second."),
 		rules:           gauge("rules_version", "The version in force of the rules that decide outcomes."),
 		mismatch:        gauge("outcome_mismatch", "1 while this member knows that some member or node has had other outcomes than the rest."),
-		withdrawn:       counter("prepares_withdrawn_total", "Times that a node failed to prepare for a publication in time, so that the others' doubt was ended."),
+		withdrawn:       counter("prepares_withdrawn_total", "Times that a node failed to prepare in time, so that the leader withdrew the prepare."),
 		leading:         gauge("leading", "1 if this member leads."),
 		published:       gauge("published_position", "The newest position that lookups show."),
 		acknowledged:    gauge("acknowledged_position", "The newest acknowledged position."),
@@ -49,7 +49,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		logRoom:         gauge("log_room_bytes", "How much more log can be kept for degraded groups before additions wait."),
 		oldest:          gauge("log_first", "The oldest position from which a node can follow the log."),
 		logBytes:        gauge("log_bytes", "Size of the log that is kept for nodes."),
-		unpublished:     gauge("unpublished_bytes", "Steps in the log and not yet published. The limit is 4 MiB a group, from 64 to 192 MiB, and less while nodes are slow. Leader only."),
+		unpublished:     gauge("unpublished_bytes", "Steps in the log and not yet visible. The limit is 4 MiB a group, from 64 to 192 MiB, and less while nodes are slow. Leader only."),
 		held:            gauge("held_bytes", "Steps waiting for room in the log. The limit is 128 MiB. Leader only."),
 		nodesDown:       gauge("nodes_down", "Nodes in groups that are not responding. Leader only."),
 		nodesSlow:       gauge("nodes_slow", "Nodes that take much longer than the rest to write a round to disk. Leader only."),
@@ -63,7 +63,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		quorum:          gauge("panel_quorum", "Panel nodes that lookups need while the catalog is unavailable, or 0 if there is no panel. Leader only."),
 		panelWait:       gauge("panel_wait_seconds", "About how long changes will still wait for a panel that has lost most of its nodes. Leader only."),
 		roundTime:       seconds("round_seconds", "From naming a round's target until the nodes have it."),
-		acknowledgeTime: seconds("acknowledge_seconds", "From a step's arrival until it is published, which acknowledges it if every group is served."),
+		acknowledgeTime: seconds("acknowledge_seconds", "From a step's arrival until it is visible, which acknowledges it if every group is served."),
 	}
 }
 

@@ -96,10 +96,10 @@ func (l *leader) stalled() string {
 		return l.planner.AwaitedNodes()
 	}
 	if trouble := l.member.Status().Trouble; trouble != "" {
-		return "the catalog's leader cannot write, so free or mend the members' disks: " + trouble
+		return "the catalog's leader cannot write, so free space on the members' disks, or repair them: " + trouble
 	}
 	if l.env.Now()-l.committingAt >= publish.StallAfter {
-		return "a majority of the catalog's members is not writing the log, so free or mend the members' disks"
+		return "a majority of the catalog's members is not writing the log, so free space on the members' disks, or repair them"
 	}
 	var reasons []string
 	if !l.rollback.Verified() && l.log.Age() >= publish.StallAfter {

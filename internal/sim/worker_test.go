@@ -83,7 +83,7 @@ func (w *worker) follow(p *provider) {
 		head := p.head()
 		again, err := follower.Round(ctx)
 		if err != nil {
-			w.log.Info("a round fell short", "provider", p.id, "error", err)
+			w.log.Info("could not finish reading a chain, and will try again", "provider", p.id, "error", err)
 		}
 		// A new head stands for an announce, and a short wait for the notice of an order.
 		for due := w.env.Now() + min(again, 3*time.Second); w.env.Now() < due && p.head() == head; {

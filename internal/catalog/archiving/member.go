@@ -47,7 +47,7 @@ func NewMember(location Location, registry prometheus.Registerer) *Member {
 	}
 	return &Member{
 		location:    location,
-		attached:    gauge("attached", "1 if nothing is published until it is archived."),
+		attached:    gauge("attached", "1 if no change becomes visible until it is archived."),
 		lag:         gauge("lag_seconds", "How long the oldest change that the archive lacks has waited for it. Leader only."),
 		problems:    gauge("problems", "Problems of the archive that hushdex status lists. Leader only."),
 		tableCopied: gauge("table_timestamp_seconds", "When the newest complete copy of the table was finished, or 0 if none is known. Leader only."),

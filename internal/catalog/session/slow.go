@@ -44,5 +44,5 @@ func (s *Session) SlowDisk() bool { return s.slowDisk }
 
 func (t *Table) describeSlow(s *Session) string {
 	return fmt.Sprintf("its disk is slow: it takes %v to write and sync a round where others take %v, which can delay acknowledgements. "+
-		"Mend the disk, or replace the node", s.WriteTime.Round(time.Millisecond), t.usualWriteTime.Round(100*time.Microsecond))
+		"Repair the disk, or replace the node", s.WriteTime.Round(time.Millisecond), t.usualWriteTime.Round(100*time.Microsecond))
 }

@@ -44,7 +44,7 @@ func (t *Table) status(node index.Node, group index.GroupID, leased func(*Sessio
 			status.Trouble = t.describeSlow(s)
 		}
 		if status.Trouble == "" && status.Up && t.relocating(s) {
-			status.Trouble = "its new address is not published yet"
+			status.Trouble = "its new address has not taken effect yet"
 		}
 	}
 	return status

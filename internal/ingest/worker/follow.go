@@ -165,7 +165,7 @@ func (w *Worker) follow(ctx context.Context, sealing control.Sealing, id peer.ID
 		}
 		if err != nil && ingests && !interrupted {
 			w.metrics.failedRounds.Inc()
-			w.Log.Debug("a round fell short", "publisher", id, "error", err, "again", again)
+			w.Log.Debug("could not finish reading a chain, and will try again", "publisher", id, "error", err, "again", again)
 		}
 		select {
 		case <-ctx.Done():
@@ -229,6 +229,6 @@ func (w *Worker) observe(id peer.ID, c *followed, progress ledger.Progress) {
 	case waiting:
 		w.Log.Warn("a chain waits", "publisher", id, "reason", progress.Waiting)
 	default:
-		w.Log.Info("a chain goes on", "publisher", id)
+		w.Log.Info("a chain is no longer waiting", "publisher", id)
 	}
 }

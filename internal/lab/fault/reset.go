@@ -138,10 +138,10 @@ func (t *trial) cancelRebuild(provider string) {
 	t.awaitEnd(provider, "Rebuild")
 }
 
-// orderRebuild succeeds once the order is recorded, and waits a while for the swap.
+// orderRebuild succeeds once the command is recorded, and waits a while for the swap.
 func (t *trial) orderRebuild(ctx context.Context, provider string, wait time.Duration) error {
 	said, err := t.command(ctx, "provider", "reset", "--forget", "--wait", wait.String(), provider)
-	if strings.Contains(said, "the order is recorded") {
+	if strings.Contains(said, "the command is recorded") {
 		return nil
 	}
 	return err

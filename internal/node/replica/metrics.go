@@ -30,7 +30,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		seated:            gauge("seated", "1 if this is a panel node. A restart ends that, until the catalog chooses it again."),
 		group:             gauge("group", "The node's group, or 0 for a spare."),
 		position:          gauge("position", "The log position of the node's store."),
-		behind:            gauge("positions_behind", "Published log records that the node has not stored."),
+		behind:            gauge("positions_behind", "Visible log records that the node has not stored."),
 		missing:           gauge("missing_slots", "Slots that the node has still to copy."),
 		entries:           gauge("entries", "Entries stored, with removed ones until they are reclaimed."),
 		contexts:          gauge("contexts", "Live, large contexts."),

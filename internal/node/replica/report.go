@@ -100,7 +100,7 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 	r.latest.OnNotice(m.Panel.Latest)
 	reaction := r.lease.OnNotice(m)
 	if reaction.Release {
-		r.cfg.Log.Warn("handing back the lease, so as not to hold up ingestion", "trouble", r.disk.Trouble())
+		r.cfg.Log.Warn("giving up the lease, so as not to delay ingestion", "trouble", r.disk.Trouble())
 		r.release()
 	}
 	r.show() // lookups must know of the doubt before the catalog knows of the prepare

@@ -19,7 +19,7 @@ import (
 const pollPeriod = 50 * time.Millisecond
 
 // ErrRecorded starts the error of an order that only the wait has failed for.
-var ErrRecorded = errors.New("the order is recorded and will take effect")
+var ErrRecorded = errors.New("the command is recorded and will take effect")
 
 // An Operator gives orders that change what lookups return. An order has succeeded only once lookups show it.
 type Operator struct {

@@ -16,7 +16,7 @@ const (
 	feedSize = 4 << 20
 )
 
-var errNoChange = errors.New("the archived log lacks a change that the catalog has published")
+var errNoChange = errors.New("the archived log lacks a change that is already visible")
 
 // A logReader makes feeds of the archived log. While busy is set, a job is using the rest.
 type logReader struct {

@@ -146,7 +146,7 @@ func (w *writer) rewind() {
 		w.flush()
 		return
 	}
-	w.cfg.Logger.Info("fetching the unpublished log again, since this node is back in its group")
+	w.cfg.Logger.Info("fetching the changes that are not yet visible again, since this node is back in its group")
 	w.cfg.Node.Release() // an incarnation's position never falls
 	w.follower.Rewind()
 	w.cfg.Node.Show()

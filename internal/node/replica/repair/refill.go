@@ -18,7 +18,7 @@ import (
 // starvedAfter is how long a node that has some of its slots waits for a page from its group, before it gives them up for a refill.
 const starvedAfter = 10 * time.Second
 
-var errGroupLost = errors.New("no node of the group is whole, so it is refilled from the archive")
+var errGroupLost = errors.New("no node of the group is complete, so it is restored from the archive")
 
 // lackedSlots returns the missing ones that the node's group owns, or will once all that the node has logged is published.
 func (r *Repairer) lackedSlots() index.Spans {
@@ -101,7 +101,7 @@ func (r *Repairer) awaitsArchivedLog() bool {
 func (r *Repairer) describeRefill() string {
 	switch archive, stored := r.cfg.Archive, r.cfg.Stored; {
 	case archive.Trouble() != nil && (archive.Needed() || r.refilling()):
-		return fmt.Sprintf("it cannot be refilled from the archive: %v", archive.Trouble())
+		return fmt.Sprintf("it cannot be restored from the archive: %v", archive.Trouble())
 	case r.replaysArchive || r.refilling() && !stored.Exact():
 		return fmt.Sprintf("copying the records and the log from the archive, now at position %d", stored.Position())
 	case r.refilling():
