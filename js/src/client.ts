@@ -117,7 +117,7 @@ export class Hushdex {
     this.#timeout = checkRange('timeout', options.timeout ?? defaultTimeoutMs, 2 ** 31 - 1)
     this.#maxLag = options.timeout === undefined ? maxDefaultTimeoutMs - defaultTimeoutMs : 0
     this.#relayLink = new RelayLink(this.#lag, this.#timeout)
-    this.#retries = relays === undefined ? new Retries(this.#lag, 'direct') : new Retries(this.#relayLink.jammed, 'relay')
+    this.#retries = relays === undefined ? new Retries(this.#lag, 'direct') : new Retries(this.#relayLink.jammed, 'relay', Math.max(maxTries, relays.length))
     // A browser bounds its connections itself.
     const secure = (relays ?? this.#urls).some((url) => /^https:/i.test(url))
     if (secure && !('location' in globalThis)) {

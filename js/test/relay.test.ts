@@ -143,6 +143,15 @@ for (const [fault, dead, noticedMs] of [
   })
 }
 
+test('a first lookup finds the one live relay among many', async () => {
+  const { fetch: working } = client(() => frames(compact('response')))
+  const fetch = (url: string, init: RequestInit): Promise<Response> => (url === relay ? working(url, init) : Promise.reject(new TypeError('refused')))
+  const relays = [relay, ...Array.from({ length: 7 }, (_, i) => `https://dead${String(i)}.invalid`)]
+  for (let reader = 0; reader < 20; reader++) {
+    assert.equal((await new Hushdex({ relay: relays, pin: pinOf(7), fetch, timeout: 60_000 }).find(multihash)).length, 1)
+  }
+})
+
 test('relays of two indexes are refused', async () => {
   const { index } = twoRelays(async (next) => {
     const response = await next()
