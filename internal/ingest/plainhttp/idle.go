@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/hushdex/hushdex/internal/platform/socket"
 )
 
 // idleConns holds the connections that can take another request. Its zero value is ready.
@@ -23,8 +25,18 @@ type idleConn struct {
 	expiry *time.Timer
 }
 
-// take returns the one that was used last, or nil.
+// take returns the one that was used last, or nil. It closes those on which something has arrived, which would pass for the next answer.
 func (p *idleConns) take(host string) net.Conn {
+	for {
+		conn := p.takeLast(host)
+		if c, is := conn.(*socket.Conn); !is || c.Silent() {
+			return conn
+		}
+		_ = conn.Close()
+	}
+}
+
+func (p *idleConns) takeLast(host string) net.Conn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	conns := p.byHost[host]

@@ -44,7 +44,7 @@ func (t *Transport) RoundTrip(req *http.Request) (*http.Response, error) {
 				return nil, err
 			}
 		}
-		// Nobody watches an idle connection, so the server may have closed it, perhaps with a 408.
+		// The server may be closing an idle connection just now, perhaps with a 408.
 		resp, answered, err := t.ask(conn, req)
 		if err == nil && reused && resp.StatusCode == http.StatusRequestTimeout && resp.Close {
 			_ = resp.Body.Close()

@@ -8,11 +8,15 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/hushdex/hushdex/internal/platform/socket"
 )
 
 const (
@@ -60,6 +64,10 @@ func (s *server) dial(context.Context, string, string) (net.Conn, error) {
 func (s *server) get(ctx context.Context, host string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
+	return s.getWithin(ctx, host)
+}
+
+func (s *server) getWithin(ctx context.Context, host string) (string, error) {
 	req, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+host, nil)
 	resp, err := s.RoundTrip(req)
 	if err != nil {
@@ -127,4 +135,33 @@ func TestIdleConnectionsAreBounded(t *testing.T) {
 			t.Error("some stay for ever")
 		}
 	})
+}
+
+// A stray 404 would count as the publisher's word that a block is missing.
+func TestWhatArrivesOnAnIdleConnectionIsNoAnswer(t *testing.T) {
+	accepted := make(chan net.Conn, 2)
+	origin := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok") }))
+	origin.Config.ConnContext = func(ctx context.Context, conn net.Conn) context.Context { accepted <- conn; return ctx }
+	origin.Start()
+	defer origin.Close()
+	s := newServer()
+	defer s.CloseIdleConnections()
+	var raw syscall.RawConn
+	s.Usual.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
+		conn, err := net.Dial(network, address)
+		if err == nil {
+			raw, err = conn.(syscall.Conn).SyscallConn()
+		}
+		return socket.New(conn), err
+	}
+	for range 2 {
+		if got, err := s.getWithin(t.Context(), origin.Listener.Addr().String()); got != "ok" {
+			t.Fatalf("got %q, %v", got, err)
+		}
+		_, _ = io.WriteString(<-accepted, "HTTP/1.1 404 Not Found\r\nContent-Length: 4\r\n\r\ngone")
+		_ = raw.Read(func(fd uintptr) bool { // until it has arrived
+			n, _, _ := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
+			return n > 0
+		})
+	}
 }

@@ -97,6 +97,19 @@ func newTransport(c net.Conn) transport {
 	return plainCalls{c}
 }
 
+// Silent reports whether a read would have to wait. If not, it has taken a byte, so the caller must close the connection.
+func (c *Conn) Silent() (silent bool) {
+	s, is := c.system.(*rawCalls)
+	if !is {
+		return true
+	}
+	_ = s.raw.Control(func(fd uintptr) { // fails only if it is closed
+		n, _, err := receive(fd, make([]byte, 1))
+		silent = n == 0 && err == nil
+	})
+	return silent
+}
+
 func (s *rawCalls) tune() { _ = s.raw.Control(setOptions) }
 
 func (s *rawCalls) read(p []byte) (int, receipt, error) {

@@ -6,6 +6,9 @@ import "net"
 
 func newTransport(c net.Conn) transport { return plainCalls{c} }
 
+// Silent cannot tell on this system whether anything has arrived, and takes it that nothing has.
+func (*Conn) Silent() bool { return true }
+
 // A Poller takes no connection on this system, so each keeps its goroutine.
 type Poller struct{}
 
