@@ -11,7 +11,6 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - A chain that starts again with over 999 of the same advertisements waits for `provider reset --forget`.
 - A plain `provider reset` of many small contexts still [delays other providers' acknowledgements](bug-after-the-conversion.md#pacing-a-reset) by 3 to 4 s on busy cores, since nodes read the disk for each context in turn.
 - A rebuild needs one `provider skip` for each advertisement that lookups show, and whose entries are gone without a removal. That is too many for a provider with thousands.
-- An I/O error other than a lack of space, at the manifest of its table, ends a member with a panic.
 - If the archive's store loses its newest segments, and the leader then dies between writing one and deleting it, changes wait until a detach.
 - `TestOneFaultAtATimeLeavesEveryShardAnswered` fails on 5 of 200 seeds, all past its quick set, and failed on 4 at f9691e9. In seeds 7 and 60 the leader dies, the election takes 0.9 s, and a group then gives no answer for a second. Lookups in doubt are the likely cause.
 - `TestPromisesHoldUnderRandomFaults -seed 7018` once answered no lookup in doubt, which that test requires. It gave no wrong answer.
@@ -67,7 +66,6 @@ None has been shown and left open, beyond the README's. The sections below suspe
 
 ## Fetching
 
-- From reading: `plainhttp` takes bytes that a server sends on an idle connection, other than a closing 408, for the next answer.
 - Lists of rejected advertisements (`fetchListed`) use no batches.
 - The simulation's followers have no Shortcuts, so only chain/ahead_test.go and real processes cover package `ahead`.
 - What is published while no worker is up (or in the 2 s before a takeover) is one serial stretch: 24 s of walk for each second at 300/s and 80 ms. So `far-uploads --kill-workers` probably cannot meet 10 s.
@@ -109,7 +107,6 @@ None has been shown and left open, beyond the README's. The sections below suspe
 - A stream's lookup fails with no retry if the relay's connection to its only front breaks after the front has opened it, since the repeat is then a replay.
 - The relay's repeats count as replays where one URL leads to one server, and may raise `HushdexSealedRequestsRefused` while a group is down.
 - Lookups that begin while a reader's stream is being opened again leave together, which the index may see after it has caused an eviction.
-- The TypeScript client makes four tries at most, so with five or more relays its first lookups may miss the only live one.
 - A relayed gateway keeps six versions of its copy. Scattered changes to many large contexts could take several times `--records-mib` for some seconds.
 - The padding follows the index up to 10 s late. When a bulk change makes many records come whole, a gateway's answers vary more in size for that long, and are too large for up to 20 s after it.
 - `lookup-private` and `lookup-relayed` have not run at the standard size. On one core, gateways held less than apps, for no known reason.

@@ -13,7 +13,7 @@ Pebble ends the process if it cannot write its manifest, so the table's files wa
 
 Renames, removals, locks and a folder's sync are simply repeated. For the last, we assume that a file system which cannot log a change of names either keeps it or stops taking writes. That was not tested on a real one. At a shutdown, a call that still has no space is told that it succeeded, and nothing further reaches the disk, so the files are as after a crash.
 
-Any other error at the manifest, such as `EIO`, still ends the process.
+An I/O error at the manifest made the member panic too, and so did a file system that had turned read-only. Both are now waited out in the same way, as they already were in the log. The member gives up the lead, and status shows the error.
 
 The test fills the disk at each call in turn, destroys whatever that file had not synced, and then checks the table after a power cut.
 

@@ -255,7 +255,7 @@ func stride() int {
 }
 
 // forEachCall runs test again and again, with a disk that fills at its first call, its second, and so on.
-// The disk is sound again after it has refused so many calls.
+// It then fails, turns read-only, and so on in turn. It is sound again after it has refused so many calls.
 func forEachCall(t *testing.T, refusals int, test func(h *tableHistory, fs vfs.FS)) {
 	for first, reached := 0, true; reached && !t.Failed(); first += stride() {
 		t.Run(fmt.Sprint("call ", first), func(t *testing.T) {
@@ -278,7 +278,7 @@ func forEachCall(t *testing.T, refusals int, test func(h *tableHistory, fs vfs.F
 						}
 					})
 				}
-				return syscall.ENOSPC
+				return []syscall.Errno{syscall.ENOSPC, syscall.EIO, syscall.EROFS}[(calls-first-1)%3]
 			}))
 			mu.Lock()
 			defer mu.Unlock()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
@@ -22,7 +23,7 @@ const (
 	maxUnsynced = 8 << 20
 )
 
-// A spaceWaitingFS makes Pebble wait for space, in whichever call the lack shows. Left alone, Pebble
+// A spaceWaitingFS makes Pebble wait for a disk that is full or failing, in whichever call that shows. Left alone, Pebble
 // ends the process when it cannot write or sync its manifest, and spins when it cannot flush.
 type spaceWaitingFS struct {
 	vfs.FS
@@ -30,7 +31,9 @@ type spaceWaitingFS struct {
 	// pause separates attempts.
 	pause   time.Duration
 	waiting atomic.Int32
-	// closed ends the waiting. A call that then finds no space sets detached, since Pebble would not survive
+	// refusal is the error for which a call last began to wait.
+	refusal atomic.Pointer[error]
+	// closed ends the waiting. A call that is then refused sets detached, since Pebble would not survive
 	// its error. From then on every change seems to succeed and none is made, so the files stay as a crash would leave them.
 	closed, detached atomic.Bool
 	// makeRoom runs before the first wait, unless madeRoom is done.
@@ -38,25 +41,33 @@ type spaceWaitingFS struct {
 	madeRoom sync.Once
 }
 
+// full reports whether the disk takes no writes, for either reason.
 func (d *spaceWaitingFS) full() bool { return d.waiting.Load() > 0 }
 
 func noSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-// retry makes a change, and repeats it for as long as it fails for lack of space.
+// diskRefuses includes a file system that has turned read-only, as ext4 does after an I/O error.
+func diskRefuses(err error) bool {
+	return noSpace(err) || diskio.Unreadable(err) || errors.Is(err, syscall.EROFS)
+}
+
+// retry makes a change, and repeats it for as long as the disk refuses it.
 func (d *spaceWaitingFS) retry(try func() error) error {
 	if d.detached.Load() {
 		return nil
 	}
 	err := try()
-	if !noSpace(err) {
+	if !diskRefuses(err) {
 		return err
 	}
-	d.madeRoom.Do(d.makeRoom)
-	if d.waiting.Add(1) == 1 {
-		d.log.Error("the table is waiting for disk space", "error", err)
+	if noSpace(err) {
+		d.madeRoom.Do(d.makeRoom)
+	}
+	if d.refusal.Store(new(err)); d.waiting.Add(1) == 1 {
+		d.log.Error("cannot write the table, and will keep trying", "error", err)
 	}
 	defer d.waiting.Add(-1)
-	for noSpace(err) {
+	for diskRefuses(err) {
 		if time.Sleep(d.pause); d.closed.Load() {
 			d.detached.Store(true)
 			return nil
@@ -126,10 +137,10 @@ type spaceWaitingDir struct {
 }
 
 func (d spaceWaitingDir) Sync() error  { return d.disk.retry(d.File.Sync) }
-func (d spaceWaitingDir) Close() error { return unlessNoSpace(d.File.Close()) }
+func (d spaceWaitingDir) Close() error { return unlessRefused(d.File.Close()) }
 
-func unlessNoSpace(err error) error {
-	if noSpace(err) {
+func unlessRefused(err error) error {
+	if diskRefuses(err) {
 		return nil
 	}
 	return err
@@ -197,5 +208,5 @@ func (f *spaceWaitingFile) SyncTo(length int64) (fullSync bool, err error) {
 	})
 }
 
-// Close cannot be repeated. Pebble has synced every file that it needs, so a lack of space costs nothing here.
-func (f *spaceWaitingFile) Close() error { return unlessNoSpace(f.File.Close()) }
+// Close cannot be repeated. Pebble has synced every file that it needs, so a refusal costs nothing here.
+func (f *spaceWaitingFile) Close() error { return unlessRefused(f.File.Close()) }

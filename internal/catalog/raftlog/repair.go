@@ -41,7 +41,7 @@ func (m *Member) trouble() string {
 	case m.writer.err != nil:
 		return "cannot write the log: " + m.writer.err.Error()
 	case m.tables.disk.full():
-		return "cannot write the table: the disk is full"
+		return "cannot write the table: " + (*m.tables.disk.refusal.Load()).Error()
 	case err != nil:
 		return "rebuilding from the other members: " + err.Error()
 	case m.copying != nil:
