@@ -43,21 +43,18 @@ func (c *Copy) pause() time.Duration {
 	return pollEvery
 }
 
-// HoldsAll reports whether a relayed reader asks for answers that name records. That ends only if the records outgrow the
-// copy, and then for good. If a stale copy changed its lookups, the index could single the reader out by stalling its updates.
+// HoldsAll reports whether a relayed reader asks for answers that name records. That never ends. If a stale or
+// overfull copy changed its lookups, the index could single the reader out by stalling or padding its updates.
 func (c *Copy) HoldsAll() bool { return c.holdsAll.Load() }
 
 // decide takes a relayed copy's update from one version to the next. A copy comes into use only with room for the records
 // to grow by a third, and with its second complete version, by when every server has reached the first.
 func (c *Copy) decide(old, next *Version) {
 	switch {
-	case c.HoldsAll() && next.size <= c.maxSize/8*7:
+	case c.HoldsAll():
 	case next.size > c.maxSize/4*3:
-		if c.tooSmall = true; c.holdsAll.Swap(false) {
-			time.AfterFunc(time.Minute, func() { c.versions.Store(nil) }) // after the lookups that are under way
-		} else {
-			c.versions.Store(nil)
-		}
+		c.tooSmall = true
+		c.versions.Store(nil)
 	case old.Complete() && next.complete:
 		c.holdsAll.Store(true)
 	}

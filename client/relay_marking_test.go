@@ -1,0 +1,77 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/records"
+)
+
+// paddedRecords are what an index sends to fill one reader's copy. The reader cannot tell, since records are sealed.
+type paddedRecords struct {
+	fakeRecords
+	each int
+}
+
+func (p paddedRecords) Contexts(after index.Generation, limit int) ([]index.Context, error) {
+	contexts, err := p.fakeRecords.Contexts(after, limit)
+	for i := range contexts {
+		contexts[i].Sealed = make([]byte, p.each)
+	}
+	return contexts, err
+}
+
+// sentBy returns what the index sees of one lookup, which may fail but not be wrong.
+func (g *fakeGateway) sentBy(c *Client) []string {
+	g.distinct()
+	if found, err := c.Find(g.Context(), hash(1)); len(found) == 0 && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrBadAnswer) {
+		g.Fatalf("%v, %v", found, err)
+	}
+	return g.distinct()
+}
+
+func TestOverfillingAGatewaysCopyChangesNothingThatItSends(t *testing.T) {
+	for _, each := range []int{9_000, 20_000} { // nearly full, and too much
+		synctest.Test(t, func(t *testing.T) {
+			g := newFakeGateway(t)
+			c := g.reader(Options{Pin: g.pin(3, 8).String(), RecordsBytes: 100_000})
+			g.nameRecords()
+			time.Sleep(5 * time.Second)
+			usual := g.sentBy(c)
+			padded, _ := records.Respond(nil, paddedRecords{each: each}, records.NewCopy(1<<20).Request())
+			g.update.Store(&padded)
+			time.Sleep(5 * time.Second)
+			if sent := g.sentBy(c); !slices.Equal(sent, usual) {
+				t.Fatalf("it sends %q, and other gateways %q", sent, usual)
+			}
+		})
+	}
+}
+
+// Until its first download ends, a gateway asks as apps do. This test fails once that is no longer so.
+func TestKnownIssueStallingAGatewaysFirstDownloadSetsItApartFromOtherGateways(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		g.nameRecords()
+		options := Options{Pin: g.pin(3, 8).String(), RecordsBytes: 100_000}
+		other := g.reader(options)
+		time.Sleep(5 * time.Second)
+		g.update.Store(new([]byte))
+		stalled := g.reader(options)
+		time.Sleep(5 * time.Second)
+		if slices.Equal(g.sentBy(stalled), g.sentBy(other)) {
+			t.Error("the gateways can no longer be told apart so")
+		}
+	})
+}
+
+// nameRecords lets answers name what a complete copy holds.
+func (g *fakeGateway) nameRecords() {
+	held := fakeRecords{}.Held().Mark
+	g.span.Store(&lookup.Span{Cluster: held.Cluster, First: held.Position, Ends: []lookup.EpochEnd{{Epoch: held.Epoch, Last: held.Position}}})
+}
