@@ -29,6 +29,11 @@ type Position struct {
 // neededAfter returns the position after which a new attachment's log begins. A restore takes the entries of later steps from there, since no node is sure to have them.
 func (p Position) neededAfter() uint64 { return max(p.Replicated, p.Base) }
 
+// ranWhileMade reports whether the member was running when the catalog committed the position at which a log ends.
+func (p Position) ranWhileMade(tail archive.Segment) bool {
+	return p.Joined != 0 && p.Joined <= tail.Through()
+}
+
 // A Source is a catalog member. Its methods are called off the loop, and may block.
 type Source interface {
 	// Read returns entries from first up to last: at least one, and no more once they pass maxBytes.

@@ -323,3 +323,45 @@ func TestTheFirstSegmentHasAllFromBeforeTheAttachment(t *testing.T) {
 		}
 	}
 }
+
+// copyOfMembers returns a catalog that was started on copies of r's folders, and has since logged an entry of its own.
+func (r *rig) copyOfMembers() *rig {
+	applied := r.catalog.applied.Load()
+	copied := &rig{T: r.T, world: r.world, Config: r.Config, catalog: &fakeCatalog{term: 1, joined: applied + 1}}
+	copied.Source = copied.catalog
+	copied.catalog.applied.Store(applied + 1)
+	copied.catalog.published.Store(applied)
+	return copied
+}
+
+func TestACopyOfTheMembersCannotEndARunningCatalogsArchive(t *testing.T) {
+	for name, order := range map[string]func(*Config){
+		"detach":            func(c *Config) { c.Detached = true },
+		"detach and attach": func(c *Config) { c.Attachment.ID, c.AttachedAfter = 9, 4 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			ended := func() bool {
+				tail := must(r.Archive.Tail(t.Context()))
+				return tail.Detached() || tail.Attachment != r.Attachment.ID
+			}
+			live, stop := r.start()
+			r.publish(live, 3)
+			copied := r.copyOfMembers()
+			order(&copied.Config)
+			other, _ := copied.start()
+			for range 2 { // while the original is idle, and once it is ahead
+				if r.world.Run(12 * time.Second); ended() {
+					t.Fatal("the copy has ended the original's log")
+				}
+				r.publish(live, 2)
+			}
+			r.awaitTrouble(other, "copies of its folders")
+			must(r.verify(live))
+
+			t.Log("without the original, they are members that have moved")
+			stop()
+			r.eventually("ended", ended)
+		})
+	}
+}

@@ -24,12 +24,14 @@ const (
 	firstRetry = 20 * time.Millisecond
 	// claimWait is how long a catalog that has just started gives a running one to answer its claim. That one looks every checkPeriod.
 	claimWait = 3 * checkPeriod
-	// markRetry is longer, since nothing waits for the mark, and the store may be gone for good.
+	// markRetry is longer than that, since nothing waits for the mark, and the store may be gone for good.
 	markRetry = 5 * time.Second
 )
 
 // ErrStillRunning reports that another catalog has answered a claim.
 var ErrStillRunning = errors.New("another catalog with the same log is writing there: if these members run on copies of its folders, stop them")
+
+var errClaiming = errors.New("another catalog with the same log may be writing there: if these members run on copies of its folders, stop them")
 
 type logState struct {
 	// writer is nil until the log has been opened, and after any error. While busy is set, a job may be using it.
@@ -45,6 +47,8 @@ type logState struct {
 	checkAt  time.Duration
 	retry    time.Duration
 	flushes  []flush
+	// lastClaim is for checkAbandoned. Only jobs use it.
+	lastClaim uint64
 }
 
 type flush struct {
@@ -84,6 +88,9 @@ func (a *Archiver) workOnLog(job func(context.Context) error, succeeded func()) 
 		if errors.Is(err, archive.ErrOvertaken) && l.claimed && l.unproven {
 			err = ErrStillRunning
 		}
+		if errors.Is(err, errClaiming) {
+			l.retry = claimWait
+		}
 		if err != nil {
 			a.rest(&l.busy, l.retry)
 			a.progress.LogTrouble, l.writer, l.retry = err, nil, min(2*l.retry, checkPeriod)
@@ -99,7 +106,7 @@ func (a *Archiver) openLog() {
 	var w *archive.Writer
 	l, at := &a.log, a.position
 	a.workOnLog(func(ctx context.Context) (err error) {
-		if w, err = a.cfg.resumeOrStart(ctx, at); err != nil {
+		if w, err = a.cfg.resumeOrStart(ctx, at, &l.lastClaim); err != nil {
 			return err
 		}
 		return a.cfg.Archive.StoreKey(ctx, a.cfg.Credential)
@@ -114,8 +121,8 @@ func (a *Archiver) openLog() {
 // mustClaim reports whether another catalog with the same log may be running. This one knows better once it
 // has written, or if the log ends where it begins, in a restore, or with an entry that was made while this member ran.
 func (a *Archiver) mustClaim() bool {
-	tail, joined := a.log.writer.Tail(), a.position.Joined
-	return !a.log.claimed && a.progress.Tail.Number == 0 && !tail.Starts() && !tail.TakesOver() && (joined == 0 || joined > tail.Through())
+	tail := a.log.writer.Tail()
+	return !a.log.claimed && a.progress.Tail.Number == 0 && !tail.Starts() && !tail.TakesOver() && !a.position.ranWhileMade(tail)
 }
 
 // claim keeps members that were started on copies of a running catalog's folders from forking its archive. It writes an empty
@@ -129,9 +136,12 @@ func (a *Archiver) claim() {
 }
 
 // resumeOrStart runs off the loop, as all methods of Config do.
-func (c Config) resumeOrStart(ctx context.Context, at Position) (*archive.Writer, error) {
+func (c Config) resumeOrStart(ctx context.Context, at Position, lastClaim *uint64) (*archive.Writer, error) {
 	w, err := c.Archive.Resume(ctx, c.Attachment)
 	if errors.Is(err, archive.ErrNotStarted) && at.Published <= c.AttachedAfter {
+		if err := c.checkAbandoned(ctx, at, lastClaim); err != nil {
+			return nil, err
+		}
 		entries, err := c.read(at.neededAfter(), at.Applied)
 		if err != nil {
 			return nil, err
@@ -142,6 +152,32 @@ func (c Config) resumeOrStart(ctx context.Context, at Position) (*archive.Writer
 		return nil, err
 	}
 	return w, c.checkHistory(w.Tail(), at)
+}
+
+// checkAbandoned comes before a log is ended, by a mark or by a new attachment. Unless the log is known to be this catalog's, it
+// makes a claim, and returns errClaiming. Called again after claimWait, it returns nil if no running catalog has answered that.
+func (c Config) checkAbandoned(ctx context.Context, at Position, lastClaim *uint64) error {
+	tail, err := c.Archive.Tail(ctx)
+	switch {
+	case errors.Is(err, archive.ErrEmpty):
+		return nil
+	case err != nil:
+		return err
+	case tail.Detached(), tail.Number == *lastClaim, at.ranWhileMade(tail) && c.checkHistory(tail, at) == nil:
+		return nil
+	}
+	w, err := c.Archive.Resume(ctx, archive.Attachment{ID: tail.Attachment, Writer: c.Attachment.Writer})
+	if archive.IsDamage(err) { // Nobody can go on with that log.
+		return nil
+	} else if err == nil {
+		err = w.Append(ctx, nil)
+	}
+	if err == nil {
+		*lastClaim = w.Tail().Number
+	} else if !errors.Is(err, archive.ErrOvertaken) {
+		return err
+	}
+	return errClaiming
 }
 
 // checkHistory returns an error unless the catalog's log has the archive's last entry, and so all before it.
@@ -197,8 +233,12 @@ func (a *Archiver) appendSegment() {
 
 func (a *Archiver) markDetached() {
 	var w *archive.Writer
+	at := a.position
 	a.Work(logQueue, func(ctx context.Context, store archive.Archive) (err error) {
 		if w, err = store.Resume(ctx, a.cfg.Attachment); err != nil {
+			return err
+		}
+		if err := a.cfg.checkAbandoned(ctx, at, &a.log.lastClaim); err != nil {
 			return err
 		}
 		return w.MarkDetached(ctx)
