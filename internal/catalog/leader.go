@@ -82,7 +82,7 @@ func newLeader(c *Catalog) *leader {
 	})
 	l.rounds = publish.New(log, l.nodes, publish.Config{
 		Leases: l.leases, Panels: l.panels, Rollback: l.rollback, Backlog: l.steps, Answering: l.answering, Followers: l.followers, Send: c.tell, Wake: l.reviewIn,
-		MajorityIsFar: c.distances.MajorityIsFar, Retention: c.cfg.Retention, RoundTime: c.metrics.roundTime, Withdrawn: c.metrics.withdrawn,
+		MajorityIsFar: c.distances.MajorityIsFar, Retention: c.cfg.Retention, RestoredHead: c.resumedHead, RoundTime: c.metrics.roundTime, Withdrawn: c.metrics.withdrawn,
 	})
 	l.planner = reshape.New(log, l.nodes, reshape.Config{
 		Credentials: c.cfg.Credentials,

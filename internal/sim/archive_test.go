@@ -366,3 +366,24 @@ func TestARefillEndsInAQuietCluster(t *testing.T) {
 		}
 	})
 }
+
+// The archive gets a publication up to a second after its changes. Group 1 is not served again.
+func TestAnAcknowledgementOutlastsARestoreThatLacksItsPublication(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := stillArchived(t, w, 9, "")
+		w.Run(5 * time.Second)
+		before := c.seenAcknowledged
+		if !w.RunUntil(recoveryTimeout, func() bool {
+			return c.seenAcknowledged > before && c.seenAcknowledged >= c.history.newest
+		}) {
+			t.Fatal("no acknowledgement")
+		}
+		acknowledged, lost := c.seenAcknowledged, c.groupNodes(0)
+		c.restoreFromArchive()
+		crash(lost...)
+		c.await("the restored catalog to publish", func() bool { return c.newestState().Published >= acknowledged })
+		if now := c.newestState().Acknowledged(); now < acknowledged {
+			t.Fatalf("position %d was acknowledged, and now only %d is", acknowledged, now)
+		}
+	})
+}

@@ -1,0 +1,28 @@
+package catalog
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/table"
+)
+
+// writableRows is a table from which nothing is deleted.
+type writableRows struct{ table.Rows }
+
+func (w writableRows) Set(key, value []byte) { w.Rows[string(key)] = value }
+func (writableRows) Delete([]byte)           {}
+func (writableRows) DeleteRange(_, _ []byte) {}
+
+// The log may lack the record that the group was served again, and all was acknowledged.
+func TestAnUnservedGroupHoldsBackNothingOfARestoredLog(t *testing.T) {
+	rows, state := writableRows{table.Rows{}}, logstate.State{}
+	state.Head, state.Published = 9, 9
+	rows.Set(logstate.StateKey, state.Encode())
+	err := errors.Join(logstate.Degraded{{ID: 1, Unserved: true, Acknowledged: 5}}.Apply(rows), Resume(rows))
+	degraded, readErr := logstate.ReadDegraded(rows)
+	if got := degraded.Acknowledged(12); got != 9 || err != nil || readErr != nil {
+		t.Fatalf("position %d is acknowledged: %v, %v", got, err, readErr)
+	}
+}
