@@ -121,7 +121,9 @@ func TestOrdersThatTheArchiveLacksAreNotUndoneSilently(t *testing.T) {
 		check(os.Remove(segment))
 	}
 	c.restore(2, "the archive ends at", "--reindex") // No node is left to refuse it.
-	c.restore(0, "Repeat the last commands")
+	c.restore(2, "has lost its newest objects")      // nor if they are lost too
+	c.offline(1, "has lost its newest objects", "archive", "verify")
+	c.restore(0, "Repeat the last commands", "--accept-rollback")
 
 	t.Log("the nodes, which hold the takedown, refuse the catalog")
 	for _, p := range slices.Concat(c.members, c.Role(auth.Node)) {
@@ -188,4 +190,40 @@ func TestAnArchiveThatTheClusterHasLeftIsOnlyABackup(t *testing.T) {
 		c.restore(2, "only an old backup", "--reindex")
 		c.restore(0, "creates a new cluster", "--reindex", "--keep", c.Admin().OrdersFile())
 	})
+}
+
+func TestVerifyNamesDamageToWhatOnlyGoingBackInTimeNeeds(t *testing.T) {
+	t.Parallel()
+	c := startArchived(t, local.Options{Nodes: 3})
+	c.publish("first")
+	c.order(0, "the entries of", "archive", "verify")
+	victims := []string{slices.Min(must(filepath.Glob(filepath.Join(c.folder, "index/*/manifest"))))}
+	victims = append(victims, must(filepath.Glob(filepath.Join(filepath.Dir(victims[0]), "slots-*/000000")))[0])
+	c.publish("second")
+	c.order(0, "whole new copy", "archive", "snapshot")
+	if o := hushdex(t, "archive", "verify", "--dir", c.Dir); o.code != 0 || o.stderr != "" {
+		t.Fatalf("%+v", o)
+	}
+	for _, victim := range slices.Backward(victims) {
+		check(os.Truncate(victim, 100))
+		want := "every earlier time: archive object " + must(filepath.Rel(c.folder, victim))
+		c.order(0, want, "archive", "verify")
+		c.offline(0, want, "archive", "verify")
+	}
+}
+
+func TestACopyOfTheEntriesShowsThatTheLogHasLostItsEnd(t *testing.T) {
+	t.Parallel()
+	c := startArchived(t, local.Options{Nodes: 3})
+	c.publish("first")
+	c.order(0, "the entries of", "archive", "verify")
+	before := len(c.segments())
+	c.publish("second")
+	c.order(0, "whole new copy", "archive", "snapshot")
+	destroy(c.Processes...)
+	lost := c.segments()[before:]
+	for _, segment := range lost {
+		check(os.Remove(segment))
+	}
+	c.restore(2, must(filepath.Rel(c.folder, lost[0]))+" is missing")
 }

@@ -48,7 +48,10 @@ log has all that was published. With --archive, this command reads them itself,
 and replays the log in a temporary folder. That needs no running cluster and
 writes nothing to the archive, but needs the subfolder catalog of --credentials.
 
-Exits with 0 if a restore would work, 1 if not, and 2 if it could not ask.`,
+Both also read the older copies that are kept for "catalog restore --until", and
+name any damage there.
+
+Exits with 0 if the newest state can be restored, 1 if not, and 2 if it could not ask.`,
 		Example: `  hushdex archive verify --dir demo
   hushdex archive verify --archive s3://bucket --credentials /etc/hushdex`,
 		Args: cobra.NoArgs,
@@ -83,6 +86,9 @@ Exits with 0 if a restore would work, 1 if not, and 2 if it could not ask.`,
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "The cluster can be restored up to position %d, from %d objects: the catalog's table of %s,%s and the log since.\n",
 			result.Through, result.Objects, result.TableCopied.Format(time.RFC3339), entries)
+		if result.PastProblem != "" {
+			cmd.PrintErrln("But `catalog restore --until` cannot go back to every earlier time:", asText(result.PastProblem))
+		}
 		return nil
 	}
 	return cmd
@@ -224,8 +230,8 @@ func awaitArchived(ctx context.Context, cmd *cobra.Command, client *control.Clie
 
 // restoreFromArchive is `catalog restore --archive`.
 func restoreFromArchive(cmd *cobra.Command, f restoreFlags) error {
-	if !f.reindex && (len(f.keep) > 0 || f.rollback) {
-		return errors.New("an archive has the keys and the policy, so --keep and --accept-rollback go only with --reindex")
+	if !f.reindex && len(f.keep) > 0 {
+		return errors.New("an archive has the keys and the policy, so --keep goes only with --reindex")
 	}
 	return withArchive(cmd, f.archive, f.credentials, func(restore admin.ArchiveRestore) (err error) {
 		restore.Reindex, restore.AcceptRollback, restore.NodesStopped = f.reindex, f.rollback, f.nodesStopped

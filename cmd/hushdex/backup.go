@@ -114,7 +114,7 @@ chain is ingested again. Lookups are refused until "hushdex catalog open".`,
 	set.StringVar(&f.credentials, "credentials", "", "with --archive: the `folder` that holds the subfolder catalog made by 'hushdex credentials'")
 	set.BoolVar(&f.reindex, "reindex", false, "start with empty nodes, and ingest every chain again")
 	set.StringArrayVar(&f.keep, "keep", nil, "take the keys and the policy from this `file`: admin/orders, or a newer backup; of several, the newest counts")
-	set.BoolVar(&f.rollback, "accept-rollback", false, "take the keys and the policy from the backup, undoing any later change")
+	set.BoolVar(&f.rollback, "accept-rollback", false, "restore what the backup or archive has, undoing any later change, also of keys or policy")
 	set.BoolVar(&f.nodesStopped, "nodes-stopped", false, "wait neither 40 s nor for a longer --outlast: you confirm that no node is running, not even one that is cut off")
 	set.StringVar(&f.until, "until", "", "with --archive: make a separate index as it was at this `point`: a position, or a time such as 2027-01-08T14:30:00Z")
 	set.StringVar(&f.into, "into", "", "with --until: the `URL` of an empty place for that index's archive")

@@ -19,6 +19,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/proto/replication"
+	"github.com/hushdex/hushdex/internal/tools/admin"
 	"github.com/hushdex/hushdex/internal/tools/status"
 )
 
@@ -39,6 +40,8 @@ func init() {
 				if err != nil {
 					return err
 				}
+				// The file now shows that the change was visible, so that a restore notices its loss. Any trouble with it has been reported.
+				_, _ = admin.SaveOrders(ctx, catalog, flags.OrdersFile())
 				if order.RetireKeys {
 					ask := func(ctx context.Context) (control.Status, error) { return ledger.Promise(catalog.Status)(ctx) }
 					if cluster, err = awaitFronts(ctx, ask, cluster.Published); err != nil {

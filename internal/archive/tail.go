@@ -1,22 +1,24 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"slices"
 )
 
-// TailFor returns the newest segment, for a restore from a copy of the table. It fails if a later copy shows that the log went further,
+// TailFor returns the newest segment, for a restore from a copy of the table. It fails if a copy of either kind shows that the log went further,
 // even one that is damaged or of a later attachment.
 func (a Archive) TailFor(ctx context.Context, c Copy) (Segment, error) {
-	folders, err := a.Folders(ctx, TableCopy)
-	if err != nil {
+	tables, err := a.Folders(ctx, TableCopy)
+	indexes, indexErr := a.Folders(ctx, IndexCopy)
+	if err := cmp.Or(err, indexErr); err != nil {
 		return Segment{}, err
 	}
 	var reached uint64
 	var shownBy Folder
-	for _, folder := range slices.DeleteFunc(folders, func(f Folder) bool { return f <= c.Folder }) {
+	for _, folder := range append(slices.DeleteFunc(tables, func(f Folder) bool { return f <= c.Folder }), indexes...) {
 		other, err := a.readManifest(ctx, folder)
 		if err != nil && !IsDamage(err) {
 			return Segment{}, err

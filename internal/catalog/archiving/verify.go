@@ -68,7 +68,9 @@ func (r *run) verify(done func(control.Verification)) {
 			return
 		}
 		r.Work(archiver.VerifyQueue, func(ctx context.Context, a archive.Archive) (err error) {
-			entries, err = a.Verify(ctx, archive.IndexCopy, tail)
+			if entries, err = a.Verify(ctx, archive.IndexCopy, tail); err == nil && tableErr == nil {
+				entries.PastDamage, err = a.VerifyPast(ctx, table, entries)
+			}
 			return err
 		}, func(err error) {
 			if archive.IsDamage(err) {
@@ -88,6 +90,9 @@ func Describe(table, entries archive.Verified, err error) control.Verification {
 	v := control.Verification{Done: true, Through: index.Position(table.Tail.Through()), TableCopied: table.Copy.Made()}
 	if v.Objects = table.Parts + entries.Parts + max(table.Segments, entries.Segments); !entries.Copy.Empty() {
 		v.IndexCopied = entries.Copy.Made()
+	}
+	if entries.PastDamage != nil {
+		v.PastProblem = entries.PastDamage.Error()
 	}
 	return v
 }

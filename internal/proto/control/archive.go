@@ -46,6 +46,8 @@ type Verification struct {
 	TableCopied time.Time      `json:"table_copied,omitzero"`
 	// IndexCopied is zero if the log alone has all entries.
 	IndexCopied time.Time `json:"index_copied,omitzero"`
+	// PastProblem says why a restore to some earlier time would not work, or is empty.
+	PastProblem string `json:"past_problem,omitempty"`
 }
 
 // VerifyArchive asks the leader to read the archive. It is called with the same random id until the result is Done.

@@ -36,7 +36,7 @@ type ArchiveRestore struct {
 	Archive archive.Archive
 	// Credentials are tried in turn to unlock it, since no leader may have run with the newest yet.
 	Credentials []*archive.Key
-	// Reindex founds a new cluster for empty nodes. Keep and AcceptRollback go with it, for an archive that was detached.
+	// Reindex founds a new cluster for empty nodes. Keep goes with it. That or AcceptRollback is needed for an archive that lacks changes.
 	Reindex        bool
 	Keep           *Orders
 	AcceptRollback bool
@@ -110,6 +110,9 @@ func (r ArchiveRestore) Rehearse(ctx context.Context) (catalog, entries archive.
 		return r.Rehearse(ctx)
 	} else if err == nil {
 		entries, err = r.Archive.Verify(ctx, archive.IndexCopy, attempt.tail)
+	}
+	if err == nil {
+		entries.PastDamage, err = r.Archive.VerifyPast(ctx, catalog, entries)
 	}
 	return catalog, entries, err
 }
@@ -239,6 +242,10 @@ func (r *restoreAttempt) resumeOrRefound(t table.Writer, restored lineage.Lineag
 		return fmt.Errorf("%s. Keep its keys and policy with --keep, or add --accept-rollback", describeLater(later, restored))
 	case r.Reindex:
 		return cmp.Or(catalog.Refound(t, t), ledger.ForgetIngested(t))
+	case !r.AcceptRollback: // If the nodes are lost too, none is left to refuse the restored catalog.
+		if err := r.known.checkNothingLost(r.tail); err != nil {
+			return err
+		}
 	}
 	attached := archiving.Attachment{Attachment: archive.Attachment{ID: r.tail.Attachment, Writer: r.writer}}
 	return cmp.Or(r.replay.KeepUnpublished(t), catalog.Resume(t), attached.Apply(t))

@@ -1,14 +1,19 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
+	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
@@ -45,6 +50,35 @@ func (k knownOrders) showLeft(tail archive.Segment, restored lineage.Lineage) (b
 		}
 	}
 	return false, nil
+}
+
+// visibleKey names a row that only these files have: the position that was visible when one was saved.
+var visibleKey = append(slices.Clone(archiving.Key), 'v')
+
+// noteVisible adds that row, if an archive is attached, and so has the log up to there.
+func noteVisible(rows table.Rows) error {
+	var attachment archiving.Attachment
+	state, err := logstate.Read(rows)
+	if err = cmp.Or(err, attachment.Load(rows)); err == nil && attachment.Attached() {
+		rows[string(visibleKey)] = codec.AppendUint(nil, state.Published)
+	}
+	return err
+}
+
+// checkNothingLost returns an error if the archive that ends at tail is known to have gone further.
+func (k knownOrders) checkNothingLost(tail archive.Segment) error {
+	for _, o := range k {
+		var saved archiving.Attachment
+		var visible uint64
+		if err := cmp.Or(saved.Load(o.rows), logstate.LoadRow(o.rows, visibleKey, &visible, codec.Uint[uint64])); err != nil {
+			return err
+		}
+		if saved.ID == tail.Attachment && saved.Writer == tail.Writer && visible > tail.Through() {
+			return fmt.Errorf("%w: the archive ends at position %d, and %s shows that position %d was visible. So it has lost its newest objects, "+
+				"and a restore would undo their changes. Put them back, or add --accept-rollback", tail.NextIsMissing(), tail.Through(), o.Path, visible)
+		}
+	}
+	return nil
 }
 
 // laterThan returns a file of the same cluster that has changes which restored lacks, or nil.

@@ -54,7 +54,7 @@ func saveOrdersTo(path string, read pageReader) (saved string, err error) {
 	}
 	running := maps.Clone(rows)
 	current, err := lineage.Read(rows)
-	if err := cmp.Or(err, lineage.DropSecret(rows)); err != nil {
+	if err := cmp.Or(err, noteVisible(rows), lineage.DropSecret(rows)); err != nil {
 		return "", err
 	}
 	save := func(path string) error {
