@@ -191,3 +191,34 @@ func TestCopiesAndRestoresOutlastKillsAndAFailingStore(t *testing.T) {
 	expect()
 	expectFirst()
 }
+
+func TestAGroupComesBackFromSeveralPagesOfRecords(t *testing.T) {
+	t.Parallel()
+	c := startArchived(t, local.Options{Nodes: 3})
+	c.order(0, "", "catalog", "small-contexts", "0")
+	const contexts = 1200
+	p, hashes, added := c.p, c.p.hashes(contexts), c.p.hashes(contexts)
+	old := strings.Repeat("m", 1000) // so that they take over two pages, of 512 KiB each
+	for i := range contexts {
+		p.add(fmt.Sprint(i), old, hashes[i:i+1])
+	}
+	p.publish()
+	c.order(0, "whole new copy of the entries, of 1.", "archive", "snapshot")
+	for i := 0; i < contexts; i += 100 { // Only the log has these changes, to contexts on every page.
+		p.add(fmt.Sprint(i), old, added[i:i+1])
+		p.add(fmt.Sprint(i+1), "new", nil)
+		p.remove(fmt.Sprint(i + 2))
+	}
+	p.publish()
+	p.goAway()
+	destroy(c.Processes...)
+	c.restore(0, "Restored the catalog")
+	startAll(t, c.Processes...)
+	awaitStatus(t, c.Cluster, 0, "Healthy")
+	for i := 0; i < contexts; i += 100 {
+		c.r.expect(slices.Concat(hashes[i:i+1], added[i:i+1]), p.record(fmt.Sprint(i), old))
+		c.r.expect(hashes[i+1:i+2], p.record(fmt.Sprint(i+1), "new"))
+		c.r.expect(hashes[i+2 : i+3])
+		c.r.expect(hashes[i+99:i+100], p.record(fmt.Sprint(i+99), old))
+	}
+}

@@ -2,7 +2,10 @@ package replica_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
@@ -197,5 +200,36 @@ func TestAnAliasIsInDoubtOnceItsSlotMayHaveMoved(t *testing.T) {
 	defer reading.Release()
 	if _, found, err := reading.Alias(born.Alias, nil); !errors.Is(err, replica.ErrInDoubt) {
 		t.Errorf("found is %v, error %v", found, err)
+	}
+}
+
+// A node cannot tell how old a removal is, so it keeps the record again. That must be what it would have given at the time.
+func TestAReplayedRemovalKeepsOnlyTheLastRecordOfAShownProvider(t *testing.T) {
+	c, files := replicatest.New(t, index.IPNI), vfs.NewMem()
+	n := c.StartOn(replicatest.Owner, files, "node")
+	write := func(g index.Generation, p index.ProviderNumber, alias, sealed string) index.Change {
+		return index.Change{Contexts: []index.Context{{Generation: g, Provider: p, Class: 1, Alias: []byte(alias), Sealed: []byte(sealed)}}}
+	}
+	c.Publish(index.Change{Providers: []index.Provider{{Number: 1, Sealed: []byte("provider")}, {Number: 2, Sealed: []byte("provider")}}})
+	c.Publish(write(1, 1, "back", "old"), write(2, 1, "gone", "old"), write(3, 2, "denied", "old"))
+	c.Publish(index.Change{Removed: []index.Generation{1, 2, 3}}, write(4, 1, "back", "live"), write(5, 1, "gone", "last"))
+	c.Publish(index.Change{Removed: []index.Generation{5}, Providers: []index.Provider{{Number: 2, Sealed: []byte("provider"), Hidden: true}}})
+	for _, files := range []vfs.FS{files, vfs.NewMem()} { // after a restart, and from an empty disk
+		n.Stop()
+		n = c.StartOn(replicatest.Owner, files, "node")
+		reading, err := n.Begin()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for alias, allowed := range map[string][]string{"back": {"live"}, "gone": {"last", ""}, "denied": {""}} {
+			got, found, err := reading.Alias([]byte(alias), nil)
+			if !found {
+				got.Sealed = nil
+			}
+			if err != nil || !slices.Contains(allowed, string(got.Sealed)) {
+				t.Errorf("%s leads to %q, %v", alias, got.Sealed, err)
+			}
+		}
+		reading.Release()
 	}
 }
