@@ -178,6 +178,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [forced-open](forced-open.md) | `catalog open --force` leaves out providers whose chains are short, until they catch up or the operator names them. | |
 | [archive](archive.md) | An archive that nothing is published without: formats, keys, fencing, the three restores, and why a folder does not use gocloud.dev. | |
 | [testing-the-archive](testing-the-archive.md) | What trying to break the archive found, and what held. | |
+| [bug-archive-forks-and-lost-ends](bug-archive-forks-and-lost-ends.md) | Copied members could end the real archive, and a restore could miss a lost end or take an acknowledgement back. | |
 | [testing-relays-and-restores](testing-relays-and-restores.md) | What trying to break sealed streams, `restore --until`, rollback detection and swaps found, and what held. | |
 | [going-back-in-time](going-back-in-time.md) | `restore --until` writes a new archive for a separate cluster, and keeps later takedowns. | |
 | [replacing-credentials](replacing-credentials.md) | Each connection uses the newest set that both ends trust, so two rolling restarts replace the credentials, and pins outlast them. | |

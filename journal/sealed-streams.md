@@ -27,6 +27,17 @@ A gateway never goes back to whole answers, so each way in which its copy can mi
 | It is cut off from the catalog, and its records stand still. We had missed this, and half of a gateway's lookups failed. | Names nothing, and refuses updates |
 | Another reader floods the relay's share with pages | Gives copies that only follow changes a share of their own |
 
+### A copy that is too large
+
+At first a gateway dropped a copy that had grown past seven eighths of its memory, and asked for whole answers again. But the index tells gateways' updates apart, and a gateway cannot tell padding from sealed records. One padded update thus moved one chosen gateway to protocol 1 for good, as `TestOverfillingAGatewaysCopyChangesNothingThatItSends` showed. It now keeps its oldest records, asks as before, and fails the lookups that need the others. The price is a restart once the records have honestly grown by a third or more.
+
+The first download can still be stalled or padded, which is a known issue:
+
+| Option | Why not |
+|---|---|
+| Use protocol 5 from the first lookup | A gateway would answer nothing during a download of minutes, and never where the records do not fit, as 5 GB do not on a laptop. Release f9691e9's worked there. |
+| Keep no copy behind a relay unless asked, and then do that | It closes the leak, but by default every gateway would take eight times the bytes. |
+
 ## Retries
 
 The clients had put off retries by the lag of their link, less the index's time as the relay reported it ([bug-retries-link-lookups](bug-retries-link-lookups.md), last in f3a290d). The index could forge that report through another relay, and could still cause a real lag.
