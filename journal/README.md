@@ -238,7 +238,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [garbled-answers](garbled-answers.md) | Two labs on one sound index can give the garbled answers that one discarded run had. | |
 | [hostile-input-runs](hostile-input-runs.md) | The guards held under a limit of 1 GiB, and a minute of fuzzing for each parser found nothing. | |
 | [stated-limits](stated-limits.md) | Why each exception to the promises stays. A node that is paused with its clocks can be mended only by a question for each lookup. | |
-| [open-leads](open-leads.md) | Suspected bugs that have no script yet. | |
+| [open-leads](open-leads.md) | Suspicions that no test shows yet, and ideas for speed. | |
 | [testing-the-rebuild](testing-the-rebuild.md) | Resets are tested at every moment, against a model without exceptions. Aimed cases and upgrades found 17 bugs, and random chains none. | Partly: a departed mirror's stretch, by [rebuilds-with-mirrors](rebuilds-with-mirrors.md). |
 | [testing-small-contexts](testing-small-contexts.md) | Reading found four bugs, two of which lost entries in a refill from the archive. Random runs found none. | |
 | [counting-copies](counting-copies.md) | The simulation requires two disks from which the log can rebuild each slot. It catches publishing on one node's word. | |
