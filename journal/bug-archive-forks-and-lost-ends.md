@@ -6,7 +6,7 @@ Each of these was suspected from reading. We wrote a test for each before changi
 |---|---|---|
 | Members on copied folders can mark the real archive as detached | Shown, and worse: they could also attach there, and expiry deletes the copies of earlier attachments. Fixed. | `TestACopyOfTheMembersCannotEndARunningCatalogsArchive` |
 | A restore of everything takes a log that has lost its end for all of it | Shown, even where a copy of the entries or `admin/orders` proved the loss. Both now stop the restore. | `TestACopyOfTheEntriesShowsThatTheLogHasLostItsEnd`, `TestOrdersThatTheArchiveLacksAreNotUndoneSilently` |
-| An acknowledged advertisement is in progress again after a restore | Shown. Fixed. | `TestAnAcknowledgementOutlastsARestoreThatLacksItsPublication` |
+| An acknowledged advertisement is in progress again after a restore | Shown. Fixed, but for one case. | `TestAnAcknowledgementOutlastsARestoreThatLacksItsPublication` |
 | `archive verify` misses damage to what `--until` needs | It did not read those copies. It now does. | `TestVerifyNamesDamageToWhatOnlyGoingBackInTimeNeeds` |
 | A refill from several pages of records loses changes | It does not, on real processes. | `TestAGroupComesBackFromSeveralPagesOfRecords` |
 | `/metadata` gives a wrong record after a node replays a removal | It gives the last record for 10 s again, as it did the first time, and none of a denied provider. No lookup leads there. | `TestAReplayedRemovalKeepsOnlyTheLastRecordOfAShownProvider` |
@@ -31,9 +31,10 @@ A publication is archived up to a second after its changes. The restored catalog
 |---|---|
 | Acknowledge only once the publication is archived | A second write in every acknowledgement |
 | Refuse status until every group is served | Workers read chains' state by the same queries, so removals would wait. IPNI's reader takes a refusal of `/providers` for absence. |
-| **An unserved group holds back nothing of the restored log** | Chosen. The lost catalog may have acknowledged all that. It is durable, and that group's lookups are errors for old and new content alike. |
+| Acknowledge all of a restored log | Tried. It also acknowledged what had really been waiting for an unserved group, and the simulation refused that. |
+| **A group that becomes unserved after the restore holds back nothing of the restored log** | Chosen. The lost catalog may have acknowledged all that. It is durable, and that group's lookups are errors for old and new content alike. |
 
-So a restore also acknowledges what had really been waiting for such a group.
+One case is left as a known issue: a group came back in the catalog's last second, and is unserved again after the restore. Closing it would take holding acknowledgements until that record is archived.
 
 ## What no program can fix
 

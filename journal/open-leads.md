@@ -57,6 +57,8 @@ These are suspicions that no test shows yet, and ideas for speed. None is of a l
 - A plain `provider reset` of many small contexts still [delays other providers' acknowledgements](bug-after-the-conversion.md#pacing-a-reset) by 3 to 4 s on busy cores, since nodes read the disk for each context in turn.
 - Lists of rejected advertisements (`fetchListed`) use no batches.
 - What is published while no worker is up (or in the 2 s before a takeover) is one serial stretch: 24 s of walk for each second at 300/s and 80 ms. So `far-uploads --kill-workers` probably cannot meet 10 s.
+- On a cluster that is very short of CPU, a rebuild of a chain that keeps growing can crawl: 600 advertisements took over 150 s. From reading, `readForRebuild` spends each 2 s turn walking to the newest goal before it applies its backlog.
+- Looking for a repeat still reads all of its key's entries in a file without inline records.
 - `providers` fills 6 cores for its first second (p99 74 ms in that second at best). Pacing announces or new chains needs a quiet machine to judge.
 - `hushdex status`, `provider list` and `provider allow/deny` still list all chains on the leader's query queues, which workers share.
 - `uploads` is missed: [0.63 to 0.70 of f9691e9](cheaper-uploads.md) at 250,000 and 300,000. It is flat up to 5 million, but costs 750 µs on 17 cores against 520 on 6, for an unknown reason. `contexts` had 0.92 in one run at a thirty-second of its size. Neither was run at 20 million, and "twice the groups halve a node's disk" was not run.

@@ -81,14 +81,6 @@ func Resume(t table.Writer) error {
 	if oldest > degraded.Replicated(s.Published) {
 		return errors.New("the backup was taken while advertisements awaited a majority of some group, and lacks their entries, so restoring it takes --reindex")
 	}
-	for i, g := range degraded {
-		if g.Unserved { // It may have been served again just before the catalog was lost.
-			degraded[i].Acknowledged = s.Head
-		}
-	}
-	if err := degraded.Apply(t); err != nil {
-		return err
-	}
 	logstate.DropOutcomes(t, s.Oldest, oldest)
 	s.Oldest = oldest
 	t.Set(logstate.ResumptionKey, codec.AppendUint(nil, logstate.Resumption(0)))

@@ -30,7 +30,7 @@ func (r *Rounds) reviewGroups() {
 		if needed > 0 {
 			g.Unserved, g.Acknowledged = false, 0
 		} else { // What waits is acknowledged all at once, when every group is served.
-			g.Unserved, g.Acknowledged = true, max(r.degraded.Acknowledged(r.proposed), r.cfg.RestoredHead)
+			g.Unserved, g.Acknowledged = true, r.degraded.Acknowledged(max(r.proposed, r.cfg.RestoredHead))
 		}
 		next = append(next, g)
 	}

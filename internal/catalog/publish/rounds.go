@@ -73,7 +73,7 @@ type Config struct {
 	Wake func(within time.Duration)
 	// Retention is how many bytes of published log are kept for a node that is behind.
 	Retention int64
-	// RestoredHead ended the log at the last restore, or is 0. The lost catalog may have acknowledged that much, so no unserved group holds it back.
+	// RestoredHead ended the log at the last restore, or is 0. The lost catalog may have acknowledged that much, so a group that becomes unserved does not hold it back.
 	RestoredHead index.Position
 
 	RoundTime prometheus.Observer
