@@ -31,7 +31,7 @@ def scenario(c):
         hx.wait("", lambda: absent.ready() or not absent.running(), 20, needed=False)
         if absent.ready():
             return False, "the member started with the new list and caught up"
-        hx.say("exit status", absent.p.poll(), ":", absent.tail(1))
+        hx.say("exit status", absent.child.poll(), ":", absent.tail(1))
         absent.kill()
     return True, "the member exits at every start with the new list"
 

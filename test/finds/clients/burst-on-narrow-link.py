@@ -104,15 +104,15 @@ def test(w):
     serve_site(sh("node_modules/.bin/esbuild app.js --bundle --format=esm", cwd=js).encode(), loaded)
     c = w.up("cluster", PORT, "--nodes", "3", "--fronts", "1")
     for head in list(fill(c)):
-        until("the acknowledgement", lambda: b'"acknowledged"' in get(c.ingest[0] + "/sync/status/ad/%s" % head)[1])
+        wait("the acknowledgement", lambda: b'"acknowledged"' in get(c.ingest[0] + "/sync/status/ad/%s" % head)[1])
     site = ["--context", "site", "--protocol", "http", "--addr", "/ip4/127.0.0.1/tcp/%d/http" % (PORT + 81)]
     w.run("publish", "--ingest", c.ingest[0], "--dir", w.path("site"), *site, *BLOCKS)
     pin = re.search(r"hdx1\.\S+", c.admin("key", "size", "16000").stdout)[0]
     sh("openssl req -x509 -newkey rsa:4096 -nodes -keyout key.pem -out cert.pem -subj /CN=relay -addext subjectAltName=IP:127.0.0.1", cwd=w.dir)
     os.environ.update(SSL_CERT_FILE=w.path("cert.pem"), NODE_EXTRA_CA_CERTS=w.path("cert.pem"))
     relay = "127.0.0.1:%d" % (PORT + 80)
-    w.start([BIN, "relay", "--index", c.front[0], "--listen", relay, "--tls-cert", w.path("cert.pem"), "--tls-key", w.path("key.pem")], "relay.log")
-    until("the relay", lambda: "Listening" in open(w.path("relay.log")).read())
+    w.start([HUSHDEX, "relay", "--index", c.front[0], "--listen", relay, "--tls-cert", w.path("cert.pem"), "--tls-key", w.path("key.pem")], "relay.log")
+    wait("the relay", lambda: "Listening" in open(w.path("relay.log")).read())
     narrow(",".join(url.rsplit(":", 1)[1] for url in c.find + [relay]))
 
     def flags(options):
@@ -173,5 +173,5 @@ def test(w):
     return bool(failed), "at %d kbit/s, these found fewer than 20: %s" % (KBIT, failed or "none")
 
 
-enter_namespace()
+private_namespaces()
 main(test)

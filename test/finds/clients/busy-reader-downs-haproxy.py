@@ -63,7 +63,7 @@ def test(w):
     text = open(os.path.join(os.environ["SRC"], "deploy", "haproxy.cfg")).read()
     for i, front in enumerate(c.role("front")):
         os.kill(front["pid"], signal.SIGTERM)
-        until("the front to stop", lambda: get(c.front[i] + "/health")[0] == 0)
+        wait("the front to stop", lambda: get(c.front[i] + "/health")[0] == 0)
         tls = [] if CONTROL else ["--tls-cert", w.path("find.crt"), "--tls-key", w.path("find.key")]
         w.start([a if CONTROL else a.replace("http://", "https://") for a in front["argv"]] + tls + ["--trusted-proxy", "127.0.0.1"], "front.log")
         text = text.replace("10.0.2.%d:443" % (i + 1), flag(front, "--listen"))
@@ -77,7 +77,7 @@ def test(w):
     time.sleep(5)
     w.start(["haproxy", "-f", w.path("haproxy.cfg")], "haproxy.log")
     find = lambda: w.run("find", "--index", "https://127.0.0.1:%d" % (PORT + 81), random.choice(cids), check=False)
-    until("the balancer", lambda: find().returncode == 0)
+    wait("the balancer", lambda: find().returncode == 0)
     busy, seen = multiprocessing.Process(target=busy_reader, daemon=True), collections.Counter()
     busy.start()
     while busy.is_alive():

@@ -15,15 +15,15 @@ def test(w):
     def layout():
         return json.loads(get(c.front[0] + "/hushdex/v1/layout")[1])
 
-    until("the layout", lambda: len(layout()["groups"]) == 9 and layout()["keys"] > 10000)
+    wait("the layout", lambda: len(layout()["groups"]) == 9 and layout()["keys"] > 10000)
     gateway = w.serve("gateway", PORT + 80, "--index", ",".join(c.front[:2]), "--records-mib", "16")
     if any(get(gateway + "/cid/" + cid_of(name))[0] != 200 for name in names[:100]):
-        raise SetupError("the gateway does not answer")
+        raise SetupFailed("the gateway does not answer")
 
     stopped = c.role("front")[5 : 8 if CONTROL else 9]
     for p in stopped:
         os.kill(p["pid"], signal.SIGTERM)
-    until("the fronts to leave", lambda: len(layout()["groups"]) == 9 - len(stopped))
+    wait("the fronts to leave", lambda: len(layout()["groups"]) == 9 - len(stopped))
     time.sleep(3)
     cid = cid_of(next(name for name in names if 5.2 < slot(name) * 9 / 65536 < 5.8))  # in the span of the sixth front
     seen, end = collections.Counter(), time.time() + 50

@@ -80,7 +80,7 @@ def test(w):
     text = open(os.path.join(os.environ["SRC"], "deploy", "nginx.conf" if NGINX else "haproxy.cfg")).read()
     for i, front in enumerate(c.role("front")):
         os.kill(front["pid"], signal.SIGTERM)
-        until("the front to stop", lambda: get(c.front[i] + "/health")[0] == 0)
+        wait("the front to stop", lambda: get(c.front[i] + "/health")[0] == 0)
         tls = [] if CONTROL else ["--tls-cert", w.path("find.crt"), "--tls-key", w.path("find.key")]
         w.start([a if CONTROL else a.replace("http://", "https://") for a in front["argv"]] + tls + ["--trusted-proxy", "127.0.0.1"], "front.log")
         text = text.replace("10.0.2.%d:443" % (i + 1), flag(front, "--listen"))
@@ -99,7 +99,7 @@ def test(w):
     os.sched_setaffinity(0, set(others))
     time.sleep(5)
     w.start(["nginx", "-e", "stderr", "-c", w.path("balancer.conf")] if NGINX else ["haproxy", "-f", w.path("balancer.conf")], "balancer.log")
-    until("the balancer", lambda: w.run("find", "--index", "https://127.0.0.1:%d" % (PORT + 81), cid_of("1"), check=False).returncode == 0)
+    wait("the balancer", lambda: w.run("find", "--index", "https://127.0.0.1:%d" % (PORT + 81), cid_of("1"), check=False).returncode == 0)
     layout = json.loads(get(c.find[0] + "/hushdex/v1/layout")[1])
     group_of = lambda slot: next(s["group"] for s in layout["shards"] if s["last"] >= slot)
 
@@ -117,7 +117,7 @@ def test(w):
     print("lookups of the healthy groups:", {phase: dict(counts) for phase, counts in seen.items()})
     print("TCP connections accepted in this network namespace since the fault: %d" % (opened() - kill.opened))
     if set(seen["before"]) != {200}:
-        raise SetupError("lookups fail before the fault")
+        raise SetupFailed("lookups fail before the fault")
     total = sum(seen["after"].values())
     failed = total - seen["after"][200]
     return failed > total / 100, "from 5 s to 25 s after one of three groups died, %d of %d lookups of the other two failed" % (failed, total)

@@ -19,13 +19,13 @@ def test(w):
     def ask(name, *filters):
         status, body = get("%s/routing/v1/providers/%s?%s" % (gateway, cid_of(name), "&".join(filters)))
         if status != 200:
-            raise SetupError("the gateway answered %d" % status)
+            raise SetupFailed("the gateway answered %d" % status)
         found = [p["Addrs"] for p in json.loads(body)["Providers"]]
         print(name, [f.split("=")[0] for f in filters], found)
         return found
 
     if not (ask("public", PROTOCOLS) and ask("public", ADDRS)):
-        raise SetupError("the provider does not pass each filter")
+        raise SetupFailed("the provider does not pass each filter")
     both, private = ask("public", PROTOCOLS, ADDRS), ask("private", PROTOCOLS)
     return not both, "a provider that passes each filter gives %s under both; one with a private address too gives %s" % (both, private)
 

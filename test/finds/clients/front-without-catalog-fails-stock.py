@@ -17,9 +17,9 @@ def test(w):
     c.publish("alice", "site", [cid_of(str(i)) for i in range(1000)])
     front = c.role("front")[0]
     os.kill(front["pid"], signal.SIGTERM)
-    until("the front to stop", lambda: get(c.front[0] + "/health")[0] == 0)
+    wait("the front to stop", lambda: get(c.front[0] + "/health")[0] == 0)
     w.children.append(subprocess.Popen(front["argv"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, group=GROUP))
-    until("the front", lambda: get(c.front[0] + "/ready")[0] == 200)
+    wait("the front", lambda: get(c.front[0] + "/ready")[0] == 200)
     url = balancer(w, c.front, os.environ.get("BALANCER", "nginx"))
 
     def ask(seconds):
@@ -30,7 +30,7 @@ def test(w):
 
     time.sleep(3)
     if set(before := ask(3)) != {200}:
-        raise SetupError("lookups fail before the cut: %s" % before)
+        raise SetupFailed("lookups fail before the cut: %s" % before)
     members = ",".join(flag(p, "--mesh").split(":")[1] for p in c.role("catalog"))
     if not CONTROL:
         rule = "meta skgid %d tcp dport { %s } drop;" % (GROUP, members)
@@ -43,5 +43,5 @@ def test(w):
     return seen[200] < total, "from 10 s to 40 s after one of two fronts lost the catalog, %d of %d stock lookups failed: %s" % (total - seen[200], total, dict(seen))
 
 
-enter_namespace()
+private_namespaces()
 main(test)

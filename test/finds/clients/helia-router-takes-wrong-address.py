@@ -64,7 +64,7 @@ def test(w):
     )
     body = json.dumps({"Cid": {"/": str(chain.head)}, "Addrs": [ipni.b64(ipni.Server(chain, PORT + 83).multiaddr())]}).encode()
     ipni.request(c.ingest[0] + "/announce", body, "PUT", {"Content-Type": "application/json"})
-    until("the acknowledgement", lambda: b'"acknowledged"' in get(c.ingest[0] + "/sync/status/ad/%s" % chain.head)[1])
+    wait("the acknowledgement", lambda: b'"acknowledged"' in get(c.ingest[0] + "/sync/status/ad/%s" % chain.head)[1])
     print(w.run("find", "--index", c.find[0], cid_of("block 0")).stdout)
     gateway = w.serve("gateway", PORT + 80, "--index", c.find[0], "--records-mib", "16")
     failed = json.loads(

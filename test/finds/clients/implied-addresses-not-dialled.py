@@ -88,7 +88,7 @@ def kubo_misses(w, gateway):
     json.dump(config, open(w.path("kubo", "config"), "w"))
     for cid, spelling in BLOCKS.items():  # a new daemon each time, since one asks the providers that it knows for everything
         daemon = w.start([*argv, "daemon"], cid + ".log")
-        until("Kubo", lambda: "Daemon is ready" in open(w.path(cid + ".log")).read())
+        wait("Kubo", lambda: "Daemon is ready" in open(w.path(cid + ".log")).read())
         if subprocess.run([*argv, "--timeout=8s", "block", "get", cid], capture_output=True, text=True).stdout != spelling:
             yield spelling
         daemon.terminate()
@@ -111,5 +111,5 @@ def test(w):
     return any(missed.values()), "not fetched: %s" % missed
 
 
-enter_namespace()
+private_namespaces()
 main(test)

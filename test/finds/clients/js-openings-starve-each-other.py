@@ -30,7 +30,7 @@ def test(w):
         ipni.request(c.ingest[0] + "/announce", body, "PUT", {"Content-Type": "application/json"})
         heads.append(chain.head)
     for head in heads:
-        until("the acknowledgement", lambda: b'"acknowledged"' in get(c.ingest[0] + "/sync/status/ad/%s" % head)[1])
+        wait("the acknowledgement", lambda: b'"acknowledged"' in get(c.ingest[0] + "/sync/status/ad/%s" % head)[1])
     began, how = time.time(), "in turn" if CONTROL else "at once"
     results = json.loads(subprocess.run(["node", js + "/ask.mjs", c.find[0], how, *map(cid_text, hot)], capture_output=True, check=True).stdout)
     print(set(results), "after %.1f s" % (time.time() - began))

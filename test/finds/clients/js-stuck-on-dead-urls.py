@@ -32,10 +32,10 @@ def test(w):
     node = subprocess.Popen(["node", "ask.mjs", ",".join(c.front), cid_of("a")], cwd=js, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     w.children.append(node)
     if node.stdout.readline().strip() != "90":
-        raise SetupError("not every client found the content at first")
+        raise SetupFailed("not every client found the content at first")
     for p, url in list(zip(c.role("front"), c.front))[: 3 if CONTROL else 4]:
         os.kill(p["pid"], signal.SIGKILL)
-        until("the front to stop", lambda: get(url + "/health")[0] == 0)
+        wait("the front to stop", lambda: get(url + "/health")[0] == 0)
     stuck = int(node.communicate("go\n", timeout=120)[0])
     return stuck > 0, "%d of 90 clients failed all of 20 lookups" % stuck
 

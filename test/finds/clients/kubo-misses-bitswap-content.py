@@ -52,7 +52,7 @@ def test(w):
         config["Ipns"]["DelegatedPublishers"], config["Addresses"]["Swarm"] = [], ["/ip4/127.0.0.1/tcp/%d" % port]
         json.dump(config, open(w.path(name, "config"), "w"))
         w.start(env(name) + ["daemon"], name + ".log")
-        until(name, lambda: "Daemon is ready" in open(w.path(name + ".log")).read())
+        wait(name, lambda: "Daemon is ready" in open(w.path(name + ".log")).read())
 
     def publish(*args):
         w.run("publish", "--ingest", c.ingest[0], "--dir", w.path("chain"), "--key", w.path("provider", "config"), *args)
@@ -70,5 +70,5 @@ def test(w):
     return r.stdout != "hello", "`ipfs cat` of content that is advertised for Bitswap gave %r" % (r.stdout or r.stderr.strip())
 
 
-enter_namespace()
+private_namespaces()
 main(test)

@@ -18,15 +18,15 @@ def test(w):
 
     def restart():
         os.kill(front["pid"], signal.SIGTERM)
-        until("the front to stop", lambda: get(c.front[0] + "/health")[0] == 0)
+        wait("the front to stop", lambda: get(c.front[0] + "/health")[0] == 0)
         w.children.append(subprocess.Popen(front["argv"], stdout=open(w.path("front.log"), "ab"), stderr=subprocess.STDOUT, group=GROUP))
         front["pid"] = w.children[-1].pid
-        until("the front", lambda: get(c.front[0] + "/health")[0] == 200)
+        wait("the front", lambda: get(c.front[0] + "/health")[0] == 200)
 
     restart()
-    until(
+    wait(
         "all fronts",
-        lambda: all(len(json.loads(get(f + "/hushdex/v1/layout")[1]).get("groups")) == 3 for f in c.front if until(f, lambda: get(f + "/ready")[0] == 200)),
+        lambda: all(len(json.loads(get(f + "/hushdex/v1/layout")[1]).get("groups")) == 3 for f in c.front if wait(f, lambda: get(f + "/ready")[0] == 200)),
     )
 
     def ask(gateway, seconds):
@@ -42,7 +42,7 @@ def test(w):
     cut_off(c, front)
     if not CONTROL:
         restart()
-    until("the front to know that it is cut off", lambda: get(c.front[0] + "/ready")[0] == 503)
+    wait("the front to know that it is cut off", lambda: get(c.front[0] + "/ready")[0] == 503)
     time.sleep(5)
     print("its /ready:", get(c.front[0] + "/ready")[1].decode().strip())
     print("its layout:", get(c.front[0] + "/hushdex/v1/layout")[1].decode().strip()[:200])
@@ -58,5 +58,5 @@ def test(w):
     )
 
 
-enter_namespace()
+private_namespaces()
 main(test)

@@ -14,9 +14,9 @@ def test(w):
     c.publish("alice", "site", cids)
     front = c.role("front")[0]
     os.kill(front["pid"], signal.SIGTERM)
-    until("the front to stop", lambda: get(c.front[0] + "/health")[0] == 0)
+    wait("the front to stop", lambda: get(c.front[0] + "/health")[0] == 0)
     w.children.append(subprocess.Popen(front["argv"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, group=GROUP))
-    until("the front", lambda: get(c.front[0] + "/ready")[0] == 200)
+    wait("the front", lambda: get(c.front[0] + "/ready")[0] == 200)
     relay = w.serve("relay", PORT + 82, "--index", balancer(w, c.front, "haproxy" if CONTROL else "nginx"))
     gateway = w.serve("gateway", PORT + 80, "--relay", relay)
 
@@ -34,7 +34,7 @@ def test(w):
 
     time.sleep(3)
     if set(ask(3)) != {200}:
-        raise SetupError("lookups fail before the cut")
+        raise SetupFailed("lookups fail before the cut")
     cut_off(c, front)
     print("the first 10 s of the cut:", dict(ask(10)))
     seen = ask(30)
@@ -42,5 +42,5 @@ def test(w):
     return failed > total / 200, "from 10 s to 40 s after one of two fronts was cut off, %d of %d relayed lookups failed" % (failed, total)
 
 
-enter_namespace()
+private_namespaces()
 main(test)

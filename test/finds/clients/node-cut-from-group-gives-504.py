@@ -19,9 +19,9 @@ def test(w):
     node_at = {"http://" + flag(p, "--listen"): p for p in c.role("node")}
     cut = layout["groups"][0][0]
     os.kill(node_at[cut]["pid"], signal.SIGTERM)
-    until("the node to stop", lambda: get(cut + "/health")[0] == 0)
+    wait("the node to stop", lambda: get(cut + "/health")[0] == 0)
     w.children.append(subprocess.Popen(node_at[cut]["argv"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, group=GROUP))
-    until("the node", lambda: get(cut + "/ready")[0] == 200)
+    wait("the node", lambda: get(cut + "/ready")[0] == 200)
     # The supplied file, with its two servers made six.
     text = open(os.path.join(os.environ["SRC"], "deploy", "nginx.conf")).read()
     text = re.sub(r"(?m)^.*10\.0\.2\.2:443.*\n", "", text)
@@ -41,7 +41,7 @@ def test(w):
 
     time.sleep(3)
     if set(before := ask(3)) != {200}:
-        raise SetupError("lookups fail before the cut: %s" % before)
+        raise SetupFailed("lookups fail before the cut: %s" % before)
     ports = ",".join(flag(node_at[u], "--mesh").split(":")[1] for u in layout["groups"][1])
     if not CONTROL:
         rule = "meta skgid %d tcp dport { %s } %s;" % (GROUP, ports, os.environ.get("VERDICT", "drop"))
@@ -53,5 +53,5 @@ def test(w):
     return seen[200] < total, "from 10 s to 40 s after one of six nodes lost a group, %d of %d stock lookups of it failed: %s" % (total - seen[200], total, dict(seen))
 
 
-enter_namespace()
+private_namespaces()
 main(test)

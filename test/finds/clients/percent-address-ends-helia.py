@@ -62,7 +62,7 @@ def test(w):
     gateway = w.serve("gateway", PORT + 80, "--index", c.find[0], "--records-mib", "16")
     r = subprocess.run(["node", "bundle.mjs", c.find[0], gateway, *BLOCKS], cwd=js, capture_output=True, text=True, timeout=150)
     if r.returncode:
-        raise SetupError(r.stderr)
+        raise SetupFailed(r.stderr)
     seen = json.loads(r.stdout)
     print(seen)
     failed = {name: len(BLOCKS) - results.get("fetched", 0) for name, results in seen.items()}

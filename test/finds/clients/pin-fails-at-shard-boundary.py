@@ -14,7 +14,7 @@ def test(w):
     cids = [cid_of(str(i)) for i in range(25000)]
     c.publish("alice", "site", cids)
     relay = w.serve("relay", PORT + 80, "--index", c.front[0])
-    until("the estimate", lambda: json.loads(get(c.front[0] + "/hushdex/v1/layout")[1])["keys"] > 20000)
+    wait("the estimate", lambda: json.loads(get(c.front[0] + "/hushdex/v1/layout")[1])["keys"] > 20000)
     failed = 0
     for name, flags in ("pin " + pin[:7], ["--pin", pin]), ("--candidates 512", ["--candidates", "512"]):
         lines = [json.loads(line) for line in w.run("find", "--relay", relay, "--json", *flags, stdin="\n".join(cids[:600]), check=False).stdout.splitlines()]

@@ -26,11 +26,11 @@ def test(w):
         return seen
 
     if ask(2)["found"] != 20:
-        raise SetupError("the relay does not find production's content")
+        raise SetupFailed("the relay does not find production's content")
     old = production.role("front")[1]
     address = flag(old, "--listen")
     os.kill(old["pid"], signal.SIGTERM)
-    until("the front to stop", lambda: get("http://" + address + "/health")[0] == 0)
+    wait("the front to stop", lambda: get("http://" + address + "/health")[0] == 0)
     if CONTROL:
         address = "127.0.0.1:%d" % (PORT + 82)
     argv = list(staging.role("front")[0]["argv"])
@@ -39,7 +39,7 @@ def test(w):
         if name in argv:
             argv[argv.index(name) + 1] = value
     w.start(argv, "front-new.log")
-    until("staging's new front", lambda: get("http://" + address + "/ready")[0] == 200)
+    wait("staging's new front", lambda: get("http://" + address + "/ready")[0] == 200)
     seen = ask(50)
     direct = w.run("find", "--index", production.front[0], "--index", production.front[1], ours[0], check=False)
     print("without the relay, the same two URLs give: exit %d %s" % (direct.returncode, direct.stderr.strip()[:150]))

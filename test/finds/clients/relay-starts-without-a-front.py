@@ -12,11 +12,11 @@ def test(w):
     time.sleep(4)
     for i, front in enumerate(c.role("front")[: 1 if CONTROL else 2]):
         os.kill(front["pid"], signal.SIGTERM)
-        until("the front to stop", lambda: get(c.front[i] + "/health")[0] == 0)
+        wait("the front to stop", lambda: get(c.front[i] + "/health")[0] == 0)
         time.sleep(4)
     if not CONTROL:
         w.start(front["argv"], "front.log")
-    until("the front", lambda: get(c.front[1] + "/ready")[0] == 200)
+    wait("the front", lambda: get(c.front[1] + "/ready")[0] == 200)
     time.sleep(4)
     relay = w.serve("relay", PORT + 80, "--index", c.front[0], "--index", c.front[1])
     seen, end = collections.Counter(), time.time() + 20

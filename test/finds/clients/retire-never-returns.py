@@ -11,7 +11,7 @@ def test(w):
     hung = 0
     for _ in range(4):
         c.admin("key", "rotate")
-        p = w.start([BIN, "key", "retire", "--dir", c.dir], "retire.log")
+        p = w.start([HUSHDEX, "key", "retire", "--dir", c.dir], "retire.log")
         try:
             p.wait(float(os.environ.get("WAIT", 15)))
         except subprocess.TimeoutExpired:

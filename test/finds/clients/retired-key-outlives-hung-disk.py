@@ -7,7 +7,7 @@ import sys
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.dirname(os.path.abspath(__file__))), "store"))
 from hx import *
 
-own_mount_namespace()
+private_namespaces()
 WHO, FAULT = os.environ.get("WHO", "node-4"), os.environ.get("FAULT", "hang")
 
 
@@ -40,7 +40,7 @@ def test(c):
     old = key("size", "1000")
     time.sleep(2)
     if ask(old) != "answered":
-        raise SetUp("the first pin does not work")
+        raise SetupFailed("the first pin does not work")
     if not CONTROL and FAULT == "hang":
         sh("fsfreeze", "-f", c.dir(WHO))
     elif not CONTROL:

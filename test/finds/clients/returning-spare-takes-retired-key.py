@@ -28,7 +28,7 @@ def test(c):
     def key(*words):
         code, text = c.admin("key", *words)
         if code:
-            raise SetUp(text)
+            raise SetupFailed(text)
         return next(word for word in text.split() if word.startswith("hdx1."))
 
     def stop():
@@ -51,7 +51,7 @@ def test(c):
                     taken.append(i)
 
         if not until(answered, 15):
-            raise SetUp("the pin does not work")
+            raise SetupFailed("the pin does not work")
         if not CONTROL:
             stop()
         for j in range(BACKLOG):

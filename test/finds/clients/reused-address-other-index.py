@@ -35,15 +35,15 @@ def test(w):
         return seen
 
     if ask(ours[:200])["found"] != 200:
-        raise SetupError("the gateway does not find production's content")
+        raise SetupFailed("the gateway does not find production's content")
 
     old = production.role("front")[1]
     address = flag(old, "--listen")
     if address in given:
-        raise SetupError("the wrong front")
+        raise SetupFailed("the wrong front")
     os.kill(old["pid"], signal.SIGTERM)
-    until("the front to stop", lambda: get("http://" + address + "/health")[0] == 0)
-    until("production to drop it", lambda: address.encode() not in get(given + "/hushdex/v1/layout")[1])
+    wait("the front to stop", lambda: get("http://" + address + "/health")[0] == 0)
+    wait("production to drop it", lambda: address.encode() not in get(given + "/hushdex/v1/layout")[1])
     if CONTROL:
         address = "127.0.0.1:%d" % (PORT + 82)
     new = w.start(
@@ -53,7 +53,7 @@ def test(w):
         ),
         "front-new.log",
     )
-    until("staging's new front", lambda: get("http://" + address + "/ready")[0] == 200)
+    wait("staging's new front", lambda: get("http://" + address + "/ready")[0] == 200)
 
     first = ask(ours[:200], 0.05)
     print("production's content, while the address is reused:", dict(first))
@@ -69,7 +69,7 @@ def test(w):
     print("35 s after that front has stopped again: production's content", dict(later), "staging's content", dict(foreign))
     print("hushdex find at the gateway's own URL exits with", direct)
     if direct:
-        raise SetupError("production is not healthy")
+        raise SetupFailed("production is not healthy")
     return first["nobody"] + later["nobody"] + foreign["found"] > 0, (
         "of 200 acknowledged CIDs, %d were nobody's while the address was reused, and %d after it no longer was; %d of 200 of the other index's had a provider"
         % (first["nobody"], later["nobody"], foreign["found"])

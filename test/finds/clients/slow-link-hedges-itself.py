@@ -35,7 +35,7 @@ def test(w):
         ipni.request(c.ingest[0] + "/announce", body, "PUT", {"Content-Type": "application/json"})
         heads.append(chain.head)
     for head in heads:
-        until("the acknowledgement", lambda: b'"acknowledged"' in get(c.ingest[0] + "/sync/status/ad/%s" % head)[1])
+        wait("the acknowledgement", lambda: b'"acknowledged"' in get(c.ingest[0] + "/sync/status/ad/%s" % head)[1])
     option, url = ("relay", w.serve("relay", PORT + 80, "--index", c.find[0])) if CONTROL else ("index", c.find[0])
     slow = [url] if CONTROL else c.find
     sh(
@@ -72,5 +72,5 @@ def test(w):
     ), "of 5 lookups that the link has room for, %(Go)d failed in the Go client and %(TypeScript)d in the TypeScript client" % failed
 
 
-enter_namespace()
+private_namespaces()
 main(test)

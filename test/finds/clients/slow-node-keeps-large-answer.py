@@ -35,12 +35,12 @@ def test(w):
         ipni.request(c.ingest[0] + "/announce", body, "PUT", {"Content-Type": "application/json"})
         heads.append(chain.head)
     for head in heads:
-        until("the acknowledgement", lambda: b'"acknowledged"' in get(c.ingest[0] + "/sync/status/ad/%s" % head)[1])
+        wait("the acknowledgement", lambda: b'"acknowledged"' in get(c.ingest[0] + "/sync/status/ad/%s" % head)[1])
     if not CONTROL:
         sh("ip link set lo mtu 1500 gso_max_size 1500 && tc qdisc add dev lo root handle 1: htb && tc class add dev lo parent 1: classid 1:2 htb rate 1gbit quantum 1500")
         sh("nft 'table inet slow { chain out { type filter hook output priority 0; tcp sport %s meta priority set \"1:2\"; }; }'" % c.find[0].split(":")[2])
         sh("tc qdisc replace dev lo parent 1:2 handle 2: tbf rate %skbit burst 8k latency 100ms" % os.environ.get("KBIT", "500"))
-    urls, program = ",".join(c.find), os.path.join(os.environ.get("CLIENT_BIN", os.path.dirname(BIN)), "hushdex")
+    urls, program = ",".join(c.find), os.path.join(os.environ.get("CLIENT_BIN", os.path.dirname(HUSHDEX)), "hushdex")
 
     def go(h):
         line = json.loads(subprocess.run([program, "find", "--json", "--index", urls, cid_text(h)], capture_output=True, text=True).stdout)
@@ -55,5 +55,5 @@ def test(w):
     return any(failed.values()), "with two of three nodes fast, of 12 lookups %(Go)d failed in the Go client and %(TypeScript)d in the TypeScript client" % failed
 
 
-enter_namespace()
+private_namespaces()
 main(test)

@@ -63,7 +63,7 @@ def test(w):
         time.sleep(float(os.environ.get("PAUSE", "0.005")))
     print("connections' first responses:", [(round(at - start, 1), status, mark[:4]) for at, status, mark in balancer.marks][:30])
     if not seen:
-        raise SetupError("the URL never went back to an index")
+        raise SetupFailed("the URL never went back to an index")
     return seen["nobody"] > 0, 'after the URL went back: %s; the last "nobody" %.0f s after' % (dict(seen), last)
 
 

@@ -18,10 +18,10 @@ def test(w):
     def restart(i, meanwhile=lambda: None, **how):
         p = c.role("front")[i]
         os.kill(p["pid"], signal.SIGTERM)
-        until("the front to stop", lambda: get(c.front[i] + "/health")[0] == 0)
+        wait("the front to stop", lambda: get(c.front[i] + "/health")[0] == 0)
         meanwhile()
         w.children.append(subprocess.Popen(p["argv"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, **how))
-        until("the front", lambda: get(c.front[i] + "/ready")[0] == 200)
+        wait("the front", lambda: get(c.front[i] + "/ready")[0] == 200)
         time.sleep(3)
 
     restart(0, group=GROUP)
@@ -59,5 +59,5 @@ def test(w):
     return failed > total / 10, "from 10 s to 60 s after one of two fronts was cut off, %d of the gateway's %d lookups failed" % (failed, total)
 
 
-enter_namespace()
+private_namespaces()
 main(test)

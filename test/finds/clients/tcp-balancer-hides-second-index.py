@@ -69,7 +69,7 @@ def test(w):
         return {way: reader.stdin.write(cid + "\n") and reader.stdout.readline().strip() for way, reader in readers.items()}
 
     if set(ask().values()) != {"found"}:
-        raise SetupError("the index does not serve")
+        raise SetupFailed("the index does not serve")
     for first in b, a:
         lead_to(first)
         ask()

@@ -38,7 +38,7 @@ def test(w):
     r = w.run("find", "--index", "http://127.0.0.1:%d" % PORT, "--max-prefix-bits", str(cap), cid_of("secret"), check=False)
     if not asked:
         if "prefix" not in r.stderr:
-            raise SetupError(r.stderr)
+            raise SetupFailed(r.stderr)
         return False, "it was refused: " + r.stderr.strip()
     return max(asked) > cap, "with --max-prefix-bits %d the server got %d bits" % (cap, max(asked))
 

@@ -89,7 +89,7 @@ def test(cluster):
         ad = provider.advertise([multihash(os.urandom(8)) for _ in range(10000)])
     provider.announce(worker)
     if not acknowledged(worker, ad, 30) or not until(lambda: json.loads(call(port, "GET", "/hushdex/v1/layout")[1])["keys"] > 70000, 20):
-        raise SetUpFailed("the content was not ingested")
+        raise SetupFailed("the content was not ingested")
     end, out = time.time() + SECONDS, multiprocessing.Queue()
     multiprocessing.Process(target=flood, args=(port, end, out)).start()
     multiprocessing.Process(target=limit, args=([cluster.procs["node-%d" % i].pid for i in range(3)], end)).start()

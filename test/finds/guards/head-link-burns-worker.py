@@ -31,7 +31,7 @@ def test(cluster):
     for p in named + [bystander]:
         cluster.allow(p.key)
         if not publish(p)[1]:
-            raise SetUpFailed("no acknowledgement before the trigger")
+            raise SetupFailed("no acknowledgement before the trigger")
     stranger.blocks["head"] = b'{"head":{"/":"%s"}}' % ((b"b" if CONTROL else b"k") + b"z" * 65000)
     addrs = [http_addr(stranger.port) + varint(481) + sized(b"p%d" % i) for i in range(32)]
     codes = []

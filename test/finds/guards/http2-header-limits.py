@@ -47,7 +47,7 @@ def test(cluster):
     cluster.add("front", "front", "--cache-mib", "16", "--tls-cert", cert, "--tls-key", key)
     port = cluster.ports["front"]
     if not until(lambda: call(port, "GET", "/health")[0] == 400, 20):
-        raise SetUpFailed("the front does not listen")
+        raise SetupFailed("the front does not listen")
     get = b"\x82\x87" + field(b":path", b"/health")
     cookies = field(b"cookie", b"a" * 4500) * 2 if CONTROL else field(b"cookie", b"a" * 9000)
     frames, _ = exchange(port, frame(1, 5, 1, get + cookies) + frame(1, 5, 3, get), 2)

@@ -12,10 +12,10 @@ def test(cluster):
     port, p, content = cluster.ports["worker-0"], Publisher(PORT + 30), multihash(os.urandom(16))
     cluster.allow(p.key)
     chunk = cbor({"Entries": [content]})
-    ad = p.advertise(p.put(chunk) if CONTROL else Link(b"\x01\x71\0" + sized(chunk)))
+    ad = p.advertise(p.put(chunk) if CONTROL else Cid(b"\x01\x71\0" + sized(chunk)))
     p.announce(port)
     if not acknowledged(port, ad, 15) or cluster.admin("catalog", "backup", os.path.join(cluster.dir, "backup")).returncode:
-        raise SetUpFailed("no acknowledgement, or no backup")
+        raise SetupFailed("no acknowledgement, or no backup")
     holders = []
     for folder, _, names in os.walk(cluster.dir):
         for name in names:

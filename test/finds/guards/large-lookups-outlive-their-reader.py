@@ -33,7 +33,7 @@ def test(cluster):
     provider.announce(worker)
     sized_up = lambda: json.loads(call(port, "GET", "/hushdex/v1/layout")[1])["keys"] > 70000
     if not acknowledged(worker, ad, 30) or not until(sized_up, 20):
-        raise SetUpFailed("the content was not ingested")
+        raise SetupFailed("the content was not ingested")
     requests = b"".join(message(1024 * i) for i in range(8))
     before, seen, began = cluster.mib("node-0"), cluster.watch_memory("node-0", CAP), time.time()
     over = lambda: time.time() > began + SECONDS or not cluster.alive("node-0")

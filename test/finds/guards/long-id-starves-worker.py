@@ -48,7 +48,7 @@ def test(cluster):
         return code, done and time.time() - began < 10, time.time() - began
 
     if not one()[1]:
-        raise SetUpFailed("no acknowledgement without the flood")
+        raise SetupFailed("no acknowledgement without the flood")
     end, answered = time.time() + SECONDS, multiprocessing.Value("l", 0)
     flooder = multiprocessing.get_context("fork").Process(target=flood, args=(port, end, answered), daemon=True)
     flooder.start()

@@ -6,11 +6,7 @@ and Healthy, and `provider skip` finds nothing to skip, so a later removal is ne
 CONTROL=1 makes the link 1 MiB long: the chain then says which limit it waits at, and `provider skip` cures it.
 """
 
-import hashlib
-
 from kit import *
-
-NO_ENTRIES = Link(b"\x01\x55\x12\x10" + hashlib.sha256(b"").digest()[:16])
 
 
 def test(cluster):
@@ -20,8 +16,8 @@ def test(cluster):
     first = p.advertise([multihash(b"first")], b"first")
     p.announce(port)
     if not acknowledged(port, first, 15):
-        raise SetUpFailed("no acknowledgement before the trigger")
-    long_link = Link(b"\x01\x71\0" + sized(b"a" * ((1 if CONTROL else 5) << 20)))
+        raise SetupFailed("no acknowledgement before the trigger")
+    long_link = Cid(b"\x01\x71\0" + sized(b"a" * ((1 if CONTROL else 5) << 20)))
     p.advertise(p.put(cbor({"Entries": [multihash(b"second")], "Next": long_link})), b"second")
     removal = p.advertise(NO_ENTRIES, b"first", remove=True)
     p.announce(port)

@@ -39,7 +39,7 @@ def test(cluster):
     addrs = [http_addr(p.port) + varint(481) + sized(b"p%d" % i) for i in range(2 if CONTROL else 32)]
     began = time.time()
     if p.announce(cluster.ports["worker-0"], addrs)[0] != 204:
-        raise SetUpFailed("the announce was refused")
+        raise SetupFailed("the announce was refused")
     until(lambda: all(s["killed"] for s in seen), 45)
     killed = sum(s["killed"] for s in seen)
     return killed > 0, "%d of 2 workers passed the cap within %.0f s of one announce; their peaks were %s MiB" % (

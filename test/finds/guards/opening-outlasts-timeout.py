@@ -42,7 +42,7 @@ def test(cluster):
     p.set_head(p.head)
     p.announce(worker)
     if not acknowledged(worker, p.head, 90):
-        raise SetUpFailed("the content was not ingested")
+        raise SetupFailed("the content was not ingested")
 
     def read(busy, every):
         argv = [reader, "http://127.0.0.1:%d" % cluster.ports["node-0"], popular.hex(), busy, str(every)]

@@ -39,7 +39,7 @@ def test(cluster):
             p.advertise(near[1:])
         p.announce(worker)
     if not all(acknowledged(worker, p.head, 60) for p in [honest, *others]):
-        raise SetUpFailed("the content was not ingested: %s" % ad_status(worker, others[0].head))
+        raise SetupFailed("the content was not ingested: %s" % ad_status(worker, others[0].head))
     time.sleep(5)  # until it is in files
     end, results = time.time() + SECONDS, []
 

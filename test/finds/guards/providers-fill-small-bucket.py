@@ -41,14 +41,14 @@ def test(cluster):
         p.announce(worker)
     until(lambda: all(ad_status(worker, p.head)["Indexed"] for p in [honest, *others]), 20)
     if not ad_status(worker, honest.head)["Indexed"]:
-        raise SetUpFailed("the honest content was not ingested")
+        raise SetupFailed("the honest content was not ingested")
     time.sleep(1)
-    url, cids = "http://127.0.0.1:%d" % cluster.ports["node-0"], "".join("%s\n" % Link(b"\x01\x55" + h) for h in hashes)
+    url, cids = "http://127.0.0.1:%d" % cluster.ports["node-0"], "".join("%s\n" % Cid(b"\x01\x55" + h) for h in hashes)
     print("keys:", json.loads(call(cluster.ports["node-0"], "GET", "/hushdex/v1/layout")[1])["keys"], [ad_status(worker, p.head) for p in others[:1]])
-    lines = subprocess.run([BIN, "find", "--index", url, "--json"], input=cids, capture_output=True, text=True, timeout=30).stdout.splitlines()
+    lines = subprocess.run([HUSHDEX, "find", "--index", url, "--json"], input=cids, capture_output=True, text=True, timeout=30).stdout.splitlines()
     errors = [line["error"] for line in map(json.loads, lines) if "error" in line]
     if len(lines) != len(hashes):
-        raise SetUpFailed("find gave %d lines" % len(lines))
+        raise SetupFailed("find gave %d lines" % len(lines))
     return bool(errors), "%d of %d lookups of honest content failed: %s" % (len(errors), len(hashes), set(errors) or "")
 
 

@@ -1,11 +1,5 @@
-"""Shared code: a Hushdex cluster of real processes, driven by its own commands.
+"""Shared code: a Hushdex cluster of real processes, driven by its own commands."""
 
-Needs BIN (folder of the built programs) and PORT (first of 200 ports).
-Scripts that cut links or mount small disks run again in private network and mount namespaces (needs root).
-"""
-
-import base64
-import hashlib
 import json
 import os
 import shutil
@@ -14,110 +8,44 @@ import subprocess
 import sys
 import tempfile
 import time
-import traceback
-import urllib.error
-import urllib.request
 
-HUSHDEX = os.path.join(os.environ.get("BIN", "."), "hushdex")
-CONTROL = os.environ.get("CONTROL") == "1"
-START = time.time()
-
-
-class SetupFailed(Exception):
-    pass
-
-
-def say(*words):
-    print("[%6.1f]" % (time.time() - START), *words, flush=True)
-
-
-def private_namespaces():
-    if os.environ.get("HX_PRIVATE") != "1":
-        os.execvpe("unshare", ["unshare", "-n", "-m", sys.executable] + sys.argv, dict(os.environ, HX_PRIVATE="1"))
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-
-
-def cid(label):
-    raw = b"\x01\x55\x12\x20" + hashlib.sha256(label.encode()).digest()
-    return "b" + base64.b32encode(raw).decode().lower().rstrip("=")
+from blocks import cid
+from processes import Process, spawn
+from script import *
 
 
 def cids(label, n):
     return [cid("%s %d" % (label, i)) for i in range(n)]
 
 
-def wait(what, test, seconds, needed=True):
-    end = time.time() + seconds
-    while time.time() < end:
-        if test():
-            return True
-        time.sleep(0.2)
-    if needed:
-        raise SetupFailed("timed out waiting for " + what)
-    return False
-
-
 def get(url, timeout=2):
-    try:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=timeout) as r:
-            return r.status, r.read().decode()
-    except urllib.error.HTTPError as e:
-        return e.code, e.read().decode()
-    except OSError as e:
-        return 0, str(e)
+    return fetch(url, timeout=timeout)
 
 
-class Proc:
+class Proc(Process):
     def __init__(self, cluster, role, name, flags):
-        self.c, self.role, self.name, self.flags, self.p = cluster, role, name, list(flags), None
-        self.dir = os.path.join(cluster.root, name + "-again" * sum(p.name == name for p in cluster.procs))
-        self.log = self.dir + ".log"
+        folder = os.path.join(cluster.root, name + "-again" * sum(p.name == name for p in cluster.procs))
+        super().__init__(role, name, folder, cluster.take_port(2), flags)
+        self.c = cluster
         self.gid = 20000 + len(cluster.procs)  # lets a firewall rule name this process
-        self.new_address()
 
     def new_address(self):
-        self.port = self.c.take_port()
-        self.mesh_port = self.c.take_port()
-        self.mesh, self.url = "127.0.0.1:%d" % self.mesh_port, "http://127.0.0.1:%d" % self.port
+        self.listen_at(self.c.take_port(2))
 
     def start(self, catalog=None, extra=()):
-        argv = [
-            HUSHDEX,
-            self.role,
-            "--name",
-            self.name,
-            "--dir",
-            self.dir,
-            "--credentials",
-            self.c.credentials,
-            "--catalog",
-            catalog or self.c.catalog(),
-            "--mesh",
-            self.mesh,
-            "--listen",
-            "127.0.0.1:%d" % self.port,
-        ]
-        group = {"group": self.gid} if os.environ.get("HX_PRIVATE") == "1" else {}
-        with open(self.log, "ab") as log:
-            self.p = subprocess.Popen(argv + self.flags + list(extra), stdout=log, stderr=log, **group)
+        argv = [HUSHDEX, *self.args(self.c.credentials, catalog or self.c.catalog()), *extra]
+        self.child = spawn(argv, self.log, group=self.gid if in_private_namespaces() else None)
         return self
-
-    def running(self):
-        return self.p is not None and self.p.poll() is None
-
-    def signal(self, number):
-        if self.running():
-            self.p.send_signal(number)
 
     def kill(self):
         if self.running():
-            self.p.kill()
-            self.p.wait()
+            self.child.kill()
+            self.child.wait()
 
     def stop(self):
         if self.running():
-            self.p.terminate()
-            self.p.wait(30)
+            self.child.terminate()
+            self.child.wait(30)
 
     def snapshot(self, to):
         """Copies the folder as a snapshot of the volume would."""
@@ -129,30 +57,24 @@ class Proc:
     def logged(self, text):
         return open(self.log, errors="replace").read().count(text)
 
-    def wipe(self):
-        shutil.rmtree(self.dir, ignore_errors=True)
-
     def ready(self):
         return get(self.url + "/ready")[0] == 200
 
     def why(self):
         return get(self.url + "/ready")[1].strip()
 
-    def tail(self, lines=3):
-        return "".join(open(self.log, errors="replace").readlines()[-lines:]).strip()
-
 
 class Cluster:
     def __init__(self):
         self.root = tempfile.mkdtemp(prefix="hushdex-")
-        self.next_port = int(os.environ.get("PORT", "16000"))
+        self.next_port = PORT
         self.credentials = os.path.join(self.root, "credentials")
         self.procs, self.members, self.nodes, self.workers, self.mounts, self.others = [], [], [], [], [], []
         self.member_flags, self.rules = [], False
 
-    def take_port(self):
-        self.next_port += 1
-        return self.next_port - 1
+    def take_port(self, count=1):
+        self.next_port += count
+        return self.next_port - count
 
     def add(self, role, name, flags=()):
         p = Proc(self, role, name, flags)
@@ -265,7 +187,7 @@ class Cluster:
         return found, absent, len(cids) - found - absent
 
     def nft(self, text):
-        assert os.environ.get("HX_PRIVATE") == "1"
+        assert in_private_namespaces()
         subprocess.run(["nft", "-f", "-"], input=text, text=True, check=True)
 
     def cut(self, a, b):
@@ -281,7 +203,7 @@ class Cluster:
             self.nft("flush chain inet hx out\n")
 
     def small_disk(self, p, mib):
-        assert os.environ.get("HX_PRIVATE") == "1"
+        assert in_private_namespaces()
         os.makedirs(p.dir, exist_ok=True)
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=%dm" % mib, "tmpfs", p.dir], check=True)
         self.mounts.append(p.dir)
@@ -302,15 +224,5 @@ class Cluster:
 
 def main(scenario):
     """scenario(cluster) returns (whether the bug shows, a one-line verdict)."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     c = Cluster()
-    try:
-        shows, verdict = scenario(c)
-        code, verdict = (1, "BUG: " + verdict) if shows else (0, "OK: " + verdict)
-    except Exception as e:
-        traceback.print_exc()
-        code, verdict = 2, "SET-UP FAILED: %s" % e
-    finally:
-        c.close()
-    print(verdict)
-    sys.exit(code)
+    sys.exit(conclude(lambda: scenario(c), c.close))

@@ -1,9 +1,6 @@
 """A small IPNI publisher, and a real cluster made by `hushdex up`.
 Python's standard library only. The keys are for tests: this Ed25519 is not constant-time."""
 
-import base64
-import hashlib
-import http.server
 import json
 import os
 import shutil
@@ -13,82 +10,11 @@ import sys
 import tempfile
 import threading
 import time
-import traceback
-import urllib.error
-import urllib.request
 
 from keys import Key, b58, lp, mh, varint  # noqa: F401 (scripts take these from here)
-
-CONTROL = os.environ.get("CONTROL") == "1"
-PORT = int(os.environ.get("PORT", "20000"))
-HUSHDEX = os.path.join(os.environ.get("BIN", "."), "hushdex")
-
-
-class SetupFailed(Exception):
-    pass
-
-
-def b64(b):
-    return base64.b64encode(b).decode()
-
-
-# ---- CIDs and blocks
-class Cid(bytes):
-    def __str__(self):
-        return "b" + base64.b32encode(self).decode().lower().rstrip("=")
-
-    __repr__ = __str__
-
-
-NO_ENTRIES = Cid(b"\x01\x55\x12\x10" + hashlib.sha256(b"").digest()[:16])
-
-
-def _head(major, n):
-    if n < 24:
-        return bytes([major << 5 | n])
-    for i, size in enumerate((1, 2, 4, 8)):
-        if n < 256**size:
-            return bytes([major << 5 | 24 + i]) + n.to_bytes(size, "big")
-
-
-def cbor(v):
-    if isinstance(v, Cid):
-        return b"\xd8\x2a" + cbor(b"\0" + bytes(v))
-    if isinstance(v, bytes):
-        return _head(2, len(v)) + v
-    if isinstance(v, bool):
-        return b"\xf5" if v else b"\xf4"
-    if isinstance(v, int):
-        return _head(0, v)
-    if v is None:
-        return b"\xf6"
-    if isinstance(v, str):
-        return _head(3, len(v.encode())) + v.encode()
-    if isinstance(v, list):
-        return _head(4, len(v)) + b"".join(map(cbor, v))
-    return _head(5, len(v)) + b"".join(cbor(k) + cbor(v[k]) for k in sorted(v, key=lambda k: (len(k), k)))
-
-
-def dagjson(v):
-    def plain(v):
-        if isinstance(v, Cid):
-            return {"/": str(v)}
-        if isinstance(v, bytes):
-            return {"/": {"bytes": b64(v).rstrip("=")}}
-        if isinstance(v, list):
-            return [plain(x) for x in v]
-        if isinstance(v, dict):
-            return {k: plain(x) for k, x in v.items()}
-        return v
-
-    return json.dumps(plain(v), separators=(",", ":"), sort_keys=True).encode()
-
-
-BITSWAP, HTTP = b"\x80\x12", b"\xa0\x12\x00"
-
-
-def hashes(name, n):
-    return [mh(b"%s/%d" % (name.encode(), i)) for i in range(n)]
+from blocks import *
+from script import *
+from processes import await_up, spawn
 
 
 class Chain:
@@ -103,7 +29,7 @@ class Chain:
 
     def put(self, value):
         data = dagjson(value) if self.as_json else cbor(value)
-        c = Cid((b"\x01\xa9\x02" if self.as_json else b"\x01\x71") + mh(data))
+        c = link_to(data, DAG_JSON if self.as_json else DAG_CBOR)
         self.blocks[str(c)] = data
         return c
 
@@ -130,41 +56,14 @@ class Chain:
         link = NO_ENTRIES if entries is None else entries if isinstance(entries, Cid) else self.chunks(entries)
         if metadata is None:
             metadata = b"" if entries is None else BITSWAP
-        start = (self.head or b"") + link + provider.encode()
-        ad = {
-            "Provider": provider,
-            "Addresses": list(addrs),
-            "Entries": link,
-            "ContextID": context,
-            "Metadata": metadata,
-            "IsRm": remove,
-            "Signature": signer.envelope(b"/indexer/ingest/adSignature", mh(start + "".join(addrs).encode() + metadata + bytes([remove]))),
-        }
-        if self.head:
-            ad["PreviousID"] = self.head
-        if extended is not None:
-            ad["ExtendedProvider"] = {
-                "Override": override,
-                "Providers": [
-                    {
-                        "ID": k.id,
-                        "Addresses": list(a),
-                        "Metadata": m,
-                        "Signature": (signer if k.id == provider else k).envelope(
-                            b"/indexer/ingest/extendedProviderSignature", mh(start + context + k.id.encode() + "".join(a).encode() + m + bytes([override]))
-                        ),
-                    }
-                    for k, a, m in extended
-                ],
-            }
-        c = self.put(ad)
+        c = self.put(advertisement(signer, provider, self.head, link, context, addrs, metadata, remove, extended, override))
         Chain.previous[str(c)] = self.head and str(self.head)
         self.entries_of[c], self.head = link, c
         return c
 
     def signed_head(self, head=None):
         head = head or self.head
-        return head and dagjson({"head": head, "pubkey": self.key.proto, "sig": self.key.sign(bytes(head))})
+        return head and signed_head(self.key, head)
 
 
 class Server:
@@ -178,19 +77,11 @@ class Server:
     def start(self):
         outer = self
 
-        class Handler(http.server.BaseHTTPRequestHandler):
-            protocol_version, disable_nagle_algorithm, wbufsize = "HTTP/1.1", True, -1
-
-            def log_message(self, *a):
-                pass
+        class Handler(QuietHandler):
+            disable_nagle_algorithm, wbufsize = True, -1
 
             def answer(self, code, body=b""):
-                self.send_response(code)
-                for name, value in {"Content-Length": str(len(body)), **outer.headers}.items():
-                    self.send_header(name, value)
-                self.end_headers()
-                self.wfile.write(body)
-                return True
+                return self.reply(code, body, outer.headers)
 
             def do_GET(self):
                 if outer.httpd is not self.server:
@@ -209,14 +100,8 @@ class Server:
                 body = None if name in outer.missing else outer.chain.blocks.get(name)
                 self.answer(404) if body is None else self.answer(200, body)
 
-        class Quiet(http.server.ThreadingHTTPServer):
-            request_queue_size = 256
-
-            def handle_error(self, *a):
-                pass
-
-        self.httpd = Quiet(("127.0.0.1", self.port), Handler)
-        threading.Thread(target=self.httpd.serve_forever, args=(0.05,), daemon=True).start()
+        self.httpd = QuietServer(self.port, Handler)
+        self.httpd.start()
 
     def stop(self):
         httpd, self.httpd = self.httpd, None
@@ -225,29 +110,7 @@ class Server:
             httpd.server_close()
 
     def multiaddr(self):
-        return b"\x04\x7f\0\0\x01\x06" + self.port.to_bytes(2, "big") + b"\xe0\x03\xa5\x03" + lp(self.chain.key.raw_id)
-
-
-_open = urllib.request.build_opener(urllib.request.ProxyHandler({})).open
-
-
-def request(url, data=None, method=None, headers={}, timeout=10):
-    try:
-        with _open(urllib.request.Request(url, data, headers, method=method), timeout=timeout) as r:
-            return r.status, r.read()
-    except urllib.error.HTTPError as e:
-        return e.code, e.read()
-    except (OSError, http.client.HTTPException) as e:
-        return 0, str(e).encode()
-
-
-def until(test, seconds, pause=0.05):
-    end = time.time() + seconds
-    while True:
-        got = test()
-        if got or time.time() > end:
-            return got
-        time.sleep(pause)
+        return with_peer(http_addr(self.port), self.chain.key)
 
 
 def need(test, seconds, what):
@@ -272,10 +135,7 @@ class Cluster:
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
         )
-        need(lambda: os.path.exists(self.dir + "/cluster.json") or self.up.poll() is not None, 60, "hushdex up")
-        if self.up.poll() is not None:
-            raise SetupFailed("hushdex up ended")
-        self.info = json.load(open(self.dir + "/cluster.json"))
+        self.info = await_up(self.up, self.dir, 60)
         self.procs = {p["name"]: p for p in self.info["processes"]}
         # The first release's folder lacks the file in which later commands look for the members.
         members = ",".join(p["argv"][p["argv"].index("--mesh") + 1] for p in self.info["processes"] if p["role"] == "catalog")
@@ -315,8 +175,7 @@ class Cluster:
 
     def start(self, name, *flags):
         p = self.procs[name]
-        with open(p["log"], "ab") as log:
-            self.own[name] = subprocess.Popen(p["argv"] + list(flags), stdout=log, stderr=log)
+        self.own[name] = spawn(p["argv"] + list(flags), p["log"])
         p["pid"] = self.own[name].pid
 
     def close(self):
@@ -352,8 +211,8 @@ class Cluster:
         return json.loads(body) if code == 200 else {}
 
     def announce(self, server, head=None):
-        body = json.dumps({"Cid": {"/": str(head or server.chain.head)}, "Addrs": [b64(server.multiaddr())]}).encode()
-        need(lambda: self.ingest("/announce", body, "PUT", {"Content-Type": "application/json"})[0] == 204, 30, "announce")
+        announce = json_announce(head or server.chain.head, server.multiaddr())
+        need(lambda: self.ingest("/announce", *announce)[0] == 204, 30, "announce")
 
     def status(self, ad):
         return self.get("/sync/status/ad/%s" % ad)
@@ -468,15 +327,4 @@ _clusters, _ports = [], threading.Lock()
 
 def main(test):
     """test returns whether the bug shows, and a line that says what was seen."""
-    signal.signal(signal.SIGTERM, lambda *a: sys.exit(2))
-    try:
-        shows, line = test()
-        code, line = int(bool(shows)), ("BUG: " if shows else "OK: ") + line
-    except Exception as e:
-        traceback.print_exc()
-        code, line = 2, "SET-UP FAILED: %s" % e
-    finally:
-        for c in list(_clusters):
-            c.close()
-    print(line)
-    sys.exit(code)
+    sys.exit(conclude(test, lambda: [c.close() for c in list(_clusters)]))

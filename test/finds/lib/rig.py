@@ -1,9 +1,6 @@
 """A cluster of separate hushdex processes on loopback,
 a small IPNI publisher, and lookups through `hushdex find`."""
 
-import base64
-import hashlib
-import http.server
 import json
 import os
 import shutil
@@ -11,67 +8,20 @@ import signal
 import subprocess
 import sys
 import tempfile
-import threading
 import time
-import traceback
-import urllib.error
-import urllib.request
 
-from keys import Key, lp as sized, mh as sha, varint
-
-BIN = os.path.join(os.environ.get("BIN", ""), "hushdex")
-PORT = int(os.environ.get("PORT", "24000"))
-CONTROL = os.environ.get("CONTROL") == "1"
-T0 = time.time()
-OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-
-
-class Setup(Exception):
-    """The set-up failed, so the run shows nothing."""
-
-
-def say(*words):
-    print("[%5.1f]" % (time.time() - T0), *words, flush=True)
-
-
-def until(what, check, timeout=60, pause=0.2):
-    end = time.time() + timeout
-    while time.time() < end:
-        got = check()
-        if got:
-            return got
-        time.sleep(pause)
-    raise Setup("timed out waiting for " + what)
-
-
-def fetch(url, data=None, method=None, headers={}):
-    try:
-        with OPENER.open(urllib.request.Request(url, data, headers, method=method), timeout=5) as r:
-            return r.status, r.read().decode("utf-8", "replace")
-    except urllib.error.HTTPError as e:
-        return e.code, e.read().decode("utf-8", "replace")
-    except OSError as e:
-        return 0, str(e)
+from keys import Key
+from processes import Process, spawn
+from blocks import *
+from script import *
 
 
 def text(cid):
-    return "b" + base64.b32encode(cid).decode().lower().rstrip("=")
-
-
-def raw(data):
-    return {"/": {"bytes": base64.b64encode(data).decode().rstrip("=")}}
-
-
-def hashes(label, count):
-    """The multihashes of some made-up content."""
-    return [sha(b"%s/%d" % (label.encode(), i)) for i in range(count)]
+    return str(Cid(cid))
 
 
 def cids(multihashes):
     return [text(b"\x01\x55" + m) for m in multihashes]
-
-
-NO_ENTRIES = b"\x01\x55\x12\x10" + hashlib.sha256(b"").digest()[:16]
 
 
 class Publisher:
@@ -83,29 +33,14 @@ class Publisher:
         self.down, self.empty, self.delay, self.served_head = False, False, 0, None
         owner = self
 
-        class Handler(http.server.BaseHTTPRequestHandler):
-            protocol_version = "HTTP/1.1"
+        class Handler(QuietHandler):
             wbufsize = 1 << 16
 
             def do_GET(self):
                 time.sleep(owner.delay)
-                status, body = owner.answer(self.path.split("?")[0])
-                self.send_response(status)
-                self.send_header("Content-Length", str(len(body)))
-                self.end_headers()
-                self.wfile.write(body)
+                self.reply(*owner.answer(self.path.split("?")[0]))
 
-            def log_message(self, *_):
-                pass
-
-        class Server(http.server.ThreadingHTTPServer):
-            request_queue_size = 128
-
-            def handle_error(self, *_):
-                pass
-
-        self.server = Server(("127.0.0.1", self.port), Handler)
-        threading.Thread(target=self.server.serve_forever, daemon=True).start()
+        self.server = QuietServer(self.port, Handler).start()
 
     def answer(self, path):
         name = path.rsplit("/", 1)[1]
@@ -115,14 +50,14 @@ class Publisher:
             head = self.served_head or self.head
             if self.empty or not head:
                 return 204, b""
-            return 200, json.dumps({"head": {"/": text(head)}, "pubkey": raw(self.key.proto), "sig": raw(self.key.sign(head))}).encode()
+            return 200, signed_head(self.key, head)
         if name in self.blocks and name not in self.missing:
             return 200, self.blocks[name]
         return 404, b""
 
     def store(self, value):
-        block = json.dumps(value, sort_keys=True, separators=(",", ":")).encode()
-        cid = b"\x01\xa9\x02" + sha(block)
+        block = dagjson(value)
+        cid = link_to(block, DAG_JSON)
         self.blocks[text(cid)] = block
         return cid
 
@@ -130,27 +65,12 @@ class Publisher:
         """Appends an advertisement, and returns its CID."""
         provider, signer, entries = (provider or self.key).id, signer or self.key, None
         for at in range(0, len(multihashes), 16384):
-            chunk = {"Entries": [raw(m) for m in multihashes[at : at + 16384]]}
+            chunk = {"Entries": list(multihashes[at : at + 16384])}
             if entries:
-                chunk["Next"] = {"/": text(entries)}
+                chunk["Next"] = entries
             entries = self.store(chunk)
         entries, metadata = entries or NO_ENTRIES, b"" if remove else b"\x80\x12"
-        payload = sha((self.head or b"") + entries + provider.encode() + addr.encode() + metadata + bytes([remove]))
-        kind = b"/indexer/ingest/adSignature"
-        signature = signer.sign(sized(b"indexer") + sized(kind) + sized(payload))
-        envelope = b"\x0a" + sized(signer.proto) + b"\x12" + sized(kind) + b"\x1a" + sized(payload) + b"\x2a" + sized(signature)
-        ad = {
-            "Provider": provider,
-            "Addresses": [addr],
-            "Signature": raw(envelope),
-            "Entries": {"/": text(entries)},
-            "ContextID": raw(context.encode()),
-            "Metadata": raw(metadata),
-            "IsRm": remove,
-        }
-        if self.head:
-            ad["PreviousID"] = {"/": text(self.head)}
-        self.head = self.store(ad)
+        self.head = self.store(advertisement(signer, provider, self.head, entries, context.encode(), [addr], metadata, remove))
         self.entries[text(self.head)] = text(entries)
         return text(self.head)
 
@@ -158,74 +78,39 @@ class Publisher:
         return "/ip4/127.0.0.1/tcp/%d/http" % self.port
 
     def announce(self):
-        addr = b"\x04\x7f\0\0\x01\x06" + self.port.to_bytes(2, "big") + varint(480) + varint(421) + sized(self.key.raw_id)
-        body = json.dumps({"Cid": {"/": text(self.head)}, "Addrs": [base64.b64encode(addr).decode()]}).encode()
-        return fetch(self.cluster.ingest() + "/announce", body, "PUT", {"Content-Type": "application/json"})
+        return fetch(self.cluster.ingest() + "/announce", *json_announce(text(self.head), with_peer(http_addr(self.port), self.key)))
 
     def publish(self, *args, **options):
         """Appends an advertisement, and waits for its acknowledgement."""
         ad = self.add(*args, **options)
-        until("an announce to be taken", lambda: self.announce()[0] == 204)
+        wait("an announce to be taken", lambda: self.announce()[0] == 204)
         self.cluster.await_state(ad, "acknowledged")
         return ad
 
 
-class Proc:
+class Proc(Process):
     def __init__(self, cluster, role, name, flags):
-        self.cluster, self.role, self.name, self.flags, self.child = cluster, role, name, list(flags), None
-        self.url, self.mesh = "http://127.0.0.1:%d" % cluster.port(), "127.0.0.1:%d" % cluster.port()
-        self.dir, self.log = os.path.join(cluster.dir, name), os.path.join(cluster.dir, name + ".log")
+        super().__init__(role, name, cluster.path(name), cluster.port(2), flags)
+        self.cluster = cluster
 
     def start(self, *more):
         c = self.cluster
-        argv = [
-            c.bin,
-            self.role,
-            "--name",
-            self.name,
-            "--dir",
-            self.dir,
-            "--credentials",
-            c.credentials,
-            "--catalog",
-            c.catalog(),
-            "--mesh",
-            self.mesh,
-            "--listen",
-            self.url[7:],
-            *self.flags,
-            *more,
-        ]
+        argv = [c.bin, *self.args(c.credentials, c.catalog()), *more]
         if self.role in ("node", "front") and c.has_cache_flag():
             argv += ["--cache-mib", "32"]
-        with open(self.log, "ab") as log:
-            self.child = subprocess.Popen(argv, stdout=log, stderr=log, stdin=subprocess.DEVNULL)
+        self.child = spawn(argv, self.log)
         return self
-
-    def running(self):
-        return self.child is not None and self.child.poll() is None
-
-    def send(self, number):
-        if self.running():
-            self.child.send_signal(number)
 
     def stop(self, number=signal.SIGTERM):
         self.cluster.stop([self], number)
 
-    def wipe(self):
-        shutil.rmtree(self.dir, ignore_errors=True)
-
     def ready(self):
         return fetch(self.url + "/ready")
-
-    def tail(self, lines=10):
-        with open(self.log, errors="replace") as log:
-            return "".join(log.readlines()[-lines:])
 
 
 class Cluster:
     def __init__(self, nodes=3, members=3, fronts=0, workers=1, worker_flags=("--open",), member_flags=(), program=None):
-        self.dir, self.next_port, self.bin = tempfile.mkdtemp(prefix="hushdex-"), PORT, program or BIN
+        self.dir, self.next_port, self.bin = tempfile.mkdtemp(prefix="hushdex-"), PORT, program or HUSHDEX
         self.credentials, self.procs, self.others, self.cache_flags = os.path.join(self.dir, "credentials"), [], [], {}
         CLUSTERS.append(self)
         self.plain("credentials", "--dir", self.credentials)
@@ -240,9 +125,9 @@ class Cluster:
             self.cache_flags[self.bin] = "--cache-mib" in self.plain("node", "--help").stdout
         return self.cache_flags[self.bin]
 
-    def port(self):
-        self.next_port += 1
-        return self.next_port - 1
+    def port(self, count=1):
+        self.next_port += count
+        return self.next_port - count
 
     def plan(self, role, flags):
         self.procs.append(Proc(self, role, "%s-%d" % (role, 1 + sum(p.role == role for p in self.procs)), flags))
@@ -255,7 +140,7 @@ class Cluster:
 
     def add_spares(self, count):
         spares = [p.start() for p in self.plan_nodes(count)]
-        until("the spares", lambda: {p.name for p in spares} <= {n["name"] for n in self.status().get("nodes") or []})
+        wait("the spares", lambda: {p.name for p in spares} <= {n["name"] for n in self.status().get("nodes") or []})
         return spares
 
     def start(self, procs=None):
@@ -266,8 +151,8 @@ class Cluster:
 
     def stop(self, procs, number=signal.SIGTERM):
         for p in procs:
-            p.send(number)
-            p.send(signal.SIGCONT)
+            p.signal(number)
+            p.signal(signal.SIGCONT)
         for p in procs:
             if p.child:
                 try:
@@ -320,7 +205,7 @@ class Cluster:
             shown = " | ".join(l for l in (r.stdout + r.stderr).splitlines() if not l.startswith("The last backup is now"))
             say("$ hushdex", " ".join(args).replace(self.dir + "/", "")[:200], "-> exit", r.returncode, shown[:900])
         if must and r.returncode:
-            raise Setup("hushdex %s: %s" % (" ".join(args[:2]), r.stderr))
+            raise SetupFailed("hushdex %s: %s" % (" ".join(args[:2]), r.stderr))
         return r
 
     def status(self):
@@ -331,7 +216,7 @@ class Cluster:
             return {"problems": [r.stderr]}
 
     def healthy(self, timeout=60):
-        until("status to be Healthy", lambda: not self.status().get("problems"), timeout)
+        wait("status to be Healthy", lambda: not self.status().get("problems"), timeout)
         return self
 
     def state(self, ad):
@@ -339,7 +224,7 @@ class Cluster:
         return json.loads(body)["State"] if status == 200 else "HTTP %d" % status
 
     def await_state(self, ad, state, timeout=60):
-        until("an advertisement to be " + state, lambda: self.state(ad) == state, timeout, 0.05)
+        wait("an advertisement to be " + state, lambda: self.state(ad) == state, timeout, 0.05)
 
     def lookup(self, multihashes, via=None, flags=()):
         """Returns, for each hash, the set of its providers, or the error as text."""
@@ -373,7 +258,7 @@ class Cluster:
             r.stderr.strip().replace(self.dir + "/", "")[-300:],
         )
         if r.returncode:
-            raise Setup("restore: " + r.stderr)
+            raise SetupFailed("restore: " + r.stderr)
         self.start(self.members)
         self.start()
 
@@ -393,17 +278,4 @@ CLUSTERS = []
 
 def main(test):
     """Runs test, which returns whether the bug showed and a line that says what was seen."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    code, verdict = 2, "SET-UP FAILED"
-    try:
-        shows, seen = test()
-        code, verdict = int(bool(shows)), ("BUG: " if shows else "OK: ") + seen
-    except Setup as e:
-        verdict += ": %s" % e
-    except Exception:
-        traceback.print_exc()
-    finally:
-        for c in CLUSTERS:
-            c.close()
-    print(("(control) " if CONTROL else "") + " ".join(verdict.split()), flush=True)
-    sys.exit(code)
+    sys.exit(conclude(test, lambda: [c.close() for c in CLUSTERS]))

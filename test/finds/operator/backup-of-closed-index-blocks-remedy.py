@@ -17,15 +17,15 @@ def test():
     c.admin("content", "deny", *cids(banned))
     theirs, c.credentials = c.orders(), first
     c.restore(backup, "--reindex", "--keep", c.orders())
-    until("status to tell of the takedown", lambda: "Restore again" in str(c.status().get("problems")))
+    wait("status to tell of the takedown", lambda: "Restore again" in str(c.status().get("problems")))
     if not CONTROL:
         c.admin("catalog", "backup", backup, must=False)
     try:
         c.restore(backup, "--reindex", "--keep", theirs)
-    except Setup as e:
+    except SetupFailed as e:
         return True, "the backup was replaced, and the remedy is refused: %s" % e
     if not c.open():
-        raise Setup("the index did not open")
+        raise SetupFailed("the index did not open")
     seen = c.count(banned, p)
     return "found" in seen, "restored again: %s" % seen
 

@@ -13,7 +13,7 @@ def test():
     p, content, node = Publisher(c, "provider"), hashes("a", 20000), c.nodes[0]
     p.publish("a", content)
     store = node.dir + "/data/store"
-    until("a file of entries", lambda: "entries  " in c.plain("inspect", store).stdout, 120, 1)
+    wait("a file of entries", lambda: "entries  " in c.plain("inspect", store).stdout, 120, 1)
     node.stop()
     files = {l.split()[1]: l.split()[0] for l in c.plain("inspect", store).stdout.splitlines() if ".hx" in l}
     name = files["entries"] if CONTROL else "MANIFEST"
@@ -23,7 +23,7 @@ def test():
         f.seek(0)
         f.write(data)
     if c.plain("inspect", store).returncode == 0:
-        raise Setup("inspect finds no damage")
+        raise SetupFailed("inspect finds no damage")
     node.start()
     c.healthy()
     got = c.count(content, p, via=[node])

@@ -19,11 +19,11 @@ def test():
     if not CONTROL:
         drill = Cluster()  # other ports and folders
         for p in drill.procs:
-            p.url, p.mesh = "http://127.0.0.1:%d" % c.port(), "127.0.0.1:%d" % c.port()
+            p.listen_at(c.port(2))
         drill.credentials = c.credentials
         drill.restore(c.path("backup"), "--reindex", "--keep", c.orders())
         if not drill.open(90):  # it waits 40 s for production's nodes
-            raise Setup("the drill did not open")
+            raise SetupFailed("the drill did not open")
     c.admin("content", "deny", *cids(content))
     c.admin("provider", "deny", bad.id)
     c.admin("key", "rotate")

@@ -9,13 +9,13 @@ from rig import *
 def test():
     c = Cluster(program=os.path.join(os.environ["OLD_BIN_92966D8"], "hushdex")).start()
     publisher, provider, content = Publisher(c, "publisher"), Key("provider"), hashes("content", 200)
-    until("the catalog", lambda: c.admin("provider", "allow-publisher", provider.id, publisher.id, must=False).returncode == 0)
+    wait("the catalog", lambda: c.admin("provider", "allow-publisher", provider.id, publisher.id, must=False).returncode == 0)
     publisher.publish("site", content, provider=provider)
     if not CONTROL:
         c.admin("provider", "reset", provider.id)
     ad = publisher.publish("more", hashes("more", 5), provider=provider)
     c.stop(c.procs)
-    c.bin = BIN
+    c.bin = HUSHDEX
     c.start().healthy()
     c.admin("catalog", "backup", c.path("backup"))
     c.restore(c.path("backup"), "--keep", c.orders(), "--reindex")

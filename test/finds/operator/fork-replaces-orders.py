@@ -32,11 +32,11 @@ def test():
         fork, target = Cluster(), c.path("backup-of-the-drill")  # other ports and folders
         fork.credentials = c.credentials
         for x in fork.procs:
-            x.url, x.mesh = "http://127.0.0.1:%d" % c.port(), "127.0.0.1:%d" % c.port()
+            x.listen_at(c.port(2))
         for x, original in zip(fork.nodes, c.nodes):
             os.rename(original.dir + ".copy", x.dir)
         if fork.plain("catalog", "restore", backup, "--dir", fork.members[0].dir, "--accept-rollback").returncode:
-            raise Setup("the drill's restore")
+            raise SetupFailed("the drill's restore")
     fork.start().healthy(90)
     p.cluster = fork
     for i in range(20):

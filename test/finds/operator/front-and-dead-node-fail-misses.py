@@ -15,7 +15,7 @@ def test():
     time.sleep(3)
     urls = [c.nodes[1] if CONTROL else c.fronts[0], c.nodes[0]]
     if c.count(there, alice, via=urls) != {"found": 10}:
-        raise Setup("the index does not serve")
+        raise SetupFailed("the index does not serve")
     got = c.count(hashes("absent", 10), alice, via=urls)
     return got != {"absent": 10}, "10 CIDs of nobody's, at a live URL and a dead node: %s" % got
 

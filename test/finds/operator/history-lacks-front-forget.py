@@ -10,7 +10,7 @@ def test():
     c = Cluster(fronts=1).start().healthy()
     time.sleep(4)
     c.fronts[0].stop(signal.SIGKILL)
-    until("status to miss the front", lambda: c.status().get("fronts_down"))
+    wait("status to miss the front", lambda: c.status().get("fronts_down"))
     order = ["group", "balance"] if CONTROL else ["front", "forget", "front-1"]
     c.admin(*order)
     history = c.admin("catalog", "history").stdout

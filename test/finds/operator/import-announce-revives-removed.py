@@ -24,7 +24,7 @@ def test():
     indexer.answer = lambda path: (200, json.dumps([info] if path == "/providers" else info).encode())
     command = c.spawn("provider", "import", "http://127.0.0.1:%d" % indexer.port, "--earlier", "%s=%s/p2p/%s" % (present.id, earlier.multiaddr(), earlier.id))
     if not CONTROL:
-        until("an announce to be taken", lambda: present.announce()[0] == 204)
+        wait("an announce to be taken", lambda: present.announce()[0] == 204)
     output = command.communicate(timeout=100)[0]
     print(output.replace(c.dir + "/", ""))
     if "Ready for readers" not in output:

@@ -22,7 +22,7 @@ def test():
     named = ["--earlier", "%s=%s/p2p/%s" % (present.id, earlier.multiaddr(), earlier.id)]
     c.admin(*command, *(named if CONTROL else []))
     if c.count(content, present) != {"found": 100}:
-        raise Setup("the first run did not bring the content")
+        raise SetupFailed("the first run did not bring the content")
     second = c.admin(*command, *named, must=False)
     time.sleep(3)
     got = c.count(content, present)

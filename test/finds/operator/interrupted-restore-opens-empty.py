@@ -28,7 +28,7 @@ def test():
     first = subprocess.Popen([c.bin, *command], stderr=subprocess.DEVNULL, preexec_fn=lambda: signal.signal(signal.SIGHUP, signal.SIG_DFL))
     c.others.append(first)
     if not CONTROL and not wrong_dir:
-        until("the restore to begin", lambda: glob.glob(folder + "/*/*"), 30, 0.002)
+        wait("the restore to begin", lambda: glob.glob(folder + "/*/*"), 30, 0.002)
         first.send_signal(signal.SIGHUP)
     say("the first restore ended with", first.wait())
     again = c.plain(*command)

@@ -24,7 +24,7 @@ def test():
         c.procs.remove(old)
     c.restore(backup, "--reindex", "--keep", c.orders())
     if election:
-        until("status to tell of the takedown", told)
+        wait("status to tell of the takedown", told)
         if not CONTROL:
             old.stop(signal.SIGKILL)
         c.stop(c.members)

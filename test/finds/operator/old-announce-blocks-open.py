@@ -18,7 +18,7 @@ def test():
         time.sleep(1)
         p.head, p.served_head = head, None
     c.await_state(p.add("more", hashes("more", 5)), "acknowledged")
-    until("the chain to be idle", lambda: json.loads(fetch(c.ingest() + "/sync/status/" + p.id)[1])["State"] == "idle")
+    wait("the chain to be idle", lambda: json.loads(fetch(c.ingest() + "/sync/status/" + p.id)[1])["State"] == "idle")
     denied = os.environ.get("MODE") == "denied"
     if denied:
         c.admin("provider", "deny", p.id)

@@ -26,7 +26,7 @@ def test():
     c.healthy()
     Publisher(c, "alice").publish("site", hashes("a", 100))
     c.stop(c.procs)
-    c.bin = BIN
+    c.bin = HUSHDEX
     start()
     time.sleep(8)
     dead = [p for p in c.procs if not p.running()]

@@ -37,7 +37,7 @@ def test():
         return False, "the index stays closed"
     opened, first = time.time(), c.count(content, p)
     problems = c.status().get("problems")
-    until("the content", lambda: c.count(content, p) == {"found": len(content)})
+    wait("the content", lambda: c.count(content, p) == {"found": len(content)})
     return "absent" in first, "once open, acknowledged hashes: %s; problems: %s; all found %.0f s later" % (first, problems, time.time() - opened)
 
 

@@ -17,13 +17,13 @@ def test():
     c.admin("catalog", "backup", c.path("backup"))
     p.down, p.empty = CONTROL, not CONTROL
     c.restore(c.path("backup"), "--keep", c.orders(), "--reindex")
-    until("the worker to ask for the head", lambda: any(s.get("last_error") for s in c.status().get("providers") or []))
+    wait("the worker to ask for the head", lambda: any(s.get("last_error") for s in c.status().get("providers") or []))
     p.down, p.empty, p.delay = False, False, 0.4
     p.announce()
     time.sleep(3)
     c.admin("provider", "list")
     if not c.open(100):
-        raise Setup("the index never opened")
+        raise SetupFailed("the index never opened")
     got = c.count(hashes("a", 1000), p)
     return "absent" in got, "once catalog open had succeeded, 1000 acknowledged hashes were: %s" % got
 

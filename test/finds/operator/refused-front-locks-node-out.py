@@ -14,12 +14,12 @@ def test():
     c = Cluster(program=OLD, fronts=1).start().healthy()
     Publisher(c, "alice").publish("site", hashes("a", 1000))
     c.stop(c.procs)
-    c.bin = BIN
+    c.bin = HUSHDEX
     node, front = c.nodes[0], c.fronts[0]
     if not CONTROL:
         own, front.dir = front.dir, node.dir
         front.start()
-        until("the front to be refused", lambda: not front.running())
+        wait("the front to be refused", lambda: not front.running())
         say(front.tail(1).strip())
         front.dir = own
     c.start()

@@ -57,7 +57,7 @@ def test():
 
     before = {name: c.count(content, provider) for name, content, provider in cases}
     if list(before.values()) != [{"found": 100}] * 4 + [{"absent": 100}]:
-        raise Setup("before the restore: %s" % before)
+        raise SetupFailed("before the restore: %s" % before)
     c.restore(c.path("backup"), "--keep", c.orders(), "--reindex")
     if not c.open(20):
         return False, "catalog open refuses, so nothing is answered wrongly"

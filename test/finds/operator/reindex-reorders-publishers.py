@@ -26,7 +26,7 @@ def test():
         return c.count(hashes("site", 100), present), [a for record in json.loads(r.stdout).get("records", []) for a in record["addrs"]]
 
     if look() != ({"found": 100}, [NEW]):
-        raise Setup("before the restore: %s %s" % look())
+        raise SetupFailed("before the restore: %s %s" % look())
     (present if CONTROL else earlier).delay = 0.4
     if os.environ.get("HOW") == "reset":
         c.admin("provider", "reset", present.id)

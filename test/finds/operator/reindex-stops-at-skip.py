@@ -28,7 +28,7 @@ def test():
         c.await_state(x, "skipped")
     p.publish("c", after)
     if c.count(before + after, p) != {"found": 1500}:
-        raise Setup("the content is not found before the backup")
+        raise SetupFailed("the content is not found before the backup")
     c.admin("catalog", "backup", c.path("backup"))
     c.restore(c.path("backup"), "--keep", c.orders(), "--reindex")
     if not c.open():

@@ -21,7 +21,7 @@ def test():
     time.sleep(6)
     c.healthy()
     if not CONTROL:
-        spares[0].send(signal.SIGSTOP)
+        spares[0].signal(signal.SIGSTOP)
         threading.Timer(1.5, spares[0].send, [signal.SIGCONT]).start()
     c.admin("group", "replace", "node-1", "--wait")
     if c.admin("group", "replace", "node-2", must=False).returncode:
@@ -30,7 +30,7 @@ def test():
     def group_of(node):
         return [l.split()[1] for l in fetch(node.url + "/metrics")[1].splitlines() if l.startswith("hushdex_node_group ")]
 
-    until("node-2 to leave the group", lambda: group_of(c.nodes[1]) == ["0"], 30, 0.02)
+    wait("node-2 to leave the group", lambda: group_of(c.nodes[1]) == ["0"], 30, 0.02)
     c.nodes[2].stop(signal.SIGKILL)
     c.nodes[2].wipe()
     say("node-3 has lost its disk")

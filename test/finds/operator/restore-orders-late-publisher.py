@@ -21,8 +21,8 @@ def test():
     c.restore(c.path("backup"), "--keep", c.orders(), "--reindex")
     c.await_state(removal, "acknowledged")
     if c.open(3):
-        raise Setup("the index opened without the second publisher")
-    until("an announce to be taken", lambda: second.announce()[0] == 204)
+        raise SetupFailed("the index opened without the second publisher")
+    wait("an announce to be taken", lambda: second.announce()[0] == 204)
     if not c.open(15):
         return False, "the index stays closed"
     after = c.healthy().count(content, provider)

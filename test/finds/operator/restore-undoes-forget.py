@@ -22,7 +22,7 @@ def test():
         c.admin("content", "deny", *cids(hashes("unrelated", 1)))
     before = c.count(forged, provider)
     if before != {"absent": 200}:
-        raise Setup("the reset left %s" % before)
+        raise SetupFailed("the reset left %s" % before)
     c.restore(c.path("backup"), "--keep", c.orders(), "--reindex")
     if not c.open(15):
         return False, "the index stays closed"

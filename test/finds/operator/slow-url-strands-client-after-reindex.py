@@ -79,11 +79,11 @@ def test():
         old = gateway()
         ask(old, 3), ask(None, 3)
         if (before := [ask(old, 15), ask(None, 15)]) != [{"found": 15}] * 2:
-            raise Setup("before the reindex: %s" % before)
+            raise SetupFailed("before the reindex: %s" % before)
         c.admin("catalog", "backup", c.path("backup"))
         c.restore(c.path("backup"), "--reindex", "--keep", c.orders())
         if not c.open():
-            raise Setup("the index did not open")
+            raise SetupFailed("the index did not open")
         c.healthy()
         ask(old, 40), ask(None, 40)
         after = [ask(old, 20), ask(None, 20)]
@@ -92,7 +92,7 @@ def test():
     finally:
         w.close()
     if fresh != {"found": 20}:
-        raise Setup("a new gateway: %s" % fresh)
+        raise SetupFailed("a new gateway: %s" % fresh)
     return after != [fresh] * 2, "well after the reindex: the running gateway %s, the TypeScript client %s, a new gateway %s" % (*after, fresh)
 
 

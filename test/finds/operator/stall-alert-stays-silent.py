@@ -34,7 +34,7 @@ def test():
             oldest = max(oldest, gauge(c.members, "hushdex_catalog_round_age_seconds"))
         stalled = [line for line in c.status()["problems"] if "nothing is being acknowledged" in line]
         if c.state(ad) == "acknowledged" or not stalled:
-            raise Setup("acknowledgements did not stall")
+            raise SetupFailed("acknowledgements did not stall")
         pages = {name: gauge(c.members, "hushdex_catalog_" + name) for name in ("leading", "awaited_members", "groups_down", "outcome_mismatch")}
         return oldest <= 60, "after %d s status says %r; the highest round_age_seconds was %.0f; %s" % (time.time() - began, stalled[0][:80], oldest, pages)
     finally:

@@ -17,11 +17,11 @@ def test():
     time.sleep(4)
     first.stop()
     first.start()
-    until("front 1", lambda: first.ready()[0] == 200)
+    wait("front 1", lambda: first.ready()[0] == 200)
     time.sleep(8)
     problems, fronts = c.status().get("problems"), c.count(absent, alice, via=c.fronts)
     if c.count(there, alice, via=c.fronts) != {"found": 10}:
-        raise Setup("the index does not serve")
+        raise SetupFailed("the index does not serve")
     return {"absent": 10} != fronts, "10 CIDs of nobody's, at both fronts: %s (status has %d problems)" % (fronts, len(problems or []))
 
 

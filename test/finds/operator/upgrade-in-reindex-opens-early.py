@@ -15,13 +15,13 @@ def test():
     c.admin("catalog", "backup", c.path("backup"))
     away.down = True
     if CONTROL:
-        c.bin = BIN
+        c.bin = HUSHDEX
     c.restore(c.path("backup"), "--reindex", *(["--accept-rollback"] if CONTROL else []))
     time.sleep(4)
     if c.open(1):
-        raise Setup("the index opened before the upgrade")
+        raise SetupFailed("the index opened before the upgrade")
     c.stop(c.procs)
-    c.bin = BIN
+    c.bin = HUSHDEX
     c.start()
     if not c.open(15):
         return False, "the index stays closed while the chain is not back"

@@ -22,7 +22,7 @@ def test():
     time.sleep(15)
     p.publish("b", hashes("b", 100))
     if c.healthy().status()["leader"] != leader.mesh:
-        raise Setup("the lead has changed")
+        raise SetupFailed("the lead has changed")
     leader.stop(signal.SIGKILL)
     ad, end = p.add("c", hashes("c", 100)), time.time() + 70
     while time.time() < end and (p.announce()[0] != 204 or c.state(ad) != "acknowledged"):
@@ -31,7 +31,7 @@ def test():
     for problem in status["problems"]:
         say("Problem:", problem)
     if not status.get("leader"):
-        raise Setup("the catalog has no leader")
+        raise SetupFailed("the catalog has no leader")
     return time.time() >= end, "the catalog has a leader; the workers' /ready: %s; a new advertisement is %s" % (
         [w.ready()[0] for w in c.workers],
         "not taken in 70 s" if time.time() >= end else "acknowledged",

@@ -11,7 +11,7 @@ import hx
 def scenario(w):
     index = w.up()
     leaves = [(hx.cid_bytes(b"leaf %d" % i), b"leaf %d" % i) for i in range(100)]
-    node = hx.cbor([hx.Link(c) for c, _ in leaves])
+    node = hx.cbor([hx.Cid(c) for c, _ in leaves])
     root, names = hx.cid_bytes(node, 0x71), [hx.cid_text(c) for c, _ in leaves]
     index.must_publish("chain", "--context", "site", "--addr", hx.ADDR, "--car", w.write("whole.car", hx.car([root], [(root, node)] + leaves)))
     cut = hx.car([root], [(root, node)] + leaves[:10])

@@ -21,7 +21,7 @@ def scenario(c):
     leader = c.leader()
     victim = next(m for m in c.members if m is not leader) if hx.CONTROL else leader
     tracer = subprocess.Popen(
-        ["strace", "-f", "-y", "-qq", "-o", c.root + "/trace", "-e", "trace=pread64", "-e", "inject=pread64:delay_enter=600s", "-p", str(victim.p.pid)]
+        ["strace", "-f", "-y", "-qq", "-o", c.root + "/trace", "-e", "trace=pread64", "-e", "inject=pread64:delay_enter=600s", "-p", str(victim.child.pid)]
         + [word for n in range(300) for word in ("-P", "%s/table-1/%06d.sst" % (os.path.realpath(victim.dir), n))]
     )
     c.others.append(tracer)
@@ -44,7 +44,7 @@ def scenario(c):
         hx.say("same leader:", same, "; its /ready:", hx.get(leader.url + "/ready"), "; lookups (found, absent, failed):", c.count(content))
         hx.say("status:", c.admin("status")[1][:400])
     finally:
-        victim.p.kill(), tracer.kill()
+        victim.child.kill(), tracer.kill()
     began = time.time()
     hx.say("after killing it:", c.publish("", timeout=30), "in %.1f s" % (time.time() - began))
     return True, "nothing was acknowledged for over 60 s" + ", under the same leader" * same

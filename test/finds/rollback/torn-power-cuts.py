@@ -74,7 +74,7 @@ def scenario(c):
             p.signal(signal.SIGKILL)
         device.send_signal(signal.SIGUSR2)
         for p in c.procs:
-            p.p.wait()
+            p.child.wait()
         subprocess.run(["umount", disk], check=True)
         device.stdout.readline()
         if len(os.listdir(disk)) < len(c.procs):

@@ -9,7 +9,7 @@ Needs root and strace.
 
 from hx import *
 
-own_mount_namespace()
+private_namespaces()
 
 
 def test(c):
@@ -23,7 +23,7 @@ def test(c):
     c.extra.append(tracer)
     time.sleep(1)
     if tracer.poll() is not None:
-        raise SetUp("strace cannot attach")
+        raise SetupFailed("strace cannot attach")
     c.must_publish("p", "c", hashes("c", 600000))
     time.sleep(15)
     tracer.terminate()

@@ -56,7 +56,7 @@ def test(c):
             continue
         break
     else:
-        raise SetUp("no two files have a block in the same place")
+        raise SetupFailed("no two files have a block in the same place")
     victims = [by_key[k] for at, size in common for k in keys(own[at : at + size])]
     others = [by_key[k] for at, size in list(blocks(own).items())[::200] for k in keys(own[at : at + size])[:1]]
     say("%s has %d blocks in the same place as %s's, with %d hashes" % (os.path.basename(path), len(common), other, len(victims)))

@@ -10,7 +10,7 @@ Needs root. Takes about 80 s.
 from concurrent.futures import ThreadPoolExecutor
 from hx import *
 
-own_mount_namespace()
+private_namespaces()
 
 
 def test(c):
@@ -24,7 +24,7 @@ def test(c):
             return list(pool.map(lambda p: c.publish(p, context, hashes(p + context, 1000), timeout=70), providers))
 
     if not all(publish_all("before")):
-        raise SetUp("publish failed")
+        raise SetupFailed("publish failed")
     if CONTROL:
         c.procs["ingest-2"].send_signal(signal.SIGSTOP)
     else:

@@ -12,7 +12,7 @@ CONTROL=1: the same with disks that have room. Needs root, for loop devices.
 
 from hx import *
 
-own_mount_namespace()
+private_namespaces()
 TRICKLE = os.environ.get("TRICKLE") == "1"
 
 

@@ -12,7 +12,7 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 from hx import *
 
-own_mount_namespace()
+private_namespaces()
 
 
 def test(c):
@@ -54,7 +54,7 @@ def run(c, v, fuse):
             return list(pool.map(lambda content: c.check(content, ["balancer"]), lists))
 
     if any(got["found"] != 1000 for got in readers(0)):
-        raise SetUp("lookups fail without a fault")
+        raise SetupFailed("lookups fail without a fault")
     (c.procs[v] if CONTROL else fuse).send_signal(signal.SIGSTOP)
     began, first, runs = time.time(), 6000, []
     while time.time() < began + 40:

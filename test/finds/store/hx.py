@@ -1,8 +1,4 @@
-"""Shared by the scripts in this folder: a cluster of real processes, publishing, and a checker.
-
-Environment: BIN (folder of the built programs), PORT (first port), CONTROL=1 (leave the trigger out).
-Scripts that mount file systems need root, and run in a mount namespace of their own.
-"""
+"""Shared by the scripts in this folder: a cluster of real processes, publishing, and a checker."""
 
 import collections
 import hashlib
@@ -13,37 +9,16 @@ import signal
 import subprocess
 import sys
 import tempfile
-import time
-import traceback
-import urllib.error
-import urllib.request
 
-BIN = os.environ.get("BIN", "")
-HUSHDEX = os.path.join(BIN, "hushdex")
-PORT = int(os.environ.get("PORT", "18000"))
-CONTROL = os.environ.get("CONTROL") == "1"
-T0 = time.time()
-
-
-class SetUp(Exception):
-    pass
-
-
-def say(*words):
-    print("[%5.1f]" % (time.time() - T0), *words, flush=True)
+from processes import server_args, spawn
+from script import *
 
 
 def sh(*argv, check=True):
     r = subprocess.run(argv, capture_output=True, text=True)
     if check and r.returncode:
-        raise SetUp("%s: %s" % (" ".join(argv), r.stderr.strip()))
+        raise SetupFailed("%s: %s" % (" ".join(argv), r.stderr.strip()))
     return r.stdout
-
-
-def own_mount_namespace():
-    if os.environ.get("HX_UNSHARED") != "1":
-        os.environ["HX_UNSHARED"] = "1"
-        os.execvp("unshare", ["unshare", "-m", sys.executable] + sys.argv)
 
 
 def mh(name, i):
@@ -53,15 +28,6 @@ def mh(name, i):
 
 def hashes(name, n, first=0, step=1):
     return [mh(name, i) for i in range(first, n, step)]
-
-
-def until(condition, seconds, pause=0.2):
-    end = time.time() + seconds
-    while time.time() < end:
-        if condition():
-            return True
-        time.sleep(pause)
-    return False
 
 
 class Cluster:
@@ -80,22 +46,7 @@ class Cluster:
         for i, name in enumerate(self.members + self.workers + self.nodes + self.fronts):
             role, number = name.split("-")
             self.port[name] = p = PORT + 2 * i
-            a = [
-                HUSHDEX,
-                role,
-                "--name",
-                name,
-                "--dir",
-                self.dir(name),
-                "--credentials",
-                self.cred,
-                "--catalog",
-                self.catalog,
-                "--mesh",
-                "127.0.0.1:%d" % (p + 1),
-                "--listen",
-                "127.0.0.1:%d" % p,
-            ]
+            a = [HUSHDEX, *server_args(role, name, self.dir(name), self.cred, self.catalog, p)]
             if role == "catalog":
                 a += ["--nodes", str(nodes), "--format", fmt, *catalog_flags]
             elif role == "ingest":
@@ -130,8 +81,7 @@ class Cluster:
         return image
 
     def start(self, name, prefix=()):
-        with open(os.path.join(self.root, name + ".log"), "ab") as log:
-            self.procs[name] = subprocess.Popen([*prefix, *self.argv[name]], stdout=log, stderr=log, stdin=subprocess.DEVNULL)
+        self.procs[name] = spawn([*prefix, *self.argv[name]], os.path.join(self.root, name + ".log"))
 
     def stop(self, name, sig=signal.SIGKILL):
         p = self.procs[name]
@@ -147,17 +97,12 @@ class Cluster:
             if name not in self.procs:
                 self.start(name)
         if not until(lambda: all(self.ready(n) for n in self.argv), 40):
-            raise SetUp("the cluster did not become ready: %s" % {n: self.get(n, "/ready") for n in self.argv})
+            raise SetupFailed("the cluster did not become ready: %s" % {n: self.get(n, "/ready") for n in self.argv})
         return self
 
     def get(self, name, path, timeout=2):
-        try:
-            with urllib.request.urlopen(self.url(name) + path, timeout=timeout) as r:
-                return r.status, r.read().decode()
-        except urllib.error.HTTPError as e:
-            return e.code, e.read().decode().strip()
-        except OSError as e:
-            return 0, str(e)
+        status, text = fetch(self.url(name) + path, timeout=timeout)
+        return status, text.strip()
 
     def ready(self, name):
         return self.get(name, "/ready")[0] == 200
@@ -196,7 +141,7 @@ class Cluster:
 
     def must_publish(self, *a, **k):
         if not self.publish(*a, **k):
-            raise SetUp("publish failed: " + self.last_publish)
+            raise SetupFailed("publish failed: " + self.last_publish)
 
     def find(self, content, at=None, *flags):
         a = [HUSHDEX, "find", "--json", *flags]
@@ -230,18 +175,10 @@ class Cluster:
 
 def main(test, **options):
     """Runs test(cluster), which returns (bug shows, verdict)."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    c, code, verdict = None, 2, "SET-UP FAILED: interrupted"
-    try:
-        c = Cluster(**options)
-        bug, text = test(c)
-        code, verdict = int(bug), ("BUG: " if bug else "OK: ") + text
-    except Exception as e:
-        if not isinstance(e, SetUp):
-            traceback.print_exc()
-        verdict = "SET-UP FAILED: %s" % str(e).replace("\n", " ")
-    finally:
-        if c:
-            c.close()
-        print(verdict, flush=True)
-    sys.exit(code)
+    clusters = []
+
+    def run():
+        clusters.append(Cluster(**options))
+        return test(clusters[0])
+
+    sys.exit(conclude(run, lambda: [c.close() for c in clusters]))

@@ -37,7 +37,7 @@ def test(c):
     c.extra.append(tracer)
     time.sleep(1)
     if tracer.poll() is not None:
-        raise SetUp("strace cannot attach")
+        raise SetupFailed("strace cannot attach")
     for i in range(8):
         c.must_publish("p", "d%d" % i, hashes("d%d" % i, 30000))
         time.sleep(5)

@@ -18,7 +18,7 @@ def test(c):
     content = hashes("c0", 200000, 0, 2000)
     time.sleep(6)  # the nodes flush
     if c.check(content)["found"] != 100:
-        raise SetUp("the content was not found")
+        raise SetupFailed("the content was not found")
     size = lambda: [int(sh("du", "-sk", c.dir(n) + "/data/store").split()[0]) for n in c.nodes]
     say("KiB in each store:", size())
     tracers = [
@@ -30,7 +30,7 @@ def test(c):
     c.extra += tracers
     time.sleep(1)
     if any(t.poll() is not None for t in tracers):
-        raise SetUp("strace cannot attach")
+        raise SetupFailed("strace cannot attach")
     end = time.time() + 9
     while time.time() < end:
         c.check(content, None, "--timeout", "1s")

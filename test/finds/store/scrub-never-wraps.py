@@ -48,7 +48,7 @@ def test(c):
     if found:
         return False, "the damage was found after %d s and %d MiB of scrubbing" % (took, scrubbed)
     if not os.path.exists(records):
-        raise SetUp("a merge replaced the file")
+        raise SetupFailed("a merge replaced the file")
     return True, "in %d s the scrub read %d MiB of a store that has grown to %d MiB, and never the damaged file" % (took, scrubbed, size)
 
 

@@ -11,7 +11,7 @@ import glob
 import mmap
 from hx import *
 
-own_mount_namespace()
+private_namespaces()
 VICTIMS = [n for n in ("node-1", "catalog-3") if n.startswith(os.environ.get("ROLE", ""))]
 
 
@@ -31,7 +31,7 @@ def test(c):
         with open(images[n], "r+b") as f, mmap.mmap(f.fileno(), 0) as m:
             at = m.find(sample)
             if at < 0:
-                raise SetUp("the log's block is not in the image")
+                raise SetupFailed("the log's block is not in the image")
             while at >= 0:
                 m[at + 100] ^= 1
                 at = m.find(sample, at + 1)

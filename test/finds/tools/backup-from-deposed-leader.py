@@ -5,12 +5,7 @@
 # CONTROL=1 waits 3 s between the two commands. Needs root, for a network namespace of its own and nftables.
 from rig import *
 
-if os.environ.get("IN_NAMESPACE") != "1":
-    if subprocess.run(["unshare", "-n", "true"]).returncode:
-        print("SET-UP FAILED: no network namespace")
-        sys.exit(2)
-    os.execvpe("unshare", ["unshare", "-n", sys.executable, *sys.argv], dict(os.environ, IN_NAMESPACE="1"))
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+private_namespaces()
 GROUP = 4200  # each process has a group ID of its own, by which its packets are told apart
 
 
@@ -45,7 +40,7 @@ def test():
                 orders.append((unused[-1], c.spawn("content", "deny", *cids([unused.pop()]))))
             done = next((h for h, order in orders if order.poll() == 0), None)
             if time.time() - cut > 20:
-                raise Setup("no takedown succeeded")
+                raise SetupFailed("no takedown succeeded")
             time.sleep(0.005)
         succeeded = time.time() - cut
         for _, order in orders:

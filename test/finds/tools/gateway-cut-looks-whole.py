@@ -32,10 +32,10 @@ def test():
 
     def ask(path, kill):
         gateway = subprocess.Popen(
-            [BIN, "gateway", "--index", c.nodes[0].url, "--listen", "127.0.0.1:%d" % gateway_port, "--records-mib", "16"], stderr=subprocess.DEVNULL
+            [HUSHDEX, "gateway", "--index", c.nodes[0].url, "--listen", "127.0.0.1:%d" % gateway_port, "--records-mib", "16"], stderr=subprocess.DEVNULL
         )
         c.others.append(gateway)
-        until("the gateway", lambda: fetch("http://127.0.0.1:%d/health" % nginx_port)[0] == 200, pause=0.02)
+        wait("the gateway", lambda: fetch("http://127.0.0.1:%d/health" % nginx_port)[0] == 200, pause=0.02)
         conn = http.client.HTTPConnection("127.0.0.1", nginx_port, timeout=20)
         conn.request("GET", path + cids(content)[0], headers={"Accept": "application/x-ndjson"})
         conn.sock.recv(1, socket.MSG_PEEK)
@@ -54,7 +54,7 @@ def test():
     partial = 0
     for path in "/routing/v1/providers/", "/cid/":
         if (got := ask(path, False)) != "whole":
-            raise Setup("without a fault: " + got)
+            raise SetupFailed("without a fault: " + got)
         seen = collections.Counter(ask(path, True) for _ in range(TRIES))
         say(path, dict(seen))
         partial += sum(n for kind, n in seen.items() if kind.startswith("clean"))

@@ -63,7 +63,7 @@ def test(w):
     def ask(name):
         r = subprocess.run(["node", "bundle.mjs", c.find[0], cid_of(name)], cwd=js, capture_output=True, text=True, timeout=80)
         if r.returncode:
-            raise SetupError(r.stderr)
+            raise SetupFailed(r.stderr)
         return json.loads(r.stdout)
 
     absent = ask("nobody has this")
@@ -72,7 +72,7 @@ def test(w):
             os.kill(node["pid"], signal.SIGSTOP)
         for member in c.role("catalog"):
             os.kill(member["pid"], signal.SIGSTOP)
-        until("lookups to be refused", lambda: w.run("find", "--index", c.find[0], cid_of("hello"), check=False).returncode == 2)
+        wait("lookups to be refused", lambda: w.run("find", "--index", c.find[0], cid_of("hello"), check=False).returncode == 2)
     present = ask("hello")
     for p in c.role("node") + c.role("catalog"):
         os.kill(p["pid"], signal.SIGCONT)

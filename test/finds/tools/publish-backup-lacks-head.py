@@ -27,7 +27,7 @@ def test():
 
     add = publish("--context", "next", "-", multihashes=hashes("next", 10))
     remove = publish("--context", "new", "--remove")
-    serve = subprocess.Popen([BIN, *common, "--listen", "127.0.0.1:%d" % port, "--serve"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+    serve = subprocess.Popen([HUSHDEX, *common, "--listen", "127.0.0.1:%d" % port, "--serve"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
     c.others.append(serve)
     say("publish --serve says:", serve.stdout.readline().strip())
     rebuilt = c.admin("provider", "reset", "--forget", provider, must=False).returncode == 0

@@ -37,7 +37,7 @@ def test():
     for name in "go.mod", "go.sum":
         shutil.copy(os.path.join(os.environ["SRC"], name), build)
     if subprocess.run(["go", "build", "-o", "reader", "."], cwd=build).returncode:
-        raise Setup("go build")
+        raise SetupFailed("go build")
 
     def reader(url=c.nodes[0].url):
         child = subprocess.Popen(
@@ -50,7 +50,7 @@ def test():
         )
         c.others.append(child)
         if child.stdout.readline() != "ready\n":
-            raise Setup("the reader did not start")
+            raise SetupFailed("the reader did not start")
         return lambda multihash: child.stdin.write(cids([multihash])[0] + "\n") and child.stdout.readline().strip()
 
     def during(ask, multihash, work):

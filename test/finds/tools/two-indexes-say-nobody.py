@@ -93,7 +93,7 @@ def test(w):
         first = ask(ours[0])
         if case == "repointed":
             if first != "found":
-                raise SetupError("the first lookup gave " + first)
+                raise SetupFailed("the first lookup gave " + first)
             b.point(other)
             a.point(None)
             ask(ours[1])

@@ -5,12 +5,7 @@
 from rig import *
 import re
 
-if os.environ.get("IN_NAMESPACE") != "1":
-    if subprocess.run(["unshare", "-n", "true"]).returncode:
-        print("SET-UP FAILED: no network namespace")
-        sys.exit(2)
-    os.execvpe("unshare", ["unshare", "-n", sys.executable, *sys.argv], dict(os.environ, IN_NAMESPACE="1"))
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+private_namespaces()
 
 
 def test():
@@ -19,7 +14,7 @@ def test():
     c = Cluster().start().healthy()
     home, port = c.path("front"), 8443 if CONTROL else 443
     shutil.copytree(c.credentials, os.path.join(home, "credentials"))
-    shutil.copy(BIN, home)
+    shutil.copy(HUSHDEX, home)
     subprocess.run(["chown", "-R", "65534:65534", home], check=True)
     os.chmod(c.dir, 0o711)
     front = subprocess.Popen(
@@ -55,12 +50,12 @@ def test():
         stderr=open(c.path("front.log"), "w"),
     )
     c.others.append(front)
-    until("the front", lambda: front.poll() is not None or fetch("http://127.0.0.1:%d/ready" % port)[0] == 200)
+    wait("the front", lambda: front.poll() is not None or fetch("http://127.0.0.1:%d/ready" % port)[0] == 200)
     if front.poll() is None:
         return False, "the front is ready on port %d" % port
     last = open(c.path("front.log")).read().strip().splitlines()[-1]
     if "bind" not in last:
-        raise Setup(last)
+        raise SetupFailed(last)
     return True, "the front exits with %d: %s" % (front.returncode, last)
 
 
