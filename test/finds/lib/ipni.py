@@ -123,7 +123,7 @@ def need(test, seconds, what):
 class Cluster:
     """Takes ports PORT to PORT+19 with three nodes. Publishers get the ports from PORT+30 on."""
 
-    def __init__(self, *flags, port=PORT, release=None):
+    def __init__(self, *flags, port=PORT, release=None, nodes=3):
         """release: the folder of an earlier release's program, which runs until upgrade()."""
         self.old = release and os.path.join(release, "hushdex")
         self.tmp, self.own, self.next_port = tempfile.mkdtemp(prefix="hushdex-"), {}, port + 30
@@ -131,7 +131,7 @@ class Cluster:
         _clusters.append(self)
         cache = ["--cache-mib", "32"] if not release or "--cache-mib" in self.run("up", "--help").stdout else []
         self.up = subprocess.Popen(
-            [self.program(), "up", "--dir", self.dir, "--base-port", str(port), "--nodes", "3", *cache, *flags],
+            [self.program(), "up", "--dir", self.dir, "--base-port", str(port), "--nodes", str(nodes), *cache, *flags],
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
         )

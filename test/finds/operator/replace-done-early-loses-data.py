@@ -22,7 +22,7 @@ def test():
     c.healthy()
     if not CONTROL:
         spares[0].signal(signal.SIGSTOP)
-        threading.Timer(1.5, spares[0].send, [signal.SIGCONT]).start()
+        threading.Timer(1.5, spares[0].signal, [signal.SIGCONT]).start()
     c.admin("group", "replace", "node-1", "--wait")
     if c.admin("group", "replace", "node-2", must=False).returncode:
         return False, "the second replacement was refused"
