@@ -13,10 +13,10 @@ MODE = os.environ.get("MODE", "fork")
 def stranger(c, chain, home):
     """Serves at 127.0.0.2, on home's port."""
     t = c.serve(chain)
-    handler, kind = t.httpd.RequestHandlerClass, type(t.httpd)
+    handler = t.httpd.RequestHandlerClass
     t.stop()
-    t.httpd = kind(("127.0.0.2", home.port), handler)
-    threading.Thread(target=t.httpd.serve_forever, args=(0.05,), daemon=True).start()
+    t.httpd = QuietServer(home.port, handler, "127.0.0.2")
+    t.httpd.start()
     port, rest = b"\x06" + home.port.to_bytes(2, "big"), b"\xe0\x03\xa5\x03" + lp(chain.key.raw_id)
     # Full-width digits stand in for an international domain name, which would need DNS.
     sni = b"\x04\x7f\0\0\x01" + port + varint(449) + lp("\uff11\uff12\uff17.0.0.\uff12".encode())

@@ -202,7 +202,7 @@ class Cluster:
     def admin(self, *args, must=True, quiet=False, **options):
         r = self.plain(*args, "--catalog", self.catalog(), "--credentials", self.credentials, **options)
         if not quiet:
-            shown = " | ".join(l for l in (r.stdout + r.stderr).splitlines() if not l.startswith("The last backup is now"))
+            shown = " | ".join(l for l in (r.stdout + r.stderr).splitlines() if not l.startswith("No backup has this change"))
             say("$ hushdex", " ".join(args).replace(self.dir + "/", "")[:200], "-> exit", r.returncode, shown[:900])
         if must and r.returncode:
             raise SetupFailed("hushdex %s: %s" % (" ".join(args[:2]), r.stderr))
