@@ -416,6 +416,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [stock-reader-partial](bug-stock-reader-partial.md) | IPNI's own private reader gave empty or partial answers without an error. |
 | [stranger-speaks](bug-stranger-speaks.md) | A stranger's address could reject or skip a provider's advertisements, or replace its chain. |
 | [superseding-opens-gap](bug-superseding-opens-gap.md) | Content that moved through a superseded context read as absent. |
+| [gaps-with-a-partial-mirror](bug-gaps-with-a-partial-mirror.md) | Where a mirror spoke for only some providers, a chain waited for good at a removal, or hid content for a while. |
 | [sweep-restarts-walk](bug-sweep-restarts-walk.md) | The sweep kept a provider's second publisher from finishing its walk. |
 | [trim-outruns-member](bug-trim-outruns-member.md) | The members trimmed entries that a running member still needed. |
 | [trimmed-wipes-store](bug-trimmed-wipes-store.md) | A node that was told that the log was trimmed deleted a store which nobody could replace. |

@@ -34,8 +34,9 @@ type Verdict struct {
 	Live, Skipped bool
 	// InDraft tells a rebuild that it has read that far, on any chain. It is set only if nothing but the CID was given.
 	InDraft bool
-	// Gap is the End of the gap that chain By was in after it, or 0.
-	Gap uint64
+	// Gap is the End of the gap that chain By was in after it, or 0. It is not known for a provider that this chain does not speak for.
+	Gap      uint64
+	GapKnown bool
 	// Queued means that an earlier walk of this chain has found it, or has found too many to tell.
 	// It is set only for the first advertisement of a query, which is where a walk has its head.
 	Queued bool
@@ -45,6 +46,8 @@ type Verdict struct {
 	Present cid.Cid
 	// MayFollowLeftOut means that it is applied or passed, and that one before it may be LeftOut all the same.
 	MayFollowLeftOut bool
+	// Unsound means that it is to be rejected for a flaw or for its signer, so that no other chain would apply it either.
+	Unsound bool
 }
 
 func (v *Verdict) code(c *coder) {
@@ -63,10 +66,12 @@ func (v *Verdict) code(c *coder) {
 	c.flag(&v.Skipped)
 	c.flag(&v.InDraft)
 	number(c, &v.Gap)
+	c.flag(&v.GapKnown)
 	c.flag(&v.Queued)
 	c.flag(&v.LeftOut)
 	c.cid(&v.Present)
 	c.flag(&v.MayFollowLeftOut)
+	c.flag(&v.Unsound)
 }
 
 func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
@@ -99,12 +104,14 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 		own := row.Publisher == publisher
 		v.Done = !ch.restarting() && (own || !s.chain(row.Publisher).mayHaveHoles())
 		if v.Own = v.Done && own; v.Done || s.speaksFor(publisher, row.Provider) {
-			v.Gap = row.Gap
+			v.Gap, v.GapKnown = row.Gap, true
 		}
 		v.Later = v.Done && !own && row.shownAt(s.provider(row.Provider)) > s.cursorShownAt(publisher)
 		v.Undone = v.Own && ad.Provider != "" && s.undone(ad, &row)
 	case v.Action == Apply && ad.Entries.Defined() && s.ingested(ad):
 		v.Action = Reuse
+	case v.Action == Reject:
+		v.Unsound = s.flaw(ad) != "" || !s.speaksFor(ad.Signer, ad.Provider)
 	}
 	if v.Action == Pass || v.Action == Ignore || ad.Provider == "" {
 		return v

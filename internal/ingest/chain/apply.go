@@ -27,6 +27,9 @@ type job struct {
 	stamp ledger.Token
 	// live is whether a rebuild reads it, and a live chain has applied it. skipped is whether one has given it up instead.
 	live, skipped bool
+	// borrowed is whether another chain has applied it and told of its gap. theirGap is the End of that gap, or 0.
+	borrowed bool
+	theirGap uint64
 	// The next piece to use is the one at cursor, less its first used hashes.
 	cursor fetch.Cursor
 	used   int
@@ -235,6 +238,9 @@ func (a *applier) applyBatch() error {
 		if err := a.leaveOutOfGap(a.jobs[0]); err != nil {
 			return err
 		}
+		if err := a.joinGap(a.jobs[0]); err != nil {
+			return err
+		}
 		if err := a.ingest(a.jobs[0]); err != nil {
 			return err
 		}
@@ -267,6 +273,7 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 			continue
 		}
 		j := &job{op: ledger.Op{Action: verdicts[i].Action, Ad: ad}, context: keyOf(&ad), place: a.placed, stamp: verdicts[i].Stamp, live: verdicts[i].Live, skipped: verdicts[i].Skipped}
+		j.borrowed, j.theirGap = a.tellsOfGap(verdicts[i]), verdicts[i].Gap
 		a.jobs = append(a.jobs, j)
 		if isMissing(&ad) && j.op.Action != ledger.Pass {
 			j.op.Action, j.op.Reason = ledger.SkipMissing, ledger.NoSuchAd

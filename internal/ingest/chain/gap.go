@@ -24,6 +24,9 @@ import (
 // A mirror may take over inside a gap, and learns of it from the last advertisement that was applied. If its head is short
 // of the gap's end, it cannot tell which contexts to supersede, and so stores them all. Their removal then starts a step that
 // must reach the end of the gap. A chain that cannot make that step waits at the removal.
+//
+// A gap ends where its removal stands in the chain, whoever applies that. Chains may speak for different providers, so a chain
+// may be in a gap whose removal it only goes past.
 
 // An outlook lists the removals that a round has yet to commit.
 type outlook struct {
@@ -32,6 +35,8 @@ type outlook struct {
 	byContext []int
 	// stored[i] is 1 if removals[i] takes entries out of answers.
 	stored []byte
+	// others are the sound removals that the round will go past, sorted by context and then place.
+	others []comingRemoval
 	// additions counts all that it has listed.
 	additions uint32
 }
@@ -40,6 +45,10 @@ type comingRemoval struct {
 	context uint64
 	// place is that of its job, and additions counts the advertisements with entries before it.
 	place, additions uint32
+}
+
+func byContextAndPlace(a, b comingRemoval) int {
+	return cmp.Or(cmp.Compare(a.context, b.context), cmp.Compare(a.place, b.place))
 }
 
 // list adds the advertisement at a place.
@@ -82,6 +91,18 @@ func (o *outlook) exposes(from uint32, end int) bool {
 	return n >= 0 && o.removals[first+n].additions < o.removals[end].additions
 }
 
+// gapEnd returns the first removal of a context after a place, whoever applies it.
+func (o *outlook) gapEnd(context uint64, after uint32) (end comingRemoval, found bool) {
+	if i, own := o.next(context, after); own {
+		end, found = o.removals[i], true
+	}
+	i, _ := slices.BinarySearchFunc(o.others, comingRemoval{context: context, place: after + 1}, byContextAndPlace)
+	if i < len(o.others) && o.others[i].context == context && (!found || o.others[i].place < end.place) {
+		return o.others[i], true
+	}
+	return end, found
+}
+
 // lookAhead makes the outlook from the present job on, unless there is one.
 func (a *applier) lookAhead() error {
 	if a.outlook != nil {
@@ -114,11 +135,12 @@ func (a *applier) lookAhead() error {
 			o.stored[o.byContext[n]] = 0
 		}
 	}
+	slices.SortFunc(o.others, byContextAndPlace)
 	a.outlook = o
 	return nil
 }
 
-// listBatch adds ads to the outlook, but for the removals that will have no effect.
+// listBatch adds ads to the outlook.
 func (a *applier) listBatch(o *outlook, ads ledger.Ads, place func(i int) uint32) (err error) {
 	var verdicts []ledger.Verdict
 	if removals := slices.DeleteFunc(slices.Clone(ads), func(ad ledger.Ad) bool { return !ad.Remove }); len(removals) > 0 {
@@ -130,6 +152,9 @@ func (a *applier) listBatch(o *outlook, ads ledger.Ads, place func(i int) uint32
 		if ads[i].Remove {
 			v := verdicts[0]
 			if verdicts = verdicts[1:]; v.Done || v.Action != ledger.Apply {
+				if !v.Done && !v.Unsound {
+					o.others = append(o.others, comingRemoval{keyOf(&ads[i]).short(), place(i), o.additions})
+				}
 				continue
 			}
 			o.stored = append(o.stored, map[bool]byte{true: 1}[v.Stored])
@@ -185,7 +210,7 @@ func (a *applier) supersede(j *job, why error, otherwise bool) (done bool, err e
 			return false, err
 		}
 	}
-	if last, open := o.next(a.progress.Gap.End, j.place); (!open || last < end) && !a.rebuilds() { // no reader sees a draft
+	if last, open := o.gapEnd(a.progress.Gap.End, j.place); (!open || last.place < o.removals[end].place) && !a.rebuilds() { // no reader sees a draft
 		a.progress.Gap.End = closer
 	}
 	a.abandon(j)
@@ -219,7 +244,7 @@ func (a *applier) takeOverGap(b *batch) error {
 	leads := a.span == nil
 	for i := passed + 1; i < len(b.ads); i++ {
 		ad, v := &b.ads[i], b.verdicts[i]
-		if leads = leads && (v.Done || v.Action == ledger.Pass || v.Action == ledger.Reject); leads {
+		if leads = leads && (v.Done || v.Action == ledger.Pass || v.Action == ledger.Reject); leads && v.Done {
 			a.borrowGap(v)
 		}
 		if a.outlook != nil && v.By != "" && ad.Entries.Defined() {
@@ -229,12 +254,39 @@ func (a *applier) takeOverGap(b *batch) error {
 	return nil
 }
 
-// borrowGap is for an advertisement that the chain goes past. A chain that may have left out earlier ones cannot have closed this one's own gap.
+// tellsOfGap reports whether v says which gap another chain was in.
+func (r *round) tellsOfGap(v ledger.Verdict) bool {
+	return v.By != "" && v.By != r.Publisher && (v.Done || v.GapKnown)
+}
+
+// borrowGap is for an advertisement that is Done: the chain goes on from where the other one was.
 func (r *round) borrowGap(v ledger.Verdict) {
-	gap := &r.progress.Gap
-	if v.By != "" && v.By != r.Publisher && v.Gap != gap.End && (v.Done || v.Gap != 0 || gap.EndUnseen) {
+	if gap := &r.progress.Gap; r.tellsOfGap(v) && v.Gap != gap.End {
 		*gap = ledger.Gap{End: v.Gap, EndUnseen: v.Gap != 0}
 	}
+}
+
+// joinGap is for an advertisement whose chain may have left out earlier ones, and so cannot have closed a gap whose end is in sight.
+// Of two gaps, it keeps the one that ends later.
+func (a *applier) joinGap(j *job) error {
+	gap := &a.progress.Gap
+	if !j.borrowed || j.theirGap == gap.End {
+		return nil
+	}
+	if gap.End == 0 || gap.EndUnseen {
+		*gap = ledger.Gap{End: j.theirGap, EndUnseen: j.theirGap != 0}
+		return nil
+	}
+	own, _ := a.outlook.gapEnd(gap.End, j.place)
+	theirs, seen := a.outlook.gapEnd(j.theirGap, j.place)
+	switch {
+	case j.theirGap == 0 || seen && theirs.place < own.place:
+	case !seen && a.span != nil:
+		return blockedAt(j.op.Ad.CID, "%w", errEndUnseen)
+	default:
+		*gap = ledger.Gap{End: j.theirGap, EndUnseen: !seen}
+	}
+	return nil
 }
 
 // noteHeadInGap keeps the gap open if a walk starts from a stale head. A new head that does not lead to the gap's end is a fork, which ends the gap.
@@ -263,7 +315,7 @@ func (a *applier) leaveOutOfGap(j *job) error {
 		return err
 	}
 	o := a.outlook
-	end, open := o.next(gap.End, j.place-1)
+	end, open := o.gapEnd(gap.End, j.place-1)
 	removal, removes := o.storedAt(j.context.short(), j.place)
 	gap.EndUnseen = gap.EndUnseen && !open
 	switch {
@@ -271,18 +323,18 @@ func (a *applier) leaveOutOfGap(j *job) error {
 		return a.blockedBy(&span{first: j.op.Ad.CID, why: errExposes}, errEndUnseen)
 	case gap.EndUnseen:
 		return nil
-	case !open || o.removals[end].place == j.place:
+	case !open || end.place == j.place:
 		*gap, a.span = ledger.Gap{}, nil
 		return nil
-	case removes && a.span == nil && o.removals[removal].additions < o.removals[end].additions:
+	case removes && a.span == nil && o.removals[removal].additions < end.additions:
 		return a.openSpan(j, errExposes)
 	}
 	i, removed := o.next(j.context.short(), j.place)
-	if !j.fetches() || !removed || i > end {
+	if !j.fetches() || !removed || o.removals[i].place > end.place {
 		return nil
 	}
 	// No reader would see them in a span, where they could only fail, or pass a limit.
-	if a.span != nil || o.removals[i].additions < o.removals[end].additions && !o.exposes(j.place, i) {
+	if a.span != nil || o.removals[i].additions < end.additions && !o.exposes(j.place, i) {
 		a.abandon(j)
 		a.unplan(j)
 		j.op = ledger.Op{Action: ledger.Supersede, Ad: j.op.Ad, Reason: "its context is removed no later than that of an earlier advertisement, which was superseded"}

@@ -1,0 +1,173 @@
+package chain
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+// withPartialMirror returns a chain for providers p and q, which each have a context "old", and a mirror that speaks only for q.
+func withPartialMirror(t *testing.T) (p, mirror *source) {
+	w, q := newWorld(t), peerID("q")
+	all := w.publishersOf(q, "p", "mirror")
+	p, mirror = all[0], all[1]
+	p.add("old", "m", 8)
+	p.publishFor(q, p.adding("old", "m", 9))
+	p.sync()
+	p.add("unmirrored", "m", 7)
+	mirror.head = p.head
+	mirror.sync()
+	p.sync()
+	w.cutEveryStep()
+	return p, mirror
+}
+
+func TestAGapEndsAtARemovalThatAMirrorHasApplied(t *testing.T) {
+	for _, inside := range []bool{true, false} {
+		t.Run(fmt.Sprint("own removal inside the gap: ", inside), func(t *testing.T) {
+			p, mirror := withPartialMirror(t)
+			q := peerID("q")
+			p.publishFor(q, p.adding("b", "m", 1))
+			superseded := p.head
+			p.publishFor(q, p.adding("x", "m", 2))
+			p.add("y", "m", 3)
+			p.publishFor(q, p.adding("z", "m", 4))
+			if inside {
+				p.remove("old")
+			}
+			if p.publishFor(q, removing("b")); !inside {
+				p.remove("old")
+			}
+			p.failing[p.link([]int{1})], p.failing[p.link([]int{4})] = fetch.ErrMissing, fetch.ErrUnreachable
+			_ = mirror.mirrorAt(p.head) // a step ends inside the gap
+			delete(p.failing, p.link([]int{4}))
+			mirror.sync()
+			p.wantState(ledger.Superseded, superseded)
+			p.sync()
+			p.wantFound(8)
+		})
+	}
+}
+
+// publisherInGap has p supersede its context b, apply an advertisement of q, and wait.
+func publisherInGap(t *testing.T, rest func(p *source)) (p, mirror *source) {
+	p, mirror = withPartialMirror(t)
+	superseded := p.add("b", "m", 1)
+	p.publishFor(peerID("q"), p.adding("x", "m", 2))
+	p.publishFor(peerID("q"), p.adding("slow", "m", 3))
+	rest(p)
+	p.failing[p.link([]int{1})], p.failing[p.link([]int{3})] = fetch.ErrMissing, fetch.ErrUnreachable
+	_ = p.try()
+	p.wantState(ledger.Superseded, superseded)
+	delete(p.failing, p.link([]int{3}))
+	return p, mirror
+}
+
+func TestAGapEndsAtARemovalThatAMirrorHasNoRightTo(t *testing.T) {
+	p, mirror := publisherInGap(t, func(p *source) { p.remove("b") })
+	end := p.head
+	p.publishFor(peerID("q"), p.adding("later", "m", 4))
+	mirror.head = p.head
+	mirror.sync()
+	last := p.remove("old")
+	for _, head := range []cid.Cid{end, last} {
+		p.head = head
+		p.sync()
+	}
+	p.wantFound(8)
+}
+
+func TestAForgedRemovalEndsNoGap(t *testing.T) {
+	var short cid.Cid
+	_, mirror := publisherInGap(t, func(p *source) {
+		forged := removing("b")
+		forged.Signer = peerID("stranger")
+		p.publish(forged)
+		p.publishFor(peerID("q"), removing("old"))
+		short = p.head
+		p.remove("b")
+	})
+	wantText(t, fmt.Sprint(mirror.mirrorAt(short)), "does not lead that far")
+}
+
+// The gaps of two providers overlap, and count as one that ends with the later.
+func TestAGapStaysOpenUpToARemovalThatAMirrorHasApplied(t *testing.T) {
+	p, mirror := withPartialMirror(t)
+	q := peerID("q")
+	p.add("b", "m", 1, 2)
+	p.publishFor(q, p.adding("b", "m", 1, 2))
+	b := p.head
+	p.moveThroughGap(p.id)
+	p.publishFor(q, removing("b"))
+	p.stopInGap(p.head, b)
+	mirror.head = p.head
+	mirror.sync()
+	p.applySlowly(p.head)
+	p.sync()
+	p.wantFound(1, "c=m@")
+}
+
+// applySlowly ends a step before each of the additions in moveThroughGap, and fails the test if hash 1 ever vanishes.
+func (s *source) applySlowly(head cid.Cid) {
+	var seen bool
+	s.afterEachStep(func() {
+		if seen = seen || len(s.find(1)) > 0; seen && len(s.find(1)) == 0 {
+			s.t.Fatal("nobody has the content any more")
+		}
+	})
+	for _, slow := range []cid.Cid{s.link([]int{6}), s.link([]int{4, 1})} {
+		s.failing[slow] = fetch.ErrUnreachable
+		_ = s.mirrorAt(head)
+		delete(s.failing, slow)
+	}
+}
+
+// moveThroughGap moves hash 1 from context d to c, so that only b has it in between. It returns the removal of d.
+func (s *source) moveThroughGap(provider peer.ID) (removal cid.Cid) {
+	s.publishFor(provider, s.adding("slow", "m", 5))
+	s.publishFor(provider, s.adding("d", "m", 1))
+	s.publishFor(provider, s.adding("e", "m", 6))
+	s.publishFor(provider, removing("d"))
+	removal = s.head
+	s.publishFor(provider, s.adding("c", "m", 4, 1))
+	s.publishFor(provider, removing("b"))
+	return removal
+}
+
+// stopInGap supersedes context b, and waits at the first advertisement of moveThroughGap.
+func (s *source) stopInGap(head, b cid.Cid) {
+	s.failing[s.link([]int{1, 2})], s.failing[s.link([]int{5})] = fetch.ErrMissing, fetch.ErrUnreachable
+	_ = s.mirrorAt(head)
+	s.wantState(ledger.Superseded, b)
+	delete(s.failing, s.link([]int{5}))
+}
+
+func TestAChainJoinsAGapThatFollowsItsOwnAdvertisements(t *testing.T) {
+	p, mirror := withPartialMirror(t)
+	p.add("own", "m", 3)
+	p.publishFor(peerID("q"), p.adding("b", "m", 1, 2))
+	b := p.head
+	p.moveThroughGap(peerID("q"))
+	mirror.stopInGap(p.head, b)
+	p.applySlowly(p.head)
+	p.sync()
+	p.wantFound(1, "c=m@")
+}
+
+func TestAnotherProvidersAdvertisementDoesNotEndAMirrorsGap(t *testing.T) {
+	p, mirror := withPartialMirror(t)
+	p.publishFor(peerID("stranger"), p.adding("rejected", "m", 3)) // so that the mirror goes past each of p's advertisements
+	p.publishFor(peerID("q"), p.adding("b", "m", 1, 2))
+	b := p.head
+	p.add("own", "m", 3)
+	removal := p.moveThroughGap(peerID("q"))
+	p.stopInGap(p.head, b)
+	mirror.applySlowly(removal)
+	p.sync()
+	p.wantFound(1, "c=m@")
+}
