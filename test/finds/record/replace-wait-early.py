@@ -3,7 +3,7 @@
 spare holds nothing. `group replace n1` is then accepted too, and both old nodes delete their shards. The loss of one
 disk, that of n2, now loses acknowledged content for good.
 
-The new machines' links are held to 3 Mbit/s, so that catching up takes them seconds, as it does in a real index.
+The new machines' links are held to 3 Mbit/s, so that catching up takes them a minute, as it does in a real index.
 The log is kept short, so that it cannot replay the whole index.
 CONTROL=1 lets the spares catch up before the first order, and loses the same disk at the same step.
 """
@@ -41,10 +41,11 @@ with Cluster(nodes=3, spares=0, fronts=0, workers=1, catalog_flags=["--log-reten
     time.sleep(25 * CONTROL)
     entries = lambda: {n["name"]: n["entries"] for n in c.status()["nodes"]}
     began = time.time()
-    code, text = c.cli("group", "replace", "n0", "--wait", timeout=60)
+    code, text = c.cli("group", "replace", "n0", "--wait", timeout=150)  # its 25 MB fill the link for 66 s
     assert code == 0, text
     early = entries()["s0"] == 0
     print(f"group replace n0 --wait: exit 0 after {time.time() - began:.2f} s: {text!r}; entries {entries()}")
+    began = time.time()
     code, text = c.cli("group", "replace", "n1")
     print(f"group replace n1: exit {code}: {text!r}")
     while code == 0 and entries()["n1"] and time.time() - began < 60:
