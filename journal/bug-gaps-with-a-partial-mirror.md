@@ -18,4 +18,6 @@ A gap is the stretch between a superseded advertisement and the removal of its c
 
 **Fix.** A gap is a place in the chain. A chain joins it at any advertisement that it goes past, and leaves it where its removal stands, whoever applies that. A removal that nobody may apply ends nothing (`TestAForgedRemovalEndsNoGap`).
 
+**A random test.** `TestPartialMirrorsLetNothingVanishAndNeedNoOperator` plays two providers and three publishers. The old rules failed on 25 of 300 seeds, and the new ones on none of 3,600. None of the 25 was vanished content, so only the tests in the table are known to catch that.
+
 **What lost.** Closing the gap as soon as any chain has applied its end cures the first wait with less code, but is the third row's bug. A gap for each provider would also spare one provider's removals from waiting for another's gap, but a chain and each of its rows store only one.

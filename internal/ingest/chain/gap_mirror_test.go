@@ -1,7 +1,10 @@
 package chain
 
 import (
+	"flag"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/ipfs/go-cid"
@@ -170,4 +173,91 @@ func TestAnotherProvidersAdvertisementDoesNotEndAMirrorsGap(t *testing.T) {
 	mirror.applySlowly(removal)
 	p.sync()
 	p.wantFound(1, "c=m@")
+}
+
+// Two providers share a chain, whose mirrors each speak for one or both. Any head may be served at any time.
+func TestPartialMirrorsLetNothingVanishAndNeedNoOperator(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*gapSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playPartialMirrors(t, rand.New(rand.NewPCG(seed, 0))) })
+	}
+}
+
+var gapSeeds = flag.Int("gap-seeds", 60, "how many chains to play with partial mirrors")
+
+func playPartialMirrors(t *testing.T, random *rand.Rand) {
+	w, providers := newWorld(t), []peer.ID{peerID("p"), peerID("q")}
+	all := []*source{w.publishersOf(providers[1], "p")[0], w.publisher("first mirror"), w.publisher("second mirror")}
+	for _, mirror := range all[1:] {
+		speaksFor := [][]peer.ID{providers[:1], providers[1:], providers}[random.IntN(3)]
+		for _, id := range speaksFor {
+			w.allowPublisher(id, mirror.id)
+		}
+		t.Log("a mirror for", speaksFor)
+	}
+
+	// Provider n has hash n, which is in its context "b" from near the start to near the end.
+	var ads []cid.Cid
+	var has [][2]bool
+	filled, length := [2]map[string]bool{{}, {}}, 8+random.IntN(10)
+	for i := range length {
+		n, context := random.IntN(2), []string{"a", "c"}[random.IntN(2)]
+		if i < 2 || i == length-2 || i == length-3 {
+			n, context = i%2, "b"
+		}
+		ad := removing(context)
+		if filled[n][context] {
+			delete(filled[n], context)
+		} else {
+			filled[n][context], ad = true, ledger.Ad{ContextID: []byte(context), Metadata: []byte("m"), Entries: w.link([]int{10 + i}, []int{n})}
+		}
+		all[0].publishFor(providers[n], ad)
+		ads, has = append(ads, all[0].head), append(has, [2]bool{len(filled[0]) > 0, len(filled[1]) > 0})
+		t.Log(i, "provider", n, context, "removes:", ad.Remove)
+	}
+
+	shownAt := map[int]int{}
+	w.cutEveryStep()
+	w.afterEachStep(func() {
+		for n, id := range providers {
+			at := 0
+			for i, ad := range ads {
+				if state := w.status(ad).State; w.ads[ad].Provider == id && (state == ledger.Acknowledged || state == ledger.Superseded) {
+					at = i
+				}
+			}
+			if from, shown := shownAt[n]; len(w.find(n)) > 0 {
+				shownAt[n] = at
+			} else if shown && !slices.ContainsFunc(has[from:], func(has [2]bool) bool { return !has[n] }) {
+				t.Fatalf("hash %d showed after advertisement %d, and is gone after %d", n, from, at)
+			}
+		}
+	})
+	for turn := range 1 + random.IntN(8) {
+		who, head := random.IntN(3), min(random.IntN(2*length), length-1)
+		failing := []int{random.IntN(length), random.IntN(length), random.IntN(2), 0, 1}[:3+2*random.IntN(2)]
+		for _, i := range failing {
+			w.failing[w.ads[ads[i]].Entries] = fetch.ErrUnreachable
+		}
+		if turn%3 == 2 {
+			all[who].restart()
+		}
+		_ = all[who].mirrorAt(ads[head])
+		clear(w.failing)
+		state := all[who].chain()
+		t.Log("publisher", who, "serves", head, "without", failing, "and comes to", slices.Index(ads, state.Cursor), state.Gap)
+	}
+	for range 2 {
+		for _, s := range all {
+			_ = s.mirrorAt(ads[length-1])
+		}
+	}
+	for _, id := range providers {
+		all[0].publishFor(id, removing("a"))
+		all[0].publishFor(id, removing("c"))
+	}
+	w.Intercept = nil
+	all[0].sync()
+	w.wantFound(0)
+	w.wantFound(1)
 }
