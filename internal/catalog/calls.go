@@ -1,22 +1,14 @@
 package catalog
 
 import (
-	"cmp"
 	"encoding/json"
 
-	"github.com/hushdex/hushdex/internal/catalog/logstate"
-	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
-
-const maxQueries = 4096
-
-// queryQueues are several, so that a long query does not hold up short ones.
-var queryQueues = [...]loop.Queue{"query 1", "query 2", "query 3", "query 4"}
 
 // A caller is where the reply to one request goes.
 type caller struct {
@@ -65,11 +57,10 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 		c.replyJSON(from, c.probe())
 	case request.Kind == control.BulkPing:
 		c.reply(from, control.Done, nil)
-	case request.Kind == control.LocalQuery && c.queries < maxQueries:
-		c.queries++
-		c.runQuery(from, request.Body)
 	case request.Kind == control.LocalQuery:
-		c.reply(from, control.Unavailable, nil)
+		if c.admitQuery(from) {
+			c.runQuery(from, request.Body)
+		}
 	case !c.leading():
 		if !c.passOn(from, request) {
 			c.reply(from, control.NotLeader, []byte(c.member.Leader()))
@@ -132,47 +123,4 @@ func (l *leader) onJoin(from caller, worker control.Joining) {
 		l.workers.FillRoster(&roster, worker, from.role)
 		l.replyJSON(from, roster)
 	})
-}
-
-func (l *leader) onQuery(from caller, query []byte) {
-	// A restored log may lack its last publication, and a worker would then tell a provider that what was acknowledged is not.
-	if l.queries >= maxQueries || from.role == auth.Ingest && l.state.Published < l.resumedHead {
-		l.reply(from, control.Unavailable, nil)
-		return
-	}
-	l.queries++
-	l.member.ConfirmCheaply(func(ok bool) {
-		if !ok { // the client sends it again, to whoever leads by then
-			l.queries--
-			return
-		}
-		l.whenApplied(func() { l.runQuery(from, query) })
-	})
-}
-
-func (c *Catalog) runQuery(from caller, query []byte) {
-	least := uint64(c.state.Applied)
-	c.env.Work(queryQueues[from.id%uint64(len(queryQueues))], func() {
-		var answer []byte
-		var stateErr, refusal error
-		viewErr := c.member.View(func(t table.Reader, applied uint64) {
-			now, err := logstate.Read(t)
-			degraded, degradedErr := logstate.ReadDegraded(t)
-			if stateErr = cmp.Or(err, degradedErr); stateErr == nil && applied >= least {
-				answer, refusal = c.cfg.Ledger.Query(t, now.Published, degraded.Acknowledged(now.Published), query)
-				answer = control.Positioned(now.Published, answer)
-			}
-		})
-		switch err := cmp.Or(viewErr, stateErr); {
-		case err != nil:
-			c.cfg.Log.Error("cannot read the table for a query", "error", err)
-			c.reply(from, control.Unavailable, nil)
-		case refusal != nil:
-			c.refuse(from, refusal.Error())
-		case answer == nil: // a copy has just replaced the table
-			c.reply(from, control.Unavailable, nil)
-		default:
-			c.reply(from, control.Done, answer)
-		}
-	}, func() { c.queries-- })
 }

@@ -133,8 +133,8 @@ type Catalog struct {
 	lead *leader
 	// publishedAsLeader is where it stood when it last stopped leading, which its log may lack.
 	publishedAsLeader index.Position
-	// queries counts those being answered.
-	queries int
+	// queries are those being answered, each with a time by which its caller has given up.
+	queries map[caller]time.Duration
 
 	readiness readiness
 }
@@ -153,6 +153,7 @@ func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	c.archiveState = archiving.NewMember(cfg.Archive, cfg.Metrics)
 	c.trust.process = env.Rand().Uint64()
 	c.distances, c.offerLeadAt = distance.New(cfg.Self, env.Now, c.sendPing), env.Now()+steadyAfter
+	c.queries = map[caller]time.Duration{}
 	c.proxy.clients = map[loop.Addr]reportSpan{}
 	c.feeder = feed.New(env, &c.state, memberLog{c}, cfg.Log, c.metrics.fed)
 	c.readiness.set("starting")

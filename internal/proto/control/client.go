@@ -18,8 +18,8 @@ const (
 	MaxHold = 5 * time.Second
 	// MaxAwait is how long the leader holds an AwaitPublication.
 	MaxAwait = 200 * time.Millisecond
-	// callTimeout covers MaxHold and an election.
-	callTimeout = MaxHold + 3*time.Second
+	// CallTimeout is how long a client waits for a reply. It covers MaxHold and an election.
+	CallTimeout = MaxHold + 3*time.Second
 
 	clientTick = 100 * time.Millisecond
 	// A leader that has been silent for pingAfter is pinged, and after searchAfter every member is.
@@ -97,7 +97,7 @@ func (c *Client) AwaitPublication(past index.Position, done func(struct{}, error
 
 // LocalQuery asks one member's Ledger, leader or not. The answer may be out of date.
 func (c *Client) LocalQuery(member loop.Addr, query []byte, done func(Answer, error)) {
-	c.start(&call{Frame: Frame{Kind: LocalQuery, Body: query}, to: member, done: asAnswer(done)}, callTimeout)
+	c.start(&call{Frame: Frame{Kind: LocalQuery, Body: query}, to: member, done: asAnswer(done)}, CallTimeout)
 }
 
 func asAnswer(done func(Answer, error)) func([]byte, error) {
@@ -174,7 +174,7 @@ func asJSON[Reply any](done func(Reply, error)) func([]byte, error) {
 }
 
 func (c *Client) call(kind Kind, body []byte, done func([]byte, error)) {
-	c.start(&call{Frame: Frame{Kind: kind, Body: body}, done: done}, callTimeout)
+	c.start(&call{Frame: Frame{Kind: kind, Body: body}, done: done}, CallTimeout)
 }
 
 func (c *Client) start(pending *call, timeout time.Duration) {
