@@ -293,6 +293,13 @@ def command(c, load, *words, timeout=120):
     load.note("   ", *words, text * bool(code), fault="command-failed" * bool(code))
 
 
+def restore_catalog(c, *flags):
+    for p in c.members:
+        p.kill()
+        p.disk()
+    sh(f"{HUSHDEX} catalog restore --archive {c.archive} --dir {rng.choice(c.members).dir} --credentials {c.dir}/credentials {' '.join(flags)}")
+
+
 def small(c, load):
     """Small contexts change, convert and are reset while a node copies them, and it, its source, a worker or the leader fails."""
     changing(c, load, bulk=300000)
@@ -363,7 +370,7 @@ def restores(c, load):
             p.kill()
             p.disk()
         if what != "group":
-            sh(f"{HUSHDEX} catalog restore --archive {c.archive} --dir {rng.choice(c.members).dir} --credentials {c.dir}/credentials" + " --nodes-stopped" * (what == "everything"))
+            restore_catalog(c, *["--nodes-stopped"] * (what == "everything"))
         load.note("  starting")
         restart(lost)
         if rng.random() < 0.5:
@@ -376,6 +383,55 @@ def restores(c, load):
         if c.healthy(90) is None:
             load.note(c.cli("status")[1].split("PROVIDER")[0], fault="not-healthy(C11)")
         command(c, load, "archive", "verify")
+
+
+def hard_restores(c, load):
+    """Restores that meet another fault."""
+
+    def catalog_lost_while_a_group_is_down(group):
+        for p in group:
+            p.kill()
+            time.sleep(4)
+        restore_catalog(c)
+        restart(c.members)
+        time.sleep(rng.choice([0, 5]))
+        restart(group[:2])
+        restart(group[2:], wipe=True)
+
+    def group_rolled_back_past_a_copy(group):
+        for p in group:
+            p.copy(p.dir + ".old")
+            time.sleep(2)
+            command(c, load, "archive", "snapshot")
+        time.sleep(4)
+        for p in group:
+            p.kill()
+        for p in group:
+            p.disk(rng.choice([None, p.dir + ".old", p.dir + ".old"]))
+            p.start()
+
+    def catalog_lost_while_a_group_is_restored(group):
+        c.cli("archive", "snapshot", timeout=rng.uniform(0.3, 1))
+        restart(group, wipe=True)
+        time.sleep(rng.uniform(0.5, 3))
+        restore_catalog(c)
+        restart(c.members)
+
+    def catalog_restored_beside_nodes_that_are_cut_off(group):
+        handle = c.isolate(rng.choice([group, c.nodes[::3] + c.nodes[1::3]]) + c.fronts[:1])
+        restore_catalog(c)
+        restart(c.members)
+        time.sleep(15)
+        c.mend(handle)
+
+    changing(c, load)
+    faults = [catalog_lost_while_a_group_is_down, group_rolled_back_past_a_copy, catalog_lost_while_a_group_is_restored, catalog_restored_beside_nodes_that_are_cut_off]
+    for fault in rng.sample(faults, 4):
+        group = rng.sample(rng.choice(list(c.groups().values())), 3)
+        load.note(fault.__name__, group)
+        fault(group)
+        settle(c, load, fault.__name__)
+        load.do("sweep", URLs=[p.url for p in group])
 
 
 def stale_copies(c, load):
@@ -416,10 +472,7 @@ def credentials(c, load):
     command(c, load, "key", "retire")
     time.sleep(5)
     load.note("lost: catalog")
-    for p in c.members:
-        p.kill()
-        p.disk()
-    sh(f"{HUSHDEX} catalog restore --archive {c.archive} --dir {c.members[0].dir} --credentials {c.dir}/credentials")
+    restore_catalog(c)
     restart(c.members)
     settle(c, load, "restore")
 
@@ -447,6 +500,7 @@ SCENES = {
     "small": (small, VARIED),
     "degraded": (degraded, VARIED | dict(nodes=[6, 9][seed // 2 % 2])),
     "restores": (restores, VARIED | dict(spares=3, archive=True)),
+    "hard-restores": (hard_restores, VARIED | dict(nodes=[6, 9][seed // 2 % 2], archive=True)),
     "stale-copies": (stale_copies, VARIED),
     "credentials": (credentials, VARIED | dict(archive=True)),
     "growth": (growth, VARIED | dict(nodes=3, spares=6)),
