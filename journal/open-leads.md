@@ -14,7 +14,6 @@ These are suspicions that no test shows yet, and ideas for speed. None is of a l
 - On 282 machines, one gateway of 32 once needed over 33 s to copy the records, where others need about 15. A node was lost at about that time.
 - The chain generator has yet to be clean on 30 seeds in a row. At ef37cd9c it was on 29 of 30, and the other failure was its own. Of about 55 other runs since seed 645, four found a wait of the index, so more are likely. Seeds from 801 on are unused.
 - The generator's seed 610 once left `catalog open` waiting at an old head, and world 634000 a chain `in-progress` with no lag. Neither has repeated, and [bugs with the same symptoms](rebuilds-with-mirrors.md#the-generators-failures) are fixed.
-- `record/replace-wait-early` gives no verdict at d23fe32: its first copy, at 3 Mbit/s, takes over the 60 s that the set-up allows. It took 51 s at e970bc7, which has the panel and not the stored small contexts. So pages have probably grown.
 
 ## Suspected from reading
 
