@@ -44,7 +44,7 @@ func verifyArchiveCommand() *cobra.Command {
 		Long: `Check that the cluster could be restored from the archive.
 
 The catalog's leader reads every object that a restore would, and checks that the
-log has all that was published. With --archive, this command reads them itself,
+log has every change that became visible. With --archive, this command reads them itself,
 and replays the log in a temporary folder. That needs no running cluster and
 writes nothing to the archive, but needs the subfolder catalog of --credentials.
 

@@ -88,7 +88,7 @@ func restoreCommand() *cobra.Command {
 Nodes go on answering without their catalog for a while, so this command takes
 10 s with the archive, and 40 s with a backup. Start the other members with empty folders.
 
-The archive has all that was ever published, so the nodes keep their data, and
+The archive has every change that became visible, so the nodes keep their data, and
 the index opens by itself. The old catalog can then no longer use the archive.
 For a drill, run "hushdex archive verify --archive URL" instead.
 

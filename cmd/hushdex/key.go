@@ -26,7 +26,7 @@ import (
 const maxPlannedHashes = 1e13
 
 func init() {
-	key := newParent("key", "Change the key to which readers seal requests for a relay, or the size of the pin, while serving")
+	key := newParent("key", "Change the Oblivious HTTP key for relayed lookups, or the size of the pin, while serving")
 	flags := process.AddAdminFlags(key.PersistentFlags())
 	run := func(order control.Order) func(*cobra.Command, []string) error {
 		return func(cmd *cobra.Command, _ []string) error {

@@ -232,7 +232,7 @@ func (a *applier) applyBatch() error {
 			if skips, err := a.skipsMissing(""); err != nil {
 				return err
 			} else if !skips {
-				return a.discardBacklog(errors.New("the order to skip a missing advertisement was withdrawn"))
+				return a.discardBacklog(errors.New("the command to skip a missing advertisement was withdrawn"))
 			}
 		}
 		if err := a.leaveOutOfGap(a.jobs[0]); err != nil {
