@@ -154,6 +154,14 @@ type deduper struct {
 	keys   []keyRange
 	probes []probe
 	askers []int // the suspect of each probe
+	unread []unreadProbe
+}
+
+// An unreadProbe is a key that a file on disk may have, with its suspect's place in the window.
+type unreadProbe struct {
+	part  *part
+	key   key
+	place int
 }
 
 func (s *deduper) isTwin(suspect int) bool { return s.twin != nil && s.twin[suspect] }
@@ -161,7 +169,7 @@ func (s *deduper) isTwin(suspect int) bool { return s.twin != nil && s.twin[susp
 // searchFiles searches only resident files unless it has a fetch, and returns a bit for each suspect that others could hold.
 func (s *deduper) searchFiles(suspects []int, via *fetch) (onDisk uint64, err error) {
 	g := s.run.Generation
-	s.probes, s.askers, s.batch.fetch = s.probes[:0], s.askers[:0], via
+	s.probes, s.askers, s.unread, s.batch.fetch = s.probes[:0], s.askers[:0], s.unread[:0], via
 	var in *stripe
 	for n, i := range suspects {
 		k := keyOf(s.run.Entry(i))
@@ -174,15 +182,19 @@ func (s *deduper) searchFiles(suspects []int, via *fetch) (onDisk uint64, err er
 				return 0, p.explain(errDamaged, p.live)
 			case g < p.oldest || g > p.newest:
 			case via == nil && p.inMemory() == nil:
-				if p.find(keyRange{k, k}).size() > 0 { // or it would take a place in the sample, which could then end without a read
-					onDisk |= 1 << n
-				}
+				p.prefetchCell(p.starts, k)
+				s.unread = append(s.unread, unreadProbe{p, k, n})
 			default:
 				s.probes, s.askers = append(s.probes, probe{part: p, keyRange: keyRange{k, k}}), append(s.askers, i)
 			}
 		}
 	}
 	prefetchProbes(s.probes)
+	for _, u := range s.unread {
+		if u.part.find(keyRange{u.key, u.key}).size() > 0 { // or it would take a place in the sample, which could then end without a read
+			onDisk |= 1 << u.place
+		}
+	}
 	for n, p := range s.probes {
 		if p.size() > 2*blockBytes {
 			p.extent = p.part.narrowInsideKey(p.extent, p.first, g, g)
