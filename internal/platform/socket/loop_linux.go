@@ -22,10 +22,8 @@ type loop struct {
 	events        [maxTaken]unix.EpollEvent
 	ready         [maxTaken]*polled
 	taken, served int
-	// The round's events were taken at began, and the next are not before ends.
-	began, ends time.Time
-	// The last rest was due to end at rested, and the loop has not waited since working.
-	rested, working time.Time
+	// The round's events were taken at began. The last rest was due to end at rested, and the loop has not waited since working.
+	began, rested, working time.Time
 	// due is what the last round's End returned.
 	resting, due bool
 }
@@ -85,8 +83,7 @@ func (l *loop) next() {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	length := l.pace.roundLength(l.began)
-	l.resting, l.ends, l.rested = length > 0, l.began.Add(max(length, shortRound)), l.restedUntil
+	l.resting, l.rested = l.pace.rests(l.began), l.restedUntil
 	for i, event := range l.events[:l.taken] {
 		if l.ready[i] = l.sockets[event.Fd]; l.ready[i] != nil {
 			l.pace.count(&l.ready[i].period)
@@ -102,31 +99,21 @@ func (l *loop) await() (taken int, waited bool) {
 	if !l.resting && !l.due {
 		return l.epoll.wait(l.events[:])
 	}
-	for l.due && time.Until(l.ends) > shortRound { // what a long round has left does not wait for the next
-		l.rest(shortRound / 2)
-		l.end()
+	end := l.began.Add(restLength)
+	if left := time.Until(end); left > 0 {
+		l.epoll.sleep(left)
+		l.mu.Lock()
+		l.restedUntil, waited = end, true
+		l.mu.Unlock()
 	}
-	if left := time.Until(l.ends); left > 0 {
-		l.rest(left)
-	}
-	return l.epoll.take(l.events[:]), false
-}
-
-func (l *loop) rest(length time.Duration) {
-	until := time.Now().Add(length)
-	l.epoll.sleep(length)
-	l.working = time.Now()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.restedUntil = until
-	l.pace.rested += length
+	return l.epoll.take(l.events[:]), waited
 }
 
 // standBy waits until the loop is needed, or its round is due.
 func (l *loop) standBy() (taken int) {
 	var due <-chan time.Time
 	if l.due {
-		l.timer.Reset(shortRound)
+		l.timer.Reset(restLength)
 		due = l.timer.C
 	}
 	select {

@@ -3,49 +3,35 @@ package socket
 import "time"
 
 const (
-	// The rounds of a loop that rests begin shortRound apart, or up to longRound if it is short of CPU.
-	shortRound, longRound = time.Millisecond, 4 * time.Millisecond
-	// A period is so many rounds long.
-	periodRounds = 32
-	// Resting takes leastGathered events in each shortRound. A round's must be from at most one in leastIdle of the connections in use.
+	// restLength is how far apart the rounds of a loop that rests begin.
+	restLength = time.Millisecond
+	// A period is so many rests long.
+	periodRests = 32
+	// A rest must gather leastGathered events on average, from at most one in leastIdle of the connections in use.
 	leastGathered, leastIdle = 2, 4
 )
 
 // A pace decides whether a Poller rests between rounds, so that requests share a wake-up and all that a round sends.
-// That delays each by half a round. A few clients that await each answer would be held to one request in each
-// round while the server idles, so it takes many more connections in use than requests in a round.
+// That delays each by half a rest. A few clients that await each answer would be held to one request in each
+// rest while the server idles, so it takes many more connections in use than requests in a rest.
 type pace struct {
-	// length is how far apart rounds begin, or 0 if there are no rests. It passes shortRound only up to longest.
-	length, longest time.Duration
-	// The period with this number began at since. It has had so many events from so many connections, and so much rest.
+	// The period with this number began at since, and has had so many events from so many connections.
 	period              uint32
 	since               time.Time
 	events, connections int
-	rested              time.Duration
+	resting             bool
 }
 
-// roundLength goes by the last whole period.
-func (p *pace) roundLength(now time.Time) time.Duration {
-	if elapsed := now.Sub(p.since); elapsed >= periodRounds*max(p.length, shortRound) {
-		*p = pace{length: p.nextLength(elapsed), longest: p.longest, period: p.period + 1, since: now}
+// rests goes by the last whole period.
+func (p *pace) rests(now time.Time) bool {
+	if restLength == 0 {
+		return false
 	}
-	return p.length
-}
-
-// nextLength doubles the rounds of a loop that works, or waits for a core, more than it rests.
-func (p *pace) nextLength(elapsed time.Duration) time.Duration {
-	gathered := func(length time.Duration) int { return p.events / int(elapsed/max(length, shortRound)) }
-	switch {
-	case gathered(shortRound) < leastGathered:
-		return 0
-	case p.connections < leastIdle*gathered(p.length):
-		return (p.length / 2).Truncate(shortRound)
-	case p.rested < elapsed/2:
-		return max(min(2*p.length, p.longest), shortRound)
-	case p.rested > elapsed/3*2:
-		return max(p.length/2, shortRound)
+	if rests := int(now.Sub(p.since) / restLength); rests >= periodRests {
+		gathered := p.events / rests
+		*p = pace{period: p.period + 1, since: now, resting: gathered >= leastGathered && p.connections >= leastIdle*gathered}
 	}
-	return max(p.length, shortRound)
+	return p.resting
 }
 
 // count takes an event, and the number of the period in which its connection last had one.

@@ -22,12 +22,12 @@ func TestAPollerRestsOnlyWhereThatGathersRequestsAndThrottlesNobody(t *testing.T
 		now, periods := time.Now(), make([]uint32, c.askers)
 		for i := range c.perSecond {
 			now = now.Add(time.Second / time.Duration(c.perSecond))
-			if rests := p.roundLength(now) > 0; i > c.perSecond/10 && rests != c.rests {
+			if rests := p.rests(now); i > c.perSecond/10 && rests != c.rests {
 				t.Fatalf("%s: rests is %t", c.name, rests)
 			}
 			p.count(&periods[i%c.askers])
 		}
-		if p.roundLength(now.Add(time.Second)) > 0 {
+		if p.rests(now.Add(time.Second)) {
 			t.Errorf("%s: it still rests after they have left", c.name)
 		}
 	}

@@ -55,8 +55,6 @@ func (p *Poller) start() (err error) {
 	}
 	if runtime.GOMAXPROCS(0) > 1 {
 		p.loops.Go(p.relieve)
-	} else { // no other loop can help
-		p.pace.longest = longRound
 	}
 	return nil
 }
