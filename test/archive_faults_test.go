@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,6 +115,7 @@ func TestOrdersThatTheArchiveLacksAreNotUndoneSilently(t *testing.T) {
 	t.Parallel()
 	c := startArchived(t, local.Options{Nodes: 3})
 	c.publish("first")
+	c.order(0, "the entries of", "archive", "verify") // A later copy would show the loss by itself.
 	before := len(c.segments())
 	c.order(0, "Denied: 1", "content", "deny", exampleCID)
 	c.loseCatalog()
@@ -197,16 +199,18 @@ func TestVerifyNamesDamageToWhatOnlyGoingBackInTimeNeeds(t *testing.T) {
 	c := startArchived(t, local.Options{Nodes: 3})
 	c.publish("first")
 	c.order(0, "the entries of", "archive", "verify")
-	victims := []string{slices.Min(must(filepath.Glob(filepath.Join(c.folder, "index/*/manifest"))))}
-	victims = append(victims, must(filepath.Glob(filepath.Join(filepath.Dir(victims[0]), "slots-*/000000")))[0])
+	older := filepath.Dir(slices.Min(must(filepath.Glob(filepath.Join(c.folder, "index/*/manifest")))))
 	c.publish("second")
 	c.order(0, "whole new copy", "archive", "snapshot")
 	if o := hushdex(t, "archive", "verify", "--dir", c.Dir); o.code != 0 || o.stderr != "" {
 		t.Fatalf("%+v", o)
 	}
-	for _, victim := range slices.Backward(victims) {
-		check(os.Truncate(victim, 100))
-		want := "every earlier time: archive object " + must(filepath.Rel(c.folder, victim))
+	for _, pattern := range []string{"slots-*/000000", "manifest"} {
+		for _, victim := range must(filepath.Glob(filepath.Join(older, pattern))) {
+			check(os.Truncate(victim, 100))
+		}
+		start, _, _ := strings.Cut(pattern, "*")
+		want := "every earlier time: archive object " + must(filepath.Rel(c.folder, older)) + "/" + start
 		c.order(0, want, "archive", "verify")
 		c.offline(0, want, "archive", "verify")
 	}
