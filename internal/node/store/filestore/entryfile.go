@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -16,6 +17,8 @@ const (
 	cellBytes = 384
 	// blockBytes splits only the cells that are crowded.
 	blockBytes = 1280
+	// wholeCellBytes is the largest cell that is always read whole, and so needs no fences in memory.
+	wholeCellBytes = 2 * blockBytes
 	// maxSamples, or at least half as many, resolve a dead share of about 1%.
 	maxSamples = 512
 )
@@ -32,7 +35,7 @@ type fence struct {
 type entryIndex struct {
 	grid
 	starts  []uint32 // each cell's offset, and then the end
-	fences  []fence
+	fences  []fence  // in an open file, only those of cells over wholeCellBytes
 	entries uint64
 	// oldest and newest bound the entries' generations.
 	oldest, newest index.Generation
@@ -110,6 +113,14 @@ func decodeEntryIndex(b []byte, body uint32) (x entryIndex, err error) {
 	return x, nil
 }
 
+// dropSmallCellsFences forgets most fences of a file with inline records, where eight entries fill a block.
+func (x *entryIndex) dropSmallCellsFences() {
+	x.fences = slices.DeleteFunc(x.fences, func(f fence) bool {
+		cell := x.cellAt(f.offset)
+		return x.starts[cell+1]-x.starts[cell] <= wholeCellBytes
+	})
+}
+
 // An extent is whole blocks of a file, from one offset up to another.
 type extent struct{ from, to uint32 }
 
@@ -128,7 +139,7 @@ func (x *entryIndex) cellsOf(r keyRange) extent {
 
 // narrow leaves out the blocks of crowded cells that lie outside r.
 func (x *entryIndex) narrow(e extent, r keyRange) extent {
-	if e.size() <= 2*blockBytes {
+	if e.size() <= wholeCellBytes {
 		return e
 	}
 	if i := sort.Search(len(x.fences), func(i int) bool { return !x.fences[i].first.less(r.first) }); i > 0 {
@@ -224,9 +235,11 @@ func (d *folder) openEntries(info fileInfo, occupied []uint64) (*entryFile, erro
 		return nil, errors.Join(err, f.close())
 	}
 	f.occupied = occupied
-	freeStarts, freeOccupied := adoptDirectory(d.memory, &f.starts), adoptDirectory(d.memory, &f.occupied)
+	f.dropSmallCellsFences()
+	freeStarts, freeFences, freeOccupied := adoptDirectory(d.memory, &f.starts), adoptDirectory(d.memory, &f.fences), adoptDirectory(d.memory, &f.occupied)
 	f.freeIndex = func() {
 		freeStarts()
+		freeFences()
 		freeOccupied()
 	}
 	return f, nil

@@ -85,7 +85,7 @@ func (m *memory) freeBody(body []byte) {
 }
 
 // adoptDirectory counts a directory, moves it off the heap if the system allows, and returns what frees it.
-func adoptDirectory[T uint32 | uint64](m *memory, s *[]T) (free func()) {
+func adoptDirectory[T uint32 | uint64 | fence](m *memory, s *[]T) (free func()) {
 	if *s == nil {
 		return func() {}
 	}

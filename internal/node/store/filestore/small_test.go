@@ -12,6 +12,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/node/store/storetest"
+	"github.com/hushdex/hushdex/internal/platform/offheap"
 )
 
 // A script applies changes to a store and to its model.
@@ -402,5 +403,27 @@ func TestARepeatIsFoundWithoutReadingItsKeysOtherContexts(t *testing.T) {
 			t.Errorf("each entry took %d bytes of reading", each)
 		}
 		s.reopen()
+	}
+}
+
+func TestFencesTakeLittleMemoryAndCountInTheCache(t *testing.T) {
+	t.Parallel()
+	s, c := newScript(t, uncached), uploads(1, 6000)
+	for g := index.Generation(1); g <= 100; g++ {
+		c.Runs[g-1] = storetest.MakeRun(g, 16, []index.Key{{0x80}})
+	}
+	s.change(c)
+	s.reopen()
+	must(t, check(s, s.model))
+	files := s.Store.(*fileStore)
+	var fences, bytes int
+	for _, p := range files.current.disk.fileSets[entryTree].parts {
+		fences, bytes = fences+len(p.fences), bytes+offheap.Size(p.starts)+offheap.Size(p.fences)
+	}
+	if fences < 10 || fences > 20 {
+		t.Errorf("%d fences are in memory, and the one popular key needs about a dozen", fences)
+	}
+	if counted := files.memory.directories.Load(); counted != int64(bytes) {
+		t.Errorf("the directories take %d bytes, and the cache counts %d", bytes, counted)
 	}
 }
