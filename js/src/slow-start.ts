@@ -37,7 +37,8 @@ export class SlowStart {
       const began = performance.now()
       const result = await lookup()
       if (this.#underWay > firstLookups && performance.now() - began < quickMs) this.#lift()
-      if (waits) this.lag.note(since) // it would otherwise have waited on the link
+      // One that waited would otherwise have done so on the link. Through a relay, nothing else tells those behind it that the link moves.
+      if (waits || (this.isClear !== undefined && this.#underWay > firstLookups)) this.lag.note(since)
       return result
     }
     try {

@@ -2,6 +2,9 @@ import assert from 'node:assert/strict'
 import { type TestContext, test } from 'node:test'
 import { setImmediate } from 'node:timers/promises'
 import { Hushdex, type Options } from 'hushdex'
+import { Lag } from '../dist/lag.js'
+import { RelayLink } from '../dist/relay-link.js'
+import { SlowStart } from '../dist/slow-start.js'
 import { compact, frames, hex } from './fixtures.js'
 
 const pin = `hdx1.10.${'A'.repeat(44)}`
@@ -141,6 +144,18 @@ test('relayed lookups on a narrow link do not time out', async (t) => {
   const next = queue(1050)
   const { sent, took } = await relayedLookups(t, 20, () => ({ index: 0, link: next() }))
   assert.ok(sent.length <= 77 && took === 21_000, `${sent.length} requests in ${took} ms`)
+})
+
+test('relayed lookups that waited for their turn on a narrow link may still send', async (t) => {
+  const link = new RelayLink(new Lag(), 5000)
+  const start = new SlowStart(link, () => link.isClear(() => new Promise(() => undefined), ['https://relay.invalid']))
+  // The first four take so long that most turns come late, and before any lookup that waited has ended.
+  const takes = [3500, 8200, 8300, 8400, 6500]
+  const send = async (): Promise<void> => {
+    link.admitTry(5000)
+    await after(takes.shift() ?? 4000)
+  }
+  assert.equal((await burst(t, () => start.run(send, new AbortController().signal))).failed, 0)
 })
 
 test('relayed lookups on a dead connection are repeated after a second', async (t) => {
