@@ -27,9 +27,8 @@ type job struct {
 	stamp ledger.Token
 	// live is whether a rebuild reads it, and a live chain has applied it. skipped is whether one has given it up instead.
 	live, skipped bool
-	// borrowed is whether another chain has applied it and told of its gap. theirGap is the End of that gap, or 0.
-	borrowed bool
-	theirGap uint64
+	// theirs is set if another chain has applied it, and the ledger tells of that chain's gap.
+	theirs theirGap
 	// The next piece to use is the one at cursor, less its first used hashes.
 	cursor fetch.Cursor
 	used   int
@@ -273,7 +272,7 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 			continue
 		}
 		j := &job{op: ledger.Op{Action: verdicts[i].Action, Ad: ad}, context: keyOf(&ad), place: a.placed, stamp: verdicts[i].Stamp, live: verdicts[i].Live, skipped: verdicts[i].Skipped}
-		j.borrowed, j.theirGap = a.tellsOfGap(verdicts[i]), verdicts[i].Gap
+		j.theirs = a.gapOf(verdicts[i])
 		a.jobs = append(a.jobs, j)
 		if isMissing(&ad) && j.op.Action != ledger.Pass {
 			j.op.Action, j.op.Reason = ledger.SkipMissing, ledger.NoSuchAd

@@ -161,6 +161,8 @@ type Follower struct {
 	overLimit []cid.Cid
 	// unfit is the last span of the backlog that cannot be one step.
 	unfit *span
+	// sharedGap is the last chain that was seen to be in the same gap as this one.
+	sharedGap theirGap
 	// failedEntries and missingAd are where the backlog and the walk last failed.
 	failedEntries, missingAd failure
 

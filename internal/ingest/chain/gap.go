@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 )
@@ -211,7 +212,7 @@ func (a *applier) supersede(j *job, why error, otherwise bool) (done bool, err e
 		}
 	}
 	if last, open := o.gapEnd(a.progress.Gap.End, j.place); (!open || last.place < o.removals[end].place) && !a.rebuilds() { // no reader sees a draft
-		a.progress.Gap.End = closer
+		a.progress.Gap.End, a.sharedGap = closer, theirGap{}
 	}
 	a.abandon(j)
 	why = fmt.Errorf("a later advertisement removes its context, and %w", why)
@@ -254,37 +255,54 @@ func (a *applier) takeOverGap(b *batch) error {
 	return nil
 }
 
-// tellsOfGap reports whether v says which gap another chain was in.
-func (r *round) tellsOfGap(v ledger.Verdict) bool {
-	return v.By != "" && v.By != r.Publisher && (v.Done || v.GapKnown)
+// A theirGap says which gap another chain was in. Its end is 0 for none.
+type theirGap struct {
+	chain peer.ID
+	end   uint64
+}
+
+func (r *round) gapOf(v ledger.Verdict) theirGap {
+	if v.By == r.Publisher || !v.Done && !v.GapKnown {
+		return theirGap{}
+	}
+	return theirGap{v.By, v.Gap}
+}
+
+func (r *round) shareGap(theirs theirGap) {
+	if r.sharedGap = theirs; theirs.end != r.progress.Gap.End {
+		r.progress.Gap = ledger.Gap{End: theirs.end, EndUnseen: theirs.end != 0}
+	}
 }
 
 // borrowGap is for an advertisement that is Done: the chain goes on from where the other one was.
 func (r *round) borrowGap(v ledger.Verdict) {
-	if gap := &r.progress.Gap; r.tellsOfGap(v) && v.Gap != gap.End {
-		*gap = ledger.Gap{End: v.Gap, EndUnseen: v.Gap != 0}
+	if theirs := r.gapOf(v); theirs.chain != "" {
+		r.shareGap(theirs)
 	}
 }
 
-// joinGap is for an advertisement whose chain may have left out earlier ones, and so cannot have closed a gap whose end is in sight.
-// Of two gaps, it keeps the one that ends later.
+// joinGap is for an advertisement whose chain may have left out earlier ones, and so may know nothing of this one's gap.
+// Of two gaps, it keeps the one that ends later. Only a chain that was in a gap can show that it is over, as it is after a fork.
 func (a *applier) joinGap(j *job) error {
-	gap := &a.progress.Gap
-	if !j.borrowed || j.theirGap == gap.End {
+	gap := a.progress.Gap
+	if j.theirs.chain == "" {
 		return nil
 	}
-	if gap.End == 0 || gap.EndUnseen {
-		*gap = ledger.Gap{End: j.theirGap, EndUnseen: j.theirGap != 0}
+	if gap.End == 0 || gap.End == j.theirs.end || gap.EndUnseen && a.sharedGap == (theirGap{j.theirs.chain, gap.End}) {
+		a.shareGap(j.theirs)
 		return nil
 	}
 	own, _ := a.outlook.gapEnd(gap.End, j.place)
-	theirs, seen := a.outlook.gapEnd(j.theirGap, j.place)
+	theirs, seen := a.outlook.gapEnd(j.theirs.end, j.place)
 	switch {
-	case j.theirGap == 0 || seen && theirs.place < own.place:
+	case j.theirs.end == 0 || seen && (gap.EndUnseen || theirs.place < own.place):
+	case gap.EndUnseen:
+		return blockedAt(j.op.Ad.CID, "advertisement %s is in two gaps, and the head leads to the end of neither, so nothing tells of a later one whether %w: "+
+			"the chain goes on with a newer head, or after `hushdex provider accept %s`", j.op.Ad.CID, errExposes, a.Publisher)
 	case !seen && a.span != nil:
 		return blockedAt(j.op.Ad.CID, "%w", errEndUnseen)
 	default:
-		*gap = ledger.Gap{End: j.theirGap, EndUnseen: !seen}
+		a.shareGap(j.theirs)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -173,6 +174,55 @@ func TestAnotherProvidersAdvertisementDoesNotEndAMirrorsGap(t *testing.T) {
 	mirror.applySlowly(removal)
 	p.sync()
 	p.wantFound(1, "c=m@")
+}
+
+func TestAMirrorThatKnewNothingOfAGapDoesNotEndIt(t *testing.T) {
+	p, mirror := withPartialMirror(t)
+	b := p.add("b", "m", 1, 2)
+	p.add("slow too", "m", 5)
+	p.publishFor(peerID("q"), p.adding("mirrored", "m", 3))
+	stale := p.moveThroughGap(p.id)
+	tip := p.head
+	mirror.head = tip
+	mirror.sync()
+	p.stopInGap(tip, b)
+	p.restart()
+	p.applySlowly(stale)
+	p.head = tip
+	p.sync()
+	p.wantFound(1, "c=m@")
+}
+
+// forkInGap has a mirror stop inside a gap, whose end a fork then abandons. The fork starts at the mirror's head, or just after it.
+// It returns how the mirror fares with a removal on the new branch.
+func forkInGap(t *testing.T, atMirrorsHead bool) error {
+	var mirrored, next cid.Cid
+	p, mirror := publisherInGap(t, func(p *source) {
+		mirrored = p.head
+		if !atMirrorsHead {
+			next = p.add("next", "m", 6)
+		}
+		p.remove("b")
+	})
+	_ = mirror.mirrorAt(mirrored)
+	p.sync()
+	p.head = cmp.Or(next, mirrored)
+	p.publishFor(peerID("stranger"), p.adding("rejected", "m", 5)) // so that the mirror goes past each of p's advertisements
+	p.publishFor(peerID("q"), p.adding("forked", "m", 4))
+	p.sync()
+	p.publishFor(peerID("q"), removing("old"))
+	return mirror.mirrorAt(p.head)
+}
+
+func TestAMirrorLeavesAGapThatAForkHasEnded(t *testing.T) {
+	if err := forkInGap(t, false); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The publisher takes the gap back from the mirror's row, and cannot tell that its end has been applied.
+func TestKnownIssueAForkAtAMirrorsHeadInsideAGapNeedsTheOperator(t *testing.T) {
+	wantText(t, fmt.Sprint(forkInGap(t, true)), "hushdex provider accept")
 }
 
 // Two providers share a chain, whose mirrors each speak for one or both. Any head may be served at any time.
