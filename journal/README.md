@@ -81,6 +81,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [inline-records](inline-records.md) | Files note how many overrides they have seen, so records need no version. Two billion generations open in 4 s and 970 MiB, and a slot can pass 1 GiB. | |
 | [room-for-uploads](room-for-uploads.md) | A conversion waits for room, a bucket gets few copies of records, and endless chains leave room on every disk. | |
 | [cheaper-uploads](cheaper-uploads.md) | One filter for the table, tables for signatures, and fewer goroutines and compactions. Profile, roofline and results. | |
+| [twenty-million-uploads](twenty-million-uploads.md) | Fences grew on a node's heap, and now count in its cache. An upload's CPU rises by up to 60%, mostly in the catalog. | |
 | [cost-of-an-upload](cost-of-an-upload.md) | An upload costs the catalog about 15% less than at f9691e9, and all servers together hardly less. Point reads are still a third. | |
 | [contexts](contexts.md) | Five million contexts fit: no process passed 511 MiB. The catalog limited the load, to 6,000 advertisements a second. | Partly: the cost of a lookup, by [named-records](named-records.md); a node's memory, by [block-cache](block-cache.md). |
 | [outside-assumptions](outside-assumptions.md) | `io_submit` can wait, so the runtime is told of it, at no cost that we could measure. The linknames are tied to a version of Go. | |

@@ -63,6 +63,6 @@ Larger blocks gained nothing. Every scan pays for each waiting flush, so we took
 
 So the profile's 406 was a lucky run. The catalog has halved, and the workers are now the larger part.
 
-One run of the new program on 17 cores and a real disk was stopped after 5 million, before its answers were checked. It took about 16,000 a second, and its millions cost 730, 708, 800, 784 and 754 µs. That is flat so far, but far more than on 6 cores. We did not find out why, or run f9691e9 there. Idle threads that spin and wake are our guess. Twenty million were not run.
+One run of the new program on 17 cores and a real disk was stopped after 5 million, before its answers were checked. It took about 16,000 a second, and its millions cost 730, 708, 800, 784 and 754 µs. That is flat so far, but far more than on 6 cores. We did not find out why, or run f9691e9 there. Idle threads that spin and wake are our guess. [Twenty million](twenty-million-uploads.md) were run later, and were not flat.
 
 From one chain, a single run of 150,000 took 536 µs on 3 cores.

@@ -60,7 +60,9 @@ These are suspicions that no test shows yet, and ideas for speed. None is of a l
 - Looking for a repeat still reads all of its key's entries in a file without inline records.
 - `providers` fills 6 cores for its first second (p99 74 ms in that second at best). Pacing announces or new chains needs a quiet machine to judge.
 - `hushdex status`, `provider list` and `provider allow/deny` still list all chains on the leader's query queues, which workers share.
-- `uploads` is missed: [0.63 to 0.70 of f9691e9](cheaper-uploads.md) at 250,000 and 300,000. It is flat up to 5 million, but costs 750 µs on 17 cores against 520 on 6, for an unknown reason. `contexts` had 0.92 in one run at a thirty-second of its size. Neither was run at 20 million, and "twice the groups halve a node's disk" was not run.
+- `uploads` is missed: [0.66 to 0.86 of f9691e9](twenty-million-uploads.md) at 300,000, and up to 1.6 times the first million's cost on the way to 20. Keeping the table's values outside Pebble's levels is the next thing to try. It also costs 750 µs on 17 cores against 520 on 6, for an unknown reason.
+- Twenty million uploads have run only with the limit fixed at 16. `contexts` has run at a quarter of its size, where an upload added 2.3 bytes to a node's heap and 1.5 to a front's, against a target of 1. The full size needs about 105 GB.
+- A restarted member reads its whole table to fill its filter, which would take 11 hours for 800 GB. No table has been larger than memory.
 - A refresh (reset, deletion, reindex) of a provider with 100 million contexts takes hours, and orders wait for it before they report success. A sweep of 2 billion rows takes over 11 days.
 - Each renewal of a live context leaves an advertisement's row in the catalog for good (219 bytes).
 - A small context's bit stays set when its provider is removed whole, as in a rebuild: 12 MB on each node for 100 million.
