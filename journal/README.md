@@ -56,7 +56,11 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [one-hop](one-hop.md) | Gateways ask the nodes over streams, and replies set the pace. On 12 machines the median went from 6.7 to 3.6 ms, and gateways' p99 was 3 ms worse. It tells why the beat and passing were built, and then removed. | Partly: the cost of a middlebox, by [silent-targets](silent-targets.md). |
 | [gathering](gathering.md) | A front that is short of CPU keeps its requests to each node 6 ms apart. Room alone gathered nothing until the cores were full, and apps had cost a third more than with the beat. | |
 | [cold-rounds](cold-rounds.md) | A busy goroutine collects its own reads, and lookups reuse their memory. The tail is now how the kernel shares cores between nodes and ingestion. Spacing all requests and prefetching failed. | Partly: priorities, raw calls and reopened folders, by [lookup-priority](lookup-priority.md). |
-| [lookup-priority](lookup-priority.md) | A node raises its priority while its cores have idle time. `lookup-cold` held 17,000 a core at the standard size, 1.27 times f9691e9, and missed 1.5. | |
+| [lookup-priority](lookup-priority.md) | A node raises its priority while its cores have idle time. `lookup-cold` held 17,000 a core at the standard size, 1.27 times f9691e9, and missed 1.5. | Partly: how soon the priority falls, by [priority-in-bursts](priority-in-bursts.md). |
+| [priority-in-bursts](priority-in-bursts.md) | A node keeps nice −10 for up to 5 s on full cores, since bursts of ingestion had ended its priority just when it was needed. | |
+| [longer-rounds](longer-rounds.md) | Rounds stay at 1 ms. Rounds of 4 to 8 ms saved up to a fifth of a node's CPU, and made the tail worse. | |
+| [saturated-nodes](saturated-nodes.md) | A cold node with a full core can fall behind the log and give up its lease. Longer turns for dedup did not help. | |
+| [read-path-rooflines](read-path-rooflines.md) | Profiles and floors of the read path's missed targets. Profile-guided optimization and a cheaper second scan gained nothing. | |
 | [the-tail](the-tail.md) | One estimate of each target's delay, and no probes. Hedging sooner and priorities gained nothing. A wider margin beside busy replicas costs a lost zone about 6 ms. | Partly: the slow disk, by [own-disk](own-disk.md); failed targets, by [silent-targets](silent-targets.md); priorities, by [cold-at-full-size](cold-at-full-size.md). |
 | [own-disk](own-disk.md) | A node's router leaves and hedges its own disk like any target. With that at a tenth, the worst second went from about 700 ms to between 15 and 76. | |
 | [silent-targets](silent-targets.md) | A new connection when every stream is silent: 0.28 s, not 3.9. A failed target's lookups also go to a sound one, so a lost zone delays lookups only once. | |

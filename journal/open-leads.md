@@ -38,10 +38,12 @@ These are suspicions that no test shows yet, and ideas for speed. None is of a l
 
 ### Lookups
 
-- `lookup-cold` [still loses runs](lookup-priority.md#the-result) at rates that leave CPU to spare. The refilling of the cache after a restart is a suspect.
+- `lookup-cold` still loses runs to [bursts of ingestion](priority-in-bursts.md).
+- A cold one-core node at its limit [can fall behind the log](saturated-nodes.md) and give up its lease, which overloads the others. The catalog then blames its disk.
+- At twice its held rate, the cold mix had [only 8% answered in time](read-path-rooflines.md#overload-and-neighbours), on a busy machine.
 - A node that may not raise its priority still has ingestion's bursts in its tail. A late node spends 1% of its CPU on reading its threads' times.
 - With 16 cold lookups in a request, one core on a memory disk took 12.9 µs a lookup against f9691e9's 8.5, in one noisy run each. That was before buckets with a small context stayed on the scan's fast path, and has not been measured since.
-- A cold lookup is still scanned twice, though the first scan now stops at the missing block. The Go client still allocates for each lookup.
+- A cold lookup is still scanned twice. Reusing what the first scan found [gained nothing measurable](read-path-rooflines.md#what-failed). The Go client still allocates for each lookup.
 - Askers connect ahead only to groups that own no shard. A former owner that never forwarded has no streams to its successor.
 - In an overload by gateways, a sixth of the answers took over 40 ms. [Refusing sooner](overload-by-apps.md#the-floor-under-a-refusal) cured that in one run, but the simulation forbids it.
 - `lookup-apps` loses its rate at 80% of the cores, to the run queue. In the migrated cluster the catalog took 0.3 to 0.45 cores, against 0.22 at f9691e9.
