@@ -240,6 +240,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [planted-faults](planted-faults.md) | 22 planted faults showed which tests could not fail. With every read refused, 18 of the simulation's 55 had passed. | |
 | [one-queue-check](one-queue-check.md) | The rebuilt read path under faults, cold: no wrong answer in over 4 million lookups. It found four faults. | Partly: the one that it left open, by [election-reserve](election-reserve.md). |
 | [fifth-check](fifth-check.md) | Takedowns under faults, power cuts on one machine, and upgrades under load: no wrong answer, loss or leak. One refusal had the wrong status. | |
+| [checking-restores-and-small-contexts](checking-restores-and-small-contexts.md) | Restores, degraded groups, small contexts and relays under faults: no wrong answer or loss. A flipped bit on a worker held up all changes. | |
 | [upgrading-loaded-clusters](upgrading-loaded-clusters.md) | Clusters of all four releases, in both formats, kept every hash through the upgrade, the conversion to small contexts, crashes and a restore. Old and new readers agreed with a model. | |
 | [fault-runs-again](fault-runs-again.md) | All 81 of the lab's scenarios passed on their first run, cold. Two earlier failures did not repeat, and have no known cause. | |
 | [garbled-answers](garbled-answers.md) | Two labs on one sound index can give the garbled answers that one discarded run had. | |
