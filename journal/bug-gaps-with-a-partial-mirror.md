@@ -21,6 +21,8 @@ A gap is the stretch between a superseded advertisement and the removal of its c
 
 **What is left.** A fork that starts at a mirror's row inside a gap takes that gap from the row, and its next removal waits for the operator. It did before as well.
 
-**A random test.** `TestPartialMirrorsLetNothingVanishAndNeedNoOperator` plays two providers and three publishers. The old rules failed on 25 of 300 seeds, and the new ones on none of 3,600. None of the 25 was vanished content, so only the tests in the table are known to catch that.
+**A random test.** `TestPartialMirrorsLetNothingVanishAndNeedNoOperator` plays two providers and three publishers. The old rules failed on 25 of 300 seeds, and the fix for the first five rows on none of 3,600. None of the 25 was vanished content, so only the tests in the table are known to catch that.
+
+The fix for the last row costs a wait, on 1 of 3,500 seeds. A stale head led through one mirror's row in a gap that was long over. The rows after it were a second mirror's, which may no longer end that gap. We kept the wait, which `provider accept` ends, in place of the wrong answer. It is a known issue.
 
 **What lost.** Closing the gap as soon as any chain has applied its end cures the first wait with less code, but is the third row's bug. A gap for each provider would also spare one provider's removals from waiting for another's gap, but a chain and each of its rows store only one.

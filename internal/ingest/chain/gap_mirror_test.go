@@ -229,13 +229,25 @@ func TestKnownIssueAForkAtAMirrorsHeadInsideAGapNeedsTheOperator(t *testing.T) {
 func TestPartialMirrorsLetNothingVanishAndNeedNoOperator(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*gapSeeds) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { playPartialMirrors(t, rand.New(rand.NewPCG(seed, 0))) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			p := playPartialMirrors(t, seed)
+			p.sync()
+			p.wantFound(0)
+			p.wantFound(1)
+		})
 	}
+}
+
+// A stale head leads through one mirror's row inside a gap that is long over, and then only through another mirror's rows.
+func TestKnownIssueAStaleHeadInsideAMirrorsOldGapNeedsTheOperator(t *testing.T) {
+	wantText(t, fmt.Sprint(playPartialMirrors(t, 1586).try()), "hushdex provider accept")
 }
 
 var gapSeeds = flag.Int("gap-seeds", 60, "how many chains to play with partial mirrors")
 
-func playPartialMirrors(t *testing.T, random *rand.Rand) {
+// playPartialMirrors returns the publisher, whose head now removes everything.
+func playPartialMirrors(t *testing.T, seed uint64) *source {
+	random := rand.New(rand.NewPCG(seed, 0))
 	w, providers := newWorld(t), []peer.ID{peerID("p"), peerID("q")}
 	all := []*source{w.publishersOf(providers[1], "p")[0], w.publisher("first mirror"), w.publisher("second mirror")}
 	for _, mirror := range all[1:] {
@@ -307,7 +319,5 @@ func playPartialMirrors(t *testing.T, random *rand.Rand) {
 		all[0].publishFor(id, removing("c"))
 	}
 	w.Intercept = nil
-	all[0].sync()
-	w.wantFound(0)
-	w.wantFound(1)
+	return all[0]
 }
