@@ -12,7 +12,8 @@ These are suspicions that no test shows yet, and ideas for speed. None is of a l
 - Once, after an overload in a prototype of the rounds, 7% of lookups (about one node's apps) were forwarded for over 10 s. Not reproduced in four tries. Suspect a request to the own disk that is never answered, which leaves `awaitedSince` set for good.
 - One `neighbours` run, on a store that had just been migrated and beside CI, refused 35%.
 - On 282 machines, one gateway of 32 once needed over 33 s to copy the records, where others need about 15. A node was lost at about that time.
-- The chain generator has yet to be clean on 30 seeds in a row. At ef37cd9c it was on 29 of 30, and the other failure was its own. Of about 55 other runs since seed 645, four found a wait of the index, so more are likely. Seeds from 801 on are unused.
+- The chain generator was clean on seeds 861 to 890 at c608507f. Earlier runs found a wait of the index about once in 20 seeds, so more are possible. Seeds from 891 on are unused.
+- `publish/rerun-reports-success` gave no verdict in two runs of three on a busy machine: its chain was not waiting when it gave `provider skip`.
 - The generator's seed 610 once left `catalog open` waiting at an old head, and world 634000 a chain `in-progress` with no lag. Neither has repeated, and [bugs with the same symptoms](rebuilds-with-mirrors.md#the-generators-failures) are fixed.
 
 ## Suspected from reading

@@ -63,3 +63,5 @@ Its first form drew events with `rapid`, and found nothing in 700 cases, since t
 | 816001 | A chain waited at a removal, since its head did "not lead that far". | [A mirror of one of its two providers shared a gap with it](bug-gaps-with-a-partial-mirror.md). |
 
 At ef37cd9c, seeds 771 to 800 were clean but for that last one.
+
+At c608507f, seeds 861 to 890 were all clean. Of 444 scripts and variants in test/finds, 442 held and none showed its bug. Two gave no verdict on a busy machine: `publish/repeated-replace-hits-crowding` ran past 600 s, and in `publish/rerun-reports-success` the chain was not waiting when the script gave its `provider skip`. Both had held on slightly earlier code. That run left out `operator/upgrade-loaded-cluster` and the cases in open.txt.
