@@ -74,14 +74,33 @@ func (b *Branch) appendStep(draft raftlog.Draft, by auth.Role, command []byte) e
 	return err
 }
 
+// startRules starts this program's rules, without which the ledger takes no new step.
+func (b *Branch) startRules(draft raftlog.Draft) error {
+	var state logstate.State
+	err := draft.Rehearse(func(t table.Writer) (err error) {
+		state, err = logstate.Read(t)
+		return err
+	})
+	if rules := b.Ledger.Rules(); err == nil && state.Rules < rules.Version {
+		_, err = b.append(draft, logstate.EncodeRules(rules))
+	}
+	return err
+}
+
 // Order gives an operator's command again.
 func (b *Branch) Order(draft raftlog.Draft, command []byte) error {
+	if err := b.startRules(draft); err != nil {
+		return err
+	}
 	return b.appendStep(draft, auth.Admin, command)
 }
 
 // Publish completes what the orders have begun, and publishes that with a shard map that has the original's newest keys.
 // It has no addresses, so that neither nodes nor readers turn to the original's nodes.
 func (b *Branch) Publish(draft raftlog.Draft) error {
+	if err := b.startRules(draft); err != nil {
+		return err
+	}
 	var shards *index.Map
 	for urgent := true; urgent; {
 		var command []byte

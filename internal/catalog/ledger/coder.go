@@ -14,14 +14,15 @@ import (
 
 // Every command, query, reply and stored record starts with the version of its encoding.
 const (
-	// firstEncoding is that of release 92966d8, secondEncoding that of 1f2b03a, thirdEncoding that of 202b94c, and fourthEncoding that of f9691e9.
-	// Rows stay in the table as they are until they next change.
+	// firstEncoding is that of release 92966d8, secondEncoding that of 1f2b03a, thirdEncoding that of 202b94c, fourthEncoding that of f9691e9,
+	// and fifthEncoding that of 949f21bb. Rows stay in the table as they are until they next change.
 	firstEncoding  = 2
 	secondEncoding = 5
 	thirdEncoding  = 6
 	fourthEncoding = 7
 	fifthEncoding  = 8
-	newestEncoding = fifthEncoding
+	sixthEncoding  = 9
+	newestEncoding = sixthEncoding
 )
 
 // A coder either writes or reads, so that one method per type lists its fields for both.
@@ -53,26 +54,28 @@ type pointerTo[T any] interface {
 }
 
 // writers saves growing a buffer for each encoding.
-var writers = sync.Pool{New: func() any { return &coder{encoding: newestEncoding} }}
+var writers = sync.Pool{New: func() any { return new(coder) }}
 
 // write returns one of writers, which holds the parts' encoding.
-func write(parts []coded) *coder {
+func write(encoding byte, parts []coded) *coder {
 	c := writers.Get().(*coder)
-	c.out = append(c.out[:0], newestEncoding)
+	c.out, c.encoding = append(c.out[:0], encoding), encoding
 	for _, part := range parts {
 		part.code(c)
 	}
 	return c
 }
 
-func encode(parts ...coded) []byte {
-	c := write(parts)
+func encode(parts ...coded) []byte { return encodeAs(newestEncoding, parts...) }
+
+func encodeAs(encoding byte, parts ...coded) []byte {
+	c := write(encoding, parts)
 	defer writers.Put(c)
 	return bytes.Clone(c.out)
 }
 
 func encodedSize(parts ...coded) int {
-	c := write(parts)
+	c := write(newestEncoding, parts)
 	defer writers.Put(c)
 	return len(c.out)
 }
@@ -87,9 +90,9 @@ func decode(data []byte, v coded) error {
 	return c.in.Close()
 }
 
-// decodeCurrent is decode for a command or a query, which only today's programs may send.
-func decodeCurrent(data []byte, v coded) error {
-	if readable(data) && data[0] != newestEncoding {
+// decodeAtLeast is decode for a command or a query, which may not have an encoding before the given one.
+func decodeAtLeast(encoding byte, data []byte, v coded) error {
+	if readable(data) && data[0] < encoding {
 		return fmt.Errorf("%w: it is from an earlier release", codec.ErrMalformed)
 	}
 	return decode(data, v)

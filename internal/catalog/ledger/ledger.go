@@ -138,7 +138,7 @@ func (s *stamped) code(c *coder) {
 
 // Apply implements control.Ledger. The reply is empty, or a Refusal.
 func (Ledger) Apply(t table.Writer, sealing control.Sealing, at index.Position, by auth.Role, step control.Step) control.Outcome {
-	live, current := newState(t), len(step.Command) > 0 && step.Command[0] == newestEncoding
+	live, current := newState(t), readable(step.Command) && step.Command[0] >= fifthEncoding
 	if live.unconverted() && !current {
 		return legacy.ApplyStep(t, sealing, at, by, step)
 	}
@@ -154,7 +154,7 @@ const awaitsUpgrade = "this must wait until every catalog member runs the new re
 
 func applyStep(live *state, sealer seal.Sealer, at index.Position, by auth.Role, step control.Step) (*tx, *Refusal) {
 	var s stamped
-	if err := decodeCurrent(step.Command, &s); err != nil {
+	if err := decodeAtLeast(live.encoding(), step.Command, &s); err != nil {
 		return nil, refuse(Invalid, "command: %v", err)
 	}
 	order, _ := s.Command.(*Order)
@@ -162,7 +162,7 @@ func applyStep(live *state, sealer seal.Sealer, at index.Position, by auth.Role,
 	switch needed := senders[s.Command.kind()]; {
 	case by != needed:
 		return nil, refuse(Forbidden, "this takes a credential of role %s", needed)
-	case live.unconverted():
+	case live.unconverted(), step.Command[0] > live.encoding():
 		return nil, refuse(Outdated, awaitsUpgrade)
 	case len(s.Reason) > MaxReason:
 		return nil, refuse(Invalid, "a reason may take %d bytes", MaxReason)

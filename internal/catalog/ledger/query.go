@@ -108,7 +108,7 @@ func (p *page) fill(s *state, prefix []byte, after string, add func(rest string)
 // Query implements control.Ledger.
 func (Ledger) Query(t table.Reader, published, acknowledged index.Position, data []byte) ([]byte, error) {
 	var q query
-	if err := decodeCurrent(data, &q); err != nil {
+	if err := decodeAtLeast(newestEncoding, data, &q); err != nil {
 		return nil, fmt.Errorf("the query: %w", err)
 	}
 	s := newState(t).in(q.Scope)
@@ -118,7 +118,7 @@ func (Ledger) Query(t table.Reader, published, acknowledged index.Position, data
 		return encode(&p), nil
 	case over:
 		return nil, errors.New("the rebuild has ended or started again")
-	case q.Kind == publisherQuery && s.unconverted(): // or its worker would miss what the conversion has for it to do
+	case q.Kind == publisherQuery && s.onlyReplays(): // or its worker would miss what the conversion has for it to do
 		return nil, errors.New(awaitsUpgrade)
 	}
 	addProvider := func(id string) {

@@ -23,7 +23,7 @@ func ForgetIngested(t table.Writer) error {
 	if err := New().Check(t); err != nil {
 		return err
 	}
-	if newState(t).unconverted() {
+	if newState(t).onlyReplays() {
 		if err := New().Adopt(t, New().Rules()); err != nil {
 			return err
 		}

@@ -14,8 +14,14 @@ import (
 // in the log, and any change to what a step does waits for a new version of them.
 //
 // newestVersion is the newest that this program can follow. Raise it with any change to NewestRules or to an
-// outcome, unless no release has it yet. Package legacy follows the earlier versions.
-const newestVersion = 5
+// outcome, unless no release has it yet. Package legacy follows the versions before fifthVersion.
+const newestVersion = sixthVersion
+
+const (
+	// fifthVersion is that of release 949f21bb.
+	fifthVersion = 5
+	sixthVersion = 6
+)
 
 // A RuleSet is the version of the ledger's logic, and every limit that decides an outcome.
 type RuleSet struct {
@@ -129,8 +135,22 @@ func (s *state) rules() *RuleSet {
 	return s.inForce
 }
 
-// unconverted reports whether the table is still under the rules of an earlier release.
-func (s *state) unconverted() bool { return s.rules().Version < control.OldestDecidingRules }
+// under reports whether a version of the rules, or a later one, is in force.
+func (s *state) under(version uint64) bool { return s.rules().Version >= version }
+
+// unconverted reports whether the table is still as package legacy keeps it.
+func (s *state) unconverted() bool { return !s.under(fifthVersion) }
+
+// onlyReplays reports whether the table is still under the rules of an earlier release, so that only that release's steps count.
+func (s *state) onlyReplays() bool { return !s.under(control.OldestDecidingRules) }
+
+// encoding returns that of commands and rows under the rules in force. A row's size can decide an outcome.
+func (s *state) encoding() byte {
+	if s.under(sixthVersion) {
+		return sixthEncoding
+	}
+	return fifthEncoding
+}
 
 // Rules implements control.Ledger.
 func (Ledger) Rules() control.Rules { return NewestRules().Encode() }

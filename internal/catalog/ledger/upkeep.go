@@ -48,7 +48,7 @@ func (u *upkeep) apply(x *tx) *Refusal {
 func (Ledger) Upkeep(t table.Reader, settled index.Position, mayConvert bool) (command []byte, urgent bool) {
 	s := newState(t)
 	g := s.globals()
-	if urgent = g.Refresh.Pending || g.Merging != 0; s.unconverted() || !urgent && (!g.Sizing.Pending || !mayConvert) && !g.Sweep.due(settled) {
+	if urgent = g.Refresh.Pending || g.Merging != 0; s.onlyReplays() || !urgent && (!g.Sizing.Pending || !mayConvert) && !g.Sweep.due(settled) {
 		return nil, false
 	}
 	return encode(&stamped{Command: &upkeep{settled, mayConvert}}), urgent

@@ -1,4 +1,4 @@
 package control
 
 // OldestDecidingRules is the first version of the rules under which this program decides new steps. Under an earlier one it only replays the log.
-const OldestDecidingRules = 5
+const OldestDecidingRules = 6
