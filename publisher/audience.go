@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"maps"
 	"net/url"
@@ -37,6 +38,18 @@ type member struct {
 }
 
 const audienceFile = "indexes.json"
+
+// A storedMember has the CRC-32 of the member's JSON, unless release 949f21bb or an earlier one wrote it.
+// A URL needs none: damage to it leaves its index outside the audience.
+type storedMember struct {
+	member
+	Checksum *uint32 `json:"checksum"`
+}
+
+func (m member) checksum() uint32 {
+	data, _ := json.Marshal(m) // every field can be encoded
+	return crc32.ChecksumIEEE(data)
+}
 
 // name leaves out what does not tell one index from another, and any password.
 func (x Index) name() string {
@@ -240,23 +253,31 @@ func (c *chain) lockAudience() (audience, *flock.Flock, error) {
 	return stored, lock, nil
 }
 
-func (c *chain) readAudience() (stored audience, err error) {
+func (c *chain) readAudience() (audience, error) {
 	path := filepath.Join(c.dir, audienceFile)
+	var stored map[string]storedMember
 	data, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(data, &stored)
 	}
+	known := audience{}
+	for url, m := range stored {
+		if known[url] = m.member; m.Checksum != nil && *m.Checksum != m.checksum() {
+			err = errors.New("it does not match its checksum")
+		}
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s, which may be deleted: %w", path, err)
 	}
-	if stored == nil {
-		stored = audience{}
-	}
-	return stored, nil
+	return known, nil
 }
 
 func (c *chain) saveAudience(a audience) error {
-	data, err := json.Marshal(a)
+	stored := map[string]storedMember{}
+	for url, m := range a {
+		stored[url] = storedMember{m, new(m.checksum())}
+	}
+	data, err := json.Marshal(stored)
 	if err != nil {
 		return err
 	}

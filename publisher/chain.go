@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"log/slog"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,17 +24,18 @@ type chain struct {
 	folder
 	ID    peer.ID
 	key   crypto.PrivKey
+	log   *slog.Logger
 	queue writeQueue
 }
 
 // openChain returns the chain that dir keeps for key, which may be empty.
-func openChain(dir string, key crypto.PrivKey) (*chain, error) {
+func openChain(dir string, key crypto.PrivKey, log *slog.Logger) (*chain, error) {
 	id, err := peer.IDFromPrivateKey(key)
 	if err != nil {
 		return nil, err
 	}
 	dir = filepath.Join(dir, "v1", id.String())
-	return &chain{folder: folder{dir: dir, packs: pack.New(filepath.Join(dir, "packs"), pack.DefaultSize)}, ID: id, key: key}, wal.MakeDir(vfs.Default, dir)
+	return &chain{folder: folder{dir: dir, packs: pack.New(filepath.Join(dir, "packs"), pack.DefaultSize, log)}, ID: id, key: key, log: log}, wal.MakeDir(vfs.Default, dir)
 }
 
 // Metadata is Publisher.Metadata.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -53,7 +54,9 @@ func counting(n int, err error) iter.Seq2[multihash.Multihash, error] {
 	}
 }
 
-func open(dir string) *chain { return must(openChain(dir, must(ownKey(dir)))) }
+var noLog = slog.New(slog.DiscardHandler)
+
+func open(dir string) *chain { return must(openChain(dir, must(ownKey(dir)), noLog)) }
 
 func (c *chain) appendOne(ctx context.Context, change Change) (Receipt, error) {
 	receipts, err := c.Append(ctx, nil, change)
@@ -144,7 +147,7 @@ func TestServerVouchesForItsOwnAddressOnly(t *testing.T) {
 	home := client.Addrs()[0]
 
 	// A folder with the same key and another chain, at another port, need not wait for the first to fall silent.
-	again := must(openChain(t.TempDir(), c.key))
+	again := must(openChain(t.TempDir(), c.key, noLog))
 	must(again.appendOne(ctx, adding(2)))
 	for _, test := range []struct {
 		index   string
@@ -251,7 +254,7 @@ func TestReadKeyTakesAKuboConfig(t *testing.T) {
 
 func TestAFolderGetsNoSecondProviderUnasked(t *testing.T) {
 	dir := t.TempDir()
-	given := must(openChain(dir, must(ownKey(t.TempDir()))))
+	given := must(openChain(dir, must(ownKey(t.TempDir())), noLog))
 	must(given.appendOne(t.Context(), adding(1)))
 	if _, _, err := FolderKey(dir); err == nil || !strings.Contains(err.Error(), given.ID.String()) {
 		t.Errorf("beside another's chain: %v", err)
@@ -299,7 +302,7 @@ func TestTheBareURLAnswersOnlyIndexesThatTheChainIsFor(t *testing.T) {
 	c := open(t.TempDir())
 	first := must(c.appendOne(t.Context(), adding(1))).Ads[0]
 	head := must(c.appendOne(t.Context(), adding(2))).Ads[0]
-	another := must(must(openChain(t.TempDir(), c.key)).appendOne(t.Context(), adding(3))).Ads[0]
+	another := must(must(openChain(t.TempDir(), c.key, noLog)).appendOne(t.Context(), adding(3))).Ads[0]
 	must(0, c.saveAudience(audience{"url": {Name: "listed"}}))
 	addr := serve(t, c, nil)
 	for _, test := range []struct {

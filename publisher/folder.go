@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
@@ -26,6 +25,19 @@ const (
 	// packedHead is what the file "head" holds from then on.
 	packedHead = "packed"
 )
+
+// writeFile is a variable so that a test can make it fail.
+var writeFile = wal.WriteFile
+
+// An UnknownOutcomeError reports that the disk failed at a point where the changes could neither be made durable nor taken
+// back. They may be published, all or none. To settle that, publish them again, or remove their contexts.
+type UnknownOutcomeError struct{ Err error }
+
+func (e *UnknownOutcomeError) Error() string {
+	return "the change may have been saved, and may be published: " + e.Err.Error()
+}
+
+func (e *UnknownOutcomeError) Unwrap() error { return e.Err }
 
 // A folder stores one chain's blocks and its head. It starts with a file for each block, named by its CID, the newest
 // advertisement's CID in "head", and those that have been there in "heads". That costs several syncs for each advertisement,
@@ -58,8 +70,10 @@ func (t tip) encode() []byte {
 
 func decodeTip(state []byte) (t tip, err error) {
 	r := codec.NewReader(state)
-	if t.head, err = cid.Cast(r.Bytes()); err != nil {
-		return tip{}, err
+	if head := r.Bytes(); len(head) > 0 {
+		if t.head, err = cid.Cast(head); err != nil {
+			return tip{}, err
+		}
 	}
 	if quiet := r.Bytes(); len(quiet) > 0 {
 		t.quiet, err = cid.Cast(quiet)
@@ -77,7 +91,7 @@ func (f *folder) tip() (t tip, packed bool, err error) {
 	path := f.headPath()
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return tip{}, false, nil
+		return f.tipWithoutHead()
 	} else if err != nil {
 		return tip{}, false, err
 	}
@@ -88,7 +102,7 @@ func (f *folder) tip() (t tip, packed bool, err error) {
 		return t, false, nil
 	}
 	state, err := f.packs.State()
-	if err == nil && state == nil {
+	if err == nil && len(state) == 0 {
 		err = fmt.Errorf("%s lacks its packs: restore them, or move the folder's chain away to start a new one", f.dir)
 	} else if err == nil {
 		t, err = decodeTip(state)
@@ -96,12 +110,27 @@ func (f *folder) tip() (t tip, packed bool, err error) {
 	return t, true, err
 }
 
+// tipWithoutHead tells an empty chain from one that has lost the file "head". That is written before the others that name a head.
+func (f *folder) tipWithoutHead() (t tip, packed bool, err error) {
+	state, err := f.packs.State()
+	if err == nil && len(state) > 0 {
+		t, err = decodeTip(state)
+	}
+	if _, unlisted := os.Stat(filepath.Join(f.dir, headsFile)); err != nil || !t.head.Defined() && errors.Is(unlisted, fs.ErrNotExist) {
+		return tip{}, false, err
+	}
+	if _, err := os.Stat(f.headPath()); err == nil { // another process has just started the chain
+		return f.tip()
+	}
+	return tip{}, false, fmt.Errorf("restore %s, which is missing, or move the folder's chain away to start a new one", f.headPath())
+}
+
 func (f *folder) headPath() string { return filepath.Join(f.dir, "head") }
 
 func (f *folder) blockPath(id cid.Cid) string { return filepath.Join(f.dir, id.String()) }
 
 func (f *folder) setHead(head cid.Cid) error {
-	return wal.WriteFile(f.headPath(), []byte(head.String()+"\n"))
+	return writeFile(f.headPath(), []byte(head.String()+"\n"))
 }
 
 // lock keeps others from moving the head.
@@ -119,7 +148,7 @@ func (f *folder) Has(id cid.Cid) bool {
 	return err == nil
 }
 
-// get returns a block, or an error that wraps fs.ErrNotExist if the folder lacks it.
+// get returns a block, or an error that wraps fs.ErrNotExist if the folder lacks it. With a damaged file's error, it returns what that holds.
 func (f *folder) get(id cid.Cid) ([]byte, error) {
 	digest, ours := digestOf(id)
 	if !ours {
@@ -131,7 +160,12 @@ func (f *folder) get(id cid.Cid) ([]byte, error) {
 			return data, err
 		}
 	}
-	return data, err
+	if err != nil {
+		return nil, err
+	} else if sha256.Sum256(data) != digest {
+		return data, fmt.Errorf("restore %s, which does not match its CID", f.blockPath(id))
+	}
+	return data, nil
 }
 
 // digestOf fails for a CID of a kind that no folder makes.
@@ -153,7 +187,7 @@ func (f *folder) put(b block) error {
 	} else if packed {
 		return f.pack(nil, []block{b})
 	}
-	return wal.WriteFile(f.blockPath(b.id), b.data)
+	return writeFile(f.blockPath(b.id), b.data)
 }
 
 func (f *folder) pack(state []byte, blocks []block) error {
@@ -165,8 +199,8 @@ func (f *folder) pack(state []byte, blocks []block) error {
 	return f.packs.Append(state, list)
 }
 
-// advance saves some chunks and advertisements, and moves the head to the last of those. If it fails, the chain is as it was.
-// The caller holds the lock.
+// advance saves some chunks and advertisements, and moves the head to the last of those. If it fails, the chain is as it was,
+// unless the error is an *UnknownOutcomeError. The caller holds the lock.
 func (f *folder) advance(chunks, ads []block, quiet bool) error {
 	before, packed, err := f.tip()
 	if err != nil {
@@ -174,25 +208,28 @@ func (f *folder) advance(chunks, ads []block, quiet bool) error {
 	}
 	if !packed && f.unpacked.Add(int64(len(ads))) <= packAfter {
 		return f.advanceInFiles(before.head, chunks, ads)
-	} else if packed {
-		if err := f.syncTurnToPacks(); err != nil {
-			return err
-		}
+	}
+	if err := f.turnToPacks(before, packed); err != nil {
+		return err
 	}
 	next := tip{ads[len(ads)-1].id, before.quiet}
 	if quiet {
 		next.quiet = next.head
 	}
-	if err := f.pack(next.encode(), append(chunks, ads...)); err != nil || packed {
-		return err
+	if err = f.pack(next.encode(), append(chunks, ads...)); errors.Is(err, pack.ErrMaybeSaved) {
+		return &UnknownOutcomeError{err}
 	}
-	return wal.WriteFile(f.headPath(), []byte(packedHead+"\n"))
+	return err
 }
 
-// syncTurnToPacks makes sure that "head" says so after a power cut. The process that wrote it may have been killed before it synced.
-func (f *folder) syncTurnToPacks() (err error) {
-	if !f.turnSynced.Load() {
-		err = wal.SyncDir(vfs.Default, f.dir)
+// turnToPacks leaves the chain as it is, so it may fail at any step. Each process writes "head" once, since
+// the one that first did may have failed to sync it.
+func (f *folder) turnToPacks(now tip, packed bool) (err error) {
+	if !packed {
+		err = f.pack(now.encode(), nil)
+	}
+	if err == nil && (!packed || !f.turnSynced.Load()) {
+		err = writeFile(f.headPath(), []byte(packedHead+"\n"))
 		f.turnSynced.Store(err == nil)
 	}
 	return err
@@ -212,9 +249,19 @@ func (f *folder) advanceInFiles(before cid.Cid, chunks, ads []block) (err error)
 		}
 	}()
 	for _, b := range append(chunks, ads...) {
-		if err := wal.WriteFile(f.blockPath(b.id), b.data); err != nil {
+		if err := writeFile(f.blockPath(b.id), b.data); err != nil {
 			return err
 		}
 	}
-	return f.setHead(head)
+	if err = f.setHead(head); err == nil {
+		return nil
+	}
+	if now, unread := f.Head(); unread == nil && now == before {
+		return err
+	}
+	// Only the sync has failed. An index may have fetched the new head already, so it is written again and not taken back.
+	if f.setHead(head) != nil {
+		return &UnknownOutcomeError{err}
+	}
+	return nil
 }

@@ -32,6 +32,11 @@ func ReadKey(path string) (crypto.PrivKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is neither a libp2p private key nor a Kubo config file that holds one", path)
 	}
+	// An Ed25519 key is stored with its public half, which serves as a checksum.
+	signature, err := key.Sign(nil)
+	if sound, _ := key.GetPublic().Verify(nil, signature); err != nil || !sound {
+		return nil, fmt.Errorf("restore %s, whose private key does not match its public key", path)
+	}
 	return key, nil
 }
 

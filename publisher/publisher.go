@@ -41,7 +41,7 @@ type Config struct {
 	Addrs []string
 	// ShareChain agrees that this index gets all that Dir has published to others. Without it, that is refused with a *Disclosure.
 	ShareChain bool
-	// Log gets the failures that Run rides out. With nil, it is slog.Default().
+	// Log gets the failures that Run rides out, and the damage that is found in Dir. With nil, it is slog.Default().
 	Log *slog.Logger
 }
 
@@ -83,11 +83,13 @@ func Open(cfg Config) (*Publisher, error) {
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	p := &Publisher{cfg: cfg, index: index, base: *base}
-	if p.chain, err = openChain(cfg.Dir, cfg.Key); err != nil {
+	if p.chain, err = openChain(cfg.Dir, cfg.Key, cfg.Log); err != nil {
 		return nil, err
 	}
 	if p.lost, err = p.chain.Repair(); err != nil {
 		return nil, err
+	} else if p.lost.Defined() {
+		cfg.Log.Warn("the folder lacks its newest advertisement, like a copy made during a run, and goes on from the last that it has", "file", p.chain.blockPath(p.lost))
 	}
 	return p, nil
 }
@@ -146,7 +148,8 @@ func onlyAd(receipts []Receipt, err error) (cid.Cid, error) {
 }
 
 // Publish adds up to 10,000 changes to the chain, in order, and returns a receipt for each once all would outlast a power cut.
-// If it fails, it has added none. Calls that overlap share their writes, and none needs the index to be up.
+// If it fails, it has added none, unless the error is an *UnknownOutcomeError.
+// Calls that overlap share their writes, and none needs the index to be up.
 // Without changes, it only checks that the chain may go to this index.
 func (p *Publisher) Publish(ctx context.Context, changes ...Change) (receipts []Receipt, err error) {
 	add := func() (err error) {

@@ -102,6 +102,9 @@ func (c *chain) Repair() (lost cid.Cid, err error) {
 	}
 	switch {
 	case len(ends) == 0:
+		if err := os.RemoveAll(filepath.Join(c.dir, headsFile)); err != nil {
+			return cid.Undef, err
+		}
 		return lost, os.Remove(c.headPath())
 	case len(ends) == 1 && len(heads) == 0:
 		return lost, c.setHead(ends[0])
@@ -117,8 +120,8 @@ func (c *chain) Check() error {
 	}
 	for id, ads := range t.live {
 		for _, ad := range ads {
-			if ad.Entries.Defined() && !c.Has(ad.Entries) {
-				return fmt.Errorf("%s lacks block %s of context %q: restore it, or --replace the context", c.dir, ad.Entries, id)
+			if _, err := c.get(ad.Entries); ad.Entries.Defined() && err != nil {
+				return fmt.Errorf("%s lacks block %s of context %q: restore it, or --replace the context: %w", c.dir, ad.Entries, id, err)
 			}
 		}
 	}

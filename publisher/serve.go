@@ -16,6 +16,7 @@ import (
 	"github.com/ipni/go-libipni/dagsync/ipnisync/head"
 	"github.com/ipni/go-libipni/maurl"
 	"github.com/multiformats/go-multiaddr"
+	"golang.org/x/time/rate"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/outside"
@@ -26,6 +27,11 @@ import (
 // With each head it vouches for the address that the index which asks was given under base.
 func (c *chain) Handler(base url.URL) http.Handler {
 	mux := http.NewServeMux()
+	// Anyone can ask for a damaged block, at any rate.
+	sometimes := rate.Sometimes{Interval: announceInterval}
+	report := func(err error) {
+		sometimes.Do(func() { c.log.Error("the chain cannot be served", "error", err) })
+	}
 	handle := func(name string, handler http.HandlerFunc) {
 		mux.Handle("GET "+ipnisync.IPNIPath+name, handler)
 		mux.Handle("GET /{index}"+ipnisync.IPNIPath+name, handler)
@@ -35,6 +41,7 @@ func (c *chain) Handler(base url.URL) http.Handler {
 		known, unread := c.readAudience()
 		switch signed, vouch, err := c.signedHead(base, r.PathValue("index"), known); {
 		case err != nil || unread != nil:
+			report(errors.Join(err, unread))
 			http.Error(w, "the head cannot be read", http.StatusInternalServerError)
 		case !known.serves(r.PathValue("index")), r.PathValue("index") == "" && c.isForAnother(r.Header, known):
 			http.Error(w, "this folder has no chain for the index that was given this address", http.StatusNotFound)
@@ -51,15 +58,20 @@ func (c *chain) Handler(base url.URL) http.Handler {
 			http.Error(w, "not a CID", http.StatusBadRequest)
 			return
 		}
-		switch data, err := c.get(link); {
-		case errors.Is(err, fs.ErrNotExist):
+		data, err := c.get(link)
+		if errors.Is(err, fs.ErrNotExist) {
 			http.NotFound(w, r)
-		case err != nil:
-			http.Error(w, "the block cannot be read", http.StatusInternalServerError)
-		default:
-			w.Header().Set("Content-Type", "application/octet-stream")
-			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+			return
+		} else if err != nil {
+			report(err)
 		}
+		// A damaged file is served as it is. The index then sees that it is wrong, and lets a replacement pass it.
+		if data == nil {
+			http.Error(w, "the block cannot be read", http.StatusInternalServerError)
+			return
+		}
+		w.Header().Set("Content-Type", "application/octet-stream")
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
 	})
 	return ipnibatch.WrapSource(mux, batchSource{c})
 }

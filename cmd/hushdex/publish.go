@@ -116,8 +116,6 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	chain, err := publisher.Open(publisher.Config{Dir: f.dir, Key: key, Ingest: f.ingest, URL: base.String(), ShareChain: f.shareChain})
 	if err != nil {
 		return err
-	} else if lost := chain.LostHead(); lost.Defined() {
-		cmd.PrintErrf("%s lacks its newest advertisement, %s, like a copy made during a run. It goes on from the last that it has.\n", f.dir, lost)
 	}
 	added, err := f.advertise(cmd, chain, index, args)
 	if disclosure, ok := errors.AsType[*publisher.Disclosure](err); ok {

@@ -1,7 +1,7 @@
 // Package pack keeps many small blocks in a few files, and finds each by its SHA-256 digest.
 //
-// A folder holds numbered packs. Only the last one grows, and each of the others has an index beside it. No file is
-// rewritten, so a copy that is made meanwhile is the store as it once was. Any number of processes may use a folder at once.
+// A folder holds numbered packs. Only the last one grows, and each of the others has an index beside it. No record
+// changes, so a copy that is made meanwhile is the store as it once was. Any number of processes may use a folder at once.
 package pack
 
 import (
@@ -9,10 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
@@ -29,8 +29,11 @@ const (
 	packName, indexName = "%06d.pack", "%06d.index"
 )
 
-// syncFile is a variable so that a test can tell what a power cut would leave.
-var syncFile = (*os.File).Sync
+// These are variables so that a test can tell what a power cut would leave.
+var writeFile, syncFile = (*os.File).WriteAt, (*os.File).Sync
+
+// ErrMaybeSaved is wrapped by the error of an Append that could neither be finished nor taken back.
+var ErrMaybeSaved = errors.New("the write could not be taken back")
 
 // A Digest is a block's SHA-256.
 type Digest = [sha256.Size]byte
@@ -43,32 +46,38 @@ type Block struct {
 
 // A Store is the packs in one folder, and the state that was saved with the last blocks. It is safe for concurrent use.
 type Store struct {
-	dir      string
-	fullSize int64
-	// lastFound is the full pack that had the last block read from any. A chain is read in order, so it likely has the next.
-	lastFound atomic.Int64
+	config
+	full fullPacks
 
-	mu   sync.Mutex
-	last lastPack
+	mu sync.Mutex
+	// last is the pack that grows. Its number is 0 if there is none.
+	last packFile
 }
 
-// lastPack is what has been read of the pack that grows. Its number is 0 if there is none.
-type lastPack struct {
-	number int64
-	// end is where its sound records end.
-	end    int64
-	places map[Digest]place
-	state  []byte
+// A config holds the arguments of New.
+type config struct {
+	dir      string
+	fullSize int64
+	log      *slog.Logger
+}
+
+func (c config) path(name string, number int64) string {
+	return filepath.Join(c.dir, fmt.Sprintf(name, number))
+}
+
+// unread returns a pack of which nothing has been read yet.
+func (c config) unread(number int64) packFile {
+	return packFile{path: c.path(packName, number), number: number, places: map[Digest]place{}}
 }
 
 // New returns the store in dir, which need not exist until the first Append. A pack is full once it has fullSize bytes.
-func New(dir string, fullSize int64) *Store { return &Store{dir: dir, fullSize: fullSize} }
-
-func (s *Store) path(name string, number int64) string {
-	return filepath.Join(s.dir, fmt.Sprintf(name, number))
+// The log gets what is amiss and does not stop the store.
+func New(dir string, fullSize int64, log *slog.Logger) *Store {
+	c := config{dir, fullSize, log}
+	return &Store{config: c, full: fullPacks{config: c, failures: map[int64]failedRebuild{}}}
 }
 
-// State returns what the last Append of any process saved, or nil.
+// State returns what the last Append of any process saved, or nothing.
 func (s *Store) State() ([]byte, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -78,51 +87,18 @@ func (s *Store) State() ([]byte, error) {
 
 // Get returns a block, or an error that wraps fs.ErrNotExist if no pack has it.
 func (s *Store) Get(d Digest) ([]byte, error) {
-	number, at, err := s.find(d)
+	last, at, found, err := s.findInLast(d)
 	if err != nil {
 		return nil, err
+	} else if found {
+		return readBlock(s.path(packName, last), at, d)
 	}
-	file, err := os.Open(s.path(packName, number))
-	if err != nil {
-		return nil, damaged(s.path(packName, number), err)
-	}
-	defer file.Close()
-	data := make([]byte, min(at.size, MaxAppend))
-	if _, err := file.ReadAt(data, int64(at.offset)); err != nil {
-		return nil, damaged(file.Name(), err)
-	}
-	if sha256.Sum256(data) != d {
-		return nil, damaged(file.Name(), errors.New("a block does not match its digest"))
-	}
-	return data, nil
+	return s.full.get(last-1, d)
 }
 
 // damaged does not wrap the cause: a missing file must not pass for a block that never was.
 func damaged(path string, cause error) error {
 	return fmt.Errorf("restore %s, which cannot be read: %s", path, cause.Error())
-}
-
-func (s *Store) find(d Digest) (number int64, _ place, _ error) {
-	last, at, found, err := s.findInLast(d)
-	if found || err != nil {
-		return last, at, err
-	}
-	var unread error
-	full, start := last-1, s.lastFound.Load()
-	for i := range full {
-		number := (start-1-i+2*full)%full + 1
-		at, found, err := searchIndex(s.path(indexName, number), d)
-		if found {
-			s.lastFound.Store(number)
-			return number, at, nil
-		} else if err != nil {
-			unread = damaged(s.path(indexName, number), err)
-		}
-	}
-	if unread != nil {
-		return 0, place{}, unread
-	}
-	return 0, place{}, fs.ErrNotExist
 }
 
 func (s *Store) findInLast(d Digest) (number int64, at place, found bool, err error) {
@@ -140,7 +116,7 @@ func (s *Store) refresh() error {
 	if _, err := os.Stat(s.dir); s.last.number == 0 && errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if info, err := os.Stat(s.path(packName, s.last.number)); err == nil && info.Size() == s.last.end && s.last.end < s.fullSize {
+	if s.last.end < s.fullSize && s.last.isCurrent() {
 		return nil
 	}
 	lock, err := s.lockAndCatchUp()
@@ -163,81 +139,57 @@ func (s *Store) lockAndCatchUp() (*flock.Flock, error) {
 }
 
 func (s *Store) catchUp() error {
-	if s.last.number == 0 || s.last.end >= s.fullSize {
-		if err := s.turnToNewest(); err != nil || s.last.number == 0 {
-			return err
-		}
-	}
-	wasFull := s.last.end >= s.fullSize
-	if err := s.last.readOn(s.path(packName, s.last.number)); err != nil {
-		return damaged(s.path(packName, s.last.number), err)
-	}
-	if !wasFull && s.last.end >= s.fullSize {
-		return s.catchUp()
-	}
-	return nil
-}
-
-func (s *Store) turnToNewest() error {
-	files, err := os.ReadDir(s.dir)
-	for _, file := range files {
-		var number int64
-		if _, err := fmt.Sscanf(file.Name(), packName, &number); err == nil && file.Name() == fmt.Sprintf(packName, number) && number > s.last.number {
-			s.last = lastPack{number: number, places: map[Digest]place{}}
-		}
-	}
-	return err
-}
-
-// readOn reads the sound records past the end that is known.
-func (p *lastPack) readOn(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	} else if info.Size() < p.end {
-		return errors.New("it has been cut short")
-	}
-	if p.end == 0 {
-		header := make([]byte, len(fileHeader))
-		if _, err := file.ReadAt(header, 0); err != nil || string(header) != fileHeader {
-			return errors.Join(errors.New("it is no pack of this release"), err)
-		}
-		if err := wal.SyncDir(vfs.Default, filepath.Dir(path)); err != nil {
-			return err
-		}
-		p.end = int64(len(header))
-	}
-	if info.Size() > p.end { // its writer may have been killed before it synced
-		if err := syncFile(file); err != nil {
-			return err
-		}
-	}
 	for {
-		body, err := readRecord(file, p.end, info.Size())
-		if errors.Is(err, errTorn) && p.end > int64(len(fileHeader)) { // the first record is written with the file
-			return nil
-		} else if err != nil {
+		if s.last.number > 0 {
+			if err := s.last.catchUp(s.log); err != nil || !s.last.closed && s.last.end < s.fullSize {
+				return err
+			}
+		}
+		newest, err := s.newest()
+		if err != nil || newest == s.last.number {
 			return err
 		}
-		if err := p.take(body); err != nil {
+		s.last = s.unread(newest)
+		if err := s.last.catchUp(s.log); err != nil {
 			return err
+		} else if s.last.closed {
+			s.log.Warn("the folder lacks its newest pack, like a copy made during a run, and goes on from the one before", "file", s.path(packName, newest+1))
 		}
 	}
 }
 
-// take notes the body of the record at the pack's end.
-func (p *lastPack) take(body []byte) (err error) {
-	p.state, err = decodeRecord(body, p.end+recordHeaderSize, func(d Digest, at place) { p.places[d] = at })
-	p.end += recordHeaderSize + int64(len(body))
-	return err
+// newest returns the number of the last pack, or 0. It fails if any is missing. An index shows that a pack followed its own.
+func (s *Store) newest() (newest int64, _ error) {
+	files, err := os.ReadDir(s.dir)
+	if err != nil {
+		return 0, err
+	}
+	present := map[string]bool{}
+	for _, file := range files {
+		present[file.Name()] = true
+		var number int64
+		_, _ = fmt.Sscanf(file.Name(), "%d", &number) // the name is compared below
+		switch file.Name() {
+		case fmt.Sprintf(packName, number):
+			newest = max(newest, number)
+		case fmt.Sprintf(indexName, number):
+			newest = max(newest, number+1)
+		}
+	}
+	for number := int64(1); number <= newest; number++ {
+		switch {
+		case present[fmt.Sprintf(packName, number)]:
+		case number < newest:
+			return 0, damaged(s.path(packName, number), fs.ErrNotExist)
+		default:
+			return 0, fmt.Errorf("restore %s, which is missing. To go on without what it held, delete %s", s.path(packName, number), s.path(indexName, number-1))
+		}
+	}
+	return newest, nil
 }
 
 // Append saves some blocks and a new state, atomically and durably. A nil state keeps the last.
+// If it fails, it has saved nothing, unless the error wraps ErrMaybeSaved.
 func (s *Store) Append(state []byte, blocks []Block) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -258,42 +210,39 @@ func (s *Store) Append(state []byte, blocks []Block) error {
 	if len(record) > MaxAppend {
 		return fmt.Errorf("%d bytes are too many to save at once: the limit is %d", len(record), MaxAppend)
 	}
-	if s.last.number == 0 || s.last.end >= s.fullSize {
-		return s.startPack(record)
-	}
-	if err := writeAt(s.path(packName, s.last.number), s.last.end, record); err != nil {
+	if err := s.makeRoom(); err != nil {
 		return err
 	}
-	return s.last.take(record[recordHeaderSize:])
+	return s.last.append(record)
 }
 
-func (s *Store) startPack(record []byte) error {
-	if s.last.number > 0 {
-		if err := wal.WriteFile(s.path(indexName, s.last.number), encodeIndex(s.last.places)); err != nil {
+// makeRoom leaves a last pack that takes a record. It changes neither the state nor the blocks, so it may fail at any step.
+func (s *Store) makeRoom() error {
+	switch last := &s.last; {
+	case last.number == 0, last.closed:
+	case last.format1, last.records > 1 && last.end >= s.fullSize:
+		// This also stops a process of release 949f21bb, which would go on in a pack that is not full.
+		if err := last.append(closingRecord); err != nil {
+			return fmt.Errorf("closing %s: %s", last.path, err.Error()) // not ErrMaybeSaved, since that record holds nothing
+		}
+	case last.records == 1: // whoever started it may have failed to sync its name, or to write the index
+		return s.startPack(last.number)
+	default:
+		return nil
+	}
+	return s.startPack(s.last.number + 1)
+}
+
+// startPack writes a pack that holds only the state, and then the index of the one before.
+func (s *Store) startPack(number int64) error {
+	if err := wal.WriteFile(s.path(packName, number), encodePack(s.last.state)); err != nil {
+		return err
+	}
+	if number > 1 {
+		if err := s.full.writeIndex(number - 1); err != nil {
 			return err
 		}
 	}
-	if err := wal.WriteFile(s.path(packName, s.last.number+1), append([]byte(fileHeader), record...)); err != nil {
-		return err
-	}
-	return s.catchUp()
-}
-
-// writeAt replaces whatever follows an offset, such as a torn record. If it fails, the file ends at the offset.
-func writeAt(path string, offset int64, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := file.Truncate(offset); err != nil {
-		return err
-	}
-	if _, err = file.WriteAt(data, offset); err == nil {
-		err = syncFile(file)
-	}
-	if err != nil {
-		return errors.Join(err, file.Truncate(offset))
-	}
-	return nil
+	s.last = s.unread(number)
+	return s.last.catchUp(s.log)
 }

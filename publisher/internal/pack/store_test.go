@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -19,6 +22,10 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+func open(dir string, fullSize int64) *Store {
+	return New(dir, fullSize, slog.New(slog.DiscardHandler))
+}
+
 func numbered(n int) Block {
 	data := bytes.Repeat(fmt.Appendf(nil, "%d,", n), 1+n%7)
 	return Block{sha256.Sum256(data), data}
@@ -27,9 +34,9 @@ func numbered(n int) Block {
 func TestProcessesThatTakeTurnsSeeEachOthersBlocks(t *testing.T) {
 	const fullSize = 500
 	dir, random := t.TempDir()+"/packs", rand.New(rand.NewPCG(1, 2))
-	stores, count, state := []*Store{New(dir, fullSize), New(dir, fullSize), nil}, 0, ""
+	stores, count, state := []*Store{open(dir, fullSize), open(dir, fullSize), nil}, 0, ""
 	for step := range 150 {
-		stores[2] = New(dir, fullSize)
+		stores[2] = open(dir, fullSize)
 		reader := stores[random.IntN(len(stores))]
 		if got := string(must(reader.State())); got != state {
 			t.Fatalf("the state is %q, want %q", got, state)
@@ -59,13 +66,40 @@ func TestProcessesThatTakeTurnsSeeEachOthersBlocks(t *testing.T) {
 	}
 }
 
-// twoRecords returns a folder's only pack, and where its second record starts.
+// twoRecords returns a folder's only pack as it is before its second change is confirmed, and where that one's record starts.
 func twoRecords(t *testing.T) (s *Store, data []byte, second int) {
-	s = New(t.TempDir(), DefaultSize)
+	s = open(t.TempDir(), DefaultSize)
 	must(0, s.Append([]byte("first"), []Block{numbered(1)}))
 	second = int(s.last.end)
+	data = must(os.ReadFile(s.last.path))[:second]
 	must(0, s.Append([]byte("second"), []Block{numbered(2)}))
-	return s, must(os.ReadFile(s.path(packName, 1))), second
+	return s, append(data, must(os.ReadFile(s.last.path))[second:s.last.end]...), second
+}
+
+func filled(t *testing.T, fullSize int64, count int) *Store {
+	s := open(t.TempDir(), fullSize)
+	for n := range count {
+		must(0, s.Append(fmt.Append(nil, n), []Block{numbered(n)}))
+	}
+	return s
+}
+
+// holds returns nil if a new process finds all that filled has saved. Otherwise the error is the store's, if it gave one.
+func holds(s *Store, count int) error {
+	s = open(s.dir, s.fullSize)
+	if state, err := s.State(); err != nil || string(state) != fmt.Sprint(count-1) {
+		return errors.Join(err, fmt.Errorf("the state is %q", state))
+	}
+	for n := range count {
+		if _, err := s.Get(numbered(n).Digest); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func names(err error, path string) bool {
+	return err != nil && !errors.Is(err, fs.ErrNotExist) && strings.Contains(err.Error(), path)
 }
 
 func TestATornRecordIsLeftOutAndOverwritten(t *testing.T) {
@@ -74,13 +108,13 @@ func TestATornRecordIsLeftOutAndOverwritten(t *testing.T) {
 		zeros := func(n int) []byte { return make([]byte, n) }
 		for _, torn := range [][]byte{data[:at], append(data[:at:at], zeros(len(data)-at)...), append(append(data[:second:second], zeros(recordHeaderSize)...), data[second+recordHeaderSize:]...)} {
 			must(0, os.WriteFile(s.path(packName, 1), torn, 0o600))
-			after := New(s.dir, DefaultSize)
+			after := open(s.dir, DefaultSize)
 			if _, err := after.Get(numbered(2).Digest); string(must(after.State())) != "first" || !errors.Is(err, fs.ErrNotExist) {
 				t.Fatalf("cut at %d, the state is %q: %v", at, must(after.State()), err)
 			}
 			if at%16 == 0 {
 				must(0, after.Append([]byte("third"), nil))
-				if got := string(must(New(s.dir, DefaultSize).State())); got != "third" {
+				if got := string(must(open(s.dir, DefaultSize).State())); got != "third" {
 					t.Fatalf("cut at %d and written again, the state is %q", at, got)
 				}
 			}
@@ -88,48 +122,176 @@ func TestATornRecordIsLeftOutAndOverwritten(t *testing.T) {
 	}
 }
 
-func TestDamageBeforeTheLastRecordIsAnErrorAndCutsNothing(t *testing.T) {
-	s, _, _ := twoRecords(t)
-	last, path := int(s.last.end), s.path(packName, 1)
-	must(0, s.Append([]byte("third"), nil))
+func TestDamageToAConfirmedRecordIsAnErrorAndCutsNothing(t *testing.T) {
+	s := filled(t, DefaultSize, 3)
+	path := s.last.path
 	data := must(os.ReadFile(path))
-	for at := range last {
-		data[at] ^= 0x10
-		must(0, os.WriteFile(path, data, 0o600))
-		err := New(s.dir, DefaultSize).Append([]byte("fourth"), nil)
-		if err == nil || !strings.Contains(err.Error(), path) || !bytes.Equal(must(os.ReadFile(path)), data) {
-			t.Fatalf("with byte %d damaged: %v", at, err)
+	for at := range int(s.last.end) {
+		flipped := slices.Clone(data)
+		flipped[at] ^= 0x10
+		for kind, spoilt := range map[string][]byte{"flipped": flipped, "cut": data[:at], "zeroed": slices.Concat(data[:at], make([]byte, len(data)-at))} {
+			must(0, os.WriteFile(path, spoilt, 0o600))
+			if kind == "flipped" && at >= len(magic) && at < headerSize { // the mark has two copies
+				must(0, holds(s, 3))
+			} else if err := open(s.dir, DefaultSize).Append([]byte("more"), nil); !names(err, path) || !bytes.Equal(must(os.ReadFile(path)), spoilt) {
+				t.Fatalf("%s at byte %d: %v", kind, at, err)
+			}
 		}
-		data[at] ^= 0x10
 	}
 }
 
-func TestAMissingFileIsNotAMissingBlock(t *testing.T) {
-	for _, name := range []string{packName, indexName} {
-		s := New(t.TempDir(), 1)
-		for n := range 3 {
-			must(0, s.Append([]byte("state"), []Block{numbered(n)}))
+func TestAMissingPackIsAnError(t *testing.T) {
+	for n := range 3 {
+		s := filled(t, 1, 3)
+		path := s.path(packName, int64(n+1))
+		must(0, os.Remove(path))
+		_, running := s.Get(numbered(n).Digest)
+		if _, starting := open(s.dir, 1).State(); !names(running, path) || !names(starting, path) {
+			t.Errorf("without %s: %v, and %v", path, running, starting)
 		}
-		must(0, os.Remove(s.path(name, 1)))
-		if _, err := s.Get(numbered(0).Digest); err == nil || errors.Is(err, fs.ErrNotExist) || !strings.Contains(err.Error(), s.path(name, 1)) {
-			t.Errorf("without %s: %v", s.path(name, 1), err)
-		}
-		must(s.Get(numbered(1).Digest))
 	}
 }
 
-func TestWhatAKilledWriterLeftUnsyncedIsSyncedBeforeItIsUsed(t *testing.T) {
-	s, data, durable := twoRecords(t)
-	t.Cleanup(func() { syncFile = (*os.File).Sync })
+func TestADamagedIndexIsRebuilt(t *testing.T) {
+	s := filled(t, 1, 3)
+	path := s.path(indexName, 1)
+	data := must(os.ReadFile(path))
+	noRow, wrongPlace := slices.Clone(data), slices.Clone(data)
+	clear(noRow[tableSize:][:rowSize])
+	wrongPlace[tableSize+prefixSize+3]++
+	for i, spoilt := range [][]byte{noRow, wrongPlace, make([]byte, len(data)), data[:100], must(os.ReadFile(s.path(indexName, 2))), nil} {
+		if must(0, os.Remove(path)); spoilt != nil {
+			must(0, os.WriteFile(path, spoilt, 0o600))
+		}
+		if err := holds(s, 3); err != nil || !bytes.Equal(must(os.ReadFile(path)), data) {
+			t.Errorf("case %d: %v", i, err)
+		}
+	}
+}
+
+func TestACopyThatTookAPacksSizeEarlierGoesOnAndSaysSo(t *testing.T) {
+	s := filled(t, DefaultSize, 1)
+	size := must(os.Stat(s.last.path)).Size()
+	large := bytes.Repeat([]byte("x"), 2*sizeStep)
+	must(0, s.Append([]byte("later"), []Block{{sha256.Sum256(large), large}}))
+	must(0, os.Truncate(s.last.path, size))
+	var log strings.Builder
+	must(0, New(s.dir, DefaultSize, slog.New(slog.NewTextHandler(&log, nil))).Append([]byte("1"), []Block{numbered(1)}))
+	if err := holds(s, 2); err != nil || !strings.Contains(log.String(), s.last.path) {
+		t.Errorf("it logged %q: %v", &log, err)
+	}
+}
+
+func TestACopyListedBeforeANewPackGoesOnAndSaysSo(t *testing.T) {
+	s := filled(t, 1, 2)
+	must(0, errors.Join(os.Remove(s.path(indexName, 1)), os.Remove(s.last.path)))
+	var log strings.Builder
+	must(0, New(s.dir, 1, slog.New(slog.NewTextHandler(&log, nil))).Append([]byte("1"), []Block{numbered(1)}))
+	if err := holds(s, 2); err != nil || !strings.Contains(log.String(), s.last.path) {
+		t.Errorf("it logged %q: %v", &log, err)
+	}
+}
+
+// released returns what filled(t, 300, 7) wrote in release 949f21bb.
+func released(t *testing.T) *Store {
+	s := open(t.TempDir(), 300)
+	must(0, os.CopyFS(s.dir, os.DirFS("testdata/949f21bb")))
+	return s
+}
+
+func TestPacksOfFormat1OpenWholeAndGrow(t *testing.T) {
+	for _, torn := range [][]byte{nil, encodeRecord([]byte("torn"), nil)[:14], make([]byte, 40)} {
+		s := released(t)
+		path := s.path(packName, 2)
+		must(0, os.WriteFile(path, append(must(os.ReadFile(path)), torn...), 0o600))
+		must(0, holds(s, 7))
+		if _, err := s.Get(numbered(7).Digest); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("a block that was never saved: %v", err)
+		}
+		must(0, s.Append([]byte("7"), []Block{numbered(7)}))
+		must(0, holds(s, 8))
+	}
+}
+
+func TestDamageInFormat1IsFound(t *testing.T) {
+	s := released(t)
+	must(0, os.WriteFile(s.path(indexName, 1), make([]byte, tableSize+6*rowSize), 0o600))
+	must(0, holds(s, 7))
+	path := s.path(packName, 2)
+	data := append(must(os.ReadFile(path)), encodeRecord([]byte("7"), []Block{numbered(7)})...)
+	data[len(data)-1] ^= 1
+	must(0, os.WriteFile(path, data, 0o600))
+	if _, err := s.State(); !names(err, path) {
+		t.Errorf("with a flipped bit in the last record: %v", err)
+	}
+}
+
+// A disk has what a power cut would leave of one file. As in Linux, a sync that fails forgets the writes before it.
+type disk struct {
+	data     []byte
+	unsynced []func()
+	// fails says whether each of the next syncs does.
+	fails []bool
+}
+
+func watch(t *testing.T, path string) *disk {
+	d := &disk{data: must(os.ReadFile(path))}
+	t.Cleanup(func() { writeFile, syncFile = (*os.File).WriteAt, (*os.File).Sync })
+	writeFile = func(file *os.File, data []byte, offset int64) (int, error) {
+		if file.Name() == path {
+			d.unsynced = append(d.unsynced, func() { copy(d.data[offset:], data) })
+		}
+		return file.WriteAt(data, offset)
+	}
 	syncFile = func(file *os.File) error {
-		if file.Name() == s.path(packName, 1) {
-			durable = len(data)
+		if file.Name() != path {
+			return nil
+		}
+		writes, failed := d.unsynced, len(d.fails) > 0 && d.fails[0]
+		if d.unsynced, d.fails = nil, d.fails[min(1, len(d.fails)):]; failed {
+			return syscall.EIO
+		}
+		size := must(file.Stat()).Size()
+		d.data = append(d.data, make([]byte, size)...)[:size]
+		for _, write := range writes {
+			write()
 		}
 		return nil
 	}
-	must(0, New(s.dir, int64(len(data))).Append([]byte("third"), []Block{numbered(3)}))
-	must(0, os.Truncate(s.path(packName, 1), int64(durable)))
-	if _, err := New(s.dir, int64(len(data))).Get(numbered(2).Digest); err != nil {
-		t.Fatalf("after a power cut: %v", err)
+	return d
+}
+
+func TestWhatAKilledWriterLeftUnsyncedIsWrittenAgainBeforeItIsUsed(t *testing.T) {
+	for _, fullSize := range []int64{DefaultSize, 1} {
+		s, data, second := twoRecords(t)
+		must(0, os.WriteFile(s.last.path, data, 0o600))
+		d := watch(t, s.last.path)
+		d.data = d.data[:second]
+		must(0, open(s.dir, fullSize).Append([]byte("third"), []Block{numbered(3)}))
+		must(0, os.WriteFile(s.last.path, d.data, 0o600))
+		for n := 1; n <= 3; n++ {
+			if _, err := open(s.dir, fullSize).Get(numbered(n).Digest); err != nil {
+				t.Fatalf("after a power cut: %v", err)
+			}
+		}
+	}
+}
+
+func TestAnAppendThatFailsToSyncSavesNothingOrSaysThatItMayHave(t *testing.T) {
+	for faults := 1; faults < 16; faults++ {
+		s := filled(t, DefaultSize, 1)
+		d := watch(t, s.last.path)
+		d.fails = []bool{faults&1 != 0, faults&2 != 0, faults&4 != 0, faults&8 != 0}
+		err := s.Append([]byte("1"), []Block{numbered(1)})
+		if d.fails = nil; (err != nil) != (faults&3 != 0) {
+			t.Fatalf("faults %04b: %v", faults, err)
+		} else if err != nil && !errors.Is(err, ErrMaybeSaved) {
+			must(0, holds(s, 1))
+			must(0, os.WriteFile(s.last.path, d.data, 0o600))
+			must(0, holds(s, 1))
+		}
+		must(0, open(s.dir, DefaultSize).Append([]byte("2"), []Block{numbered(1), numbered(2)}))
+		must(0, os.WriteFile(s.last.path, d.data, 0o600))
+		must(0, holds(s, 3))
 	}
 }
