@@ -169,6 +169,53 @@ func TestReadNamesTheRowThatItCannotUse(t *testing.T) {
 	}
 }
 
+func TestAHeaderHoldsForEveryRow(t *testing.T) {
+	aligned := func(rows ...string) (text string) {
+		for _, row := range rows {
+			for cell := range strings.SplitSeq(fill(row), ",") {
+				text += fmt.Sprintf("%-62s", cell)
+			}
+			text = strings.TrimRight(text, " ") + "\n"
+		}
+		return text
+	}
+	for _, text := range []string{
+		"cid,root,note\n$A,$C,x\n$B,$C\n",
+		"cid,root,note\n$A,$C\n$B\n",
+		"cid,note\n$A,one, two\n$B,x\n",
+		"root,cid\n$C,$A,\n$C,$B,\n",
+		"root,cid,note\n$C,$A,5\" disk\n$C,$B,x\n",
+		"cid\tseen_in\n$A\t$C,$C,$C\n$B\t$C\n",
+		"piece size cid\n$C 12 $A\n$C 12 $B\n",
+		"piece  size  cid\n$C  12  $A\n$C  12  $B\n",
+		aligned("piece,size,cid", "$C,12,$A", "$C,,$B"),
+		aligned("Name,Piece CID,CID,Note", "é b.txt,$C,$A,x y", ",$C,$B"),
+		"List of CIDs\n$A $B\n",
+		"My CIDs\n$A a.txt\n$B b.txt\n",
+		"Export by CID\n$A\n$B\n",
+	} {
+		list, err := Read(strings.NewReader(fill(text)))
+		if err != nil || len(list.Items) != 2 || list.Items[0].Text != fill("$A") || list.Items[1].Text != fill("$B") {
+			t.Errorf("%q gave %v, %v", text, list.Items, err)
+		}
+	}
+	for _, text := range []string{
+		"root,cid\n$C,$A\n$C\n",
+		"note,root,cid\nx,$C,$A\none, two,$C,\n",
+		"cid,note\n$A,x\n$B,$C,x\n",
+		"root,cid\n$C,$A\n$C;$B\n",
+		"piece size cid\n$C 12 $A\n$C 12\n",
+		"\nCID export\n$A $B\n",
+		"\npiece_cid size payload_cid\n$C 12 $A\n",
+		aligned("piece,size,cid", "$C,12,$A", "$C,12,"),
+		aligned("cid,root", "$A,$C", ",$C"),
+	} {
+		if list, err := Read(strings.NewReader(fill(text))); !strings.HasPrefix(fmt.Sprint(err), "line 3: ") {
+			t.Errorf("%q gave %v, %v", text, list.Items, err)
+		}
+	}
+}
+
 func TestLinesAreTheSameHoweverTheyArrive(t *testing.T) {
 	var got []Line
 	for line, err := range lines(iotest.OneByteReader(strings.NewReader("a\r\nb\rc\n\r\nd\r"))) {

@@ -17,6 +17,8 @@ const maxPreamble = 100
 var (
 	// kuboRow finds the CID in a row of `ipfs add`, `pin ls` or `ls`. The rest is a name, which may hold anything.
 	kuboRow = regexp.MustCompile(`^(?:added ([[:alnum:]]{8,})(?: |$)|([[:alnum:]]{8,}) (?:recursive|direct|indirect)\b|([[:alnum:]]{46,}) +(?:\d+ |- .*/$))`)
+	// kuboHeader is that of `ipfs ls -v`.
+	kuboHeader = regexp.MustCompile(`^Hash +Size +Name *$`)
 	// damagedCID matches a word that was surely meant as a CID, if it is not one.
 	damagedCID = regexp.MustCompile(`^((Qm|baf[ykg])[[:alnum:]]{10,}$|/?ip[fn]s(://|/(Qm|baf|k51)))`)
 	// rule matches the line under the header of a Markdown or SQL table.
@@ -101,6 +103,10 @@ func isHash(word string) bool {
 	return ok
 }
 
+func onlyHashes(text string) bool {
+	return !slices.ContainsFunc(words(text), func(word string) bool { return !isHash(word) })
+}
+
 func isHashOrDamaged(word string) bool { return isHash(word) || damagedCID.MatchString(word) }
 
 // isBlankOrComment fails for a line that may as well be a row whose first cell starts with #.
@@ -130,8 +136,8 @@ type layout struct {
 	// If delimiter is set, a row of width cells has its hash in cell number column, from 0.
 	delimiter     rune
 	width, column int
-	// named is set if the header gives that column an exactLabel. Only then may the others have hashes too.
-	named bool
+	// named, if set, takes the place of those.
+	named *namedColumn
 }
 
 // findHeader returns the index of the header among the lines before the first hash, or -1.
@@ -154,7 +160,7 @@ func findHeader(preamble []Line) int {
 func findLayout(preamble []Line, first Line) (_ *layout, titles []Line, _ error) {
 	l := &layout{}
 	var cells []string
-	for _, delimiter := range "\t,;|" {
+	for _, delimiter := range delimiters {
 		split := splitCells(first.Text, delimiter)
 		if len(split) > max(len(cells), 1) && slices.ContainsFunc(split, isHashOrDamaged) {
 			l.delimiter, cells = delimiter, split
@@ -169,12 +175,16 @@ func findLayout(preamble []Line, first Line) (_ *layout, titles []Line, _ error)
 		if header+1 < len(preamble) {
 			return nil, nil, noHash(preamble[header+1])
 		}
+		if kuboHeader.MatchString(l.header) {
+			return &layout{header: l.header}, titles, nil
+		} else if l.named = findNamedColumn(preamble[header], first.Text, l.delimiter != 0); l.named != nil {
+			return l, titles, nil
+		}
 	} else {
 		// With no header to set it apart, a title is a phrase that cannot be a row of this file.
 		titles = preamble
-		onlyHashes := !slices.ContainsFunc(words(first.Text), func(word string) bool { return !isHash(word) })
 		for _, line := range preamble {
-			if len(words(line.Text)) < 2 || strings.ContainsAny(line.Text, "\t,;|") || l.delimiter == 0 && !onlyHashes {
+			if len(words(line.Text)) < 2 || strings.ContainsAny(line.Text, delimiters) || l.delimiter == 0 && !onlyHashes(first.Text) {
 				return nil, nil, noHash(line)
 			}
 		}
@@ -183,10 +193,6 @@ func findLayout(preamble []Line, first Line) (_ *layout, titles []Line, _ error)
 		return l, titles, nil
 	}
 	names := splitCells(l.header, l.delimiter)
-	if column := findLabel(names); len(names) > 1 && column >= 0 {
-		l.width, l.column, l.named = len(names), column, exactLabel.MatchString(names[column])
-		return l, titles, nil
-	}
 	l.width, l.column = len(cells), findOnly(cells, isHash)
 	if len(names) == l.width && l.column >= 0 && names[l.column] == "" {
 		return nil, nil, noHash(preamble[header])
@@ -235,15 +241,19 @@ func splitCells(text string, delimiter rune) []string {
 }
 
 func (l *layout) parse(line Line) ([]Item, error) {
+	if l.named != nil {
+		return l.named.parse(line)
+	}
 	if l.delimiter != 0 {
 		if cells := splitCells(line.Text, l.delimiter); len(cells) == l.width {
-			return l.parseCells(line, cells)
+			return parseCells(line, cells, l.delimiter, l.column, false)
 		}
 	}
 	if item, ok := parseField(line.Text); ok && !strings.ContainsFunc(item.Text, isSeparator) {
 		return []Item{item}, nil
 	}
-	if parts := kuboRow.FindStringSubmatch(line.Text); parts != nil {
+	// Under another header than its own, a hash and a number are no sign of `ipfs ls`.
+	if parts := kuboRow.FindStringSubmatch(line.Text); parts != nil && (parts[3] == "" || l.header == "" || kuboHeader.MatchString(l.header)) {
 		return parseWords(line, []string{strings.Join(parts[1:], "")})
 	}
 	return parseWords(line, wordsAndPaths(line.Text))
@@ -251,17 +261,18 @@ func (l *layout) parse(line Line) ([]Item, error) {
 
 var errSeveral = errors.New(`several hashes among other columns: keep only the column to use, or name it "cid" in a header`)
 
-func (l *layout) parseCells(line Line, cells []string) (items []Item, err error) {
-	cell := cells[l.column]
+// parseCells reads one column of a row. Unless exact is set, the others must have no hash.
+func parseCells(line Line, cells []string, delimiter rune, column int, exact bool) (items []Item, err error) {
+	cell := cells[column]
 	if item, ok := parseField(cell); ok && !slices.ContainsFunc(words(cell)[1:], isMention) {
 		items = []Item{item}
 	} else if items, err = parseWords(line, wordsAndPaths(cell)); err != nil {
 		return nil, err
 	}
 	for i, other := range cells {
-		mayBeRows := strings.Contains(other, "\n") && strings.ContainsRune(other, l.delimiter)
+		mayBeRows := strings.Contains(other, "\n") && (delimiter == 0 || strings.ContainsRune(other, delimiter))
 		switch {
-		case i == l.column || l.named && !mayBeRows || !mentionsHash(other, items...):
+		case i == column || exact && !mayBeRows || !mentionsHash(other, items...):
 		case mayBeRows:
 			return nil, line.fail(errors.New("a quotation mark joins rows that have hashes"))
 		default:

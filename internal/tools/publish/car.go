@@ -198,19 +198,29 @@ func skipBucket(r io.Reader) error {
 // A dagCheck holds the multihash of each block that was seen or linked to, and whether it was seen.
 type dagCheck map[string]bool
 
+// maxInlined bounds a block that is read from its link, since the work grows with the square of their nesting. A larger one must be in the file.
+const maxInlined = 4 << 10
+
 var linkDecoders = map[uint64]ipld.Decoder{cid.DagProtobuf: dagpb.Decode, cid.DagCBOR: dagcbor.Decode, cid.DagJSON: dagjson.Decode}
 
-// want ignores a link that needs no block: one that holds its data, or names no data.
+// want notes the blocks that a link needs. One that names no data needs none. One that holds its data needs those that it links to.
 func (d dagCheck) want(link cid.Cid) {
-	if empty, _ := link.Prefix().Sum(nil); link.Prefix().MhType != multihash.IDENTITY && !empty.Equals(link) && !d[string(link.Hash())] {
+	hash, err := multihash.Decode(link.Hash())
+	if err == nil && hash.Code == multihash.IDENTITY && (hash.Length <= maxInlined || linkDecoders[link.Type()] == nil) {
+		d.wantLinks(link.Type(), hash.Digest)
+	} else if empty, _ := link.Prefix().Sum(nil); !empty.Equals(link) && !d[string(link.Hash())] {
 		d[string(link.Hash())] = false
 	}
 }
 
-// add takes a block that does not decode for one without links. It is content all the same.
 func (d dagCheck) add(id cid.Cid, data []byte) {
 	d[string(id.Hash())] = true
-	decoder := linkDecoders[id.Type()]
+	d.wantLinks(id.Type(), data)
+}
+
+// wantLinks takes a block that does not decode for one without links. It is content all the same.
+func (d dagCheck) wantLinks(codec uint64, data []byte) {
+	decoder := linkDecoders[codec]
 	if decoder == nil {
 		return
 	}

@@ -126,6 +126,19 @@ func TestPartsOfADAG(t *testing.T) {
 	}
 }
 
+func TestLinksInsideAnInlinedBlockAreChecked(t *testing.T) {
+	dag := smallDAG()
+	inlined := must(cid.V1Builder{Codec: cid.DagProtobuf, MhType: multihash.IDENTITY}.Sum(dag[0].data))
+	above := newBlock(cid.DagJSON, fmt.Appendf(nil, `{"/":%q}`, inlined))
+	for root, blocks := range map[cid.Cid][]block{inlined: dag[1:], above.id: append([]block{above}, dag[1:]...)} {
+		for n := range len(blocks) + 1 {
+			if _, err := hashesIn(writeCAR(t, root, blocks[:n], car.WriteAsCarV1(true)), false); errors.Is(err, ErrIncomplete) != (n < len(blocks)) {
+				t.Errorf("%d of the %d blocks under %s gave %v", n, len(blocks), root, err)
+			}
+		}
+	}
+}
+
 func TestJoinedCARsAreRefused(t *testing.T) {
 	dag := smallDAG()
 	v2 := writeCAR(t, dag[0].id, dag)

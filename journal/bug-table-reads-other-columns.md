@@ -1,0 +1,11 @@
+# A table's header named one column, and another was read
+
+Found by a model that did not write the code.
+
+**How it showed.** `content deny` took down the CIDs of a second column, and exited with 0 (`publish/table-reads-other-columns`). `publish` and `find` share the reader.
+
+**Cause.** The delimiter came from the first row alone, a row with another number of cells was read as if there were no header, and a table aligned with spaces passed for the output of `ipfs ls`.
+
+**Fix.** A header that names a column gives the delimiter, or the positions, and no row is read in any other way. A row whose cells may have moved stops the command. So a name with an unquoted comma before the column, which used to pass, is now an error.
+
+**Test.** `TestAHeaderHoldsForEveryRow`.
