@@ -12,6 +12,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"path"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -52,15 +55,22 @@ type Archive struct {
 	Now    func() time.Time
 	Random func() uint64
 
-	store   objects.Store
-	cluster uint64
+	// store refuses a folder that has no log, such as a bare mount point. bare is the same without that check, for founding an archive.
+	store, bare objects.Store
+	cluster     uint64
 	// catalogKey is nil on a node.
 	catalogKey, nodeKey *Key
 }
 
 // New returns the archive in a store. It opens no object before OfCatalog, OfNode or Unlock.
 func New(store objects.Store) Archive {
-	return Archive{Now: time.Now, Random: secretRandom, store: store}
+	return Archive{Now: time.Now, Random: secretRandom, store: objects.Marked(store, logFolder), bare: store}
+}
+
+// founding returns the same archive for use before it has a log.
+func (a Archive) founding() Archive {
+	a.store = a.bare
+	return a
 }
 
 func secretRandom() uint64 {
@@ -92,7 +102,59 @@ func (a Archive) put(ctx context.Context, name string, b body) ([]byte, error) {
 	return bytes.Clone(checksumOf(data)), nil
 }
 
+// again is added to the name of a damaged object to give that of its replacement.
+const again = "-again"
+
+// replaceable reports whether an object has a fixed name. Any other is replaced by making a new copy.
+func replaceable(name string) bool {
+	return strings.HasPrefix(name, logFolder) || strings.HasPrefix(name, keysFolder)
+}
+
+// putAgain is put for a name that may have a damaged object. That stays, and get passes over it.
+func (a Archive) putAgain(ctx context.Context, name string, b body) ([]byte, error) {
+	sum, err := a.put(ctx, name, b)
+	if errors.Is(err, errTaken) {
+		if _, failure := a.read(ctx, name); IsDamage(failure) && !isMissing(failure) {
+			return a.putAgain(ctx, name+again, b)
+		}
+	}
+	return sum, err
+}
+
+// get returns an object, or its replacement if it is damaged.
 func (a Archive) get(ctx context.Context, name string) (object, error) {
+	o, err := a.read(ctx, name)
+	if IsDamage(err) && !isMissing(err) && replaceable(name) {
+		if replacement, failure := a.get(ctx, name+again); !isMissing(failure) {
+			replacement.name = name
+			return replacement, failure
+		}
+	}
+	return o, err
+}
+
+// read takes no single reply for proof of Damage. A gateway may answer 404 for an object that is there, or end a reply early.
+func (a Archive) read(ctx context.Context, name string) (object, error) {
+	o, err := a.readOnce(ctx, name)
+	if !IsDamage(err) {
+		return o, err
+	}
+	if o, err = a.readOnce(ctx, name); !isMissing(err) {
+		return o, err
+	}
+	switch listed, listErr := a.listed(ctx, name); {
+	case listErr != nil:
+		return o, fmt.Errorf("archive object %s seems to be missing: %w", name, listErr)
+	case !listed:
+		return o, err
+	}
+	if o, err = a.readOnce(ctx, name); isMissing(err) { // It may have been written meanwhile.
+		err = fmt.Errorf("the store lists archive object %s, but answers that there is none", name)
+	}
+	return o, err
+}
+
+func (a Archive) readOnce(ctx context.Context, name string) (object, error) {
 	switch data, err := a.store.Get(ctx, name); {
 	case errors.Is(err, objects.ErrNotFound):
 		return object{}, damage(name, missing)
@@ -103,6 +165,23 @@ func (a Archive) get(ctx context.Context, name string) (object, error) {
 	default:
 		return a.decode(name, data)
 	}
+}
+
+// exists reports false only if a listing lacks the object.
+func (a Archive) exists(ctx context.Context, name string) (bool, error) {
+	switch exists, err := a.store.Exists(ctx, name); {
+	case err != nil:
+		return false, fmt.Errorf("look at the archive: %w", err)
+	case exists:
+		return true, nil
+	}
+	return a.listed(ctx, name)
+}
+
+func (a Archive) listed(ctx context.Context, name string) (bool, error) {
+	folder, _ := path.Split(name)
+	names, err := a.list(ctx, folder)
+	return slices.Contains(names, name), err
 }
 
 func (a Archive) list(ctx context.Context, folder string) ([]string, error) {

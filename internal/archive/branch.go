@@ -50,7 +50,7 @@ func (b *Branch) copyParts(ctx context.Context, from Archive, folder Folder) err
 				if err != nil {
 					return err
 				}
-				return b.archive.WritePages(ctx, b.index.Folder, piece, part, pages)
+				return b.archive.founding().WritePages(ctx, b.index.Folder, piece, part, pages)
 			})
 		}
 	}

@@ -119,13 +119,15 @@ func (c Copy) PieceWith(slot index.Slot) *Piece {
 	return entries[sort.Search(len(entries), func(i int) bool { return SlotsOf(entries[i]).Last >= slot })]
 }
 
+const emptyFolder = Folder(IndexCopy + "1-empty/")
+
 // emptyIndex returns the Empty copy, or ErrNoCopy unless the log still starts with the cluster.
 func (a Archive) emptyIndex(ctx context.Context, attachment uint64) (Copy, error) {
 	first, err := a.segment(ctx, 1)
 	if isMissing(err) || err == nil && (!slices.ContainsFunc(first.Entries, (*Entry).GetFounds) || first.Attachment != attachment) {
 		err = a.explainNoCopy(ctx, IndexCopy)
 	}
-	return Draft(Folder(IndexCopy+"1-empty/"), attachment, nil), err
+	return Draft(emptyFolder, attachment, nil), err
 }
 
 // Size counts the bytes in the copy's pieces.
@@ -149,13 +151,10 @@ func (a Archive) NewFolder(kind CopyKind, firstSegment uint64) Folder {
 
 // FinishTable reads a table back, and the log that it needs up to tail. Only if all is sound does it write the manifest.
 func (a Archive) FinishTable(ctx context.Context, folder Folder, table *Piece, tail Segment) (Copy, error) {
-	if _, err := a.verifyPieces(ctx, folder, []*Piece{table}); err != nil {
-		return Copy{}, err
-	}
 	return a.finishCopy(ctx, folder, []*Piece{table}, tail)
 }
 
-// FinishIndex does the same for the accepted pieces of an index, which their nodes have read back.
+// FinishIndex does the same for the accepted pieces of an index. Their nodes have read them back, but the store may have lost some since.
 func (a Archive) FinishIndex(ctx context.Context, folder Folder, pieces []*Piece, tail Segment) (Copy, error) {
 	if c, err := a.readManifest(ctx, folder); !isMissing(err) { // The reply to its write may have been lost.
 		return c, err
@@ -169,6 +168,9 @@ func (a Archive) FinishIndex(ctx context.Context, folder Folder, pieces []*Piece
 func (a Archive) finishCopy(ctx context.Context, folder Folder, pieces []*Piece, tail Segment) (Copy, error) {
 	c := Copy{folder, &archivepb.Manifest{Attachment: tail.Attachment, LastSegment: tail.Number, LogBytes: tail.LogBytes, Pieces: pieces}}
 	if err := c.checkCoverage(); err != nil {
+		return Copy{}, err
+	}
+	if _, err := a.verifyPieces(ctx, folder, pieces); err != nil {
 		return Copy{}, err
 	}
 	if _, err := a.verifyLog(ctx, c, tail); err != nil {

@@ -49,15 +49,9 @@ func (a Archive) Earliest(ctx context.Context, tail Segment) (Segment, error) {
 }
 
 // wholeCopies returns those of Copies whose manifests are sound.
-func (a Archive) wholeCopies(ctx context.Context, kind CopyKind, attachment uint64) (whole []Copy, _ error) {
-	for c, err := range a.Copies(ctx, kind, attachment) {
-		if err == nil {
-			whole = append(whole, c)
-		} else if !IsDamage(err) {
-			return nil, err
-		}
-	}
-	return whole, nil
+func (a Archive) wholeCopies(ctx context.Context, kind CopyKind, attachment uint64) ([]Copy, error) {
+	s, err := a.shelf(ctx, kind, attachment)
+	return s.whole, err
 }
 
 // Before reports whether p lacks some of a segment.

@@ -92,11 +92,6 @@ func (a Archive) StoreKey(ctx context.Context, credential *Key) error {
 	if !IsDamage(err) {
 		return err
 	}
-	if !isMissing(err) {
-		if err := a.delete(ctx, keyName(credential)); err != nil {
-			return err
-		}
-	}
-	_, err = a.withKey(a.cluster, credential).put(ctx, keyName(credential), body{secret: a.catalogKey[:]})
+	_, err = a.withKey(a.cluster, credential).putAgain(ctx, keyName(credential), body{secret: a.catalogKey[:]})
 	return err
 }

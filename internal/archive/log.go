@@ -107,10 +107,11 @@ func CheckUnused(ctx context.Context, store objects.Store) error {
 
 // checkNoCopy keeps a new log from being started beside the remains of an archive, which its expiry would delete.
 func (a Archive) checkNoCopy(ctx context.Context) error {
+	a = a.founding()
 	folders, err := a.Folders(ctx, TableCopy)
 	for _, folder := range folders {
-		if exists, err := a.store.Exists(ctx, folder.manifestName()); err != nil {
-			return fmt.Errorf("look at the archive: %w", err)
+		if exists, err := a.exists(ctx, folder.manifestName()); err != nil {
+			return err
 		} else if exists {
 			return damage(folder.manifestName(), "is left of an archive whose log is gone")
 		}
@@ -118,11 +119,17 @@ func (a Archive) checkNoCopy(ctx context.Context) error {
 	return err
 }
 
-func (a Archive) newestIn(ctx context.Context, folder string) (number uint64, err error) {
+func (a Archive) newestIn(ctx context.Context, folder string) (uint64, error) {
+	return a.founding().newestBefore(ctx, folder, folder+"\xff")
+}
+
+// newestBefore returns the number of the last segment under a folder whose name is less than end, or 0.
+func (a Archive) newestBefore(ctx context.Context, folder, end string) (number uint64, err error) {
 	names, err := a.list(ctx, folder)
-	for _, name := range slices.Backward(names) {
+	before, _ := slices.BinarySearch(names, end)
+	for _, name := range slices.Backward(names[:before]) {
 		if number = segmentNumber(name); strings.HasSuffix(name, "/") {
-			number, err = a.newestIn(ctx, name)
+			number, err = a.newestBefore(ctx, name, end)
 		}
 		if number != 0 || err != nil {
 			break
@@ -134,7 +141,7 @@ func (a Archive) newestIn(ctx context.Context, folder string) (number uint64, er
 // follows checks the join between two segments of one attachment.
 func (s Segment) follows(previous Segment) error {
 	switch {
-	case !bytes.Equal(s.Previous, previous.sum):
+	case !bytes.Equal(s.Previous, previous.sum) && (previous.Replaces == nil || !bytes.Equal(s.Previous, previous.Replaces)):
 		return damage(s.Name(), "does not follow %s: one of them is from another history of this cluster", previous.Name())
 	case s.Starts() || previous.Detached() || s.Attachment != previous.Attachment:
 		return damage(s.Name(), "follows a time when the archive was detached")

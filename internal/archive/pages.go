@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/hushdex/hushdex/internal/archive/archivepb"
+	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -23,7 +25,7 @@ type Page = archivepb.Pages_Page
 // CheckLog returns an error unless the store has the log that a copy will need. A node that was given another place must write nothing there.
 func (a Archive) CheckLog(ctx context.Context, folder Folder) error {
 	_, err := a.segment(ctx, folder.FirstSegment())
-	if IsDamage(err) {
+	if IsDamage(err) || errors.Is(err, objects.ErrUnmarked) {
 		return fmt.Errorf("%w, so its --archive may not be the catalog's", err)
 	}
 	return err
@@ -84,8 +86,8 @@ func visitBytes(message []byte, visit func(field protowire.Number, value []byte)
 // Accept makes a piece that a node has written count toward its copy.
 func (a Archive) Accept(ctx context.Context, folder Folder, piece *Piece) error {
 	last := partName(folder, piece, piece.Parts-1)
-	if exists, err := a.store.Exists(ctx, last); err != nil {
-		return fmt.Errorf("look at the archive: %w", err)
+	if exists, err := a.exists(ctx, last); err != nil {
+		return err
 	} else if !exists {
 		return damage(last, missing)
 	}

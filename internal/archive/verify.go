@@ -16,8 +16,8 @@ type Verified struct {
 	Tail Segment
 	// Parts counts the copy's objects, and Segments those of its log.
 	Parts, Segments uint64
-	// PastDamage is what VerifyPast has found, if the caller has run that too.
-	PastDamage error
+	// Findings are those of VerifyPast, if the caller has run that too.
+	Findings
 }
 
 // Verify reads all that a restore from the newest copy of one kind would read, up to tail or a later one. It writes nothing.
@@ -44,47 +44,35 @@ func (a Archive) Verify(ctx context.Context, kind CopyKind, tail Segment) (Verif
 }
 
 // VerifyPast reads what only a restore to an earlier time needs: the copies before two that Verify has read, and the log up to those.
-// It returns the first damage apart, since no new copy mends that, and the newest state can still be restored.
-func (a Archive) VerifyPast(ctx context.Context, table, entries Verified) (damage, err error) {
-	err = a.verifyPast(ctx, table, entries)
-	if IsDamage(err) {
-		return err, nil
-	}
-	return nil, err
-}
-
-func (a Archive) verifyPast(ctx context.Context, table, entries Verified) error {
+// It returns damage apart from other errors, since the newest state can still be restored.
+func (a Archive) VerifyPast(ctx context.Context, table, entries Verified) (Findings, error) {
 	logFrom := min(table.Copy.Folder.FirstSegment(), entries.Copy.Folder.FirstSegment())
-	for i, kind := range []CopyKind{TableCopy, IndexCopy} {
-		newest := []Verified{table, entries}[i]
-		for c, err := range a.Copies(ctx, kind, newest.Tail.Attachment) {
-			if err == nil && c.Folder >= newest.Copy.Folder {
-				continue
-			}
-			if err == nil {
-				err = a.verifyOlder(ctx, c, newest.Tail, logFrom)
-			}
-			if err == nil {
-				logFrom = min(logFrom, c.Folder.FirstSegment())
-			} else if !a.Expired(ctx, c, err) {
-				return err
-			}
+	return a.inspect(ctx, table.Tail.Attachment, func(c Copy) error {
+		newest := table
+		if nodesWrite(string(c.Folder)) {
+			newest = entries
 		}
-	}
-	return nil
+		if c.Folder >= newest.Copy.Folder || newest.Copy.Empty() {
+			return nil
+		}
+		if _, err := a.verifyPieces(ctx, c.Folder, c.Pieces); err != nil {
+			return err
+		}
+		if err := a.verifySegments(ctx, c.Folder.FirstSegment(), logFrom); err != nil {
+			return err
+		}
+		logFrom = min(logFrom, c.Folder.FirstSegment())
+		return a.CheckFit(ctx, c, newest.Tail)
+	})
 }
 
-// verifyOlder reads a copy, and its log up to the segment from which that has been read already.
-func (a Archive) verifyOlder(ctx context.Context, c Copy, tail Segment, logFrom uint64) error {
-	if _, err := a.verifyPieces(ctx, c.Folder, c.Pieces); err != nil {
-		return err
-	}
-	for _, err := range a.Segments(ctx, c.Folder.FirstSegment(), logFrom) {
+func (a Archive) verifySegments(ctx context.Context, first, last uint64) error {
+	for _, err := range a.Segments(ctx, first, last) {
 		if err != nil {
 			return err
 		}
 	}
-	return a.CheckFit(ctx, c, tail)
+	return nil
 }
 
 // VerifyRefill reads all that a node would to get some slots back. A node's key is enough for that.
@@ -109,7 +97,7 @@ func (a Archive) Expired(ctx context.Context, c Copy, err error) bool {
 	if !isMissing(err) || c.Empty() {
 		return false
 	}
-	exists, err := a.store.Exists(ctx, c.Folder.manifestName())
+	exists, err := a.exists(ctx, c.Folder.manifestName())
 	return err == nil && !exists
 }
 

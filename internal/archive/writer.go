@@ -78,10 +78,14 @@ func (a Archive) Start(ctx context.Context, at Attachment, after uint64, entries
 }
 
 func (a Archive) start(ctx context.Context, tail Segment, at Attachment, after uint64, entries []*Entry) (*Writer, error) {
-	if err := a.checkConditionalWrites(ctx); err != nil {
+	w := &Writer{a, tail}
+	if tail.Number == 0 {
+		w.archive = a.founding()
+		defer func() { w.archive = a }()
+	}
+	if err := w.archive.checkConditionalWrites(ctx); err != nil {
 		return nil, err
 	}
-	w := &Writer{a, tail}
 	return w, w.append(ctx, &archivepb.Segment{Kind: archivepb.Segment_KIND_START, Attachment: at.ID, Writer: at.Writer, After: after, Entries: entries})
 }
 
@@ -128,14 +132,20 @@ func (w *Writer) next(kind archivepb.Segment_Kind) *archivepb.Segment {
 	return &archivepb.Segment{Kind: kind, Attachment: w.tail.Attachment, Writer: w.tail.Writer, After: w.tail.Through(), LastTerm: w.tail.LastTerm}
 }
 
-func (w *Writer) append(ctx context.Context, next *archivepb.Segment) error {
+// link makes next the segment that follows the tail.
+func (w *Writer) link(next *archivepb.Segment) Segment {
 	s := Segment{Segment: next, Number: w.tail.Number + 1, Cluster: w.archive.cluster}
-	if w.tail.Detached() && !s.Starts() {
-		return errors.New("the archive is marked as detached")
-	}
 	s.Previous, s.LogBytes, s.UnixMillis = w.tail.sum, w.tail.GetLogBytes(), w.archive.Now().UnixMilli()
 	for _, e := range s.Entries {
 		s.LastTerm, s.LogBytes = e.Term, s.LogBytes+uint64(len(e.Data)+len(e.Change.GetOutcome()))
+	}
+	return s
+}
+
+func (w *Writer) append(ctx context.Context, next *archivepb.Segment) error {
+	s := w.link(next)
+	if w.tail.Detached() && !s.Starts() {
+		return errors.New("the archive is marked as detached")
 	}
 	b, err := segmentBody(next)
 	if err != nil {
@@ -144,12 +154,10 @@ func (w *Writer) append(ctx context.Context, next *archivepb.Segment) error {
 	if s.sum, err = w.archive.put(ctx, s.Name(), b); errors.Is(err, errTaken) {
 		return ErrOvertaken
 	}
-	// A name is also free once its segment has expired, or the store has been emptied or unmounted.
-	// In each case the segment before it is gone too, since expiry goes in order.
+	// A name is also free once its segment has expired, or the store has lost its newest objects. In each case
+	// the segment before it is gone too, since expiry goes in order. The new one stays, and counts once the Gap is filled.
 	if err == nil && w.tail.Number > 0 {
-		if err = w.archive.require(ctx, w.tail.Number); isMissing(err) { // Left there, this one would keep lost segments from being written again.
-			err = errors.Join(err, w.archive.delete(ctx, s.Name()))
-		}
+		err = w.archive.require(ctx, w.tail.Number)
 	}
 	if err == nil {
 		w.tail = s
@@ -158,13 +166,10 @@ func (w *Writer) append(ctx context.Context, next *archivepb.Segment) error {
 }
 
 func (a Archive) require(ctx context.Context, number uint64) error {
-	switch exists, err := a.store.Exists(ctx, segmentName(number)); {
-	case err != nil:
-		return fmt.Errorf("look at the archive: %w", err)
-	case !exists:
-		return damage(segmentName(number), missing)
+	if exists, err := a.exists(ctx, segmentName(number)); exists || err != nil {
+		return err
 	}
-	return nil
+	return damage(segmentName(number), missing)
 }
 
 // checkConditionalWrites tests what fencing rests on. A server may take S3's If-None-Match, and ignore it.

@@ -68,11 +68,12 @@ func TestNothingCountsAsWrittenToAnEmptiedStore(t *testing.T) {
 	f.grow(2)
 	check(os.RemoveAll(f.dir))
 	want(t, "Resume", errorOf(f.Resume(f.ctx, attached)), ErrNotStarted)
+	want(t, "Append", f.writer.Append(f.ctx, entries(1)), objects.ErrUnmarked)
+	want(t, "Resume after that", errorOf(f.Resume(f.ctx, attached)), ErrNotStarted)
+	f.writer.archive = f.founding() // as a bucket is, which needs no mark
 	if err := f.writer.Append(f.ctx, entries(1)); !isMissing(err) {
 		t.Fatalf("Append: %v", err)
 	}
-	want(t, "Resume after that", errorOf(f.Resume(f.ctx, attached)), ErrNotStarted)
-	must(f.put(f.ctx, segmentName(4), must(segmentBody(f.writer.Tail().Segment)))) // as if the writer had died before deleting it
 	if _, err := f.Resume(f.ctx, attached); !isMissing(err) {
 		t.Fatalf("Resume at the segment that this left: %v", err)
 	}
@@ -251,7 +252,10 @@ func TestAWriteThatFindsTheNewestSegmentsLostLeavesNoGap(t *testing.T) {
 	if err := f.writer.Append(f.ctx, entries(1)); !IsDamage(err) {
 		t.Fatalf("appending gives %v", err)
 	}
-	if w, err := f.Resume(f.ctx, attached); err != nil || w.Tail().Number != 3 {
-		t.Fatalf("the log cannot be written again from segment 4: %v", err)
+	check(f.Fill(f.ctx, must(f.FindGap(f.ctx, attached, errorOf(f.Resume(f.ctx, attached)))), someEntries))
+	f.writer = must(f.Resume(f.ctx, attached))
+	f.grow(1)
+	if check(f.verifySegments(f.ctx, 1, f.writer.Tail().Number)); f.writer.Tail().Through() != 12 {
+		t.Fatalf("the log ends at position %d", f.writer.Tail().Through())
 	}
 }

@@ -290,7 +290,9 @@ type Segment struct {
 	// LogBytes is the size of all entries so far.
 	LogBytes uint64 `protobuf:"varint,8,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	// UnixMillis is the writer's clock.
-	UnixMillis    int64 `protobuf:"varint,9,opt,name=unix_millis,json=unixMillis,proto3" json:"unix_millis,omitempty"`
+	UnixMillis int64 `protobuf:"varint,9,opt,name=unix_millis,json=unixMillis,proto3" json:"unix_millis,omitempty"`
+	// Replaces is set if the segment was written in place of a lost or damaged one. It is that one's checksum, which the next names.
+	Replaces      []byte `protobuf:"bytes,20,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +388,13 @@ func (x *Segment) GetUnixMillis() int64 {
 		return x.UnixMillis
 	}
 	return 0
+}
+
+func (x *Segment) GetReplaces() []byte {
+	if x != nil {
+		return x.Replaces
+	}
+	return nil
 }
 
 // Entry is an entry of the catalog's replicated log.
@@ -1503,7 +1512,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x06key_id\x18\x04 \x01(\fR\x05keyId\x12\x12\n" +
 	"\x04salt\x18\x05 \x01(\fR\x04salt\x12\x1f\n" +
 	"\vsealed_size\x18\x06 \x01(\rR\n" +
-	"sealedSize\"\x83\x03\n" +
+	"sealedSize\"\x9f\x03\n" +
 	"\aSegment\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.hushdex.archive.Segment.KindR\x04kind\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x1e\n" +
@@ -1516,7 +1525,8 @@ const file_archive_proto_rawDesc = "" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12\x1b\n" +
 	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\x12\x1f\n" +
 	"\vunix_millis\x18\t \x01(\x03R\n" +
-	"unixMillis\"N\n" +
+	"unixMillis\x12\x1a\n" +
+	"\breplaces\x18\x14 \x01(\fR\breplaces\"N\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_ENTRIES\x10\x00\x12\x0e\n" +
 	"\n" +

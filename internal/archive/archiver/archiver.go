@@ -76,8 +76,12 @@ type Progress struct {
 	LogTrouble error
 	// Table is the newest whole copy of the table, or zero if none is known.
 	Table archive.Copy
-	// TableTrouble is why it last failed to copy the table or to delete old objects, unless it has succeeded since.
-	TableTrouble error
+	// TableTrouble is why it last failed to copy the table, and ExpiryTrouble to audit or delete old copies, unless it has succeeded since.
+	TableTrouble, ExpiryTrouble error
+	// Findings are those of the last audit.
+	archive.Findings
+	// Losses counts the times that the store was found to have lost the end of the log. Any object as new may be gone too.
+	Losses int
 }
 
 // An Archiver is a state machine on a loop.Env, and tries for ever. Its methods run on the loop.
@@ -88,12 +92,14 @@ type Archiver struct {
 	progress Progress
 	log      logState
 	table    tableState
+	expiry   expiryState
 }
 
 // Start runs an archiver until ctx ends.
 func Start(ctx context.Context, cfg Config, at Position) *Archiver {
 	a := &Archiver{cfg: cfg, ctx: ctx, position: at}
 	a.log.pace, a.log.retry, a.table.retry = rate.NewLimiter(segmentsPerSecond, segmentBurst), firstRetry, firstCopyRetry
+	a.expiry.retry = firstCopyRetry
 	if cfg.Detached {
 		a.markDetached()
 	}
@@ -114,6 +120,7 @@ func (a *Archiver) Progress() Progress { return a.progress }
 func (a *Archiver) drive() {
 	if a.ctx.Err() == nil && !a.cfg.Detached {
 		a.keepTable()
+		a.keepExpiring()
 		a.keepLog()
 	}
 }

@@ -75,6 +75,15 @@ func (c *fakeCatalog) CopyTable(begin func(needsAfter, applied uint64) (io.Write
 type failingStore struct {
 	objects.Store
 	failing, lands atomic.Bool
+	// deleted is the last segment that was deleted while it was the newest.
+	deleted atomic.Pointer[string]
+}
+
+func (s *failingStore) Delete(ctx context.Context, name string) error {
+	if segments := must(s.List(ctx, "log/000000/000/")); len(segments) > 0 && name == segments[len(segments)-1] {
+		s.deleted.Store(&name)
+	}
+	return s.Store.Delete(ctx, name)
 }
 
 var errAway = errors.New("the store is away")
@@ -364,4 +373,49 @@ func TestACopyOfTheMembersCannotEndARunningCatalogsArchive(t *testing.T) {
 			r.eventually("ended", ended)
 		})
 	}
+}
+
+func TestALossThatAWriteFindsIsMendedWithoutADeletion(t *testing.T) {
+	r := newRig(t)
+	r.History = time.Hour
+	a, _ := r.start()
+	for range 6 {
+		r.publish(a, 1)
+	}
+	segments := r.glob("log/*/*/*")
+	must(0, errors.Join(os.Remove(segments[len(segments)-1]), os.Remove(segments[len(segments)-2])))
+	r.publish(a, 1)
+	if deleted := r.store.deleted.Load(); deleted != nil {
+		t.Errorf("%s was deleted", *deleted)
+	}
+	for s, err := range r.Archive.Segments(t.Context(), 1, a.Progress().Tail.Number) {
+		must(s, err)
+	}
+}
+
+func TestALeaderThatHasWrittenStartsNoLogInABareMountPoint(t *testing.T) {
+	r := newRig(t)
+	r.AttachedAfter = 1
+	a, _ := r.start()
+	r.publish(a, 1)
+	must(0, os.RemoveAll(r.dir))
+	r.awaitTrouble(a, archive.ErrNotStarted.Error())
+}
+
+// So it is while a group is degraded.
+func TestDamagedSegmentsThatEveryNewCopyNeedsAreWrittenAgain(t *testing.T) {
+	r := newRig(t)
+	a, _ := r.start()
+	r.publish(a, 1)
+	r.catalog.applied.Store(30)
+	a.Advance(r.catalog.position())
+	r.eventually("archived", func() bool { return a.Progress().Tail.Through() == 30 })
+	for _, victim := range r.glob("log/*/*/00[569]") {
+		must(0, os.Truncate(victim, 50))
+	}
+	if _, err := r.verify(a); !archive.IsDamage(err) {
+		t.Fatal(err)
+	}
+	r.eventually("sound again", func() bool { return a.Progress().TableTrouble == nil })
+	must(r.verify(a))
 }

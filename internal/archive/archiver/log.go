@@ -49,6 +49,8 @@ type logState struct {
 	flushes  []flush
 	// lastClaim is for checkAbandoned. Only jobs use it.
 	lastClaim uint64
+	// lost is set by a job that has filled a gap, until the log is open.
+	lost bool
 }
 
 type flush struct {
@@ -104,16 +106,26 @@ func (a *Archiver) workOnLog(job func(context.Context) error, succeeded func()) 
 
 func (a *Archiver) openLog() {
 	var w *archive.Writer
-	l, at := &a.log, a.position
+	var lost bool
+	l, at, written := &a.log, a.position, a.progress.Tail.Number
 	a.workOnLog(func(ctx context.Context) (err error) {
-		if w, err = a.cfg.resumeOrStart(ctx, at, &l.lastClaim); err != nil {
+		w, err = a.cfg.resumeOrStart(ctx, at, written == 0, &l.lastClaim)
+		if archive.IsDamage(err) {
+			if _, err = a.cfg.fillGap(ctx, at, err); err == nil {
+				l.lost = true
+				w, err = a.cfg.resumeOrStart(ctx, at, false, &l.lastClaim)
+			}
+		}
+		if err != nil {
 			return err
 		}
+		lost = l.lost || w.Tail().Number < written
 		return a.cfg.Archive.StoreKey(ctx, a.cfg.Credential)
 	}, func() {
-		l.writer, l.unproven, l.claimed = w, true, false
-		if w.Tail().Number < a.progress.Tail.Number { // The store has lost segments, and the newest copy may need them.
-			a.table.wanted = true
+		l.writer, l.unproven, l.claimed, l.lost = w, true, false, false
+		if lost { // The newest copies may be gone too, or may not fit the log that is written again.
+			a.progress.Losses++
+			a.progress.Table, a.table.wanted, a.table.reviewAt = archive.Copy{}, true, 0
 		}
 	})
 }
@@ -136,9 +148,9 @@ func (a *Archiver) claim() {
 }
 
 // resumeOrStart runs off the loop, as all methods of Config do.
-func (c Config) resumeOrStart(ctx context.Context, at Position, lastClaim *uint64) (*archive.Writer, error) {
+func (c Config) resumeOrStart(ctx context.Context, at Position, mayStart bool, lastClaim *uint64) (*archive.Writer, error) {
 	w, err := c.Archive.Resume(ctx, c.Attachment)
-	if errors.Is(err, archive.ErrNotStarted) && at.Published <= c.AttachedAfter {
+	if errors.Is(err, archive.ErrNotStarted) && mayStart && at.Published <= c.AttachedAfter {
 		if err := c.checkAbandoned(ctx, at, lastClaim); err != nil {
 			return nil, err
 		}

@@ -3,7 +3,6 @@ package archiver
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"time"
 
@@ -32,17 +31,9 @@ type tableState struct {
 	wanted   bool
 	reviewAt time.Duration
 	retry    time.Duration
-	// expired is set once old objects have been deleted, until there is a new copy.
-	expired bool
 }
 
-// Expire has old objects deleted soon. It is for when the index has been copied.
-func (a *Archiver) Expire() {
-	a.table.expired = false
-	a.drive()
-}
-
-// keepTable takes the next step in keeping a fresh copy of the table, and no old ones, if one is due.
+// keepTable takes the next step in keeping a fresh copy of the table, if one is due.
 func (a *Archiver) keepTable() {
 	switch t := &a.table; {
 	case t.busy || a.progress.Tail.Number == 0 || a.progress.LogTrouble != nil:
@@ -51,42 +42,58 @@ func (a *Archiver) keepTable() {
 	case a.copyDue():
 		t.busy, t.wanted = true, true
 		a.Flush(0, a.copyTable) // so that a quiet catalog's copy needs no older segment, which may be the reason for making it
-	case !t.expired:
-		t.expired = true
-		a.workOnTable(func(ctx context.Context, store archive.Archive) error {
-			return store.Expire(ctx, a.cfg.Attachment.ID, a.cfg.History)
-		}, func() { a.progress.TableTrouble, t.retry = nil, firstCopyRetry })
 	}
 }
 
 // workOnTable runs a job, and then succeeded. After an error, all begins again with a review.
 func (a *Archiver) workOnTable(job func(context.Context, archive.Archive) error, succeeded func()) {
-	t := &a.table
+	t, at := &a.table, a.position
 	t.busy = true
-	a.Work(tableQueue, job, func(err error) {
+	a.Work(tableQueue, func(ctx context.Context, store archive.Archive) error {
+		err := job(ctx, store)
+		a.cfg.mendLog(ctx, at, err) // While a group is degraded, even a new copy needs old segments.
+		return err
+	}, func(err error) {
 		if t.busy = false; err == nil {
 			succeeded()
 			return
 		}
-		a.cfg.Log.Warn("cannot copy the table to the archive, or delete old objects there", "error", err)
+		a.cfg.Log.Warn("cannot copy the table to the archive", "error", err)
 		a.rest(&t.busy, t.retry)
-		a.progress.TableTrouble, t.reviewAt, t.expired, t.retry = err, 0, false, min(2*t.retry, maxCopyRetry)
+		a.progress.TableTrouble, t.reviewAt, t.retry = err, 0, min(2*t.retry, maxCopyRetry)
 	})
 }
 
 // reviewTable finds the newest copy that is of use, and sees to it that a restore can unlock the archive.
 func (a *Archiver) reviewTable() {
 	var table archive.Copy
-	tail := a.progress.Tail
-	a.workOnTable(func(ctx context.Context, store archive.Archive) (err error) {
-		if table, err = store.NewestCopy(ctx, archive.TableCopy, a.cfg.Attachment.ID); err == nil {
-			err = store.CheckFit(ctx, table, tail)
+	var passedOver bool
+	known := a.progress
+	a.workOnTable(func(ctx context.Context, store archive.Archive) error {
+		for c, err := range store.Copies(ctx, archive.TableCopy, a.cfg.Attachment.ID) {
+			if err == nil {
+				err = store.LookAt(ctx, c)
+			}
+			if err == nil {
+				table = c
+				break
+			} else if passedOver = true; !archive.IsDamage(err) {
+				return err
+			}
 		}
-		if archive.IsDamage(err) || errors.Is(err, archive.ErrNoCopy) {
-			table, err = archive.Copy{}, nil
+		return store.StoreKey(ctx, a.cfg.Credential)
+	}, func() {
+		if a.table.wanted = a.table.wanted || passedOver; a.progress.Losses == known.Losses {
+			a.table.reviewAt = a.cfg.Env.Now() + reviewPeriod
+			a.setTable(table)
 		}
-		return cmp.Or(err, store.StoreKey(ctx, a.cfg.Credential))
-	}, func() { a.progress.Table, a.table.reviewAt = table, a.cfg.Env.Now()+reviewPeriod })
+	})
+}
+
+func (a *Archiver) setTable(table archive.Copy) {
+	if a.progress.Table = table; !a.copyDue() {
+		a.progress.TableTrouble, a.table.retry = nil, firstCopyRetry
+	}
 }
 
 func (a *Archiver) copyDue() bool {
@@ -103,18 +110,21 @@ func (a *Archiver) Outdated(c archive.Copy, age time.Duration, logWeight uint64)
 
 // A tableDraft is a copy of the table on its way. Its methods run off the loop.
 type tableDraft struct {
-	earlier []archive.Folder
-	folder  archive.Folder
-	piece   *archive.Piece
-	whole   archive.Copy
+	folder archive.Folder
+	piece  *archive.Piece
+	whole  archive.Copy
 }
 
 func (a *Archiver) copyTable(tail archive.Segment) {
 	var d tableDraft
+	losses := a.progress.Losses
 	finish := func(tail archive.Segment) {
 		a.workOnTable(func(ctx context.Context, store archive.Archive) error { return d.finish(ctx, store, tail) }, func() {
 			a.cfg.Log.Info("copied the table to the archive", "folder", d.folder, "bytes", d.whole.Size())
-			a.progress.Table, a.table.wanted, a.table.expired = d.whole, false, false
+			if a.progress.Losses == losses {
+				a.table.wanted, a.expiry.done = false, false
+				a.setTable(d.whole)
+			}
 		})
 	}
 	base := a.position.Base
@@ -131,9 +141,6 @@ func (a *Archiver) copyTable(tail archive.Segment) {
 }
 
 func (d *tableDraft) write(ctx context.Context, store archive.Archive, from Source, tail archive.Segment, base uint64) (err error) {
-	if d.earlier, err = store.Folders(ctx, archive.TableCopy); err != nil {
-		return err
-	}
 	var w *archive.PieceWriter
 	var needsAfter, needsThrough uint64
 	err = from.CopyTable(func(after, applied uint64) (io.Writer, error) {
@@ -156,13 +163,13 @@ func (d *tableDraft) write(ctx context.Context, store archive.Archive, from Sour
 
 func (d *tableDraft) finish(ctx context.Context, store archive.Archive, tail archive.Segment) (err error) {
 	if d.whole, err = store.FinishTable(ctx, d.folder, d.piece, tail); err != nil {
-		_ = store.Abandon(ctx, d.folder) // or else it expires
+		_ = store.AbandonDraft(ctx, d.folder) // or else it expires
 		return err
 	}
-	for _, old := range d.earlier {
-		if old > d.folder { // It is named after a segment that the store has lost, and would count as the newest.
-			err = cmp.Or(err, store.Abandon(ctx, old))
-		}
-	}
-	return err
+	return store.DropDamagedAfter(ctx, archive.TableCopy, d.whole)
+}
+
+// replaceTable has the table copied again because of damage.
+func (a *Archiver) replaceTable(damage error) {
+	a.progress.TableTrouble, a.table.wanted, a.table.reviewAt = damage, true, 0
 }

@@ -29,10 +29,11 @@ func (a *Archiver) Verify(done func(archive.Verified, error)) {
 			return tail.NextIsMissing()
 		}
 		verified, err = store.Verify(ctx, archive.TableCopy, tail)
+		store.NoteDamage(ctx, verified.Copy.Folder, err)
 		return cmp.Or(err, store.CheckKey(ctx, a.cfg.Credential))
 	}, func(err error) {
 		if archive.IsDamage(err) || errors.Is(err, archive.ErrNoCopy) {
-			a.progress.TableTrouble, a.table.wanted, a.table.reviewAt = err, true, 0
+			a.replaceTable(err)
 		}
 		done(verified, err)
 	})

@@ -2,11 +2,11 @@ package objects
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
 	"path"
-	"path/filepath"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,92 +14,175 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
+// ErrUnmarked reports that a folder lacks its mark.
+var ErrUnmarked = errors.New("the folder holds no archive: it may not be mounted")
+
+// Marked returns the same store, whose calls fail with ErrUnmarked while it lacks a top-level folder, the mark.
+// So a bare mount point is neither written to nor taken for an empty store. A bucket needs no mark.
+func Marked(s Store, mark string) Store {
+	if c, is := s.(cancellable); is {
+		c.mark = mark
+		return c
+	}
+	return s
+}
+
 // A folder is a Store in a file system that has hard links. It does not use gocloud.dev's fileblob, which syncs nothing,
 // checks for an existing file only under a lock of its own process, and leaves what it cannot read out of a listing.
-type folder string
+type folder struct {
+	dir string
+	// mark is empty if none is needed.
+	mark string
+}
 
-func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
+// open returns a handle for one call. It stays with the file system that had the mark, even if that is unmounted meanwhile.
+func (f folder) open() (*os.Root, error) {
+	root, err := os.OpenRoot(f.dir)
+	if f.mark == "" {
+		return root, err
+	}
+	if err == nil {
+		if _, err = root.Stat(f.mark); err != nil {
+			root.Close()
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = ErrUnmarked
+	}
+	return root, err
+}
+
+// use runs one call, unless ctx has ended while the folder hung.
+func (f folder) use(ctx context.Context, call func(*os.Root) error) error {
+	root, err := f.open()
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return call(root)
+}
 
 // Create links a synced draft to its name, since a link fails if the name is taken. A crash may leave the draft, which is listed.
 func (f folder) Create(ctx context.Context, name string, data []byte) error {
 	if len(data) > MaxSize {
 		return ErrTooLarge
 	}
-	dir, base := filepath.Split(f.path(name))
-	if err := wal.MakeDir(vfs.Default, filepath.Clean(dir)); err != nil {
+	if f.mark == "" {
+		if err := wal.MakeDir(vfs.Default, f.dir); err != nil {
+			return err
+		}
+	}
+	return f.use(ctx, func(root *os.Root) error {
+		if err := makeDir(root, path.Dir(name)); err != nil {
+			return err
+		}
+		draftName := name + ".draft" + rand.Text()
+		draft, err := root.OpenFile(draftName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = root.Remove(draftName) }() // or else it expires
+		_, err = draft.Write(data)
+		if err := errors.Join(err, draft.Sync(), draft.Close(), ctx.Err()); err != nil {
+			return err
+		}
+		linkErr := root.Link(draftName, name)
+		if errors.Is(linkErr, fs.ErrExist) {
+			linkErr = ErrExists
+		}
+		// The folder is synced also for an object that was there: an earlier call may have failed just here.
+		if err := syncDir(root, path.Dir(name)); err != nil {
+			return err
+		}
+		return linkErr
+	})
+}
+
+func makeDir(root *os.Root, dir string) error {
+	if _, err := root.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	draft, err := os.CreateTemp(dir, base+".draft*")
+	err := root.MkdirAll(dir, 0o700)
+	for ; err == nil && dir != "."; dir = path.Dir(dir) {
+		err = syncDir(root, path.Dir(dir))
+	}
+	return err
+}
+
+func syncDir(root *os.Root, dir string) error {
+	handle, err := root.Open(dir)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(draft.Name())
-	_, err = draft.Write(data)
-	if err := errors.Join(err, draft.Sync(), draft.Close(), ctx.Err()); err != nil {
-		return err
-	}
-	linkErr := os.Link(draft.Name(), f.path(name))
-	if errors.Is(linkErr, fs.ErrExist) {
-		linkErr = ErrExists
-	}
-	// The folder is synced also for an object that was there: an earlier call may have failed just here.
-	if err := wal.SyncDir(vfs.Default, dir); err != nil {
-		return err
-	}
-	return linkErr
+	return errors.Join(handle.Sync(), handle.Close())
 }
 
-func (f folder) Get(ctx context.Context, name string) ([]byte, error) {
-	switch info, err := os.Stat(f.path(name)); {
-	case ctx.Err() != nil:
-		return nil, ctx.Err()
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, ErrNotFound
-	case err != nil:
-		return nil, err
-	case info.Size() > MaxSize:
-		return nil, ErrTooLarge
-	}
-	return os.ReadFile(f.path(name))
-}
-
-func (f folder) Exists(_ context.Context, name string) (bool, error) {
-	_, err := os.Stat(f.path(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-func (f folder) List(ctx context.Context, folder string) ([]string, error) {
-	entries, err := os.ReadDir(f.path(folder))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	var names []string
-	for _, entry := range entries {
-		name := folder + entry.Name()
-		if entry.IsDir() {
-			name += "/"
+func (f folder) Get(ctx context.Context, name string) (data []byte, _ error) {
+	err := f.use(ctx, func(root *os.Root) error {
+		info, err := root.Stat(name)
+		if err != nil {
+			return err
 		}
-		names = append(names, name)
+		if info.Size() > MaxSize {
+			return ErrTooLarge
+		}
+		data, err = root.ReadFile(name)
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrNotFound
+	}
+	return data, err
+}
+
+func (f folder) Exists(ctx context.Context, name string) (bool, error) {
+	err := f.use(ctx, func(root *os.Root) error {
+		_, err := root.Stat(name)
+		return err
+	})
+	return err == nil, unlessAbsent(err)
+}
+
+func (f folder) List(ctx context.Context, folder string) (names []string, _ error) {
+	err := f.use(ctx, func(root *os.Root) error {
+		entries, err := fs.ReadDir(root.FS(), path.Clean(folder))
+		for _, entry := range entries {
+			name := folder + entry.Name()
+			if entry.IsDir() {
+				name += "/"
+			}
+			names = append(names, name)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, unlessAbsent(err)
 	}
 	slices.Sort(names)
-	return names, ctx.Err()
+	return names, nil
 }
 
 // Delete also removes the folders that it leaves empty.
 func (f folder) Delete(ctx context.Context, name string) error {
-	if err := ctx.Err(); err != nil {
-		return err
+	return unlessAbsent(f.use(ctx, func(root *os.Root) error {
+		if err := unlessAbsent(root.Remove(name)); err != nil {
+			return err
+		}
+		for dir := path.Dir(name); dir != "." && root.Remove(dir) == nil; {
+			dir = path.Dir(dir)
+		}
+		return nil
+	}))
+}
+
+func unlessAbsent(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	if err := os.Remove(f.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	for dir := path.Dir(name); dir != "." && os.Remove(f.path(dir)) == nil; {
-		dir = path.Dir(dir)
-	}
-	return nil
+	return err
 }
 
 func (folder) Close() error { return nil }

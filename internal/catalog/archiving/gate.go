@@ -118,13 +118,13 @@ func (g *Gate) Awaits(at index.Position) bool {
 	return g.member.Attached() && g.archived() < at
 }
 
-// archived returns the position up to which this leader knows that the archive has the log, or 0.
+// archived returns the position up to which this leader knows that the catalog can be restored from the archive, or 0.
 func (g *Gate) archived() index.Position {
 	if g.run == nil || !g.run.of.Attached() {
 		return 0
 	}
 	progress := g.run.Progress()
-	if progress.Table.Manifest == nil && g.log.Published == 0 { // so that all that a new cluster ever acknowledges can be restored
+	if progress.Table.Manifest == nil { // The log alone restores nothing.
 		return 0
 	}
 	return index.Position(progress.Tail.Through())

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/archive/archivepb"
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
@@ -241,4 +242,64 @@ func TestACopyNeedsNoLogFromTheQuietTimeBeforeAnUnpublishedStep(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// So it is for a branch, and after an attach.
+func TestAClusterThatHasPublishedWaitsForItsFirstTableToo(t *testing.T) {
+	r := newRig(t, 1)
+	r.store.prefix.Store(new(string(archive.TableCopy)))
+	r.untilProblem("needs a new copy")
+	step := r.AppendStep()
+	r.until("the log is archived", func() bool { return r.progress().Tail.Through() >= uint64(step) })
+	if r.wantLimit(r.Published); !r.Awaits(step) {
+		t.Fatal("the step counts as archived")
+	}
+	r.store.prefix.Store(nil)
+	r.publishStep()
+}
+
+// opened returns the archive as the leader has it.
+func (r *rig) opened() archive.Archive {
+	return r.member.location.Archive.OfCatalog(uint64(logtest.Cluster), r.Sealing.Secret)
+}
+
+func (r *rig) check(err error) {
+	if r.Helper(); err != nil {
+		r.Fatal(err)
+	}
+}
+
+// copyIndex makes a copy as nodes and a leader would, and returns the name of its last part.
+func (r *rig) copyIndex() (_ archive.Copy, part string) {
+	a, tail := r.opened(), r.progress().Tail
+	folder := a.NewFolder(archive.IndexCopy, tail.Number)
+	pieces := []*archive.Piece{{Kind: archivepb.Piece_KIND_RECORDS}, {Kind: archivepb.Piece_KIND_ENTRIES, LastSlot: uint32(index.Everything.Last)}}
+	for _, p := range pieces {
+		p.Parts, p.NeedsAfter = 1, tail.After
+		r.check(a.WritePages(r.Context(), folder, p, 0, nil))
+	}
+	c, err := a.FinishIndex(r.Context(), folder, pieces, tail)
+	r.check(err)
+	return c, string(folder) + "slots-0000-ffff-0000000000000000/000000"
+}
+
+func TestANewLeaderNoticesACopyThatLacksAPart(t *testing.T) {
+	r := newRig(t, 1)
+	r.publishStep()
+	_, part := r.copyIndex()
+	r.check(r.store.Delete(t.Context(), part))
+	r.lead("m2", "m3")
+	r.untilProblem(part + " is missing")
+	r.until("a new copy has begun", func() bool { return r.Status().Copying })
+}
+
+func TestALossOfTheLogEndsTheCopyThatIsBeingMade(t *testing.T) {
+	r := newRig(t, 1)
+	r.publishStep()
+	r.until("a copy has begun", func() bool { return r.Status().Copying })
+	begun := r.copier().draft
+	begun.add(&archive.Piece{Kind: archivepb.Piece_KIND_RECORDS})
+	r.publishStep()
+	r.check(r.store.Delete(t.Context(), r.progress().Tail.Name()))
+	r.until("another copy has begun", func() bool { return r.Status().Copying && r.copier().draft != begun })
 }

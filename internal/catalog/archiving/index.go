@@ -3,6 +3,7 @@ package archiving
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -44,8 +45,10 @@ type indexCopier struct {
 	tail archive.Segment
 	// newest is the newest whole copy, or zero.
 	newest archive.Copy
-	// useless are folders that may sort after a sound copy, and are deleted once there is a new one.
-	useless []archive.Folder
+	// foreign, unless it is empty, is a copy from nodes that had followed another log. It is deleted once there is a new one.
+	foreign archive.Folder
+	// losses is how many of the archiver's Losses have been heeded.
+	losses int
 	// wantedFrom asks for a copy that needs no segment before this one.
 	wantedFrom uint64
 	// draft is the copy that is being made, or nil.
@@ -61,6 +64,11 @@ func (c *indexCopier) tick() {
 	}
 	switch {
 	case c.busy:
+	case c.losses != progress.Losses:
+		c.losses, c.reviewAt = progress.Losses, 0
+		c.giveUpDraft(errors.New("the store has lost its newest objects"))
+	case c.damage == nil && progress.Damaged[c.newest.Folder] != nil:
+		c.replace(progress.Damaged[c.newest.Folder])
 	case c.log.Now() >= c.reviewAt || progress.Table.Folder != c.reviewedTable:
 		c.reviewedTable = progress.Table.Folder
 		c.review()
@@ -94,9 +102,10 @@ func (c *indexCopier) work(job func(context.Context, archive.Archive) error, suc
 
 // A survey is what an archive has of the index.
 type survey struct {
-	tail    archive.Segment
-	newest  archive.Copy
-	useless []archive.Folder
+	tail   archive.Segment
+	newest archive.Copy
+	// damaged is the newest copy that was passed over, or is empty.
+	damaged archive.Folder
 	// unfinished is the newest folder, if that has no manifest. accepted are its pieces.
 	unfinished archive.Folder
 	accepted   []*archive.Piece
@@ -111,7 +120,7 @@ func (s *survey) read(ctx context.Context, a archive.Archive, of archive.Attachm
 	for c, err := range a.Copies(ctx, archive.IndexCopy, of.ID) {
 		if err == nil {
 			whole = append(whole, c)
-		} else if s.useless = append(s.useless, c.Folder); !archive.IsDamage(err) {
+		} else if s.damaged = max(s.damaged, c.Folder); !archive.IsDamage(err) {
 			return err
 		}
 	}
@@ -122,11 +131,11 @@ func (s *survey) read(ctx context.Context, a archive.Archive, of archive.Attachm
 	for s.tail = w.Tail(); len(whole) > 0 && s.newest.Manifest == nil; whole = whole[1:] {
 		if err := a.CheckFit(ctx, whole[0], s.tail); err == nil {
 			s.newest = whole[0]
-		} else if s.useless = append(s.useless, whole[0].Folder); !archive.IsDamage(err) {
+		} else if s.damaged = max(s.damaged, whole[0].Folder); !archive.IsDamage(err) {
 			return err
 		}
 	}
-	if n := len(folders); withUnfinished && n > 0 && folders[n-1] > s.newest.Folder && !slices.Contains(s.useless, folders[n-1]) {
+	if n := len(folders); withUnfinished && n > 0 && folders[n-1] > max(s.newest.Folder, s.damaged) {
 		if s.accepted, err = a.Accepted(ctx, folders[n-1]); err == nil && len(s.accepted) > 0 {
 			err = a.CheckFit(ctx, archive.Draft(folders[n-1], of.ID, s.accepted), s.tail)
 		}
@@ -145,9 +154,9 @@ func (c *indexCopier) review() {
 	first := c.tail.Number == 0
 	c.work(func(ctx context.Context, a archive.Archive) error { return s.read(ctx, a, c.attachment, first) }, func() {
 		if slices.ContainsFunc(s.newest.GetPieces(), c.contradicts) {
-			s.newest, s.useless = archive.Copy{}, append(s.useless, s.newest.Folder)
+			s.newest, c.foreign = archive.Copy{}, s.newest.Folder
 		}
-		if c.tail, c.newest, c.useless, c.reviewAt = s.tail, s.newest, s.useless, c.log.Now()+reviewPeriod; slices.Max(append(s.useless, "")) > s.newest.Folder {
+		if c.tail, c.newest, c.reviewAt = s.tail, s.newest, c.log.Now()+reviewPeriod; s.damaged > s.newest.Folder {
 			c.wantedFrom = max(c.wantedFrom, s.newest.Folder.FirstSegment()+1)
 		}
 		c.wantedFrom = min(c.wantedFrom, c.newestTail().Number+1) // The store may have lost segments.
@@ -168,30 +177,43 @@ func (c *indexCopier) contradicts(piece *archive.Piece) bool {
 func (c *indexCopier) finish(tail archive.Segment) {
 	var whole archive.Copy
 	var damage error
-	folder, pieces, useless := c.draft.folder, c.draft.pieces, c.useless
+	folder, pieces, foreign := c.draft.folder, c.draft.pieces, c.foreign
 	c.work(func(ctx context.Context, a archive.Archive) (err error) {
 		if whole, err = a.FinishIndex(ctx, folder, pieces, tail); archive.IsDamage(err) {
 			damage = err
-			return a.Abandon(ctx, folder)
+			return nil
 		}
-		for _, old := range useless {
-			if err == nil && old != folder {
-				err = a.Abandon(ctx, old)
-			}
+		if err == nil && foreign != "" && foreign != folder {
+			err = a.Abandon(ctx, foreign)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return a.DropDamagedAfter(ctx, archive.IndexCopy, whole)
 	}, func() {
-		if c.draft = nil; damage != nil {
-			c.log.Log.Warn("gave up a copy of the index, and will make another", "error", damage)
+		if damage != nil {
+			c.giveUpDraft(damage)
 			c.replace(damage)
 			return
 		}
 		c.log.Log.Info("copied the index to the archive", "folder", folder, "bytes", whole.Size())
-		if c.newest, c.useless = whole, nil; folder.FirstSegment() >= c.wantedFrom {
+		if c.newest, c.draft, c.foreign = whole, nil, ""; folder.FirstSegment() >= c.wantedFrom {
 			c.damage = nil
 		}
 		c.archiver.Expire()
 	})
+}
+
+// giveUpDraft ends the copy that is being made, if any. It is never taken up again, even if it cannot be deleted.
+func (c *indexCopier) giveUpDraft(why error) {
+	if c.draft == nil {
+		return
+	}
+	c.log.Log.Warn("gave up a copy of the index, and will make another", "error", why)
+	folder := c.draft.folder
+	c.draft = nil
+	c.want(0)
+	c.work(func(ctx context.Context, a archive.Archive) error { return a.AbandonDraft(ctx, folder) }, func() {})
 }
 
 // newestTail returns the end of the log as this leader knows it, or zero.

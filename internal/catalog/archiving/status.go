@@ -54,6 +54,9 @@ func (g *Gate) DescribeStall() string {
 	if obstacle := g.obstacle(); obstacle != "" {
 		return obstacle
 	}
+	if p := g.progress(); p.Tail.Number != 0 && p.Table.Manifest == nil {
+		return "the archive has no copy of the catalog's table yet" + orDetach
+	}
 	return fmt.Sprintf("the archive has not taken a change for %v%s", g.Lag().Round(time.Second), orDetach)
 }
 
@@ -86,12 +89,15 @@ func (g *Gate) Status() control.ArchiveStatus {
 		s.TableCopied = progress.Table.Made()
 	}
 	if progress.TableTrouble != nil {
-		add("the archive needs a new copy of the catalog's table, or cannot drop an old one: %v", progress.TableTrouble)
+		add("the archive needs a new copy of the catalog's table: %v", progress.TableTrouble)
 	} else if s.TableCopied.IsZero() && progress.Tail.Number != 0 && g.log.Age() >= publish.StallAfter {
 		add("the archive is still being given a copy of the catalog's table, without which nothing can be restored from it")
 	}
 	if c := g.copier(); c != nil {
 		c.describe(&s)
+	}
+	if progress.ExpiryTrouble != nil {
+		add("the archive's copies cannot be checked, or an old one cannot be dropped: %v", progress.ExpiryTrouble)
 	}
 	for _, addr := range g.log.Members() {
 		if located, reported := g.located[addr]; reported && !located && addr != g.cfg.Self {

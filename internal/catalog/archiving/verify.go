@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/archive"
@@ -69,7 +70,11 @@ func (r *run) verify(done func(control.Verification)) {
 		}
 		r.Work(archiver.VerifyQueue, func(ctx context.Context, a archive.Archive) (err error) {
 			if entries, err = a.Verify(ctx, archive.IndexCopy, tail); err == nil && tableErr == nil {
-				entries.PastDamage, err = a.VerifyPast(ctx, table, entries)
+				entries.Findings, err = a.VerifyPast(ctx, table, entries)
+			}
+			a.NoteDamage(ctx, entries.Copy.Folder, err)
+			for _, folder := range slices.Sorted(maps.Keys(entries.Damaged)) {
+				a.NoteDamage(ctx, folder, entries.Damaged[folder])
 			}
 			return err
 		}, func(err error) {
@@ -77,6 +82,7 @@ func (r *run) verify(done func(control.Verification)) {
 				r.index.replace(err)
 			}
 			r.index.reviewAt = 0 // in case the manifest has gone
+			r.Expire()
 			done(Describe(table, entries, cmp.Or(tableErr, err)))
 		})
 	})
@@ -91,8 +97,8 @@ func Describe(table, entries archive.Verified, err error) control.Verification {
 	if v.Objects = table.Parts + entries.Parts + max(table.Segments, entries.Segments); !entries.Copy.Empty() {
 		v.IndexCopied = entries.Copy.Made()
 	}
-	if entries.PastDamage != nil {
-		v.PastProblem = entries.PastDamage.Error()
+	if entries.Past != nil {
+		v.PastProblem = entries.Past.Error()
 	}
 	return v
 }

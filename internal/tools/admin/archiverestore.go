@@ -112,7 +112,7 @@ func (r ArchiveRestore) Rehearse(ctx context.Context) (catalog, entries archive.
 		entries, err = r.Archive.Verify(ctx, archive.IndexCopy, attempt.tail)
 	}
 	if err == nil {
-		entries.PastDamage, err = r.Archive.VerifyPast(ctx, catalog, entries)
+		entries.Findings, err = r.Archive.VerifyPast(ctx, catalog, entries)
 	}
 	return catalog, entries, err
 }
