@@ -12,10 +12,11 @@ import (
 func trustCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "trust",
-		Short: "Let one group of two answer alone after the members have restarted",
+		Short: "Let the nodes answer although too few can show that the catalog has lost nothing",
 		Long: `In a cluster of two groups, either can go on without the other. So once most members
-have restarted, it takes both groups to show that the catalog has lost nothing. With
-this command you confirm that the members' disks were not rolled back or restored.
+have restarted, it takes both groups to show that the catalog has lost nothing. Nor can
+nodes that were refilled since show that. With this command you confirm that the members'
+disks have every change: that they were not rolled back, restored or left behind.
 
 If they were, nodes can give stale answers until one that has later changes reports.`,
 		Args: cobra.NoArgs,

@@ -16,17 +16,7 @@ var (
 	ErrOvertaken = errors.New("another process has written to the archive")
 	// ErrNotStarted reports that the archive's log does not end in this attachment, and is not another catalog's.
 	ErrNotStarted = errors.New("this catalog's log is not in the archive")
-
-	errOtherWriter = errors.New("another catalog of this cluster writes to the archive")
 )
-
-// An Attachment is one unbroken time during which a catalog is archived. The catalog keeps it in its log.
-type Attachment struct {
-	// ID is random, and new each time that the archive is attached.
-	ID uint64
-	// Writer is random too. It outlasts a detachment, and is new after a restore.
-	Writer uint64
-}
 
 // A Writer extends the log. Several of one catalog may exist, as after an election, but only one can write each
 // segment. After any error it must be dropped.
@@ -46,19 +36,26 @@ func (a Archive) Resume(ctx context.Context, at Attachment) (*Writer, error) {
 		return nil, ErrNotStarted
 	case err != nil:
 		return nil, err
-	case tail.Attachment == at.ID && tail.Writer != at.Writer:
-		return nil, ErrFenced
-	case tail.Writer != at.Writer:
-		return nil, errOtherWriter
+	case tail.fences(at):
+		return nil, fmt.Errorf("%w, as %s shows", ErrFenced, tail.Name())
 	case tail.Attachment != at.ID:
 		return nil, ErrNotStarted
+	case tail.Writer != at.Writer: // The store has lost this catalog's takeover.
+		return nil, tail.NextIsMissing()
 	case !tail.Starts():
 		err = a.require(ctx, tail.Number-1) // or the tail is one that append did not count
 	}
 	return &Writer{a, tail}, err
 }
 
-// Start begins an attachment's log with the entries after a position. The store must be unused, or have a log of the same writer.
+// fences reports whether a log that ends at this segment belongs to another catalog than at's. Between
+// rivals, and where an earlier release recorded no ancestors, the archive is that of its last writer.
+func (s Segment) fences(at Attachment) bool {
+	relation := s.WrittenBy().RelationTo(at)
+	return relation != Same && relation != Ancestor
+}
+
+// Start begins an attachment's log with the entries after a position. The store must be unused, or have a log of the same writer or an ancestor.
 func (a Archive) Start(ctx context.Context, at Attachment, after uint64, entries []*Entry) (*Writer, error) {
 	switch tail, err := a.Tail(ctx); {
 	case errors.Is(err, ErrEmpty):
@@ -68,8 +65,8 @@ func (a Archive) Start(ctx context.Context, at Attachment, after uint64, entries
 		return a.start(ctx, Segment{}, at, after, entries)
 	case err != nil:
 		return nil, err
-	case tail.Writer != at.Writer:
-		return nil, errOtherWriter
+	case tail.fences(at):
+		return nil, ErrFenced
 	case tail.Attachment == at.ID:
 		return nil, ErrOvertaken
 	default:
@@ -86,7 +83,9 @@ func (a Archive) start(ctx context.Context, tail Segment, at Attachment, after u
 	if err := w.archive.checkConditionalWrites(ctx); err != nil {
 		return nil, err
 	}
-	return w, w.append(ctx, &archivepb.Segment{Kind: archivepb.Segment_KIND_START, Attachment: at.ID, Writer: at.Writer, After: after, Entries: entries})
+	return w, w.append(ctx, &archivepb.Segment{
+		Kind: archivepb.Segment_KIND_START, Attachment: at.ID, Writer: at.Writer, Ancestors: []byte(at.Ancestors), After: after, Entries: entries,
+	})
 }
 
 // TakeOver makes a restored catalog the writer, if tail is still the newest segment. Otherwise it fails with ErrOvertaken.
@@ -97,7 +96,7 @@ func (a Archive) TakeOver(ctx context.Context, tail Segment, writer uint64) erro
 	}
 	w := &Writer{a, tail}
 	next := w.next(archivepb.Segment_KIND_TAKEOVER)
-	next.Writer = writer
+	next.Writer, next.Ancestors = writer, []byte(tail.Successor(writer).Ancestors)
 	return w.append(ctx, next)
 }
 
@@ -129,7 +128,9 @@ func (w *Writer) Check(ctx context.Context) error {
 }
 
 func (w *Writer) next(kind archivepb.Segment_Kind) *archivepb.Segment {
-	return &archivepb.Segment{Kind: kind, Attachment: w.tail.Attachment, Writer: w.tail.Writer, After: w.tail.Through(), LastTerm: w.tail.LastTerm}
+	return &archivepb.Segment{
+		Kind: kind, Attachment: w.tail.Attachment, Writer: w.tail.Writer, Ancestors: w.tail.Ancestors, After: w.tail.Through(), LastTerm: w.tail.LastTerm,
+	}
 }
 
 // link makes next the segment that follows the tail.

@@ -44,7 +44,7 @@ func TestARestoreFencesTheOldCatalog(t *testing.T) {
 	old := f.writer
 	want(t, "Append", old.Append(f.ctx, entries(1)), ErrOvertaken)
 	want(t, "Resume", errorOf(f.Resume(f.ctx, attached)), ErrFenced)
-	want(t, "Start", errorOf(f.Start(f.ctx, Attachment{ID: 13, Writer: attached.Writer}, 0, nil)), errOtherWriter)
+	want(t, "Start", errorOf(f.Start(f.ctx, Attachment{ID: 13, Writer: attached.Writer}, 0, nil)), ErrFenced)
 	f.writer = must(f.Resume(f.ctx, restored))
 	f.grow(1)
 	check(f.verify(TableCopy))

@@ -27,9 +27,9 @@ type Branch struct {
 	// Archive is given each new entry.
 	Archive func(*archive.Entry) error
 
-	// maps and notes are from the original's later log, which ends at originalEnd.
+	// maps and Notes are from the original's later log, which ends at originalEnd.
 	maps        []laterMap
-	notes       []lineage.Note
+	Notes       []lineage.Note
 	originalEnd index.Position
 }
 
@@ -45,7 +45,7 @@ func (b *Branch) TakeLater(at index.Position, data []byte) (any, error) {
 	case logstate.Remap:
 		b.maps = append(b.maps, laterMap{record.Map.Version, record.Map.OHTTP})
 	case lineage.Note:
-		b.notes = append(b.notes, record)
+		b.Notes = append(b.Notes, record)
 	}
 	b.originalEnd = at
 	return record, err
@@ -139,7 +139,7 @@ func (b *Branch) Publish(draft raftlog.Draft) error {
 // Separate follows Publish. It gives the table the new cluster's ID, and drops all that it knows of the original's processes.
 // acceptLoss is the operator's word that the original may have had further orders.
 func (b *Branch) Separate(t table.Writer, acceptLoss bool) (err error) {
-	for _, note := range b.notes {
+	for _, note := range b.Notes {
 		err = cmp.Or(err, note.Apply(t))
 	}
 	original, lineageErr := lineage.Read(t)
@@ -156,7 +156,7 @@ func (b *Branch) Separate(t table.Writer, acceptLoss bool) (err error) {
 		t.Delete(key)
 	}
 	original.Head, s.Cluster = max(original.Head, b.originalEnd), b.Cluster
-	original.Refound(t, acceptLoss)
+	original.Branch(t, acceptLoss)
 	t.Set(logstate.StateKey, s.Encode())
 	return cmp.Or(err, lineageErr, stateErr)
 }

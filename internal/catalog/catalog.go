@@ -99,7 +99,7 @@ type Catalog struct {
 	state        logstate.View
 	leaseState   lease.State
 	panelState   panel.State
-	disputers    rollback.Disputers
+	findings     rollback.Findings
 	frontState   fronts.State
 	workerState  workers.State
 	orderState   lineage.State
@@ -243,7 +243,7 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 
 // renewSeat tells a panel node if this member has no leader, which can renew its outlast period.
 func (c *Catalog) renewSeat(to loop.Addr, report *replication.Report) {
-	if c.member.Leader() != "" || report.Cluster != c.state.Cluster || c.archiveState.Fenced {
+	if c.member.Leader() != "" || report.Cluster != c.state.Cluster || c.archiveState.Superseded() {
 		return
 	}
 	if renewal, due := c.panelState.Renewal(report); due {

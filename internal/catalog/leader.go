@@ -67,7 +67,9 @@ func newLeader(c *Catalog) *leader {
 		Now: c.env.Now, Random: c.env.Rand().Uint64, Propose: l.propose, Members: c.members, BytesSince: c.bytesSince, Log: c.cfg.Log,
 	}
 	l.log, l.nodes = log, session.NewTable(log)
-	l.rollback = rollback.NewDetector(log, l.nodes, c.disputers, l.logIsIntact)
+	l.rollback = rollback.NewDetector(log, l.nodes, c.findings, rollback.Witnesses{
+		Intact: l.logIsIntact, ArchiveHeard: func() bool { return l.archive.Heard() }, ArchiveAgrees: func() bool { return l.archive.Vouches() },
+	})
 	l.leases = lease.NewManager(log, l.nodes, &c.leaseState)
 	l.steps = admission.New(log, l.nodes, c.member, c.cfg.LogBudget, admission.Metrics{
 		Bytes: c.metrics.stepBytes, TurnedAway: c.metrics.busy, AcknowledgeTime: c.metrics.acknowledgeTime,
@@ -90,7 +92,7 @@ func newLeader(c *Catalog) *leader {
 	})
 	l.fronts = fronts.NewRoster(log, l.nodes, &c.frontState, l.leases.Leased, l.announceFronts)
 	l.workers = workers.NewRoster(log, &c.workerState)
-	l.orders = lineage.NewOrders(log, &c.orderState, l.panels.NoteWorker)
+	l.orders = lineage.NewOrders(log, &c.orderState, l.panels.NoteWorker, l.archive.Awaits)
 	l.upkeep = upkeep.NewScheduler(log, l.nodes, c.env.Work, c.askUpkeep)
 	c.cfg.Log.Info("leading the catalog", "position", c.state.Committed)
 	c.env.Post(l.start)

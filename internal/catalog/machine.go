@@ -29,7 +29,7 @@ func decodeRecord(data []byte) (any, error) {
 func (m machine) Load(t table.Reader, applied uint64) {
 	if err := cmp.Or(
 		m.state.Load(t, index.Position(applied)), m.checkRules(),
-		m.panelState.Load(t, m.env.Now()), m.disputers.Load(t), m.frontState.Load(t), m.workerState.Load(t), m.orderState.Load(t), m.archiveState.Load(t),
+		m.panelState.Load(t, m.env.Now()), m.findings.Load(t), m.frontState.Load(t), m.workerState.Load(t), m.orderState.Load(t), m.archiveState.Load(t),
 		logstate.LoadRow(t, resumedHeadKey, &m.resumedHead, codec.Uint[index.Position]), m.cfg.Ledger.Check(t),
 	); err != nil {
 		m.env.Halt(err)
@@ -58,7 +58,7 @@ func (m machine) Commit(e raftlog.Entry) {
 	m.state.Commit(index.Position(e.Index), record)
 	m.leaseState.Commit(record)
 	m.panelState.Commit(record, m.env.Now())
-	m.disputers.Commit(record)
+	m.findings.Commit(record)
 	m.frontState.Commit(record)
 	m.workerState.Commit(record)
 	m.orderState.Commit(record)

@@ -28,7 +28,14 @@ func readTrust(r *codec.Reader) trust {
 }
 
 // trusted reports whether the log is known to have every publication, and every panel that the leader has heard of.
-func (l *leader) trusted() bool { return l.rollback.Trusted() && !l.panels.Incomplete() }
+func (l *leader) trusted() bool {
+	return l.rollback.Trusted() && !l.panels.Incomplete() && !l.outOfDate()
+}
+
+// outOfDate reports whether a node, a worker's note or the archive shows that the log lacks changes. Any of them stops all lookups.
+func (l *leader) outOfDate() bool {
+	return l.rollback.Disputed() || l.orders.OpenedWithoutOne() || l.archive.Superseded()
+}
 
 func (l *leader) renewed(t trust) trust { return trust{t.process, true, l.member.MembersChangedAt()} }
 

@@ -282,6 +282,9 @@ type Segment struct {
 	Attachment uint64 `protobuf:"fixed64,3,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	// Writer is random, shared by a catalog's members, and new at each restore.
 	Writer uint64 `protobuf:"fixed64,4,opt,name=writer,proto3" json:"writer,omitempty"`
+	// Ancestors has 16 bytes for each earlier writer that this one was restored from, oldest first: its ID,
+	// and the position at which its log was taken over, both big-endian. Releases up to 949f21bb left it out.
+	Ancestors []byte `protobuf:"bytes,10,opt,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// After is the position before the first entry.
 	After   uint64   `protobuf:"varint,5,opt,name=after,proto3" json:"after,omitempty"`
 	Entries []*Entry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -353,6 +356,13 @@ func (x *Segment) GetWriter() uint64 {
 		return x.Writer
 	}
 	return 0
+}
+
+func (x *Segment) GetAncestors() []byte {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
 }
 
 func (x *Segment) GetAfter() uint64 {
@@ -797,14 +807,19 @@ func (x *Pages) GetPages() []*Pages_Page {
 // Attachment is a record in the catalog's log, and the row that keeps the newest.
 type Attachment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Id and Writer are as in a Segment.
-	Id     uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Writer uint64 `protobuf:"fixed64,2,opt,name=writer,proto3" json:"writer,omitempty"`
+	// Id, Writer and Ancestors are as in a Segment.
+	Id        uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Writer    uint64 `protobuf:"fixed64,2,opt,name=writer,proto3" json:"writer,omitempty"`
+	Ancestors []byte `protobuf:"bytes,6,opt,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// After is the newest position that was committed when the archive was attached or detached.
 	After    uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	Detached bool   `protobuf:"varint,4,opt,name=detached,proto3" json:"detached,omitempty"`
 	// Fenced is set once the catalog has seen that a restored one has taken the archive over.
-	Fenced        bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Fenced bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// Ahead is where it has seen the archive end, if that has entries which its log lacks.
+	Ahead uint64 `protobuf:"varint,7,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Overruled is set by a detach that was ordered in spite of either.
+	Overruled     bool `protobuf:"varint,8,opt,name=overruled,proto3" json:"overruled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +868,13 @@ func (x *Attachment) GetWriter() uint64 {
 	return 0
 }
 
+func (x *Attachment) GetAncestors() []byte {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
 func (x *Attachment) GetAfter() uint64 {
 	if x != nil {
 		return x.After
@@ -870,6 +892,20 @@ func (x *Attachment) GetDetached() bool {
 func (x *Attachment) GetFenced() bool {
 	if x != nil {
 		return x.Fenced
+	}
+	return false
+}
+
+func (x *Attachment) GetAhead() uint64 {
+	if x != nil {
+		return x.Ahead
+	}
+	return 0
+}
+
+func (x *Attachment) GetOverruled() bool {
+	if x != nil {
+		return x.Overruled
 	}
 	return false
 }
@@ -1512,14 +1548,16 @@ const file_archive_proto_rawDesc = "" +
 	"\x06key_id\x18\x04 \x01(\fR\x05keyId\x12\x12\n" +
 	"\x04salt\x18\x05 \x01(\fR\x04salt\x12\x1f\n" +
 	"\vsealed_size\x18\x06 \x01(\rR\n" +
-	"sealedSize\"\x9f\x03\n" +
+	"sealedSize\"\xbd\x03\n" +
 	"\aSegment\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.hushdex.archive.Segment.KindR\x04kind\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x03 \x01(\x06R\n" +
 	"attachment\x12\x16\n" +
-	"\x06writer\x18\x04 \x01(\x06R\x06writer\x12\x14\n" +
+	"\x06writer\x18\x04 \x01(\x06R\x06writer\x12\x1c\n" +
+	"\tancestors\x18\n" +
+	" \x01(\fR\tancestors\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\x04R\x05after\x120\n" +
 	"\aentries\x18\x06 \x03(\v2\x16.hushdex.archive.EntryR\aentries\x12\x1b\n" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12\x1b\n" +
@@ -1578,14 +1616,17 @@ const file_archive_proto_rawDesc = "" +
 	"\x05pages\x18\x01 \x03(\v2\x1b.hushdex.archive.Pages.PageR\x05pages\x1a6\n" +
 	"\x04Page\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x14\n" +
-	"\x05reply\x18\x02 \x01(\fR\x05reply\"~\n" +
+	"\x05reply\x18\x02 \x01(\fR\x05reply\"\xd0\x01\n" +
 	"\n" +
 	"Attachment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
-	"\x06writer\x18\x02 \x01(\x06R\x06writer\x12\x14\n" +
+	"\x06writer\x18\x02 \x01(\x06R\x06writer\x12\x1c\n" +
+	"\tancestors\x18\x06 \x01(\fR\tancestors\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x1a\n" +
 	"\bdetached\x18\x04 \x01(\bR\bdetached\x12\x16\n" +
-	"\x06fenced\x18\x05 \x01(\bR\x06fenced\"\x8a\x02\n" +
+	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x12\x14\n" +
+	"\x05ahead\x18\a \x01(\x04R\x05ahead\x12\x1c\n" +
+	"\toverruled\x18\b \x01(\bR\toverruled\"\x8a\x02\n" +
 	"\aMessage\x12+\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.hushdex.archive.TaskH\x00R\x04task\x12>\n" +
 	"\vtask_report\x18\x02 \x01(\v2\x1b.hushdex.archive.TaskReportH\x00R\n" +

@@ -18,6 +18,8 @@ import (
 type Position struct {
 	// Applied is the newest entry that may be archived. Head is the newest that something waits for, such as its publication.
 	Applied, Head, Published uint64
+	// Committed is at least Applied. No earlier leader can have archived more.
+	Committed uint64
 	// Replicated is how much of what is published has reached a majority of every group.
 	Replicated uint64
 	// Base is the position before the log's first entry. Only after a restore is it past Replicated, and the table then has the entries between.
@@ -54,9 +56,9 @@ type Config struct {
 	Attachment archive.Attachment
 	// AttachedAfter is the newest position that could be published without the archive. Until a later one is, the log may be started anew.
 	AttachedAfter uint64
-	// Detached makes the archiver only mark the archive as such.
-	Detached bool
-	Source   Source
+	// Detached makes the archiver only mark the archive as such, and Overruled even if that is ahead of the catalog.
+	Detached, Overruled bool
+	Source              Source
 	// Changed is called after the Progress has changed.
 	Changed func()
 	Log     *slog.Logger
@@ -72,6 +74,8 @@ type Config struct {
 type Progress struct {
 	// Tail is the last segment that it has written, or zero before the first.
 	Tail archive.Segment
+	// Compared is set once it has read the end of the archive's log, and can go on from there.
+	Compared bool
 	// LogTrouble is why it last failed to write or check the log, unless it has succeeded since.
 	LogTrouble error
 	// Table is the newest whole copy of the table, or zero if none is known.

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,13 @@ const (
 
 // ErrStillRunning reports that another catalog has answered a claim.
 var ErrStillRunning = errors.New("another catalog with the same log is writing there: if these members run on copies of its folders, stop them")
+
+// An AheadError reports that the archive has entries which the catalog's log lacks. It is the position of the newest.
+type AheadError uint64
+
+func (e AheadError) Error() string {
+	return fmt.Sprintf("the archive has changes up to position %d that this catalog lacks", uint64(e))
+}
 
 var errClaiming = errors.New("another catalog with the same log may be writing there: if these members run on copies of its folders, stop them")
 
@@ -122,6 +130,7 @@ func (a *Archiver) openLog() {
 		lost = l.lost || w.Tail().Number < written
 		return a.cfg.Archive.StoreKey(ctx, a.cfg.Credential)
 	}, func() {
+		a.progress.Compared = true
 		l.writer, l.unproven, l.claimed, l.lost = w, true, false, false
 		if lost { // The newest copies may be gone too, or may not fit the log that is written again.
 			a.progress.Losses++
@@ -160,10 +169,20 @@ func (c Config) resumeOrStart(ctx context.Context, at Position, mayStart bool, l
 		}
 		return c.Archive.Start(ctx, c.Attachment, at.neededAfter(), entries)
 	}
-	if err != nil {
-		return nil, err
+	return w, c.checkResumed(ctx, w, err, at)
+}
+
+// checkResumed takes the results of Resume. It notices that the archive is ahead, even under another attachment or past a gap.
+func (c Config) checkResumed(ctx context.Context, w *archive.Writer, err error, at Position) error {
+	if err == nil {
+		return c.checkHistory(w.Tail(), at)
 	}
-	return w, c.checkHistory(w.Tail(), at)
+	if errors.Is(err, archive.ErrNotStarted) || archive.IsDamage(err) {
+		if tail, tailErr := c.Archive.Tail(ctx); tailErr == nil && tail.Writer == c.Attachment.Writer {
+			return cmp.Or(c.checkHistory(tail, at), err)
+		}
+	}
+	return err
 }
 
 // checkAbandoned comes before a log is ended, by a mark or by a new attachment. Unless the log is known to be this catalog's, it
@@ -178,7 +197,7 @@ func (c Config) checkAbandoned(ctx context.Context, at Position, lastClaim *uint
 	case tail.Detached(), tail.Number == *lastClaim, at.ranWhileMade(tail) && c.checkHistory(tail, at) == nil:
 		return nil
 	}
-	w, err := c.Archive.Resume(ctx, archive.Attachment{ID: tail.Attachment, Writer: c.Attachment.Writer})
+	w, err := c.Archive.Resume(ctx, archive.Attachment{ID: tail.Attachment, Writer: c.Attachment.Writer, Ancestors: c.Attachment.Ancestors})
 	if archive.IsDamage(err) { // Nobody can go on with that log.
 		return nil
 	} else if err == nil {
@@ -195,14 +214,16 @@ func (c Config) checkAbandoned(ctx context.Context, at Position, lastClaim *uint
 // checkHistory returns an error unless the catalog's log has the archive's last entry, and so all before it.
 // It has not if the members were rolled back. For a moment, a new leader may also not have applied it.
 func (c Config) checkHistory(tail archive.Segment, at Position) error {
-	if tail.Through() <= at.Applied {
-		term, err := c.Source.TermAt(tail.Through())
+	switch through := tail.Through(); {
+	case through <= at.Applied:
+		term, err := c.Source.TermAt(through)
 		if err != nil || term == tail.LastTerm || term == 0 || tail.LastTerm == 0 {
 			return err
 		}
+	case through <= at.Committed:
+		return fmt.Errorf("the leader has yet to apply position %d, at which the archive ends", through)
 	}
-	return fmt.Errorf("the archive has changes up to position %d that this catalog lacks, as after a rollback of its members: "+
-		"`hushdex catalog restore --archive` brings them back. If a copy of the members' folders wrote them, stop it, detach and attach", tail.Through())
+	return AheadError(tail.Through())
 }
 
 func (c Config) read(after, through uint64) ([]*archive.Entry, error) {
@@ -247,7 +268,10 @@ func (a *Archiver) markDetached() {
 	var w *archive.Writer
 	at := a.position
 	a.Work(logQueue, func(ctx context.Context, store archive.Archive) (err error) {
-		if w, err = store.Resume(ctx, a.cfg.Attachment); err != nil {
+		if w, err = store.Resume(ctx, a.cfg.Attachment); !a.cfg.Overruled {
+			err = a.cfg.checkResumed(ctx, w, err, at)
+		}
+		if err != nil {
 			return err
 		}
 		if err := a.cfg.checkAbandoned(ctx, at, &a.log.lastClaim); err != nil {
@@ -256,7 +280,7 @@ func (a *Archiver) markDetached() {
 		return w.MarkDetached(ctx)
 	}, func(err error) {
 		if a.progress.LogTrouble = err; err == nil {
-			a.progress.Tail = w.Tail()
+			a.progress.Tail, a.progress.Compared = w.Tail(), true
 		} else if !errors.Is(err, archive.ErrFenced) {
 			a.cfg.Env.After(markRetry, a.markDetached)
 		}

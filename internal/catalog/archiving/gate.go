@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/archiver"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/session"
@@ -134,14 +133,14 @@ func (g *Gate) archived() index.Position {
 func (g *Gate) drive() {
 	at := archiver.Position{
 		Applied: uint64(g.log.Applied), Head: uint64(g.awaited), Published: uint64(g.log.Published), Replicated: uint64(g.log.Replicated()),
-		Base: g.cfg.Log.First() - 1, Joined: g.cfg.Log.JoinedAt(),
+		Base: g.cfg.Log.First() - 1, Joined: g.cfg.Log.JoinedAt(), Committed: uint64(g.log.Committed),
 	}
 	want := g.member.Attachment
 	if g.run != nil && g.run.of != want {
 		g.Close()
 	}
 	switch {
-	case g.run == nil && want.ID != 0 && !want.Fenced && g.member.Located():
+	case g.run == nil && want.ID != 0 && !want.Superseded() && g.member.Located():
 		g.start(want, at)
 	case g.run != nil && g.run.told != at:
 		g.run.told = at
@@ -155,13 +154,13 @@ func (g *Gate) start(of Attachment, at archiver.Position) {
 	opened := location.Archive.OfCatalog(uint64(g.log.Cluster), g.log.Sealing.Secret)
 	g.run = &run{of: of, told: at, stop: stop, Archiver: archiver.Start(ctx, archiver.Config{
 		Env: g.cfg.Env, Archive: opened, Credential: location.Credential, History: location.History,
-		Attachment: of.Attachment, AttachedAfter: uint64(of.After), Detached: of.Detached,
+		Attachment: of.Attachment, AttachedAfter: uint64(of.After), Detached: of.Detached, Overruled: of.Overruled,
 		Source: source{g.cfg.Log}, Changed: g.cfg.Wake, Log: g.log.Log, AppendTime: g.member.appendTime,
 	}, at)}
 	g.run.index = &indexCopier{log: g.log, nodes: g.cfg.Nodes, network: g.cfg.Env, archiver: g.run.Archiver, archive: opened, attachment: of.Attachment}
 }
 
-// Tick attaches the archive the first time that every member has one, and logs a takeover.
+// Tick attaches the archive the first time that every member has one, and logs that the catalog is out of date.
 func (g *Gate) Tick() {
 	g.drive()
 	trouble := g.progress().LogTrouble
@@ -174,11 +173,9 @@ func (g *Gate) Tick() {
 	case g.log.Cluster == 0 || g.proposedAt > g.log.Committed:
 	case g.proposed == Attachment{} && g.unlocated() == "":
 		_ = g.Attach() // The next tick tries again.
-	case g.proposed.Attached() && !g.proposed.Fenced && errors.Is(trouble, archive.ErrFenced):
-		fenced := g.proposed
-		fenced.Fenced = true
-		if g.propose(fenced) == nil {
-			g.log.Log.Error(fencedProblem)
+	case g.found() != g.proposed:
+		if g.propose(g.found()) == nil {
+			g.log.Log.Error(g.DescribeSuperseded(), "error", trouble)
 		}
 	}
 }
@@ -246,14 +243,17 @@ func (g *Gate) propose(next Attachment) error {
 
 // Attach makes publishing wait for the archive, unless it does so already.
 func (g *Gate) Attach() error {
+	if g.proposed.Superseded() {
+		return errors.New(g.DescribeSuperseded())
+	}
 	if g.proposed.Attached() {
 		return nil
 	}
 	if addr := g.unlocated(); addr != "" {
 		return fmt.Errorf("catalog member %s is down, or was started without --archive", addr)
 	}
-	next := Attachment{Attachment: archive.Attachment{ID: g.log.Random() | 1, Writer: g.proposed.Writer}, After: g.log.Committed}
-	if next.Writer == 0 {
+	next := Attachment{Attachment: g.proposed.Attachment, After: g.log.Committed}
+	if next.ID = g.log.Random() | 1; next.Writer == 0 {
 		next.Writer = g.log.Random() | 1
 	}
 	g.log.Log.Info("attaching the archive", "url", g.member.location.URL)
@@ -261,13 +261,14 @@ func (g *Gate) Attach() error {
 }
 
 // Detach lets publishing go on without the archive, unless it has been detached already.
+// If the archive has shown that the catalog is out of date, this is the operator's word to go on anyway.
 func (g *Gate) Detach() error {
 	switch {
-	case g.proposed.Detached:
+	case g.proposed.Detached && !g.proposed.Superseded():
 		return nil
 	case g.proposed.ID == 0 && !g.member.Located():
 		return errors.New("this cluster has no archive")
 	}
 	g.log.Log.Warn("detaching the archive")
-	return g.propose(Attachment{Attachment: g.proposed.Attachment, After: g.log.Committed, Detached: true})
+	return g.propose(Attachment{Attachment: g.proposed.Attachment, After: g.log.Committed, Detached: true, Overruled: g.proposed.Superseded()})
 }

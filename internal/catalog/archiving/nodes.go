@@ -22,7 +22,7 @@ func (g *Gate) Receive(from loop.Addr, wrapped replication.ArchiveMessage) {
 		c.draft.onReport(report)
 	}
 	published := g.log.PublishedMap()
-	if request := m.GetRefillRequest(); request != nil && published != nil && c != nil && c.tail.Number != 0 {
+	if request := m.GetRefillRequest(); request != nil && published != nil && c != nil && c.tail.Number != 0 && g.Heard() && !g.Superseded() {
 		offer := &archivepb.RefillOffer{
 			Need:     g.needOf(published.Group(published.GroupOf(request.Node)), published),
 			Contents: c.archive.Describe(c.newest.Folder, c.newestTail(), g.log.Published), Published: uint64(g.log.Published), Map: published.Append(nil),

@@ -24,17 +24,26 @@ type Attachment struct {
 	// After is the newest position that was committed when the archive was attached or detached.
 	After    index.Position
 	Detached bool
-	// Fenced is set once a restored catalog is known to have taken the archive over. This one then lets no node answer.
-	Fenced bool
+	// Fenced is set once a restored catalog is known to have taken the archive over. Ahead is where the archive
+	// was seen to end, if it has entries that the log lacks. Overruled is set by a detach in spite of either.
+	Fenced    bool
+	Ahead     index.Position
+	Overruled bool
 }
+
+// Superseded reports whether the archive has shown that this catalog is out of date. It then lets no node answer.
+func (a Attachment) Superseded() bool { return a.Fenced || a.Ahead != 0 }
 
 // Attached reports whether publishing waits for the archive.
 func (a Attachment) Attached() bool { return a.ID != 0 && !a.Detached }
 
 func (a Attachment) append(dst []byte) []byte {
-	dst, err := proto.MarshalOptions{}.MarshalAppend(dst, &archivepb.Attachment{Id: a.ID, Writer: a.Writer, After: uint64(a.After), Detached: a.Detached, Fenced: a.Fenced})
+	dst, err := proto.MarshalOptions{}.MarshalAppend(dst, &archivepb.Attachment{
+		Id: a.ID, Writer: a.Writer, Ancestors: []byte(a.Ancestors), After: uint64(a.After),
+		Detached: a.Detached, Fenced: a.Fenced, Ahead: uint64(a.Ahead), Overruled: a.Overruled,
+	})
 	if err != nil {
-		panic(err) // It has only numbers.
+		panic(err) // It has no text that could be invalid.
 	}
 	return dst
 }
@@ -44,7 +53,10 @@ func readAttachment(r *codec.Reader) Attachment {
 	if proto.Unmarshal(r.Rest(), &m) != nil {
 		r.Fail()
 	}
-	return Attachment{archive.Attachment{ID: m.Id, Writer: m.Writer}, index.Position(m.After), m.Detached, m.Fenced}
+	return Attachment{
+		Attachment: archive.Attachment{ID: m.Id, Writer: m.Writer, Ancestors: archive.Ancestors(m.Ancestors)}, After: index.Position(m.After),
+		Detached: m.Detached, Fenced: m.Fenced, Ahead: index.Position(m.Ahead), Overruled: m.Overruled,
+	}
 }
 
 // Apply writes the row.

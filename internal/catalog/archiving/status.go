@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	fencedProblem = "a catalog that was restored from the archive has taken this one's place, so no node answers. Stop these members, and give " +
-		"the other processes the restored catalog's addresses. Only if that one will never run, go on here with `hushdex archive detach`"
 	orDetach = ". Changes wait until that is fixed, or until `hushdex archive detach`"
 	// foreignAdvice is for a cluster that has never published, and cannot use what it finds.
 	foreignAdvice = ". A new cluster needs an empty place. If the catalog was lost, stop the members, empty their folders, and run `hushdex catalog restore --archive`"
@@ -29,8 +27,8 @@ func (g *Gate) failing() bool {
 func (g *Gate) obstacle() string {
 	trouble := g.progress().LogTrouble
 	switch {
-	case g.member.Fenced:
-		return fencedProblem
+	case g.Superseded():
+		return g.DescribeSuperseded()
 	case g.member.Attachment == Attachment{} && g.member.Located() && g.unlocated() != "" && g.log.Age() >= publish.StallAfter:
 		return fmt.Sprintf("the archive is attached once catalog member %s runs with --archive too", g.unlocated())
 	case !g.member.Attached():

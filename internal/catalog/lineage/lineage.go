@@ -20,6 +20,7 @@ var (
 	// clusterKey stands in for the state's Cluster after DropSecret.
 	clusterKey   = []byte{table.CatalogSpace, 'C'}
 	ancestorsKey = []byte{table.CatalogSpace, 'K'}
+	originalsKey = []byte{table.CatalogSpace, 'B'}
 )
 
 // A Lineage says which index a table is of, and how new. Founding the cluster anew changes
@@ -34,6 +35,8 @@ type Lineage struct {
 	// ancestors has the lineage at which each earlier cluster's keys and policy were taken over. That cluster may
 	// have gone on, as it does during a drill. Release 202b94c and earlier ones did not record it.
 	ancestors []Lineage
+	// originals are the ancestors that a separate index was made from, by going back in time. Releases up to 949f21bb did not record them.
+	originals []replication.ClusterID
 	// orders is empty in what those releases saved, which is compared by position alone.
 	orders orderHistory
 }
@@ -43,13 +46,14 @@ func Read(t table.Reader) (v Lineage, err error) {
 	s, stateErr := logstate.Read(t)
 	err = cmp.Or(stateErr, logstate.LoadRow(t, lineageKey, &v, readRow), logstate.LoadRow(t, clusterKey, &v.Cluster, codec.Uint[replication.ClusterID]),
 		logstate.LoadRow(t, ancestorsKey, &v.ancestors, func(r *codec.Reader) []Lineage { return codec.List(r, readLineage) }),
+		logstate.LoadRow(t, originalsKey, &v.originals, func(r *codec.Reader) []replication.ClusterID { return codec.List(r, codec.Uint[replication.ClusterID]) }),
 		logstate.LoadRow(t, ordersKey, &v.orders, readOrderHistory))
 	return v.at(&s), err
 }
 
 // at completes the lineage of a row.
 func (v Lineage) at(s *logstate.State) Lineage {
-	return Lineage{cmp.Or(v.Origin, s.Cluster), v.Refoundings, max(v.Head, s.Head), cmp.Or(s.Cluster, v.Cluster), v.ancestors, v.orders}
+	return Lineage{cmp.Or(v.Origin, s.Cluster), v.Refoundings, max(v.Head, s.Head), cmp.Or(s.Cluster, v.Cluster), v.ancestors, v.originals, v.orders}
 }
 
 func (v Lineage) appendRow(dst []byte) []byte {
@@ -60,7 +64,7 @@ func readRow(r *codec.Reader) Lineage {
 	return Lineage{Origin: codec.Uint[replication.ClusterID](r), Refoundings: r.Uint64(), Head: codec.Uint[index.Position](r)}
 }
 
-// append encodes all but ancestors and orders.
+// append encodes the exported fields.
 func (v Lineage) append(dst []byte) []byte { return codec.AppendUint(v.appendRow(dst), v.Cluster) }
 
 func readLineage(r *codec.Reader) Lineage {
@@ -82,6 +86,24 @@ func (v Lineage) Succeeds(old Lineage) error {
 func (v Lineage) Amends(restored Lineage) bool {
 	earlier := func(k Lineage) bool { return k.Refoundings == v.Refoundings && v.follows(k) == nil }
 	return restored.Succeeds(v) != nil && slices.ContainsFunc(restored.ancestors, earlier) && v.orders.hasAll(restored.orders)
+}
+
+// MayReplace reports whether v may be of a cluster that has taken the place of old's, by a reindex. An index that has gone back in time has not.
+func (v Lineage) MayReplace(old Lineage) bool {
+	return v.Origin == old.Origin && v.Refoundings > old.Refoundings && !slices.ContainsFunc(v.ancestors, func(k Lineage) bool {
+		// A branch that old shares is part of the past of both.
+		return k.Refoundings <= old.Refoundings && slices.Contains(v.originals, k.Cluster) && v.clusterAt(k.Refoundings+1) != old.clusterAt(k.Refoundings+1)
+	})
+}
+
+// clusterAt returns the ID that the cluster had after so many refoundings, or 0 if that is not known.
+func (v Lineage) clusterAt(refoundings uint64) replication.ClusterID {
+	for _, k := range append(slices.Clip(v.ancestors), v) {
+		if k.Refoundings == refoundings {
+			return k.Cluster
+		}
+	}
+	return 0
 }
 
 // RestoredElsewhere reports whether running comes from another founding or restore than saved, and has none of its nodes' addresses.
@@ -132,7 +154,7 @@ func (v Lineage) follows(old Lineage) error {
 
 // KeyPrefixes cover the rows that give the Oblivious HTTP keys, the lineage and the expected workers.
 func KeyPrefixes() [][]byte {
-	return [][]byte{logstate.MapKey, logstate.StateKey, lineageKey, clusterKey, ancestorsKey, ordersKey, logstate.ResumptionKey, workers.ExpectedKey}
+	return [][]byte{logstate.MapKey, logstate.StateKey, lineageKey, clusterKey, ancestorsKey, originalsKey, ordersKey, logstate.ResumptionKey, workers.ExpectedKey}
 }
 
 // DropSecret takes the sealing secret out of such rows, and leaves the lineage.

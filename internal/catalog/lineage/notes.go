@@ -7,6 +7,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 // Each operator's machine saves the keys and the policy as of its own last order, so a restore cannot tell from
@@ -49,6 +50,14 @@ func (n Note) Apply(t table.Writer) error {
 	return nil
 }
 
+// With returns v with the orders of some later notes.
+func (v Lineage) With(notes []Note) Lineage {
+	for _, n := range notes {
+		v.orders = v.orders.with(n.ID)
+	}
+	return v
+}
+
 // A lostOrder is a record of a note that a worker has shown, of an order that the catalog lacks. The worker may be gone by the next election.
 type lostOrder struct{ Note }
 
@@ -79,7 +88,31 @@ func (v Lineage) Refound(t table.Writer, acceptLoss bool) {
 	}
 	t.Set(lineageKey, Lineage{Origin: v.Origin, Refoundings: v.Refoundings + 1}.appendRow(nil))
 	t.Set(ancestorsKey, codec.AppendList(nil, append(slices.Clone(v.ancestors), v), Lineage.append))
+	t.Set(originalsKey, codec.AppendList(nil, v.originals, func(id replication.ClusterID, dst []byte) []byte { return codec.AppendUint(dst, id) }))
 	t.Set(ordersKey, v.orders.encode())
+}
+
+// Branch is Refound for a separate index, beside which v's may go on.
+func (v Lineage) Branch(t table.Writer, acceptLoss bool) {
+	v.originals = append(slices.Clip(v.originals), v.Cluster)
+	v.Refound(t, acceptLoss)
+}
+
+// Resume writes whether the operator accepts that a restore which keeps the cluster's ID undoes orders. An earlier acceptance does not cover it.
+func Resume(t table.Writer, acceptLoss bool) {
+	if LossAccepted(t) {
+		t.Delete(acceptedKey)
+		t.Delete(lostOrderKey)
+	}
+	if acceptLoss {
+		t.Set(acceptedKey, nil)
+	}
+}
+
+// LossAccepted reports whether the operator has accepted that a table's last restore undid orders.
+func LossAccepted(t table.Reader) bool {
+	_, accepted := t.Get(acceptedKey)
+	return accepted
 }
 
 // State is what the log says of restores and orders. Every member keeps it.
@@ -94,7 +127,7 @@ type State struct {
 // Load starts again from a table.
 func (s *State) Load(t table.Reader) (err error) {
 	s.restored, err = Read(t)
-	_, s.accepted = t.Get(acceptedKey)
+	s.accepted = LossAccepted(t)
 	return cmp.Or(err, logstate.LoadRow(t, lastNoteKey, &s.last, readNote), logstate.LoadRow(t, lostOrderKey, &s.lost, readNote))
 }
 

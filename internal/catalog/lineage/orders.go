@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// memoNotes bounds how many indexes a worker keeps a note for. One that is founded by mistake must not displace the real one's.
+	// memoNotes bounds the notes that a worker keeps, for all indexes. One that is founded by mistake must not displace the real one's.
 	memoNotes   = 8
 	maxNoteText = 300
 )
@@ -20,14 +20,17 @@ type Orders struct {
 	log    *logstate.Leader
 	state  *State
 	panels Panels
+	// unarchived reports whether an attached archive lacks a position. The last note is no later than notedAt.
+	unarchived func(index.Position) bool
+	notedAt    index.Position
 	// lost is the newest note that a worker has shown to this leader, of an order that the catalog lacks.
 	lost  Note
 	noted uint64
 }
 
 // NewOrders starts with what the log says.
-func NewOrders(log *logstate.Leader, state *State, panels Panels) *Orders {
-	return &Orders{log: log, state: state, panels: panels}
+func NewOrders(log *logstate.Leader, state *State, panels Panels, unarchived func(index.Position) bool) *Orders {
+	return &Orders{log: log, state: state, panels: panels, unarchived: unarchived, notedAt: log.Committed}
 }
 
 // Lineage returns that of the log as it is now.
@@ -37,7 +40,9 @@ func (o *Orders) Lineage() Lineage { return o.state.restored.at(&o.log.State) }
 func (o *Orders) ProposeNote(text string) (index.Position, bool) {
 	o.noted++
 	note := Note{o.Lineage(), orderID{o.log.Epoch, o.noted}, text[:min(len(text), maxNoteText)]}
-	return o.log.Propose(note.append(logstate.Header(logstate.KindOrderNote)))
+	at, ok := o.log.Propose(note.append(logstate.Header(logstate.KindOrderNote)))
+	o.notedAt = max(o.notedAt, at)
+	return at, ok
 }
 
 // ProposeAcceptance logs the operator's word that the restore may undo orders.
@@ -45,36 +50,50 @@ func (o *Orders) ProposeAcceptance() (index.Position, bool) {
 	return o.log.Propose(logstate.Header(logstate.KindAcceptance))
 }
 
-// reviewNotes returns the notes that a worker should keep, given those that it does.
+// reviewNotes returns the notes that a worker should keep, given those that it does. It has up to two for an index: that of
+// the last order and, while the archive lacks it, that of the last confirmed one. An exact restore may undo the first, and never the second.
 func (o *Orders) reviewNotes(notes []Note, answering func() bool) []Note {
 	own, last := o.Lineage(), o.state.last
-	if i := slices.IndexFunc(notes, func(n Note) bool { return n.Origin == own.Origin }); i >= 0 {
-		lacked := own.Succeeds(notes[i].Lineage) != nil
-		undone := o.log.Closed || notes[i].Cluster != own.Cluster
-		if lacked && !o.state.accepted && (undone || !answering()) {
-			if undone {
-				o.noteLost(notes[i])
-			}
+	kept := slices.DeleteFunc(slices.Clone(notes), func(n Note) bool { return n.Origin != own.Origin })
+	lacked := func(n Note) bool { return own.Succeeds(n.Lineage) != nil }
+	for i, n := range kept {
+		if lacked(n) && !o.state.accepted && (i == len(kept)-1 || o.log.Closed || n.Cluster != own.Cluster) {
+			o.noteLost(n)
 			return notes
 		}
-		if lacked || last.Origin != 0 {
-			notes = slices.Delete(notes, i, i+1)
+	}
+	if slices.ContainsFunc(kept, lacked) && !o.state.accepted && !answering() {
+		return notes
+	}
+	if kept = slices.DeleteFunc(kept, lacked); last.Origin != 0 {
+		confirmed := Note{Lineage: Lineage{Origin: own.Origin}}
+		if len(kept) > 0 {
+			confirmed = kept[len(kept)-1]
+		}
+		if kept = []Note{last}; confirmed.ID != last.ID && o.unarchived(o.notedAt) {
+			kept = append(kept, confirmed)
 		}
 	}
-	if last.Origin != 0 {
-		notes = slices.Insert(notes, 0, last)
-	}
+	notes = append(kept, slices.DeleteFunc(notes, func(n Note) bool { return n.Origin == own.Origin })...)
 	return notes[:min(len(notes), memoNotes)]
 }
 
-// noteLost logs a note that the catalog lacks, if it knows of no later one.
+// noteLost logs a note that the catalog lacks, if it knows of no later one. One of this index comes before any of a drill.
 func (o *Orders) noteLost(n Note) {
 	known := o.newestLost()
-	if known.Origin != 0 && cmp.Or(cmp.Compare(n.Refoundings, known.Refoundings), cmp.Compare(n.Head, known.Head)) <= 0 {
-		return
+	matters := cmp.Or(cmp.Compare(n.Refoundings, known.Refoundings), cmp.Compare(n.Head, known.Head)) > 0
+	if o.descendsFrom(n) != o.descendsFrom(known) {
+		matters = o.descendsFrom(n)
 	}
-	o.lost = n
-	o.log.Propose(n.append(logstate.Header(logstate.KindLostOrder))) // If that fails, the worker shows it to the next leader.
+	if known.Origin == 0 || matters {
+		o.lost = n
+		o.log.Propose(n.append(logstate.Header(logstate.KindLostOrder))) // If that fails, the worker shows it to the next leader.
+	}
+}
+
+// descendsFrom reports whether a note is of this cluster, or of one that it was restored from.
+func (o *Orders) descendsFrom(n Note) bool {
+	return n.Origin != 0 && (n.Cluster == o.log.Cluster || slices.ContainsFunc(o.state.restored.ancestors, func(k Lineage) bool { return k.Cluster == n.Cluster }))
 }
 
 func (o *Orders) newestLost() Note {
@@ -84,12 +103,10 @@ func (o *Orders) newestLost() Note {
 	return o.state.lost
 }
 
-// OpenedWithoutOne reports whether the index was opened without an order of a cluster that it descends from,
-// as a worker has shown since. Nothing is answered then. A note of a drill is only reported.
+// OpenedWithoutOne reports whether the index is open without an order that was given to it, or to a cluster that it descends from,
+// as a worker has shown. Nothing is answered then. A note of a drill is only reported.
 func (o *Orders) OpenedWithoutOne() bool {
-	note := o.newestLost()
-	return !o.log.Closed && !o.state.accepted && note.Origin != 0 &&
-		slices.ContainsFunc(o.state.restored.ancestors, func(k Lineage) bool { return k.Cluster == note.Cluster })
+	return !o.log.Closed && !o.state.accepted && o.descendsFrom(o.newestLost())
 }
 
 // DescribeLost tells the operator of orders that a restored index is without, or returns "". It may be open: the worker may have come late.
@@ -102,6 +119,7 @@ func (o *Orders) DescribeLost() string {
 	if o.OpenedWithoutOne() {
 		effect = ", so no node answers"
 	}
-	return fmt.Sprintf("the restore has undone changes of keys or policy, such as takedowns%s. The last was made %q. "+
-		"Restore again with --keep and that machine's admin/orders, or repeat the commands and run `hushdex catalog open --accept-rollback`", effect, note.Text)
+	return fmt.Sprintf("a rollback or the restore has undone changes of keys or policy, such as takedowns%s. The last was made %q. "+
+		"Restore again, from an archive that has them or with --reindex and --keep of that machine's admin/orders, "+
+		"or repeat the commands and run `hushdex catalog open --accept-rollback`", effect, note.Text)
 }

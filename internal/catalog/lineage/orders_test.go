@@ -6,6 +6,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
 	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
@@ -17,7 +18,7 @@ func start(t *testing.T, rows logtest.Rows, cluster replication.ClusterID) (*log
 		t.Fatal(err)
 	}
 	log.Cluster, log.Epoch, log.OnCommit = cluster, replication.Epoch(cluster), state.Commit
-	return log, NewOrders(log.Leader, state, keepPanel)
+	return log, NewOrders(log.Leader, state, keepPanel, noArchive)
 }
 
 func TestAWorkersNoteShowsThatARestoreLacksAnOrder(t *testing.T) {
@@ -34,7 +35,7 @@ func TestAWorkersNoteShowsThatARestoreLacksAnOrder(t *testing.T) {
 		log, restored := start(t, rows, 3)
 		restored.ReviewMemo(memo, answering)
 		log.CommitAll()
-		next := NewOrders(log.Leader, restored.state, keepPanel)
+		next := NewOrders(log.Leader, restored.state, keepPanel, noArchive)
 		if next.OpenedWithoutOne() != lost || strings.Contains(next.DescribeLost(), "a takedown") != lost {
 			t.Errorf("the order is lost: %v, and the next leader says %q", lost, next.DescribeLost())
 		}
@@ -46,3 +47,29 @@ func TestAWorkersNoteShowsThatARestoreLacksAnOrder(t *testing.T) {
 }
 
 func keepPanel(p replication.LatestPanel) replication.LatestPanel { return p }
+
+func noArchive(index.Position) bool { return false }
+
+func TestALostOrderStopsAnIndexWithTheSameIDOnlyIfItWasConfirmed(t *testing.T) {
+	answering := func() bool { return true }
+	for name, archived := range map[string][]bool{"confirmed": {true}, "not archived": {false}, "confirmed, and then one that is not": {true, false}} {
+		log, original := start(t, logtest.Rows{Rows: table.Rows{}}, 1)
+		var memo control.Memo
+		for _, stored := range archived {
+			original.ProposeNote("a takedown")
+			log.CommitAll()
+			for _, lacks := range []bool{true, !stored} {
+				original.unarchived = func(index.Position) bool { return lacks }
+				memo = original.ReviewMemo(memo, answering)
+			}
+		}
+
+		rows := logtest.Rows{Rows: table.Rows{}}
+		Resume(rows, true) // An earlier restore's acceptance does not count.
+		Resume(rows, false)
+		_, restored := start(t, rows, 1)
+		if kept := restored.ReviewMemo(memo, answering); restored.OpenedWithoutOne() != archived[0] || kept.Equal(memo) != archived[0] {
+			t.Errorf("%s: the worker keeps its note: %v, and the catalog says %q", name, kept.Equal(memo), restored.DescribeLost())
+		}
+	}
+}

@@ -28,7 +28,7 @@ func (d *Detector) Disputed() bool {
 }
 
 // Disputers returns their names in order.
-func (d *Detector) Disputers() Disputers { return slices.Sorted(maps.Keys(d.disputers)) }
+func (d *Detector) Disputers() []string { return slices.Sorted(maps.Keys(d.disputers)) }
 
 // DescribeDispute tells operators what to do. The log must be disputed.
 func (d *Detector) DescribeDispute() string {

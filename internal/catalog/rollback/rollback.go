@@ -15,20 +15,29 @@ import (
 // ReportWait is how long a leader that finds no running lease gives every node to contradict it.
 const ReportWait = lease.Wait
 
+// Witnesses report what else than the nodes' disks says of the log.
+type Witnesses struct {
+	// Intact reports whether running processes or the operator say that the log has lost nothing. Any nodes that could publish then verify it.
+	Intact func() bool
+	// ArchiveHeard reports whether any archive has had its chance to contradict the log, and ArchiveAgrees whether it has no entry that the log lacks.
+	ArchiveHeard, ArchiveAgrees func() bool
+}
+
 // A Detector checks the log of one leader.
 type Detector struct {
 	log   *logstate.Leader
 	nodes *session.Table
 
 	verified bool
-	// intact reports whether something other than the nodes' disks shows that the log has lost nothing.
-	intact func() bool
+	others   Witnesses
 	// agreeing holds, until then, the nodes whose last reports agree with the log and have all their groups' slots.
 	agreeing map[string]bool
+	// emptied holds, until then, Findings.Emptied.
+	emptied map[string]bool
 	// disputers holds the session that last contradicted the log under each name.
 	disputers map[string]*session.Session
-	// logged is the list of them that was last put in the log, at loggedAt if by this leader.
-	logged   Disputers
+	// logged is what was last put in the log, at loggedAt if by this leader.
+	logged   Findings
 	loggedAt index.Position
 	// reportedPublished is the newest position that a node knows to be published. Members that were rolled back may have only its steps.
 	reportedPublished index.Position
@@ -42,12 +51,15 @@ type Detector struct {
 	continuous map[loop.Addr]bool
 }
 
-// NewDetector starts with the nodes that contradicted earlier leaders. If intact reports true, any nodes that could publish can verify the log.
-func NewDetector(log *logstate.Leader, nodes *session.Table, disputers Disputers, intact func() bool) *Detector {
-	d := &Detector{log: log, nodes: nodes, intact: intact, disputers: map[string]*session.Session{}, possiblyPublished: log.Head, prepared: map[string]index.Position{}}
-	d.continuous, d.agreeing, d.logged = map[loop.Addr]bool{}, map[string]bool{}, disputers
+// NewDetector starts with what earlier leaders have found.
+func NewDetector(log *logstate.Leader, nodes *session.Table, found Findings, others Witnesses) *Detector {
+	d := &Detector{log: log, nodes: nodes, others: others, disputers: map[string]*session.Session{}, possiblyPublished: log.Head, prepared: map[string]index.Position{}}
+	d.continuous, d.agreeing, d.emptied, d.logged = map[loop.Addr]bool{}, map[string]bool{}, map[string]bool{}, found
 	d.intended = log.MayBePublished()
-	for _, name := range disputers {
+	for _, name := range found.Emptied {
+		d.emptied[name] = true
+	}
+	for _, name := range found.Disputers {
 		d.disputers[name] = &session.Session{HeardAt: log.Since - session.SilentAfter}
 	}
 	return d
@@ -62,7 +74,12 @@ func (d *Detector) NoteReport(s *session.Session) {
 	}
 	d.reportedPublished = max(d.reportedPublished, min(s.Published, d.log.Head))
 	d.narrowDoubt(s)
-	d.verified = d.verified || d.verifies(s)
+	if !d.verified && s.Durable.Position == 0 && d.log.PublishedMap() != nil && d.log.InMap(s.Node.Name) {
+		d.emptied[s.Node.Name] = true
+	}
+	if d.verified = d.verified || d.verifies(s); d.verified {
+		clear(d.emptied)
+	}
 }
 
 // Trusted reports whether nodes may answer by this log.
@@ -82,7 +99,12 @@ func (d *Detector) verifies(s *session.Session) bool {
 	published := cmp.Or(d.log.PublishedMap(), d.log.Shards)
 	slots := d.log.SlotsOf(published.GroupOf(s.Node.Name))
 	d.agreeing[s.Node.Name] = len(slots) > 0 && d.nodes.Holds(s, d.log.Shards, slots)
-	return s.Leased || d.allHeard() && (enoughToVerify(published, d.agrees) || EnoughToPublish(published, d.agrees) && d.intact())
+	return s.Leased || d.allHeard() && (enoughToVerify(published, d.witnesses) && d.others.ArchiveHeard() || EnoughToPublish(published, d.agrees) && d.others.Intact())
+}
+
+// witnesses reports whether a node agrees with the log by its own data, or the archive does so in its place.
+func (d *Detector) witnesses(node string) bool {
+	return d.agreeing[node] && (!d.emptied[node] || d.others.ArchiveAgrees())
 }
 
 func (d *Detector) agrees(node string) bool { return d.agreeing[node] }
@@ -91,6 +113,13 @@ func (d *Detector) agrees(node string) bool { return d.agreeing[node] }
 func (d *Detector) DescribeWait() string {
 	if !EnoughToPublish(cmp.Or(d.log.PublishedMap(), d.log.Shards), d.agrees) {
 		return "waiting for a majority in half of the groups to agree with the catalog's log; until then no node answers: start the nodes that are down, or replace them"
+	}
+	if !d.others.ArchiveHeard() {
+		return "waiting for the archive to show that the catalog has lost nothing, since most members have restarted; until then no node answers"
+	}
+	if enoughToVerify(cmp.Or(d.log.PublishedMap(), d.log.Shards), d.agrees) {
+		return "too few nodes have kept their data to show that the catalog has lost nothing, so no node answers: start the nodes that are down, " +
+			"make any archive reachable or, if the members' disks have every change, run `hushdex catalog trust`"
 	}
 	return "waiting for a majority in both groups to agree with the catalog's log, since most members have restarted; until then no node answers: " +
 		"start the nodes that are down or, if the members' disks were not rolled back or restored, run `hushdex catalog trust`"

@@ -22,8 +22,11 @@ func newFixture() fixture {
 	log := logtest.New(2)
 	log.AppendStep()
 	log.AppendStep()
-	return fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), nil, func() bool { return true })}
+	return fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{yes, yes, no})}
 }
+
+func yes() bool { return true }
+func no() bool  { return false }
 
 func (f fixture) hear(name string, edit func(*replication.Report)) {
 	report := f.Report(name, f.Head)
@@ -135,5 +138,47 @@ func TestNothingIsInDoubtIfAtMostOneMemberHasRestarted(t *testing.T) {
 	}
 	if f.NoteMember("m3", f.Published); f.PossiblyPublished() != f.Published {
 		t.Fatal("two have not")
+	}
+}
+
+func TestANodeThatWasRefilledIsNoWitness(t *testing.T) {
+	for name, c := range map[string]struct {
+		others   Witnesses
+		verified bool
+	}{
+		"alone":                {Witnesses{no, yes, no}, false},
+		"the archive agrees":   {Witnesses{no, yes, yes}, true},
+		"the operator says so": {Witnesses{yes, no, no}, true},
+	} {
+		var found Findings
+		log := logtest.New(1, Readers)
+		log.OnCommit = found.Commit
+		f := fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), found, c.others)}
+		for _, node := range []string{"b1", "c1"} {
+			f.hear(node, func(r *replication.Report) { r.Durable, r.HoldsOwned = replication.Mark{}, false })
+		}
+		f.Tick()
+		f.CommitAll()
+		f.Detector = NewDetector(log.Leader, session.NewTable(log.Leader), found, c.others)
+		for _, node := range []string{"a1", "b1", "c1"} {
+			f.hear(node, nil)
+		}
+		f.Tick()
+		if f.CommitAll(); f.Verified() != c.verified || c.verified != (len(found.Emptied) == 0) {
+			t.Errorf("%s: the next leader has verified the log: %v, and has found %+v", name, f.Verified(), found)
+		}
+	}
+}
+
+func TestNodesVerifyTheLogOnlyOnceTheArchiveCouldHaveSpoken(t *testing.T) {
+	log, heard := logtest.New(1), false
+	f := fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{no, func() bool { return heard }, no})}
+	for _, heard = range []bool{false, true} {
+		for _, node := range []string{"a1", "b1", "c1"} {
+			f.hear(node, nil)
+		}
+		if f.Verified() != heard {
+			t.Errorf("the archive was heard: %v, and the log is verified: %v", heard, f.Verified())
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/catalog/former"
@@ -10,59 +11,65 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
-// Disputers are the names of the nodes that contradict the log, in order. It is a record, which replaces the last one, and the row that keeps it.
-type Disputers []string
-
-var disputersKey = []byte{table.CatalogSpace, 'D'}
-
-// Readers decodes this package's record.
-var Readers = logstate.Readers{logstate.KindDisputers: func(r *codec.Reader) logstate.RowRecord { return readDisputers(r) }}
-
-func (d Disputers) append(dst []byte) []byte {
-	var m rollbackpb.Disputers
-	for _, name := range d {
-		m.Names = append(m.Names, []byte(name))
-	}
-	return codec.AppendProto(dst, &m)
+// Findings are what leaders have learned of the nodes, by name and in order. They are a record, which replaces the last one, and the row that keeps it.
+type Findings struct {
+	// Disputers contradict the log.
+	Disputers []string
+	// Emptied have had an empty folder since the log was last verified. They know only what they were refilled with, and so are no witnesses.
+	Emptied []string
 }
 
-func readDisputers(r *codec.Reader) (d Disputers) {
-	for _, name := range codec.Proto(r, new(rollbackpb.Disputers)).Names {
-		d = append(d, string(name))
+var findingsKey = []byte{table.CatalogSpace, 'D'}
+
+// Readers decodes this package's record.
+var Readers = logstate.Readers{logstate.KindDisputers: func(r *codec.Reader) logstate.RowRecord { return readFindings(r) }}
+
+func (f Findings) append(dst []byte) []byte {
+	return codec.AppendProto(dst, &rollbackpb.Findings{Disputers: convert[[]byte](f.Disputers), Emptied: convert[[]byte](f.Emptied)})
+}
+
+func readFindings(r *codec.Reader) Findings {
+	m := codec.Proto(r, new(rollbackpb.Findings))
+	return Findings{convert[string](m.Disputers), convert[string](m.Emptied)}
+}
+
+func convert[To, From string | []byte](names []From) (converted []To) {
+	for _, name := range names {
+		converted = append(converted, To(name))
 	}
-	return d
+	return converted
 }
 
 // Apply implements logstate.RowRecord.
-func (d Disputers) Apply(t table.Writer) error {
-	t.Set(disputersKey, d.append(nil))
+func (f Findings) Apply(t table.Writer) error {
+	t.Set(findingsKey, f.append(nil))
 	return nil
 }
 
-// Load reads the row. Release f9691e9 kept the names with its terms.
-func (d *Disputers) Load(t table.Reader) error {
-	if _, found := t.Get(disputersKey); found {
-		return logstate.LoadRow(t, disputersKey, d, readDisputers)
+// Load reads the row. Release f9691e9 kept the disputers with its terms.
+func (f *Findings) Load(t table.Reader) error {
+	if _, found := t.Get(findingsKey); found {
+		return logstate.LoadRow(t, findingsKey, f, readFindings)
 	}
 	terms, err := former.LoadTerms(t)
-	*d = terms.Disputers
+	*f = Findings{Disputers: terms.Disputers}
 	return err
 }
 
 // Commit takes the next record of any kind.
-func (d *Disputers) Commit(record any) {
+func (f *Findings) Commit(record any) {
 	switch record := record.(type) {
-	case Disputers:
-		*d = record
+	case Findings:
+		*f = record
 	case former.Terms:
-		*d = record.Disputers
+		*f = Findings{Disputers: record.Disputers}
 	}
 }
 
-// Tick logs the disputers if they have changed, for later leaders.
+// Tick logs the findings if they have changed, for later leaders.
 func (d *Detector) Tick() {
-	next := d.Disputers()
-	if d.loggedAt > d.log.Committed || slices.Equal(next, d.logged) {
+	next := Findings{d.Disputers(), slices.Sorted(maps.Keys(d.emptied))}
+	if d.loggedAt > d.log.Committed || slices.Equal(next.Disputers, d.logged.Disputers) && slices.Equal(next.Emptied, d.logged.Emptied) {
 		return
 	}
 	if at, ok := d.log.Propose(next.append(logstate.Header(logstate.KindDisputers))); ok {

@@ -217,37 +217,34 @@ func (r *restoreAttempt) edit(t table.Writer) error {
 	if err != nil {
 		return err
 	}
-	left, err := r.known.showLeft(r.tail, restored)
-	if err != nil {
-		return err
-	}
-	left = left || r.tail.Detached()
+	left := r.known.describeLeft(r.tail, restored)
 	// After a reindex no old node reports, so none could tell of a panel that the archive has lost.
-	nodes := panel.Restore{Exact: !left && !r.Reindex, NewCluster: r.Reindex, NodesStopped: r.NodesStopped}
+	nodes := panel.Restore{Exact: left == "" && !r.Reindex, NewCluster: r.Reindex, NodesStopped: r.NodesStopped}
 	if r.wait = panel.RestoreWait; nodes.Exact && r.known.laterThan(restored) == nil {
 		r.wait = exactWait
 	}
 	return keepingPanels(t, nodes, r.Keep, func() error { return r.resumeOrRefound(t, restored, left) })
 }
 
-// resumeOrRefound is told whether the cluster has left the archive.
-func (r *restoreAttempt) resumeOrRefound(t table.Writer, restored lineage.Lineage, left bool) error {
+// resumeOrRefound is told how the cluster has left the archive, if it has.
+func (r *restoreAttempt) resumeOrRefound(t table.Writer, restored lineage.Lineage, left string) error {
+	lost := r.known.checkNothingLost(r.tail, restored, lineage.LossAccepted(t))
 	switch later := r.known.laterThan(restored); {
 	case r.Reindex && (r.Keep != nil || r.AcceptRollback):
 		return editRestored(t, true, r.Keep)
-	case left:
-		return fmt.Errorf("after position %d the cluster has gone on without this archive, by a detach or a reindex. So it is only an old backup, "+
-			"and restoring it takes --reindex, with --keep or --accept-rollback", r.tail.Through())
+	case left != "":
+		return fmt.Errorf("%s. So it is only an old backup, and restoring it takes --reindex, with --keep or --accept-rollback", left)
 	case r.Reindex && later != nil: // Without the nodes, nothing shows whether those orders had been published.
 		return fmt.Errorf("%s. Keep its keys and policy with --keep, or add --accept-rollback", describeLater(later, restored))
+	case r.Reindex && lost != nil:
+		return fmt.Errorf("%w. Keep that file's keys and policy with --keep, or add --accept-rollback", lost)
 	case r.Reindex:
 		return cmp.Or(catalog.Refound(t, t), ledger.ForgetIngested(t))
-	case !r.AcceptRollback: // If the nodes are lost too, none is left to refuse the restored catalog.
-		if err := r.known.checkNothingLost(r.tail); err != nil {
-			return err
-		}
+	case lost != nil && !r.AcceptRollback: // If the nodes are lost too, none is left to refuse the restored catalog.
+		return fmt.Errorf("%w. A restore would undo those changes: use the archive that has them, put the lost objects back, or add --accept-rollback", lost)
 	}
-	attached := archiving.Attachment{Attachment: archive.Attachment{ID: r.tail.Attachment, Writer: r.writer}}
+	lineage.Resume(t, r.AcceptRollback)
+	attached := archiving.Attachment{Attachment: r.tail.Successor(r.writer)}
 	return cmp.Or(r.replay.KeepUnpublished(t), catalog.Resume(t), attached.Apply(t))
 }
 

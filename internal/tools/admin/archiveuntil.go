@@ -62,6 +62,8 @@ type branching struct {
 	result     Branch
 	// laterEnd is the last segment that was searched for orders.
 	laterEnd archive.Segment
+	// lossAccepted is whether the original comes from a restore that was allowed to undo orders.
+	lossAccepted bool
 }
 
 func (b *branching) run(draft raftlog.Draft, into archive.Archive) error {
@@ -77,6 +79,7 @@ func (b *branching) run(draft raftlog.Draft, into archive.Archive) error {
 		if state, err = logstate.Read(t); err == nil {
 			original, err = lineage.Read(t)
 		}
+		b.lossAccepted = lineage.LossAccepted(t)
 		return err
 	})
 	if err := cmp.Or(err, b.readLater(original)); err != nil {
@@ -123,18 +126,19 @@ func (b *branching) readLater(original lineage.Lineage) error {
 			return err
 		}
 	}
+	original = original.With(b.branch.Notes)
 	b.laterEnd, original.Head = tail, index.Position(tail.Through())
 	known, err := readKnownOrders(b.OrdersFile, original.Cluster)
 	if err != nil {
 		return err
 	}
-	switch left, err := known.showLeft(tail, original); {
-	case err != nil:
-		return err
-	case left || tail.Detached():
-		return b.mayLackOrders(fmt.Sprintf("after position %d the cluster has gone on without this archive", tail.Through()))
+	switch left, lost := known.describeLeft(tail, original), known.checkNothingLost(tail, original, b.lossAccepted); {
+	case left != "":
+		return b.mayLackOrders(left)
 	case known.laterThan(original) != nil:
 		return b.mayLackOrders(describeLater(known.laterThan(original), original))
+	case lost != nil:
+		return b.mayLackOrders(lost.Error())
 	}
 	return nil
 }

@@ -33,23 +33,36 @@ func readKnownOrders(path string, cluster replication.ClusterID) (known knownOrd
 	return known, nil
 }
 
-// showLeft reports whether the cluster has gone on without the archive that ends at tail, and holds restored.
-func (k knownOrders) showLeft(tail archive.Segment, restored lineage.Lineage) (bool, error) {
+// describeLeft says how it is known that the cluster has gone on without the archive that ends at tail and holds restored, or returns "".
+func (k knownOrders) describeLeft(tail archive.Segment, restored lineage.Lineage) string {
+	left := fmt.Sprintf("after position %d the cluster has gone on without this archive", tail.Through())
+	if tail.Detached() {
+		return left + ", by a detach"
+	}
 	for _, o := range k {
-		var saved archiving.Attachment
-		if err := saved.Load(o.rows); err != nil {
-			return false, err
-		}
-		refounded := o.lineage.Origin == restored.Origin && o.lineage.Refoundings > restored.Refoundings
-		// A takeover that nothing follows is of a catalog that never ran, so the one before may have gone on.
-		ofLastWriter := saved.Writer == tail.Writer || tail.TakesOver() && o.lineage.Cluster == restored.Cluster
-		detached := saved.ID == tail.Attachment && saved.Detached
-		attachedElsewhere := saved.ID != tail.Attachment && saved.After >= index.Position(tail.Through())
-		if refounded || ofLastWriter && (detached || attachedElsewhere) {
-			return true, nil
+		switch {
+		case o.lineage.MayReplace(restored):
+			return fmt.Sprintf("%s, by a reindex, as %s shows (if that file is from a drill, move it away)", left, o.Path)
+		case o.lineage.Cluster == restored.Cluster && o.showsDetach(tail, restored):
+			return fmt.Sprintf("%s, by a detach, as %s shows", left, o.Path)
 		}
 	}
-	return false, nil
+	return ""
+}
+
+func (o *Orders) showsDetach(tail archive.Segment, restored lineage.Lineage) bool {
+	saved := o.attachment
+	switch relation := saved.RelationTo(tail.WrittenBy()); {
+	case relation == archive.Descendant:
+		return saved.Detached || saved.ID != tail.Attachment
+	// A takeover that nothing follows is of a catalog that never ran, so the one before may have gone on.
+	case relation != archive.Same && (!tail.TakesOver() || restored.Succeeds(o.lineage) == nil):
+		return false
+	case saved.ID == tail.Attachment:
+		return saved.Detached
+	default:
+		return saved.After >= index.Position(tail.Through())
+	}
 }
 
 // visibleKey names a row that only these files have: the position that was visible when one was saved.
@@ -65,17 +78,18 @@ func noteVisible(rows table.Rows) error {
 	return err
 }
 
-// checkNothingLost returns an error if the archive that ends at tail is known to have gone further.
-func (k knownOrders) checkNothingLost(tail archive.Segment) error {
+// checkNothingLost returns an error if a file shows confirmed changes that are not in the archive, which ends at tail and holds restored.
+// accepted is the operator's word that the last restore may lack those of the catalogs before it.
+func (k knownOrders) checkNothingLost(tail archive.Segment, restored lineage.Lineage, accepted bool) error {
 	for _, o := range k {
-		var saved archiving.Attachment
-		var visible uint64
-		if err := cmp.Or(saved.Load(o.rows), logstate.LoadRow(o.rows, visibleKey, &visible, codec.Uint[uint64])); err != nil {
-			return err
-		}
-		if saved.ID == tail.Attachment && saved.Writer == tail.Writer && visible > tail.Through() {
-			return fmt.Errorf("%w: the archive ends at position %d, and %s shows that position %d was visible. So it has lost its newest objects, "+
-				"and a restore would undo their changes. Put them back, or add --accept-rollback", tail.NextIsMissing(), tail.Through(), o.Path, visible)
+		switch relation := o.attachment.RelationTo(tail.WrittenBy()); {
+		case o.lineage.Cluster != restored.Cluster:
+		case relation == archive.Descendant, relation == archive.Same && o.visible > tail.Through():
+			return fmt.Errorf("%w: the archive ends at position %d, and %s shows that its log went further. So it has lost its newest objects",
+				tail.NextIsMissing(), tail.Through(), o.Path)
+		case relation == archive.Same, accepted, restored.Succeeds(o.lineage) == nil:
+		case relation != archive.Ancestor || !o.attachment.Attached() || o.visible > tail.ThroughOf(o.attachment.Writer):
+			return fmt.Errorf("%s has commands that the archive lacks, from a catalog that ran before or after a restore", o.Path)
 		}
 	}
 	return nil

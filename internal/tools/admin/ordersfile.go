@@ -17,9 +17,11 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
+	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
@@ -30,6 +32,9 @@ type Orders struct {
 	Path    string
 	rows    table.Rows
 	lineage lineage.Lineage
+	// attachment is the archive's at that time. If it was attached, it had the log up to visible.
+	attachment archiving.Attachment
+	visible    uint64
 }
 
 func orderPrefixes() [][]byte {
@@ -122,6 +127,7 @@ func ReadOrders(path string) (*Orders, error) {
 	}
 	o := &Orders{Path: path, rows: rows}
 	o.lineage, err = lineage.Read(rows)
+	err = cmp.Or(err, o.attachment.Load(rows), logstate.LoadRow(rows, visibleKey, &o.visible, codec.Uint[uint64]))
 	if err = cmp.Or(err, ledger.New().Check(o.rows)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -58,6 +58,7 @@ func editRestored(t table.Writer, reindex bool, keep *Orders) error {
 		newest = keep.rows
 	}
 	if !reindex {
+		lineage.Resume(t, keep == nil)
 		return catalog.Resume(t)
 	}
 	if err := cmp.Or(catalog.Refound(t, newest), ledger.ForgetIngested(t)); err != nil {

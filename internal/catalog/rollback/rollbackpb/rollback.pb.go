@@ -21,28 +21,29 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Disputers are the nodes whose data contradicts the catalog's log.
-type Disputers struct {
+// Findings name nodes. The Go type of that name says what the fields mean.
+type Findings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         [][]byte               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Disputers     [][]byte               `protobuf:"bytes,1,rep,name=disputers,proto3" json:"disputers,omitempty"`
+	Emptied       [][]byte               `protobuf:"bytes,2,rep,name=emptied,proto3" json:"emptied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Disputers) Reset() {
-	*x = Disputers{}
+func (x *Findings) Reset() {
+	*x = Findings{}
 	mi := &file_rollback_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Disputers) String() string {
+func (x *Findings) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Disputers) ProtoMessage() {}
+func (*Findings) ProtoMessage() {}
 
-func (x *Disputers) ProtoReflect() protoreflect.Message {
+func (x *Findings) ProtoReflect() protoreflect.Message {
 	mi := &file_rollback_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -54,14 +55,21 @@ func (x *Disputers) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Disputers.ProtoReflect.Descriptor instead.
-func (*Disputers) Descriptor() ([]byte, []int) {
+// Deprecated: Use Findings.ProtoReflect.Descriptor instead.
+func (*Findings) Descriptor() ([]byte, []int) {
 	return file_rollback_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Disputers) GetNames() [][]byte {
+func (x *Findings) GetDisputers() [][]byte {
 	if x != nil {
-		return x.Names
+		return x.Disputers
+	}
+	return nil
+}
+
+func (x *Findings) GetEmptied() [][]byte {
+	if x != nil {
+		return x.Emptied
 	}
 	return nil
 }
@@ -131,9 +139,10 @@ var File_rollback_proto protoreflect.FileDescriptor
 
 const file_rollback_proto_rawDesc = "" +
 	"\n" +
-	"\x0erollback.proto\x12\x10hushdex.rollback\"!\n" +
-	"\tDisputers\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\fR\x05names\"V\n" +
+	"\x0erollback.proto\x12\x10hushdex.rollback\"B\n" +
+	"\bFindings\x12\x1c\n" +
+	"\tdisputers\x18\x01 \x03(\fR\tdisputers\x12\x18\n" +
+	"\aemptied\x18\x02 \x03(\fR\aemptied\"V\n" +
 	"\x05Trust\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05given\x18\x02 \x01(\bR\x05given\x12\x1d\n" +
@@ -154,8 +163,8 @@ func file_rollback_proto_rawDescGZIP() []byte {
 
 var file_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_rollback_proto_goTypes = []any{
-	(*Disputers)(nil), // 0: hushdex.rollback.Disputers
-	(*Trust)(nil),     // 1: hushdex.rollback.Trust
+	(*Findings)(nil), // 0: hushdex.rollback.Findings
+	(*Trust)(nil),    // 1: hushdex.rollback.Trust
 }
 var file_rollback_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type

@@ -1,0 +1,47 @@
+package archive
+
+import "testing"
+
+// restore takes the archive over as a new writer.
+func (f *fixture) restore(writer uint64) Attachment {
+	tail := must(f.Tail(f.ctx))
+	check(f.TakeOver(f.ctx, tail, writer))
+	f.writer = must(f.Resume(f.ctx, tail.Successor(writer)))
+	return tail.Successor(writer)
+}
+
+func TestADescendantFencesAcrossADetach(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	child, grandchild := f.restore(21), f.restore(22)
+	check(f.writer.MarkDetached(f.ctx))
+	grandchild.ID++
+	must(f.Start(f.ctx, grandchild, 1, nil))
+	for _, old := range []Attachment{attached, child} {
+		want(t, "Resume", errorOf(f.Resume(f.ctx, old)), ErrFenced)
+		if got := must(f.Tail(f.ctx)).WrittenBy().RelationTo(old); got != Descendant {
+			t.Errorf("the relation to writer %d is %d", old.Writer, got)
+		}
+	}
+}
+
+func TestAnAncestorNeverFencesAndTheTailDecidesBetweenRivals(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	restored := f.restore(21)
+	check(f.delete(f.ctx, f.writer.Tail().Name()))
+	if _, err := f.Resume(f.ctx, restored); !isMissing(err) {
+		t.Fatalf("Resume without the takeover: %v", err)
+	}
+
+	rival := f.restore(22)
+	want(t, "Resume after a rival's takeover", errorOf(f.Resume(f.ctx, restored)), ErrFenced)
+	if got := rival.RelationTo(restored); got != Rival {
+		t.Errorf("their relation is %d", got)
+	}
+
+	check(f.delete(f.ctx, f.writer.Tail().Name()))
+	restored.ID++
+	must(f.Start(f.ctx, restored, 1, nil))
+	want(t, "the ancestor's Resume after an attach", errorOf(f.Resume(f.ctx, attached)), ErrFenced)
+}
