@@ -8,100 +8,126 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"gocloud.dev/blob"
-	"gocloud.dev/blob/s3blob"
 	"gocloud.dev/gcerrors"
 )
 
 const (
-	// The AWS SDK tries each request three times, but never gives up on one that hangs.
-	// So a call gets callTimeout, and a second more for each slowestRate bytes.
-	callTimeout = 10 * time.Second
-	slowestRate = 512 << 10
+	// The AWS SDK tries each request three times, but never gives up on one that hangs. So a call ends after this much silence.
+	defaultPatience = 10 * time.Second
+	// An upload seems silent while it drains from the sockets' buffers. So it gets as much patience again for each
+	// drainSize bytes. That part doubles after each upload that ran out of it, up to maxDoublings times.
+	drainSize    = 5 << 20
+	maxDoublings = 6
+	// maxCuts is how often in a row a download may break off without getting further.
+	maxCuts = 5
 	// listPageSize is the most that S3 gives.
 	listPageSize = 1000
-	// checksumOption is turned off, since the SDK logs every reply without a checksum. An archive's objects have their own.
-	checksumOption = "response_checksum_validation"
 )
 
 // A bucket is a Store in S3, or in a server that follows its protocol.
-type bucket struct{ *blob.Bucket }
+type bucket struct {
+	*blob.Bucket
+	patience  time.Duration
+	doublings *atomic.Int32
+}
 
-func openBucket(ctx context.Context, u *url.URL) (Store, error) {
-	if query := u.Query(); !query.Has(checksumOption) {
-		query.Set(checksumOption, "when_required")
-		u.RawQuery = query.Encode()
-	}
-	b, err := new(s3blob.URLOpener).OpenBucketURL(ctx, u)
+func openBucket(ctx context.Context, u *url.URL, patience time.Duration) (Store, error) {
+	b, err := openClient(ctx, *u)
 	if err != nil {
 		return nil, err
-	}
-	var client *s3.Client
-	if b.As(&client) && client.Options().Region == "" { // Every request would fail, saying only that a DNS name is not valid.
-		return nil, errors.Join(errors.New("the bucket's region is not known: set AWS_REGION"), b.Close())
 	}
 	if prefix := strings.Trim(u.Path, "/"); prefix != "" { // The library would ignore it.
 		b = blob.PrefixedBucket(b, prefix+"/")
 	}
-	return bucket{b}, nil
-}
-
-func timeFor(size int64) time.Duration {
-	return callTimeout + time.Duration(size)*time.Second/slowestRate
+	return bucket{b, patience, new(atomic.Int32)}, nil
 }
 
 func (b bucket) Create(ctx context.Context, name string, data []byte) error {
 	if len(data) > MaxSize {
 		return ErrTooLarge
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeFor(int64(len(data))))
-	defer cancel()
-	err := b.WriteAll(ctx, name, data, &blob.WriterOptions{IfNotExist: true, ContentType: "application/octet-stream"})
-	if gcerrors.Code(err) == gcerrors.FailedPrecondition {
+	doublings, began := b.doublings.Load(), time.Now()
+	drain := b.patience * time.Duration(len(data)) / drainSize
+	err := untilSilent(ctx, b.patience+drain<<doublings, func(ctx context.Context) error {
+		return b.WriteAll(ctx, name, data, &blob.WriterOptions{IfNotExist: true, ContentType: "application/octet-stream"})
+	})
+	switch {
+	case gcerrors.Code(err) == gcerrors.FailedPrecondition:
 		return ErrExists
+	case errors.Is(err, errSilent):
+		b.doublings.Store(min(doublings+1, maxDoublings))
+	case err == nil && time.Since(began) < drain:
+		b.doublings.Store(0)
 	}
 	return err
 }
 
+// A download is one Get.
+type download struct {
+	bucket
+	name string
+	data bytes.Buffer
+	// cut is set if the last attempt failed after the reply had begun. The SDK repeats only those that fail before.
+	cut bool
+}
+
 func (b bucket) Get(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	deadline := time.AfterFunc(callTimeout, cancel)
-	defer deadline.Stop()
-	r, err := b.NewReader(ctx, name, nil)
+	d := download{bucket: b, name: name}
+	for cuts, furthest := 1, 0; ; cuts++ {
+		err := untilSilent(ctx, b.patience, d.readRest)
+		if d.data.Len() > furthest {
+			cuts, furthest = 1, d.data.Len()
+		}
+		if !d.cut || cuts == maxCuts {
+			return d.data.Bytes(), err
+		}
+	}
+}
+
+func (d *download) readRest(ctx context.Context) error {
+	d.cut = false
+	r, err := d.NewRangeReader(ctx, d.name, int64(d.data.Len()), -1, nil)
 	if gcerrors.Code(err) == gcerrors.NotFound {
-		return nil, ErrNotFound
+		return ErrNotFound
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	defer r.Close()
 	if r.Size() > MaxSize {
-		return nil, ErrTooLarge
+		return ErrTooLarge
 	}
-	deadline.Reset(timeFor(r.Size()))
-	data := bytes.NewBuffer(make([]byte, 0, max(r.Size(), 0)+bytes.MinRead))
-	_, err = data.ReadFrom(io.LimitReader(r, MaxSize+1))
-	if err == nil && data.Len() > MaxSize { // The server did not say how long it is.
-		err = ErrTooLarge
+	if reply := new(s3.GetObjectOutput); r.As(reply) && reply.ContentRange == nil { // A server may ignore the range.
+		d.data.Reset()
 	}
-	return data.Bytes(), err
+	d.data.Grow(max(int(r.Size())-d.data.Len(), 0) + bytes.MinRead)
+	_, err = d.data.ReadFrom(io.LimitReader(r, int64(MaxSize+1-d.data.Len())))
+	if d.data.Len() > MaxSize { // The server did not say how long it is.
+		return ErrTooLarge
+	}
+	d.cut = err != nil
+	return err
 }
 
-func (b bucket) Exists(ctx context.Context, name string) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return b.Bucket.Exists(ctx, name)
+func (b bucket) Exists(ctx context.Context, name string) (exists bool, err error) {
+	err = untilSilent(ctx, b.patience, func(ctx context.Context) error {
+		exists, err = b.Bucket.Exists(ctx, name)
+		return err
+	})
+	return exists, err
 }
 
 func (b bucket) List(ctx context.Context, folder string) (names []string, err error) {
 	for token := blob.FirstPageToken; len(token) > 0; {
 		var page []*blob.ListObject
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		page, token, err = b.ListPage(ctx, token, listPageSize, &blob.ListOptions{Prefix: folder, Delimiter: "/"})
-		cancel()
+		err = untilSilent(ctx, b.patience, func(ctx context.Context) error {
+			page, token, err = b.ListPage(ctx, token, listPageSize, &blob.ListOptions{Prefix: folder, Delimiter: "/"})
+			return err
+		})
 		if err != nil { // also io.EOF, which a dropped connection wraps
 			return nil, err
 		}
@@ -116,9 +142,8 @@ func (b bucket) List(ctx context.Context, folder string) (names []string, err er
 }
 
 func (b bucket) Delete(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	if err := b.Bucket.Delete(ctx, name); gcerrors.Code(err) != gcerrors.NotFound {
+	err := untilSilent(ctx, b.patience, func(ctx context.Context) error { return b.Bucket.Delete(ctx, name) })
+	if gcerrors.Code(err) != gcerrors.NotFound {
 		return err
 	}
 	return nil

@@ -49,7 +49,7 @@ func Open(ctx context.Context, location string) (Store, error) {
 	if u.Scheme == "file" {
 		return newCancellable(folder{dir: filepath.Clean(u.Path)}), nil
 	}
-	return openBucket(ctx, u)
+	return openBucket(ctx, u, defaultPatience)
 }
 
 // Parse checks the form of a store's URL. Its errors do not repeat the URL, which may hold a password by mistake.
