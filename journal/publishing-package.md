@@ -21,7 +21,7 @@ A process reads the last pack whole when it starts, and searches full ones with 
 
 ## Sharing a write
 
-Callers queue, and the first writes for all. A bad change fails alone, since advertisements are signed and checked in memory before anything is written.
+Callers queue, and one goroutine writes for all. A bad change fails alone, since advertisements are signed and checked in memory before anything is written.
 
 | Callers | µs a change, on a busy machine |
 |---|---|

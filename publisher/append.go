@@ -1,14 +1,16 @@
 package publisher
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 // maxChanges bounds those of one call, and about how many share one write.
@@ -16,64 +18,26 @@ const maxChanges = 10_000
 
 // A request is one call of Append, once its hashes have been read.
 type request struct {
-	ctx      context.Context
+	to       *recipient
 	changes  []Change
 	receipts []Receipt
-	// temporaries are the temporary contexts that the index is known to hold.
-	temporaries []Context
 	// chunks are still to be saved.
 	chunks []block
-
-	err error
-	// turn gets true when the request is first in the queue, and false when another caller has written it.
-	turn chan bool
+	held   holdings
 }
 
-func (r *request) readsChain() bool { return r.changes[0].readsChain() }
-
-// A writeQueue lets the requests that come during a write share the next. The caller of the first one writes for all.
-type writeQueue struct {
-	mu      sync.Mutex
-	waiting []*request
-}
-
-// run returns once r is written or has failed. Write takes all that wait, and returns how many of the first it has dealt with.
-func (q *writeQueue) run(r *request, write func([]*request) int) {
-	r.turn = make(chan bool, 1)
-	q.mu.Lock()
-	if q.waiting = append(q.waiting, r); len(q.waiting) == 1 {
-		r.turn <- true
-	}
-	q.mu.Unlock()
-	if !<-r.turn {
-		return
-	}
-	q.mu.Lock()
-	batch := q.waiting
-	q.mu.Unlock()
-	batch = batch[:write(batch)]
-
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for _, written := range batch[1:] {
-		written.turn <- false
-	}
-	if q.waiting = slices.Delete(q.waiting, 0, len(batch)); len(q.waiting) > 0 {
-		q.waiting[0].turn <- true
-	}
-}
-
-// Append adds the advertisements of at least one change. If it fails, the chain is as it was.
-func (c *chain) Append(ctx context.Context, temporaries []Context, changes ...Change) ([]Receipt, error) {
+// Append adds the advertisements of at least one change, for a recipient, which may be nil.
+// If it fails, the chain is as it was, unless the error is an *UnknownOutcomeError.
+func (c *chain) Append(ctx context.Context, to *recipient, changes ...Change) ([]Receipt, error) {
 	if len(changes) > maxChanges {
 		return nil, fmt.Errorf("one call may publish %d changes, and this one has %d", maxChanges, len(changes))
 	}
-	r := &request{ctx: ctx, changes: slices.Clone(changes), receipts: make([]Receipt, len(changes)), temporaries: temporaries}
+	r := &request{to: to, changes: changes, receipts: make([]Receipt, len(changes))}
 	for i, change := range changes {
 		if err := change.check(); err != nil {
 			return nil, err
 		} else if change.readsChain() && len(changes) > 1 {
-			return nil, errors.New("a change with Replace or Decide must be published by itself")
+			return nil, errors.New("a change with Replace, Prepare or Decide must be published by itself")
 		}
 		if change.Hashes != nil {
 			unsaved, err := c.putEntries(ctx, change.Hashes, &r.receipts[i])
@@ -83,104 +47,114 @@ func (c *chain) Append(ctx context.Context, temporaries []Context, changes ...Ch
 			r.chunks = append(r.chunks, unsaved...)
 		}
 	}
-	if c.queue.run(r, c.write); r.err != nil {
-		return nil, r.err
+	first := changes[0]
+	// Changes that share a write do not wait for the index.
+	surveyed := to != nil && first.readsChain() && (first.Replace || first.Remove)
+	if surveyed {
+		r.held = c.survey(ctx, to.index)
 	}
-	return r.receipts, nil
-}
-
-// write saves the first of some requests, and as many more as can share its write. It returns their number.
-func (c *chain) write(requests []*request) int {
-	n, err := c.writeSome(requests)
-	for _, r := range requests[:n] {
-		r.err = cmp.Or(r.err, err)
-	}
-	return n
-}
-
-// writeSome leaves out a request that has an error of its own. The error that it returns is that of all n.
-func (c *chain) writeSome(requests []*request) (n int, err error) {
-	lock, err := c.lock()
-	if err != nil {
-		return len(requests), err
-	}
-	defer lock.Close()
-	before, _, err := c.tip()
-	if err != nil {
-		return len(requests), err
-	}
-	if !before.quiet.Defined() {
-		before.quiet = c.anySettled()
-	}
-	t, err := c.tailAfter(before.quiet)
-	if err != nil {
-		return len(requests), err
-	}
-	alone := len(t.replacements) > 0 || requests[0].readsChain()
-	var chunks, ads []block
-	for head := before.head; n == 0 || !alone && n < len(requests) && !requests[n].readsChain() && len(ads) < maxChanges; n++ {
-		r := requests[n]
-		var signed []block
-		if signed, r.err = c.signRequest(r, t, head); r.err == nil {
-			chunks, ads, head = append(chunks, r.chunks...), append(ads, signed...), signed[len(signed)-1].id
+	for {
+		switch err := c.tryAppend(ctx, r); {
+		case errors.Is(err, errUnlisted):
+			if err := c.Address(ctx, to); err != nil {
+				return nil, err
+			}
+		case errors.Is(err, errOvertaken):
+		case err != nil:
+			return nil, err
+		default:
+			if surveyed {
+				to.noteObsolete(temporariesOf(first.ContextID, r.held.temporaries))
+			}
+			return r.receipts, nil
 		}
 	}
-	if len(ads) == 0 {
-		return n, nil
-	}
-	return n, c.advance(chunks, ads, len(t.replacements) == 0 && !requests[0].changes[0].Replace)
 }
 
-// signRequest returns the advertisements of r, which follow previous, and lists them in its receipts.
-func (c *chain) signRequest(r *request, t *tail, previous cid.Cid) (ads []block, err error) {
-	for i, change := range r.changes {
-		last, err := c.decide(&change)
-		if err := cmp.Or(err, context.Cause(r.ctx)); err != nil {
-			return nil, err
+func (c *chain) tryAppend(ctx context.Context, r *request) (err error) {
+	changes := slices.Clone(r.changes)
+	var last *fetch.Advertisement
+	w := &write{chunks: r.chunks, sign: func(e *extension) error { return c.signChanges(ctx, e, r, changes, last) }}
+	change := &changes[0]
+	if !change.readsChain() {
+		return c.submit(ctx, w)
+	}
+	if w.basis, err = c.Head(); err == nil && change.Replace {
+		last, _, err = c.last(ctx, change.ContextID, false)
+	}
+	if err == nil && change.Prepare != nil {
+		err = change.Prepare(change)
+	}
+	if err != nil {
+		return err
+	}
+	w.see = func(ad *fetch.Advertisement) error {
+		if bytes.Equal(ad.ContextID, change.ContextID) {
+			last = ad
+		}
+		if change.Prepare != nil && familyOf(ad.ContextID) == familyOf(change.ContextID) && (ad.Remove || !bytes.Equal(ad.Metadata, change.Metadata)) {
+			return errOvertaken
+		}
+		return nil
+	}
+	return c.submit(ctx, w)
+}
+
+// signChanges drafts each change from the chain as those before it leave it, and lists its advertisements in its receipt.
+func (c *chain) signChanges(ctx context.Context, e *extension, r *request, changes []Change, last *fetch.Advertisement) (err error) {
+	if r.to != nil {
+		if err := c.enrol(r.to, e.head); err != nil {
+			return err
+		}
+	}
+	for i, change := range changes {
+		if err := cmp.Or(decide(&change), context.Cause(ctx)); err != nil {
+			return err
 		}
 		receipt, entries := &r.receipts[i], cid.Undef
 		if len(receipt.Chunks) > 0 {
 			entries = receipt.Chunks[len(receipt.Chunks)-1]
 		}
-		signed, err := c.signAll(t.drafts(change, entries, last, r.temporaries), change.Addrs, previous)
-		if err != nil {
-			return nil, err
+		drafts := e.drafts(change, entries, last, r.held)
+		if receipt.Ads, err = c.extend(e, drafts, change.Addrs); err != nil {
+			return err
 		}
-		for _, ad := range signed {
-			receipt.Ads, previous = append(receipt.Ads, ad.id), ad.id
+		if change.Replace {
+			receipt.notices = len(drafts) - 1 - slices.IndexFunc(drafts, func(d draft) bool { return !d.IsRm })
 		}
-		ads = append(ads, signed...)
 	}
-	return ads, nil
+	return nil
 }
 
-// decide completes a change. For a replacement, it returns the context's last advertisement, if there is one.
-func (c *chain) decide(change *Change) (last cid.Cid, err error) {
-	if change.Replace {
-		if ad, err := c.last(change.ContextID, false); err != nil {
-			return cid.Undef, err
-		} else if ad != nil {
-			last = ad.CID
-		}
-	}
+// decide completes a change.
+func decide(change *Change) (err error) {
 	if change.Decide != nil {
 		err = change.Decide(change)
 	}
 	if err == nil && len(change.ContextID) > 0 && !change.Remove && len(change.Metadata) == 0 {
 		err = errors.New("a context needs metadata, which tells readers how to get its content")
 	}
-	return last, err
+	return err
 }
 
-// commit appends all of some drafts or none. The caller holds the lock.
-func (c *chain) commit(drafts []draft, addrs []string) error {
-	head, err := c.Head()
-	if err != nil {
-		return err
+// commit appends some drafts that were worked out from the chain at basis. It returns
+// errOvertaken if any of their contexts has changed since or, if it is given addresses, if those have.
+func (c *chain) commit(ctx context.Context, basis cid.Cid, drafts []draft, addrs []string) error {
+	families := map[string]bool{}
+	for _, d := range drafts {
+		families[familyOf(d.ContextID)] = true
 	}
-	ads, err := c.signAll(drafts, addrs, head)
-	if err != nil {
-		return err
-	}
-	return c.advance(nil, ads, false)
+	return c.submit(ctx, &write{
+		basis: basis,
+		see: func(ad *fetch.Advertisement) error {
+			if families[familyOf(ad.ContextID)] || len(addrs) > 0 && len(ad.Addrs) > 0 {
+				return errOvertaken
+			}
+			return nil
+		},
+		sign: func(e *extension) error {
+			_, err := c.extend(e, drafts, addrs)
+			return err
+		},
+	})
 }

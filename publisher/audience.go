@@ -1,7 +1,6 @@
 package publisher
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,8 +25,8 @@ import (
 type audience map[string]member
 
 type member struct {
-	// Confirmed is set once the index has shown that it has the chain. If it later knows no such publisher,
-	// another index has its URL, unless it gives the same Name: it has then deleted the provider.
+	// Confirmed is set once the index has shown that it has the chain. Another index has its URL
+	// if it gives another Name or, where there are no names, if it knows no such publisher.
 	Confirmed bool   `json:"confirmed"`
 	Name      string `json:"name,omitzero"`
 	// Settled is the last head up to which all was in force there, with no replacement under way.
@@ -56,66 +55,15 @@ func (x Index) name() string {
 	return (&url.URL{Scheme: x.URL.Scheme, Host: strings.ToLower(x.URL.Host), Path: strings.TrimRight(x.URL.Path, "/")}).String()
 }
 
-// Address makes index one of the chain's audience, and then calls change. Unless the user has
-// agreed, it does neither and returns a *Disclosure if the index would get what was meant for another.
-func (c *chain) Address(ctx context.Context, index Index, agreed bool, change func() error) error {
-	known, lock, err := c.lockAudience()
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	head, err := c.Head()
-	if err != nil {
-		return err
-	}
-	if !head.Defined() {
-		// Runs that failed have made no audience. The lock is kept, or two first runs could each take the chain for theirs.
-		if err := c.saveAudience(audience{index.name(): {OwnPath: true}}); err != nil {
-			return err
-		}
-		return change()
-	}
-
-	chain, unasked := index.reading(ctx, c.ID)
-	seen := chain.Head
-	before, listed := known[index.name()]
-	replaced, doubt := before.replaced(ctx, index, chain, unasked)
-	if (!listed || replaced) && !agreed && seen != head && !index.acknowledged(ctx, head) {
-		d := &Disclosure{Others: slices.Sorted(maps.Keys(known)), Doubtful: listed && errors.Is(unasked, ErrNotSupported)}
-		if !errors.Is(unasked, ErrNotSupported) {
-			d.Unasked = unasked
-		}
-		if err := c.disclose(d, seen); err != nil {
-			return err
-		}
-		return d
-	}
-	entry := before
-	if !listed || replaced || agreed && doubt != nil {
-		entry = member{OwnPath: before.OwnPath || !listed && !known.bare()}
-	}
-	if seen.Defined() && c.Has(seen) {
-		entry.Confirmed, entry.Name = true, cmp.Or(chain.name, entry.Name)
-	}
-	if known[index.name()] = entry; !listed || entry != before {
-		// A full disk must not stop a run that has the user's word already.
-		if err := c.saveAudience(known); err != nil && (!listed || replaced) {
-			return err
-		}
-	}
-	if err := lock.Unlock(); err != nil {
-		return err
-	}
-	return change()
-}
-
 // replaced reports whether another index has taken the member's URL, from what reading returned. It fails if that cannot be told.
 func (m member) replaced(ctx context.Context, index Index, chain reading, unasked error) (bool, error) {
-	switch {
-	case m.Confirmed && errors.Is(unasked, ErrNotSupported): // the member could answer that
+	switch answers := m.Confirmed || m.Name != ""; {
+	case answers && errors.Is(unasked, ErrNotSupported):
 		return true, nil
-	case m.Confirmed:
-		return unasked == nil && !chain.known && !m.deleted(chain), unasked
+	case m.Name != "" && chain.name != "":
+		return m.Name != chain.name, nil
+	case answers:
+		return unasked == nil && !chain.known, unasked
 	case !m.Settled.Defined():
 		return false, nil
 	}
@@ -138,36 +86,6 @@ func (c *chain) DeletedBy(ctx context.Context, index Index) bool {
 	return known[index.name()].deleted(chain)
 }
 
-// admit returns the member that an announce would go to. Address lets a change be saved while the index cannot
-// be asked, but nothing may be announced until it has shown that it is the same one.
-func (c *chain) admit(ctx context.Context, index Index) (member, error) {
-	known, err := c.readAudience()
-	if err != nil {
-		return member{}, err
-	}
-	m := known[index.name()]
-	chain, unasked := index.reading(ctx, c.ID)
-	replaced, err := m.replaced(ctx, index, chain, unasked)
-	if replaced {
-		err = &Disclosure{}
-	}
-	if err == nil && chain.name != "" && chain.name != m.Name {
-		_ = c.note(index, func(m *member) { m.Name = chain.name }) // observe tries again
-	}
-	return m, cmp.Or(context.Cause(ctx), err)
-}
-
-// confirm notes that the index has the chain, and reports whether it has. Until then it notes the index's name, by which the server knows it.
-func (c *chain) confirm(ctx context.Context, index Index) bool {
-	seen, _ := index.reading(ctx, c.ID) // the caller tries again
-	if seen.Head.Defined() {
-		return c.note(index, func(m *member) { m.Confirmed, m.Name = true, seen.name }) == nil
-	} else if seen.name != "" {
-		_ = c.note(index, func(m *member) { m.Name = seen.name })
-	}
-	return false
-}
-
 // note amends what the folder knows of an index.
 func (c *chain) note(index Index, amend func(*member)) error {
 	known, lock, err := c.lockAudience()
@@ -175,9 +93,9 @@ func (c *chain) note(index Index, amend func(*member)) error {
 		return err
 	}
 	defer lock.Close()
-	before := known[index.name()]
+	before, listed := known[index.name()]
 	entry := before
-	if amend(&entry); entry == before {
+	if amend(&entry); listed && entry == before {
 		return nil
 	}
 	known[index.name()] = entry
@@ -229,15 +147,11 @@ func (a audience) askingUnder(path string) (names []string) {
 // PathFor returns the path under the publisher's URL at which an index of the audience is to fetch the chain. It may be empty.
 func (c *chain) PathFor(index Index) (string, error) {
 	known, err := c.readAudience()
-	if err != nil || !known[index.name()].OwnPath {
+	head, unread := c.Head()
+	if err = errors.Join(err, unread); err != nil || head.Defined() && !known[index.name()].OwnPath {
 		return "", err
 	}
 	return tag([]byte(index.name())), nil
-}
-
-func (x Index) acknowledged(ctx context.Context, ad cid.Cid) bool {
-	status, err := x.status(ctx, ad)
-	return err == nil && status.Indexed
 }
 
 func (c *chain) lockAudience() (audience, *flock.Flock, error) {

@@ -3,6 +3,7 @@ package publisher
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -51,20 +52,19 @@ func (s Status) underWay() bool { return s.State == "queued" || s.State == "in-p
 
 var gonePast = Status{State: "skipped", Reason: "the index has gone past it, and does not know it"}
 
-// firstStatus returns the status of ads[0]. The skip of a missing advertisement loses the unread ones before
-// it, which stay unknown. So one that is unknown after the index has finished with the last counts as skipped.
-func (x Index) firstStatus(ctx context.Context, ads []cid.Cid) (Status, error) {
-	status, err := x.status(ctx, ads[0])
-	if err != nil || status.State != "unknown" || len(ads) == 1 {
-		return status, err
+// statusBefore returns the status of ad and, if that is unknown, of a later advertisement. The skip of a missing advertisement loses
+// the unread ones before it, which stay unknown. So one that is unknown after the index has finished with the later counts as skipped.
+func (x Index) statusBefore(ctx context.Context, ad, later cid.Cid) (status, ofLater Status, err error) {
+	if status, err = x.status(ctx, ad); err != nil || status.State != "unknown" || ad == later {
+		return status, status, err
 	}
-	if last, err := x.status(ctx, ads[len(ads)-1]); err != nil || !last.verdict() {
-		return status, err
+	if ofLater, err = x.status(ctx, later); err != nil || !ofLater.verdict() {
+		return status, ofLater, err
 	}
-	if status, err = x.status(ctx, ads[0]); err == nil && status.State == "unknown" {
+	if status, err = x.status(ctx, ad); err == nil && status.State == "unknown" {
 		status = gonePast
 	}
-	return status, err
+	return status, ofLater, err
 }
 
 // pastIndexed leaves out the first of ads for as long as the index says that they are acknowledged, but not the last.
@@ -91,13 +91,26 @@ func (x Index) pastIndexed(ctx context.Context, ads []cid.Cid, report func(Statu
 // has acknowledged each of ads, which end in the head. If the first announce is accepted, it rides
 // out errors until ctx ends. It reports each status that it sees.
 func (c *chain) Await(ctx context.Context, index Index, addr multiaddr.Multiaddr, ads []cid.Cid, report func(Status)) error {
-	send := func() error { return index.announce(ctx, c.ID, ads[len(ads)-1], addr) }
+	later := ads[len(ads)-1]
+	newest := func() cid.Cid {
+		head, _ := c.Head() // the server reports a failure
+		return cmp.Or(head, later)
+	}
+	send := func() error {
+		if _, err := c.recognise(ctx, index); err != nil {
+			return err
+		}
+		return index.announce(ctx, c.ID, newest(), addr)
+	}
 	if err := send(); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	announced := time.Now()
 	for {
-		status, err := index.firstStatus(ctx, ads)
+		status, ofLater, err := index.statusBefore(ctx, ads[0], later)
+		if ofLater.State == "unknown" { // it may be forgotten too
+			later = newest()
+		}
 		if err != nil {
 			status = Status{State: "no status", Reason: err.Error()}
 		}
@@ -116,11 +129,33 @@ func (c *chain) Await(ctx context.Context, index Index, addr multiaddr.Multiaddr
 			return nil
 		}
 		if !status.underWay() && time.Since(announced) >= announceInterval { // the announce may have been lost, or the index may be waiting to retry
+			if err := c.checkFollowed(ctx, index, newest()); err != nil {
+				return err
+			}
 			_ = send() // the status shows whether the index has heard
 			announced = time.Now()
 		}
 		time.Sleep(pollInterval)
 	}
+}
+
+// ErrOlderCopy reports a folder whose head the index has left behind, and will not acknowledge again.
+var ErrOlderCopy = errors.New("the folder is an older copy")
+
+// checkFollowed fails if the index has applied head, and has since undone or forgotten it, after advertisements that the folder lacks. No wait ends that.
+func (c *chain) checkFollowed(ctx context.Context, index Index, head cid.Cid) error {
+	seen, _ := index.reading(ctx, c.ID) // the caller asks again
+	if !seen.Head.Defined() || c.Has(seen.Head) {
+		return nil
+	}
+	if status, _ := index.status(ctx, seen.Head); !status.verdict() {
+		return nil
+	}
+	known, _ := c.readAudience() // an announce reports a failure
+	if status, _ := index.status(ctx, head); !status.heldBack() && (status.State != "unknown" || known[index.name()].Settled != head) {
+		return nil
+	}
+	return fmt.Errorf("%w: it lacks advertisement %s, and the index has undone or forgotten its last change. Restore a newer copy, or publish a change to go on from this one", ErrOlderCopy, seen.Head)
 }
 
 // A NotAppliedError reports an advertisement that the index has passed over for good.

@@ -2,12 +2,14 @@ package publisher
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ipfs/go-cid"
@@ -40,7 +42,9 @@ func openChain(dir string, key crypto.PrivKey, log *slog.Logger) (*chain, error)
 
 // Metadata is Publisher.Metadata.
 func (c *chain) Metadata(ctx context.Context, index Index, contextID []byte) (metadata []byte, known bool, err error) {
-	last, err := c.last(contextID, true)
+	members, _ := c.readAudience() // without it, less is known to have been read
+	seen, _ := index.reading(ctx, c.ID)
+	last, read, err := c.last(ctx, contextID, true, seen.Head, members[index.name()].Settled)
 	if err != nil {
 		return nil, true, err
 	}
@@ -48,33 +52,64 @@ func (c *chain) Metadata(ctx context.Context, index Index, contextID []byte) (me
 		metadata, err = index.Metadata(ctx, c.ID, contextID)
 		return metadata, false, err
 	}
-	// A change is saved even if the index cannot be asked.
-	if status, _ := index.status(ctx, last.CID); !status.listed() || !bytes.Equal(last.ContextID, contextID) {
+	// The folder counts only until the index has finished with last. A change is saved even if the index cannot be asked.
+	status, _ := index.status(ctx, last.CID)
+	finished := status.passedOver() || status.Provider != "" || status.State == "unknown" && read
+	if !status.listed() && status.State != "superseded" && (!finished || c.isOnlyBranch(seen)) {
 		return last.Metadata, true, nil
 	}
-	metadata, err = index.Metadata(ctx, c.ID, contextID)
-	if errors.Is(err, ErrNotSupported) || err == nil && len(metadata) == 0 {
-		return last.Metadata, true, nil
+	// If last is of a replacement, and the index lacks its temporary context, that replacement has ended.
+	for _, id := range slices.CompactFunc([][]byte{last.ContextID, contextID}, bytes.Equal) {
+		if metadata, err = index.Metadata(ctx, c.ID, id); len(metadata) > 0 || err != nil && !errors.Is(err, ErrNotSupported) {
+			return metadata, true, err
+		}
 	}
-	return metadata, true, err
+	return last.Metadata, true, nil
+}
+
+// isOnlyBranch reports whether an index has read nothing but this chain. If not, it may hold what the folder knows nothing of.
+func (c *chain) isOnlyBranch(seen reading) bool {
+	return seen.Forked.IsZero() && (!seen.Head.Defined() || c.Has(seen.Head))
 }
 
 // last returns the newest advertisement of a context or, with replacing, of a replacement of it that is under way. It may be nil.
-func (c *chain) last(contextID []byte, replacing bool) (*fetch.Advertisement, error) {
+// Marked is whether it is one of marks, or comes before one.
+func (c *chain) last(ctx context.Context, contextID []byte, replacing bool, marks ...cid.Cid) (_ *fetch.Advertisement, marked bool, _ error) {
 	removed, prefix := map[string]bool{}, fetch.Replacement(contextID)
 	for ad, err := range c.advertisements() {
-		if err != nil || bytes.Equal(ad.ContextID, contextID) {
-			return ad, err
+		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+			return nil, false, err
+		}
+		marked = marked || slices.Contains(marks, ad.CID)
+		if bytes.Equal(ad.ContextID, contextID) {
+			return ad, marked, nil
 		}
 		if replacing && bytes.HasPrefix(ad.ContextID, prefix) {
 			if ad.Remove {
 				removed[string(ad.ContextID)] = true
 			} else if !removed[string(ad.ContextID)] {
-				return ad, nil
+				return ad, marked, nil
 			}
 		}
 	}
-	return nil, nil
+	return nil, false, nil
+}
+
+// after returns the advertisements that follow mark, oldest first, or all if mark is not in the chain.
+// Keep, unless nil, is given each, newest first, and picks those to return.
+func (c *chain) after(ctx context.Context, mark cid.Cid, keep func(*fetch.Advertisement) bool) (ads []*fetch.Advertisement, _ error) {
+	for ad, err := range c.advertisements() {
+		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+			return nil, err
+		} else if ad.CID == mark {
+			break
+		}
+		if keep == nil || keep(ad) {
+			ads = append(ads, ad)
+		}
+	}
+	slices.Reverse(ads)
+	return ads, nil
 }
 
 // advertisements yields the chain from its head back. An error is the last thing that it yields.

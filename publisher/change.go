@@ -23,9 +23,12 @@ type Change struct {
 	Hashes iter.Seq2[multihash.Multihash, error]
 	// Remove withdraws the whole context.
 	Remove bool
-	// Replace drops whatever else the context holds, and keeps what stays listed throughout. Publish only starts that, and Settle does the rest.
+	// Replace drops whatever else the context holds, and keeps what stays listed throughout. Publish only starts that, and Run or Settle does the rest.
 	Replace bool
-	// Decide, if set, may amend the metadata or stop the change. It is called when the hashes have been read, and nobody else can add to the chain.
+	// Prepare, if set, may amend the metadata or stop the change. It is called when the hashes have been read, and may take long.
+	// It is called again if, meanwhile, the context was removed or was given other metadata than Prepare chose.
+	Prepare func(*Change) error
+	// Decide, if set, may do the same. It is called once, last, while nobody else can add to the chain, so it must not wait for anything.
 	Decide func(*Change) error
 }
 
@@ -55,7 +58,7 @@ func (c *Change) check() error {
 }
 
 // readsChain reports whether the change depends on the advertisements before it, which must then be on disk.
-func (c *Change) readsChain() bool { return c.Replace || c.Decide != nil }
+func (c *Change) readsChain() bool { return c.Replace || c.Prepare != nil || c.Decide != nil }
 
 // A Receipt is for a change that is on disk.
 type Receipt struct {
@@ -64,7 +67,9 @@ type Receipt struct {
 	// Hashes counts those that were added, and Chunks are the blocks that hold them.
 	Hashes int
 	Chunks []cid.Cid
+	// notices counts those at the end of Ads. They carry nothing, so an index applies them whatever it does with the content.
+	notices int
 }
 
-// Ad returns the change's last advertisement, which is the one to wait for.
-func (r Receipt) Ad() cid.Cid { return r.Ads[len(r.Ads)-1] }
+// Ad returns the advertisement to wait for. That is the change's last or, for a replacement, the one with its content.
+func (r Receipt) Ad() cid.Cid { return r.Ads[len(r.Ads)-1-r.notices] }

@@ -26,7 +26,10 @@ type DisclosedContext struct {
 	Withdrawn bool
 }
 
-func (*Disclosure) Error() string {
+func (d *Disclosure) Error() string {
+	if d.Doubtful {
+		return "the ingest URL answers 404, so it may lead to another index than the one that the chain was meant for"
+	}
 	return "the chain holds advertisements that were not meant for this index"
 }
 

@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -133,10 +134,22 @@ func (f *folder) setHead(head cid.Cid) error {
 	return writeFile(f.headPath(), []byte(head.String()+"\n"))
 }
 
-// lock keeps others from moving the head.
-func (f *folder) lock() (*flock.Flock, error) {
-	lock := flock.New(filepath.Join(f.dir, "lock"))
-	return lock, lock.Lock()
+// lock keeps others from moving the head. It waits in the kernel's queue, since a busy process could starve one that polls.
+func (f *folder) lock(ctx context.Context) (*flock.Flock, error) {
+	lock, locked := flock.New(filepath.Join(f.dir, "lock")), make(chan error)
+	go func() {
+		select {
+		case locked <- lock.Lock():
+		case <-ctx.Done():
+			lock.Close()
+		}
+	}()
+	select {
+	case err := <-locked:
+		return lock, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 // Has reports whether the folder holds a block.
@@ -201,25 +214,25 @@ func (f *folder) pack(state []byte, blocks []block) error {
 
 // advance saves some chunks and advertisements, and moves the head to the last of those. If it fails, the chain is as it was,
 // unless the error is an *UnknownOutcomeError. The caller holds the lock.
-func (f *folder) advance(chunks, ads []block, quiet bool) error {
+func (f *folder) advance(chunks, ads []block, quiet bool) (packed bool, _ error) {
 	before, packed, err := f.tip()
 	if err != nil {
-		return err
+		return false, err
 	}
 	if !packed && f.unpacked.Add(int64(len(ads))) <= packAfter {
-		return f.advanceInFiles(before.head, chunks, ads)
+		return false, f.advanceInFiles(before.head, chunks, ads)
 	}
 	if err := f.turnToPacks(before, packed); err != nil {
-		return err
+		return false, err
 	}
 	next := tip{ads[len(ads)-1].id, before.quiet}
 	if quiet {
 		next.quiet = next.head
 	}
 	if err = f.pack(next.encode(), append(chunks, ads...)); errors.Is(err, pack.ErrMaybeSaved) {
-		return &UnknownOutcomeError{err}
+		return true, &UnknownOutcomeError{err}
 	}
-	return err
+	return true, err
 }
 
 // turnToPacks leaves the chain as it is, so it may fail at any step. Each process writes "head" once, since

@@ -16,7 +16,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/crypto"
@@ -38,6 +37,7 @@ type Config struct {
 	// URL is where the index reaches Handler. All paths below it must be passed on, without URL's own path.
 	URL string
 	// Addrs are the multiaddrs at which readers get the content. They go into each change that has none of its own.
+	// If the chain last gave others, Run publishes these when it starts.
 	Addrs []string
 	// ShareChain agrees that this index gets all that Dir has published to others. Without it, that is refused with a *Disclosure.
 	ShareChain bool
@@ -47,20 +47,14 @@ type Config struct {
 
 // A Publisher publishes one provider's content to one index. It is safe for concurrent use, and holds nothing that must be closed.
 type Publisher struct {
-	cfg     Config
-	chain   *chain
-	index   Index
-	base    url.URL
-	lost    cid.Cid
-	waiters waiters
-
-	addressing sync.Mutex
-	// addressed is set once the index is known to be one that the chain is for.
-	addressed bool
-
-	mu sync.Mutex
-	// obsolete are the temporary contexts that the index held for a context before this Publisher replaced or removed it.
-	obsolete []Context
+	cfg   Config
+	chain *chain
+	index Index
+	base  url.URL
+	to    *recipient
+	// opened is the head that Open found, and lost the one that it gave up.
+	opened, lost cid.Cid
+	waiters      waiters
 }
 
 // Open opens or starts the chain in cfg.Dir. It asks nothing of the index.
@@ -82,7 +76,7 @@ func Open(cfg Config) (*Publisher, error) {
 		}
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	p := &Publisher{cfg: cfg, index: index, base: *base}
+	p := &Publisher{cfg: cfg, index: index, base: *base, to: &recipient{index: index, agreed: cfg.ShareChain}}
 	if p.chain, err = openChain(cfg.Dir, cfg.Key, cfg.Log); err != nil {
 		return nil, err
 	}
@@ -90,6 +84,9 @@ func Open(cfg Config) (*Publisher, error) {
 		return nil, err
 	} else if p.lost.Defined() {
 		cfg.Log.Warn("the folder lacks its newest advertisement, like a copy made during a run, and goes on from the last that it has", "file", p.chain.blockPath(p.lost))
+	}
+	if p.opened, err = p.Head(); err != nil {
+		return nil, err
 	}
 	return p, nil
 }
@@ -150,83 +147,35 @@ func onlyAd(receipts []Receipt, err error) (cid.Cid, error) {
 // Publish adds up to 10,000 changes to the chain, in order, and returns a receipt for each once all would outlast a power cut.
 // If it fails, it has added none, unless the error is an *UnknownOutcomeError.
 // Calls that overlap share their writes, and none needs the index to be up.
-// Without changes, it only checks that the chain may go to this index.
+// Without changes, it only asks the index, to check that the chain may go there.
 func (p *Publisher) Publish(ctx context.Context, changes ...Change) (receipts []Receipt, err error) {
-	add := func() (err error) {
-		if len(changes) > 0 {
-			receipts, err = p.append(ctx, slices.Clone(changes))
-		}
-		return err
+	if len(changes) == 0 {
+		return nil, p.chain.Address(ctx, p.to)
 	}
-	err = p.onceAddressed(ctx, add)
-	return receipts, err
-}
-
-// onceAddressed calls change if the chain may go to this index.
-func (p *Publisher) onceAddressed(ctx context.Context, change func() error) error {
-	if p.addressing.Lock(); p.addressed {
-		p.addressing.Unlock()
-		return change()
-	}
-	defer p.addressing.Unlock()
-	if err := p.chain.Address(ctx, p.index, p.cfg.ShareChain, change); err != nil {
-		return err
-	}
-	// Another process may yet take an empty chain for another index. After a failure here, the next call checks again.
-	head, _ := p.Head()
-	known, _ := p.chain.readAudience()
-	_, listed := known[p.index.name()]
-	p.addressed = head.Defined() && listed
-	return nil
-}
-
-func (p *Publisher) append(ctx context.Context, changes []Change) ([]Receipt, error) {
+	changes = slices.Clone(changes)
 	for i := range changes {
 		if len(changes[i].Addrs) == 0 {
 			changes[i].Addrs = p.cfg.Addrs
 		}
 	}
-	// Changes that share a write do not wait for the index.
-	first := changes[0]
-	if !first.readsChain() || !first.Replace && !first.Remove {
-		return p.chain.Append(ctx, nil, changes...)
-	}
-	temporaries, _ := p.index.temporaries(ctx, p.ID()) // without them, less is withdrawn
-	receipts, err := p.chain.Append(ctx, temporaries, changes...)
-	if err == nil {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.obsolete = append(p.obsolete, temporariesOf(first.ContextID, temporaries)...)
-	}
-	return receipts, err
+	return p.chain.Append(ctx, p.to, changes...)
 }
 
 // Settle announces the chain, takes its replacements to their end, and returns once all that it had advertised by the call is in force, or
 // overtaken by a change that is. It reads the chain from where the last Settle of any process ended. With whole, it reads all of it, since an index
 // that has read the chain again may have lost something. It gives each status that it sees to report, which may be nil. Handler must be served meanwhile.
 func (p *Publisher) Settle(ctx context.Context, whole bool, report func(Status)) (Settled, error) {
-	addr, err := p.address(ctx)
-	if err != nil {
-		return Settled{}, err
-	}
 	if head, err := p.Head(); err != nil || !head.Defined() {
 		return Settled{}, err
 	}
-	if report == nil {
-		report = func(Status) {}
+	s, err := p.newSettling(ctx, report)
+	if err != nil {
+		return Settled{}, err
 	}
-	p.mu.Lock()
-	obsolete := p.obsolete
-	p.mu.Unlock()
-	return p.chain.Settle(ctx, p.index, addr, obsolete, whole, report)
-}
-
-// address returns Addr, once the chain is known to be for this index.
-func (p *Publisher) address(ctx context.Context) (multiaddr.Multiaddr, error) {
-	if _, err := p.Publish(ctx); err != nil {
-		return nil, err
+	if whole {
+		s.mark = cid.Undef
 	}
-	return p.Addr()
+	return s.run(ctx)
 }
 
 // Addr returns the address that is announced to the index. It is known once Publish has been called.

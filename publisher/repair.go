@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -48,7 +49,7 @@ func (c *chain) Repair() (lost cid.Cid, err error) {
 	if t, packed, err := c.tip(); err != nil || packed || !t.head.Defined() || c.Has(t.head) {
 		return cid.Undef, err
 	}
-	lock, err := c.lock()
+	lock, err := c.lock(context.Background())
 	if err != nil {
 		return cid.Undef, err
 	}

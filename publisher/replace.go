@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -28,7 +29,8 @@ import (
 const temporaryPrefix = fetch.ReplacementPrefix
 
 // temporaryID captures the tags of the target's ID and of the target's last advertisement. They
-// tell a folder that was restored without the replacement what it was for.
+// tell a folder that was restored without the replacement what it was for. The second is that of cid.Undef
+// if the index may have held something else in the target than the folder did.
 var temporaryID = regexp.MustCompile(`^` + temporaryPrefix + `([0-9a-f]{16})([0-9a-f]{16})[A-Z2-7]{16}$`)
 
 // noticeID is that of a removal which gives notice. It is no context.
@@ -59,6 +61,8 @@ func addition(contextID []byte, entries cid.Cid, metadata, target []byte) draft 
 	return draft{schema.Advertisement{ContextID: contextID, Entries: cidlink.Link{Cid: entries}, Metadata: metadata}, target}
 }
 
+func addressesOnly() draft { return addition(nil, cid.Undef, nil, nil) }
+
 func removal(contextID []byte) draft {
 	return draft{Advertisement: schema.Advertisement{ContextID: contextID, Entries: schema.NoEntries, IsRm: true}}
 }
@@ -83,62 +87,53 @@ func targetOf(ad *fetch.Advertisement) []byte {
 	return nil
 }
 
-// A replacement is one whose temporary context the chain has not removed.
-type replacement struct {
-	temporary, target []byte
-	// emptied is set from the second stage on.
-	emptied bool
+// familyOf returns the same for a context, its temporary contexts and its notices.
+func familyOf(contextID []byte) string {
+	if temporaryID.Match(contextID) || noticeID.Match(contextID) {
+		return string(contextID[len(temporaryPrefix):][:16])
+	}
+	return tag(contextID)
 }
 
 // A tail is what the advertisements after some point amount to.
 type tail struct {
-	ads []*fetch.Advertisement // oldest first
+	underWay
+	head cid.Cid
+	ads  []*fetch.Advertisement // oldest first
 	// live has each context's last removal and the additions since. Under "" is the last change of addresses alone.
-	live         map[string][]*fetch.Advertisement
-	replacements []*replacement       // oldest first
-	addressed    *fetch.Advertisement // the last that gave addresses
+	live      map[string][]*fetch.Advertisement
+	addressed *fetch.Advertisement // the last that gave addresses
 }
 
 // tailAfter reads the whole chain if mark is not in it. No replacement may be under way at mark.
 func (c *chain) tailAfter(mark cid.Cid) (*tail, error) {
-	t := &tail{live: map[string][]*fetch.Advertisement{}}
-	for ad, err := range c.advertisements() {
-		if err != nil {
-			return nil, err
+	return c.partOfTail(context.Background(), mark, nil)
+}
+
+// partOfTail is tailAfter for some results of familyOf, or for all with nil.
+func (c *chain) partOfTail(ctx context.Context, mark cid.Cid, families map[string]bool) (_ *tail, err error) {
+	t := &tail{underWay: newUnderWay(), head: mark, live: map[string][]*fetch.Advertisement{}}
+	t.ads, err = c.after(ctx, mark, func(ad *fetch.Advertisement) bool {
+		if t.head == mark {
+			t.head = ad.CID
 		}
-		if ad.CID == mark {
-			break
+		if t.addressed == nil && len(ad.Addrs) > 0 {
+			t.addressed = ad
 		}
-		t.ads = append(t.ads, ad)
-	}
-	slices.Reverse(t.ads)
+		return families == nil || families[familyOf(ad.ContextID)]
+	})
 	for _, ad := range t.ads {
 		t.apply(ad)
 	}
-	// Only now, since decoding a target is slow and most replacements are over.
-	t.replacements = slices.DeleteFunc(t.replacements, func(r *replacement) bool {
-		r.target = targetOf(t.live[string(r.temporary)][0])
-		return r.target == nil
-	})
-	return t, nil
+	return t, err
 }
 
 func (t *tail) apply(ad *fetch.Advertisement) {
 	id := string(ad.ContextID)
-	if len(ad.Addrs) > 0 {
-		t.addressed = ad
-	}
 	if ad.Remove && noticeID.MatchString(id) {
 		return
 	}
-	if ad.Remove {
-		t.replacements = slices.DeleteFunc(t.replacements, func(r *replacement) bool { return string(r.temporary) == id })
-		for _, r := range t.replacements {
-			r.emptied = r.emptied || bytes.HasPrefix(r.temporary, fetch.Replacement(ad.ContextID))
-		}
-	} else if len(t.live[id]) == 0 && temporaryID.MatchString(id) {
-		t.replacements = append(t.replacements, &replacement{temporary: ad.ContextID})
-	}
+	t.follow(ad.Previous, ad.ContextID, targetOf(ad), ad.Remove)
 	if ad.Remove || id == "" {
 		t.live[id] = nil
 	}
@@ -147,47 +142,41 @@ func (t *tail) apply(ad *fetch.Advertisement) {
 	t.live[id] = append(earlier, ad)
 }
 
-// replacing returns the replacements of a context that are under way, oldest first. All but the last have emptied it.
-func (t *tail) replacing(target []byte) []*replacement {
-	return slices.DeleteFunc(slices.Clone(t.replacements), func(r *replacement) bool { return !bytes.Equal(r.target, target) })
-}
-
-func (t *tail) isNewest(r *replacement) bool {
-	all := t.replacing(r.target)
-	return r == all[len(all)-1]
-}
-
-// drafts returns the advertisements that start a change. Last is the context's last advertisement, and temporaries are those that the index holds.
-func (t *tail) drafts(change Change, entries, last cid.Cid, temporaries []Context) (ads []draft) {
+// drafts returns the advertisements that start a change. For a replacement, last is the context's last advertisement, or nil.
+func (u *underWay) drafts(change Change, entries cid.Cid, last *fetch.Advertisement, held holdings) (ads []draft) {
 	id := change.ContextID
 	switch {
 	case len(id) == 0:
-		return []draft{{Advertisement: schema.Advertisement{Entries: schema.NoEntries}}}
+		return []draft{addressesOnly()}
 	case change.Remove:
-		for _, r := range t.replacing(id) {
-			ads = append(ads, removal(r.temporary))
+		for _, r := range u.replacing(id) {
+			ads = append(ads, removal(r.Temporary))
 		}
 		return append(ads, removal(id))
 	case !change.Replace:
 		// An addition comes after the replacements that are under way, so it must outlast them.
-		for _, r := range t.replacing(id) {
-			ads = append(ads, addition(r.temporary, entries, change.Metadata, id))
+		for _, r := range u.replacing(id) {
+			ads = append(ads, addition(r.Temporary, entries, change.Metadata, id))
 		}
 		return append(ads, addition(id, entries, change.Metadata, nil))
 	}
 	// The index may be waiting at an earlier replacement's entries, and goes on if they are withdrawn.
 	notices := []draft{removal(fetch.Replacement(id))}
-	for _, r := range t.replacing(id) {
-		if !r.emptied {
-			ads = append(ads, removal(r.temporary))
+	for _, r := range u.replacing(id) {
+		if !r.Emptied {
+			ads = append(ads, removal(r.Temporary))
 			continue
 		}
-		notices = append(notices, removal(fetch.Replacement(r.temporary)))
-		if live := t.live[string(id)]; lists(temporaries, r.temporary) && (len(live) != 1 || !live[0].Remove) {
+		notices = append(notices, removal(fetch.Replacement(r.Temporary)))
+		if lists(held.temporaries, r.Temporary) && !last.Remove {
 			ads = append(ads, removal(id))
 		}
 	}
-	return slices.Concat(ads, []draft{addition(newTemporaryID(id, last), entries, change.Metadata, id)}, notices)
+	replaced := cid.Undef
+	if last != nil && held.unforked {
+		replaced = last.CID
+	}
+	return slices.Concat(ads, []draft{addition(newTemporaryID(id, replaced), entries, change.Metadata, id)}, notices)
 }
 
 // temporariesOf returns those of some temporary contexts that are for a target.
@@ -200,25 +189,25 @@ func lists(contexts []Context, id []byte) bool {
 }
 
 // nextStage returns what follows in a context's newest replacement, once all that the chain says of both contexts is acknowledged.
-func (t *tail) nextStage(r *replacement) (ads []draft) {
-	sent := t.live[string(r.temporary)]
+func (t *tail) nextStage(r replacement) (ads []draft) {
+	sent := t.live[string(r.Temporary)]
 	missing := slices.ContainsFunc(sent, func(ad *fetch.Advertisement) bool {
-		return !slices.ContainsFunc(t.live[string(r.target)], func(other *fetch.Advertisement) bool { return other.Entries == ad.Entries })
+		return !slices.ContainsFunc(t.live[string(r.Target)], func(other *fetch.Advertisement) bool { return other.Entries == ad.Entries })
 	})
 	switch {
-	case r.emptied && !missing:
-		return []draft{removal(r.temporary)}
-	case r.emptied: // a copy of the folder has only a part of the second stage
+	case r.Emptied && !missing:
+		return []draft{removal(r.Temporary)}
+	case r.Emptied: // a copy of the folder has only a part of the second stage
 	default:
-		for _, earlier := range t.replacing(r.target) {
-			if earlier != r {
-				ads = append(ads, removal(earlier.temporary))
+		for _, earlier := range t.replacing(r.Target) {
+			if !bytes.Equal(earlier.Temporary, r.Temporary) {
+				ads = append(ads, removal(earlier.Temporary))
 			}
 		}
-		ads = append(ads, removal(r.target))
+		ads = append(ads, removal(r.Target))
 	}
 	for _, ad := range sent {
-		ads = append(ads, addition(r.target, ad.Entries, ad.Metadata, nil))
+		ads = append(ads, addition(r.Target, ad.Entries, ad.Metadata, nil))
 	}
 	return ads
 }

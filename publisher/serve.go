@@ -43,7 +43,7 @@ func (c *chain) Handler(base url.URL) http.Handler {
 		case err != nil || unread != nil:
 			report(errors.Join(err, unread))
 			http.Error(w, "the head cannot be read", http.StatusInternalServerError)
-		case !known.serves(r.PathValue("index")), r.PathValue("index") == "" && c.isForAnother(r.Header, known):
+		case !known.serves(r.PathValue("index")), c.isForAnother(r, known):
 			http.Error(w, "this folder has no chain for the index that was given this address", http.StatusNotFound)
 		case signed == nil:
 			w.WriteHeader(http.StatusNoContent)
@@ -96,15 +96,15 @@ func (s batchSource) Entries(_ context.Context, id cid.Cid) []byte {
 	return data
 }
 
-// isForAnother reports whether a request for the head comes from an index that this chain is not known to be for. Folders of
-// earlier releases are served at the bare URL, which another folder with the same key may have given to that index.
-// They need not list every index that reads them, so one that follows this chain already is served too.
-func (c *chain) isForAnother(header http.Header, known audience) bool {
-	name := header.Get(fetch.IndexHeader)
-	if name == "" || known.includes(name) {
+// isForAnother reports whether a request for the head comes from an index that this chain is not known to be for. An announce may
+// have reached another index than it was sent to, and another folder with the same key may have given out the bare URL.
+// Folders of earlier releases need not list every index that reads them, so one that follows this chain already is served too.
+func (c *chain) isForAnother(r *http.Request, known audience) bool {
+	name, path := r.Header.Get(fetch.IndexHeader), r.PathValue("index")
+	if name == "" || known.includes(name) || path != "" && len(known.askingUnder(path)) == 0 {
 		return false
 	}
-	followed, err := outside.Link(header.Get(fetch.FollowedHeader))
+	followed, err := outside.Link(r.Header.Get(fetch.FollowedHeader))
 	return err != nil || !c.Has(followed)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,15 +26,18 @@ type Settled struct {
 	Lapsed [][]byte
 }
 
-// A settling is one call of Settle.
+// A settling is one call of Settle, or one try by Run to finish some replacements.
 type settling struct {
 	*chain
+	to     *recipient
 	index  Index
 	addr   multiaddr.Multiaddr
 	report func(Status)
 	// mark is where the check starts.
 	mark cid.Cid
-	// obsolete is that of the Publisher.
+	// families, unless nil, are the results of familyOf to which the work is confined.
+	families map[string]bool
+	// obsolete is that of the recipient.
 	obsolete []Context
 	// verdicts has nil for an advertisement that is in force, and the error of one that was passed over.
 	verdicts map[cid.Cid]error
@@ -46,32 +50,42 @@ type settling struct {
 	lists, confirmed bool
 }
 
-// Settle is Publisher.Settle, for a chain that is served at addr.
-func (c *chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiaddr, obsolete []Context, whole bool, report func(Status)) (Settled, error) {
-	entry, err := c.admit(ctx, index)
+// newSettling fails unless the chain, which must not be empty, may go to the index.
+func (p *Publisher) newSettling(ctx context.Context, report func(Status)) (*settling, error) {
+	entry, err := p.chain.admit(ctx, p.to)
 	if err != nil {
-		return Settled{}, err
+		return nil, err
 	}
-	s := &settling{
-		chain: c, index: index, addr: addr, report: report, obsolete: obsolete, confirmed: entry.Confirmed,
+	if report == nil {
+		report = func(Status) {}
+	}
+	addr, err := p.Addr()
+	p.to.mu.Lock()
+	defer p.to.mu.Unlock()
+	return &settling{
+		chain: p.chain, to: p.to, index: p.index, addr: addr, report: report, obsolete: p.to.obsolete, mark: entry.Settled, confirmed: entry.Confirmed,
 		verdicts: map[cid.Cid]error{}, resent: map[string]bool{}, withdrawn: map[string]bool{},
-	}
-	if !whole {
-		s.mark = entry.Settled
-	}
-	t, err := c.tailAfter(s.mark)
+	}, err
+}
+
+func (s *settling) readTail(ctx context.Context) (*tail, error) {
+	return s.partOfTail(ctx, s.mark, s.families)
+}
+
+func (s *settling) run(ctx context.Context) (Settled, error) {
+	t, err := s.readTail(ctx)
 	if err != nil {
 		return Settled{}, err
 	}
-	if s.outrun, err = c.outrun(ctx, index, t); err != nil {
+	if err := s.noteOutrun(ctx, t); err != nil {
 		return Settled{}, err
 	}
 	// Replacements that other runs start later are theirs to wait for.
 	mine := slices.Clone(t.replacements)
 	for {
-		head, err := s.await(ctx, t)
+		err := s.await(ctx, t)
 		if errors.Is(err, errUnblocked) {
-			if t, err = c.tailAfter(s.mark); err == nil {
+			if t, err = s.readTail(ctx); err == nil {
 				continue
 			}
 		}
@@ -82,12 +96,12 @@ func (c *chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiadd
 		if failed := s.recheck(ctx, t); failed != nil {
 			err = fmt.Errorf("asking after a replacement: %s", failed.Error())
 		} else if s.lists {
-			temporaries, err = index.temporaries(ctx, c.ID)
+			temporaries, err = s.index.temporaries(ctx, s.ID)
 		}
 		if ctx.Err() != nil {
 			return Settled{}, context.Cause(ctx)
 		} else if err != nil && !errors.Is(err, ErrNotSupported) {
-			report(Status{State: "no status", Reason: err.Error()})
+			s.report(Status{State: "no status", Reason: err.Error()})
 			time.Sleep(pollInterval)
 			continue
 		}
@@ -100,42 +114,40 @@ func (c *chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiadd
 		case appended || overtaken:
 		case failure != nil:
 			return Settled{}, failure
-		case slices.ContainsFunc(mine, func(r *replacement) bool { return len(t.replacing(r.target)) > 0 }):
+		case slices.ContainsFunc(mine, func(r replacement) bool { return len(t.replacing(r.Target)) > 0 }):
 		default:
-			if len(t.replacements) == 0 {
-				_ = c.note(index, func(m *member) { m.Settled = head }) // without it the next run checks more
+			if len(t.replacements) == 0 && s.families == nil {
+				_ = s.note(s.index, func(m *member) { m.Settled = t.head }) // without it the next run checks more
 			}
-			return Settled{head, strays, s.lapsed}, nil
+			return Settled{t.head, strays, s.lapsed}, nil
 		}
-		if t, err = c.tailAfter(s.mark); err != nil {
+		if t, err = s.readTail(ctx); err != nil {
 			return Settled{}, err
 		}
 	}
 }
 
-// await gets a verdict on each advertisement of t that still matters, and returns t's head.
-func (s *settling) await(ctx context.Context, t *tail) (head cid.Cid, err error) {
-	head = s.mark
+// await gets a verdict on each advertisement of t that still matters.
+func (s *settling) await(ctx context.Context, t *tail) error {
 	var ads []cid.Cid
-	live := map[cid.Cid]bool{}
+	live, forgettable := map[cid.Cid]bool{}, map[cid.Cid]bool{}
 	for _, list := range t.live {
 		for _, ad := range list {
 			live[ad.CID] = true
 		}
 	}
 	for i, ad := range t.ads {
-		head = ad.CID
-		if _, judged := s.verdicts[head]; judged || !live[head] {
+		if _, judged := s.verdicts[ad.CID]; judged || !live[ad.CID] {
 			continue
 		}
-		if !ad.Entries.Defined() && len(t.ads)-i > remembered {
-			s.verdicts[head] = nil
+		if forgettable[ad.CID] = !ad.Entries.Defined(); forgettable[ad.CID] && len(t.ads)-i > remembered {
+			s.verdicts[ad.CID] = nil
 		} else {
-			ads = append(ads, head)
+			ads = append(ads, ad.CID)
 		}
 	}
-	if len(t.ads) == 0 || len(ads) > 0 && !live[head] { // which is a notice, and is what must be announced
-		ads = append(ads, head)
+	if len(t.ads) == 0 || len(ads) > 0 && !live[t.head] { // which is what must be announced
+		ads, forgettable[t.head] = append(ads, t.head), true
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -154,15 +166,33 @@ func (s *settling) await(ctx context.Context, t *tail) (head cid.Cid, err error)
 		passed, final := errors.AsType[*NotAppliedError](err)
 		if final {
 			done = slices.Index(ads, passed.Ad) + 1
+			if forgettable[passed.Ad] && s.isForgotten(err) { // others have gone on publishing
+				err = nil
+			}
 		} else if err != nil {
-			return head, err
+			return err
 		}
 		for _, ad := range ads[:done] {
 			s.verdicts[ad] = nil
 		}
 		s.verdicts[ads[done-1]], ads = err, ads[done:]
 	}
-	return head, nil
+	return nil
+}
+
+// isForgotten reports whether err is for an advertisement that the index does not know, and that is by now too far back to be remembered.
+func (c *chain) isForgotten(err error) bool {
+	passed, final := errors.AsType[*NotAppliedError](err)
+	if !final || passed.Status != gonePast {
+		return false
+	}
+	depth := 0
+	for ad, err := range c.advertisements() {
+		if depth++; err != nil || ad.CID == passed.Ad || depth > remembered {
+			break
+		}
+	}
+	return depth > remembered
 }
 
 // observe notes that the index has the chain as soon as it shows that, since the run may not get to its end.
@@ -170,7 +200,8 @@ func (s *settling) observe(ctx context.Context, status Status) {
 	s.report(status)
 	s.lists = s.lists || status.listed()
 	if !s.confirmed && (status.Indexed || !slices.Contains([]string{"", "unknown", "no status"}, status.State)) {
-		s.confirmed = s.confirm(ctx, s.index)
+		m, _ := s.recognise(ctx, s.index) // the next status tries again
+		s.confirmed = m.Confirmed
 	}
 }
 
@@ -212,30 +243,26 @@ func (s *settling) failure(t, next *tail) (failure error, overtaken bool) {
 // appendStages appends each stage that is due. Temporaries were listed after the verdicts came, if the index lists any.
 // It returns the chain as it found it.
 func (s *settling) appendStages(ctx context.Context, temporaries []Context, listed bool) (t *tail, strays [][]byte, appended bool, err error) {
-	lock, err := s.lock()
-	if err != nil {
-		return nil, nil, false, err
-	}
-	defer lock.Close()
-	if t, err = s.tailAfter(s.mark); err != nil {
+	if t, err = s.readTail(ctx); err != nil {
 		return nil, nil, false, err
 	}
 	var ads []draft
+	lapsed, resent := s.lapsed, maps.Clone(s.resent)
 	for _, r := range t.replacements {
 		if !t.isNewest(r) {
 			continue
 		}
-		sent := t.live[string(r.temporary)]
+		sent := t.live[string(r.Temporary)]
 		switch {
-		case s.withdrawn[string(r.temporary)], s.outrun[string(r.temporary)], listed && s.inForce(sent) && !lists(temporaries, r.temporary):
+		case s.withdrawn[string(r.Temporary)], s.outrun[string(r.Temporary)], listed && s.inForce(sent) && !lists(temporaries, r.Temporary):
 			// A lost branch has ended the replacement, and may have changed the target since.
-			ads, s.lapsed = append(ads, removal(r.temporary)), append(s.lapsed, r.target)
-		case s.inForce(sent) && (!r.emptied || s.inForce(t.live[string(r.target)])):
+			ads, s.lapsed = append(ads, removal(r.Temporary)), append(s.lapsed, r.Target)
+		case s.inForce(sent) && (!r.Emptied || s.inForce(t.live[string(r.Target)])):
 			ads = append(ads, t.nextStage(r)...)
 		}
 	}
 	for _, stray := range temporaries {
-		if len(t.live[string(stray.ContextID)]) > 0 {
+		if live := t.live[string(stray.ContextID)]; s.families != nil || len(live) > 0 && !refilled(live) {
 			continue
 		}
 		more, err := s.clear(ctx, t, stray)
@@ -246,22 +273,25 @@ func (s *settling) appendStages(ctx context.Context, temporaries []Context, list
 			strays = append(strays, stray.ContextID)
 		}
 	}
-	if len(ads) > 0 {
-		err = s.commit(ads, s.missedAddrs(ctx, t))
+	if len(ads) == 0 {
+		return t, strays, false, nil
 	}
-	return t, strays, len(ads) > 0, err
+	if err = s.commit(ctx, t.head, ads, s.missedAddrs(ctx, t)); errors.Is(err, errOvertaken) { // the caller reads the chain again
+		s.lapsed, s.resent, err = lapsed, resent, nil
+	}
+	return t, strays, true, err
 }
 
 // recheck asks again after the first stages of t. A lost branch may have removed a temporary context that an addition on this
 // branch has brought back. The index tells that only once it has seen the fork, which may be after its first verdict.
 func (s *settling) recheck(ctx context.Context, t *tail) error {
 	for _, r := range t.replacements {
-		first := t.live[string(r.temporary)][0].CID
+		first := t.live[string(r.Temporary)][0].CID
 		status, err := s.index.status(ctx, first)
 		if err != nil {
 			return err
 		}
-		s.withdrawn[string(r.temporary)] = status.State == "superseded"
+		s.withdrawn[string(r.Temporary)] = status.State == "superseded"
 	}
 	return nil
 }
@@ -271,58 +301,18 @@ func (s *settling) missedAddrs(ctx context.Context, t *tail) (addrs []string) {
 	if t.addressed == nil {
 		return nil
 	}
-	if status, _ := s.index.firstStatus(ctx, []cid.Cid{t.addressed.CID, t.ads[len(t.ads)-1].CID}); !status.passedOver() {
+	if status, _, _ := s.index.statusBefore(ctx, t.addressed.CID, t.head); !status.passedOver() {
 		return nil
 	}
-	if chain, err := s.index.reading(ctx, s.ID); err != nil || !chain.known || !chain.Forked.IsZero() || !s.Has(chain.Head) {
+	if chain, err := s.index.reading(ctx, s.ID); err != nil || !chain.Head.Defined() || !s.isOnlyBranch(chain) {
 		return nil
 	}
-	for _, addr := range t.addressed.Addrs {
+	return addrsOf(t.addressed)
+}
+
+func addrsOf(ad *fetch.Advertisement) (addrs []string) {
+	for _, addr := range ad.Addrs {
 		addrs = append(addrs, addr.String())
 	}
 	return addrs
-}
-
-// clear returns the next step in removing a temporary context that a lost branch has left. That branch may have emptied
-// the target. So it goes only once this run has removed or replaced the target, or given it again all that it held before.
-// No other removal in the chain counts, since it may be older than the lost branch.
-func (s *settling) clear(ctx context.Context, t *tail, stray Context) (ads []draft, err error) {
-	tags := temporaryID.FindStringSubmatch(string(stray.ContextID))
-	if tags == nil {
-		return nil, nil
-	}
-	whole, err := s.tailAfter(cid.Undef)
-	if err != nil {
-		return nil, err
-	}
-	for id, live := range whole.live {
-		if tag([]byte(id)) != tags[1] || len(t.replacing([]byte(id))) > 0 || !s.inForce(t.live[id]) {
-			continue
-		}
-		knowsOld := false
-		for _, ad := range whole.ads {
-			if string(ad.ContextID) == id {
-				knowsOld = knowsOld && !ad.Remove || tag(ad.CID.Bytes()) == tags[2]
-			}
-		}
-		if knowsOld && !s.resent[string(stray.ContextID)] {
-			// The stray's metadata counts only while the index holds none for the target.
-			metadata, err := s.index.Metadata(ctx, s.ID, []byte(id))
-			if err != nil {
-				return nil, err
-			} else if len(metadata) == 0 {
-				metadata = stray.Metadata
-			}
-			s.resent[string(stray.ContextID)] = true
-			for _, ad := range live {
-				if ad.Entries.Defined() {
-					ads = append(ads, addition(ad.ContextID, ad.Entries, metadata, nil))
-				}
-			}
-		}
-		if len(ads) == 0 && (knowsOld || live[0].Remove && lists(s.obsolete, stray.ContextID)) {
-			ads = []draft{removal(stray.ContextID)}
-		}
-	}
-	return ads, nil
 }

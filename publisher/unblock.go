@@ -15,37 +15,32 @@ var errUnblocked = errors.New("the chain has a new head")
 // again. If the folder has lost those of the target, only their removal ends that. The first stage can no longer be passed
 // over, so the second is appended, and errUnblocked is returned.
 func (s *settling) unblock(ctx context.Context) error {
-	lock, err := s.lock()
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	t, err := s.tailAfter(s.mark)
+	t, err := s.readTail(ctx)
 	if err != nil {
 		return err
 	}
 	var ads []draft
 	for _, r := range t.replacements {
-		if !r.emptied && t.isNewest(r) && s.committed(ctx, t, r) {
+		if !r.Emptied && t.isNewest(r) && s.committed(ctx, t, r) {
 			ads = append(ads, t.nextStage(r)...)
 		}
 	}
 	if len(ads) == 0 {
 		return nil
 	}
-	if err := s.commit(ads, nil); err != nil {
+	if err := s.commit(ctx, t.head, ads, nil); err != nil && !errors.Is(err, errOvertaken) {
 		return err
 	}
 	return errUnblocked
 }
 
 // committed reports whether the index says that it holds all of a first stage. After a failure it is asked again.
-func (s *settling) committed(ctx context.Context, t *tail, r *replacement) bool {
-	for _, ad := range t.live[string(r.temporary)] {
+func (s *settling) committed(ctx context.Context, t *tail, r replacement) bool {
+	for _, ad := range t.live[string(r.Temporary)] {
 		if status, _ := s.index.status(ctx, ad.CID); !status.heldBack() {
 			return false
 		}
 	}
 	temporaries, _ := s.index.temporaries(ctx, s.ID)
-	return lists(temporaries, r.temporary)
+	return lists(temporaries, r.Temporary)
 }

@@ -90,6 +90,14 @@ func (x *indexer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		x.client = x.network.Client(id, addr)
 		x.announces++
 		_ = x.read() // a run may have ended, and the next announces again
+	case r.URL.Path == "/sync/status/ad":
+		var asked struct{ Ads []string }
+		var statuses []publisher.Status
+		_ = json.NewDecoder(r.Body).Decode(&asked) // a service may stop at any time
+		for _, ad := range asked.Ads {
+			statuses = append(statuses, x.status(ad))
+		}
+		answer = map[string]any{"Statuses": statuses}
 	case x.plain && isAd:
 		answer = x.plainStatus(ad)
 	case x.plain && strings.Count(r.URL.Path, "/") == 2 && strings.HasPrefix(r.URL.Path, "/providers/"):
@@ -98,10 +106,8 @@ func (x *indexer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "not a peer ID", http.StatusBadRequest)
 		return
 	case x.plain: // no sync is under way
-	case isAd && x.states[ad] == "acknowledged" && x.refilling != "":
-		answer = publisher.Status{State: "waiting", Provider: "p"}
 	case isAd:
-		answer = publisher.Status{Indexed: x.states[ad] == "acknowledged", State: x.states[ad]}
+		answer = x.status(ad)
 	case strings.HasSuffix(r.URL.Path, "/contexts"):
 		var page publisher.ContextPage
 		for _, id := range slices.Sorted(maps.Keys(x.contexts)) {
@@ -119,6 +125,13 @@ func (x *indexer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	_ = json.NewEncoder(w).Encode(answer)
+}
+
+func (x *indexer) status(ad string) publisher.Status {
+	if x.states[ad] == "acknowledged" && x.refilling != "" || x.states[ad] == "undone" {
+		return publisher.Status{State: "waiting", Provider: "p"}
+	}
+	return publisher.Status{Indexed: x.states[ad] == "acknowledged", State: x.states[ad]}
 }
 
 func (x *indexer) plainStatus(ad string) map[string]any {

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -212,4 +213,50 @@ func TestPublishingToAnIndexerWithIPNIsStates(t *testing.T) {
 	x.expect("site:ac")
 	x.passOver("docs", "rejected")
 	x.publish(2, "skipped.*decodeErr", dir, "--context docs", "d")
+}
+
+func headOf(dir string) string {
+	return strings.TrimSpace(string(must(os.ReadFile(chainFile(dir, "head")))))
+}
+
+func TestARestoredFolderThatHasForkedKeepsALaterProtocol(t *testing.T) {
+	x, dir := startSite(t)
+	backup, old := copyOf(t, dir), headOf(dir)
+	x.publish(0, "", dir, "--context site --replace --protocol http", "ac")
+	x.publish(0, "", backup, "--context docs", "d")
+	x.with(func() { x.states[old] = "superseded" })
+	x.publish(0, "", backup, "--context site", "e")
+	x.expectHTTP()
+}
+
+func TestASecondRestoreRevivesNothing(t *testing.T) {
+	x, dir := startSite(t)
+	x.publish(0, "", copyOf(t, dir), "--context site --replace", "ae")
+	x.cutReplacement(copyOf(t, dir), "site")
+	x.publish(0, "may be all that holds", dir, "", "")
+	x.expect("replacing:ac")
+}
+
+func TestARestoredFolderRepeatsNothingThatIsSuperseded(t *testing.T) {
+	x, dir := startSite(t)
+	x.cutReplacement(copyOf(t, dir), "site")
+	x.with(func() { x.states[headOf(dir)] = "superseded" })
+	x.publish(0, "may be all that holds", dir, "--context docs", "d")
+	x.expect("docs:d replacing:ac")
+}
+
+func TestARestoredFolderDoesNotWaitForAHeadThatWasUndone(t *testing.T) {
+	for _, state := range []string{"undone", "unknown"} {
+		t.Run(state, func(t *testing.T) {
+			x, dir := startSite(t)
+			x.publish(0, "", copyOf(t, dir), "--context site --replace", "ac")
+			x.with(func() {
+				x.states[headOf(dir)] = state
+				x.refuse = func(r *http.Request) int { // Hushdex does not follow an old head
+					return map[string]int{"/announce": http.StatusNoContent}[r.URL.Path]
+				}
+			})
+			x.publish(2, "older copy: .*publish a change to go on from this one\n$", dir, "--timeout 40s", "")
+		})
+	}
 }

@@ -27,9 +27,13 @@ func makeKey(dir string) {
 
 // startService serves and runs a publisher, until the test ends or stop is called.
 func startService(t testing.TB, c *local.Cluster, dir string) (p *publisher.Publisher, url string, stop func()) {
+	return runService(t, publisher.Config{Dir: dir, Ingest: c.URLs(auth.Ingest)[0], Addrs: []string{"/dns4/example.org/tcp/4001"}})
+}
+
+func runService(t testing.TB, cfg publisher.Config) (p *publisher.Publisher, url string, stop func()) {
 	server := httptest.NewUnstartedServer(nil)
-	url = "http://" + server.Listener.Addr().String()
-	p = must(publisher.Open(publisher.Config{Dir: dir, Ingest: c.URLs(auth.Ingest)[0], URL: url, Addrs: []string{"/dns4/example.org/tcp/4001"}}))
+	cfg.URL = "http://" + server.Listener.Addr().String()
+	p = must(publisher.Open(cfg))
 	server.Config.Handler = p.Handler()
 	server.Start()
 	ctx, cancel := context.WithCancel(t.Context())
@@ -37,7 +41,7 @@ func startService(t testing.TB, c *local.Cluster, dir string) (p *publisher.Publ
 	running.Go(func() { p.Run(ctx) })
 	stop = sync.OnceFunc(func() { cancel(); running.Wait(); server.Close() })
 	t.Cleanup(stop)
-	return p, url, stop
+	return p, cfg.URL, stop
 }
 
 func upload(n int) (contextID []byte, hash multihash.Multihash) {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,21 +43,25 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publisher.Publisher,
 		cmd.PrintErrf("This chain forks from the one that the index has: %s lacks advertisement %s, so it is new or an older copy.\n"+
 			"What the other chain published stays listed, and --list shows it.\n", f.dir, seen)
 	}
-	if f.context == "" && len(f.addrs) == 0 {
-		_, err := chain.Publish(cmd.Context())
+	protocols, err := encodeProtocols(f.protocols)
+	if err != nil {
+		return added, err
+	}
+	// A change alone would be saved without asking whether another index has taken the URL.
+	if _, err := chain.Publish(cmd.Context()); err != nil || f.context == "" && len(f.addrs) == 0 {
 		return added, err
 	}
 	change := publisher.Change{ContextID: []byte(f.context), Addrs: f.addrs, Remove: f.remove, Replace: f.replace}
-	if _, err := encodeProtocols(f.protocols); err != nil {
-		return added, err
+	if cmd.Flags().Changed("protocol") && !f.remove {
+		change.Metadata = protocols
+	} else if f.context != "" {
+		change.Prepare = func(change *publisher.Change) (err error) {
+			change.Metadata, err = f.metadata(cmd, chain, index)
+			return err
+		}
 	}
 	interrupted := watchInterrupts()
-	change.Decide = func(change *publisher.Change) (err error) {
-		if f.context != "" {
-			change.Metadata, err = f.metadata(cmd, chain, index)
-		}
-		return cmp.Or(interrupted(), err)
-	}
+	change.Decide = func(*publisher.Change) error { return interrupted() }
 	if listed {
 		change.Hashes = listedHashes(cmd, args, f.files)
 	} else if adding {
@@ -87,9 +90,6 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publisher.Publisher,
 // metadata returns what the context is to have. That holds for all its content, so the
 // default must not replace an earlier choice. It refuses to remove a context that never was.
 func (f *publishFlags) metadata(cmd *cobra.Command, chain *publisher.Publisher, index publisher.Index) ([]byte, error) {
-	if cmd.Flags().Changed("protocol") && !f.remove {
-		return encodeProtocols(f.protocols)
-	}
 	held, known, err := chain.Metadata(cmd.Context(), []byte(f.context))
 	if known && err != nil && !f.remove {
 		return nil, fmt.Errorf("nothing was published: finding the protocols of context %q: %w", f.context, err)

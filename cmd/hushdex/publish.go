@@ -189,7 +189,7 @@ func (f *publishFlags) settle(ctx context.Context, cmd *cobra.Command, chain *pu
 		progress.Report(status)
 	})
 	progress.Clear()
-	if _, final := errors.AsType[*publisher.NotAppliedError](err); final {
+	if _, final := errors.AsType[*publisher.NotAppliedError](err); final || errors.Is(err, publisher.ErrOlderCopy) {
 		return err
 	} else if err != nil && f.serve {
 		return errors.New(asText(err.Error()))

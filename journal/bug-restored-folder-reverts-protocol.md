@@ -1,0 +1,11 @@
+# A restored folder brought back an old protocol after a fork
+
+Found by a model that did not write the code.
+
+**How it showed.** The second run from a backup gave a whole context its old protocol, and exited with 0 (`publish/restored-folder-reverts-protocol`).
+
+**Cause.** The index was asked only if the folder's last advertisement of the context was `acknowledged`. After a fork it is `superseded`, which was taken for not yet applied.
+
+**Fix.** The index also has the last word on what is superseded. If it has read another branch, it has that on all that it has finished with or forgotten. While the index cannot be asked, a change is still saved with the folder's protocol.
+
+**Tests.** `TestARestoredFolderThatHasForkedKeepsALaterProtocol`.

@@ -1,0 +1,87 @@
+package publisher
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+// Wait returns nil once an advertisement is acknowledged: the index holds it durably, and every lookup shows it. It returns
+// a *NotAppliedError if the index has gone past it for good. For a replacement, it waits for every stage, so the old content
+// is then gone too. Run must be going meanwhile. The advertisement may be an earlier process's, but Hushdex forgets
+// a removal, and what it removed, some time after 10,000 more have followed. Wait then reports it as skipped.
+func (p *Publisher) Wait(ctx context.Context, ad cid.Cid) error {
+	if !ad.Defined() || ad.Type() != cid.DagJSON || !p.Has(ad) {
+		return fmt.Errorf("%s is no advertisement of this chain", ad)
+	}
+	first, err := p.chain.advertisement(ad)
+	if err != nil {
+		return err
+	} else if target := targetOf(first); target != nil {
+		return p.waitForReplacement(ctx, first, target)
+	}
+	return p.waitFor(ctx, ad)
+}
+
+func (p *Publisher) waitFor(ctx context.Context, ad cid.Cid) error {
+	head, err := p.Head()
+	if err != nil {
+		return err
+	}
+	return p.waiters.wait(ctx, ad, head)
+}
+
+// waitForReplacement follows the entries of a first stage into the target, until their temporary context is removed.
+func (p *Publisher) waitForReplacement(ctx context.Context, first *fetch.Advertisement, target []byte) (err error) {
+	var stages []*fetch.Advertisement
+	for read, emptied := first.Previous, false; ; {
+		if stages, read, err = p.chain.stagesAfter(ctx, read, first, target); err != nil {
+			return err
+		}
+		for i, ad := range stages {
+			moves := func(later *fetch.Advertisement) bool { return !later.Remove && bytes.Equal(later.ContextID, target) }
+			// A second stage proves that the index took the first, which it may have forgotten since.
+			if targetOf(ad) != nil && (ad.CID != first.CID || slices.ContainsFunc(stages, moves)) {
+				continue
+			}
+			if err := p.waitFor(ctx, ad.CID); err != nil && (!ad.Remove || !p.chain.isForgotten(err)) {
+				return err
+			}
+			switch {
+			case !ad.Remove:
+			case bytes.Equal(ad.ContextID, target):
+				emptied = true
+			case emptied || i+1 == len(stages):
+				return nil
+			default: // a later change has overridden the replacement, and withdraws the old content in its place
+				return p.Wait(ctx, stages[i+1].CID)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: the replacement's next stage is not yet published", context.Cause(ctx))
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// stagesAfter returns the head and, of the advertisements after mark, a replacement's own, and those that may override it.
+func (c *chain) stagesAfter(ctx context.Context, mark cid.Cid, first *fetch.Advertisement, target []byte) (stages []*fetch.Advertisement, head cid.Cid, err error) {
+	stages, err = c.after(ctx, mark, func(ad *fetch.Advertisement) bool {
+		switch head = cmp.Or(head, ad.CID); {
+		case bytes.Equal(ad.ContextID, first.ContextID):
+			return ad.Remove || ad.CID == first.CID
+		case bytes.Equal(ad.ContextID, target):
+			return ad.Remove || ad.Entries == first.Entries
+		}
+		return bytes.Equal(targetOf(ad), target)
+	})
+	return stages, cmp.Or(head, mark), err
+}
