@@ -86,13 +86,31 @@ func salvagePrevious(id cid.Cid, block []byte) (cid.Cid, error) {
 	}
 	previous, _ := node.LookupByString("PreviousID") // on a map, it fails only for an absent key
 	if previous == nil || previous.IsNull() {
-		return cid.Undef, nil
+		return cid.Undef, checkStartsChain(node)
 	}
 	link, err := previous.AsLink()
 	if err != nil {
 		return cid.Undef, fmt.Errorf("%w: PreviousID must be a link", ErrMalformed)
 	}
 	return cidOf(link), nil
+}
+
+// checkStartsChain is for a map without a PreviousID. That shows the start of a chain only if it has just an advertisement's fields:
+// any other may be the link under a wrong name, and a block that lacks one field may have lost that one too.
+func checkStartsChain(node datamodel.Node) error {
+	count := func(names ...string) (n int64) {
+		for _, name := range names {
+			if _, err := node.LookupByString(name); err == nil {
+				n++
+			}
+		}
+		return n
+	}
+	required := []string{"Provider", "Addresses", "Signature", "Entries", "ContextID", "Metadata", "IsRm"}
+	if n := count(required...); n < int64(len(required)) || n+count("PreviousID", "ExtendedProvider") < node.Length() {
+		return fmt.Errorf("%w: it has no PreviousID, and other fields than an advertisement, so nothing shows what comes before it", ErrMalformed)
+	}
+	return nil
 }
 
 func (ad *Advertisement) readFields() error {

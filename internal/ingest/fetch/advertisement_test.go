@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -86,6 +87,22 @@ func TestBlockOutsideTheSchema(t *testing.T) {
 	} {
 		_, err := DecodeAdvertisement(previous, []byte(text))
 		wantKind(t, err, want)
+	}
+}
+
+func TestOnlyAnAdvertisementsOwnFieldsShowTheStartOfAChain(t *testing.T) {
+	const fields = `"Addresses":[],"ContextID":0,"Entries":0,"IsRm":7,"Metadata":0,"Provider":"","Signature":0`
+	for text, want := range map[string]error{
+		fields:                        nil,
+		fields + `,"PreviousID":null`: nil,
+		fields + `,"PreviousId":{"/":"` + linkFor(false).String() + `"}`: ErrMalformed,
+		`"Entries":[]`: ErrMalformed,
+		"":             ErrMalformed,
+	} {
+		block := []byte("{" + text + "}")
+		if _, err := DecodeAdvertisement(newChain(cid.DagJSON).putBytes(block), block); !errors.Is(err, want) {
+			t.Errorf("%s: %v", block, err)
+		}
 	}
 }
 
