@@ -157,7 +157,7 @@ func TestServerVouchesForItsOwnAddressOnly(t *testing.T) {
 		must(0, again.saveAudience(audience{"url": {Name: test.index}, "served": {Name: "mine", OwnPath: true}}))
 		client.Offer(serve(t, again, test.vouched))
 		client.OtherHeads(ctx, cid.Undef)
-		if got := client.MayFork(ctx, must(again.Head()), true, false); got != test.want {
+		if got := client.MayFork(ctx, must(again.Head()), true); got != test.want {
 			t.Fatalf("a server that vouches for %v to %s may fork: %v", test.vouched, test.index, got)
 		}
 	}

@@ -69,19 +69,24 @@ func init() {
 	changesPolicy(addAwaited("unlist ID...", "Undo allow or deny", some, standing(ledger.Unlisted)))
 	changesPolicy(add("allow-publisher PROVIDER PUBLISHER", "Let a publisher publish and sign for a provider", two, publisherRight(ledger.AllowPublisher)))
 	changesPolicy(add("revoke-publisher PROVIDER PUBLISHER", "Undo allow-publisher; what was ingested stays", two, publisherRight(ledger.RevokePublisher)))
-	var skipped string
-	add("skip PUBLISHER", "Give up the advertisement that a chain is waiting at, or the entries that cannot be fetched again", one,
+	var ad cid.Cid
+	readAd := func(text string) (err error) {
+		if ad, err = cid.Decode(text); err != nil {
+			return fmt.Errorf("it is not a CID: %w", err)
+		}
+		return nil
+	}
+	var dropEarlier bool
+	skip := add("skip PUBLISHER", "Give up the advertisement that a chain is waiting at, or the entries that cannot be fetched again", one,
 		func(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error {
-			if skipped == "" {
-				return admin.Skip(ctx, c, out, ids)
-			}
-			ad, err := cid.Decode(skipped)
-			if err != nil {
-				return fmt.Errorf("--ad %q is not a CID: %w", skipped, err)
-			}
-			return admin.SkipAt(ctx, c, out, ids[0], ad)
-		}).Flags().StringVar(&skipped, "ad", "", "give up only the advertisement with this `CID`, also in a rebuild or among those that are tried again after a late permission")
-	add("accept PUBLISHER", "Apply the advertisement that a chain is waiting at because it might undo or hide other content", one, admin.Accept)
+			return admin.Skip(ctx, c, out, ids[0], ad, dropEarlier)
+		}).Flags()
+	skip.Func("ad", "give up only the advertisement with this `CID`, also in a rebuild or among those that are tried again after a late permission", readAd)
+	skip.BoolVar(&dropEarlier, "drop-earlier", false, "skip an advertisement that cannot be read, and so lose all unapplied ones before it, including removals")
+	add("accept PUBLISHER", "Follow a fork from an unconfirmed address, or apply an advertisement that might undo or hide other content", one,
+		func(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error {
+			return admin.Accept(ctx, c, out, ids[0], ad)
+		}).Flags().Func("ad", "accept only the advertisement or head with this `CID`", readAd)
 	addAwaited("accept-rollback PROVIDER", "After a restore, show a provider whose chains have not caught up, with content that it may have removed", one,
 		func(ctx context.Context, o admin.Operator, ids []peer.ID) error { return o.AcceptRollback(ctx, ids[0]) })
 
@@ -104,7 +109,7 @@ func init() {
 	reset.Flags().BoolVar(&cancel, "cancel", false, "discard the rebuild that --forget has begun")
 
 	var all, off bool
-	skipMissing := changesPolicy(add("skip-missing {ID... | --all}", "Always skip whatever a publisher says that it does not have", cobra.ArbitraryArgs,
+	skipMissing := changesPolicy(add("skip-missing {ID... | --all}", "Skip each block, other than the head, that a publisher has said for 2 s that it does not have", cobra.ArbitraryArgs,
 		func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
 			return setOnMissing(ctx, c, ids, all, off)
 		})).Flags()

@@ -202,13 +202,15 @@ func (s source) travel() error {
 	return nil
 }
 
-func (source) Offer(*ledger.Progress, []string)                  {}
-func (source) Walk(cid.Cid)                                      {}
-func (source) Follow(cid.Cid, bool, bool)                        {}
-func (source) AllHeard() bool                                    { return true }
-func (source) MayFork(context.Context, cid.Cid, bool, bool) bool { return true }
-func (source) Addrs() (_, _ []string)                            { return nil, nil }
-func (source) OtherHeads(context.Context, cid.Cid) []cid.Cid     { return nil }
+func (source) Offer(*ledger.Progress, []string)              {}
+func (source) Walk(cid.Cid)                                  {}
+func (source) Follow(cid.Cid, bool)                          {}
+func (source) AllHeard() bool                                { return true }
+func (source) ManyAddrs() bool                               { return false }
+func (source) Uncached(cid.Cid) error                        { return nil }
+func (source) MayFork(context.Context, cid.Cid, bool) bool   { return true }
+func (source) Addrs() (_, _ []string)                        { return nil, nil }
+func (source) OtherHeads(context.Context, cid.Cid) []cid.Cid { return nil }
 
 func (s source) Head(context.Context, cid.Cid) (cid.Cid, error) {
 	head := s.head()

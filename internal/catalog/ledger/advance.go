@@ -119,6 +119,9 @@ func (a *Advance) advanceChain(x *tx) *Refusal {
 	ch := x.chain(a.Publisher)
 	was, forked := ch.Reading, !a.Progress.Forked.Equal(ch.Forked)
 	x.noteProvisional(ch, &a.Progress)
+	if x.under(sixthVersion) && (a.Progress.Unfollowed != "" || a.Progress.Waiting != "") {
+		x.dropSpentAnnounces(a.Publisher)
+	}
 	if forked {
 		ch.Branched = ch.Sequence
 	}
@@ -189,7 +192,7 @@ func (x *tx) reachHead(publisher peer.ID) {
 	if ch.Drained = x.at; ch.Cursor.Defined() {
 		ch.Restart = restart{}
 	}
-	if u := &ch.CatchUp; u.underWay() && ch.Unfollowed == "" {
+	if u := &ch.CatchUp; u.UnderWay() && ch.Unfollowed == "" {
 		u.Behind, u.Unheard, u.Awaited, u.Narrowed, u.At = false, false, false, false, x.at
 	}
 }

@@ -81,7 +81,7 @@ func (a *Announce) apply(x *tx) *Refusal {
 		// A chain that returns from silence keeps its place, and its home: whoever announces first may be a stranger.
 		old := ch.Progress
 		if ch.Progress = (Progress{}); ch.Cursor.Defined() {
-			ch.Progress = Progress{Addrs: old.Addrs, Copies: old.Copies, Head: old.Head, Forked: old.Forked, Provisional: old.Provisional, Gap: old.Gap}
+			ch.Progress = Progress{Addrs: old.Addrs, Copies: old.Copies, ManyAddrs: old.ManyAddrs, Head: old.Head, Forked: old.Forked, Provisional: old.Provisional, Gap: old.Gap}
 		}
 		if ch.Epoch == 0 && !ch.Cursor.Defined() {
 			ch.Epoch = uint64(x.at) // voids any mark that is left of a chain which was dropped
@@ -131,6 +131,13 @@ func (x *tx) unspent(publisher peer.ID, contact Contact) Contact {
 		contact.Announced = nil
 	}
 	return contact
+}
+
+func (x *tx) dropSpentAnnounces(publisher peer.ID) {
+	if contact, found := x.contact(publisher); found {
+		contact = x.unspent(publisher, contact)
+		x.set(key(contactSpace, string(publisher)), &contact)
+	}
 }
 
 func (x *tx) unmarkAnnounced(publisher peer.ID, ads []cid.Cid) {

@@ -46,7 +46,8 @@ func (u *catchUp) code(c *coder) {
 	}
 }
 
-func (u *catchUp) underWay() bool { return u.Behind || u.Unheard }
+// UnderWay reports whether the chain has yet to catch up.
+func (u *catchUp) UnderWay() bool { return u.Behind || u.Unheard }
 
 // Doubted returns why the chain may have caught up otherwise than it had before the restore, or "".
 func (u *catchUp) Doubted() string { return cmp.Or(u.mayLackRemovals(), u.Lost) }
@@ -57,7 +58,7 @@ func (u *catchUp) mayLackRemovals() string { return cmp.Or(u.Doubt, u.Rejected) 
 // noteSkip is for an advertisement that the chain gives up. onlyEntries is whether nothing but its entries is lost by that.
 func (u *catchUp) noteSkip(ad cid.Cid, onlyEntries bool) {
 	switch {
-	case !u.underWay():
+	case !u.UnderWay():
 	case onlyEntries:
 		u.Lost = "advertisement " + ad.String() + " is now skipped, and may have been applied after the backup"
 	default:
@@ -88,7 +89,7 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 	if ad.CID == u.Expected {
 		u.Expected = cid.Undef
 	}
-	if !u.underWay() || op.Action == Pass || op.Action == Defer || ad.Invalid != "" {
+	if !u.UnderWay() || op.Action == Pass || op.Action == Defer || ad.Invalid != "" {
 		return
 	}
 	switch op.Action {

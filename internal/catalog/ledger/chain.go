@@ -43,8 +43,12 @@ type Progress struct {
 	Addrs []string
 	// Copies have served it too, and are only worth asking.
 	Copies []string
-	// Provisional means that the chain is on a branch that only an untrusted address has served.
+	// ManyAddrs means that more than one address has ever served a head of the publisher.
+	ManyAddrs bool
+	// Provisional means that an earlier release has left the chain on a branch that only an unconfirmed address has served.
 	Provisional bool
+	// Unconfirmed is a head that would replace the chain, and that waits for proof or for the operator's Accept order.
+	Unconfirmed cid.Cid
 	// Head is the last signed head that was followed, or that another chain had applied.
 	Head cid.Cid
 	// Lag counts the advertisements that walks have found, and that are not yet committed.
@@ -112,6 +116,10 @@ func (p *Progress) code(c *coder) {
 		number(c, &p.Doubt)
 		number(c, &p.Unwalked)
 		c.flag(&p.FallsBehind)
+	}
+	if c.has(sixthEncoding) {
+		c.flag(&p.ManyAddrs)
+		c.cid(&p.Unconfirmed)
 	}
 }
 
@@ -204,6 +212,8 @@ type Chain struct {
 	Forgets uint64
 	// Accepted is the operator's last Accept order for it.
 	Accepted Acceptance
+	// AcceptedHead may replace the chain by such an order, until the live cursor next moves.
+	AcceptedHead cid.Cid
 	// PartlyRebuilt is the Sequence up to which its rows may lie on an abandoned branch, of which a rebuild has left out other providers' advertisements.
 	PartlyRebuilt uint64
 	// SwappedAt is when a rebuild that read it last ended, or 0.
@@ -249,6 +259,9 @@ func (ch *Chain) code(c *coder) {
 	number(c, &ch.SwappedAt)
 	c.cid(&ch.Guess)
 	c.flag(&ch.Settles)
+	if c.has(sixthEncoding) {
+		c.cid(&ch.AcceptedHead)
+	}
 }
 
 // resumable reports whether the generation that took p's pieces still lives.

@@ -28,16 +28,27 @@ func (a *Acceptance) code(c *coder) {
 	number(c, &a.Doubt)
 }
 
-// accept lets a publisher's chain go on at ad, where it must be waiting in doubt.
+// accept lets a publisher's chain go on at ad, where it must be waiting in doubt, or follow ad as a head that replaces it.
 func (x *tx) accept(publisher peer.ID, ad cid.Cid) *Refusal {
 	reading := x.editReading(publisher)
-	if reading == nil || reading.Doubt == NoDoubt || !ad.Defined() || reading.Blocked != ad {
+	named := reading != nil && ad.Defined()
+	switch {
+	case named && reading.Doubt != NoDoubt && reading.Blocked == ad:
+		x.chain(publisher).Accepted = Acceptance{ad, reading.Doubt}
+	case named && reading.Unconfirmed.Defined() && (reading.Unconfirmed == ad || x.heardOf(ad, publisher)):
+		x.chain(publisher).AcceptedHead, reading.Unconfirmed = ad, cid.Undef
+	default:
 		return refuse(Invalid, "the chain of publisher %s is not in doubt about that advertisement", publisher)
 	}
-	x.chain(publisher).Accepted = Acceptance{ad, reading.Doubt}
 	reading.Blocked, reading.Waiting, reading.Doubt = cid.Undef, "", NoDoubt
 	x.fence(publisher)
 	return nil
+}
+
+// heardOf reports whether ad was announced or found, and is still to be applied. A busy publisher has a newer head by the time that one is accepted.
+func (s *state) heardOf(ad cid.Cid, publisher peer.ID) bool {
+	_, marked := s.markOf(ad, publisher)
+	return marked && !s.passed(ad, publisher)
 }
 
 // checkHarmless refuses the next op of a publisher's chain if it could undo what was applied since the worker planned it,

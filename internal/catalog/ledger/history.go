@@ -115,6 +115,8 @@ type history struct {
 	BlindStart bool
 	// MissedAt is the position of that skip, or 0 if its providers' afterSkip has it from an upgrade.
 	MissedAt index.Position
+	// Missed is the advertisement that it skipped then. It is undefined if that was before the sixth rules.
+	Missed cid.Cid
 	// Opened is the newest generation that a row of its opening names.
 	Opened index.Generation
 }
@@ -132,6 +134,21 @@ func (h *history) code(c *coder) {
 	c.flag(&h.BlindStart)
 	number(c, &h.MissedAt)
 	number(c, &h.Opened)
+	if c.has(sixthEncoding) {
+		c.cid(&h.Missed)
+	}
+}
+
+// Unread tells of the advertisements that the chain has lost by skipping a missing one, or returns "".
+func (h *history) Unread() string {
+	if h.Blind == 0 {
+		return ""
+	}
+	skipped := "an advertisement"
+	if h.Missed.Defined() {
+		skipped = "advertisement " + h.Missed.String()
+	}
+	return skipped + " was skipped unread, so additions and removals before it may be left out; once it is served, `hushdex provider reset --forget` reads them"
 }
 
 // raiseHorizon is for a chain that has forgotten what it had at a Sequence, unless that is 0.

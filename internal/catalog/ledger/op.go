@@ -180,6 +180,9 @@ func (x *tx) moveCursor(publisher peer.ID, ad cid.Cid) {
 	if reading.Cursor, reading.Partial = ad, (Partial{}); ad == ch.Restart.Head {
 		ch.Restart = restart{}
 	}
+	if x.listOf == "" && x.rebuild == nil {
+		ch.AcceptedHead = cid.Undef
+	}
 }
 
 // pass goes past an advertisement that some chain has applied.
@@ -199,6 +202,7 @@ func (x *tx) giveUpAd(publisher peer.ID, ad cid.Cid, missing bool, m mark) {
 		x.delist(publisher, ad)
 	} else if missing {
 		ch.Blind, ch.BlindStart, ch.MissedAt = ch.Sequence+1, ch.BlindStart || !ch.Cursor.Defined(), x.at
+		ch.Missed = ad
 	}
 	m.Kind = markSkipped
 	ch.Skips++

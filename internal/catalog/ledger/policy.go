@@ -139,6 +139,7 @@ type Order struct {
 	OnMissing OnMissing
 	Addrs     []string
 	// Forget makes a Reset read the chains of Peer and Others anew, and then drop all that they had. Accept lets it do so even if it may have misordered publishers.
+	// Accept also lets a Skip drop advertisements that were never seen.
 	Forget, Accept bool
 	Others         []peer.ID
 	Succession     []peer.ID
@@ -192,7 +193,7 @@ func (o *Order) apply(x *tx) *Refusal {
 		x.await(o.Peer)
 		return nil
 	case o.Verb == Skip:
-		return x.skip(o.Peer, o.Ad)
+		return x.skip(o.Peer, o.Ad, o.Accept)
 	case o.Verb == Reset && o.Forget:
 		return x.orderRebuild(append([]peer.ID{o.Peer}, o.Others...), o.Accept)
 	case o.Verb == CancelRebuild:
@@ -274,10 +275,14 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	return nil
 }
 
-func (x *tx) skip(publisher peer.ID, ad cid.Cid) *Refusal {
+func (x *tx) skip(publisher peer.ID, ad cid.Cid, dropEarlier bool) *Refusal {
 	reading := x.editReading(publisher)
 	if reading == nil || !ad.Defined() || reading.Blocked != ad {
 		return refuse(Invalid, "the chain of publisher %s is not waiting at that advertisement", publisher)
+	}
+	if reading.Walking && x.listOf == "" && !dropEarlier && x.under(sixthVersion) {
+		return refuse(Forbidden, "advertisement %s cannot be read, and only it leads to those before it; "+
+			"skipping it would lose all of those that are not applied yet, including removals: add --drop-earlier to do so", ad)
 	}
 	x.giveUpAd(publisher, ad, reading.Walking, mark{Reason: "skipped by the operator while waiting: " + reading.Waiting})
 	x.chain(publisher).CatchUp.noteSkip(ad, !reading.Walking && reading.Doubt == NoDoubt && x.listOf == "")

@@ -9,8 +9,8 @@ import (
 	"github.com/hushdex/hushdex/internal/address"
 )
 
-// A fork that comes from an address with no word of the publisher's key may be a stranger's replay.
-// Its branch is provisional: it may add, and alter what it has added, but must leave what it found.
+// Up to the fifth rules, a fork from an unconfirmed address was followed as a provisional branch: it could add, and alter
+// what it had added, but had to leave what it found. No worker starts one now, but old logs and lists still have their steps.
 
 // An Alteration says what an advertisement would remove or overwrite of that which lookups show now.
 type Alteration uint8

@@ -97,7 +97,7 @@ func (d draft) progress() (State, string) {
 			cure = fmt.Sprintf("`hushdex provider skip %s --ad %s` gives up that advertisement", p.Publisher, ch.Blocked)
 		}
 		if ch.Blocked.Defined() && ch.Walking {
-			cure += " and all before it, also those that lookups show now"
+			cure = fmt.Sprintf("`hushdex provider skip %s --ad %s --drop-earlier` gives up that advertisement and all before it, also those that lookups show now", p.Publisher, ch.Blocked)
 		}
 		stuck = cmp.Or(stuck, fmt.Sprintf("publisher %s: %s; %s", p.Publisher, why, cure))
 	}

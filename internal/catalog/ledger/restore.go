@@ -31,16 +31,13 @@ func ForgetIngested(t table.Writer) error {
 	x := restoring(t)
 	x.scan(key(chainSpace), "", func(publisher string, _ []byte) bool {
 		ch := x.editChain(peer.ID(publisher))
-		if contact, found := x.contact(peer.ID(publisher)); found {
-			contact = x.unspent(peer.ID(publisher), contact)
-			x.set(key(contactSpace, publisher), &contact)
-		}
+		x.dropSpentAnnounces(peer.ID(publisher))
 		ch.CatchUp.Behind = ch.CatchUp.Behind || ch.known() || len(ch.Addrs) > 0
 		ch.Token, ch.Partial, ch.Drained, ch.ListClosedAt = Token{}, Partial{}, 0, 0
 		for _, l := range x.openLists(peer.ID(publisher)) {
 			x.readList(peer.ID(publisher), l.Provider, false)
 		}
-		ch.Progress = Progress{Addrs: ch.Addrs, Copies: ch.Copies, Provisional: ch.Provisional, Head: ch.Head, Forked: ch.Forked, Presence: ch.Presence, Silence: ch.Silence}
+		ch.Progress = Progress{Addrs: ch.Addrs, Copies: ch.Copies, ManyAddrs: ch.ManyAddrs, Provisional: ch.Provisional, Head: ch.Head, Forked: ch.Forked, Presence: ch.Presence, Silence: ch.Silence}
 		return true
 	})
 	x.awaitUnheard()
@@ -109,7 +106,7 @@ func (x *tx) keepChains(newer *state) {
 			ch.CatchUp.Doubt = undoesRebuild
 		}
 		if len(later.Addrs) > 0 {
-			ch.Addrs, ch.Copies = later.Addrs, later.Copies
+			ch.Addrs, ch.Copies, ch.ManyAddrs = later.Addrs, later.Copies, ch.ManyAddrs || later.ManyAddrs
 		}
 		if last := cmp.Or(later.CatchUp.Expected, later.Restart.Head, later.Cursor); !x.passed(last, publisher) {
 			ch.CatchUp.Expected = last

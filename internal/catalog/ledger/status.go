@@ -363,7 +363,11 @@ func (p *Publisher) Problem() Problem {
 // Stuck returns the reading that waits at ad or, if that is undefined, at any advertisement: the chain, or else a list, or else a rebuild.
 // It returns the zero Reading if none does.
 func (p *Publisher) Stuck(ad cid.Cid) (Scope, Reading) {
-	waits := func(r Reading) bool { return r.Blocked.Defined() && (!ad.Defined() || r.Blocked == ad) }
+	return p.FirstReading(func(r Reading) bool { return r.Blocked.Defined() && (!ad.Defined() || r.Blocked == ad) })
+}
+
+// FirstReading is Stuck for any condition.
+func (p *Publisher) FirstReading(waits func(Reading) bool) (Scope, Reading) {
 	if waits(p.Reading) {
 		return Scope{}, p.Reading
 	}

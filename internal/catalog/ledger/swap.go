@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ipfs/go-cid"
@@ -119,8 +120,8 @@ func (x *tx) swapChain(d draft, p *part) {
 	if p.Goal.Replaces {
 		x.dropLists(publisher)
 		ch.Cursor, ch.Partial, ch.Epoch, ch.Ads, ch.Restart = p.Goal.Head, Partial{}, read.Epoch, read.Ads, restart{}
-		ch.Progress = Progress{Addrs: ch.Addrs, Copies: ch.Copies, Head: p.Goal.Head, Served: ch.Served, Presence: ch.Presence, Silence: ch.Silence}
-		ch.Gaps, ch.OldRejections, ch.CatchUp.Expected, ch.Forgotten = false, false, cid.Undef, 0
+		ch.Progress = Progress{Addrs: ch.Addrs, Copies: ch.Copies, ManyAddrs: ch.ManyAddrs, Head: p.Goal.Head, Served: ch.Served, Presence: ch.Presence, Silence: ch.Silence}
+		ch.Gaps, ch.OldRejections, ch.CatchUp.Expected, ch.Forgotten, ch.AcceptedHead = false, false, cid.Undef, 0, cid.Undef
 	}
 	ch.Gaps = ch.Gaps || read.Gaps
 	for _, id := range x.spokenFor(publisher) {
@@ -142,6 +143,7 @@ func (x *tx) swapChain(d draft, p *part) {
 		return
 	}
 	ch.Blind, ch.BlindStart = max(ch.Blind, read.Blind), ch.BlindStart || read.BlindStart
+	ch.Missed = cmp.Or(read.Missed, ch.Missed)
 	if ch.MissedAt = max(ch.MissedAt, read.MissedAt); read.Tip == ch.Cursor {
 		ch.Tip = ch.Cursor
 	}

@@ -29,7 +29,8 @@ type Verdict struct {
 	Stamp Token
 	// Stored is whether that context has entries.
 	Stored bool
-	Alters Alteration
+	// Continued means that it is applied, and that some chain has gone on from it.
+	Continued bool
 	// Live tells a rebuild that a live chain has applied it, and Skipped that one has given it up instead.
 	Live, Skipped bool
 	// InDraft tells a rebuild that it has read that far, on any chain. It is set only if nothing but the CID was given.
@@ -61,7 +62,7 @@ func (v *Verdict) code(c *coder) {
 	number(c, &v.Age)
 	v.Stamp.code(c)
 	c.flag(&v.Stored)
-	number(c, &v.Alters)
+	c.flag(&v.Continued)
 	c.flag(&v.Live)
 	c.flag(&v.Skipped)
 	c.flag(&v.InDraft)
@@ -84,6 +85,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 	}
 	if found = found && !s.void(&row) && !s.repeats(publisher, &row); found {
 		v.By, v.MayFollowLeftOut = row.Publisher, max(row.Sequence, 1) <= s.chain(row.Publisher).PartlyRebuilt
+		v.Continued = ad.CID != s.chain(row.Publisher).Tip
 	} else {
 		v.ForgottenBy = s.mayHaveForgotten(publisher, ad)
 	}
@@ -116,7 +118,6 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 	if v.Action == Pass || v.Action == Ignore || ad.Provider == "" {
 		return v
 	}
-	v.Alters = s.alteration(publisher, ad)
 	if ad.Entries.Defined() || ad.Remove {
 		c := s.context(s.provider(ad.Provider).Number, ad.ContextID)
 		v.Stamp, v.Stored = c.Stamp, c.life() != 0

@@ -137,7 +137,7 @@ func (s *busySource) Head(ctx context.Context, _ cid.Cid) (cid.Cid, error) {
 	return s.served.Load().(cid.Cid), nil
 }
 
-func (*busySource) MayFork(context.Context, cid.Cid, bool, bool) bool { return true }
+func (*busySource) MayFork(context.Context, cid.Cid, bool) bool { return true }
 
 func (s *busySource) Advertisement(ctx context.Context, id cid.Cid) (Link, error) {
 	if err := s.travel(ctx); err != nil {

@@ -27,6 +27,8 @@ type job struct {
 	stamp ledger.Token
 	// live is whether a rebuild reads it, and a live chain has applied it. skipped is whether one has given it up instead.
 	live, skipped bool
+	// staysMissing is whether the piece that it last asked for has been missing for failureGrace.
+	staysMissing bool
 	// theirs is set if another chain has applied it, and the ledger tells of that chain's gap.
 	theirs theirGap
 	// The next piece to use is the one at cursor, less its first used hashes.
@@ -112,10 +114,7 @@ func (a *applier) close() {
 	a.budget.charge(-a.stepsCharged)
 }
 
-// apply commits the backlog, oldest first.
-func (r *round) apply() error { return r.applyBacklog(r.unfinished == nil) }
-
-// applyBacklog is apply for a backlog that may or may not end at the head.
+// applyBacklog commits the backlog, oldest first. It may or may not end at the head.
 func (r *round) applyBacklog(atHead bool) error {
 	if r.backlog.ads == 0 {
 		return nil
@@ -208,8 +207,6 @@ func (a *applier) applyBatch() error {
 		return a.discardBacklog(present.readErr)
 	} else if present.askErr != nil {
 		return present.askErr
-	} else if err := a.checkProvisional(present.verdicts); err != nil {
-		return a.discardBacklog(err)
 	} else if err := a.takeOverGap(present); err != nil {
 		return err
 	}

@@ -278,7 +278,7 @@ func TestARemovalThatWasSkippedAsMissingCountsOnceItsAdditionDoes(t *testing.T) 
 	p.add("later", "m", 2)
 	w.failing[removal] = fetch.ErrMissing
 	_ = p.try()
-	w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: removal})
+	w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: removal, Accept: true})
 	p.sync()
 	clear(w.failing)
 	p.expire()

@@ -80,9 +80,11 @@ func (a *applier) ingest(j *job) error {
 		if err := cmp.Or(err, a.ctx.Err()); err != nil {
 			return err
 		}
+		_, wasMissing := a.missingEntries[j.op.Ad.CID]
+		j.staysMissing = j.op.Action != ledger.Refill && a.missingEntries.note(j.op.Ad.CID, p.at, p.attempt)
 		if p.err != nil {
 			a.consume(j)
-			return a.failed(j, p)
+			return a.failed(j, p, wasMissing)
 		}
 		if err := a.addPiece(j, p); err != nil {
 			return err
@@ -149,7 +151,7 @@ func (a *applier) await(j *job) (*piece, error) {
 }
 
 // failed decides what becomes of an advertisement whose next piece could not be read.
-func (a *applier) failed(j *job, p *piece) error {
+func (a *applier) failed(j *job, p *piece, wasMissing bool) error {
 	ad, err := j.op.Ad.CID, p.err
 	switch {
 	case j.op.Action == ledger.Refill:
@@ -159,15 +161,21 @@ func (a *applier) failed(j *job, p *piece) error {
 	case a.givingUp || a.failedEntries.is(ad, p.at) && a.lasted(a.failedEntries):
 		a.failedEntries.note(ad, p.at, p.asked)
 		why := fmt.Errorf("its entries cannot be had: %w", err)
-		if done, err := a.supersede(j, why, p.missing); done || err != nil {
+		skips := p.missing && j.staysMissing
+		if done, err := a.supersede(j, why, skips); done || err != nil {
 			a.givingUp = true
 			return err
-		} else if p.missing {
+		} else if skips {
 			a.givingUp = true
 			return a.giveUp(j, ledger.Op{Action: ledger.SkipMissing, Ad: j.op.Ad, Reason: reason(fmt.Errorf("entries: %w", err))})
 		}
 	}
 	a.failedEntries.note(ad, p.at, p.asked)
+	if !wasMissing && errors.Is(err, fetch.ErrMissing) {
+		if skips, _ := a.skipsMissing(j.op.Ad.Provider); skips || j.skipped || a.givingUp { // an error comes again with the round's report
+			a.findMoreMissing()
+		}
+	}
 	return blockedAt(ad, "fetching the entries of advertisement %s: %w", ad, a.withCure(err, j.op.Ad.Provider))
 }
 
@@ -212,7 +220,7 @@ func (a *applier) removedLater(j *job, context contextKey) (bool, error) {
 // heedsNotice reports whether a notice is enough to give up j for a reason. The removal may never follow,
 // so j must never have been applied, and its failure must be none that passes by itself.
 func (j *job) heedsNotice(why error) bool {
-	passes := errors.Is(why, fetch.ErrUnreachable) || errors.Is(why, fetch.ErrRefused) && !errors.Is(why, fetch.ErrMissing)
+	passes := errors.Is(why, fetch.ErrUnreachable) || errors.Is(why, fetch.ErrRefused) && !j.staysMissing
 	return !j.live && !passes
 }
 

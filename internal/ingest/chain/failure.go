@@ -80,12 +80,7 @@ func isMissing(ad *ledger.Ad) bool { return ad.Provider == "" && ad.Invalid == "
 // skipMissing ends a walk at an advertisement that the publisher does not have, if the operator has
 // ordered so. Nothing leads to those before it. The head is never skipped: the rest of the chain may be there.
 func (r *round) skipMissing(w *walk, cause error) error {
-	if !errors.Is(cause, fetch.ErrMissing) {
-		r.missingAd.clear(w.next)
-		return nil
-	}
-	r.missingAd.note(w.next, nil, r.Runtime.Now())
-	if w.found.ads == 0 || !r.lasted(r.missingAd) {
+	if !r.adStaysMissing(w.next, cause) || w.found.ads == 0 {
 		return nil
 	}
 	if skips, err := r.skipsMissing(""); err != nil || !skips || !r.servesBlocks(r.ctx, w.found.head) {
@@ -95,9 +90,13 @@ func (r *round) skipMissing(w *walk, cause error) error {
 	unseen := r.chain.Horizon > 0 || r.chain.Erased || r.chain.AfterSkip || r.backlog.skips || len(w.mustEndAt) > 0
 	if unseen && w.age != ledger.Recent && w.age != ledger.Latest {
 		return blockedAt(w.next, "fetching advertisement %s: %w; `provider skip-missing` does not skip it, since head %s cannot be told from an old one "+
-			"that would bring back removed content; if it is new, run `hushdex provider skip %s`", w.next, cause, w.found.head, r.Publisher)
+			"that would bring back removed content; if it is new, run `hushdex provider skip %s --drop-earlier`", w.next, cause, w.found.head, r.Publisher)
 	}
-	if _, again := r.Source.Advertisement(r.ctx, w.next); errors.Is(again, fetch.ErrMissing) {
+	if r.progress.Head.Defined() && !w.followed.Defined() && !r.mayFork(w.found.head) {
+		return blockedAt(w.next, "fetching advertisement %s: %w; `provider skip-missing` does not skip it, since head %s may be of another chain, and its address is not "+
+			"confirmed by the publisher's key; if it is the publisher's newest, run `hushdex provider skip %s --drop-earlier`", w.next, cause, w.found.head, r.Publisher)
+	}
+	if _, again := r.Source.Advertisement(r.ctx, w.next); r.adStaysMissing(w.next, again) {
 		return r.endAtMissing(w)
 	}
 	return nil

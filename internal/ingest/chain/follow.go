@@ -31,17 +31,21 @@ type Source interface {
 	Offer(recorded *ledger.Progress, announced []string)
 	// Walk and Follow name the head that the next blocks are under. Follow's has been accepted, in this round if isNew.
 	Walk(head cid.Cid)
-	Follow(head cid.Cid, isNew, provisional bool)
+	Follow(head cid.Cid, isNew bool)
 	// MayFork reports whether a head comes from an address that may replace the chain.
-	// announced is whether it is the head last announced, or adds to that. onlyAdds is whether it takes nothing back.
-	MayFork(ctx context.Context, head cid.Cid, announced, onlyAdds bool) bool
+	// announced is whether it is the head last announced, or adds to that.
+	MayFork(ctx context.Context, head cid.Cid, announced bool) bool
+	// ManyAddrs reports whether more than one address has ever served a head.
+	ManyAddrs() bool
 	// AllHeard reports whether no address that has served the chain has only just stopped answering.
 	AllHeard() bool
 	// Head returns the head that the publisher signed, or cid.Undef if its chain is empty.
-	// announced is the head last announced, if any was.
-	Head(ctx context.Context, announced cid.Cid) (cid.Cid, error)
+	// Any answer but the expected head, which may be undefined, is asked for again past caches.
+	Head(ctx context.Context, expected cid.Cid) (cid.Cid, error)
+	// Uncached returns why a head that was served may have come from a cache, or nil.
+	Uncached(head cid.Cid) error
 	// OtherHeads returns the signed heads at the addresses that are not in use.
-	OtherHeads(ctx context.Context, announced cid.Cid) []cid.Cid
+	OtherHeads(ctx context.Context, expected cid.Cid) []cid.Cid
 	Advertisement(ctx context.Context, id cid.Cid) (Link, error)
 	Entries(root cid.Cid, effort fetch.Effort) ReadEntries
 }
@@ -135,8 +139,7 @@ type Follower struct {
 	// aside is an interrupted walk from another address's head, which must not hold up the address in use.
 	aside *walk
 	// declined holds heads that other addresses served, and that added nothing. unvouched holds those that would have replaced the chain.
-	// altering holds those of the latter that would have taken something back.
-	declined, unvouched, altering []cid.Cid
+	declined, unvouched []cid.Cid
 	// unvouchedBy was the head last announced when those were judged.
 	unvouchedBy cid.Cid
 	// judgedBeside is the head of a backlog that one of those would have replaced. doubtedHead is the last that was walked again for a doubt.
@@ -147,7 +150,9 @@ type Follower struct {
 	oldHead cid.Cid
 	// rebuildTo is such a head that a rebuild must read to, although it may lead through the cursor.
 	rebuildTo cid.Cid
-	refilling refilling
+	// repeatedHead is the last expected head that turned out to be an old one.
+	repeatedHead cid.Cid
+	refilling    refilling
 	// sides are the followers of the publisher's open lists and rebuilds. The fields after sidesMade belong to such a one.
 	sides     map[ledger.Scope]*Follower
 	sidesMade uint64
@@ -163,8 +168,9 @@ type Follower struct {
 	unfit *span
 	// sharedGap is the last chain that was seen to be in the same gap as this one.
 	sharedGap theirGap
-	// failedEntries and missingAd are where the backlog and the walk last failed.
-	failedEntries, missingAd failure
+	// failedEntries is where the backlog last failed.
+	failedEntries              failure
+	missingEntries, missingAds absences
 
 	// retryingSince is when rounds last got anywhere, if they have fallen short since.
 	retryingSince time.Time
@@ -213,6 +219,7 @@ func (f *Follower) startOver() {
 	f.dropWalk()
 	f.dropAside()
 	f.refilling, f.list, f.firstStretch = refilling{}, listReader{}, 0
+	f.missingEntries, f.missingAds = nil, nil
 }
 
 // firstRetry is the least wait after a failure. Later ones are a quarter of the time since the chain last advanced.
@@ -266,13 +273,3 @@ func (f *Follower) Progress() ledger.Progress { return f.reported }
 
 // Hurry makes the next retries as quick as the first.
 func (f *Follower) Hurry() { f.retryingSince = time.Time{} }
-
-// askHead returns the head that the publisher signed, or cid.Undef.
-func (f *Follower) askHead(ctx context.Context, chain *ledger.Publisher) (cid.Cid, error) {
-	f.Source.Offer(&chain.Progress, chain.Contact.Candidates)
-	head, err := f.Source.Head(ctx, lastAnnounced(chain))
-	if head.Defined() && f.Workers != nil {
-		f.Workers.Heard()
-	}
-	return head, err
-}

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ipfs/go-cid"
@@ -13,48 +14,49 @@ import (
 const maxDeclined = 4 * ledger.MaxCandidates
 
 // Anyone can announce an address and replay a signed head there. So most addresses can only add to the chain, never replace it.
-var errUnvouched = errors.New("is served only at another address")
+var errUnvouched = errors.New("comes from an address that the publisher's key has not confirmed")
 
 func (r *round) declineFork(head cid.Cid) error {
-	if slices.Contains(r.altering, head) {
-		return blockedAt(cid.Undef, "the head %s %w, and would take back what an earlier chain or branch has advertised; it is followed once the address in use "+
-			"serves it too, or if it is announced last and its advertisement lists the new address; or, once the one in use has stopped answering, "+
-			"the operator can drop what was advertised with `hushdex provider reset --forget`", head, errUnvouched)
-	}
-	return blockedAt(cid.Undef, "the head %s %w, and does not extend the chain; it is followed once the address in use serves it too, or if it is "+
-		"announced last and either its advertisement lists the new address or the one in use has stopped answering for 30 s", head, errUnvouched)
+	return r.awaitAcceptance(head, fmt.Errorf("the head %s does not extend a confirmed chain, and %w; "+
+		"it is followed once it is announced last and its advertisement lists that address", head, errUnvouched))
+}
+
+// awaitAcceptance returns why a head is not followed, with the command that overrules that.
+func (r *round) awaitAcceptance(head cid.Cid, why error) error {
+	err := fmt.Errorf("%w, or, if the provider confirms that it is its newest, after `hushdex provider accept %s --ad %s`", why, r.Publisher, head)
+	return &blockingError{unconfirmed: head, err: err}
 }
 
 func isDeclined(err error) bool { return errors.Is(err, errOldHead) || errors.Is(err, errUnvouched) }
 
-// mayFork reports whether head may replace the chain.
-func (r *round) mayFork(head cid.Cid, onlyAdds bool) bool {
+// mayFork reports whether head comes from an address that may replace the chain.
+func (r *round) mayFork(head cid.Cid) bool {
 	announced := lastAnnounced(&r.chain)
-	return r.Source.MayFork(r.ctx, head, head == announced || r.overAnnounced == [2]cid.Cid{head, announced}, onlyAdds)
+	return r.Source.MayFork(r.ctx, head, head == announced || r.overAnnounced == [2]cid.Cid{head, announced})
 }
 
-// admit decides on a finished walk that replaces the chain, or that goes on with a provisional branch. It returns whether the branch is then provisional.
-func (r *round) admit(w *walk, replaces, restarts bool) (provisional bool, err error) {
+// admitFork decides on a finished walk that replaces the chain, or that goes on with a provisional branch.
+func (r *round) admitFork(w *walk) error {
 	head := w.found.head
-	alters := restarts || w.alters == ledger.AltersInherited || replaces && w.alters != ledger.AltersNothing
-	switch {
-	case r.mayFork(head, false):
-		return false, nil
-	case alters:
-		r.altering = withHead(r.altering, head)
-	case !replaces || r.mayFork(head, true):
-		return true, nil
+	if w.accepted || r.mayFork(head) {
+		r.progress.Provisional = false
+		return nil
 	}
 	r.unvouched, r.progress.Lag = withHead(r.unvouched, head), r.backlog.ads
-	return r.progress.Provisional, r.declineFork(head)
+	return r.declineFork(head)
 }
 
-// checkProvisional fails if a provisional backlog would now take back what it found, so that the next round walks and judges it again.
-func (r *round) checkProvisional(verdicts []ledger.Verdict) error {
-	if r.progress.Provisional && slices.ContainsFunc(verdicts, func(v ledger.Verdict) bool { return v.Alters == ledger.AltersInherited }) {
-		return errors.New("the branch is provisional, and would take back what has been advertised since it was found")
+// leavesMirrored reports whether a finished walk branches off from what a mirror has applied of this chain.
+// The chain's own cursor is short of that, and so shows no fork.
+func (r *round) leavesMirrored(w *walk) (bool, error) {
+	head := r.progress.Head
+	if !w.news || w.found.skips || !head.Defined() || head == w.followed || head == w.next {
+		return false, nil
+	} else if !w.next.Defined() {
+		return true, nil
 	}
-	return nil
+	verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: w.next}, {CID: w.oldest}})
+	return err == nil && verdicts[0].Continued && verdicts[1].By == "", err
 }
 
 // replacesBacklog reports whether a finished walk may leave out some of the backlog. If another
@@ -91,10 +93,10 @@ func (r *round) appliedBacklog() (bool, error) {
 // forgetStaleJudgements lets declined heads be walked again, once that for which they were declined has changed.
 func (r *round) forgetStaleJudgements() {
 	if announced := lastAnnounced(&r.chain); announced != r.unvouchedBy { // only another walk shows whether they add to this one
-		r.unvouched, r.altering, r.unvouchedBy = nil, nil, announced
+		r.unvouched, r.unvouchedBy = nil, announced
 	}
 	if r.judgedBeside.Defined() && r.judgedBeside != r.backlog.head {
-		r.declined, r.unvouched, r.altering, r.judgedBeside = nil, nil, nil, cid.Undef
+		r.declined, r.unvouched, r.judgedBeside = nil, nil, cid.Undef
 	}
 }
 

@@ -32,7 +32,7 @@ var shortChains = map[string]func(r *restoral) (mend func()){
 		r.p.sync()
 		r.failing[r.link([]int{3})] = fetch.ErrMissing
 		r.restore()
-		return func() { r.order(ledger.Order{Verb: ledger.Skip, Peer: r.p.id, Ad: r.p.chain().Blocked}) }
+		return func() { r.order(ledger.Order{Verb: ledger.Skip, Peer: r.p.id, Ad: r.p.chain().Blocked, Accept: true}) }
 	},
 	"the orders are older than the removal": func(r *restoral) func() {
 		r.failing[r.p.remove("gone")] = fetch.ErrUnreachable

@@ -2,13 +2,11 @@ package chain
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
-	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 // The ledger lists the advertisements that a chain has rejected for want of a right. Once that is given, they
@@ -141,14 +139,15 @@ func (r *round) unlistOrWait(id cid.Cid, cause error) error {
 	if verdicts[0].By != "" {
 		return r.addListed(ledger.Ads{{CID: id}})
 	}
-	if errors.Is(cause, fetch.ErrMissing) {
-		r.missingAd.note(id, nil, r.Runtime.Now())
+	if r.adStaysMissing(id, cause) {
 		skips, err := r.skipsMissing("")
 		if err != nil {
 			return err
 		}
-		if skips && r.lasted(r.missingAd) && r.servesBlocks(r.ctx, r.chain.Goal.Cursor) {
-			return r.addListed(ledger.Ads{{CID: id}})
+		if skips && r.servesBlocks(r.ctx, r.chain.Goal.Cursor) {
+			if _, again := r.fetchAd(id); r.adStaysMissing(id, again) {
+				return r.addListed(ledger.Ads{{CID: id}})
+			}
 		}
 	}
 	return blockedAt(id, "fetching advertisement %s, which was rejected before: %w", id, r.withCure(cause, ""))
@@ -185,7 +184,7 @@ func (r *round) searchStretch(w *walk) error {
 		var ad ledger.Ad
 		if ad, stuck = r.fetchAd(next); stuck == nil {
 			ads, next = append(ads, ad), ad.Previous
-		} else if errors.Is(stuck, fetch.ErrMissing) && r.servesBlocks(r.ctx, r.chain.Goal.Cursor) {
+		} else if r.adStaysMissing(next, stuck) && r.servesBlocks(r.ctx, r.chain.Goal.Cursor) {
 			next, stuck = cid.Undef, nil
 		}
 	}

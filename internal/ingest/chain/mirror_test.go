@@ -9,7 +9,6 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
-	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // mirrorAt has a mirror serve a head, and returns how its chain ends.
@@ -18,46 +17,8 @@ func (s *source) mirrorAt(head cid.Cid) error {
 	return s.try()
 }
 
-func TestAProvisionalBranchIsJudgedWhenItIsApplied(t *testing.T) {
-	for _, when := range []string{"while the branch waits", "just before its step"} {
-		t.Run(when, func(t *testing.T) {
-			w := newWorld(t)
-			p := w.publisher("p")
-			successor := w.publishersOf(p.id, "successor")[0]
-			p.add("a", "m", 1)
-			p.sync()
-			p.inherit()
-			p.head = cid.Undef
-			p.add("x", "m", 2)
-			removal := p.remove("site") // which does not exist yet
-			w.failing[w.link([]int{2})] = fetch.ErrUnreachable
-			_ = p.try()
-			clear(w.failing)
-
-			successor.publishFor(p.id, successor.adding("site", "m", 3))
-			if when == "while the branch waits" {
-				successor.sync()
-			} else {
-				w.Intercept = func(_ control.Step, apply func() control.Receipt) (control.Receipt, error) {
-					w.Intercept = nil
-					successor.sync()
-					return apply(), nil
-				}
-				_ = p.round()
-			}
-			wantText(t, fmt.Sprint(p.try()), "would take back")
-			w.wantFound(3, "site=m@")
-
-			p.restart() // home serves it too
-			p.sync()
-			w.wantState(ledger.Acknowledged, removal)
-			w.wantFound(3)
-		})
-	}
-}
-
 func TestAHeadIsFollowedAfterAMirrorHasAppliedTheBacklogBeforeIt(t *testing.T) {
-	for _, at := range []string{"another address", "a stand-in", "an heir"} {
+	for _, at := range []string{"another address", "a stand-in"} {
 		for _, lastIsInvalid := range []bool{false, true} {
 			t.Run(fmt.Sprint(at, " ", lastIsInvalid), func(t *testing.T) {
 				w := newWorld(t)
@@ -65,11 +26,8 @@ func TestAHeadIsFollowedAfterAMirrorHasAppliedTheBacklogBeforeIt(t *testing.T) {
 				mirror := w.publishersOf(p.id, "mirror")[0]
 				old := p.add("a", "m", 1)
 				p.sync()
-				switch at {
-				case "a stand-in":
+				if at == "a stand-in" {
 					p.fallBack(false)
-				case "an heir":
-					p.inherit()
 				}
 				if p.add("b", "m", 2); lastIsInvalid {
 					p.publish(ledger.Ad{Invalid: "bad signature"})

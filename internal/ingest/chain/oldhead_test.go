@@ -174,7 +174,7 @@ func TestStandingOrderLetsNoForgottenHeadThrough(t *testing.T) {
 			p.add("c", "m", 4)
 			w.failing[gap] = fetch.ErrMissing
 			_ = p.try()
-			w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: gap})
+			w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: gap, Accept: true})
 			p.sync()
 			w.wantFound(4, "c=m@")
 		})

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
@@ -31,15 +30,14 @@ var errNoRoom = errors.New("there is no room for it")
 
 // A piece is one chunk of an advertisement's entries, fetched and sealed by a task.
 type piece struct {
-	at    fetch.Cursor
-	asked time.Time
-	wait  func()
+	at   fetch.Cursor
+	wait func()
 	// The fields below are the task's until done is set or wait returns.
 	done atomic.Bool
 	// entries returns them sealed, in the publisher's order.
 	entries func() index.Run
 	next    fetch.Cursor
-	err     error
+	attempt
 	// missing is whether the publisher said twice that it does not have the piece, and served another block in between.
 	missing bool
 	// following is the piece at next, if it has been started.
@@ -72,15 +70,15 @@ func (a *applier) startPiece(d *download, at fetch.Cursor) *piece {
 	}
 	d.pieces.Add(1)
 	room.sure = room.sure || d.readsOnce
-	p := &piece{at: at, asked: a.Runtime.Now()}
+	p := &piece{at: at, attempt: attempt{asked: a.Runtime.Now()}}
 	p.wait = a.Runtime.Start(func() {
 		defer p.done.Store(true)
 		got, err := d.read(a.fetching, at)
-		if d.confirms && errors.Is(err, fetch.ErrMissing) && a.servesBlocks(a.fetching, d.ad) {
+		if d.confirms && errors.Is(err, fetch.ErrMissing) && !fetch.NewlyMissing(err) && a.servesBlocks(a.fetching, d.ad) {
 			got, err = d.read(a.fetching, at)
 			p.missing = errors.Is(err, fetch.ErrMissing)
 		}
-		p.next, p.err = got.Next, err
+		p.next, p.err, p.answered = got.Next, err, a.Runtime.Now()
 		p.charge = max(len(got.Hashes)*(index.KeySize+int(d.sealer.ValueSize())), leastPiece)
 		if !a.budget.settle(room, p.charge) {
 			p.err, p.charge = errNoRoom, 0

@@ -198,7 +198,7 @@ func (m *syndicate) events() map[string]func() {
 		"skip": func() {
 			s := m.pick()
 			if ad := s.chain().Blocked; ad.Defined() && !s.chain().Walking {
-				m.order(ledger.Order{Verb: ledger.Skip, Peer: s.id, Ad: ad})
+				m.order(ledger.Order{Verb: ledger.Skip, Peer: s.id, Ad: ad, Accept: true})
 			}
 		},
 		"fork": func() {

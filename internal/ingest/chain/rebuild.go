@@ -3,11 +3,13 @@ package chain
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 // A rebuild reads the chain from its start up to a goal, into a draft that no lookup sees. The goal is the live cursor,
@@ -53,7 +55,7 @@ func (r *round) readForRebuild(live *round) error {
 			return err
 		}
 	}
-	if err := r.apply(); err != nil {
+	if err := r.applyBacklog(true); err != nil {
 		return err
 	}
 	if r.nearGoal = true; r.progress.Head == goal.Head {
@@ -118,7 +120,7 @@ func (r *round) chooseGoal(live *round, inUse cid.Cid) (ledger.Goal, error) {
 	if inUse == goal.Cursor {
 		return goal, nil
 	}
-	heads := append([]cid.Cid{inUse}, r.Source.OtherHeads(r.ctx, announced)...)
+	heads := append([]cid.Cid{inUse}, r.Source.OtherHeads(r.ctx, cid.Undef)...)
 	for _, head := range heads {
 		through, err := r.leadsThrough(live, head, goal.Cursor)
 		if through && (!inUse.Defined() || inUse != live.rebuildTo) || err != nil && (head == inUse || !isBlocking(err)) { // any other address may be a stranger's
@@ -136,13 +138,56 @@ func (r *round) chooseGoal(live *round, inUse cid.Cid) (ledger.Goal, error) {
 	if i := slices.Index(heads, announced); i > 0 {
 		heads[0], heads[i] = heads[i], heads[0]
 	}
+	var declined error
 	for _, head := range heads {
-		if !head.Defined() || r.Source.MayFork(r.ctx, head, head == announced, true) {
+		err := r.checkReplacement(live, head)
+		if !isBlocking(err) {
 			goal.Replaces, goal.Head = true, head
-			return goal, nil
+			return goal, err
+		}
+		declined = cmp.Or(declined, err)
+	}
+	return goal, declined
+}
+
+// checkReplacement returns nil if a rebuild may put a head, or an empty chain, in the place of the live chain.
+func (r *round) checkReplacement(live *round, head cid.Cid) error {
+	if accepted := cmp.Or(r.chain.AcceptedHead, live.chain.AcceptedHead); accepted.Defined() {
+		if through, err := r.leadsThrough(live, head, accepted); through || err != nil {
+			return err
 		}
 	}
-	return goal, live.declineFork(inUse)
+	announced := head.Defined() && head == lastAnnounced(&live.chain)
+	if head.Defined() {
+		r.Source.Walk(head)
+		_, _ = r.Source.Advertisement(r.ctx, head) // which may confirm the address
+	}
+	trusted, cached := r.Source.MayFork(r.ctx, head, announced), r.Source.Uncached(head)
+	switch {
+	case !trusted && head.Defined():
+		return r.declineFork(head)
+	case !trusted:
+		return blockedAt(cid.Undef, "an address says that the chain is empty, and the publisher's key has not confirmed that address")
+	case errors.Is(cached, fetch.ErrUnreachable), cached != nil && !head.Defined():
+		return blockedByCache(cached)
+	case !head.Defined(), cached == nil && (announced || head == r.chain.Goal.Head):
+		return nil
+	}
+	// Some caches ignore the query, and do not say so. Only an announce tells their old head from one that the publisher has gone back to.
+	if old, err := r.mayBeOld(live, head); err != nil || !old {
+		return err
+	}
+	return r.awaitAcceptance(head, fmt.Errorf("the head %s may be an old one from a cache; it is read once it is announced again and is served with the query ?fresh= too", head))
+}
+
+// mayBeOld reports whether a head that does not lead through the live cursor is one that was applied, or may be one that the ledger has forgotten.
+func (r *round) mayBeOld(live *round, head cid.Cid) (bool, error) {
+	end, err := r.followBack(live, probe{head, r.chain.Goal.Cursor, appliedByAny})
+	if err != nil {
+		return false, err
+	}
+	verdicts, err := live.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: head}, {CID: end}})
+	return err == nil && (end == head || verdicts[0].LeftOut || end.Defined() && verdicts[1].Age == ledger.Old), err
 }
 
 // swapRebuilds makes the step with which the ledger swaps in a rebuild that is ready. The live chain has not moved since the rebuild caught up with it.

@@ -80,7 +80,7 @@ func (w *world) syncAll() {
 // skipStuck gives the order of `hushdex provider skip`.
 func (s *source) skipStuck() {
 	s.t.Helper()
-	if err := admin.Skip(context.Background(), s.Client(auth.Admin), io.Discard, []peer.ID{s.id}); err != nil {
+	if err := admin.Skip(context.Background(), s.Client(auth.Admin), io.Discard, s.id, cid.Undef, true); err != nil {
 		s.t.Fatal(err)
 	}
 }
@@ -470,10 +470,10 @@ func TestTheSkipThatARebuildAdvisesGivesUpNothingLive(t *testing.T) {
 	p.add("live", "m", 2)
 	p.stuckAt(2)
 	w.wantRebuild(p.id, ledger.Waiting, "--ad "+lost.String())
-	if err := admin.SkipAt(t.Context(), w.Client(auth.Admin), io.Discard, p.id, lost); err != nil {
+	if err := admin.Skip(t.Context(), w.Client(auth.Admin), io.Discard, p.id, lost, false); err != nil {
 		t.Fatal(err)
 	}
-	wantText(t, fmt.Sprint(admin.SkipAt(t.Context(), w.Client(auth.Admin), io.Discard, p.id, lost)), "is not waiting at")
+	wantText(t, fmt.Sprint(admin.Skip(t.Context(), w.Client(auth.Admin), io.Discard, p.id, lost, false)), "is not waiting at")
 	clear(w.failing)
 	p.sync()
 	w.wantShown(0, 2)
@@ -509,7 +509,7 @@ func TestASkipJustAfterASwapLosesNoPieceThatHadShown(t *testing.T) {
 	for w.forget(p.id); w.rebuild(p.id).State != ""; {
 		_ = p.round()
 	}
-	if w.tryOrder(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: cut}) != nil {
+	if w.tryOrder(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: cut, Accept: true}) != nil {
 		_ = p.try()
 		p.skipStuck()
 	}

@@ -55,7 +55,7 @@ func (r *round) writeManifest() {
 // recoverBacklog takes over the backlog of the follower that made the chain's last step, if
 // that left one. Nothing else has moved the chain since, so it is what a walk would find.
 func (r *round) recoverBacklog() {
-	if r.chain.Lag <= segmentAds {
+	if r.chain.Lag <= segmentAds || r.chain.Provisional {
 		return
 	}
 	names, _ := r.FS.List(r.Leftovers) // there may be no such folder

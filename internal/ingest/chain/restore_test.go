@@ -177,7 +177,7 @@ func TestASkipByHandWhileCatchingUpIsADoubt(t *testing.T) {
 	r.p.add("last", "m", 3)
 	r.failing[missing] = fetch.ErrMissing
 	r.restore()
-	r.order(ledger.Order{Verb: ledger.Skip, Peer: r.p.id, Ad: missing})
+	r.order(ledger.Order{Verb: ledger.Skip, Peer: r.p.id, Ad: missing, Accept: true})
 	r.p.sync()
 	wantText(t, r.shortfalls(), "is now skipped")
 }

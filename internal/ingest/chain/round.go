@@ -19,15 +19,17 @@ import (
 // A blockingError is why a chain waits. Unlike a failure of the catalog, it is put on the record.
 type blockingError struct {
 	// ad is the advertisement that the operator could skip, if there is one.
-	ad  cid.Cid
-	err error
+	ad cid.Cid
+	// unconfirmed is the head that the operator could accept, if there is one.
+	unconfirmed cid.Cid
+	err         error
 }
 
 func (h *blockingError) Error() string { return h.err.Error() }
 func (h *blockingError) Unwrap() error { return h.err }
 
 func blockedAt(ad cid.Cid, format string, args ...any) error {
-	return &blockingError{ad, fmt.Errorf(format, args...)}
+	return &blockingError{ad: ad, err: fmt.Errorf(format, args...)}
 }
 
 func isBlocking(err error) bool {
@@ -98,7 +100,7 @@ func (r *round) run(read func() error) (err error) {
 	} else if r.token != r.basis {
 		// Another worker may have left this branch, the policy may be new, or the catalog may have lost steps.
 		r.startOver()
-		r.declined, r.unvouched, r.altering, r.oldHead, r.basis, r.basisSteps = nil, nil, nil, cid.Undef, r.token, r.steps
+		r.declined, r.unvouched, r.oldHead, r.basis, r.basisSteps = nil, nil, cid.Undef, r.token, r.steps
 		r.recoverBacklog()
 	}
 	r.early.Begin(r.backlog.head, r.chain.Cursor)
@@ -177,11 +179,9 @@ func (r *round) catchUp() error {
 	if r.unfinished == nil {
 		r.early.Walked()
 	}
-	r.Source.Follow(r.accepted(), r.progress.Head != r.chain.Head, r.progress.Provisional)
-	if failed := r.apply(); failed != nil {
-		return failed
-	}
-	return err
+	r.Source.Follow(r.accepted(), r.progress.Head != r.chain.Head)
+	doubt := r.doubtHead()
+	return cmp.Or(r.applyBacklog(r.unfinished == nil && doubt == nil), err, doubt)
 }
 
 // verdictOn returns that of an advertisement which has not been fetched.
@@ -206,7 +206,7 @@ func (r *round) wait(h *blockingError) {
 	if p.Waiting == "" || p.Blocked != h.ad {
 		p.WaitingSince = r.Runtime.Now()
 	}
-	p.Waiting, p.Blocked, p.Doubt = reason(h), h.ad, doubtOf(h)
+	p.Waiting, p.Blocked, p.Doubt, p.Unconfirmed = reason(h), h.ad, doubtOf(h), h.unconfirmed
 	p.Walking = r.unfinished != nil && r.unfinished.next == h.ad
 }
 
@@ -217,6 +217,7 @@ func (r *round) resume() {
 // reachHead notes that everything announced before the round began is dealt with.
 func (r *round) reachHead() {
 	r.resume()
+	r.missingEntries, r.missingAds = nil, nil
 	r.progress.Lag, r.progress.Served = 0, r.chain.Contact.Position
 	r.progress.Gap.EndUnseen = r.progress.Gap.End != 0
 }
@@ -231,6 +232,7 @@ func (r *round) report(atHead bool) error {
 	inUse, copies := r.Source.Addrs()
 	unwalked, behind := r.early.Lag(atHead)
 	if !forget && r.token == r.chain.Token && slices.Equal(inUse, old.Addrs) && slices.Equal(copies, old.Copies) &&
+		r.Source.ManyAddrs() == old.ManyAddrs && p.Unconfirmed == old.Unconfirmed &&
 		p.Waiting == old.Waiting && p.Blocked == old.Blocked && p.Lag == old.Lag && p.Head == old.Head && p.Unfollowed == old.Unfollowed && p.Repeat == old.Repeat &&
 		p.Served == old.Served && p.Presence == old.Presence && p.Silence == old.Silence && unwalked == old.Unwalked && behind == old.FallsBehind {
 		return nil

@@ -35,6 +35,7 @@ type Remote struct{ *fetch.Client }
 // Offer implements Source.
 func (r Remote) Offer(recorded *ledger.Progress, announced []string) {
 	r.Recall(parseAddrs(recorded.Addrs)...)
+	r.RecallManyAddrs(recorded.ManyAddrs || recorded.Provisional)
 	r.RecallHead(recorded.Head)
 	r.RecallCopies(parseAddrs(recorded.Copies)...)
 	for _, addr := range parseAddrs(announced) {

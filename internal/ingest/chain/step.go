@@ -179,6 +179,7 @@ func (r *round) send(s *step) error {
 	s.From, s.To = r.token, ledger.Token{Session: r.Session, Step: r.steps}
 	s.Progress = r.progress
 	s.Progress.Addrs, s.Progress.Copies = r.Source.Addrs()
+	s.Progress.ManyAddrs = r.Source.ManyAddrs()
 	s.Progress.Unwalked, s.Progress.FallsBehind = r.early.Lag(s.AtHead)
 	r.token = s.To
 

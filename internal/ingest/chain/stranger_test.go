@@ -3,13 +3,16 @@ package chain
 import (
 	"context"
 	"fmt"
+	"io"
 	"testing"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/seal"
+	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
 // A fallback is a source whose home is down, so that Head comes from another address.
@@ -24,31 +27,32 @@ func (s *source) fallBack(vouched bool) {
 	s.follower = New(cfg)
 }
 
-func (f fallback) MayFork(_ context.Context, _ cid.Cid, announced, _ bool) bool {
+func (f fallback) MayFork(_ context.Context, _ cid.Cid, announced bool) bool {
 	return f.vouched && announced
 }
 
-// An heir is an address that nobody vouches for, once home has long been silent.
-type heir struct{ *source }
-
-func (heir) MayFork(_ context.Context, _ cid.Cid, _, onlyAdds bool) bool { return onlyAdds }
-
-func (s *source) inherit() {
-	cfg := s.follower.Config
-	cfg.Source, cfg.Session = heir{s}, cfg.Session+1000
-	s.follower = New(cfg)
+func (s *source) tryAccept(ad cid.Cid) error {
+	return admin.Accept(context.Background(), s.Client(auth.Admin), io.Discard, s.id, ad)
 }
 
-func TestAProvisionalBranchTakesNothingBackThatItFound(t *testing.T) {
-	for name, takeBack := range map[string]ledger.Ad{
+func (s *source) mustAccept(ad cid.Cid) {
+	s.t.Helper()
+	if err := s.tryAccept(ad); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func TestAnUnconfirmedForkChangesNothing(t *testing.T) {
+	for name, change := range map[string]ledger.Ad{
+		"no more":                   {ContextID: []byte("own"), Metadata: []byte("m")},
 		"removal":                   {ContextID: []byte("a"), Remove: true},
 		"metadata":                  {ContextID: []byte("a"), Metadata: []byte("other")},
 		"a first extended provider": {Extends: true, ExtendedSigners: []peer.ID{peerID("former")}, Extension: ledger.Extension{Providers: []seal.Extended{{ID: peerID("former")}}}},
 		"addresses":                 {Addrs: []string{"/dns4/old.example/tcp/1"}},
 		"extended providers":        {ContextID: []byte("a"), Extends: true, Extension: ledger.Extension{Override: true}},
 	} {
-		for _, stepwise := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, " ", stepwise), func(t *testing.T) {
+		for cure, confirm := range map[string]func(*source){"proof": func(p *source) { p.fallBack(true) }, "order": func(p *source) { p.mustAccept(cid.Undef) }} {
+			t.Run(name+" until "+cure, func(t *testing.T) {
 				const at = "/dns4/true.example/tcp/1"
 				w := newWorld(t)
 				p := w.publisher("p")
@@ -57,88 +61,105 @@ func TestAProvisionalBranchTakesNothingBackThatItFound(t *testing.T) {
 				p.publish(first)
 				p.sync()
 
-				p.inherit()
 				p.head = cid.Undef
 				p.add("a", "m", 2)
-				if p.add("own", "m", 3); stepwise {
-					p.sync()
-					w.wantFound(3, "own=m@"+at)
-					w.Reindex()
-					p.inherit() // as another worker
-					p.sync()
-					p.remove("own")
-					p.sync()
+				p.add("own", "m", 3)
+				ad := p.publish(change)
+				for range 2 {
+					p.fallBack(false)
+					wantText(t, fmt.Sprint(p.try()), fmt.Sprintf("provider accept %s --ad %s", p.id, ad))
+					w.wantFound(1, "a=m@"+at)
+					w.wantFound(2)
 					w.wantFound(3)
+					w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
 				}
-				ad := p.publish(takeBack)
-				wantText(t, fmt.Sprint(p.try()), "would take back")
-				w.wantFound(1, "a=m@"+at)
-
-				p.restart() // home serves it too
+				if admin.Skip(t.Context(), w.Client(auth.Admin), io.Discard, p.id, ad, true) == nil {
+					t.Fatal("a skip has moved the chain to the fork")
+				}
+				confirm(p)
 				p.sync()
-				if w.wantState(ledger.Acknowledged, ad); p.chain().Provisional {
-					t.Fatal("the branch is still provisional")
-				}
+				w.wantState(ledger.Acknowledged, ad)
 			})
 		}
 	}
 }
 
-func TestAProvisionalBranchLeavesWhatAnotherPublisherAdds(t *testing.T) {
-	for _, addsFirst := range []bool{false, true} {
+func TestAnAcceptanceCoversOneForkAndWhatExtendsIt(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	old := p.add("a", "m", 1)
+	p.sync()
+	p.fallBack(false)
+	p.head = cid.Undef
+	replay := p.remove("a")
+	p.head = cid.Undef
+	moved := p.add("b", "m", 2)
+	_ = p.try()
+	newest := p.add("c", "m", 3)
+	_ = p.try()
+	for _, other := range []cid.Cid{old, name("mistyped")} {
+		wantText(t, fmt.Sprint(p.tryAccept(other)), "not in doubt")
+	}
+	p.mustAccept(moved)
+	for range 2 {
+		p.head = replay
+		wantText(t, fmt.Sprint(p.try()), "provider accept")
+		p.head = newest
+		p.sync()
+		w.wantFound(1, "a=m@")
+		w.wantFound(3, "c=m@")
+	}
+	wantText(t, fmt.Sprint(p.tryAccept(cid.Undef)), "not waiting")
+}
+
+func TestAForkFromWhatAMirrorHasAppliedNeedsProofToo(t *testing.T) {
+	for _, fromStart := range []bool{false, true} {
 		w := newWorld(t)
-		p, successor := w.publisher("p"), w.publisher("successor")
-		w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: successor.id})
-		p.add("a", "m", 1)
+		p, mirror := w.publisher("p"), w.publisher("mirror")
+		w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: mirror.id})
+		root := p.add("a", "m", 1)
+		mirror.head = p.add("b", "m", 2)
+		mirror.sync()
 		p.sync()
-		p.inherit()
-		p.head = cid.Undef
-		p.add("stale", "m", 2)
-		p.sync()
-		site := successor.adding("site", "m", 3)
-		site.Provider = p.id
-		successor.publish(site)
-		if successor.sync(); addsFirst {
-			p.add("more", "m", 4)
-			p.sync()
+		p.fallBack(false)
+		if p.head = root; fromStart {
+			p.head = cid.Undef
 		}
-		p.remove("site")
-		wantText(t, fmt.Sprint(p.try()), "would take back")
-		w.wantFound(3, "site=m@")
+		p.remove("b")
+		wantText(t, fmt.Sprint(p.try()), "provider accept")
+		w.wantFound(2, "b=m@")
+
+		p.head = mirror.head // which any address may extend
+		mirror.head = p.add("c", "m", 3)
+		mirror.sync()
+		p.add("d", "m", 4)
+		p.sync()
+		w.wantFound(4, "d=m@")
 	}
 }
 
-func TestAResetKeepsWhatAProvisionalBranchFound(t *testing.T) {
-	w := newWorld(t)
-	p := w.publisher("p")
-	p.add("a", "m", 1)
-	p.sync()
-	p.inherit()
-	p.head = cid.Undef
-	p.add("stale", "m", 2)
-	p.sync()
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
-	p.sync()
-	w.wantFound(1, "a=m@")
-	p.remove("a")
-	wantText(t, fmt.Sprint(p.try()), "would take back")
-}
-
-func TestForgettingAcceptsAProvisionalBranch(t *testing.T) {
-	w := newWorld(t)
-	p := w.publisher("p")
-	p.add("a", "m", 1)
-	p.sync()
-	p.inherit()
-	p.head = cid.Undef
-	p.add("b", "m", 2)
-	ad := p.remove("a")
-	wantText(t, fmt.Sprint(p.try()), "reset --forget")
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
-	p.sync()
-	w.wantState(ledger.Acknowledged, ad)
-	w.wantFound(1)
-	w.wantFound(2, "b=m@")
+func TestARebuildReadsAnUnconfirmedForkOnlyOnceItIsAccepted(t *testing.T) {
+	for _, standing := range []ledger.Standing{ledger.Allowed, ledger.Denied} {
+		w := newWorld(t)
+		p := w.publisher("p")
+		p.add("a", "m", 1)
+		p.sync()
+		p.fallBack(false)
+		p.head = cid.Undef
+		w.setStanding(p.id, standing)
+		w.forget(p.id)
+		for _, p.head = range []cid.Cid{cid.Undef, p.add("b", "m", 2)} {
+			if _ = p.settle(); len(p.chain().Rebuilds) == 0 {
+				t.Fatalf("the rebuild has ended at head %s", p.head)
+			}
+		}
+		p.mustAccept(cid.Undef)
+		_ = p.settle()
+		w.setStanding(p.id, ledger.Allowed)
+		p.sync()
+		w.wantFound(1)
+		w.wantFound(2, "b=m@")
+	}
 }
 
 func TestForkAtAFallbackAddressMustLeadThroughTheAnnouncedHead(t *testing.T) {
@@ -173,7 +194,7 @@ func TestStrangerCannotReplaceAChainThatIsReadAnew(t *testing.T) {
 	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
 	p.fallBack(false)
 	for _, p.head = range []cid.Cid{earlier, old} {
-		wantText(t, fmt.Sprint(p.try()), "only at another address")
+		wantText(t, fmt.Sprint(p.try()), "has not confirmed")
 		w.wantFound(1)
 		w.wantFound(2)
 	}

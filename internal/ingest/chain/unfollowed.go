@@ -52,12 +52,15 @@ func (r *round) checkFollowed() error {
 		// An announce can come before the head that it names, or before a cache lets go of the old one.
 		r.awaitsAnnounced = !verdicts[0].Done
 	}
+	var unconfirmed cid.Cid
 	switch {
+	case r.awaitsAnnounced && slices.Contains(r.unvouched, announced):
+		unconfirmed, r.unfollowed = announced, r.declineFork(announced).Error()
+	case r.headDeclined && slices.Contains(r.unvouched, r.head):
+		unconfirmed, r.unfollowed = r.head, r.declineFork(r.head).Error()
 	case !r.head.Defined() && r.chain.CatchUp.Behind:
 		r.unfollowed = "the publisher says that its chain is empty, and it had one before the restore"
 	case !r.awaitsAnnounced:
-	case slices.Contains(r.unvouched, announced):
-		r.unfollowed = r.declineFork(announced).Error()
 	case announced == r.oldHead:
 		r.unfollowed = r.declineOld(announced).Error()
 	case r.unfollowed != "":
@@ -69,8 +72,8 @@ func (r *round) checkFollowed() error {
 	if r.unfollowed == "" && r.head.Defined() && !r.headDeclined && r.progress.Head == r.chain.Head && r.chain.Head != r.head {
 		r.progress.Head, r.settled = r.head, false // another publisher's chain has applied it
 	}
-	if r.progress.Unfollowed != r.unfollowed {
-		r.progress.Unfollowed, r.settled = r.unfollowed, false
+	if r.progress.Unfollowed != r.unfollowed || r.progress.Unconfirmed != unconfirmed {
+		r.progress.Unfollowed, r.progress.Unconfirmed, r.settled = r.unfollowed, unconfirmed, false
 	}
 	return nil
 }

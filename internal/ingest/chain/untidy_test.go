@@ -48,7 +48,7 @@ func TestRefusedEntries(t *testing.T) {
 					wantText(t, w.status(after).Reason, ad.String())
 					w.wantFound(-2)
 					for _, blocked := range []cid.Cid{ad, again} {
-						w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: blocked})
+						w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: blocked, Accept: true})
 						err = p.try()
 					}
 					w.wantState(ledger.Skipped, ad, again)
@@ -69,7 +69,7 @@ func TestSkipOfMissingAdvertisement(t *testing.T) {
 	w.failing[missing] = fetch.ErrRefused
 	_ = p.try()
 	w.wantState(ledger.Waiting, missing, last)
-	w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: missing})
+	w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: missing, Accept: true})
 	p.sync()
 	w.wantState(ledger.Skipped, missing)
 	w.wantFound(2, "b=m@")
@@ -296,7 +296,7 @@ func TestChainStatusSaysWhatHappened(t *testing.T) {
 	p.head = cid.Undef
 	p.otherHeads = []cid.Cid{p.add("new chain", "m", 4)}
 	announceOnly()
-	want(ledger.Unfollowed, "only at another address")
+	want(ledger.Unfollowed, "has not confirmed")
 
 	p.add("unannounced", "m", 5)
 	for range 2 {

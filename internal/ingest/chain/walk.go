@@ -45,8 +45,10 @@ type walk struct {
 	atStart bool
 	// news is whether it has found anything that is not applied.
 	news bool
-	// alters is the most that any of those would take back.
-	alters ledger.Alteration
+	// accepted is whether it has found the head that the operator has accepted.
+	accepted bool
+	// oldest is the last advertisement that it has found.
+	oldest cid.Cid
 	// followed is the chain's last followed head, if it has found that.
 	followed cid.Cid
 	// age is that of the first advertisement met that the ledger remembers.
@@ -94,7 +96,7 @@ func (r *round) discover(head cid.Cid) error {
 	if news, err := r.resumeAside(); news || err != nil {
 		return err
 	}
-	others := r.Source.OtherHeads(r.ctx, lastAnnounced(&r.chain))
+	others := r.Source.OtherHeads(r.ctx, r.expectedHead(&r.chain))
 	if (unfollowed != nil || r.unfollowed != "") && slices.ContainsFunc(others, r.isCurrent) {
 		// The publisher has moved, and left an old head behind. One that it announces is a repeat.
 		unfollowed = nil
@@ -139,8 +141,10 @@ func (r *round) explore(head cid.Cid, inUse bool) (news bool, err error) {
 	if head == r.oldHead {
 		return false, r.declineOld(head)
 	}
-	if slices.Contains(r.unvouched, head) && !r.mayFork(head, !slices.Contains(r.altering, head)) {
-		return false, r.declineFork(head)
+	if slices.Contains(r.unvouched, head) && !r.mayFork(head) {
+		if v, err := r.verdictOn(head); err != nil || v.By == "" { // or else a mirror has applied it since
+			return false, cmp.Or(err, r.declineFork(head))
+		}
 	}
 	r.unfinished = r.newWalk(head)
 	return r.finish(r.unfinished, inUse)
@@ -160,6 +164,10 @@ func (r *round) finish(w *walk, inUse bool) (news bool, err error) {
 	extends := w.next.Defined() && w.next == r.backlog.head
 	forks := w.forks && !extends && r.chain.Cursor.Defined() && w.next != r.chain.Cursor
 	if w.found.ads == 0 && inUse && forks {
+		if w.found.head == r.expectedHead(&r.chain) {
+			r.repeatedHead = w.found.head
+			return false, errReplan
+		}
 		r.noteRepeat(w)
 	}
 	if w.next.Defined() && w.next == r.chain.Cursor {
@@ -185,13 +193,18 @@ func (r *round) finish(w *walk, inUse bool) (news bool, err error) {
 		return false, nil
 	}
 	restarts := inUse && forks && w.next.Defined() && r.progress.Repeat.FromStart // which says nothing of another address
-	if replaces := forks || replacesBacklog || !extends && r.leavesFollowed(w); replaces || r.progress.Provisional {
-		if r.progress.Provisional, err = r.admit(w, replaces, restarts); err != nil {
-			return false, err
-		}
+	needsProof := forks || replacesBacklog || r.progress.Provisional || !extends && r.leavesFollowed(w)
+	if !needsProof && !extends {
+		needsProof, err = r.leavesMirrored(w)
+	}
+	if needsProof {
+		err = r.admitFork(w)
+	}
+	if err != nil {
+		return false, err
 	}
 	r.dropAside()
-	r.progress.Head, r.progress.Repeat, r.progress.Unfollowed = w.found.head, ledger.Repeat{}, ""
+	r.progress.Head, r.progress.Repeat, r.progress.Unfollowed, r.progress.Unconfirmed = w.found.head, ledger.Repeat{}, "", cid.Undef
 	if forks {
 		r.progress.Forked = r.Runtime.Now()
 	}
@@ -284,7 +297,7 @@ func (r *round) settle(w *walk, c *stretch) error {
 	var removals []contextKey
 	for i := range ads {
 		w.news = w.news || c.verdicts[i].Action != ledger.Pass
-		w.alters = max(w.alters, c.verdicts[i].Alters)
+		w.accepted, w.oldest = w.accepted || ads[i].CID == r.chain.AcceptedHead, ads[i].CID
 		switch ad, action := &ads[i], c.verdicts[i].Action; {
 		case action == ledger.Pass:
 			w.overtaken[ad.Provider], w.appliers[c.verdicts[i].By] = true, true
@@ -303,7 +316,7 @@ func (r *round) settle(w *walk, c *stretch) error {
 		if ads[i].CID == lastAnnounced(&r.chain) {
 			r.overAnnounced = [2]cid.Cid{w.found.head, ads[i].CID}
 		}
-		if ads[i].CID == r.progress.Blocked {
+		if delete(r.missingAds, ads[i].CID); ads[i].CID == r.progress.Blocked {
 			r.resume()
 		}
 		if c.verdicts[i].Action != ledger.Pass && !c.marked {

@@ -176,6 +176,9 @@ type source struct {
 	otherHeads []cid.Cid
 	// down is for the address in use, and otherDown for another that has only just failed.
 	down, otherDown bool
+	// cachedHead, if defined, is served in place of head while it is expected. cached is what Uncached says.
+	cachedHead cid.Cid
+	cached     error
 	// lacks is a block that only other publishers serve.
 	lacks cid.Cid
 	// blame is what the other workers say, and reach what they were last told.
@@ -282,21 +285,25 @@ func (s *source) Blame(time.Time) Blame { return s.blame }
 
 func (*source) Offer(*ledger.Progress, []string) {}
 func (*source) Walk(cid.Cid)                     {}
-func (*source) Follow(cid.Cid, bool, bool)       {}
+func (*source) Follow(cid.Cid, bool)             {}
 func (*source) Addrs() (_, _ []string)           { return nil, nil }
 
-func (s *source) Head(context.Context, cid.Cid) (cid.Cid, error) {
+func (s *source) Head(_ context.Context, expected cid.Cid) (cid.Cid, error) {
 	if s.down {
 		return cid.Undef, fetch.ErrUnreachable
+	} else if expected.Defined() && expected == s.cachedHead {
+		return expected, nil
 	}
 	return s.head, nil
 }
 
-func (s *source) MayFork(_ context.Context, head cid.Cid, announced, _ bool) bool {
+func (s *source) MayFork(_ context.Context, head cid.Cid, announced bool) bool {
 	return head == s.head || announced && !slices.Contains(s.otherHeads, head)
 }
 
-func (s *source) AllHeard() bool { return !s.otherDown }
+func (s *source) AllHeard() bool         { return !s.otherDown }
+func (*source) ManyAddrs() bool          { return false }
+func (s *source) Uncached(cid.Cid) error { return s.cached }
 
 func (s *source) OtherHeads(context.Context, cid.Cid) []cid.Cid { return s.otherHeads }
 

@@ -39,6 +39,10 @@ type Client struct {
 	walked, followed, pursued cid.Cid
 	// lead is asked first for blocks, and headFrom gave Head its last answer. Either may be nil.
 	lead, headFrom *candidate
+	// emptyAt is set instead of headFrom if that answer was that the chain is empty.
+	emptyAt *candidate
+	// manyAddrs is whether more than one address has ever served a head.
+	manyAddrs bool
 }
 
 // Client returns a client for the publisher id.
@@ -141,13 +145,13 @@ func fallBack[T any](ctx context.Context, c *Client, a *candidate, search bool, 
 }
 
 // Head returns the newest advertisement, as signed by the publisher's own key, or
-// cid.Undef if the chain is empty. announced is the head last announced, if any was.
-// It is only a reason to look past a cache that serves another.
-func (c *Client) Head(ctx context.Context, announced cid.Cid) (cid.Cid, error) {
-	id, from, err := c.firstHead(ctx, announced)
+// cid.Undef if the chain is empty. Any answer but the expected head, which may be undefined, is asked for again past caches.
+func (c *Client) Head(ctx context.Context, expected cid.Cid) (cid.Cid, error) {
+	id, from, err := c.firstHead(ctx, expected)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.headFrom = from; errors.Is(err, errEmptyChain) {
+	if c.headFrom, c.emptyAt = from, nil; errors.Is(err, errEmptyChain) {
+		c.headFrom, c.emptyAt = nil, from
 		return cid.Undef, nil
 	}
 	return id, err
@@ -155,7 +159,7 @@ func (c *Client) Head(ctx context.Context, announced cid.Cid) (cid.Cid, error) {
 
 // firstHead asks the addresses in use by seniority. While one stands in, those that failed before it get little time.
 // If that runs out, they get the usual time with nobody waiting, so that one which is only slow is heard again.
-func (c *Client) firstHead(ctx context.Context, announced cid.Cid) (cid.Cid, *candidate, error) {
+func (c *Client) firstHead(ctx context.Context, expected cid.Cid) (cid.Cid, *candidate, error) {
 	c.mu.Lock()
 	first, failed := c.home(), []*candidate(nil)
 	if i := slices.IndexFunc(c.inUse, (*candidate).answers); i > 0 {
@@ -164,14 +168,18 @@ func (c *Client) firstHead(ctx context.Context, announced cid.Cid) (cid.Cid, *ca
 	c.mu.Unlock()
 	brief, cancel := context.WithTimeout(ctx, c.network.timeout/10)
 	defer cancel()
-	if id, from, _ := race(brief, c, failed, true, c.headFetcher(announced, Once)); from != nil {
+	if id, from, _ := race(brief, c, failed, true, c.headFetcher(expected, Once)); from != nil {
 		return id, from, nil
 	} else if brief.Err() != nil && ctx.Err() == nil {
 		for _, a := range failed {
 			c.awaitHead(a)
 		}
 	}
-	return fetch(ctx, c, first, true, c.headFetcher(announced, Retry))
+	id, from, err := fetch(ctx, c, first, true, c.headFetcher(expected, Retry))
+	if errors.Is(err, errEmptyChain) {
+		from = first
+	}
+	return id, from, err
 }
 
 func (c *Client) awaitHead(a *candidate) {
@@ -187,7 +195,7 @@ func (c *Client) awaitHead(a *candidate) {
 // It is for when Head has nothing new: the publisher may have moved, and left
 // a stale copy behind. It returns at once if there is only one address, and
 // within a fifth of the time-out otherwise.
-func (c *Client) OtherHeads(ctx context.Context, announced cid.Cid) []cid.Cid {
+func (c *Client) OtherHeads(ctx context.Context, expected cid.Cid) []cid.Cid {
 	ctx, cancel := context.WithTimeout(ctx, c.network.timeout/5)
 	defer cancel()
 	c.mu.Lock()
@@ -198,7 +206,7 @@ func (c *Client) OtherHeads(ctx context.Context, announced cid.Cid) []cid.Cid {
 	var wg sync.WaitGroup
 	for i, a := range others {
 		wg.Go(func() {
-			heads[i], _ = fallBack(ctx, c, a, true, c.headFetcher(announced, Once))
+			heads[i], _ = fallBack(ctx, c, a, true, c.headFetcher(expected, Once))
 			if heads[i].Defined() && !isHTTP(a.addr) && !slices.Contains(inUse, a) {
 				c.network.hangUp(c.id, a.lane) // most are the same host, which takes few connections from one address
 			}
@@ -218,7 +226,7 @@ func (c *Client) OtherHeads(ctx context.Context, announced cid.Cid) []cid.Cid {
 // must neither prove an address nor stop the search for a head.
 var errEmptyChain = errors.New("the chain is empty")
 
-func (c *Client) headFetcher(announced cid.Cid, effort Effort) fetcher[cid.Cid] {
+func (c *Client) headFetcher(expected cid.Cid, effort Effort) fetcher[cid.Cid] {
 	return func(ctx context.Context, from *candidate, client *http.Client, base string) (id cid.Cid, err error) {
 		defer func() {
 			// An address in use is not silent for having been given too little time.
@@ -228,14 +236,14 @@ func (c *Client) headFetcher(announced cid.Cid, effort Effort) fetcher[cid.Cid] 
 		}()
 		r := request{client: client, url: base + "/head", limit: maxHeadSize, effort: effort}
 		id, err = c.getHead(ctx, from, r)
-		if !announced.Defined() || id == announced || errors.Is(err, ErrUnreachable) {
+		switch {
+		case errors.Is(err, ErrUnreachable):
+			return id, err
+		case id.Defined() && id == expected:
+			c.noteCache(from, errNotAskedAgain)
 			return id, err
 		}
-		r.effort = Once
-		if fresh, failed := c.getHead(ctx, from, r.uncached()); failed == nil { // some servers take no query
-			return fresh, nil
-		}
-		return id, err
+		return c.headPastCaches(ctx, from, r, id, err)
 	}
 }
 
@@ -248,6 +256,7 @@ func (c *Client) getHead(ctx context.Context, from *candidate, r request) (cid.C
 	}
 	from.adBatches.note(body.header.Get(batch.Header) == batch.Version)
 	from.entryBatches.note(body.header.Get(batch.Header) == batch.Version)
+	c.noteCache(from, checkAge(body.header))
 	id, key, err := verifyHead(body.data, c.id)
 	if err == nil && isHTTP(from.addr) && c.network.vouches(body.header, key, id, from.addr) {
 		c.mu.Lock()

@@ -348,7 +348,7 @@ func TestAnnouncedAddressNeverReplacesOneThatWorks(t *testing.T) {
 
 	home.Close()
 	wantHead(t, client, c.head)
-	client.Follow(c.head, true, false)
+	client.Follow(c.head, true)
 	if addrs := client.Addrs(); len(addrs) != 2 || !addrs[1].Equal(spare) {
 		t.Fatalf("the address that delivered does not stand in: %v", addrs)
 	}

@@ -32,7 +32,7 @@ func (c *Client) RecallCopies(addrs ...multiaddr.Multiaddr) {
 	if slices.EqualFunc(addrs, c.recalledCopies, multiaddr.Multiaddr.Equal) {
 		return
 	}
-	c.recalledCopies, c.copies = addrs, nil
+	c.recalledCopies, c.copies, c.manyAddrs = addrs, nil, c.manyAddrs || len(addrs) > 0
 	for _, addr := range addrs[:min(len(addrs), maxCopies)] {
 		c.copies = append(c.copies, c.add(addr))
 	}

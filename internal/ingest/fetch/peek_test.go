@@ -120,7 +120,7 @@ func TestAPeekedHeadChangesNoStanding(t *testing.T) {
 	if got := must(client.PeekHead(t.Context())); got != second {
 		t.Fatalf("the head is %v", got)
 	}
-	if !client.MayFork(t.Context(), first, false, false) || client.MayFork(t.Context(), second, true, true) {
+	if !client.MayFork(t.Context(), first, false) || client.MayFork(t.Context(), second, true) {
 		t.Error("the peek has changed which head the address is known to serve")
 	}
 	c.identity = newIdentity(2)

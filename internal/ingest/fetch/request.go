@@ -102,6 +102,11 @@ var (
 	errPaused  = fmt.Errorf("%w: it asked for no request", ErrUnreachable)
 )
 
+var errAfterFailure = errors.New("just after it failed in another way")
+
+// NewlyMissing reports whether err is an ErrMissing from a request that had to be tried again for some other failure.
+func NewlyMissing(err error) bool { return errors.Is(err, errAfterFailure) }
+
 // MayCome reports whether err is from a publisher that keeps its caller waiting: by a rate limit, or with an answer that is still awaited.
 func MayCome(err error) bool {
 	status, ok := errors.AsType[*statusError](err)

@@ -43,6 +43,7 @@ func (a *candidate) get(ctx context.Context, r request) (body, error) {
 		wait = min(max(4*time.Duration(a.slowest.Load()), n.timeout/10), n.timeout)
 	}
 	var firstFailure time.Time
+	var broken bool
 	for {
 		given, err := a.pacer.acquire(ctx, place, longest)
 		if err != nil {
@@ -63,9 +64,12 @@ func (a *candidate) get(ctx context.Context, r request) (body, error) {
 		} else {
 			a.pacer.release()
 		}
-		if !passing {
+		if broken && errors.Is(err, ErrMissing) {
+			return got, fmt.Errorf("%w, %w", err, errAfterFailure)
+		} else if !passing {
 			return got, err
 		}
+		broken = broken || !limited && !silent
 
 		if firstFailure.IsZero() {
 			firstFailure = time.Now()

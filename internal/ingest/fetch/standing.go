@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -11,14 +10,15 @@ import (
 
 // Anyone can announce an address, and relay or replay there all that the publisher has ever served. So any
 // address may deliver a block, or a head that extends the chain, and doing so earns it no trust.
-// Only two kinds speak for the publisher, and may replace its chain or say that a block is missing:
+// Only two kinds speak for the publisher, and may say that a block is missing:
 //
 //   - home, which is the first address that served a head, and
 //   - one that the publisher's key vouches for: by libp2p's handshake, by naming it in the head's advertisement, or with VouchHeader.
 //
+// Home may be a stranger's relay, so it may replace the chain on its own only while no other address has ever served a head.
 // Home passes at once to a vouched address that has the chain's head when home has not, or is not named as that is. It passes to any other slowly.
 const (
-	// timeoutsToFork is how long the addresses in use must have served no head before another may replace the chain: 30 s.
+	// timeoutsToFork is how long its rivals must have served no head before an address on the publisher's machine may replace the chain: 30 s.
 	timeoutsToFork = 3
 	// timeoutsToSettle is how long an address must have stood in for home before a new head from it makes it home: an hour.
 	// Whoever relays a publisher gets no new head while that is down.
@@ -32,6 +32,8 @@ type standing struct {
 	heads []cid.Cid
 	// silentSince is when it began to fail to serve one. It is zero if it did not fail last time.
 	silentSince time.Time
+	// cached is why its last head may have come from a cache, or nil.
+	cached error
 	// named is whether the publisher has signed for the address, and hostNamed whether for any on the same machine.
 	named, hostNamed bool
 	// echoes is whether it stands in with nothing but a head that the chain already had, as any stale copy could.
@@ -92,6 +94,21 @@ func (c *Client) Recall(addrs ...multiaddr.Multiaddr) {
 		}
 		a.echoes, c.inUse = false, append(c.inUse, a)
 	}
+	c.manyAddrs = c.manyAddrs || len(addrs) > 1 || len(before) > 0 && before[0] != c.home()
+}
+
+// ManyAddrs reports whether more than one address has ever served a head. That is to be stored for RecallManyAddrs.
+func (c *Client) ManyAddrs() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.manyAddrs
+}
+
+// RecallManyAddrs takes the stored ManyAddrs.
+func (c *Client) RecallManyAddrs(many bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.manyAddrs = c.manyAddrs || many
 }
 
 // home needs c.mu. Until any address has served a head, it is the first one known, or nil.
@@ -121,6 +138,7 @@ func (c *Client) noteHead(a *candidate, head cid.Cid) {
 	if len(c.inUse) == 0 {
 		c.inUse = []*candidate{a}
 	}
+	c.manyAddrs = c.manyAddrs || a != c.home()
 }
 
 // source needs c.mu. It returns the address with the best claim among those that serve head, or nil.
@@ -149,10 +167,10 @@ func (c *Client) Walk(head cid.Cid) {
 }
 
 // Follow is Walk for the head that the chain has accepted, just now if isNew. It alone changes the addresses in use.
-// No time counts toward becoming home while the chain's branch is provisional.
-func (c *Client) Follow(head cid.Cid, isNew, provisional bool) {
+func (c *Client) Follow(head cid.Cid, isNew bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	defer c.askNewAddrs()
 	defer c.keepCopies(head)
 	a := c.source(head)
 	if i := slices.IndexFunc(c.candidates, func(b *candidate) bool { return b.named && b.serves(head) }); i >= 0 && !a.vouched() {
@@ -163,9 +181,7 @@ func (c *Client) Follow(head cid.Cid, isNew, provisional bool) {
 		return
 	}
 	place := slices.Index(c.inUse, a)
-	if provisional {
-		a.standsInSince = time.Time{}
-	} else if place < 0 || a.standsInSince.IsZero() {
+	if place < 0 || a.standsInSince.IsZero() {
 		a.standsInSince, a.standsInFrom = time.Now(), head
 	}
 	a.echoes = !isNew && (place < 0 || a.echoes)
@@ -190,37 +206,4 @@ func (c *Client) speaks(a *candidate) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return (a == c.home() || a.vouched()) && (!c.pursued.Defined() || a.served(c.pursued))
-}
-
-// MayFork reports whether head may replace the chain. Home's may. Any other address's must have been announced, since a process that
-// the publisher has left behind still holds its key. And the address must be vouched for, or all in use before it must have stopped answering.
-// Their silence alone is enough only for a head that onlyAdds, since a stranger's replay in an outage looks the same.
-func (c *Client) MayFork(ctx context.Context, head cid.Cid, announced, onlyAdds bool) bool {
-	c.mu.Lock()
-	a, seniors := c.source(head), c.inUse
-	if place := slices.Index(seniors, a); place >= 0 {
-		seniors = seniors[:place]
-	}
-	seniors = withoutEchoes(seniors)
-	speaks := a != nil && (len(seniors) == 0 || announced && a.vouched())
-	succeeds := a != nil && announced && (onlyAdds || a.hostNamed || c.established(a) && c.settles(a, head))
-	answers := slices.ContainsFunc(seniors, func(s *candidate) bool {
-		return s.silentSince.IsZero() || time.Since(s.silentSince) < timeoutsToFork*c.network.timeout
-	})
-	c.mu.Unlock()
-	if speaks || !succeeds || answers {
-		return speaks
-	}
-	// They may only have been slow: one that has failed is given little time.
-	_, from, _ := race(ctx, c, seniors, true, c.headFetcher(cid.Undef, Retry))
-	return from == nil && ctx.Err() == nil
-}
-
-// AllHeard reports whether each address that has served the chain answered when last asked for its head, or has been silent for as long as MayFork waits.
-func (c *Client) AllHeard() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return !slices.ContainsFunc(slices.Concat(c.inUse, c.copies), func(a *candidate) bool {
-		return !a.answers() && time.Since(a.silentSince) < timeoutsToFork*c.network.timeout
-	})
 }

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"errors"
 	"net/http"
 	"net/url"
 	"path"
@@ -54,7 +55,7 @@ func (s *sites) poll() {
 
 func (s *sites) follow(head cid.Cid) {
 	s.poll()
-	s.Follow(head, head != s.followed, false)
+	s.Follow(head, head != s.followed)
 }
 
 // wantAbsence checks how a block is reported that no address has.
@@ -125,18 +126,19 @@ func TestRelayDoesNotConfirmTheWordOfAHomeThatServesNoBlock(t *testing.T) {
 	})
 }
 
-func TestAnotherAddressForksOnlyOnceThoseInUseAreSilent(t *testing.T) {
+func TestAnAddressOnAListedMachineForksOnlyOnceThoseInUseAreSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, earlier := newChain(cid.DagJSON), newChain(cid.DagCBOR)
 		c.extend()
 		earlier.extend()
 		s := newSites(t, c, 3)
 		s.set(2, earlier.at(adPath))
+		s.candidates[2].hostNamed = true
 		wantAfter := func(wait time.Duration, want bool, when string) {
 			t.Helper()
 			s.poll()
 			time.Sleep(wait)
-			if got := s.MayFork(t.Context(), earlier.head, true, true); got != want {
+			if got := s.MayFork(t.Context(), earlier.head, true); got != want {
 				t.Fatalf("%s: %v", when, got)
 			}
 		}
@@ -145,7 +147,7 @@ func TestAnotherAddressForksOnlyOnceThoseInUseAreSilent(t *testing.T) {
 		wantAfter(10*time.Second, false, "in a short outage")
 		wantAfter(time.Minute, true, "in a long one")
 		s.set(0, c.at(adPath))
-		if s.MayFork(t.Context(), earlier.head, true, true) {
+		if s.MayFork(t.Context(), earlier.head, true) {
 			t.Fatal("home is back, and was not asked")
 		}
 		s.set(0, down)
@@ -206,7 +208,7 @@ func TestVouchedAddressThatIsNotHomeForksOnlyIfAnnounced(t *testing.T) {
 		s.set(1, leftover.at(adPath))
 		s.set(0, down)
 		for range 2 {
-			if wantHead(t, s.Client, leftover.head); s.MayFork(t.Context(), leftover.head, false, true) || !s.MayFork(t.Context(), leftover.head, true, false) {
+			if wantHead(t, s.Client, leftover.head); s.MayFork(t.Context(), leftover.head, false) || !s.MayFork(t.Context(), leftover.head, true) {
 				t.Fatal("the announce does not decide")
 			}
 			time.Sleep(time.Hour)
@@ -227,13 +229,14 @@ func TestCopyOfTheLastHeadDoesNotKeepAPublisherFromMoving(t *testing.T) {
 		next := &sites{t: t, Client: s.network.Client(c.id, s.addrs...)}
 		next.Recall(s.Addrs()...)
 		for _, worker := range []*sites{s, next} {
+			worker.candidates[2].hostNamed = true
 			worker.poll()
-			worker.Follow(c.head, false, false)
+			worker.Follow(c.head, false)
 			time.Sleep(time.Minute)
-			if worker.poll(); !worker.MayFork(t.Context(), moved.head, true, true) {
+			if worker.poll(); !worker.MayFork(t.Context(), moved.head, true) {
 				t.Fatal("the copy holds the chain")
 			}
-			worker.Follow(moved.head, true, false)
+			worker.Follow(moved.head, true)
 			wantHead(t, worker.Client, moved.head)
 		}
 	})
@@ -303,7 +306,7 @@ func TestChunkFarPastItsLimitIsStillChecked(t *testing.T) {
 	})
 }
 
-func TestSilenceAloneLetsAForkOnlyAdd(t *testing.T) {
+func TestSilenceAloneLetsNoAddressFork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, other := newChain(cid.DagJSON), newChain(cid.DagCBOR)
 		c.extend()
@@ -314,17 +317,16 @@ func TestSilenceAloneLetsAForkOnlyAdd(t *testing.T) {
 			other.extend()
 			s.poll()
 			time.Sleep(24 * time.Hour)
-			if s.MayFork(t.Context(), other.head, true, false) || !s.MayFork(t.Context(), other.head, true, true) {
-				t.Fatal("it makes no difference whether the head only adds")
+			if s.MayFork(t.Context(), other.head, true) {
+				t.Fatal("silence alone lets it fork")
 			}
-			s.Follow(other.head, true, true)
 		}
 		s.listing = listing{other.head, []multiaddr.Multiaddr{s.addrs[1][:1].Encapsulate(multiaddr.StringCast("/udp/1/quic-v1"))}}
-		if s.poll(); !s.MayFork(t.Context(), other.head, true, false) {
+		if s.poll(); !s.MayFork(t.Context(), other.head, true) {
 			t.Fatal("the machine that the head lists may not fork")
 		}
 		s.set(0, c.at(adPath))
-		if s.MayFork(t.Context(), other.head, true, false) {
+		if s.MayFork(t.Context(), other.head, true) {
 			t.Fatal("it may while home answers")
 		}
 	})
@@ -384,5 +386,85 @@ func TestCopiesGiveWayOnlyToOneThatServesMore(t *testing.T) {
 		want(s.addrs[2:]...)
 		s.set(2, down)
 		want(s.addrs[2:]...)
+	})
+}
+
+func TestHomeForksOnlyIfNoOtherAddressHasEverServed(t *testing.T) {
+	for _, other := range []string{"never serves", "serves, and was not asked yet", "has served while the chain was busy"} {
+		synctest.Test(t, func(t *testing.T) {
+			c, earlier := newChain(cid.DagJSON), newChain(cid.DagCBOR)
+			c.extend()
+			earlier.extend()
+			s := newSites(t, c, 2)
+			s.Client = s.network.Client(c.id, s.addrs[0])
+			s.follow(c.head)
+			if other != "never serves" {
+				s.set(1, after(5*time.Second, c.at(adPath)))
+			}
+			if s.Offer(s.addrs[1]); other == "has served while the chain was busy" {
+				wantHead(t, s.Client, c.head)
+				s.Follow(c.head, false)
+				time.Sleep(time.Minute)
+				s.set(1, down)
+			}
+			s.set(0, earlier.at(adPath))
+			for _, head := range []cid.Cid{earlier.head, cid.Undef} {
+				if wantHead(t, s.Client, head); s.MayFork(t.Context(), head, true) != (other == "never serves") {
+					t.Fatalf("wrong about head %s, where the other address %s", head, other)
+				}
+				next := s.network.Client(c.id)
+				next.Recall(s.Addrs()...)
+				next.RecallManyAddrs(s.ManyAddrs())
+				s.Client = next
+				s.set(0, status(http.StatusNoContent))
+			}
+		})
+	}
+}
+
+func TestAHeadSaysWhetherItPassedCaches(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	old, cache := c.extend(), c.frozen()
+	c.extend()
+	for _, tc := range []struct {
+		withQuery http.HandlerFunc
+		head      cid.Cid
+		cached    error
+	}{
+		{c.at(adPath), c.head, nil},
+		{status(http.StatusBadRequest), old, ErrRefused},
+		{status(http.StatusInternalServerError), old, ErrUnreachable},
+		{down, old, ErrUnreachable},
+		{func(w http.ResponseWriter, r *http.Request) { w.Header().Set("Age", "60"); cache(w, r) }, old, ErrRefused},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSites(t, c, 1)
+			s.set(0, func(w http.ResponseWriter, r *http.Request) {
+				map[bool]http.HandlerFunc{true: cache, false: tc.withQuery}[r.URL.RawQuery == ""](w, r)
+			})
+			if wantHead(t, s.Client, tc.head); !errors.Is(s.Uncached(tc.head), tc.cached) {
+				t.Errorf("got %v, want %v", s.Uncached(tc.head), tc.cached)
+			}
+			if must(s.Head(t.Context(), old)); !errors.Is(s.Uncached(old), ErrUnreachable) {
+				t.Errorf("an expected head gives %v", s.Uncached(old))
+			}
+		})
+	}
+}
+
+func TestABlockThatHasJustFailedOtherwiseIsNewlyMissing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(cid.DagJSON)
+		c.extend()
+		s := newSites(t, c, 1)
+		s.set(0, func(w http.ResponseWriter, _ *http.Request) {
+			s.set(0, c.at(adPath))
+			w.WriteHeader(http.StatusServiceUnavailable)
+		})
+		for _, want := range []bool{true, false} {
+			if _, err := s.Advertisement(t.Context(), linkFor(false)); !errors.Is(err, ErrMissing) || NewlyMissing(err) != want {
+				t.Fatal(err)
+			}
+		}
 	})
 }

@@ -3,6 +3,7 @@ package worker_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -24,6 +25,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/ingest/worker"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/admin"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
@@ -52,7 +54,7 @@ func TestReplayAtAnotherAddressDoesNotReplaceTheChain(t *testing.T) {
 	removal.IsRm = true
 	replay.publish(removal)
 	must(0, replay.announce(w))
-	w.awaitChain(t, p, "only at another address")
+	w.awaitChain(t, p, "has not confirmed")
 	for n := range 3 { // each takes a round, in which the replay is tried again
 		p.publish(p.draft("later", 10+n))
 		must(0, p.announce(w))
@@ -65,11 +67,11 @@ func TestReplayAtAnotherAddressDoesNotReplaceTheChain(t *testing.T) {
 
 func TestProviderThatMovesIsFollowed(t *testing.T) {
 	for name, move := range map[string]struct{ libp2p, newChain, namesAddress, oldStops bool }{
-		"HTTP":                               {},
-		"HTTP, new chain that names it":      {newChain: true, namesAddress: true},
-		"HTTP, new chain, old one is silent": {newChain: true, oldStops: true},
-		"libp2p":                             {libp2p: true},
-		"libp2p, new chain":                  {libp2p: true, newChain: true},
+		"HTTP":                             {},
+		"HTTP, new chain that names it":    {newChain: true, namesAddress: true},
+		"HTTP, new chain that is accepted": {newChain: true, oldStops: true},
+		"libp2p":                           {libp2p: true},
+		"libp2p, new chain":                {libp2p: true, newChain: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -96,6 +98,10 @@ func TestProviderThatMovesIsFollowed(t *testing.T) {
 				}
 				moved.publish(ad)
 				must(0, moved.announce(w))
+				if move.oldStops && n == 2 {
+					w.awaitChain(t, moved, "provider accept")
+					must(0, admin.Accept(t.Context(), c.Client(auth.Admin), io.Discard, moved.id, moved.head))
+				}
 				w.await(moved.head, ledger.Acknowledged)
 				wantFound(t, c, n, "b=m@"+ad.Addresses[0])
 			}
@@ -143,9 +149,11 @@ func TestALateAnnounceDoesNotHoldUpANewChain(t *testing.T) {
 	w.await(old.head, ledger.Acknowledged)
 	moved.publish(moved.draft("b", 2))
 	first := moved.head
-	moved.publish(moved.draft("b", 3))
+	onItsHost := moved.draft("b", 3)
+	onItsHost.Addresses = []string{"/ip4/127.0.0.1/tcp/4001"}
+	moved.publish(onItsHost)
 	must(0, moved.announce(w))
-	w.awaitChain(t, old, "only at another address")
+	w.awaitChain(t, old, "has not confirmed")
 
 	late := newProvider(t, 1)
 	late.addr, late.head = moved.addr, first
@@ -154,7 +162,7 @@ func TestALateAnnounceDoesNotHoldUpANewChain(t *testing.T) {
 	w.await(moved.head, ledger.Acknowledged)
 }
 
-func TestReplayInAnOutageTakesNothingBack(t *testing.T) {
+func TestReplayInAnOutageChangesNothing(t *testing.T) {
 	t.Parallel()
 	c := ledgertest.New(t, index.Compact)
 	w, p, replay := startWorker(t, c, "w", impatient), newProvider(t, 1), newProvider(t, 1)
@@ -165,12 +173,13 @@ func TestReplayInAnOutageTakesNothingBack(t *testing.T) {
 
 	replay.publish(replay.draft("b", 2))
 	must(0, replay.announce(w))
-	w.await(replay.head, ledger.Acknowledged) // which cannot be told from a move
+	w.awaitChain(t, p, "--ad "+replay.head.String())
 	removal := replay.draft("a")
 	removal.IsRm = true
 	replay.publish(removal)
 	must(0, replay.announce(w))
-	w.awaitChain(t, p, "would take back")
+	w.awaitChain(t, p, "--ad "+replay.head.String())
+	wantFound(t, c, 2, "")
 	wantFound(t, c, 1, "a=m@/dns4/p.example/tcp/1")
 }
 

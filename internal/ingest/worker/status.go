@@ -105,6 +105,8 @@ type ChainStatus struct {
 	Head      cid.Cid
 	Lag       uint64
 	Forked    time.Time `json:",omitzero"`
+	// Gap tells of advertisements that were lost with one that was skipped unread.
+	Gap string `json:",omitempty"`
 	// Rejected counts the chain's rejected advertisements.
 	Rejected           uint64  `json:",omitempty"`
 	LastRejected       cid.Cid `json:",omitzero"`
@@ -119,7 +121,7 @@ func describeChain(p ledger.Publisher) ChainStatus {
 	}
 	return ChainStatus{
 		Publisher: p.ID, State: p.State(), Reason: problem.Reason, Since: problem.Since,
-		Blocked: blocked, Committed: p.Cursor, Head: p.Head, Lag: lag, Forked: p.Forked,
+		Blocked: blocked, Committed: p.Cursor, Head: p.Head, Lag: lag, Forked: p.Forked, Gap: p.Unread(),
 		Rejected: p.Rejections.Count, LastRejected: p.Rejections.Last, LastRejectedReason: p.Rejections.Reason,
 		ipniChain: describeChainForIPNI(p),
 	}

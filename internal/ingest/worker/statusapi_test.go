@@ -13,7 +13,6 @@ import (
 
 	"github.com/ipfs/go-cid"
 	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
-	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
@@ -75,7 +74,7 @@ func TestIPNIsStatusAPI(t *testing.T) {
 		fmt.Sprintf(`{"Processing":{"Ongoing":true,"Error":"…","CurrentAd":"%s","AdsProcessed":2,"AdsTotal":4,"AdsLeft":2,"ErrorCount":1}}`, blocked))
 
 	operator := c.Client(auth.Admin)
-	must(0, admin.Skip(t.Context(), operator, io.Discard, []peer.ID{p.id}))
+	must(0, admin.Skip(t.Context(), operator, io.Discard, p.id, cid.Undef, true))
 	w.await(last, ledger.Acknowledged)
 	w.expect(http.MethodGet, "/ipni/sync/status", "",
 		fmt.Sprintf(`{"%s":{"Provider":"%[1]s","ProcessingHistory":[{"AdsProcessed":4,"AdsTotal":4,"ErrorCount":2}]}}`, p.id))

@@ -543,7 +543,7 @@ func TestOperatorSeesAndSkipsAWaitingChain(t *testing.T) {
 			t.Errorf("this does not say what the chain waits for: %s", text)
 		}
 	}
-	must(0, admin.Skip(t.Context(), operator, io.Discard, ids))
+	must(0, admin.Skip(t.Context(), operator, io.Discard, ids[0], cid.Undef, false))
 	w.await(blocked, ledger.Skipped)
 	w.await(p.head, ledger.Acknowledged)
 }

@@ -235,6 +235,9 @@ func Show(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) er
 	if progress.Unfollowed != "" {
 		fmt.Fprintf(w, "Not followed\t%q\n", progress.Unfollowed)
 	}
+	if gap := v.publisher.Unread(); gap != "" {
+		fmt.Fprintf(w, "Gap\t%s\n", gap)
+	}
 	if r := v.publisher.Rejections; r.Count > 0 {
 		fmt.Fprintf(w, "Rejected\t%d advertisements", r.Count)
 		if r.Last.Defined() { // or it has since been applied

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -12,31 +13,36 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 )
 
-// Accept lets the chain of publisher ids[0] apply the advertisement that it is in doubt about, and says which that was.
-func Accept(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error {
-	p, err := c.Publisher(ctx, ids[0], true)
+// Accept lets a publisher's chain apply the advertisement that it is in doubt about, or follow the head that waits for proof, and says which that was.
+// If ad is defined, it accepts only that one.
+func Accept(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.ID, ad cid.Cid) error {
+	p, err := c.Publisher(ctx, publisher, true)
 	if err != nil {
 		return err
 	}
-	var stuck ledger.Reading
-	c.Scope, stuck = p.Stuck(cid.Undef)
-	if !stuck.Blocked.Defined() || stuck.Doubt == ledger.NoDoubt {
+	scope, stuck := p.FirstReading(func(r ledger.Reading) bool { return r.Doubt != ledger.NoDoubt && (!ad.Defined() || r.Blocked == ad) })
+	waitsAt := stuck.Blocked
+	if !waitsAt.Defined() {
+		scope, stuck = p.FirstReading(func(r ledger.Reading) bool { return ad.Defined() && r.Unconfirmed == ad })
+		if !stuck.Unconfirmed.Defined() {
+			scope, stuck = p.FirstReading(func(r ledger.Reading) bool { return r.Unconfirmed.Defined() })
+		}
+		waitsAt = stuck.Unconfirmed
+	}
+	if !waitsAt.Defined() {
 		return fmt.Errorf("the chain of publisher %s is not waiting for an advertisement to be accepted", p.ID)
 	}
-	if _, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Accept, Peer: p.ID, Ad: stuck.Blocked})(ctx); err != nil {
+	c.Scope, ad = scope, cmp.Or(ad, waitsAt)
+	if _, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Accept, Peer: p.ID, Ad: ad})(ctx); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(out, "accepted %s, which waited for %q\n", stuck.Blocked, stuck.Waiting)
+	_, err = fmt.Fprintf(out, "accepted %s, which waited for %q\n", ad, cmp.Or(stuck.Waiting, stuck.Unfollowed))
 	return err
 }
 
-// Skip gives up the advertisement at which the chain of publisher ids[0] waits, and says which that was.
-func Skip(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error {
-	return SkipAt(ctx, c, out, ids[0], cid.Undef)
-}
-
-// SkipAt is Skip for one advertisement only, unless ad is undefined. A publisher's chain, lists and rebuilds may each wait at another.
-func SkipAt(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.ID, ad cid.Cid) error {
+// Skip gives up the advertisement at which a publisher's chain waits, and says which that was. If ad is defined, it gives up only that one:
+// the chain, its lists and its rebuilds may each wait at another. It takes dropEarlier to give up one that nothing leads past.
+func Skip(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.ID, ad cid.Cid, dropEarlier bool) error {
 	p, err := c.Publisher(ctx, publisher, true)
 	if err != nil {
 		return err
@@ -56,7 +62,7 @@ func SkipAt(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.
 		return fmt.Errorf("the chain of publisher %s is not waiting at an advertisement", p.ID)
 	}
 	c.Scope = scope
-	if _, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Skip, Peer: p.ID, Ad: stuck.Blocked})(ctx); err != nil {
+	if _, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Skip, Peer: p.ID, Ad: stuck.Blocked, Accept: dropEarlier})(ctx); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, "skipped %s, which waited for %q\n", stuck.Blocked, stuck.Waiting)

@@ -1,0 +1,45 @@
+package chain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+// askHead returns the head that the publisher signed, or cid.Undef.
+func (f *Follower) askHead(ctx context.Context, chain *ledger.Publisher) (cid.Cid, error) {
+	f.Source.Offer(&chain.Progress, chain.Contact.Candidates)
+	head, err := f.Source.Head(ctx, f.expectedHead(chain))
+	if head.Defined() && f.Workers != nil {
+		f.Workers.Heard()
+	}
+	return head, err
+}
+
+// expectedHead returns the one head that may as well come from a cache. There is none if a head would show
+// that a restored chain has caught up, how far a rebuild must read, or that the publisher has gone back.
+func (f *Follower) expectedHead(chain *ledger.Publisher) cid.Cid {
+	head := cmp.Or(lastAnnounced(chain), chain.Head)
+	if chain.CatchUp.UnderWay() || len(chain.Rebuilds) > 0 || head == f.repeatedHead {
+		return cid.Undef
+	}
+	return head
+}
+
+// doubtHead returns why the round's head cannot show yet that a restored chain has caught up, or nil.
+// A server that refuses the request which passes caches will never show more.
+func (r *round) doubtHead() error {
+	if err := r.Source.Uncached(r.head); r.chain.CatchUp.UnderWay() && errors.Is(err, fetch.ErrUnreachable) {
+		return blockedByCache(err)
+	}
+	return nil
+}
+
+func blockedByCache(err error) error {
+	return blockedAt(cid.Undef, "fetching the head past any cache: %w", err)
+}

@@ -1,0 +1,73 @@
+package chain
+
+import (
+	"testing"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+func TestARestoredChainCatchesUpOnlyPastCaches(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.cachedHead = p.add("a", "m", 1)
+	p.sync()
+	w.Reindex()
+	p.restart()
+	p.cached = fetch.ErrUnreachable
+	if _ = p.settle(); !p.chain().CatchUp.Behind {
+		t.Fatal("it has caught up with a head that may be a cache's")
+	}
+	p.cached = nil
+	p.remove("a")
+	p.add("b", "m", 2)
+	_ = p.settle()
+	w.wantShown(2)
+}
+
+func TestARebuildGoesBackOnlyWithMoreThanAnOldHead(t *testing.T) {
+	for name, cure := range map[string]func(*source){
+		"announced": func(p *source) { p.sync() },
+		"accepted": func(p *source) {
+			p.cached = fetch.ErrRefused
+			_ = p.try()
+			p.wantShown(2)
+			p.mustAccept(cid.Undef)
+			_ = p.settle()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			p := w.publisher("p")
+			old := p.add("a", "m", 1)
+			p.sync()
+			p.remove("a")
+			p.add("b", "m", 2)
+			_ = p.settle()
+			p.head = old // as from a cache that ignores the query
+			_ = p.settle()
+			w.forget(p.id)
+			_ = p.settle()
+			w.wantRebuild(p.id, ledger.Waiting, "from a cache")
+			w.wantShown(2)
+			cure(p)
+			w.wantShown(1)
+		})
+	}
+}
+
+func TestACachedHeadThatIsAnnouncedAgainIsNoRepeat(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	old := p.add("a", "m", 1)
+	newest := p.remove("a")
+	p.sync()
+	p.head = old
+	_ = p.announce()
+	p.head, p.cachedHead = newest, old
+	if _ = p.settle(); p.chain().Repeat.Head.Defined() {
+		t.Fatal("the publisher is taken to have gone back")
+	}
+}
