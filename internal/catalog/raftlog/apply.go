@@ -79,7 +79,7 @@ func (m *Member) deliver() {
 	for a.delivered < m.log.commit && a.backlog < 2*maxBacklog && !a.replaying && !m.needsTable() && !m.installing() {
 		if next := *m.log.get(a.delivered + 1); next.loaded() {
 			m.commit(next)
-		} else if !m.log.corrupt.Load() {
+		} else if m.log.damage() == nil {
 			m.replay()
 		} else {
 			break

@@ -59,7 +59,7 @@ func (h *tableHistory) open(fs vfs.FS) *tables {
 	t := newTables(Config{FS: smallFS{fs}, Dir: "catalog", Log: slog.New(slog.DiscardHandler)})
 	t.disk.pause = 100 * time.Microsecond
 	t.pace.hurried.Store(true)
-	if err := errors.Join(t.load(false, func() {}), t.damage()); err != nil {
+	if err := errors.Join(t.load(logExtent{last: 1}, func() {}), t.damage()); err != nil {
 		h.Fatalf("the table does not open: %v", err)
 	}
 	return t

@@ -82,7 +82,7 @@ func (m *Member) HasRoom() bool {
 
 // mayLead reports whether the member could serve if it were elected.
 func (m *Member) mayLead() bool {
-	return !m.incarnation.abstaining && !m.needsTable() && m.copying == nil && !m.log.corrupt.Load() && !m.stalled() &&
+	return !m.incarnation.abstaining && !m.needsTable() && m.copying == nil && m.log.damage() == nil && !m.stalled() &&
 		!m.tableHung() && m.env.Now() >= m.shunnedUntil
 }
 

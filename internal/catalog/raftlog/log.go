@@ -76,8 +76,8 @@ func (s *logEntry) raftEntry(data []byte) *pb.Entry {
 type entryLog struct {
 	file      *wal.Log
 	cacheSize int64
-	// corrupt is set by any read that the disk fails.
-	corrupt atomic.Bool
+	// failure is the error of the first read that failed.
+	failure atomic.Pointer[error]
 	// unread is why the files could not be opened, until they are given up.
 	unread error
 
@@ -217,9 +217,19 @@ func (l *entryLog) fill(entries []logEntry) error {
 func (l *entryLog) read(at wal.Location) ([]byte, error) {
 	data, err := l.file.Read(at)
 	if err != nil && !errors.Is(err, wal.ErrTrimmed) {
-		l.corrupt.Store(true)
+		l.fail(err)
 	}
 	return data, err
+}
+
+func (l *entryLog) fail(err error) { l.failure.CompareAndSwap(nil, &err) }
+
+// damage returns why the files cannot be relied on, or nil.
+func (l *entryLog) damage() error {
+	if err := l.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // storage shows the log to Raft. Raft reads its storage on the loop, and needs

@@ -155,7 +155,7 @@ func (m *Member) open() (err error) {
 		return err
 	}
 	m.term, m.vote, m.writer.saved = saved.term, saved.vote, saved
-	if err := m.tables.load(m.log.base.index > 0, m.log.file.ReleaseReserve); err != nil {
+	if err := m.tables.load(logExtent{m.log.base.index, m.log.last().index}, m.log.file.ReleaseReserve); err != nil {
 		return err
 	}
 	m.seating = seating{listed: slices.Compact(slices.Sorted(slices.Values(m.cfg.Peers))), size: saved.size, seat: saved.seat}

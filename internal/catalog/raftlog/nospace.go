@@ -44,11 +44,9 @@ type spaceWaitingFS struct {
 // full reports whether the disk takes no writes, for either reason.
 func (d *spaceWaitingFS) full() bool { return d.waiting.Load() > 0 }
 
-func noSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
-
 // diskRefuses includes a file system that has turned read-only, as ext4 does after an I/O error.
 func diskRefuses(err error) bool {
-	return noSpace(err) || diskio.Unreadable(err) || errors.Is(err, syscall.EROFS)
+	return diskio.NoRoom(err) || diskio.Unreadable(err) || errors.Is(err, syscall.EROFS)
 }
 
 // retry makes a change, and repeats it for as long as the disk refuses it.
@@ -60,7 +58,7 @@ func (d *spaceWaitingFS) retry(try func() error) error {
 	if !diskRefuses(err) {
 		return err
 	}
-	if noSpace(err) {
+	if diskio.NoRoom(err) {
 		d.madeRoom.Do(d.makeRoom)
 	}
 	if d.refusal.Store(new(err)); d.waiting.Add(1) == 1 {

@@ -51,11 +51,11 @@ func openLog(cfg Config) (*entryLog, hardState, error) {
 	l.file, err = wal.Open(cfg.FS, dir, cfg.SegmentSize, func(at wal.Location, record []byte) error {
 		return l.replay(&state, at, record)
 	})
-	if diskio.Unreadable(err) {
+	if diskio.Unreadable(err) || diskio.NoRoom(err) {
 		// The member can neither vote nor acknowledge, since it cannot write, until tickRepair gives the files up.
 		l = &entryLog{cacheSize: l.cacheSize, file: wal.Unread(cfg.FS, dir, cfg.SegmentSize, err), unread: err}
 		l.file.Reserve = electionReserve
-		l.corrupt.Store(true)
+		l.fail(err)
 		return l, hardState{}, nil
 	}
 	if err != nil {

@@ -9,27 +9,19 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/hushdex/hushdex/internal/platform/loop"
-	"github.com/hushdex/hushdex/internal/platform/wal"
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 )
 
-const (
-	scrubQueue loop.Queue = "consensus-scrub"
-	// scrubBytes of the log and as much of the table are read each second: 21 GiB a day.
-	scrubBytes = 256 << 10
-	// scrubRest separates passes, so that a small catalog is mostly left alone.
-	scrubRest = 20 * time.Second
-	// unreadLimit is how long a member that could not read its log waits for the others. Its next start tries the files again.
-	unreadLimit = 20 * time.Second
-)
+// unreadLimit is how long a member that could not read its files waits for the others. Its next start tries the files again.
+const unreadLimit = 20 * time.Second
 
 var errNoTable = errors.New("the table is older than the log's start")
 
 // damage returns what must be mended from the other members, or nil.
 func (m *Member) damage() error {
 	switch {
-	case m.log.corrupt.Load():
-		return cmp.Or(m.log.unread, wal.ErrCorrupt)
+	case m.log.damage() != nil:
+		return m.log.damage()
 	case m.needsTable():
 		return cmp.Or(m.tables.damage(), errNoTable)
 	}
@@ -78,32 +70,40 @@ type repair struct {
 	reported bool
 	// erasing is true from the discarding of a corrupt log until its files are gone.
 	erasing bool
+	// unled counts the ticks for which the member has been damaged, with no leader to mend it from.
+	unled int
 }
 
 // tickRepair mends a damaged log or table. Nothing is thrown away until another
 // member leads, which shows that the catalog can do without this copy.
 func (m *Member) tickRepair() {
 	err := m.damage()
-	m.repair.erasing = m.repair.erasing && m.log.corrupt.Load()
+	m.repair.erasing = m.repair.erasing && m.log.damage() != nil
 	if err != nil && !m.repair.reported {
 		m.cfg.Log.Error("the catalog's files are damaged", "error", err)
 	}
 	m.repair.reported = err != nil
+	if m.repair.unled++; err == nil || m.leading() || m.leader != raft.None && m.leader != m.id {
+		m.repair.unled = 0
+	}
+	alone := len(m.members.addrs) == 1
 	switch {
 	case err == nil || m.repair.erasing:
-	case len(m.members.addrs) == 1:
+	case !diskio.Damaged(err) && (alone || time.Duration(m.repair.unled)*tickPeriod >= unreadLimit):
+		m.env.Halt(fmt.Errorf("a read of the catalog's files failed, and no other member can replace them, so they are kept; start the member again once the disk gives them: %w", err))
+	case alone:
 		m.env.Halt(fmt.Errorf("the catalog is damaged and has no other member to rebuild from; restore a backup: %w", err))
 	case m.role == raft.StateLeader:
 		m.HandOver()
-	case m.log.unread != nil && (m.leader == raft.None || !m.couldSurvey()) && time.Duration(m.ticks)*tickPeriod >= unreadLimit:
+	case m.log.unread != nil && !m.couldSurvey() && time.Duration(m.ticks)*tickPeriod >= unreadLimit:
 		m.env.Halt(fmt.Errorf("the other members cannot replace this one's log, so it is kept; start the member again once the disk gives it: %w", err))
 	case m.leader == raft.None:
-	case m.log.corrupt.Load() && !m.couldSurvey():
+	case m.log.damage() != nil && !m.couldSurvey():
 		// Until it could rejoin, its votes and acknowledgements may be what keeps the catalog going.
 		if m.ticks%heartbeatTicks == 0 {
 			m.askAll()
 		}
-	case m.log.corrupt.Load():
+	case m.log.damage() != nil:
 		// A new incarnation, as after a restart with no log. The table stays.
 		m.writer.next, m.repair.erasing, m.log.unread = batch{erase: true}, true, nil
 		m.resetLog(entryID{})
@@ -111,40 +111,4 @@ func (m *Member) tickRepair() {
 	default:
 		m.startCopy(m.peers[m.leader], 0)
 	}
-}
-
-// A scrub reads the log and the table slowly, to find damage while the other members can still mend it.
-type scrub struct {
-	busy      bool
-	restUntil time.Duration
-	index     uint64 // the log has been read up to here
-	key       []byte // and the table up to here
-	tableDone bool
-}
-
-func (m *Member) scrubSome() {
-	s := &m.scrub
-	if s.busy || m.env.Now() < s.restUntil {
-		return
-	}
-	entries := m.log.span(max(s.index, m.log.base.index)+1, m.log.durable, scrubBytes)
-	key, tableDone := s.key, s.tableDone
-	s.busy = true
-	// A read that fails marks the log or the table as damaged.
-	m.env.Work(scrubQueue, func() {
-		for _, entry := range entries {
-			_, _ = m.log.read(entry.at)
-		}
-		if !tableDone {
-			_ = m.tables.view(func(r *reader) { _, key, _ = r.page(key, scrubBytes, nil) })
-		}
-	}, func() {
-		s.busy, s.key, s.tableDone = false, key, key == nil
-		if len(entries) > 0 {
-			s.index = entries[len(entries)-1].index
-		}
-		if s.tableDone && m.log.bytesSince(s.index) < scrubBytes {
-			*s = scrub{restUntil: m.env.Now() + scrubRest}
-		}
-	})
 }

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/wal"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -269,7 +270,7 @@ func TestCorruptLogIsKeptWhileAMemberIsDown(t *testing.T) {
 	followers[0].Crash(true)
 	c.w.Run(time.Second)
 	m := machineOf(followers[1])
-	m.log.corrupt.Store(true)
+	m.log.fail(wal.ErrCorrupt)
 	c.w.Run(5 * time.Second)
 	c.awaitProgress(leader)
 	followers[0].Start()

@@ -17,6 +17,8 @@ var (
 	appliedKey = []byte{table.ConsensusSpace, 'a'}
 	lineageKey = []byte{table.ConsensusSpace, 'l'}
 	membersKey = []byte{table.ConsensusSpace, 'm'}
+	// partialKey is in a table from the first page of a copy or a restore until all of it is written.
+	partialKey = []byte{table.ConsensusSpace, 'p'}
 
 	errNewerTable = errors.New("the table is from a newer program")
 )
@@ -212,6 +214,7 @@ func (w *tableWriter) DeleteRange(first, end []byte) {
 
 // setPage sets what page encoded.
 func (w *tableWriter) setPage(pairs []byte) {
+	w.Set(partialKey, nil)
 	in := codec.NewReader(pairs)
 	for in.Len() > 0 {
 		w.Set(in.Bytes(), in.Bytes())

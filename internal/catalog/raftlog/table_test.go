@@ -44,5 +44,5 @@ func TestGetSeesEveryEarlierWrite(t *testing.T) {
 
 func openTables(cfg Config) (*tables, error) {
 	t := newTables(cfg)
-	return t, t.load(false, func() {})
+	return t, t.load(logExtent{last: 1}, func() {})
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -13,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hushdex/hushdex/internal/platform/diskio"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/wal"
 )
@@ -22,6 +23,8 @@ const (
 	tableFormat = "table-%d"
 	// completeFile marks a table version that is whole. The newest one with it is the table.
 	completeFile = "COMPLETE"
+	// dataSuffix ends the names of the files that hold a table's rows.
+	dataSuffix = ".sst"
 
 	memTables, memTableSize = 4, 32 << 20
 	// maxOpenFiles suits a table of a terabyte. Keys are random, so every file is in use.
@@ -35,6 +38,7 @@ var errClosed = errors.New("the table is closed")
 type tableDB struct {
 	number  uint64
 	db      *pebble.DB // nil if it would not open
+	options *pebble.Options
 	damage  atomic.Pointer[error]
 	filters filters
 	// snapshots holds the states that other members are copying. Only snapshotQueue uses it.
@@ -62,10 +66,11 @@ func (g *tableDB) close() (err error) {
 // table is never read again, but stays on disk until its replacement is whole.
 // All methods but damage may block.
 type tables struct {
-	cfg   Config
-	disk  *spaceWaitingFS
-	reads *readTimingFS // under disk
-	pace  *pacingFS     // under reads
+	cfg       Config
+	manifests *manifestFS
+	disk      *spaceWaitingFS // under manifests
+	reads     *readTimingFS   // under disk
+	pace      *pacingFS       // under reads
 	// incoming is used by one goroutine at a time: that of applyQueue.
 	incoming *tableDB
 	// filling is set while fillFilter is under way. Only the loop uses it.
@@ -79,20 +84,24 @@ func newTables(cfg Config) *tables {
 	pace := newPacingFS(cfg.FS)
 	reads := &readTimingFS{FS: pace, began: map[*time.Time]struct{}{}}
 	t := &tables{cfg: cfg, disk: &spaceWaitingFS{FS: reads, log: cfg.Log, pause: writeRetry, makeRoom: func() {}}, reads: reads, pace: pace}
+	t.manifests = &manifestFS{FS: t.disk}
 	t.current.Store(&tableDB{})
 	return t
 }
 
-// load opens the table, or makes an empty one. needed says that the log alone could not fill that.
+// A logExtent says that the log has the entries after base, up to last.
+type logExtent struct{ base, last uint64 }
+
+// load opens the table, or makes an empty one.
 // Pebble writes as it opens, so on a full disk load calls makeRoom, once.
-func (t *tables) load(needed bool, makeRoom func()) error {
+func (t *tables) load(log logExtent, makeRoom func()) error {
 	t.disk.makeRoom = makeRoom
 	defer t.disk.madeRoom.Do(func() {})
 	newest, last, err := t.newest()
 	if err != nil {
 		return err
 	}
-	if newest == 0 && last > 0 && needed {
+	if newest == 0 && last > 0 && log.base > 0 {
 		unmarked := &tableDB{number: last}
 		_ = unmarked.check(fmt.Errorf("%s lacks the file %s", t.path(last), completeFile))
 		t.current.Store(unmarked)
@@ -104,15 +113,45 @@ func (t *tables) load(needed bool, makeRoom func()) error {
 		}
 		return t.install()
 	}
-	g, err := t.open(newest)
-	t.current.Store(g)
-	if g.check(err) == nil {
-		err = t.view(func(r *reader) { r.applied() })
+	g := &tableDB{number: newest}
+	if err = t.checkWhole(newest, log); err == nil {
+		g, err = t.open(newest, false)
 	}
-	if isEnvironment(err) || errors.Is(err, errNewerTable) {
+	t.current.Store(g)
+	switch {
+	case g.check(err) == nil:
+		return t.removeOthers()
+	case errors.Is(err, errNewerTable) || !blamesFiles(err):
 		return err
 	}
-	return t.removeOthers()
+	return nil
+}
+
+// checkWhole fails if a table opens with less than it is known to have held. Pebble takes damage to its manifest for a torn
+// write, and deletes the files that the rest does not name. So this opens the table read-only, which deletes nothing.
+func (t *tables) checkWhole(number uint64, log logExtent) error {
+	names, err := t.cfg.FS.List(t.path(number))
+	if err != nil {
+		return err
+	}
+	hasData := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, dataSuffix) })
+	g, err := t.open(number, true)
+	if err != nil {
+		return err
+	}
+	return errors.Join(attempt(func() {
+		r := &reader{from: g.db}
+		defer r.close()
+		applied, empty := r.applied().index, true
+		r.Scan(nil, nil, func(_, _ []byte) bool { empty = false; return false })
+		// A crash during the first flush leaves data beside an empty table too, but then the log has all of it.
+		if _, partial := r.Get(partialKey); partial || empty && hasData && log.last == 0 {
+			must(fmt.Errorf("%s opens with less than was written to it", t.path(number)))
+		}
+		if applied < log.base {
+			must(errNoTable)
+		}
+	}), g.close())
 }
 
 // newest returns the number of the newest whole table, and that of the last one begun. Either is 0 if there is none.
@@ -127,12 +166,6 @@ func (t *tables) newest() (newest, last uint64, err error) {
 		last = max(last, number)
 	}
 	return newest, last, err
-}
-
-// isEnvironment tells an error such as a lack of space or permission from damage to the files.
-func isEnvironment(err error) bool {
-	errno, ok := errors.AsType[syscall.Errno](err)
-	return ok && errno != syscall.ENOENT && !diskio.Unreadable(err)
 }
 
 func (t *tables) path(number uint64) string {
@@ -160,14 +193,14 @@ func (t *tables) removeOthers() error {
 	return errors.Join(err, wal.SyncDir(t.disk, t.cfg.Dir))
 }
 
-func (t *tables) open(number uint64) (g *tableDB, err error) {
+func (t *tables) open(number uint64, readOnly bool) (g *tableDB, err error) {
 	g = &tableDB{number: number, snapshots: map[loop.Addr]*pebble.Snapshot{}}
 	var files syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return g, err
 	}
 	options := &pebble.Options{
-		FS: t.disk, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
+		FS: t.manifests, ReadOnly: readOnly, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
 		// Pebble takes its memtables out of the cache.
 		CacheSize: t.cfg.CacheSize - t.cfg.filterSize() + memTables*memTableSize, MemTableSize: memTableSize, MemTableStopWritesThreshold: memTables,
 		// Keys are random, so each compaction out of level 0 rewrites all of the next. It waits for eight flushes, and not two.
@@ -193,6 +226,8 @@ func (t *tables) open(number uint64) (g *tableDB, err error) {
 	if disk, ok := t.cfg.FS.(interface{ Tune(*pebble.Options) }); ok { // as a simulated one does
 		disk.Tune(options)
 	}
+	g.options = options.Clone()
+	g.options.EnsureDefaults()
 	g.db, err = pebble.Open(t.path(number), options)
 	return g, err
 }
@@ -202,7 +237,7 @@ func (t *tables) begin() error {
 	if err := t.abandon(); err != nil {
 		return err
 	}
-	g, err := t.open(t.current.Load().number + 1)
+	g, err := t.open(t.current.Load().number+1, false)
 	if err == nil {
 		t.incoming = g
 	}
@@ -218,6 +253,14 @@ func (t *tables) abandon() error {
 // install makes the incoming table the table, unless it fails before that is durable.
 func (t *tables) install() error {
 	dir := t.path(t.incoming.number)
+	err := t.incoming.update(func(w *tableWriter) {
+		if _, partial := w.Get(partialKey); partial {
+			w.Delete(partialKey)
+		}
+	})
+	if err != nil {
+		return err
+	}
 	if err := t.incoming.db.Flush(); err != nil {
 		return err
 	}

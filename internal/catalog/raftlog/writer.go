@@ -131,7 +131,7 @@ func (l *entryLog) write(b batch, state hardState, fromReserve bool) ([]wal.Loca
 		if err := l.file.Erase(); err != nil {
 			return nil, err
 		}
-		l.corrupt.Store(false)
+		l.failure.Store(nil)
 	}
 	var records [][]byte
 	if b.reset != nil {

@@ -123,7 +123,7 @@ func TestTableOpensInTheReserveOfAFullDisk(t *testing.T) {
 		for _, full = range []bool{false, true} {
 			tables := newTables(Config{FS: fs, Dir: "catalog", Log: slog.New(slog.DiscardHandler)})
 			giveUp := time.AfterFunc(time.Minute, func() { t.Error("the table waits for space"); full = false })
-			err = errors.Join(err, tables.load(false, func() { full = false }), tables.close())
+			err = errors.Join(err, tables.load(logExtent{last: 1}, func() { full = false }), tables.close())
 			giveUp.Stop()
 		}
 		if err != nil {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -47,6 +48,12 @@ func (s *stage) reserve() int64 {
 }
 
 func TestAFullNodeSpendsItsReserveOnlyToReachANewMap(t *testing.T) {
+	for _, noRoom := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT} {
+		t.Run(noRoom.Error(), func(t *testing.T) { testAFullNodeSpendsItsReserve(t, noRoom) })
+	}
+}
+
+func testAFullNodeSpendsItsReserve(t *testing.T, noRoom syscall.Errno) {
 	s := newStage(t)
 	newest := mapOf(1, "a", "b", "c")
 	run := func() {
@@ -63,7 +70,7 @@ func TestAFullNodeSpendsItsReserveOnlyToReachANewMap(t *testing.T) {
 	s.setRoom(300)
 	run()
 	s.setRoom(0)
-	s.node.Disk.Cramped = ".wal"
+	s.node.Disk.Cramped, s.node.Disk.NoRoom = ".wal", noRoom
 	fetched := s.extend(index.Key{200})
 	if run(); fetched || s.reserve() != 1 {
 		t.Fatalf("the change was fetched: %v; the reserve's file has %d bytes", fetched, s.reserve())

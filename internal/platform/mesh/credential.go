@@ -14,7 +14,7 @@ import (
 
 const (
 	// version names the framing. Peers that share no version fail the handshake.
-	version = "hushdex-mesh/9"
+	version = "hushdex-mesh/10"
 	// lookupsVersion names a connection that carries HTTP in place of messages, for lookups between nodes and fronts.
 	lookupsVersion = version + "/lookups"
 	// trustPrefix and a set's ID make a protocol that is offered and never spoken.

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
@@ -37,6 +38,27 @@ var layouts = map[auth.Role]layout{
 
 func hexDigits(n int) string { return strings.Repeat("[0-9a-f]", n) }
 
+// claimFolder makes dir that of a role, and keeps other users out of all that it holds, now and later.
+// It leaves the mode of dir itself, which may be a mount point that another user owns.
+func claimFolder(dir string, role auth.Role) error {
+	const others = 0o077
+	if err := markFolder(dir, role); err != nil {
+		return err
+	}
+	syscall.Umask(others)
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		info, statErr := entry.Info()
+		if statErr != nil {
+			return statErr
+		}
+		if own := info.Sys().(*syscall.Stat_t).Uid == uint32(os.Geteuid()); own && info.Mode()&others != 0 {
+			err = errors.Join(err, os.Chmod(filepath.Join(dir, entry.Name()), info.Mode()&^others))
+		}
+	}
+	return err
+}
+
 // markFolder makes dir that of a role, unless it holds files that are not that role's: every role deletes files in its folder.
 func markFolder(dir string, role auth.Role) error {
 	files := os.DirFS(dir)
@@ -58,7 +80,7 @@ func markFolder(dir string, role auth.Role) error {
 		return fmt.Errorf("--dir %s holds %q, which is not this role's: give it an empty folder, since it deletes files there", dir, name)
 	}
 	f, err := os.OpenFile(filepath.Join(dir, markPrefix+string(role)), os.O_WRONLY|os.O_CREATE, 0o600)
-	if errors.Is(err, syscall.ENOSPC) {
+	if diskio.NoRoom(err) {
 		return nil // a process must start on a full disk, and the next start marks it
 	} else if err != nil {
 		return err
@@ -103,5 +125,5 @@ func ClaimCatalogFolder(dir string) error {
 	if err := wal.MakeDir(vfs.Default, dir); err != nil {
 		return err
 	}
-	return markFolder(dir, auth.Catalog)
+	return claimFolder(dir, auth.Catalog)
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -80,6 +81,20 @@ func TestANewFolderIsSyncedIntoItsParent(t *testing.T) {
 	for _, parent := range []string{root, filepath.Join(root, "a")} {
 		if !strings.Contains(done.String(), "sync: "+parent+"\n") {
 			t.Errorf("%s was not synced:\n%s", parent, &done)
+		}
+	}
+}
+
+func TestAllInAFolderIsPrivateUnderAnyUmask(t *testing.T) {
+	defer syscall.Umask(syscall.Umask(0))
+	dir := folderWith(t, "consensus.lock")
+	err := errors.Join(os.Mkdir(filepath.Join(dir, "table-1"), 0o755), ClaimCatalogFolder(dir), os.Mkdir(filepath.Join(dir, "table-2"), 0o755))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"table-1", "table-2"} {
+		if info, err := os.Stat(filepath.Join(dir, name)); err != nil || info.Mode().Perm() != 0o700 {
+			t.Errorf("%s is %v: %v", name, info.Mode(), err)
 		}
 	}
 }

@@ -140,7 +140,7 @@ func (f *Flags) Start(ctx context.Context) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = markFolder(f.dir, f.role)
+	err = claimFolder(f.dir, f.role)
 	if err == nil {
 		err = p.listen(ctx, f)
 	}

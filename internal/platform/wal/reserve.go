@@ -12,7 +12,7 @@ func (s *segment) reserve(bytes int64, records [][]byte) error {
 	if bytes == 0 {
 		return nil
 	}
-	end := s.end + bytes
+	end := s.end.Load() + bytes
 	for _, data := range records {
 		end += frameSize + int64(len(data))
 	}

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -30,7 +31,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type segment struct {
 	number uint64
 	file   vfs.File
-	end    int64 // where its last good record ends
+	end    atomic.Int64 // where its last good record ends
+	// trimmed is set before the file is deleted.
+	trimmed atomic.Bool
 	// allocated is how far disk space has been set aside for the file.
 	allocated int64
 }
@@ -51,7 +54,7 @@ func header(previousEnd int64) []byte {
 func (s *segment) write(w *bufio.Writer, records [][]byte) ([]Location, error) {
 	w.Reset(s.file)
 	locations := make([]Location, len(records))
-	end := s.end
+	end := s.end.Load()
 	for i, data := range records {
 		at := Location{Segment: s.number, Offset: end, Size: len(data)}
 		frame := binary.LittleEndian.AppendUint32(make([]byte, 0, frameSize), uint32(len(data)))
@@ -69,14 +72,14 @@ func (s *segment) write(w *bufio.Writer, records [][]byte) ([]Location, error) {
 	if err := s.file.SyncData(); err != nil {
 		return nil, err
 	}
-	s.end = end
+	s.end.Store(end)
 	return locations, nil
 }
 
-func (s *segment) readAt(buf []byte, offset int64) error {
-	_, err := s.file.ReadAt(buf, offset)
+func readAt(file io.ReaderAt, buf []byte, offset int64) error {
+	_, err := file.ReadAt(buf, offset)
 	if diskio.Unreadable(err) { // one refusal says little
-		_, err = s.file.ReadAt(buf, offset)
+		_, err = file.ReadAt(buf, offset)
 	}
 	if errors.Is(err, io.EOF) {
 		return ErrCorrupt
@@ -84,9 +87,9 @@ func (s *segment) readAt(buf []byte, offset int64) error {
 	return err
 }
 
-func (s *segment) read(at Location) ([]byte, error) {
+func (s *segment) read(file io.ReaderAt, at Location) ([]byte, error) {
 	buf := make([]byte, frameSize+at.Size)
-	if err := s.readAt(buf, at.Offset); err != nil {
+	if err := readAt(file, buf, at.Offset); err != nil {
 		return nil, err
 	}
 	data := buf[frameSize:]
@@ -97,8 +100,8 @@ func (s *segment) read(at Location) ([]byte, error) {
 }
 
 // previousEnd reads the header.
-func (s *segment) previousEnd() (int64, error) {
-	data, err := s.read(Location{Segment: s.number, Size: headerSize - frameSize})
+func (s *segment) previousEnd(file io.ReaderAt) (int64, error) {
+	data, err := s.read(file, Location{Segment: s.number, Size: headerSize - frameSize})
 	if err != nil {
 		return 0, err
 	}
@@ -110,8 +113,8 @@ func (s *segment) previousEnd() (int64, error) {
 
 // scan replays the records before limit and leaves s.end after the last good one.
 func (s *segment) scan(limit int64, replay func(Location, []byte) error) (whole bool, err error) {
-	for s.end = headerSize; s.end < limit; {
-		at, data, err := s.next(limit)
+	for s.end.Store(headerSize); s.end.Load() < limit; {
+		at, data, err := s.next(s.file, s.end.Load(), limit)
 		if errors.Is(err, ErrCorrupt) {
 			return false, nil
 		}
@@ -121,20 +124,20 @@ func (s *segment) scan(limit int64, replay func(Location, []byte) error) (whole 
 		if err != nil {
 			return false, err
 		}
-		s.end = at.end()
+		s.end.Store(at.end())
 	}
 	return true, nil
 }
 
-func (s *segment) next(limit int64) (Location, []byte, error) {
+func (s *segment) next(file io.ReaderAt, offset, limit int64) (Location, []byte, error) {
 	var size [4]byte
-	if err := s.readAt(size[:], s.end); err != nil {
+	if err := readAt(file, size[:], offset); err != nil {
 		return Location{}, nil, err
 	}
-	at := Location{Segment: s.number, Offset: s.end, Size: int(binary.LittleEndian.Uint32(size[:]))}
+	at := Location{Segment: s.number, Offset: offset, Size: int(binary.LittleEndian.Uint32(size[:]))}
 	if at.end() > limit {
 		return Location{}, nil, ErrCorrupt
 	}
-	data, err := s.read(at)
+	data, err := s.read(file, at)
 	return at, data, err
 }

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 )
 
 var (
@@ -52,6 +54,7 @@ type Log struct {
 
 // Open opens or creates the log in dir and gives each record to replay, which
 // may keep it. It cuts the log off before the first torn or damaged record.
+// All that it replays is durable, even if an earlier sync failed.
 // If the disk refuses a read, Open fails and cuts nothing, since that may pass.
 // A segment is closed once it has passed segmentSize.
 func Open(fs vfs.FS, dir string, segmentSize int64, replay func(Location, []byte) error) (*Log, error) {
@@ -83,7 +86,7 @@ func (l *Log) load(replay func(Location, []byte) error) error {
 			return err
 		}
 		l.damaged = !whole
-		l.size.Add(s.end)
+		l.size.Add(s.end.Load())
 		l.next = s.number + 1
 	}
 	for _, s := range l.segments[kept:] {
@@ -93,10 +96,6 @@ func (l *Log) load(replay func(Location, []byte) error) error {
 	for _, number := range slices.Backward(numbers[kept:]) {
 		l.damaged = true
 		err = errors.Join(err, l.fs.Remove(l.path(number)))
-	}
-	// The last process may have died between a write and its sync.
-	if kept > 0 {
-		err = errors.Join(err, l.last().file.SyncData())
 	}
 	return errors.Join(err, SyncDir(l.fs, l.dir))
 }
@@ -123,12 +122,15 @@ func (l *Log) openSegments(numbers []uint64) (ends []int64, err error) {
 		if number != numbers[0]+uint64(i) {
 			break
 		}
+		if err := diskio.Settle(l.fs, l.path(number)); err != nil {
+			return nil, err
+		}
 		file, err := l.fs.Open(l.path(number))
 		if err != nil {
 			return nil, err
 		}
 		s := &segment{number: number, file: file}
-		previousEnd, err := s.previousEnd()
+		previousEnd, err := s.previousEnd(file)
 		if errors.Is(err, ErrCorrupt) {
 			return ends, file.Close()
 		}
@@ -169,16 +171,16 @@ func (l *Log) append(records [][]byte, fromReserve bool) ([]Location, error) {
 		return nil, l.unread
 	}
 	// The reserve is in the last segment, so it can be used only by staying there.
-	if !l.writable || l.last().end >= l.segmentSize && !fromReserve {
+	if !l.writable || l.last().end.Load() >= l.segmentSize && !fromReserve {
 		return l.appendSegment(records, fromReserve)
 	}
 	if err := l.last().reserve(l.Reserve, records); err != nil && !fromReserve {
 		return nil, err
 	}
-	before := l.last().end
+	before := l.last().end.Load()
 	locations, err := l.last().write(l.buffer, records)
 	l.writable = err == nil
-	l.size.Add(l.last().end - before)
+	l.size.Add(l.last().end.Load() - before)
 	return locations, err
 }
 
@@ -195,7 +197,7 @@ func (l *Log) appendSegment(records [][]byte, fromReserve bool) ([]Location, err
 	l.writable = false
 	var previousEnd int64
 	if len(l.segments) > 0 {
-		previousEnd = l.last().end
+		previousEnd = l.last().end.Load()
 		l.ReleaseReserve()
 	}
 	locations, err := s.write(l.buffer, append([][]byte{header(previousEnd)}, records...))
@@ -210,7 +212,7 @@ func (l *Log) appendSegment(records [][]byte, fromReserve bool) ([]Location, err
 	l.mu.Unlock()
 	l.next++
 	l.writable = true
-	l.size.Add(s.end)
+	l.size.Add(s.end.Load())
 	return locations[1:], nil
 }
 
@@ -221,13 +223,15 @@ func (l *Log) Read(at Location) ([]byte, error) {
 	if len(l.segments) == 0 || at.Segment < l.segments[0].number || at.Segment > l.last().number {
 		return nil, ErrTrimmed
 	}
-	return l.segments[at.Segment-l.segments[0].number].read(at)
+	s := l.segments[at.Segment-l.segments[0].number]
+	return s.read(s.file, at)
 }
 
 // TrimBefore deletes the segments before the given one, which may be all of them.
 func (l *Log) TrimBefore(segment uint64) error {
 	for len(l.segments) > 0 && l.segments[0].number < segment {
 		s := l.segments[0]
+		s.trimmed.Store(true)
 		if err := l.fs.Remove(l.path(s.number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -235,7 +239,7 @@ func (l *Log) TrimBefore(segment uint64) error {
 		l.segments = l.segments[1:]
 		l.mu.Unlock()
 		l.writable = l.writable && len(l.segments) > 0
-		l.size.Add(-s.end)
+		l.size.Add(-s.end.Load())
 		// One at a time, so that a crash leaves no gap, which would read as damage.
 		if err := errors.Join(s.file.Close(), SyncDir(l.fs, l.dir)); err != nil {
 			return err

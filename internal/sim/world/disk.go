@@ -2,6 +2,7 @@ package world
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"path"
@@ -25,6 +26,8 @@ type Disk struct {
 	Full bool
 	// Unreadable makes reads of the files with this extension fail with EIO, and Cramped writes to them with ENOSPC. No byte changes.
 	Unreadable, Cramped string
+	// NoRoom, if set, takes the place of ENOSPC.
+	NoRoom syscall.Errno
 
 	world   *World
 	files   *vfs.MemFS
@@ -62,7 +65,7 @@ func (d *Disk) mount() vfs.FS {
 			return syscall.EIO
 		}
 		if d.Cramped != "" && path.Ext(op.Path) == d.Cramped && op.Kind == errorfs.OpFileWrite {
-			return syscall.ENOSPC
+			return cmp.Or(d.NoRoom, syscall.ENOSPC)
 		}
 		if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose || !d.mounted {
 			return nil
@@ -72,7 +75,7 @@ func (d *Disk) mount() vfs.FS {
 			d.crash(true)
 		}
 		if d.Full && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
-			return syscall.ENOSPC
+			return cmp.Or(d.NoRoom, syscall.ENOSPC)
 		}
 		return nil
 	}))}

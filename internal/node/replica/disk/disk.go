@@ -1,8 +1,6 @@
 package disk
 
 import (
-	"errors"
-	"syscall"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/archive"
@@ -13,6 +11,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica/health"
 	"github.com/hushdex/hushdex/internal/node/replica/repair"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
@@ -267,7 +266,7 @@ func (d *Disk) tendReserve() {
 	if d.jobs.retired {
 		return
 	}
-	full := errors.Is(d.jobs.failed[logQueue], syscall.ENOSPC) || errors.Is(d.writer.saveErr, syscall.ENOSPC)
+	full := diskio.NoRoom(d.jobs.failed[logQueue]) || diskio.NoRoom(d.writer.saveErr)
 	if full || !d.mayLog() { // the replies bring the newest map
 		d.cfg.Catalog.SendToAll(replication.Fetch{Cluster: d.cfg.Catalog.Cluster(), Survey: true})
 	}

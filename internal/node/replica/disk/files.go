@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica/health"
 	"github.com/hushdex/hushdex/internal/node/replica/manifest"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
@@ -46,7 +46,7 @@ func loadFiles(cfg Config) (*files, error) {
 		cfg.Logger.Warn("starting again with an empty store", "reason", err)
 		f, err = emptyFiles(cfg)
 	}
-	if !health.IsDamage(err) && !errors.Is(err, syscall.ENOSPC) {
+	if !health.IsDamage(err) && !diskio.NoRoom(err) {
 		return f, err
 	}
 	cfg.Logger.Warn("not serving the node's data, until it opens or has a replacement", "error", err)
