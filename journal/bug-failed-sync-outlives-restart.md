@@ -4,7 +4,7 @@
 
 **How it showed.** The members' thinly provisioned volumes were full for a few seconds, and the members were restarted. They were Healthy. After a later power cut, five acknowledged uploads and a takedown were gone (`store/failed-sync-outlives-restart`).
 
-**Cause.** After a failed writeback, Linux keeps the pages, marks them clean, and reports the error once. The next process read those records from the page cache, and took its own sync, which had nothing to write, for proof. Once the cache was gone they were a hole, at which the log was cut. Nodes use the same log, and Pebble reads its manifest in the same way.
+**Cause.** After a failed writeback, Linux keeps the pages, marks them clean, and reports the error once. The next process read those records from the page cache, and took its own sync, which had nothing to write, for proof. Once the cache was gone they were a hole, at which the log was cut. Nodes use the same log. Pebble reads its manifest in the same way, though it mostly writes a new one as it opens.
 
 **Fix.** `diskio.Settle` compares what plain reads of a file give with what direct reads give, writes again what differs, syncs, and compares again. A start does that to every segment of a log, and to Pebble's manifest. It also mends a hole that an earlier release built on, for as long as the cache still has the bytes. If there is no room for that, the member keeps its files and takes no part, as when it cannot read them.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The scrub reads what a start after a power cut would read, by name and with direct reads: every record of the log, every block of every data file, the marker files, the options and the manifest.
 
-A manifest cannot be judged by itself, since one that a crash tore stays in use until the next edit. Calling that damage would have stopped all members after a power cut. So the member keeps a checksum of what Pebble has read from it, or has written and synced, and the scrub compares the disk with that.
+A manifest cannot be judged by itself, since one that a crash tore can stay in use until the next edit. Calling that damage could stop all members after a power cut. So the member keeps a checksum of what Pebble has read from it, or has written and synced, and the scrub compares the disk with that.
 
 A scrub that reaches the disk also meets its passing errors. A refused read therefore counts as damage only in two passes running, and a lack of descriptors never does.
 

@@ -255,6 +255,8 @@ func (n *testNode) Suspect(slot index.Slot) { n.suspected.Store(slot, true) }
 
 func (n *testNode) Down(index.Slot) bool { return n.hearsOfDown.Load() }
 
+func (n *testNode) ReachesAllGroups() bool { return !n.hearsOfDown.Load() }
+
 func (n *testNode) WorkerUp() bool { return !n.noWorker.Load() }
 
 func (n *testNode) AwaitWorker(done func(bool)) {

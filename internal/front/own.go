@@ -20,13 +20,13 @@ func (x *exchange) Waits(p *admission.Pass, id int) serve.Sink {
 	if x.choosesReplica || x.Spare {
 		return x
 	}
-	c := x.newCall(id, p.Now)
-	c.lane = x.server.forwarder.lane(x.floods)
+	s, c := x.server, x.newCall(id, p.Now)
+	c.lane = s.forwarder.lane(x.floods)
 	c.Own = c.lane.own
 	p.Once(c.lane)
 	request := c.lane.router.Continue(&c.Call, p.Now)
-	if request == nil {
-		x.server.metrics.forwarded.Inc()
+	if request == nil { // The router has the lookup, so x and c may be in other use by now.
+		s.metrics.forwarded.Inc()
 		return nil
 	}
 	c.request = request

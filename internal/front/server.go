@@ -40,6 +40,7 @@ type Replica interface {
 	Ready() error
 	Suspect(index.Slot)
 	Down(index.Slot) bool
+	ReachesAllGroups() bool
 	WorkerUp() bool
 	AwaitWorker(done func(up bool))
 }

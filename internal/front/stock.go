@@ -9,6 +9,7 @@ import (
 	"mime"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/mr-tron/base58"
@@ -30,6 +31,10 @@ const (
 	metadataPath  = "/metadata/"
 
 	noWorker = "No ingest URL can describe this content's providers now.\n"
+	noGroup  = "A group of nodes that may hold this content's metadata is out of reach.\n"
+
+	// The reader takes a refusal of /metadata for a removal. So that request is tried again after each metadataPause, until metadataTimeout.
+	metadataTimeout, metadataPause = time.Minute, 250 * time.Millisecond
 
 	// maxHashText is longer than a second hash in any base but 2. Decoding base58 takes quadratic time.
 	maxHashText = 128
@@ -106,11 +111,17 @@ func (s *Server) stock(r *web.Request) {
 		reject(r, refusals[lookup.Unavailable])
 		return
 	}
-	x := s.newExchange(r.Conn, r.Reader, r.Arrived, 1)
-	// The stock reader would take the refusal of its request for metadata for a removal.
-	x.Queries[0], x.Patient, x.out, l.response = q, q.ByAlias, l, r.Response
-	l.repeated = r.Header(repeatsHeader) != ""
-	r.Conn.Submit(x.prepare())
+	l.query, l.response, l.repeated, l.arrived = q, r.Response, r.Header(repeatsHeader) != "", r.Arrived
+	r.Conn.Submit(l.job(s.newExchange(r.Conn, r.Reader, r.Arrived, 1)))
+}
+
+// job makes x one try at the lookup.
+func (l *stockLookup) job(x *exchange) *admission.Job {
+	if x.Queries[0], x.out = l.query, l; l.query.ByAlias {
+		x.Patient, x.Deadline = true, l.arrived.Add(metadataTimeout)
+		x.Allow(metadataTimeout)
+	}
+	return x.prepare()
 }
 
 func stockEntries(text, contentType string) (_ *stockLookup, q forward.Query, problem string) {
@@ -153,6 +164,8 @@ func stockMetadata(text string) (_ *stockLookup, q forward.Query, problem string
 
 // A stockLookup is the receiver of a request to either endpoint.
 type stockLookup struct {
+	query    forward.Query
+	arrived  time.Time
 	response web.Response
 	// repeated is set if the request has repeatsHeader.
 	repeated bool
@@ -168,13 +181,25 @@ func (l *stockLookup) add(_ *admission.Pass, sc *serve.Scratch, x *exchange, r r
 	if err != nil {
 		return err
 	}
-	if len(entries) > 0 && !entries[0].IsDenied() && !x.Queries[0].ByAlias && !x.server.replica.WorkerUp() {
+	switch sendsOn := len(entries) > 0 && !entries[0].IsDenied() && !l.query.ByAlias; {
+	case sendsOn && !x.server.replica.ReachesAllGroups(): // Only the reader can tell which groups have the metadata.
+		l.refuseToSendOn(x, r.room, nodesUnavailable, noGroup)
+	case sendsOn && !x.server.replica.WorkerUp():
 		l.sendOnceWorkerUp(x, r.room, l.answer(nil, entries))
-		return nil
+	default:
+		sendBuilt(l.response, func(dst []byte) response { return l.answer(dst, entries) })
+		l.end(x, r.Status, r.room)
 	}
-	sendBuilt(l.response, func(dst []byte) response { return l.answer(dst, entries) })
-	l.end(x, r.Status, r.room)
 	return nil
+}
+
+// refuseToSendOn fails a lookup whose later requests would fail, since the reader would hide their errors.
+func (l *stockLookup) refuseToSendOn(x *exchange, room int, why cause, text string) {
+	answer := l.refusal(lookup.Unavailable, x.server.replica.Ready() == nil)
+	answer.body = []byte(text)
+	x.server.metrics.refusals[why].Inc()
+	answer.send(l.response)
+	l.end(x, lookup.Unavailable, room)
 }
 
 func (l *stockLookup) answer(dst []byte, entries []lookup.Entry) response {
@@ -206,30 +231,37 @@ func (l *stockLookup) sendOnceWorkerUp(x *exchange, room int, answer response) {
 	x.conn.Hold(len(answer.body))
 	x.server.replica.AwaitWorker(func(is bool) { up <- is })
 	x.conn.Go(func(server context.Context) {
-		status := lookup.Unavailable
+		isUp := false
 		select {
-		case is := <-up:
-			if is {
-				status = lookup.OK
-			}
+		case isUp = <-up:
 		case <-server.Done():
 		}
-		x.conn.Hold(-len(answer.body))
-		if status != lookup.OK {
-			answer = l.refusal(status, x.server.replica.Ready() == nil)
-			answer.body = []byte(noWorker)
-			x.server.metrics.refusals[workersDown].Inc()
+		if x.conn.Hold(-len(answer.body)); !isUp {
+			l.refuseToSendOn(x, room, workersDown, noWorker)
+			return
 		}
 		answer.send(l.response)
-		l.end(x, status, room)
+		l.end(x, lookup.OK, room)
 	})
 }
 
-func (l *stockLookup) refuse(_ *admission.Pass, x *exchange, r result) {
-	if r.Status != lookup.Later {
-		l.refusal(r.Status, x.server.allDown(x.Queries)).send(l.response)
+func (l *stockLookup) refuse(p *admission.Pass, x *exchange, r result) {
+	switch s := x.server; {
+	case r.Status == lookup.Later:
+	case l.query.ByAlias && p.Now.Sub(l.arrived) < metadataTimeout && !x.conn.Closed() && s.mayPass(r.Status):
+		x.conn.Release(r.room)
+		time.AfterFunc(metadataPause, func() {
+			s.queue.Add(admission.CPU, l.job(s.newExchange(x.conn, x.Reader, time.Now(), 1)), nil)
+		})
+	default:
+		l.refusal(r.Status, s.allDown(x.Queries)).send(l.response)
 		l.end(x, r.Status, r.room)
 	}
+}
+
+// mayPass reports whether a refusal is worth waiting out here. Otherwise a balancer should get it, and try another server.
+func (s *Server) mayPass(status lookup.Status) bool {
+	return status == lookup.Overloaded || status == lookup.Unavailable && s.replica.Ready() == nil && s.replica.ReachesAllGroups()
 }
 
 func (l *stockLookup) refusal(status lookup.Status, everywhere bool) response {

@@ -89,6 +89,9 @@ func TestAStartBuildsOnNoFlushWhoseSyncFailed(t *testing.T) {
 		}
 	})
 	cache.Spoil(manifest, func(onDisk []byte) { clear(onDisk[len(synced):]) })
+	for _, name := range tableFiles(cache, "*.log") { // Pebble writes a new manifest as it opens only if it finds one of these empty files.
+		must(cache.Remove(name))
+	}
 	var batches [2][]byte
 	for i, fs := range []vfs.FS{cache, h.files} {
 		use(fs, func(tables *tables) { must(tables.view(func(r *reader) { batches[i], _ = r.Get(batchKey) })) })

@@ -83,7 +83,7 @@ func (l *lookups) reading() (*Reading, lease.Limits) {
 	l.readers.Add(1)
 	reading := &Reading{from: l, disk: l.shown.disk, at: l.shown.Snapshot, doubt: ErrInDoubt}
 	reading.at.View = l.shown.View.Retain()
-	for _, view := range reading.at.BeforeSwaps {
+	for _, view := range reading.at.FormerViews {
 		view.Retain()
 	}
 	return reading, l.shown.limits
@@ -105,7 +105,7 @@ type Reading struct {
 // Release ends the reading.
 func (v *Reading) Release() {
 	v.at.View.Release()
-	for _, view := range v.at.BeforeSwaps {
+	for _, view := range v.at.FormerViews {
 		view.Release()
 	}
 	v.from.readers.Add(-1)
@@ -191,12 +191,12 @@ func (v *Reading) formerAlias(alias []byte, fetch *store.Fetch) (_ index.Context
 	if wasRemoved && shows(v.at.View, removed.Provider) {
 		return removed, true, nil
 	}
-	for _, view := range v.at.BeforeSwaps {
+	for _, view := range v.at.FormerViews {
 		swappedOut := func(n index.ProviderNumber) bool {
 			_, remains := v.at.View.Provider(n)
 			return !remains && shows(view, n)
 		}
-		if c, found, err := view.Alias(alias, fetch); err != nil || found && swappedOut(c.Provider) {
+		if c, found, err := view.Alias(alias, fetch); err != nil || found && (swappedOut(c.Provider) || shows(view, c.Provider) && shows(v.at.View, c.Provider)) {
 			return c, found, err
 		}
 		if wasRemoved && swappedOut(removed.Provider) {

@@ -233,3 +233,25 @@ func TestAReplayedRemovalKeepsOnlyTheLastRecordOfAShownProvider(t *testing.T) {
 		reading.Release()
 	}
 }
+
+func TestAnyNumberOfRemovedContextsAreStillFoundByTheirAliases(t *testing.T) {
+	c := replicatest.New(t, index.IPNI)
+	n := c.Start(replicatest.Owner)
+	added, removal := index.Change{Providers: []index.Provider{{Number: 1, Sealed: []byte("provider")}}}, index.Change{}
+	for g := index.Generation(1); g <= 3000; g++ {
+		alias := []byte{byte(g), byte(g >> 8)}
+		added.Contexts, removal.Removed = append(added.Contexts, index.Context{Generation: g, Provider: 1, Class: 1, Alias: alias, Sealed: alias}), append(removal.Removed, g)
+	}
+	c.Publish(added)
+	c.Publish(removal)
+	reading, err := n.Begin()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reading.Release()
+	for _, want := range added.Contexts {
+		if got, _, err := reading.Alias(want.Alias, nil); err != nil || got.Generation != want.Generation {
+			t.Fatalf("the alias of context %d leads to %d: %v", want.Generation, got.Generation, err)
+		}
+	}
+}

@@ -105,7 +105,7 @@ func (d *Disk) Busy() bool { return d.jobs.running > 0 }
 
 // Close releases the files, which no work or reading may use any more. It need not run on the loop.
 func (d *Disk) Close() error {
-	releaseAll(d.writer.swapped.views)
+	releaseAll(d.writer.former.views)
 	return d.close()
 }
 

@@ -103,8 +103,8 @@ func (d *Disk) Describe(m *replication.Report) {
 type Snapshot struct {
 	// View lasts until Node.Show has next returned, unless it is retained.
 	View store.View
-	// BeforeSwaps are the views from just before recent swaps of providers, newest first. They last as View does.
-	BeforeSwaps []store.View
+	// FormerViews are the views from just before recent swaps of providers and large removals, newest first. They last as View does.
+	FormerViews []store.View
 	// Held, here, is only the slots that may be served.
 	manifest.Assignment
 	// Pending covers everything on disk past the view's position, through Durable.
@@ -134,7 +134,7 @@ type RecordsVersion struct {
 func (d *Disk) Snapshot(bound index.Position) Snapshot {
 	m, history := &d.manifest, d.log.History()
 	s := Snapshot{
-		View: d.view, BeforeSwaps: d.writer.swapped.views, Assignment: m.Assignment, Durable: d.log.Durable().Position, Bound: max(bound, m.Position()),
+		View: d.view, FormerViews: d.writer.former.views, Assignment: m.Assignment, Durable: d.log.Durable().Position, Bound: max(bound, m.Position()),
 		Recent: d.writer.recent, Records: RecordsVersion{Cluster: m.Cluster}, Suspecting: d.damage.Any(), Unfit: d.damage.Unfit(),
 	}
 	if s.Held = s.Held.Without(d.damage.Slots()); d.readWatch.Hung() {

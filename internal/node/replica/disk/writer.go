@@ -36,7 +36,7 @@ type writer struct {
 	// recent, removed and swapped keep what lookups need of the last writes.
 	recent  changeset.Recent
 	removed removedContexts
-	swapped viewsBeforeSwaps
+	former  formerViews
 
 	busy bool
 	// retryAt is when to repeat a write to memory that failed, and saveAt one to the disk. They
@@ -198,7 +198,7 @@ func (w *writer) apply(write repair.Write) {
 		}
 		if err == nil {
 			if len(u.Changes) > 0 && next.Map != nil && next.Map.Format == index.IPNI && len(w.manifest.Held) > 0 {
-				w.swapped.note(w.view, &u.Changes[0], w.cfg.Env.Now())
+				w.former.note(w.view, u.Changes, w.cfg.Env.Now())
 			}
 			w.countUnflushed(u)
 			w.manifest = next
@@ -272,7 +272,7 @@ func (w *writer) takeView(prepare func()) {
 
 // expireViews lets go of those from before swaps, once lookups can no longer take them.
 func (w *writer) expireViews() {
-	if expired := w.swapped.expire(w.cfg.Env.Now()); len(expired) > 0 {
+	if expired := w.former.expire(w.cfg.Env.Now()); len(expired) > 0 {
 		w.cfg.Node.Show()
 		releaseAll(expired)
 	}
