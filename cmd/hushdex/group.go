@@ -151,7 +151,7 @@ func fulfils(before, after *index.Map, order control.Order) bool {
 	return uneven == nil || !order.Balance
 }
 
-// awaitedNodes reports whether a move that began at before, which may be nil, still waits for some node, and names those that are down.
+// awaitedNodes reports whether a move that began at before, which may be nil, still waits for some node, and names those that are down or cannot write.
 // It waits for each node that is copying, for each that has got its place since, whatever becomes of it, and for those to be spares that have lost theirs.
 func awaitedNodes(before *index.Map, nodes []control.NodeStatus) (waiting bool, down []string) {
 	for _, n := range nodes {
@@ -159,6 +159,9 @@ func awaitedNodes(before *index.Map, nodes []control.NodeStatus) (waiting bool, 
 		switch {
 		case n.Group == 0:
 			waiting = waiting || n.Leaving != 0 && before != nil && before.GroupOf(n.Name) != 0
+		case n.Up && n.CannotWrite:
+			waiting = waiting || seated && !n.Complete
+			down = append(down, fmt.Sprintf("node %s cannot write to its disk: `hushdex status` says why, and what to do", n.Name))
 		case n.Up:
 			waiting = waiting || !n.Complete
 		case seated && n.Silent < time.Second: // it has just handed its lease back, or the leader is new

@@ -185,6 +185,9 @@ func (l *leader) tick() {
 	l.workers.Tick()
 	l.agreement.ProposeRules()
 	l.archive.Tick()
+	if l.planner.TakeBack(l.rounds.Proposed()) {
+		l.rounds.NoteCancel(l.planner.ChangedAt())
+	}
 	l.planner.Tick()
 	l.rounds.Tick()
 	l.nodes.FindSlowDisks()

@@ -72,6 +72,7 @@ func (l *leader) answerReport(s *session.Session, decision replication.LeaseDeci
 			notice.MapVersion, notice.KeyIDs = m.Version, m.OHTTP.IDs()
 			if len(l.state.Degraded) > 0 { // which spares a healthy cluster the search for the group
 				_, notice.Degraded = l.state.Degraded.Group(m.GroupOf(s.Node.Name))
+				notice.OutsideCopies = l.nodes.OutsideCopies(s)
 			}
 		}
 		if decision == replication.Contradicted {

@@ -231,16 +231,7 @@ func TestAHandOverIsNotTakenBackByAGroupThatIsDown(t *testing.T) {
 }
 
 // trimmedCluster returns one group, whose catalog can no longer feed an empty node.
-func trimmedCluster(t *testing.T, w *world.World) *cluster {
-	s := randomShape(w)
-	s.Nodes, s.Spares, s.Reshaping, s.Retention = 3, 0, false, 16<<10
-	c := newCluster(t, w, s)
-	w.Run(15 * time.Second)
-	crash(c.members...) // they forget the changes that they keep in memory
-	start(c.members...)
-	c.awaitProgress()
-	return c
-}
+func trimmedCluster(t *testing.T, w *world.World) *cluster { return trimmedGroups(t, w, 1) }
 
 // moveNode stops a node, and starts it with the same name and disk at another address.
 func (c *cluster) moveNode(n int) {

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"slices"
+
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
@@ -15,11 +17,33 @@ func (f *Feeder) survey(from loop.Addr, m replication.Fetch) {
 	}
 	reach := replication.Reach{Cluster: f.state.Cluster, After: m.After.Position, Oldest: f.state.Oldest, Map: f.state.Shards}
 	reach.Feeds = m.After.Position >= f.recentAfter
-	if reach.Feeds || m.After.Position < f.state.Oldest {
+	if reach.Feeds && m.After.Position > 0 || m.After.Position < f.state.Oldest {
 		f.tell(from, reach)
 		return
 	}
-	f.env.Work(backlogQueue, func() { reach.Feeds = f.hasEntriesAfter(m.After.Position) }, func() { f.tell(from, reach) })
+	f.env.Work(backlogQueue, func() {
+		if reach.Feeds = reach.Feeds || f.hasEntriesAfter(m.After.Position); reach.Feeds && m.After.Position == 0 {
+			reach.First = f.firstMap()
+		}
+	}, func() { f.tell(from, reach) })
+}
+
+// firstMap returns the shard map of version 1, or nil if it cannot be read. It runs off the loop.
+func (f *Feeder) firstMap() *index.Map {
+	var found *index.Map
+	err := f.log.View(func(t table.Reader, applied uint64) {
+		t.Scan(logstate.OutcomeKey(1), logstate.OutcomeKey(index.Position(applied)+1), func(_, row []byte) bool {
+			outcome, err := logstate.DecodeOutcome(slices.Clone(row))
+			if err == nil {
+				found = outcome.Change.Map
+			}
+			return err == nil && found == nil
+		})
+	})
+	if err != nil || found == nil || found.Version != 1 {
+		return nil
+	}
+	return found
 }
 
 // hasEntriesAfter reports whether the log still has the first step past a position that added entries, and so

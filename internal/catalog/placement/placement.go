@@ -148,6 +148,15 @@ func HandOver(m *index.Map, ready func(index.Group) bool) *index.Map {
 	})
 }
 
+// HandBack undoes the hand-over of the chosen shards, which go on moving. It returns nil if none is chosen.
+func HandBack(m *index.Map, chosen func(index.Shard) bool) *index.Map {
+	return reassign(m, func(s *index.Shard) {
+		if s.FormerOwner != 0 && chosen(*s) {
+			s.Owner, s.MoveTarget, s.FormerOwner = s.FormerOwner, s.Owner, 0
+		}
+	})
+}
+
 // Release lets former owners delete what they have handed over. It returns nil if there are none.
 func Release(m *index.Map) *index.Map {
 	return reassign(m, func(s *index.Shard) { s.FormerOwner = 0 })

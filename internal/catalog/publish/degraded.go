@@ -55,19 +55,16 @@ func (r *Rounds) needed(group index.Group) int {
 }
 
 // nextNeeded returns what needed should become. It falls to the number of nodes that are worth waiting for,
-// and rises to the number that serve all that is published. m is the map at the proposed position.
+// and rises to the number that serve all that is published. m is the map at the proposed position: a later one may yet be taken back.
 func (r *Rounds) nextNeeded(group index.Group, m *index.Map) int {
-	awaited, serving, roundMap := 0, 0, m
-	if r.open() {
-		roundMap = r.targetMap
-	}
+	awaited, serving := 0, 0
 	for _, node := range group.Nodes {
 		switch s := r.nodes.Latest(node.Name); {
 		case s == nil && r.log.Age() < session.SilentAfter:
 			awaited++
-		case r.nodes.Up(s) && r.nodes.Complete(s, roundMap) && (r.leased(s) || r.keptWaiting(s) < LagLimit):
+		case r.nodes.Up(s) && r.nodes.Complete(s, m) && (r.leased(s) || r.nodes.Working(s) && r.keptWaiting(s) < LagLimit):
 			awaited++
-			if !r.Behind(s) && r.nodes.Complete(s, m) && (r.leased(s) || !r.cfg.Answering()) {
+			if !r.Behind(s) && (r.leased(s) || !r.cfg.Answering()) {
 				serving++
 			}
 		}

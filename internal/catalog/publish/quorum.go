@@ -102,7 +102,7 @@ func (r *Rounds) describeGroups() string {
 }
 
 // groupHasTarget reports whether enough of a group has its shards on disk through the target. No answer's truth depends on it.
-// Even a degraded group gains slots only with a majority, since their last owner deletes them, and nodes only if they have one to copy from.
+// Even a degraded group gains slots only with a majority, and a group that is served must keep a complete node.
 func (r *Rounds) groupHasTarget(group index.Group) bool {
 	complete, joining := 0, 0
 	for _, node := range group.Nodes {
@@ -115,13 +115,11 @@ func (r *Rounds) groupHasTarget(group index.Group) bool {
 			joining++
 		}
 	}
-	switch {
-	case r.growing[group.ID]:
-		return complete > 0 && complete+joining >= group.Majority()
-	case r.reseated[group.ID]:
-		return complete > 0 && complete+joining >= r.needed(group)
+	needed := r.needed(group)
+	if r.growing[group.ID] {
+		needed = group.Majority()
 	}
-	return complete >= r.needed(group)
+	return complete >= min(needed, 1) && complete+joining >= needed
 }
 
 // groupKnowsTarget reports whether a majority of a group has followed the log to the target.
@@ -172,6 +170,6 @@ func (r *Rounds) Lagging(s *session.Session) bool {
 	// A node that joins cannot answer yet. But one whose disk fails must not keep the group from being mended.
 	mending := s.Durable.Position < r.target && s.Trouble != "" && serving > 0 && r.groupHasTarget(group)
 	// In the end even a group's last node gives way, if that lets removals show in the other groups.
-	givesWay := waited >= NeededLagLimit && !r.growing[group.ID] && !r.reseated[group.ID] && r.enoughGroups()
+	givesWay := waited >= NeededLagLimit && !r.growing[group.ID] && r.enoughGroups()
 	return serving >= group.Majority() || mending || givesWay || !r.targetMap.Owns(group.ID)
 }

@@ -5,7 +5,6 @@ package publish
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -112,9 +111,9 @@ type round struct {
 	targetDigest replication.Digest
 	// targetMap is the shard map in force at target. publishedMap is the one at the last target that was proposed, if known.
 	targetMap, publishedMap *index.Map
-	// growing are the groups that gain slots from one to the other, and reseated those that gain nodes.
-	growing, reseated map[index.GroupID]bool
-	openedAt          time.Duration
+	// growing are the groups that gain slots from one to the other.
+	growing  map[index.GroupID]bool
+	openedAt time.Duration
 	// cutShort is set if the round left committed steps for the next, which then need not wait.
 	cutShort bool
 	// fetched is set once every node that the round needs has had the target on disk.
@@ -187,7 +186,7 @@ func (r *Rounds) Advance(limit index.Position) {
 		target: target, targetDigest: r.log.Checkpoints.DigestAt(target), openedAt: r.log.Now(), cutShort: target < limit,
 		targetMap: r.log.Shards, publishedMap: published,
 	}
-	r.growing, r.reseated = changedGroups(published, r.targetMap)
+	r.growing = growingGroups(published, r.targetMap)
 	r.Broadcast()
 }
 
@@ -195,23 +194,20 @@ func (r *Rounds) Advance(limit index.Position) {
 // which may have replaced the very nodes that it waits for.
 func (r *Rounds) outdated() bool { return r.log.Shards != r.targetMap && r.Waited() >= StallAfter }
 
-// changedGroups returns the groups that have slots, and those that have nodes, which they lacked in an earlier map. That may be nil.
-func changedGroups(before, after *index.Map) (growing, reseated map[index.GroupID]bool) {
+// growingGroups returns the groups that own slots which they lacked in an earlier map. That may be nil.
+func growingGroups(before, after *index.Map) map[index.GroupID]bool {
 	if before == after {
-		return nil, nil
+		return nil
 	}
 	before = cmp.Or(before, &index.Map{})
-	growing, reseated = map[index.GroupID]bool{}, map[index.GroupID]bool{}
+	growing := map[index.GroupID]bool{}
 	for _, group := range after.Groups {
 		had, _ := before.Duties(group.ID)
 		if has, _ := after.Duties(group.ID); !had.Includes(has) {
 			growing[group.ID] = true
 		}
-		if slices.ContainsFunc(group.Nodes, func(n index.Node) bool { return before.GroupOf(n.Name) != group.ID }) {
-			reseated[group.ID] = true
-		}
 	}
-	return growing, reseated
+	return growing
 }
 
 // Notice returns what s is to be told of the round.

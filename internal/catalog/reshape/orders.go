@@ -40,34 +40,38 @@ func (p *Planner) Plan(order control.Order, proposed index.Position) (next *inde
 		next, err = placement.Grow(p.log.Shards, p.nodes.Spares(), order.AddGroups, zoning)
 		return next, fmt.Sprintf("growing to %d groups", len(p.log.Shards.Groups)+order.AddGroups), err
 	case order.CancelMoves:
-		return p.planCancel(proposed)
+		return p.planCancel(p.log.MapFor(proposed))
 	case order.MendZones:
 		return p.planMend()
 	case order.Balance:
 		next, err = placement.Balance(p.log.Shards)
 		return next, "giving every group an equal share", err
 	case order.DrainGroup != 0:
-		next, err = placement.Drain(p.log.Shards, order.DrainGroup)
+		if next, err = placement.Drain(p.log.Shards, order.DrainGroup); next != nil {
+			err = p.checkEndedMoves(next)
+		}
 		return next, fmt.Sprintf("draining group %d", order.DrainGroup), err
 	case p.log.Shards.GroupOf(order.ReplaceNode) != 0:
-		return p.planReplacement(p.log.Shards.Group(p.log.Shards.GroupOf(order.ReplaceNode)), order.ReplaceNode, p.nodes.Spares(), zoning)
+		return p.planReplacement(p.log.Shards.Group(p.log.Shards.GroupOf(order.ReplaceNode)), order.ReplaceNode, p.successors(), zoning)
 	default:
 		return nil, "", fmt.Errorf("no group has a node named %q", order.ReplaceNode)
 	}
 }
 
-// planCancel ends the moves, and takes back the hand-overs and replacements that are not published.
-func (p *Planner) planCancel(proposed index.Position) (next *index.Map, why string, err error) {
-	published := p.log.MapFor(proposed)
+// planCancel ends the moves, and takes back the hand-overs and replacements that are not in the published map, which may be nil.
+func (p *Planner) planCancel(published *index.Map) (next *index.Map, why string, err error) {
 	next = placement.Cancel(p.log.Shards, func(s index.Shard) bool {
 		if published == nil || published.Overlapping(s.Span)[0].Owner == s.Owner {
 			return false
 		}
-		if former := p.log.Shards.Group(s.FormerOwner); len(p.nodes.Copies(former, index.Spans{s.Span})) < former.Majority() {
-			err = fmt.Errorf("shards would go back to group %d, and too few of its nodes are up and complete: start them first", former.ID)
+		if !p.majorityHas(s.FormerOwner, s.Span) {
+			err = fmt.Errorf("shards would go back to group %d, and too few of its nodes are up and complete: start them first", s.FormerOwner)
 		}
 		return true
 	})
+	if next != nil && err == nil {
+		err = p.checkEndedMoves(next)
+	}
 	if published != nil && err == nil {
 		if back := placement.UndoReplacements(cmp.Or(next, p.log.Shards), published); back != nil {
 			back.Version = p.log.Shards.Version + 1
@@ -80,6 +84,30 @@ func (p *Planner) planCancel(proposed index.Position) (next *index.Map, why stri
 	return next, "cancelled the move; shards that readers already get from their new group stay there", err
 }
 
+// checkEndedMoves refuses a map that ends a move whose target has slots of which their owner has no sound copy.
+// The target's nodes would keep them, but as spares, which an operator may well take away.
+func (p *Planner) checkEndedMoves(next *index.Map) error {
+	for _, shard := range p.log.Shards.Shards {
+		slots := index.Spans{shard.Span}
+		if next.Overlapping(shard.Span)[0].MoveTarget == shard.MoveTarget || len(p.nodes.Copies(p.log.Shards.Group(shard.Owner), slots)) > 0 {
+			continue
+		}
+		for _, node := range p.log.Shards.Group(shard.MoveTarget).Nodes {
+			if s := p.nodes.Latest(node.Name); p.nodes.Up(s) && len(s.Whole.Within(slots)) > 0 {
+				return fmt.Errorf("group %d has no complete node that works, so node %s may have the only copy of what it has copied from there: "+
+					"start that group's nodes first, with empty folders if their disks are lost", shard.Owner, node.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// majorityHas reports whether most nodes of a group are sound copies of a span.
+func (p *Planner) majorityHas(id index.GroupID, span index.Span) bool {
+	g := p.log.Shards.Group(id)
+	return len(p.nodes.Copies(g, index.Spans{span})) >= g.Majority()
+}
+
 // planReplacement gives a node's place to a spare, or to a node that is leaving g and still has its shards.
 // A complete node may leave only if the other two are complete, and any other only if one is.
 func (p *Planner) planReplacement(g index.Group, name string, spares []index.Node, zoning placement.Zoning) (*index.Map, string, error) {
@@ -89,11 +117,11 @@ func (p *Planner) planReplacement(g index.Group, name string, spares []index.Nod
 		needed = len(g.Nodes)
 	}
 	if len(copies) < needed && len(slots) > 0 {
-		return nil, "", fmt.Errorf("too few other nodes of group %d are up and complete; `hushdex status` says what to do", g.ID)
+		return nil, "", fmt.Errorf("too few other nodes of group %d are up and complete, with disks that work; `hushdex status` says what to do", g.ID)
 	}
 	var keepers []index.Node
 	for _, leaver := range g.Leavers {
-		if s := p.nodes.Latest(leaver.Name); p.nodes.Up(s) && p.nodes.Holds(s, p.log.Shards, slots) {
+		if s := p.nodes.Latest(leaver.Name); p.nodes.Working(s) && p.nodes.Holds(s, p.log.Shards, slots) {
 			keepers = append(keepers, s.Node)
 		}
 	}
@@ -110,7 +138,7 @@ func (p *Planner) planReplacement(g index.Group, name string, spares []index.Nod
 // planMend takes one step toward three zones in every group. A node that changes its group copies that
 // group's shards as a spare would, so the step waits until the last has been published and every node has said what it holds by it.
 func (p *Planner) planMend() (*index.Map, string, error) {
-	next, err := placement.Mend(p.log.Shards, p.nodes.Spares(), func(g index.Group) bool {
+	next, err := placement.Mend(p.log.Shards, p.successors(), func(g index.Group) bool {
 		return p.log.MapAt <= p.log.Published && len(p.nodes.Copies(g, p.log.SlotsOf(g.ID))) == len(g.Nodes)
 	})
 	if next == nil {

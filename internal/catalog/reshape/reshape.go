@@ -21,7 +21,7 @@ const reshapePeriod = 300 * time.Millisecond
 type Config struct {
 	// Nodes is how many must have shown up before the first groups form.
 	Nodes int
-	// ReplaceAfter is how long a node may be silent before a spare takes its place.
+	// ReplaceAfter is how long a node may be silent, or unable to write, before a spare takes its place.
 	ReplaceAfter time.Duration
 	// Leased reports whether a node has a lease.
 	Leased func(*session.Session) bool
@@ -40,13 +40,15 @@ type Planner struct {
 	changedAt index.Position
 	// nextCheck is when to look next for changes that the map needs.
 	nextCheck time.Duration
-	// outageAt is when each group was last seen with no whole copy up.
+	// outageAt is when each group was last seen with no sound copy.
 	outageAt map[index.GroupID]time.Duration
+	// viableAt is when the unpublished maps last had nothing to take back.
+	viableAt time.Duration
 }
 
 // New returns the Planner of a new leader.
 func New(log *logstate.Leader, nodes *session.Table, cfg Config) *Planner {
-	return &Planner{log: log, nodes: nodes, cfg: cfg, outageAt: map[index.GroupID]time.Duration{}}
+	return &Planner{log: log, nodes: nodes, cfg: cfg, outageAt: map[index.GroupID]time.Duration{}, viableAt: log.Now()}
 }
 
 // ChangedAt returns the position of the last map proposed. No other may be planned until it is committed.
@@ -135,13 +137,13 @@ func (p *Planner) movedNodes() map[string]index.Node {
 	return moved
 }
 
-// readyToOwn reports whether every node of g that is up, and a majority, has copied and serves all that is moving to g.
+// readyToOwn reports whether every working node of g, and a majority, has copied and serves all that is moving to g.
 func (p *Planner) readyToOwn(g index.Group) bool {
 	_, wanted := p.log.Shards.Duties(g.ID)
 	ready := 0
 	for _, node := range g.Nodes {
 		s := p.nodes.Latest(node.Name)
-		if !p.nodes.Up(s) {
+		if !p.nodes.Working(s) {
 			continue
 		}
 		if !p.nodes.Holds(s, p.log.Shards, wanted) || !p.cfg.Leased(s) {
@@ -172,29 +174,29 @@ func (p *Planner) released() *index.Map {
 	return placement.Release(p.log.Shards)
 }
 
-// noteOutages finds the groups that have no whole copy up. As such an outage ends, sound nodes are only a moment behind the first.
+// noteOutages finds the groups that have no sound copy. As such an outage ends, sound nodes are only a moment behind the first.
 func (p *Planner) noteOutages() {
 	for _, g := range p.log.Groups() {
-		if p.nodes.GroupDown(g) {
+		if slots := p.log.SlotsOf(g.ID); len(slots) > 0 && len(p.nodes.Copies(g, slots)) == 0 {
 			p.outageAt[g.ID] = p.log.Now()
 		}
 	}
 }
 
-// replaceSilent counts a node's silence only since its group's last outage. Degraded groups may
+// replaceSilent counts a node's silence, or its failure to write, only since its group's last outage. Degraded groups may
 // be down to one copy, so they go first, and the spares that they will need are kept for them.
 func (p *Planner) replaceSilent() {
 	if p.cfg.Disputed() {
 		return
 	}
-	spares := p.nodes.Spares()
+	spares := p.successors()
 	for _, urgent := range []bool{true, false} {
 		for _, g := range p.log.Groups() {
 			if _, degraded := p.log.Degraded.Group(g.ID); degraded != urgent {
 				continue
 			}
 			for _, node := range g.Nodes {
-				silence := p.nodes.Silence(node.Name)
+				silence := p.nodes.Outage(node.Name)
 				due := min(silence, p.log.Now()-p.outageAt[g.ID]) >= p.cfg.ReplaceAfter
 				if !due && (!urgent || silence < session.SilentAfter) {
 					continue
@@ -212,8 +214,12 @@ func (p *Planner) replaceSilent() {
 	}
 }
 
+// successors returns the spares that may take a node's place.
+func (p *Planner) successors() []index.Node {
+	return slices.DeleteFunc(p.nodes.Spares(), func(n index.Node) bool { return p.nodes.Latest(n.Name).WritesFail })
+}
+
 // relieved reports whether a node that is leaving g may delete its shards.
 func (p *Planner) relieved(g index.Group, leaver index.Leaver) bool {
-	successor := p.nodes.Latest(g.Nodes[leaver.Place].Name)
-	return p.nodes.Up(successor) && p.nodes.Holds(successor, p.log.Shards, p.log.SlotsOf(g.ID))
+	return slices.Contains(p.nodes.Copies(g, p.log.SlotsOf(g.ID)), g.Nodes[leaver.Place].Name)
 }

@@ -9,8 +9,10 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
 	"github.com/hushdex/hushdex/internal/catalog/session"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 type fixture struct {
@@ -87,5 +89,48 @@ func TestACompleteNodeLeavesOnlyAWholeGroup(t *testing.T) {
 	f.run(time.Second, "a1", "b1", "c1", "a9")
 	if next, _, err := f.Plan(control.Order{ReplaceNode: "a1"}, f.Published); err != nil || next.GroupOf("a9") != 1 {
 		t.Fatalf("the plan is %+v, %v", next, err)
+	}
+}
+
+// hear has a node report once, as change has it.
+func (f *fixture) hear(name string, change func(*replication.Report)) {
+	report := f.Report(name, f.Head)
+	change(&report)
+	f.nodes.Record(loop.Addr(name), report)
+}
+
+func TestANodeThatCannotFollowTheLogIsNoSoundCopy(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(*replication.Report)
+		sound  bool
+	}{
+		"its writes fail":  {func(r *replication.Report) { r.WritesFail = true }, false},
+		"its writes hang":  {func(r *replication.Report) { r.Durable = replication.Mark{} }, false},
+		"its disk is full": {func(r *replication.Report) { r.Durable, r.NoRoom = replication.Mark{}, true }, true},
+	} {
+		f := newFixture(1)
+		for range 4 {
+			f.run(time.Second, "a1", "b1", "a9")
+			f.hear("c1", test.change)
+		}
+		if _, _, err := f.Plan(control.Order{ReplaceNode: "a1"}, f.Published); (err == nil) != test.sound {
+			t.Errorf("%s: replacing another node gives %v", name, err)
+		}
+	}
+}
+
+func TestAMoveWhoseTargetHasTheOnlyCopyIsNotEnded(t *testing.T) {
+	f := newFixture(1)
+	f.run(time.Second, "a2", "b2", "c2")
+	next, why, _ := f.Plan(control.Order{AddGroups: 1}, f.Published)
+	f.Propose(next, why)
+	f.Publish()
+	for _, copied := range []index.Spans{nil, {{Last: 9}}} {
+		f.hear("a2", func(r *replication.Report) { r.Whole = copied })
+		for _, order := range []control.Order{{CancelMoves: true}, {DrainGroup: 2}} {
+			if _, _, err := f.Plan(order, f.Published); (err == nil) != (copied == nil) {
+				t.Errorf("with %v copied, %+v gives %v", copied, order, err)
+			}
+		}
 	}
 }

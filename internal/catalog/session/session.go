@@ -24,6 +24,8 @@ type Session struct {
 	Contradicted bool
 
 	slowDisk bool
+	// failingSince is when its writes began to fail, and stuckSince when it stopped short of the published position. Each is otherwise 0.
+	failingSince, stuckSince time.Duration
 }
 
 // DescribeTrouble tells operators what is wrong with the process, or returns "".
@@ -62,6 +64,7 @@ func (t *Table) Record(from loop.Addr, report replication.Report) *Session {
 		return nil
 	}
 	t.lookups, t.slowLookups = t.lookups+report.Lookups, t.slowLookups+report.SlowLookups
+	t.noteProgress(s, report)
 	s.Report, s.From, s.HeardAt = report, from, t.log.Now()
 	// Nodes get only what is committed, and the current leader has all of that. A deposed leader
 	// may see a false contradiction, but never tells the node, since it cannot confirm its lead.

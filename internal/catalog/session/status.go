@@ -38,7 +38,7 @@ func (t *Table) status(node index.Node, group index.GroupID, leased func(*Sessio
 	if s := t.latest[node.Name]; s != nil {
 		status.Up, status.Leased, status.Complete = t.Up(s), leased(s), t.Complete(s, t.log.Shards)
 		status.Position, status.Entries, status.DiskBytes, status.Trouble = s.Durable.Position, s.Entries, s.DiskBytes, s.DescribeTrouble()
-		status.WriteTime, status.Vitals = s.WriteTime, s.Vitals
+		status.WriteTime, status.Vitals, status.CannotWrite = s.WriteTime, s.Vitals, s.NoRoom || s.WritesFail
 		status.Foreign = s.Contradicted && status.Silent < SilentAfter
 		if status.Trouble == "" && s.slowDisk {
 			status.Trouble = t.describeSlow(s)

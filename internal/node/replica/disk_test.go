@@ -128,6 +128,7 @@ func givingPage(t *testing.T, at replication.Mark) func(*speaker, replication.Me
 func awaitingHighSlots(t *testing.T) *stage {
 	s := newStage(t)
 	s.publish(index.Change{Map: twoGroups(2, index.Shard{Span: lowSlots, Owner: 1}, index.Shard{Span: highSlots, Owner: 2})})
+	s.confirmHighSlots(2, s.b, s.c)
 	s.publish(index.Change{Map: twoGroups(3, index.Shard{Span: lowSlots, Owner: 1}, index.Shard{Span: highSlots, Owner: 2, MoveTarget: 1})})
 	s.expectHeld(index.Spans{lowSlots})
 	return s
@@ -162,6 +163,7 @@ func TestSlotsThatWereTakenAwayAreDroppedAfterARestart(t *testing.T) {
 	s.node.Crash(false)
 	s.node.Start()
 	s.w.Run(time.Second)
+	s.confirmHighSlots(2, s.b, s.c)
 	if entries := s.report().Entries; entries != 1 {
 		t.Fatalf("the store has %d entries", entries)
 	}

@@ -104,7 +104,8 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 	exportActivity(cfg.Metrics, &r.lookups)
 	r.diskConfig = disk.Config{
 		Name: cfg.Node.Name, FS: cfg.FS, Dir: cfg.Dir, OpenStore: cfg.OpenStore, Reserve: !cfg.Front,
-		Env: env, Logger: cfg.Log, Metrics: disk.NewMetrics(cfg.Metrics), Catalog: r.catalog, Sources: repair.Peers{Network: env, Self: cfg.Node.Name},
+		Env: env, Logger: cfg.Log, Metrics: disk.NewMetrics(cfg.Metrics), Catalog: r.catalog,
+		Sources: repair.Peers{Network: env, Self: cfg.Node.Name, Outside: r.catalog.OutsideCopies},
 		Archive: &archival.Reader{Env: env, Location: cfg.Archive, Catalog: r.catalog, Logger: cfg.Log, Name: cfg.Node.Name},
 		Pacer:   &r.lookups.pacer, Estimator: r.lookups.estimator, Warmup: &r.warmup,
 		Node: disk.Node{Show: r.show, Stored: r.readIndex.OnStored, Report: r.report, Release: r.release, Advance: r.advance, Replace: r.replaceDisk},
@@ -293,7 +294,7 @@ func (r *Replica) loadDisk(old *disk.Disk, how disk.Replacement) {
 	}, func() {
 		if err != nil {
 			r.cfg.Log.Error("cannot open a store", "error", err)
-			r.env.After(openRetry, func() { r.loadDisk(nil, how) })
+			r.env.After(openRetry, func() { r.loadDisk(nil, disk.Reopen) }) // any proof for deleting the data would be stale by the time that the disk works
 			return
 		}
 		r.adopt(next)

@@ -128,6 +128,8 @@ type NodeStatus struct {
 	Entries   uint64         `json:"entries"`
 	DiskBytes uint64         `json:"disk_bytes"`
 	Trouble   string         `json:"trouble,omitempty"`
+	// CannotWrite is set while its disk is full, or refuses writes.
+	CannotWrite bool `json:"cannot_write,omitempty"`
 	// WriteTime is how long the node usually takes to write and sync a round, or 0 if it is idle.
 	WriteTime time.Duration `json:"write_ns"`
 	// Crowding lists the providers that the node's lookups have lately found crowding a bucket.

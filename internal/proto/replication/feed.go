@@ -95,13 +95,19 @@ type Reach struct {
 	// Oldest is the oldest position that a fetch can follow, but for what a member still has in memory.
 	Oldest index.Position
 	Map    *index.Map
+	// First is the first shard map, if the member Feeds from position 0. The log alone fills only the slots that this gives a node.
+	First *index.Map
 }
 
 func (m Reach) append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(append(dst, kindReach), m.Cluster), m.After)
-	return m.Map.Append(codec.AppendUint(codec.AppendBool(dst, m.Feeds), m.Oldest))
+	dst = m.Map.Append(codec.AppendUint(codec.AppendBool(dst, m.Feeds), m.Oldest))
+	if dst = codec.AppendBool(dst, m.First != nil); m.First != nil {
+		dst = m.First.Append(dst)
+	}
+	return dst
 }
 
 func readReach(r *codec.Reader) Message {
-	return Reach{codec.Uint[ClusterID](r), codec.Uint[index.Position](r), r.Bool(), codec.Uint[index.Position](r), index.ReadMap(r)}
+	return Reach{codec.Uint[ClusterID](r), codec.Uint[index.Position](r), r.Bool(), codec.Uint[index.Position](r), index.ReadMap(r), index.ReadOptionalMap(r)}
 }

@@ -72,6 +72,10 @@ type Report struct {
 	// Prepared is the newest position that can have been published on the word of this node. A process that has not been told gives Durable.
 	Prepared index.Position
 	Panel    PanelReport
+	// Whole is every slot of which the node has all entries on disk, whether or not its map gives it that slot.
+	Whole index.Spans
+	// NoRoom is set while the node lacks the disk space for a write, and WritesFail while its disk refuses writes for any other reason.
+	NoRoom, WritesFail bool
 }
 
 func (m Report) append(dst []byte) []byte { return m.appendFields(append(dst, kindReport)) }
@@ -88,7 +92,8 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = m.HostLocks.Append(dst)
 	dst = codec.AppendUint(codec.AppendBool(m.Vitals.append(dst), m.Full), m.Backlog)
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Spare), m.Overrides)
-	return m.Panel.append(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Prepared))
+	dst = m.Panel.append(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Prepared))
+	return codec.AppendBool(codec.AppendBool(m.Whole.Append(dst), m.NoRoom), m.WritesFail)
 }
 
 func readReport(r *codec.Reader) Message {
@@ -98,6 +103,7 @@ func readReport(r *codec.Reader) Message {
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
 		r.Uint64(), r.Uint64(), ReadHostLocks(r), readVitals(r),
 		r.Bool(), r.Uint64(), r.Uint64(), r.Uint64(), codec.Uint[index.Position](r), codec.Uint[index.Position](r), readPanelReport(r),
+		index.ReadSpans(r), r.Bool(), r.Bool(),
 	}
 }
 
@@ -150,6 +156,8 @@ type Notice struct {
 	KeyIDs     string
 	// Degraded is set while the node's group is.
 	Degraded bool
+	// OutsideCopies are further sources for a node that lacks slots of a degraded group.
+	OutsideCopies []OutsideCopy
 }
 
 // Grace returns how long after Sent a grant lets the node go by Prepared.
@@ -166,7 +174,8 @@ func (m Notice) append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Target), m.TargetDigest)
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, m.Prepared), m.Prepare), m.Authoritative)
 	dst = codec.AppendList(m.Panel.append(codec.AppendBool(dst, m.ShortGrace)), m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
-	return codec.AppendBool(codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs), m.Degraded)
+	dst = codec.AppendBool(codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs), m.Degraded)
+	return codec.AppendList(dst, m.OutsideCopies, OutsideCopy.append)
 }
 
 func readNotice(r *codec.Reader) Message {
@@ -175,6 +184,7 @@ func readNotice(r *codec.Reader) Message {
 		codec.Uint[index.Position](r), codec.Uint[index.Position](r), codec.Uint[Digest](r),
 		codec.Uint[index.Position](r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(), readPanelNotice(r),
 		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }), r.Uint64(), r.Text(), r.Bool(),
+		codec.List(r, readOutsideCopy),
 	}
 }
 

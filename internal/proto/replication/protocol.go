@@ -93,6 +93,8 @@ const (
 	kindPanelQuery
 	kindPanelList
 	kindArchiveMessage
+	kindHoldingRequest
+	kindHolding
 )
 
 var decoders = [...]func(*codec.Reader) Message{
@@ -110,6 +112,8 @@ var decoders = [...]func(*codec.Reader) Message{
 	kindEntriesRequest:   readEntriesRequest,
 	kindEntriesPage:      readEntriesPage,
 	kindDecline:          readDecline,
+	kindHoldingRequest:   readHoldingRequest,
+	kindHolding:          readHolding,
 	kindArchiveMessage:   readArchiveMessage,
 	kindFrontReport:      readFrontReport,
 	kindFrontList:        readFrontList,

@@ -3,6 +3,7 @@ package replication
 import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
 // A Request is what both kinds of request for a page start with. A source keeps
@@ -123,6 +124,37 @@ type Decline struct{ ID uint64 }
 func (m Decline) append(dst []byte) []byte { return codec.AppendUint(append(dst, kindDecline), m.ID) }
 
 func readDecline(r *codec.Reader) Message { return Decline{r.Uint64()} }
+
+// A HoldingRequest asks a node which slots it has. The asking node may delete its own copy on the answer.
+type HoldingRequest struct{ Request }
+
+func (m HoldingRequest) append(dst []byte) []byte { return m.appendTo(append(dst, kindHoldingRequest)) }
+
+func readHoldingRequest(r *codec.Reader) Message { return HoldingRequest{readRequest(r)} }
+
+// A Holding lists the slots that a node's shard map gives it, and that it has whole on its disk with no known damage.
+type Holding struct {
+	ID    uint64
+	Slots index.Spans
+}
+
+func (m Holding) append(dst []byte) []byte {
+	return m.Slots.Append(codec.AppendUint(append(dst, kindHolding), m.ID))
+}
+
+func readHolding(r *codec.Reader) Message { return Holding{r.Uint64(), index.ReadSpans(r)} }
+
+// An OutsideCopy is a node that has some slots of a group that it is not in.
+type OutsideCopy struct {
+	Mesh  loop.Addr
+	Slots index.Spans
+}
+
+func (c OutsideCopy) append(dst []byte) []byte { return c.Slots.Append(codec.AppendBytes(dst, c.Mesh)) }
+
+func readOutsideCopy(r *codec.Reader) OutsideCopy {
+	return OutsideCopy{loop.Addr(r.Text()), index.ReadSpans(r)}
+}
 
 // An ArchiveMessage goes between a node and the catalog's leader. Package archive defines its body.
 type ArchiveMessage struct {

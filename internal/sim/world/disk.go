@@ -24,6 +24,8 @@ import (
 type Disk struct {
 	// Full makes writes fail with ENOSPC.
 	Full bool
+	// ReadOnly makes them fail with EROFS.
+	ReadOnly bool
 	// Unreadable makes reads of the files with this extension fail with EIO, and Cramped writes to them with ENOSPC. No byte changes.
 	Unreadable, Cramped string
 	// NoRoom, if set, takes the place of ENOSPC.
@@ -73,6 +75,9 @@ func (d *Disk) mount() vfs.FS {
 		d.fuse--
 		if d.fuse == 0 {
 			d.crash(true)
+		}
+		if d.ReadOnly && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
+			return syscall.EROFS
 		}
 		if d.Full && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
 			return cmp.Or(d.NoRoom, syscall.ENOSPC)

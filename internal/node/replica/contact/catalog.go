@@ -51,6 +51,9 @@ type Catalog struct {
 	published, target      index.Position
 	targetDigest           replication.Digest
 	contradicted, disputed bool
+	// mapVersion and outsideCopies are from a leader's last reply.
+	mapVersion    uint64
+	outsideCopies []replication.OutsideCopy
 }
 
 // New takes some or all of the catalog's members.
@@ -63,6 +66,12 @@ func (c *Catalog) Cluster() replication.ClusterID { return c.cluster }
 
 // Published returns the newest position that is known to be published.
 func (c *Catalog) Published() index.Position { return c.published }
+
+// MapVersion returns that of a shard map which a leader has called the published one, or 0. A map that was taken back is never that.
+func (c *Catalog) MapVersion() uint64 { return c.mapVersion }
+
+// OutsideCopies returns the sources that the leader has named besides those in the shard map.
+func (c *Catalog) OutsideCopies() []replication.OutsideCopy { return c.outsideCopies }
 
 // Target returns the position that the node is to follow the log to, and the digest of the outcomes there.
 func (c *Catalog) Target() (index.Position, replication.Digest) { return c.target, c.targetDigest }
@@ -92,7 +101,9 @@ func (c *Catalog) Size() int { return len(c.members) }
 func (c *Catalog) Join(cluster replication.ClusterID) { c.cluster = cluster }
 
 // Forget drops all that was said of the log.
-func (c *Catalog) Forget() { c.cluster, c.published, c.target, c.targetDigest = 0, 0, 0, 0 }
+func (c *Catalog) Forget() {
+	c.cluster, c.published, c.target, c.targetDigest, c.mapVersion = 0, 0, 0, 0, 0
+}
 
 // Learn takes positions that a leader has given out, to this node or to a peer.
 func (c *Catalog) Learn(published, target index.Position, targetDigest replication.Digest) {
@@ -124,7 +135,7 @@ func (c *Catalog) OnNotice(from loop.Addr, m replication.Notice) (agrees bool) {
 		c.answeredUntil = now + Silence
 	}
 	if isReply {
-		c.disputed = m.LeaseDecision == replication.Disputed
+		c.disputed, c.mapVersion, c.outsideCopies = m.LeaseDecision == replication.Disputed, m.MapVersion, m.OutsideCopies
 	}
 	return true
 }

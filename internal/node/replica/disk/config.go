@@ -58,11 +58,14 @@ type Node struct {
 	Replace func(Replacement)
 }
 
+// Reopen opens the data as it is, after the node has run without it.
+var Reopen = Replacement{recovered: true}
+
 // A Replacement says how to load a disk. The zero value opens the data as it is.
 type Replacement struct {
 	// empty deletes the data first, and from, unless it is nil, is where to copy it from.
 	empty bool
 	from  *repair.Start
-	// recovered is set if a placeholder stood in for the data.
+	// recovered is set if the node has run without the data.
 	recovered bool
 }

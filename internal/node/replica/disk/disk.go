@@ -61,7 +61,10 @@ func Load(cfg Config, how Replacement) (*Disk, error) {
 		Env: cfg.Env, Catalog: cfg.Catalog, Sources: cfg.Sources, Archive: cfg.Archive, Logger: cfg.Logger, Pacer: cfg.Pacer, Copied: cfg.Metrics.copied,
 		Stored: &f.manifest, Log: d.follower, Damage: d.damage, Placeholder: f.unopened != nil, Import: d.importPages, Wake: cfg.Node.Advance,
 	})
-	d.server = &repair.Server{Env: cfg.Env, Catalog: cfg.Catalog, Pacer: cfg.Pacer, Damage: d.damage, Job: d.jobs.on(sourceQueue)}
+	d.server = &repair.Server{
+		Env: cfg.Env, Catalog: cfg.Catalog, Pacer: cfg.Pacer, Damage: d.damage, Job: d.jobs.on(sourceQueue),
+		Flushed: func() index.Spans { return d.writer.flushedOf(f.manifest.Held) },
+	}
 	d.uploader = &archival.Uploader{Env: cfg.Env, Location: cfg.Archive.Location, Store: d.server, Pacer: cfg.Pacer}
 	d.writer = &writer{files: f, cfg: cfg, jobs: d.jobs, follower: d.follower, repairer: d.repairer, reserve: &d.reserve}
 	d.upkeep = &upkeep{cfg: cfg, jobs: d.jobs, store: f.store, writer: d.writer}
@@ -155,6 +158,8 @@ func (d *Disk) ReceiveFromNode(from loop.Addr, m replication.Message) {
 		d.server.ReadRecords(m, reply)
 	case replication.EntriesRequest:
 		d.server.ReadEntries(m, reply)
+	case replication.HoldingRequest:
+		d.server.ListHolding(m, reply)
 	default:
 		d.repairer.OnReply(m)
 	}
@@ -194,7 +199,7 @@ func (d *Disk) recheck() {
 	}, func(error) {
 		if d.unopened != nil && err == nil {
 			d.cfg.Logger.Info("the node's data opens again")
-			d.cfg.Node.Replace(Replacement{recovered: true})
+			d.cfg.Node.Replace(Reopen)
 		} else if d.damage.EndRecheck(suspect, err, d.cfg.Env.Now()) {
 			d.cfg.Node.Show()
 		}
@@ -270,7 +275,7 @@ func (d *Disk) tendReserve() {
 	if full || !d.mayLog() { // the replies bring the newest map
 		d.cfg.Catalog.SendToAll(replication.Fetch{Cluster: d.cfg.Catalog.Cluster(), Survey: true})
 	}
-	next, remapping := d.reserve, d.newMapAhead() || len(d.manifest.Surplus) > 0
+	next, remapping := d.reserve, d.newMapAhead() || len(d.repairer.Unwanted()) > 0
 	d.jobs.run(reserveQueue, func(store.View) error {
 		return next.Adjust(d.cfg.FS, d.cfg.FS.PathJoin(d.cfg.Dir, dataDir, reserveFile), full, remapping)
 	}, func(error) {

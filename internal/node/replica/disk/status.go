@@ -2,6 +2,8 @@ package disk
 
 import (
 	"cmp"
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -90,9 +92,14 @@ func (d *Disk) Describe(m *replication.Report) {
 	m.Paced, m.WriteTime = d.cfg.Env.Now() < d.upkeep.pacedUntil, d.follower.WriteTime()
 	m.Full, m.Backlog = d.reserve.Spent, d.reserve.BacklogLimit()
 	m.Spare, m.Overrides = d.reserve.Spare(m.DiskBytes), uint64(stats.Overrides)
-	safe := ahead.Held.Without(d.damage.Slots())
-	if d.writer.copiedUnflushed {
-		safe = safe.Within(d.writer.heldBeforeCopy)
+	safe := d.writer.flushedOf(ahead.Whole()).Without(d.damage.Slots())
+	m.Whole, m.NoRoom = safe, d.reserve.Spent
+	for _, err := range [...]error{d.jobs.failed[logQueue], d.writer.saveErr, d.jobs.failed[importQueue]} {
+		if errors.Is(err, syscall.ENOSPC) {
+			m.NoRoom = true
+		} else if err != nil {
+			m.WritesFail = true
+		}
 	}
 	if ahead.Map != nil {
 		m.MapVersion, m.HoldsOwned, m.HoldsAll = ahead.Map.Version, safe.Includes(ahead.Owned), safe.Includes(ahead.Wanted)

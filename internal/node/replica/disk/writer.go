@@ -53,6 +53,8 @@ type writer struct {
 	// While copiedUnflushed is set, a crash could lose any slot beyond heldBeforeCopy.
 	copiedUnflushed bool
 	heldBeforeCopy  index.Spans
+	// dropping is the slots that the write under way deletes.
+	dropping index.Spans
 	// changedAt is when the store last got more than a new position, and grewAt when that came from the log.
 	changedAt, grewAt time.Duration
 	quietAfter        time.Duration
@@ -78,8 +80,6 @@ func (w *writer) write() {
 	case !w.log.Empty() && w.manifest.Position() < w.cfg.Catalog.Published() && w.repairer.MayStoreLog():
 		w.storePublished()
 	case !canSave:
-	case w.follower.MustRewind():
-		w.rewind()
 	case w.storeCopiedEntries():
 	case w.applyIfDue(w.repairer.TakeRecords()):
 	case w.flushDue(now) && !w.log.AwaitsPublication():
@@ -121,7 +121,7 @@ func (w *writer) storePublished() {
 	w.repairer.OnLogWrite(u.Changes)
 	taken := before.Wanted.Without(next.Wanted)
 	// Entries of a slot that comes back do no harm, since no entry is ever taken out of a live generation.
-	next.Surplus = next.Surplus.With(taken...).Without(next.Wanted)
+	next.Surplus = next.Surplus.With(taken...).Without(next.Maintained())
 	w.apply(repair.Write{Update: u, Manifest: next, Stored: func() {
 		w.recent = w.recent.With(before.Position(), next.Position(), w.log.TouchedThrough(next.Position()))
 		w.log.Stored(next.Position())
@@ -135,21 +135,17 @@ func (w *writer) storePublished() {
 func (w *writer) storeCopiedEntries() (due bool) {
 	write, due := w.repairer.TakeEntries()
 	if due && !w.copiedUnflushed {
-		w.copiedUnflushed, w.heldBeforeCopy = true, w.manifest.Held
+		w.copiedUnflushed, w.heldBeforeCopy = true, w.manifest.Whole()
 	}
 	return w.applyIfDue(write, due)
 }
 
-// rewind flushes the store or, once that is done, empties the write-ahead log.
-func (w *writer) rewind() {
-	if w.flushed < w.manifest.Position() {
-		w.flush()
-		return
+// flushedOf returns those of some whole slots that a crash would leave whole.
+func (w *writer) flushedOf(slots index.Spans) index.Spans {
+	if w.copiedUnflushed {
+		slots = slots.Within(w.heldBeforeCopy)
 	}
-	w.cfg.Logger.Info("fetching the changes that are not yet visible again, since this node is back in its group")
-	w.cfg.Node.Release() // an incarnation's position never falls
-	w.follower.Rewind()
-	w.cfg.Node.Show()
+	return slots.Without(w.dropping)
 }
 
 func (w *writer) applyIfDue(write repair.Write, due bool) bool {
@@ -166,11 +162,15 @@ func (w *writer) apply(write repair.Write) {
 		startAgain(w.cfg, restart)
 		return
 	}
-	w.busy = true
+	w.busy, w.dropping = true, u.Drop
 	// A slice was deduped before those ahead of it were stored. A flush drops the twins
 	// that this leaves in memory, so only a slice that a flush came before is deduped again.
 	stale := w.log.DedupedBefore(w.flushed)
 	w.jobs.run(storeQueue, func(view store.View) error {
+		slots := next.Maintained()
+		for i, c := range u.Changes { // Its slice may have been fetched before some slots were dropped.
+			u.Changes[i] = c.Within(slots)
+		}
 		if stale {
 			u.Changes = w.jobs.withoutRepeats(view, u.Changes)
 		}
@@ -188,7 +188,7 @@ func (w *writer) apply(write repair.Write) {
 		}
 		return nil
 	}, func(err error) {
-		w.busy = false
+		w.busy, w.dropping = false, nil
 		if len(u.Imports)+len(u.Drop) > 0 {
 			w.onSaved(err)
 		} else if err != nil {

@@ -3,7 +3,6 @@ package follow
 import (
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"time"
 
@@ -58,8 +57,6 @@ type Follower struct {
 	trimmed bool
 	// mismatch is set while the last member asked has had other outcomes than this node was fed.
 	mismatch error
-	// mapsFrom is the version of the map that caused the last rewind.
-	mapsFrom uint64
 	// While holding is set, a slice that would end a round waits in held.
 	holding bool
 	held    func()
@@ -94,7 +91,7 @@ func (f *Follower) Fetch() {
 	}
 	f.refetchAt = now + min(max(minFetchTimeout, 2*f.fetchTook)<<min(f.unanswered/catalog.Size(), 8), maxFetchTimeout)
 	f.unanswered++
-	fetch := replication.Fetch{Cluster: catalog.Cluster(), After: f.durable, Slots: f.Ahead().Wanted}
+	fetch := replication.Fetch{Cluster: catalog.Cluster(), After: f.durable, Slots: f.Slots()}
 	fetch.Until, fetch.UntilDigest = catalog.Target()
 	catalog.SendToFeeder(fetch)
 }
@@ -114,9 +111,9 @@ func (f *Follower) OnTrimmed(m replication.Trimmed) {
 	f.trimmed = f.trimmed || f.awaits(m.Cluster, m.After)
 }
 
-// OnFeed appends the reply to a fetch. One that omits slots which the node wants by now is from before a rewind, and is dropped.
+// OnFeed appends the reply to a fetch. One that omits slots which the node follows was meant for an earlier store, and is dropped.
 func (f *Follower) OnFeed(feed replication.Feed, omitted index.Spans) {
-	if !f.awaits(feed.Cluster, feed.After) || len(omitted) > 0 && len(omitted.Within(f.Ahead().Wanted)) > 0 {
+	if !f.awaits(feed.Cluster, feed.After) || len(omitted) > 0 && len(omitted.Within(f.Slots())) > 0 {
 		return
 	}
 	if f.digest.Differs(feed.AfterDigest) {
@@ -127,7 +124,7 @@ func (f *Follower) OnFeed(feed replication.Feed, omitted index.Spans) {
 		return
 	}
 	if m := f.stored.Map; m != nil { // A store that is filled from the archive starts with a later map than its position's.
-		feed.Changes = withoutMapsBefore(max(f.mapsFrom, m.Version+1), feed.Changes)
+		feed.Changes = withoutMapsBefore(m.Version+1, feed.Changes)
 	}
 	env, name := f.cfg.Env, f.stored.Name
 	began := env.Now()
@@ -192,36 +189,6 @@ func (f *Follower) Trim(flushed index.Position) {
 	if keepFrom := f.forgetSegments(flushed); keepFrom > 0 {
 		f.cfg.Job(func(store.View) error { return f.wal.TrimBefore(keepFrom) }, func(error) {})
 	}
-}
-
-// MustRewind reports whether the unpublished maps would have the node drop slots and then want them again.
-//
-// A map that takes a node's place also ends its following of that group's slots. If a later map gives the
-// place back before either is published, the store still has those slots, and only the write-ahead log has a gap.
-// The node then fetches the unpublished log again, and passes over the maps between. Its group may have no other copy.
-func (f *Follower) MustRewind() bool {
-	if len(f.pending) < 2 || f.stored.Position() < f.cfg.Catalog.Published() || f.appending {
-		return false
-	}
-	ahead := f.Ahead()
-	return ahead.Map != f.stored.Map && ahead.Group == f.stored.Group && !ahead.Held.Includes(f.stored.Held.Within(ahead.Wanted))
-}
-
-// Rewind empties the log. The store must have been flushed, and the lease handed back.
-func (f *Follower) Rewind() {
-	f.mapsFrom = f.Ahead().Map.Version
-	f.pending, f.segments, f.durable, f.digest = nil, nil, f.stored.Mark, 0
-	f.deleteAll()
-}
-
-// deleteAll keeps fetching paused until no slice with a gap is left to be replayed.
-func (f *Follower) deleteAll() {
-	f.appending = true
-	f.cfg.Job(func(store.View) error { return f.wal.TrimBefore(math.MaxUint64) }, func(err error) {
-		if f.appending = err != nil; err != nil {
-			f.cfg.Env.After(writeRetry, f.deleteAll)
-		}
-	})
 }
 
 // withoutMapsBefore returns the changes without the maps that the node passes over.

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"encoding/hex"
 	"slices"
 	"testing"
 
@@ -135,25 +136,41 @@ func TestAFeedOfOtherOutcomesIsRefused(t *testing.T) {
 	}
 }
 
-func TestANodeThatGetsItsPlaceBackFetchesTheLogAgain(t *testing.T) {
+func TestANodeFollowsItsSlotsPastAMapThatMayBeTakenBack(t *testing.T) {
 	r := newRig(t, vfs.NewMem())
-	if r.feed(index.Change{Map: mapOf(2, "b")}); r.MustRewind() {
-		t.Fatal("it rewinds for the loss of its place")
-	}
-	if r.feed(index.Change{Map: mapOf(3, "a")}); !r.MustRewind() {
-		t.Fatal("it does not rewind for its return")
-	}
-	r.Rewind()
-	r.env.Run(0)
-	if reopened := newRig(t, r.fs); !reopened.Empty() {
-		t.Fatal("the slices with a gap are still on disk")
-	}
-	r.OnFeed(replication.Feed{Cluster: 7, After: 1, Through: replication.Mark{Position: 3}}, index.Spans{index.Everything})
-	if r.env.Run(0); r.Durable().Position != 1 {
-		t.Fatal("it took a late reply that lacks its slots")
-	}
 	r.feed(index.Change{Map: mapOf(2, "b")})
-	if r.feed(index.Change{Map: mapOf(3, "a")}); r.MustRewind() || r.Ahead().Held.Len() != index.Slots {
-		t.Fatalf("the second time, it would hold %v", r.Ahead().Held)
+	r.Fetch()
+	if sent := scripted.Take[replication.Fetch](r.env); sent[0].Message.Slots.Len() != index.Slots {
+		t.Fatalf("without its place, it sent %+v", sent)
+	}
+	r.OnFeed(replication.Feed{Cluster: 7, After: 2, Through: replication.Mark{Position: 3}}, index.Spans{index.Everything})
+	if r.env.Run(0); r.Durable().Position != 2 {
+		t.Fatal("it took a reply that lacks its slots")
+	}
+	r.feed(removal(), index.Change{Map: mapOf(3, "a")})
+	if r = newRig(t, r.fs); r.Durable().Position != 4 || r.Ahead().Held.Len() != index.Slots {
+		t.Fatalf("after a restart the log reaches %+v, where the node holds %v", r.Durable(), r.Ahead().Held)
+	}
+}
+
+// Release 949f21bb wrote these: a removal, a map that takes the node's place, and another removal with a map that gives it back.
+func TestAnEarlierReleasesSliceThatLacksKeptSlotsIsFetchedAgain(t *testing.T) {
+	r := newRig(t, vfs.NewMem())
+	for _, text := range []string{
+		"0201610206070102020102000000010100000002",
+		"02016102060702030201030000000000010207636f6d7061637401010101620000000100ffff0301000003",
+		"020161020607030502020400000001010000050000000000010307636f6d7061637401010101610000000100ffff0301000005",
+	} {
+		record, _ := hex.DecodeString(text)
+		if _, err := r.wal.Append(record); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if r = newRig(t, r.fs); r.Durable().Position != 3 {
+		t.Fatalf("the log reaches %+v", r.Durable())
+	}
+	r.feed(removal(), index.Change{Map: mapOf(3, "a")})
+	if r = newRig(t, r.fs); r.Durable().Position != 5 || r.Ahead().Held.Len() != index.Slots {
+		t.Fatalf("the log reaches %+v, where the node holds %v", r.Durable(), r.Ahead().Held)
 	}
 }

@@ -19,8 +19,8 @@ import (
 const (
 	segmentSize = 8 << 20
 	// recordVersion is the first byte of a record in the write-ahead log. The node's name and an encoded Feed follow.
-	// In version 1 the feed lacks its two digests.
-	recordVersion = 2
+	// In version 1 the feed lacks its two digests. Before version 3 it lacks the slots that the node only keeps.
+	recordVersion = 3
 )
 
 // A Log is what a node has on disk past its store's position. Its methods run on the loop.
@@ -48,6 +48,8 @@ type slice struct {
 	dedupedAt index.Position
 	// endsRound is set if it reached the target, so that it may be published at any time.
 	endsRound bool
+	// onlyWanted is set if it has only the slots that its shard map gives the node.
+	onlyWanted bool
 }
 
 type segment struct {
@@ -112,6 +114,19 @@ func (l *Log) Ahead() manifest.Assignment {
 		}
 	}
 	return ahead
+}
+
+// Slots returns those that the next slice must have: all that the store keeps, or that its map or any later one gives the node.
+// So the log has no gap for a slot that a map takes away and another gives back. Only a drop, which is durable, ends the following of a whole slot.
+func (l *Log) Slots() index.Spans {
+	slots := l.stored.Maintained()
+	for _, s := range l.pending {
+		if n := len(s.Changes); n > 0 && s.Changes[n-1].Map != nil {
+			_, wanted := s.Changes[n-1].Map.DutiesOf(l.stored.Name)
+			slots = slots.With(wanted...)
+		}
+	}
+	return slots
 }
 
 // TouchedThrough indexes the changes that lie between the store and a position.
@@ -180,6 +195,10 @@ func (l *Log) replay(at wal.Location, record []byte) error {
 		l.noteSegment(at, 0) // already stored, or past a gap
 		return nil
 	}
+	if s.onlyWanted && len(l.Ahead().Kept) > 0 { // to be fetched again, with the kept slots
+		l.noteSegment(at, s.Through.Position)
+		return nil
+	}
 	s.Changes = slices.DeleteFunc(s.Changes, func(c index.Change) bool { return c.Position <= reached })
 	l.extend(s, at)
 	return nil
@@ -241,5 +260,5 @@ func decodeSlice(record []byte, name string) (slice, error) {
 	if !isFeed {
 		return slice{}, fmt.Errorf("a record of the write-ahead log is not a slice: %w", err)
 	}
-	return slice{Feed: feed, touched: changeset.New(feed.Changes)}, nil
+	return slice{Feed: feed, touched: changeset.New(feed.Changes), onlyWanted: version < 3}, nil
 }

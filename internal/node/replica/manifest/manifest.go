@@ -12,8 +12,8 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// version is a manifest's first byte. Version 1 ends before Surplus, and 2 before Followed.
-const version = 3
+// version is a manifest's first byte. Version 1 ends before Surplus, 2 before Followed, and 3 before Kept.
+const version = 4
 
 // A Manifest describes a store's contents: whose they are, and as of which position and map. It is saved atomically with them.
 type Manifest struct {
@@ -29,7 +29,7 @@ type Manifest struct {
 	// records are a mix of positions until the log has been replayed that far.
 	ExactFrom index.Position
 	Assignment
-	// Surplus is the slots that a shard map has taken away, and that are still to be dropped.
+	// Surplus is the slots that a shard map has taken away before they were whole, and that are still to be dropped.
 	Surplus index.Spans
 	// FollowedFrom is where a store that is filled from the archive began.
 	FollowedFrom index.Position
@@ -41,6 +41,9 @@ type Assignment struct {
 	Group index.GroupID
 	// Held is the wanted slots of which the node has every entry.
 	Held index.Spans
+	// Kept is the slots that a map has taken away while they were held. The node keeps them up to date
+	// until their owner has them, and holds them again if a later map gives them back first.
+	Kept index.Spans
 	// Followed is the other wanted slots of which it has every change past FollowedFrom. An archived page makes such a slot whole.
 	Followed index.Spans
 	// Owned and Wanted follow from Map.
@@ -53,9 +56,16 @@ type Assignment struct {
 func (a Assignment) Under(next *index.Map, name string) Assignment {
 	a.Map, a.Group, a.encodedMap = next, next.GroupOf(name), next.Append(nil)
 	a.Owned, a.Wanted = next.DutiesOf(name)
-	a.Held, a.Followed = a.Held.Within(a.Wanted), a.Followed.Within(a.Wanted)
+	whole := a.Whole()
+	a.Held, a.Kept, a.Followed = whole.Within(a.Wanted), whole.Without(a.Wanted), a.Followed.Within(a.Wanted)
 	return a
 }
+
+// Whole returns the slots of which the node has every entry, wanted or not.
+func (a Assignment) Whole() index.Spans { return a.Held.With(a.Kept...) }
+
+// Maintained returns the slots whose changes go into the store.
+func (a Assignment) Maintained() index.Spans { return a.Wanted.With(a.Kept...) }
 
 // After returns the named node's assignment once it has followed the log through c.
 func (a Assignment) After(c *index.Change, name string) Assignment {
@@ -101,7 +111,7 @@ func (m *Manifest) State() store.State {
 	buf = codec.AppendUint(codec.AppendBool(buf, m.CopyingRecords), m.ExactFrom)
 	buf = append(codec.AppendBool(buf, m.Map != nil), m.encodedMap...)
 	buf = m.Surplus.Append(m.Held.Append(codec.AppendUint(buf, m.Group)))
-	buf = codec.AppendUint(m.Followed.Append(buf), m.FollowedFrom)
+	buf = m.Kept.Append(codec.AppendUint(m.Followed.Append(buf), m.FollowedFrom))
 	return store.State{Position: m.Mark.Position, Note: buf, Copying: !m.Exact() || len(m.Missing())+len(m.Followed) > 0}
 }
 
@@ -128,6 +138,9 @@ func Decode(s store.State) (Manifest, error) {
 	}
 	if s.Note[0] > 2 {
 		m.Followed, m.FollowedFrom = index.ReadSpans(r), codec.Uint[index.Position](r)
+	}
+	if s.Note[0] > 3 {
+		m.Kept = index.ReadSpans(r)
 	}
 	if err := r.Close(); err != nil {
 		return Manifest{}, fmt.Errorf("read the store's note: %w", err)

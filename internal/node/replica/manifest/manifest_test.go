@@ -35,3 +35,15 @@ func TestTheStoreIsCopyingUntilItHasItsRecordsAndSlots(t *testing.T) {
 		}
 	}
 }
+
+func TestAManifestOfVersion3Opens(t *testing.T) {
+	stored, _ := hex.DecodeString("0301610700000000010107636f6d7061637401010101610000000100ffff030100010100ffff03000000")
+	n, err := Decode(store.State{Position: 1, Note: stored})
+	if err != nil || n.Name != "a" || n.Held.Len() != index.Slots || len(n.Kept) > 0 {
+		t.Fatalf("got %+v, %v", n, err)
+	}
+	n.Assignment = n.Under(n.Map, "one that the map lacks")
+	if again, err := Decode(n.State()); err != nil || len(again.Held) > 0 || again.Kept.Len() != index.Slots {
+		t.Fatalf("saved without its place, it is %+v, %v", again, err)
+	}
+}

@@ -274,6 +274,7 @@ func (c *entriesCopy) due() bool {
 // take returns the update for the storable transfers, and turns next into the manifest for it. Once it is stored, stored must be called.
 func (c *entriesCopy) take(next *manifest.Manifest, own replication.History) (u store.Update, stored func()) {
 	var taken []*transfer
+	staying := next.Maintained()
 	for _, t := range c.transfers {
 		if !c.storable(t) {
 			continue
@@ -282,16 +283,16 @@ func (c *entriesCopy) take(next *manifest.Manifest, own replication.History) (u 
 		if !own.Covers(t.readOn) { // its generations stand for other contexts
 			u.Drop = u.Drop.With(t.span)
 		} else if t.abandoned {
-			u.Drop = u.Drop.With(index.Spans{t.span}.Without(next.Wanted)...)
+			u.Drop = u.Drop.With(index.Spans{t.span}.Without(staying)...)
 		} else if slots := (index.Spans{t.span}); t.archived {
-			u.Drop, next.Held = u.Drop.With(slots.Without(next.Wanted)...), next.Held.With(slots.Within(next.Followed)...)
+			u.Drop, next.Held = u.Drop.With(slots.Without(staying)...), next.Held.With(slots.Within(next.Followed)...)
 		} else {
 			next.Held = next.Held.With(t.span)
 		}
 		// Should the write fail, the imports are gone, and the slots are to be copied again.
 		t.imports, t.readOn, t.abandoned = nil, nil, true
 	}
-	next.Held = next.Held.Without(u.Drop) // An archived piece may overlap another transfer.
+	next.Held, next.Kept = next.Held.Without(u.Drop), next.Kept.Without(u.Drop) // An archived piece may overlap another transfer.
 	next.Followed = next.Followed.Without(next.Held).Without(u.Drop)
 	c.storeAt = c.pager.env.Now() + storeEvery
 	return u, func() {

@@ -1,9 +1,14 @@
 package repair
 
 import (
+	"time"
+
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
+
+// proofLife is how long a proof may go without a page. What it had proved by then must be proved again.
+const proofLife = time.Minute
 
 // A proof has sources read what the node would copy from them, before it deletes its own.
 type proof struct {
@@ -16,6 +21,8 @@ type proof struct {
 	// slots and records are what has been proved.
 	slots   index.Spans
 	records bool
+	// provedAt is when the last page came.
+	provedAt time.Duration
 	// next is the request for entries. It is resumed only after a page that ended inside a slot.
 	next   replication.EntriesRequest
 	resume bool
@@ -26,6 +33,11 @@ func (p *proof) awaits(id uint64) bool { return p != nil && p.request == id }
 
 // ofSlots reports whether p, which may be nil, is for lost slots.
 func (p *proof) ofSlots() bool { return p != nil && !p.whole }
+
+// stale reports whether p, which may be nil, has proved something and then stalled.
+func (p *proof) stale() bool {
+	return p != nil && (p.records || len(p.slots) > 0) && p.pager.env.Now()-p.provedAt >= proofLife
+}
 
 // askForSlots asks for the next page of the needed slots, if that is due.
 func (p *proof) askForSlots(cluster replication.ClusterID, needed index.Spans, sources func(index.Span) []Source) {
@@ -46,6 +58,7 @@ func (p *proof) askForSlots(cluster replication.ClusterID, needed index.Spans, s
 
 func (p *proof) onEntriesPage(m replication.EntriesPage) {
 	p.pager.received(&p.pageStream, 0)
+	p.provedAt = p.pager.env.Now()
 	first, reached := p.next.From.Key.Slot(), m.Page.Next.Key.Slot()
 	if m.Page.Done {
 		p.slots = p.slots.With(index.Span{First: first, Last: m.Last})
@@ -57,5 +70,5 @@ func (p *proof) onEntriesPage(m replication.EntriesPage) {
 
 func (p *proof) onRecordsPage() {
 	p.pager.received(&p.pageStream, 0)
-	p.records = true
+	p.records, p.provedAt = true, p.pager.env.Now()
 }

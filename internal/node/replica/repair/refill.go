@@ -44,7 +44,7 @@ func (r *Repairer) planRefill() *Restart {
 	}
 	archive.Ask()
 	offer, readable := archive.Offer()
-	held := stored.Held.With(r.cfg.Log.Ahead().Held...)
+	held := r.wholeSlots()
 	starved := offer.Need == archivepb.RefillOffer_NEED_CERTAIN && r.cfg.Env.Now()-r.pager.receivedAt >= starvedAfter
 	switch {
 	case !readable || !archive.Needed() || r.cfg.Catalog.Contradicted() || r.cfg.Damage.Any() || r.fills(offer), len(held) > 0 && !starved:
@@ -53,7 +53,7 @@ func (r *Repairer) planRefill() *Restart {
 	case len(held) > 0 && !archive.Proves(held):
 		return nil
 	}
-	return &Restart{errGroupLost, &Start{Archived: &offer}}
+	return r.restart(errGroupLost, &Start{Archived: &offer}, held)
 }
 
 // fills reports whether an offer has all that the present store lacks.
@@ -85,7 +85,7 @@ func (r *Repairer) FetchFromArchive() bool {
 	archive, after := r.cfg.Archive, r.cfg.Log.Durable().Position
 	r.replaysArchive = (r.replaysArchive || r.cfg.Log.Trimmed() && (r.refilling() || archive.Needed())) && archive.Reaches(after)
 	if r.replaysArchive {
-		archive.Fetch(after, r.cfg.Log.Ahead().Wanted)
+		archive.Fetch(after, r.cfg.Log.Slots())
 	}
 	return r.replaysArchive
 }

@@ -2,9 +2,8 @@
 // a node behind the trimmed log, damage, and a shard that moves. It needs no snapshot: the records are copied first,
 // and then the entries, while the node follows the log.
 //
-// Nothing is deleted until its replacement is known to exist: the catalog's whole log, or the same data on
-// other nodes, which confirm it by reading it. A node marks its data as suspect before it asks them, and never confirms suspect data.
-// So if every copy fails at once, the last node to notice keeps its own.
+// Nothing whole is deleted until its replacement is known to exist, which Repairer.irreplaceable decides. A node marks its data
+// as suspect before it asks others for theirs, and never confirms suspect data. So if every copy fails at once, the last node to notice keeps its own.
 package repair
 
 import (
@@ -38,6 +37,7 @@ var (
 type Log interface {
 	Durable() replication.Mark
 	Ahead() manifest.Assignment
+	Slots() index.Spans
 	History() replication.History
 	Trimmed() bool
 	FetchFrom(member loop.Addr)
@@ -71,9 +71,12 @@ type Repairer struct {
 	cfg   Config
 	pager *pager
 
-	// survey and proof are nil unless they are under way.
+	// survey, census and proof are nil unless they are under way.
 	survey *survey
+	census *census
 	proof  *proof
+	// keptSince is when the store last kept no slots, or was opened.
+	keptSince time.Duration
 	// dropAt is when more lost slots may be dropped, while others have no replacement yet.
 	dropAt time.Duration
 
@@ -89,7 +92,7 @@ type Repairer struct {
 // New returns a Repairer, which does nothing until it is called.
 func New(cfg Config) *Repairer {
 	p := &pager{env: cfg.Env, pacer: cfg.Pacer, copied: cfg.Copied, wake: cfg.Wake, receivedAt: cfg.Env.Now()}
-	return &Repairer{cfg: cfg, pager: p, entries: entriesCopy{pager: p, stored: cfg.Stored, importer: cfg.Import, archive: cfg.Archive}}
+	return &Repairer{cfg: cfg, pager: p, keptSince: cfg.Env.Now(), entries: entriesCopy{pager: p, stored: cfg.Stored, importer: cfg.Import, archive: cfg.Archive}}
 }
 
 // A Restart says that the node's data is to be replaced by an empty store.
@@ -109,6 +112,7 @@ type Start struct {
 
 // Plan takes the next step toward replacing what the node cannot use. It returns nil unless that is the whole store, and the time has come.
 func (r *Repairer) Plan() *Restart {
+	r.renewProofs()
 	if restart := r.planRefill(); restart != nil {
 		return restart
 	}
@@ -118,10 +122,8 @@ func (r *Repairer) Plan() *Restart {
 		r.proof = nil
 	case fatal != nil && r.cfg.Env.Now() >= catalog.HeardUntil(): // only a leader tells whether its log contradicts the node's
 	case fatal != nil:
-		if s := r.surveyFrom(replication.Mark{}); s.outOfReach() {
+		if s := r.surveyFrom(replication.Mark{}); s.outOfReach() || s.feeds() {
 			return r.proveStore(s, fatal)
-		} else if s.feeds() && !damage.Rechecking() {
-			return &Restart{Reason: fatal}
 		}
 	case r.records != nil:
 	case r.cfg.Log.Trimmed() && r.awaitsArchivedLog():
@@ -152,32 +154,6 @@ func (r *Repairer) surveyFrom(after replication.Mark) *survey {
 	}
 	r.survey.ask(after)
 	return r.survey
-}
-
-// proveStore returns a Restart once sources have proved the records and all the slots that this node holds.
-func (r *Repairer) proveStore(s *survey, reason error) *Restart {
-	if r.proof == nil || !r.proof.whole {
-		r.proof = &proof{pager: r.pager, whole: true}
-	}
-	p, cluster := r.proof, r.cfg.Catalog.Cluster()
-	p.atLeast = max(s.oldest, s.after+1)
-	// A map that takes slots away excuses none, since it may yet be taken back.
-	needed := r.cfg.Stored.Held.With(r.cfg.Log.Ahead().Held...)
-	if r.cfg.Placeholder {
-		_, needed = s.shards.Duties(s.shards.GroupOf(r.cfg.Stored.Name))
-	}
-	switch {
-	case !p.slots.Includes(needed):
-		p.askForSlots(cluster, needed, func(span index.Span) []Source { return r.cfg.Sources.Entries(span, s.shards, s.shards) })
-	case !p.records:
-		if r.pager.due(&p.pageStream) {
-			r.pager.askRecords(&p.pageStream, r.cfg.Sources.Records(s.shards), replication.RecordsRequest{Request: replication.Request{Cluster: cluster, AtLeast: p.atLeast}})
-		}
-	case !r.cfg.Damage.Rechecking():
-		// The start of the log may seem to be there, and would lead to the same gap.
-		return &Restart{reason, &Start{Map: s.shards, AtLeast: p.atLeast}}
-	}
-	return nil
 }
 
 func (r *Repairer) entrySources(span index.Span) []Source {
@@ -215,7 +191,7 @@ func (r *Repairer) OnReach(from loop.Addr, m replication.Reach) {
 	}
 }
 
-// OnReply takes a source's RecordsPage, EntriesPage or Decline.
+// OnReply takes a source's RecordsPage, EntriesPage, Holding or Decline.
 func (r *Repairer) OnReply(m replication.Message) {
 	switch m := m.(type) {
 	case replication.RecordsPage:
@@ -235,6 +211,8 @@ func (r *Repairer) OnReply(m replication.Message) {
 		} else {
 			r.entries.waitLonger(r.pager.cameLate())
 		}
+	case replication.Holding:
+		r.census.onHolding(m)
 	case replication.Decline:
 		if l := r.entries.laneAwaiting(m.ID); l != nil {
 			r.entries.onDecline(l)
@@ -269,7 +247,7 @@ func (r *Repairer) OnLogWrite(changes []index.Change) {
 func (r *Repairer) CheckWrite(next *manifest.Manifest) *Restart {
 	if next.Exact() && len(r.recordsFrom) > 0 {
 		if !r.cfg.Log.History().With(next.Mark).Covers(r.recordsFrom) {
-			return &Restart{Reason: errOtherLog}
+			return &Restart{Reason: errOtherLog} // No slot is copied before the records are exact, so none is lost.
 		}
 		r.recordsFrom = nil
 	}
@@ -314,36 +292,6 @@ func (r *Repairer) TakeRecords() (_ Write, due bool) {
 	}}, true
 }
 
-// TakeDrop returns a write that deletes slots, if one is due: those that a map has taken away, and lost ones that have
-// a replacement. The latter go in batches, since each drop is a flush, and are then copied again.
-func (r *Repairer) TakeDrop() (_ Write, due bool) {
-	now, lost := r.cfg.Env.Now(), r.cfg.Damage.Lost()
-	kept := lost.Within(r.cfg.Stored.Held)
-	if r.proof.ofSlots() {
-		kept = kept.Without(r.proof.slots)
-	}
-	if len(kept) > 0 && now < r.dropAt {
-		kept = lost
-	}
-	slots := r.cfg.Stored.Surplus.With(lost.Without(kept)...)
-	if len(slots) == 0 {
-		return Write{}, false
-	}
-	next := *r.cfg.Stored
-	next.Held, next.Surplus, r.dropAt = next.Held.Without(slots), next.Surplus.Without(slots), now+storeEvery
-	next.Followed = next.Followed.Without(slots)
-	return Write{store.Update{Drop: slots}, next, func() {
-		if wanted := slots.Within(next.Wanted); len(wanted) > 0 {
-			r.cfg.Logger.Warn("dropped damaged slots, to copy them again", "slots", wanted.Len())
-		}
-		if r.proof.ofSlots() {
-			r.proof.slots = r.proof.slots.Without(slots)
-		}
-		r.cfg.Damage.Forget(slots)
-		r.entries.abandonSlots(slots)
-	}}, true
-}
-
 // OnRemapped is for a new shard map in the store, which may have taken some slots away.
 func (r *Repairer) OnRemapped(taken index.Spans) { r.entries.abandonSlots(taken) }
 
@@ -365,6 +313,8 @@ func (r *Repairer) Describe() string {
 		return errOutOfReach.Error() + ", which keeps its data until other nodes can replace it"
 	case len(missing) > 0:
 		return fmt.Sprintf("copying %d of %d slots from other nodes", missing.Len(), r.cfg.Stored.Wanted.Len())
+	case len(r.cfg.Stored.Kept) > 0 && r.cfg.Env.Now()-r.keptSince >= censusLife:
+		return fmt.Sprintf("it keeps %d slots that are no longer its own, until a majority of their group has them: do not empty its folder", r.cfg.Stored.Kept.Len())
 	}
 	return ""
 }

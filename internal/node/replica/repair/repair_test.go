@@ -63,6 +63,7 @@ type rig struct {
 func (r *rig) Durable() replication.Mark    { return r.stored.Mark }
 func (r *rig) Ahead() manifest.Assignment   { return r.stored.Assignment }
 func (r *rig) History() replication.History { return replication.History{}.With(r.stored.Mark) }
+func (r *rig) Slots() index.Spans           { return r.stored.Wanted }
 func (r *rig) Trimmed() bool                { return false }
 func (r *rig) FetchFrom(loop.Addr)          {}
 func (r *rig) StartAt(replication.Mark)     {}

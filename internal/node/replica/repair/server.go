@@ -29,6 +29,8 @@ type Server struct {
 	Damage  *health.Damage
 	// Job runs work off the loop, with the store's present view, and then done on the loop.
 	Job func(work func(store.View) error, done func(error))
+	// Flushed returns the held slots that a power cut would leave whole.
+	Flushed func() index.Spans
 
 	serving int
 }
@@ -42,8 +44,20 @@ func (s *Server) ReadRecords(m replication.RecordsRequest, reply func(replicatio
 
 // ReadEntries does the same for entries.
 func (s *Server) ReadEntries(m replication.EntriesRequest, reply func(replication.Message)) {
+	flushed := s.Flushed()
 	s.serve(reply, m.Request, func(view store.View, at *manifest.Manifest) (replication.Message, error) {
+		if m.Proof { // Kept slots prove nothing, since this node may be about to drop them.
+			at.Held, at.Kept = at.Held.Within(flushed), nil
+		}
 		return readEntries(view, at, m)
+	})
+}
+
+// ListHolding calls reply with the slots that the node would prove, or a Decline.
+func (s *Server) ListHolding(m replication.HoldingRequest, reply func(replication.Message)) {
+	flushed := s.Flushed()
+	s.serve(reply, m.Request, func(_ store.View, at *manifest.Manifest) (replication.Message, error) {
+		return replication.Holding{ID: m.ID, Slots: at.Held.Within(flushed)}, nil
 	})
 }
 
@@ -58,7 +72,7 @@ func (s *Server) serve(reply func(replication.Message), req replication.Request,
 	work := func(view store.View) error {
 		var page replication.Message
 		at, err := manifest.Decode(view.State())
-		at.Held = at.Held.Without(damaged)
+		at.Held, at.Kept = at.Held.Without(damaged), at.Kept.Without(damaged)
 		if err == nil && at.Exact() && at.Position() >= req.AtLeast {
 			page, err = read(view, &at)
 		}
@@ -111,7 +125,7 @@ func addContexts(records *index.Change, view store.View, after index.Generation,
 // readEntries returns nil if the store lacks the first slot.
 func readEntries(view store.View, at *manifest.Manifest, req replication.EntriesRequest) (replication.Message, error) {
 	first := req.From.Key.Slot()
-	held := at.Held.Within(index.Spans{{First: first, Last: req.Last}})
+	held := at.Whole().Within(index.Spans{{First: first, Last: req.Last}})
 	if len(held) == 0 || held[0].First != first {
 		return nil, nil
 	}

@@ -30,6 +30,8 @@ type Peers struct {
 	Network loop.Network
 	// Self is the name of the node that asks.
 	Self string
+	// Outside, unless it is nil, lists further nodes that have slots, such as a move's target or a node that has left their group.
+	Outside func() []replication.OutsideCopy
 }
 
 // Records lists every node, since each has every record. The node's own group goes first. The rest are in
@@ -44,11 +46,11 @@ func (p Peers) Records(m *index.Map) []Source {
 	}
 	order := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(p.Self))), 0))
 	order.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	return p.others(slices.Concat(m.Group(m.GroupOf(p.Self)).Nodes, all))
+	return append(p.others(slices.Concat(m.Group(m.GroupOf(p.Self)).Nodes, all)), p.outside(index.Everything)...)
 }
 
 // Entries lists the owners and the nodes that are leaving their group, at their newest
-// addresses. The publication of a new address may be waiting for this very copy.
+// addresses. The publication of a new address may be waiting for this very copy. Any outside copies follow.
 func (p Peers) Entries(span index.Span, m, newest *index.Map) []Source {
 	group := m.Group(m.Overlapping(span)[0].Owner)
 	nodes := slices.Clone(group.Nodes)
@@ -60,7 +62,20 @@ func (p Peers) Entries(span index.Span, m, newest *index.Map) []Source {
 			nodes[i] = moved
 		}
 	}
-	return p.others(nodes)
+	return append(p.others(nodes), p.outside(index.Span{First: span.First, Last: span.First})...)
+}
+
+// outside returns the outside copies that have a part of a span.
+func (p Peers) outside(span index.Span) (sources []Source) {
+	if p.Outside == nil {
+		return nil
+	}
+	for _, c := range p.Outside() {
+		if len(c.Slots.Within(index.Spans{span})) > 0 {
+			sources = append(sources, peer{p.Network, c.Mesh})
+		}
+	}
+	return sources
 }
 
 func (p Peers) others(nodes []index.Node) []Source {

@@ -30,6 +30,8 @@ type survey struct {
 	// oldest and shards are the newest that any member has told of. shards is nil until one has.
 	oldest index.Position
 	shards *index.Map
+	// first is the first shard map, by the last member that could feed the node from position 0.
+	first *index.Map
 }
 
 // ask asks the members, when that is due.
@@ -51,7 +53,7 @@ func (s *survey) onReach(from loop.Addr, m replication.Reach, givesUpStore bool)
 		s.shards = m.Map
 	}
 	if m.Feeds && (m.Oldest <= m.After || !givesUpStore) {
-		first, s.feedsUntil = !s.feeds(), s.env.Now()+surveyMemory
+		first, s.feedsUntil, s.first = !s.feeds(), s.env.Now()+surveyMemory, m.First
 	} else if !slices.Contains(s.refusers, from) {
 		s.refusers = append(s.refusers, from)
 	}
@@ -60,6 +62,14 @@ func (s *survey) onReach(from loop.Addr, m replication.Reach, givesUpStore bool)
 
 // feeds reports whether a member has lately said that it can feed the node.
 func (s *survey) feeds() bool { return s.env.Now() < s.feedsUntil }
+
+// fills returns the slots that the log alone would make whole in the named node's empty store.
+func (s *survey) fills(name string) (slots index.Spans) {
+	if s.feeds() && s.first != nil {
+		_, slots = s.first.DutiesOf(name)
+	}
+	return slots
+}
 
 // outOfReach reports whether only a copy can help.
 func (s *survey) outOfReach() bool {
