@@ -42,7 +42,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			if !fulfils(before.Map, after, order) {
+			if !fulfils(before.Map, after.Map, order) {
 				return errors.New("the move was cancelled; `hushdex status` shows each group's share")
 			}
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), "done")
@@ -92,6 +92,7 @@ func init() {
 		Use:   "mend",
 		Short: "Put every group in three zones, with spares or by trading nodes between groups",
 		Long: `Put every group in three zones, with spares or by trading nodes between groups.
+Nodes without --zone are spread over their hosts, as far as that is possible.
 
 Each step changes one node of a group, which copies its shards while the other two
 serve. The command waits for each step. If it is stopped, run it again.`,
@@ -114,12 +115,11 @@ serve. The command waits for each step. If it is stopped, run it again.`,
 	root.AddCommand(group)
 }
 
-// mendZones orders one step after another, until no group shares a zone or the leader refuses.
+// mendZones orders one step after another, until the map is mended or the leader refuses.
 func mendZones(ctx context.Context, cmd *cobra.Command, client *control.Client) error {
 	var shards *index.Map
 	for first := true; ; first = false {
-		var err error
-		shards, err = awaitMove(ctx, client, shards, cmd.ErrOrStderr())
+		cluster, err := awaitMove(ctx, client, shards, cmd.ErrOrStderr())
 		if err != nil {
 			return errors.New("stopped waiting; `hushdex group mend` goes on from here")
 		}
@@ -129,7 +129,7 @@ func mendZones(ctx context.Context, cmd *cobra.Command, client *control.Client) 
 		if first {
 			addToHistory(ctx, cmd, client)
 		}
-		if shards != nil && !slices.ContainsFunc(shards.Groups, func(g index.Group) bool { return placement.SharedZone(g) != "" }) {
+		if shards = cluster.Map; shards != nil && placement.Mended(shards, cluster.Successors()) {
 			return nil
 		}
 	}
@@ -174,8 +174,8 @@ func awaitedNodes(before *index.Map, nodes []control.NodeStatus) (waiting bool, 
 	return waiting, down
 }
 
-// awaitMove returns the shard map once no shard is moving and no node is awaited. It rides out elections, and says what holds up the move.
-func awaitMove(ctx context.Context, client *control.Client, before *index.Map, out io.Writer) (*index.Map, error) {
+// awaitMove returns the status once no shard is moving and no node is awaited. It rides out elections, and says what holds up the move.
+func awaitMove(ctx context.Context, client *control.Client, before *index.Map, out io.Writer) (control.Status, error) {
 	poll := time.NewTicker(500 * time.Millisecond)
 	defer poll.Stop()
 	var told []string
@@ -183,7 +183,7 @@ func awaitMove(ctx context.Context, client *control.Client, before *index.Map, o
 		cluster, err := ledger.Promise(client.Status)(ctx)
 		waiting, down := awaitedNodes(before, cluster.Nodes)
 		if err == nil && !cluster.Moving && !waiting {
-			return cluster.Map, nil
+			return cluster, nil
 		}
 		obstacles := append(status.MoveObstacles(cluster), down...)
 		for _, obstacle := range obstacles {
@@ -194,7 +194,7 @@ func awaitMove(ctx context.Context, client *control.Client, before *index.Map, o
 		told = obstacles
 		select {
 		case <-ctx.Done():
-			return nil, errors.New("stopped waiting; the move goes on until `hushdex group cancel`")
+			return cluster, errors.New("stopped waiting; the move goes on until `hushdex group cancel`")
 		case <-poll.C:
 		}
 	}

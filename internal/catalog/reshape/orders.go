@@ -142,7 +142,7 @@ func (p *Planner) planMend() (*index.Map, string, error) {
 		return p.log.MapAt <= p.log.Published && len(p.nodes.Copies(g, p.log.SlotsOf(g.ID))) == len(g.Nodes)
 	})
 	if next == nil {
-		return nil, "no group has two nodes in one zone", err
+		return nil, "no group has two nodes in one zone, or on one host while another is free", err
 	}
 	var changes []string
 	for i, g := range next.Groups {

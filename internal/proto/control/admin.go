@@ -139,6 +139,16 @@ type NodeStatus struct {
 	Vitals  replication.Vitals `json:"vitals,omitzero"`
 }
 
+// Successors returns the spares that could take a node's place.
+func (s Status) Successors() (spares []index.Node) {
+	for _, n := range s.Nodes {
+		if n.Group == 0 && n.Leaving == 0 && n.Up && !n.CannotWrite {
+			spares = append(spares, n.Node)
+		}
+	}
+	return spares
+}
+
 // FrontStatus describes a front that has reported lately.
 type FrontStatus struct {
 	index.Node

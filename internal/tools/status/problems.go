@@ -184,12 +184,16 @@ func (l *problemList) addSharedZones(s control.Status) {
 	if s.Map == nil {
 		return
 	}
-	var shared problemList
+	var shared, hosted problemList
+	spares := s.Successors()
 	for _, g := range s.Map.Groups {
 		if zone := placement.SharedZone(g); zone != "" {
 			shared.add("group %d has a majority of its nodes in zone %s, whose loss would leave it one copy at most: run `hushdex group mend`", g.ID, zone)
+		} else if host := placement.SharedHost(s.Map, g, spares); host != "" {
+			hosted.add("group %d has a majority of its nodes on host %s, whose loss would leave it one copy at most: run `hushdex group mend`", g.ID, host)
 		}
 	}
+	l.addAlike(hosted, "groups have a majority on one host")
 	l.addAlike(shared, "groups have a majority in one zone")
 }
 
