@@ -211,8 +211,9 @@ func TestVerifyNamesDamageToWhatOnlyGoingBackInTimeNeeds(t *testing.T) {
 		}
 		start, _, _ := strings.Cut(pattern, "*")
 		want := "every earlier time: archive object " + must(filepath.Rel(c.folder, older)) + "/" + start
-		c.order(0, want, "archive", "verify")
-		c.offline(0, want, "archive", "verify")
+		c.order(1, want, "archive", "verify")
+		c.offline(1, want, "archive", "verify")
+		awaitStatus(t, c.Cluster, 1, want)
 	}
 }
 

@@ -48,10 +48,10 @@ log has every change that became visible. With --archive, this command reads the
 and replays the log in a temporary folder. That needs no running cluster and
 writes nothing to the archive, but needs the subfolder catalog of --credentials.
 
-Both also read the older copies that are kept for "catalog restore --until", and
-name any damage there.
+Both also read the older copies that are kept for "catalog restore --until".
 
-Exits with 0 if the newest state can be restored, 1 if not, and 2 if it could not ask.`,
+Exits with 0 if the newest state and all of the history can be restored, 1 if not,
+and 2 if it could not ask.`,
 		Example: `  hushdex archive verify --dir demo
   hushdex archive verify --archive s3://bucket --credentials /etc/hushdex`,
 		Args: cobra.NoArgs,
@@ -88,6 +88,10 @@ Exits with 0 if the newest state can be restored, 1 if not, and 2 if it could no
 			result.Through, result.Objects, result.TableCopied.Format(time.RFC3339), entries)
 		if result.PastProblem != "" {
 			cmd.PrintErrln("But `catalog restore --until` cannot go back to every earlier time:", asText(result.PastProblem))
+			return exitCode(1)
+		}
+		if result.SpareProblem != "" {
+			cmd.PrintErrln("A copy that a restore can do without is damaged:", asText(result.SpareProblem))
 		}
 		return nil
 	}

@@ -27,6 +27,8 @@ type shelf struct {
 	whole []Copy
 	// damaged says what is wrong with each other manifest.
 	damaged map[Folder]error
+	// base is empty if none is recorded.
+	base Folder
 }
 
 func (s shelf) unreadable() []Folder { return slices.Sorted(maps.Keys(s.damaged)) }
@@ -50,6 +52,14 @@ func (a Archive) shelf(ctx context.Context, kind CopyKind, attachment uint64) (s
 			s.whole = slices.Insert(s.whole, 0, c)
 		}
 		s.folders = append(s.folders, folder)
+	}
+	if err == nil {
+		s.base, err = a.base(ctx, kind, attachment)
+	}
+	if err == nil && s.base != "" && !slices.ContainsFunc(s.whole, func(c Copy) bool { return c.Folder == s.base }) {
+		if _, err = a.readManifest(ctx, s.base); IsDamage(err) {
+			s.damaged[s.base], err = err, nil
+		}
 	}
 	return s, err
 }
@@ -76,7 +86,7 @@ func (a Archive) shelves(ctx context.Context, attachment uint64) (tables, indexe
 type Findings struct {
 	// Damaged says why the newest state cannot be restored from a copy.
 	Damaged map[Folder]error
-	// Past is the damage, if any, for which a restore cannot go back as far as the archive's copies do.
+	// Past is the damage, if any, for which a restore cannot go back to the start of the history.
 	Past error
 }
 
@@ -95,23 +105,32 @@ func (a Archive) inspect(ctx context.Context, attachment uint64, check func(Copy
 	// A restore could go back to the segment promised if nothing were damaged, and can go back to reached.
 	var promised, reached uint64
 	for _, s := range []shelf{tables, indexes} {
-		oldest, oldestSound := uint64(math.MaxUint64), uint64(math.MaxUint64)
-		for folder := range s.damaged {
-			oldest = min(oldest, folder.FirstSegment())
+		start, oldestSound := uint64(math.MaxUint64), uint64(math.MaxUint64)
+		var startDamage error
+		consider := func(folder Folder, finishedAt uint64) {
+			if folder >= s.base && finishedAt <= start {
+				start, startDamage = finishedAt, s.damaged[folder]
+			}
+		}
+		for _, folder := range s.unreadable() {
+			consider(folder, folder.FirstSegment())
 		}
 		for _, c := range s.whole {
 			switch err := check(c); {
 			case err == nil:
-				oldest, oldestSound = min(oldest, c.LastSegment), min(oldestSound, c.LastSegment)
+				oldestSound = min(oldestSound, c.LastSegment)
 			case !IsDamage(err):
 				return Findings{}, err
-			case !a.Expired(ctx, c, err):
-				oldest, s.damaged[c.Folder] = min(oldest, c.LastSegment), err
+			case a.Expired(ctx, c, err):
+				continue
+			default:
+				s.damaged[c.Folder] = err
 			}
+			consider(c.Folder, c.LastSegment)
 		}
 		maps.Copy(found.Damaged, s.damaged)
-		if promised = max(promised, oldest); oldestSound > max(oldest, reached) {
-			reached, found.Past = oldestSound, s.damaged[slices.Min(slices.Collect(maps.Keys(s.damaged)))]
+		if promised = max(promised, start); oldestSound > max(start, reached) {
+			reached, found.Past = oldestSound, startDamage
 		}
 	}
 	if reached <= promised {

@@ -22,15 +22,23 @@ type Branch struct {
 
 // Branch writes a past to another cluster's archive, which must be unused. Finish must follow.
 func (a Archive) Branch(ctx context.Context, past Past, into Archive, at Attachment) (*Branch, error) {
-	b := &Branch{archive: into, attachment: at, index: Draft(into.NewFolder(IndexCopy, 1), at.ID, past.Index.Pieces)}
-	if err := b.copyParts(ctx, a, past.Index.Folder); err != nil {
+	b := &Branch{archive: into, attachment: at}
+	from, err := firstSound(append([]Copy{past.Index}, past.olderIndexes...), func(c Copy) error {
+		b.index = Draft(into.NewFolder(IndexCopy, 1), at.ID, c.Pieces)
+		err := b.copyParts(ctx, a, c.Folder)
+		if IsDamage(err) {
+			_ = into.founding().Abandon(ctx, b.index.Folder) // or else it expires
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
-	for s, err := range a.LogUntil(ctx, past.Index, past) {
+	for s, err := range a.LogUntil(ctx, from, past) {
 		if err != nil {
 			return nil, err
 		}
-		if s.Number == past.Index.Folder.FirstSegment() {
+		if s.Number == from.Folder.FirstSegment() {
 			b.after = s.After
 		}
 		if err := b.Append(ctx, s.Entries...); err != nil {
@@ -65,7 +73,7 @@ func (b *Branch) Append(ctx context.Context, entries ...*Entry) error {
 				return err
 			}
 		}
-		b.pending, b.size = append(b.pending, e), b.size+len(e.Data)+len(e.Change.GetOutcome())
+		b.pending, b.size = append(b.pending, e), b.size+EncodedSize(e)
 	}
 	return nil
 }

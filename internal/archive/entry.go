@@ -68,13 +68,20 @@ func segmentBody(s *archivepb.Segment) (b body, err error) {
 	defer func() { s.Entries = entries }()
 	s.Entries = nil
 	for _, e := range entries {
-		s.Entries, secret.Entries = append(s.Entries, &Entry{Term: e.Term, Change: e.Change, Founds: e.Founds}), append(secret.Entries, withoutRuns(e))
+		s.Entries, secret.Entries = append(s.Entries, withoutData(e)), append(secret.Entries, withoutRuns(e))
 	}
 	if b.sealed, err = proto.Marshal(s); err == nil {
 		b.secret, err = proto.Marshal(secret)
 	}
 	return b, err
 }
+
+// EncodedSize returns how many bytes an entry adds to a segment.
+func EncodedSize(e *Entry) int {
+	return proto.Size(&archivepb.Segment{Entries: []*Entry{withoutData(e), withoutRuns(e)}})
+}
+
+func withoutData(e *Entry) *Entry { return &Entry{Term: e.Term, Change: e.Change, Founds: e.Founds} }
 
 // withoutRuns returns an entry's data, less the bytes that its change has too. They are nearly all of a large step.
 func withoutRuns(e *Entry) *Entry {

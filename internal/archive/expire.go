@@ -36,7 +36,7 @@ func (a Archive) Expire(ctx context.Context, attachment uint64, history time.Dur
 		if second && !readIndex && !readTable {
 			break
 		}
-		ofIndex, err = a.planExpiry(ctx, indexes, 1, readIndex, func(sound []Copy) []Copy {
+		ofIndex, err = a.planExpiry(ctx, indexes, 1, readIndex, old, func(sound []Copy) []Copy {
 			// The newest that is older than history, and the one that will take its place.
 			young := len(slices.DeleteFunc(slices.Clone(sound), old))
 			return sound[max(young-1, 0):min(young+1, len(sound))]
@@ -44,7 +44,7 @@ func (a Archive) Expire(ctx context.Context, attachment uint64, history time.Dur
 		if err != nil {
 			return err
 		}
-		ofTable, err = a.planExpiry(ctx, tables, keptTables, readTable, func(sound []Copy) []Copy {
+		ofTable, err = a.planExpiry(ctx, tables, keptTables, readTable, old, func(sound []Copy) []Copy {
 			if history == 0 {
 				return nil
 			}
@@ -54,10 +54,11 @@ func (a Archive) Expire(ctx context.Context, attachment uint64, history time.Dur
 			return err
 		}
 	}
-	for _, folder := range slices.Concat(ofIndex.dropped, ofTable.dropped) {
-		if err := a.Abandon(ctx, folder); err != nil {
-			return err
-		}
+	if err := a.carryOut(ctx, IndexCopy, attachment, ofIndex, old); err != nil {
+		return err
+	}
+	if err := a.carryOut(ctx, TableCopy, attachment, ofTable, old); err != nil {
+		return err
 	}
 	if len(ofTable.proven) == 0 || len(ofIndex.proven) == 0 && logIsACopy {
 		return nil
@@ -87,24 +88,51 @@ type expiry struct {
 	// proven are the copies that stay, and have just been found sound.
 	proven        []Copy
 	left, dropped []Folder
-	// unreadable are those whose manifests are damaged.
-	unreadable []Folder
+	shelf
+}
+
+// carryOut moves the base to the newest proven copy that is older than the history, and deletes the dropped folders.
+func (a Archive) carryOut(ctx context.Context, kind CopyKind, attachment uint64, e expiry, old func(Copy) bool) error {
+	base := e.base
+	if i := slices.IndexFunc(e.proven, old); i >= 0 {
+		base = e.proven[i].Folder
+	} else if base == "" {
+		for _, c := range e.whole {
+			if slices.Contains(e.left, c.Folder) {
+				base = c.Folder
+			}
+		}
+	}
+	if base > e.base {
+		if err := a.moveBase(ctx, kind, attachment, base); err != nil {
+			return err
+		}
+	}
+	for _, folder := range e.dropped {
+		if err := a.Abandon(ctx, folder); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // inDoubt reports whether a copy with an unreadable manifest may be one that the history needs.
 func (e expiry) inDoubt(old func(Copy) bool) bool {
-	return slices.ContainsFunc(e.unreadable, func(f Folder) bool {
-		return !slices.ContainsFunc(e.proven, func(c Copy) bool { return c.Folder > f && old(c) })
-	})
+	return slices.ContainsFunc(e.unreadable(), func(f Folder) bool { return e.mayNeed(f, old) })
 }
 
-// planExpiry keeps the newest few sound copies, all later folders, and what alsoKeep picks from the sound copies, which it is
+// mayNeed is false if a later copy is proven, and covers all of the history.
+func (e expiry) mayNeed(f Folder, old func(Copy) bool) bool {
+	return !slices.ContainsFunc(e.proven, func(c Copy) bool { return c.Folder > f && old(c) })
+}
+
+// planExpiry keeps the newest few sound copies, all later folders, the base, and what alsoKeep picks from the sound copies, which it is
 // given newest first. If read is set, those copies are read whole. Otherwise their parts are listed.
 // One that proves damaged stays, since its objects may be put back, and another is picked as well.
-func (a Archive) planExpiry(ctx context.Context, s shelf, newest int, read bool, alsoKeep func([]Copy) []Copy) (expiry, error) {
+func (a Archive) planExpiry(ctx context.Context, s shelf, newest int, read bool, old func(Copy) bool, alsoKeep func([]Copy) []Copy) (expiry, error) {
 	var spared []Folder
 	for sound := s.whole; ; {
-		e := expiry{proven: sound, left: s.folders, unreadable: s.unreadable()}
+		e := expiry{proven: sound, left: s.folders, shelf: s}
 		if len(sound) >= newest {
 			also := alsoKeep(sound)
 			e.proven, e.left = nil, nil
@@ -114,7 +142,7 @@ func (a Archive) planExpiry(ctx context.Context, s shelf, newest int, read bool,
 				}
 			}
 			for _, folder := range s.folders {
-				if folder >= sound[newest-1].Folder || slices.Contains(spared, folder) {
+				if folder >= sound[newest-1].Folder || slices.Contains(spared, folder) || folder == s.base && e.mayNeed(folder, old) {
 					e.left = append(e.left, folder)
 				} else {
 					e.dropped = append(e.dropped, folder)

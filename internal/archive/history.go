@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -79,9 +80,11 @@ type Past struct {
 	// Last is the segment that has the position. It may have later entries too.
 	Last         Segment
 	Table, Index Copy
+	// olderIndexes, newest first, can stand in for Index.
+	olderIndexes []Copy
 }
 
-// PastAt picks the newest copies that hold nothing after a point.
+// PastAt picks the newest copies that hold nothing after a point. It reads the table, and passes over any that is damaged.
 func (a Archive) PastAt(ctx context.Context, tail Segment, p Point) (past Past, _ error) {
 	earliest, err := a.Earliest(ctx, tail)
 	if err != nil {
@@ -93,10 +96,32 @@ func (a Archive) PastAt(ctx context.Context, tail Segment, p Point) (past Past, 
 	if past.Position, past.Last, err = a.Find(ctx, earliest, tail, p); err != nil {
 		return past, err
 	}
-	if past.Table, err = a.newestCopyAt(ctx, TableCopy, past); err == nil {
-		past.Index, err = a.newestCopyAt(ctx, IndexCopy, past)
+	tables, err := a.copiesAt(ctx, TableCopy, past)
+	if err != nil {
+		return past, err
 	}
+	indexes, err := a.copiesAt(ctx, IndexCopy, past)
+	if err != nil {
+		return past, err
+	}
+	past.Index, past.olderIndexes = indexes[0], indexes[1:]
+	past.Table, err = firstSound(tables, func(c Copy) error {
+		_, err := a.verifyPieces(ctx, c.Folder, c.Pieces)
+		return err
+	})
 	return past, err
+}
+
+// firstSound returns the first copy that can be used without Damage, or else the first Damage.
+func firstSound(copies []Copy, use func(Copy) error) (_ Copy, first error) {
+	for _, c := range copies {
+		err := use(c)
+		if !IsDamage(err) {
+			return c, err
+		}
+		first = cmp.Or(first, err)
+	}
+	return Copy{}, first
 }
 
 // DescribeRange tells an operator of the points from the end of one segment to that of another.
@@ -105,17 +130,16 @@ func DescribeRange(first, last Segment) string {
 		first.Written().Add(time.Second-1).Format(time.RFC3339), last.Written().Add(time.Second-1).Format(time.RFC3339))
 }
 
-func (a Archive) newestCopyAt(ctx context.Context, kind CopyKind, past Past) (Copy, error) {
+// copiesAt returns those that hold nothing after past's position, newest first. There is at least one.
+func (a Archive) copiesAt(ctx context.Context, kind CopyKind, past Past) ([]Copy, error) {
 	whole, err := a.wholeCopies(ctx, kind, past.Last.Attachment)
-	if err != nil {
-		return Copy{}, err
+	whole = slices.DeleteFunc(whole, func(c Copy) bool {
+		return c.LastSegment > past.Last.Number || slices.ContainsFunc(c.Pieces, func(p *Piece) bool { return p.NeedsThrough > past.Position })
+	})
+	if err == nil && len(whole) == 0 {
+		err = fmt.Errorf("%s no longer has a copy from before position %d", kind, past.Position)
 	}
-	for _, c := range whole {
-		if c.LastSegment <= past.Last.Number && !slices.ContainsFunc(c.Pieces, func(p *Piece) bool { return p.NeedsThrough > past.Position }) {
-			return c, nil
-		}
-	}
-	return Copy{}, fmt.Errorf("%s no longer has a copy from before position %d", kind, past.Position)
+	return whole, err
 }
 
 // LogUntil yields the log that one of past's copies needs, and cuts it after past's position.

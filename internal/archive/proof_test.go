@@ -162,7 +162,7 @@ func TestADamagedKeyIsReplacedWithoutADeletion(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	a := f.Archive
-	a.store = faultyStore{Store: f.store, create: func(_ string, err error) error { return err }, delete: func() error { return errors.New("it may land later") }}
+	a.store = faultyStore{Store: f.store, delete: func() error { return errors.New("it may land later") }}
 	for range 3 {
 		for _, name := range must(f.list(f.ctx, keysFolder)) {
 			check(os.Truncate(f.path(name), 60))

@@ -138,7 +138,7 @@ func (w *Writer) link(next *archivepb.Segment) Segment {
 	s := Segment{Segment: next, Number: w.tail.Number + 1, Cluster: w.archive.cluster}
 	s.Previous, s.LogBytes, s.UnixMillis = w.tail.sum, w.tail.GetLogBytes(), w.archive.Now().UnixMilli()
 	for _, e := range s.Entries {
-		s.LastTerm, s.LogBytes = e.Term, s.LogBytes+uint64(len(e.Data)+len(e.Change.GetOutcome()))
+		s.LastTerm, s.LogBytes = e.Term, s.LogBytes+uint64(EncodedSize(e))
 	}
 	return s
 }
@@ -185,4 +185,15 @@ func (a Archive) checkConditionalWrites(ctx context.Context) error {
 	}
 	return errors.Join(errors.New("the store overwrites an object although it is told not to, so it cannot keep two catalogs apart: "+
 		"use one that has conditional writes"), a.delete(ctx, name))
+}
+
+// Probe returns an error unless this process could go on with an attachment's log. It leaves one small object.
+func (a Archive) Probe(ctx context.Context, at Attachment) error {
+	if _, err := a.Resume(ctx, at); err != nil {
+		return err
+	}
+	if err := a.store.Create(ctx, "probe", []byte(magic)); !errors.Is(err, objects.ErrExists) {
+		return err
+	}
+	return nil
 }

@@ -114,7 +114,11 @@ func (s faultyStore) Get(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (s faultyStore) Create(ctx context.Context, name string, data []byte) error {
-	return s.create(name, s.Store.Create(ctx, name, data))
+	err := s.Store.Create(ctx, name, data)
+	if s.create != nil {
+		err = s.create(name, err)
+	}
+	return err
 }
 
 func (s faultyStore) Delete(ctx context.Context, name string) error {

@@ -298,6 +298,7 @@ func (c *Catalog) tick() {
 	c.claimLeadIfUnreachable()
 	c.expireProxied()
 	c.distances.Tick(c.members())
+	c.archiveState.Tick(c.env, &c.state)
 	if c.lead != nil {
 		c.lead.tick()
 	}

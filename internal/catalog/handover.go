@@ -60,6 +60,15 @@ func (l *leader) moveLeadToCentre() {
 	}
 }
 
+// moveLeadToArchive hands over if changes wait only because this member cannot write to the archive.
+func (l *leader) moveLeadToArchive() {
+	if better := l.archive.BetterLeader(); better != "" && l.env.Now() >= l.yieldAt {
+		l.yieldAt = l.env.Now() + 5*handOverWait
+		l.cfg.Log.Error("this member cannot write to the archive, so it hands over the lead to one that can", "member", better)
+		l.handOver(func() bool { return l.member.HandOverTo(better) }, func() {})
+	}
+}
+
 func (c *Catalog) offersToLead() bool { return c.env.Now() >= c.offerLeadAt && c.Ready() == nil }
 
 func (c *Catalog) sendPing(member loop.Addr, ping *distancepb.Ping) {

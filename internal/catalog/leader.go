@@ -56,8 +56,8 @@ type leader struct {
 	reviewing bool
 	// committingAt is when the log last committed something, or had nothing to commit.
 	committingAt time.Duration
-	// moveLeadAt is when it may next try to hand over to a more central member.
-	moveLeadAt time.Duration
+	// moveLeadAt is when it may next try to hand over to a more central member, and yieldAt to one that can write to the archive.
+	moveLeadAt, yieldAt time.Duration
 }
 
 func newLeader(c *Catalog) *leader {
@@ -198,6 +198,7 @@ func (l *leader) tick() {
 	l.steps.Tick()
 	l.watchers.wake(l.env.Now())
 	l.moveLeadToCentre()
+	l.moveLeadToArchive()
 	l.review()
 }
 

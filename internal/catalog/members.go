@@ -6,6 +6,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/admission"
 	"github.com/hushdex/hushdex/internal/catalog/agreement"
+	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/distance/distancepb"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/session"
@@ -35,8 +36,7 @@ type memberReport struct {
 	outcomes agreement.Report
 	// outlast is the member's Config.Outlast.
 	outlast time.Duration
-	// hasArchive is set if the member was started with one.
-	hasArchive bool
+	archive archiving.Access
 	// joinedAt is that of raftlog.Member.
 	joinedAt index.Position
 	shortage admission.Shortage
@@ -47,14 +47,14 @@ func (m memberReport) encode() []byte {
 	dst := codec.AppendUint(codec.AppendBytes([]byte{loop.CatalogProtocol, outcomesReport}, m.from), m.outcomes.Rules)
 	dst = codec.AppendUint(codec.AppendUint(dst, m.outcomes.Newest.At), m.outcomes.Newest.Digest)
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.outlast)), m.shortage)
-	return m.trust.append(codec.AppendUint(codec.AppendBool(dst, m.hasArchive), m.joinedAt))
+	return m.trust.append(codec.AppendUint(codec.AppendUint(dst, m.archive), m.joinedAt))
 }
 
 func decodeMemberReport(body []byte) (memberReport, error) {
 	r := codec.NewReader(body)
 	m := memberReport{from: loop.Addr(r.Text()), outcomes: agreement.Report{Rules: r.Uint64(), Newest: logstate.ReadCheckpoint(r)}}
 	m.outlast, m.shortage = time.Duration(r.Uint64()), codec.Uint[admission.Shortage](r)
-	m.hasArchive, m.joinedAt, m.trust = r.Bool(), codec.Uint[index.Position](r), readTrust(r)
+	m.archive, m.joinedAt, m.trust = codec.Uint[archiving.Access](r), codec.Uint[index.Position](r), readTrust(r)
 	return m, r.Close()
 }
 
@@ -64,7 +64,7 @@ func (c *Catalog) reportToLeader() {
 	if leader := c.member.Leader(); leader != "" && leader != c.cfg.Self {
 		c.env.Send(leader, loop.Control, memberReport{
 			from: c.cfg.Self, outcomes: agreement.Report{Rules: c.rules.Version, Newest: c.state.Checkpoints.Newest()},
-			outlast: c.cfg.Outlast, hasArchive: c.archiveState.Located(),
+			outlast: c.cfg.Outlast, archive: c.archiveState.Access(c.env.Now()),
 			joinedAt: index.Position(c.member.JoinedAt()), shortage: c.shortage, trust: c.trust,
 		}.encode())
 	}
@@ -136,7 +136,7 @@ func (l *leader) onMemberReport(report memberReport) {
 	l.trusting[report.from] = report.trust
 	l.panels.NoteMember(report.from, report.outlast)
 	l.steps.NoteMember(report.from, report.shortage)
-	l.archive.NoteMember(report.from, report.hasArchive)
+	l.archive.NoteMember(report.from, report.archive)
 	if index.Position(l.member.MembersChangedAt()) <= l.state.Published { // or a publication may have been lost by members that have since left
 		l.rollback.NoteMember(l.cfg.Self, index.Position(l.member.JoinedAt()))
 		l.rollback.NoteMember(report.from, report.joinedAt)

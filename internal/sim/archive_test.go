@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/node/replica/archival"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -29,18 +30,18 @@ const calendarSpeed = 24 * 3600 / 2
 
 var archiveCredential = &archive.Key{1}
 
-func (c *cluster) openArchive(store *bucket, random *rand.Rand) archive.Archive {
+func (c *cluster) openArchive(store objects.Store, random *rand.Rand) archive.Archive {
 	a := archive.New(store)
 	a.Now, a.Random = func() time.Time { return time.Unix(1e9, 0).Add(c.w.Now() * calendarSpeed) }, random.Uint64
 	return a
 }
 
-func (c *cluster) memberArchive(env loop.Env) archiving.Location {
+func (c *cluster) memberArchive(env loop.Env, self loop.Addr) archiving.Location {
 	if !c.shape.Archived {
 		return archiving.Location{}
 	}
 	return archiving.Location{
-		URL: "bucket", Archive: c.openArchive(c.bucket, env.Rand()), Credential: archiveCredential, History: c.shape.History, Context: context.Background(),
+		URL: "bucket", Archive: c.openArchive(mount{c.bucket, self}, env.Rand()), Credential: archiveCredential, History: c.shape.History, Context: context.Background(),
 	}
 }
 
@@ -196,10 +197,18 @@ func TestAnAddedGroupIsRefilledFromTheLogAlone(t *testing.T) {
 	})
 }
 
-// cutEntries damages every archived page of entries.
+// cutEntries damages every archived page of entries, and the log before the newest copy, which could take their place.
 func (c *cluster) cutEntries() (sound map[string][]byte) {
 	sound = maps.Clone(c.bucket.objects)
-	maps.DeleteFunc(sound, func(name string, _ []byte) bool { return !strings.Contains(name, "/slots-") })
+	a, tail, err := c.soundArchive()
+	newest, copyErr := a.NewestCopy(context.Background(), archive.IndexCopy, tail.Attachment)
+	if err := errors.Join(err, copyErr); err != nil {
+		c.Fatal(err)
+	}
+	needed := archive.Segment{Number: newest.Folder.FirstSegment()}.Name()
+	maps.DeleteFunc(sound, func(name string, _ []byte) bool {
+		return !strings.Contains(name, "/slots-") && (name < "log/" || name >= needed)
+	})
 	for name, data := range sound {
 		c.bucket.objects[name] = data[:len(data)-1]
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/hushdex/hushdex/internal/archive/objects"
+	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -18,6 +19,8 @@ type bucket struct {
 	fault   bucketFault
 	// refused, unless it is empty, is a folder that cannot be written.
 	refused string
+	// These processes alone cannot write to it.
+	readOnlyFor, hangsFor []loop.Addr
 }
 
 type bucketFault int

@@ -206,7 +206,7 @@ func (m member) Close() error {
 func (c *cluster) bootMember(_ int, self loop.Addr) world.Boot {
 	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
 		opened, err := catalog.Open(env, catalog.Config{
-			Self: self, Members: c.catalog, FS: fs, Dir: "catalog", Archive: c.memberArchive(env), Ledger: cmp.Or[control.Ledger](c.ledgers[self], c.history), Log: log,
+			Self: self, Members: c.catalog, FS: fs, Dir: "catalog", Archive: c.memberArchive(env, self), Ledger: cmp.Or[control.Ledger](c.ledgers[self], c.history), Log: log,
 			Format: c.shape.Format, Nodes: c.shape.Nodes, Retention: c.shape.Retention, LogBudget: c.shape.LogBudget, ReplaceAfter: 6 * time.Second, Outlast: c.shape.Outlast,
 		})
 		return member{opened, c}, err
@@ -228,7 +228,7 @@ func (c *cluster) zone(n int) string {
 func (c *cluster) bootNode(n int, self loop.Addr) world.Boot {
 	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
 		machine := uint64(c.reboots)<<32 | uint64(crc32.ChecksumIEEE([]byte(self)))
-		opened, err := replica.Open(reportingEnv{env, func(r replication.Report) { c.noteCopy(self, r) }}, replica.Config{
+		opened, err := replica.Open(reportingEnv{hangingEnv{env, mount{c.bucket, self}}, func(r replication.Report) { c.noteCopy(self, r) }}, replica.Config{
 			Node:      index.Node{Name: fmt.Sprint(auth.Node, n+1), Mesh: string(self), URL: "http://" + string(self), Zone: c.zone(n)},
 			HostLocks: replication.HostLocks{machine, machine},
 			Catalog:   c.catalog, FS: fs, Dir: "node", Archive: c.nodeArchive(env), OpenStore: c.openStore(self), Log: log,

@@ -1221,8 +1221,10 @@ func (x *TaskReport) GetParts() uint64 {
 
 // RefillRequest comes from a node that lacks data.
 type RefillRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Failures are the copies in which the node has met damage, oldest finding first.
+	Failures      []*RefillRequest_Failure `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1262,6 +1264,13 @@ func (x *RefillRequest) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *RefillRequest) GetFailures() []*RefillRequest_Failure {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
 }
 
 // RefillOffer says what the archive has, and whether the node's group needs it.
@@ -1536,6 +1545,58 @@ func (x *Pages_Page) GetReply() []byte {
 	return nil
 }
 
+type RefillRequest_Failure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Folder        string                 `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Object        string                 `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefillRequest_Failure) Reset() {
+	*x = RefillRequest_Failure{}
+	mi := &file_archive_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefillRequest_Failure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefillRequest_Failure) ProtoMessage() {}
+
+func (x *RefillRequest_Failure) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefillRequest_Failure.ProtoReflect.Descriptor instead.
+func (*RefillRequest_Failure) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *RefillRequest_Failure) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *RefillRequest_Failure) GetObject() string {
+	if x != nil {
+		return x.Object
+	}
+	return ""
+}
+
 var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
@@ -1647,9 +1708,13 @@ const file_archive_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12,\n" +
 	"\x05piece\x18\x02 \x01(\v2\x16.hushdex.archive.PieceR\x05piece\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12\x14\n" +
-	"\x05parts\x18\x04 \x01(\x04R\x05parts\"#\n" +
+	"\x05parts\x18\x04 \x01(\x04R\x05parts\"\xa2\x01\n" +
 	"\rRefillRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\xe5\x01\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12B\n" +
+	"\bfailures\x18\x02 \x03(\v2&.hushdex.archive.RefillRequest.FailureR\bfailures\x1a9\n" +
+	"\aFailure\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x16\n" +
+	"\x06object\x18\x02 \x01(\tR\x06object\"\xe5\x01\n" +
 	"\vRefillOffer\x125\n" +
 	"\x04need\x18\x01 \x01(\x0e2!.hushdex.archive.RefillOffer.NeedR\x04need\x125\n" +
 	"\bcontents\x18\x02 \x01(\v2\x19.hushdex.archive.ContentsR\bcontents\x12\x1c\n" +
@@ -1686,28 +1751,29 @@ func file_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_archive_proto_goTypes = []any{
-	(Segment_Kind)(0),     // 0: hushdex.archive.Segment.Kind
-	(Piece_Kind)(0),       // 1: hushdex.archive.Piece.Kind
-	(RefillOffer_Need)(0), // 2: hushdex.archive.RefillOffer.Need
-	(*Header)(nil),        // 3: hushdex.archive.Header
-	(*Segment)(nil),       // 4: hushdex.archive.Segment
-	(*Entry)(nil),         // 5: hushdex.archive.Entry
-	(*Change)(nil),        // 6: hushdex.archive.Change
-	(*Manifest)(nil),      // 7: hushdex.archive.Manifest
-	(*Piece)(nil),         // 8: hushdex.archive.Piece
-	(*Pages)(nil),         // 9: hushdex.archive.Pages
-	(*Attachment)(nil),    // 10: hushdex.archive.Attachment
-	(*Message)(nil),       // 11: hushdex.archive.Message
-	(*Access)(nil),        // 12: hushdex.archive.Access
-	(*Task)(nil),          // 13: hushdex.archive.Task
-	(*TaskReport)(nil),    // 14: hushdex.archive.TaskReport
-	(*RefillRequest)(nil), // 15: hushdex.archive.RefillRequest
-	(*RefillOffer)(nil),   // 16: hushdex.archive.RefillOffer
-	(*Contents)(nil),      // 17: hushdex.archive.Contents
-	(*Epoch)(nil),         // 18: hushdex.archive.Epoch
-	(*Pages_Page)(nil),    // 19: hushdex.archive.Pages.Page
+	(Segment_Kind)(0),             // 0: hushdex.archive.Segment.Kind
+	(Piece_Kind)(0),               // 1: hushdex.archive.Piece.Kind
+	(RefillOffer_Need)(0),         // 2: hushdex.archive.RefillOffer.Need
+	(*Header)(nil),                // 3: hushdex.archive.Header
+	(*Segment)(nil),               // 4: hushdex.archive.Segment
+	(*Entry)(nil),                 // 5: hushdex.archive.Entry
+	(*Change)(nil),                // 6: hushdex.archive.Change
+	(*Manifest)(nil),              // 7: hushdex.archive.Manifest
+	(*Piece)(nil),                 // 8: hushdex.archive.Piece
+	(*Pages)(nil),                 // 9: hushdex.archive.Pages
+	(*Attachment)(nil),            // 10: hushdex.archive.Attachment
+	(*Message)(nil),               // 11: hushdex.archive.Message
+	(*Access)(nil),                // 12: hushdex.archive.Access
+	(*Task)(nil),                  // 13: hushdex.archive.Task
+	(*TaskReport)(nil),            // 14: hushdex.archive.TaskReport
+	(*RefillRequest)(nil),         // 15: hushdex.archive.RefillRequest
+	(*RefillOffer)(nil),           // 16: hushdex.archive.RefillOffer
+	(*Contents)(nil),              // 17: hushdex.archive.Contents
+	(*Epoch)(nil),                 // 18: hushdex.archive.Epoch
+	(*Pages_Page)(nil),            // 19: hushdex.archive.Pages.Page
+	(*RefillRequest_Failure)(nil), // 20: hushdex.archive.RefillRequest.Failure
 }
 var file_archive_proto_depIdxs = []int32{
 	0,  // 0: hushdex.archive.Segment.kind:type_name -> hushdex.archive.Segment.Kind
@@ -1723,15 +1789,16 @@ var file_archive_proto_depIdxs = []int32{
 	12, // 10: hushdex.archive.Task.access:type_name -> hushdex.archive.Access
 	8,  // 11: hushdex.archive.Task.piece:type_name -> hushdex.archive.Piece
 	8,  // 12: hushdex.archive.TaskReport.piece:type_name -> hushdex.archive.Piece
-	2,  // 13: hushdex.archive.RefillOffer.need:type_name -> hushdex.archive.RefillOffer.Need
-	17, // 14: hushdex.archive.RefillOffer.contents:type_name -> hushdex.archive.Contents
-	12, // 15: hushdex.archive.Contents.access:type_name -> hushdex.archive.Access
-	18, // 16: hushdex.archive.Contents.epochs:type_name -> hushdex.archive.Epoch
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	20, // 13: hushdex.archive.RefillRequest.failures:type_name -> hushdex.archive.RefillRequest.Failure
+	2,  // 14: hushdex.archive.RefillOffer.need:type_name -> hushdex.archive.RefillOffer.Need
+	17, // 15: hushdex.archive.RefillOffer.contents:type_name -> hushdex.archive.Contents
+	12, // 16: hushdex.archive.Contents.access:type_name -> hushdex.archive.Access
+	18, // 17: hushdex.archive.Contents.epochs:type_name -> hushdex.archive.Epoch
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -1751,7 +1818,7 @@ func file_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

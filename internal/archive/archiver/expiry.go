@@ -56,9 +56,12 @@ func (a *Archiver) keepExpiring() {
 		if damage := found.Damaged[p.Table.Folder]; damage != nil {
 			a.replaceTable(damage)
 		}
-		if e.busy, p.ExpiryTrouble = false, err; err == nil {
-			e.retry = firstCopyRetry
+		if e.busy = false; err == nil {
+			e.retry, p.ExpiryTrouble = firstCopyRetry, nil
 			return
+		}
+		if e.retry > firstCopyRetry { // If the store is away, the log's trouble says so, and there is no second attempt.
+			p.ExpiryTrouble = err
 		}
 		a.cfg.Log.Warn("cannot check the archive's copies, or delete old objects there", "error", err)
 		a.rest(&e.busy, e.retry)

@@ -45,6 +45,8 @@ type logState struct {
 	// writer is nil until the log has been opened, and after any error. While busy is set, a job may be using it.
 	writer *archive.Writer
 	busy   bool
+	// workingSince is nil unless a job is running.
+	workingSince *time.Duration
 	// unproven is set until the writer has added a segment of its own. What it has found in the archive
 	// counts only then, since an earlier leader may have died before its last write was durable.
 	unproven bool
@@ -90,11 +92,20 @@ func (a *Archiver) keepLog() {
 	}
 }
 
+// Waited returns how long the present write or check of the log has taken, or 0.
+func (a *Archiver) Waited() time.Duration {
+	if a.log.workingSince == nil {
+		return 0
+	}
+	return a.cfg.Env.Now() - *a.log.workingSince
+}
+
 // workOnLog runs a job, and then succeeded. After an error, the log is opened anew.
 func (a *Archiver) workOnLog(job func(context.Context) error, succeeded func()) {
 	l := &a.log
-	l.busy = true
+	l.busy, l.workingSince = true, new(a.cfg.Env.Now())
 	a.Work(logQueue, func(ctx context.Context, _ archive.Archive) error { return job(ctx) }, func(err error) {
+		l.workingSince = nil
 		if errors.Is(err, archive.ErrOvertaken) && l.claimed && l.unproven {
 			err = ErrStillRunning
 		}

@@ -21,6 +21,8 @@ const (
 	// A task is sent again every repeatPeriod, and goes to another node after taskTimeout without a reply.
 	repeatPeriod = time.Second
 	taskTimeout  = 5 * time.Second
+	// A task that has stored no part for stallAfter is given to another node as well. The first piece to be written counts.
+	stallAfter = 15 * time.Second
 	// restPeriod is how long a node whose task has failed gets no other.
 	restPeriod = 2 * time.Second
 	// acceptQueues is how many pieces the leader accepts at once.
@@ -52,8 +54,23 @@ type task struct {
 	// parts is how many the node has stored.
 	parts uint64
 	// written is set once the node is done, and the leader is accepting the piece.
-	written         bool
-	sentAt, heardAt time.Duration
+	written bool
+	// stalled is set once other nodes may write the same. Its node gets no other task meanwhile.
+	stalled                     bool
+	sentAt, heardAt, progressAt time.Duration
+}
+
+// stall returns an error if the task is getting nowhere.
+func (t *task) stall(now time.Duration) error {
+	if t.written || now-t.progressAt < stallAfter {
+		return nil
+	}
+	return fmt.Errorf("node %q has stored nothing for %v, so its --archive may hang", t.node.Node.Name, (now - t.progressAt).Round(time.Second))
+}
+
+// overlap reports whether a copy can have only one of two pieces.
+func overlap(a, b *archive.Piece) bool {
+	return a.Kind == b.Kind && a.FirstSlot <= b.LastSlot && b.FirstSlot <= a.LastSlot
 }
 
 func newDraft(c *indexCopier, folder archive.Folder, needsAfter uint64) *draft {
@@ -79,6 +96,9 @@ func (d *draft) tick() {
 		case t.written:
 		case now-t.heardAt >= taskTimeout || !d.nodes.Up(t.node):
 			d.end(t, errors.New("it does not answer"))
+		case !t.stalled && t.stall(now) != nil:
+			t.stalled = true
+			d.log.Log.Warn("giving a piece of the index's copy to another node", "error", t.stall(now))
 		case now-t.sentAt >= repeatPeriod:
 			d.send(t)
 		}
@@ -95,7 +115,9 @@ func (d *draft) assign() {
 	busy := map[*session.Session]bool{}
 	var begun []index.Span
 	for _, t := range d.tasks {
-		busy[t.node], begun = busy[t.node] || !t.written, append(begun, archive.SlotsOf(t.piece))
+		if busy[t.node] = busy[t.node] || !t.written; t.written || !t.stalled {
+			begun = append(begun, archive.SlotsOf(t.piece))
+		}
 	}
 	claimed := d.slots.With(begun...)
 	for _, shard := range published.Shards {
@@ -103,7 +125,7 @@ func (d *draft) assign() {
 		for _, node := range published.Group(shard.Owner).Nodes {
 			s := d.nodes.Latest(node.Name)
 			switch {
-			case !d.hasRecords && len(d.tasks) > 0:
+			case !d.hasRecords && len(begun) > 0:
 				return
 			case len(free) == 0 || busy[s] || !d.nodes.Up(s) || d.log.Now() < d.restUntil[node.Name]:
 			case !d.nodes.Complete(s, published) || s.Durable.Position < d.atLeast:
@@ -122,7 +144,7 @@ func (d *draft) assign() {
 
 func (d *draft) start(node *session.Session, piece *archive.Piece) {
 	piece.Attempt = d.log.Random()
-	t := &task{piece: piece, node: node, heardAt: d.log.Now()}
+	t := &task{piece: piece, node: node, heardAt: d.log.Now(), progressAt: d.log.Now()}
 	d.tasks = append(d.tasks, t)
 	d.send(t)
 }
@@ -144,9 +166,12 @@ func (d *draft) onReport(m *archivepb.TaskReport) {
 		d.end(t, errors.New(m.Failure))
 	case m.Piece == nil:
 		if m.Parts > t.parts { // A large piece may take minutes.
-			d.failure, d.progressAt = nil, t.heardAt
+			d.failure, d.progressAt, t.progressAt = nil, t.heardAt, t.heardAt
 		}
 		t.parts = m.Parts
+	case slices.ContainsFunc(d.pieces, func(p *archive.Piece) bool { return overlap(p, t.piece) }),
+		slices.ContainsFunc(d.tasks, func(other *task) bool { return other.written && overlap(other.piece, t.piece) }):
+		d.end(t, nil)
 	case d.contradicts(m.Piece) || m.Piece.FirstRead < uint64(d.atLeast):
 		d.end(t, errors.New("its data is not of the catalog's log"))
 	default:

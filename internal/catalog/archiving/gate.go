@@ -32,8 +32,8 @@ type Gate struct {
 	member *Member
 	cfg    Config
 
-	// located says of each member that has reported whether it was started with an archive.
-	located map[loop.Addr]bool
+	// access is that of each member that has reported.
+	access map[loop.Addr]heardAccess
 	// proposed is the newest record in the log, which is at proposedAt if this leader proposed it.
 	proposed   Attachment
 	proposedAt index.Position
@@ -66,7 +66,9 @@ type sighting struct {
 
 // NewGate returns the gate of a member that has just begun to lead.
 func NewGate(log *logstate.Leader, member *Member, cfg Config) *Gate {
-	return &Gate{log: log, member: member, cfg: cfg, located: map[loop.Addr]bool{cfg.Self: member.Located()}, proposed: member.Attachment}
+	g := &Gate{log: log, member: member, cfg: cfg, access: map[loop.Addr]heardAccess{}, proposed: member.Attachment}
+	g.NoteMember(cfg.Self, member.Access(cfg.Env.Now()))
+	return g
 }
 
 // Close stops the archiver.
@@ -77,13 +79,15 @@ func (g *Gate) Close() {
 	}
 }
 
-// NoteMember takes a follower's word on whether it was started with an archive.
-func (g *Gate) NoteMember(addr loop.Addr, located bool) { g.located[addr] = located }
+// NoteMember takes a member's word on its archive.
+func (g *Gate) NoteMember(addr loop.Addr, access Access) {
+	g.access[addr] = heardAccess{access, g.log.Now()}
+}
 
 // unlocated returns a member that is not known to have been started with an archive, or "".
 func (g *Gate) unlocated() loop.Addr {
 	for _, addr := range g.log.Members() {
-		if !g.located[addr] {
+		if g.access[addr].Access == NoLocation {
 			return addr
 		}
 	}
@@ -157,7 +161,7 @@ func (g *Gate) start(of Attachment, at archiver.Position) {
 		Attachment: of.Attachment, AttachedAfter: uint64(of.After), Detached: of.Detached, Overruled: of.Overruled,
 		Source: source{g.cfg.Log}, Changed: g.cfg.Wake, Log: g.log.Log, AppendTime: g.member.appendTime,
 	}, at)}
-	g.run.index = &indexCopier{log: g.log, nodes: g.cfg.Nodes, network: g.cfg.Env, archiver: g.run.Archiver, archive: opened, attachment: of.Attachment}
+	g.run.index = &indexCopier{log: g.log, nodes: g.cfg.Nodes, network: g.cfg.Env, archiver: g.run.Archiver, archive: opened, attachment: of.Attachment, reported: map[string]bool{}}
 }
 
 // Tick attaches the archive the first time that every member has one, and logs that the catalog is out of date.

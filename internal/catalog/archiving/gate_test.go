@@ -95,7 +95,7 @@ func (r *rig) lead(located ...loop.Addr) {
 	r.Since = r.Clock
 	r.Gate = NewGate(r.Leader, r.member, Config{Env: r.env, Nodes: session.NewTable(r.Leader), Self: "m1", Log: rigLog{&r.applied}, Fetched: func() index.Position { return r.fetched }, Wake: func() {}})
 	for _, addr := range located {
-		r.NoteMember(addr, true)
+		r.NoteMember(addr, Unproven)
 	}
 }
 
@@ -165,7 +165,7 @@ func TestTheArchiveIsAttachedOnceEveryMemberHasIt(t *testing.T) {
 	if r.Attach() == nil || r.member.Attached() {
 		t.Fatal("it is attached")
 	}
-	r.NoteMember("m3", true)
+	r.NoteMember("m3", Unproven)
 	r.Tick()
 	r.wantLimit(r.Published) // from the proposal on
 	r.publishStep()
@@ -302,4 +302,22 @@ func TestALossOfTheLogEndsTheCopyThatIsBeingMade(t *testing.T) {
 	r.publishStep()
 	r.check(r.store.Delete(t.Context(), r.progress().Tail.Name()))
 	r.until("another copy has begun", func() bool { return r.Status().Copying && r.copier().draft != begun })
+}
+
+func TestEveryLeaderKnowsOfDamagedHistoryUntilTheObjectIsBack(t *testing.T) {
+	r := newRig(t, 1)
+	r.member.location.History = time.Hour
+	r.publishStep()
+	_, part := r.copyIndex()
+	r.publishStep()
+	r.copyIndex()
+	r.lead("m2", "m3")
+	sound, err := r.store.Get(t.Context(), part)
+	r.check(errors.Join(err, r.store.Delete(t.Context(), part), r.store.Create(t.Context(), part, sound[:60])))
+	r.until("verified", func() bool { v, _ := r.Verify(1); return v.Done })
+	r.untilProblem("every earlier time: archive object " + part)
+	r.lead("m2", "m3")
+	r.untilProblem("every earlier time: archive object " + part)
+	r.check(errors.Join(r.store.Delete(t.Context(), part), r.store.Create(t.Context(), part, sound)))
+	r.until("healthy", func() bool { return len(r.Status().Problems) == 0 })
 }

@@ -45,6 +45,10 @@ type indexCopier struct {
 	tail archive.Segment
 	// newest is the newest whole copy, or zero.
 	newest archive.Copy
+	// older are those that a refill can fall back on, newest first. A zero one stands for the log since the founding.
+	older []archive.Copy
+	// reported are the objects that nodes have found damaged.
+	reported map[string]bool
 	// foreign, unless it is empty, is a copy from nodes that had followed another log. It is deleted once there is a new one.
 	foreign archive.Folder
 	// losses is how many of the archiver's Losses have been heeded.
@@ -104,6 +108,7 @@ func (c *indexCopier) work(job func(context.Context, archive.Archive) error, suc
 type survey struct {
 	tail   archive.Segment
 	newest archive.Copy
+	older  []archive.Copy
 	// damaged is the newest copy that was passed over, or is empty.
 	damaged archive.Folder
 	// unfinished is the newest folder, if that has no manifest. accepted are its pieces.
@@ -135,6 +140,10 @@ func (s *survey) read(ctx context.Context, a archive.Archive, of archive.Attachm
 			return err
 		}
 	}
+	s.older = whole
+	if _, err := a.OpenCopy(ctx, a.Describe("", s.tail, 0)); err == nil {
+		s.older = append(s.older, archive.Copy{})
+	}
 	if n := len(folders); withUnfinished && n > 0 && folders[n-1] > max(s.newest.Folder, s.damaged) {
 		if s.accepted, err = a.Accepted(ctx, folders[n-1]); err == nil && len(s.accepted) > 0 {
 			err = a.CheckFit(ctx, archive.Draft(folders[n-1], of.ID, s.accepted), s.tail)
@@ -159,6 +168,7 @@ func (c *indexCopier) review() {
 		if c.tail, c.newest, c.reviewAt = s.tail, s.newest, c.log.Now()+reviewPeriod; s.damaged > s.newest.Folder {
 			c.wantedFrom = max(c.wantedFrom, s.newest.Folder.FirstSegment()+1)
 		}
+		c.older = slices.DeleteFunc(s.older, func(old archive.Copy) bool { return slices.ContainsFunc(old.GetPieces(), c.contradicts) })
 		c.wantedFrom = min(c.wantedFrom, c.newestTail().Number+1) // The store may have lost segments.
 		if s.unfinished != "" && !slices.ContainsFunc(s.accepted, c.contradicts) {
 			c.draft = newDraft(c, s.unfinished, s.accepted[0].NeedsAfter)

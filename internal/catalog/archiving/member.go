@@ -33,6 +33,7 @@ type Member struct {
 	// Paused is set while workers may log no step.
 	Paused   bool
 	location Location
+	probe    probe
 
 	attached, lag, problems, tableCopied, indexCopied prometheus.Gauge
 	appendTime                                        prometheus.Histogram

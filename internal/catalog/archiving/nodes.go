@@ -1,6 +1,7 @@
 package archiving
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -23,21 +24,47 @@ func (g *Gate) Receive(from loop.Addr, wrapped replication.ArchiveMessage) {
 	}
 	published := g.log.PublishedMap()
 	if request := m.GetRefillRequest(); request != nil && published != nil && c != nil && c.tail.Number != 0 && g.Heard() && !g.Superseded() {
+		offered := c.copyFor(request)
 		offer := &archivepb.RefillOffer{
 			Need:     g.needOf(published.Group(published.GroupOf(request.Node)), published),
-			Contents: c.archive.Describe(c.newest.Folder, c.newestTail(), g.log.Published), Published: uint64(g.log.Published), Map: published.Append(nil),
+			Contents: c.archive.Describe(offered.Folder, c.newestTail(), g.log.Published), Published: uint64(g.log.Published), Map: published.Append(nil),
 		}
 		// A restored catalog lacks its last publications, and repeats them. That may wait for a node that lacks
 		// slots, while its sources are past those publications, or it is and they are not. Only the archive can fill it then.
 		if slices.ContainsFunc(g.cfg.Nodes.All(), func(s *session.Session) bool { return s.Published > g.log.Published && !s.Contradicted }) {
 			offer.Need = archivepb.RefillOffer_NEED_CERTAIN
 		}
-		for at := c.newest.ReadFrom(); at < g.log.Published; {
+		for at := offered.ReadFrom(); at < g.log.Published; {
 			end := g.log.EpochEnd(at + 1)
 			offer.Contents.Epochs, at = append(offer.Contents.Epochs, &archivepb.Epoch{Id: uint64(end.Epoch), Last: uint64(end.Position)}), end.Position
 		}
 		replication.Send(g.cfg.Env, from, loop.Control, archive.Wrap(g.log.Cluster, &archivepb.Message{Body: &archivepb.Message_RefillOffer{RefillOffer: offer}}))
 	}
+}
+
+// copyFor returns the newest copy that a node has not found damaged, or else the newest of all.
+// Other nodes may need other parts of a damaged copy, so they go on with it.
+func (c *indexCopier) copyFor(request *archivepb.RefillRequest) archive.Copy {
+	for _, candidate := range slices.Concat([]archive.Copy{c.newest}, c.older) {
+		i := slices.IndexFunc(request.Failures, func(f *archivepb.RefillRequest_Failure) bool { return f.Folder == string(candidate.Folder) })
+		if i < 0 {
+			return candidate
+		}
+		c.audit(candidate.Folder, request.Failures[i].Object)
+	}
+	return c.newest
+}
+
+// audit has the leader read an object that a node has found damaged, so that its copy is replaced.
+func (c *indexCopier) audit(folder archive.Folder, object string) {
+	if c.reported[object] {
+		return
+	}
+	c.reported[object] = true
+	c.archiver.Work(indexQueue, func(ctx context.Context, a archive.Archive) error {
+		a.NoteDamage(ctx, folder, &archive.Damage{Object: object})
+		return nil
+	}, func(error) { c.archiver.Expire() })
 }
 
 // needOf says whether only the archive can fill a group. A node that the members' log no longer reaches is not whole.

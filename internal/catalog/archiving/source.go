@@ -41,7 +41,7 @@ func (s source) Read(first, last uint64, maxBytes int) (entries []*archive.Entry
 		for size := 0; err == nil && len(read) > 0 && size < maxBytes; read = read[1:] {
 			e := &archive.Entry{Term: read[0].Term, Data: read[0].Data, Founds: bytes.Equal(read[0].Data, founding)}
 			e.Change, err = ChangeOf(read[0], t)
-			entries, size = append(entries, e), size+len(e.Data)+len(e.Change.GetOutcome())
+			entries, size = append(entries, e), size+archive.EncodedSize(e)
 		}
 	})
 	return entries, cmp.Or(viewErr, err)

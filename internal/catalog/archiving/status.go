@@ -23,6 +23,12 @@ func (g *Gate) failing() bool {
 	return g.failingSince != 0 && g.log.Now()-g.failingSince >= publish.StallAfter
 }
 
+// hungAfter is more than a request to S3 may be silent. A folder gives no error, however long it hangs.
+const hungAfter = 15 * time.Second
+
+// hung reports whether the archiver has waited that long for one step with the log.
+func (g *Gate) hung() bool { return g.run != nil && g.run.Waited() >= hungAfter }
+
 // obstacle says why the log cannot be archived, or returns "".
 func (g *Gate) obstacle() string {
 	trouble := g.progress().LogTrouble
@@ -40,6 +46,8 @@ func (g *Gate) obstacle() string {
 		return fmt.Sprintf("the archive cannot be written: %v%s", trouble, foreignAdvice)
 	case trouble != nil && g.failing():
 		return fmt.Sprintf("the archive cannot be written: %v%s", trouble, orDetach)
+	case g.hung():
+		return fmt.Sprintf("the archive has not answered the catalog's leader for %v%s", g.run.Waited().Round(time.Second), orDetach)
 	}
 	return ""
 }
@@ -94,11 +102,14 @@ func (g *Gate) Status() control.ArchiveStatus {
 	if c := g.copier(); c != nil {
 		c.describe(&s)
 	}
+	if progress.Past != nil {
+		add("the archive cannot restore every earlier time: %v. Put that object back if you can. Otherwise this ends once --archive-history has passed it", progress.Past)
+	}
 	if progress.ExpiryTrouble != nil {
 		add("the archive's copies cannot be checked, or an old one cannot be dropped: %v", progress.ExpiryTrouble)
 	}
 	for _, addr := range g.log.Members() {
-		if located, reported := g.located[addr]; reported && !located && addr != g.cfg.Self {
+		if heard, reported := g.access[addr]; reported && heard.Access == NoLocation && addr != g.cfg.Self {
 			add("catalog member %s was started without --archive, so nothing is acknowledged while it leads: restart it with that flag", addr)
 		}
 	}
@@ -117,6 +128,8 @@ func (c *indexCopier) obstacle() error {
 		return nil
 	case d.failure == nil && len(d.tasks) == 0:
 		return errors.New("it waits for a group that has no complete node, or for a change to become visible")
+	case d.failure == nil:
+		return d.tasks[len(d.tasks)-1].stall(c.log.Now())
 	default:
 		return d.failure
 	}

@@ -42,6 +42,9 @@ func (g *Gate) Verify(id uint64) (control.Verification, error) {
 	if err := g.checkAttached(); err != nil {
 		return control.Verification{}, err
 	}
+	if g.hung() {
+		return control.Verification{}, errors.New(g.obstacle())
+	}
 	r, all := g.run, g.run.verifications
 	if i := slices.IndexFunc(all, func(v *verification) bool { return v.id == id }); i >= 0 {
 		return all[i].result, nil
@@ -99,6 +102,8 @@ func Describe(table, entries archive.Verified, err error) control.Verification {
 	}
 	if entries.Past != nil {
 		v.PastProblem = entries.Past.Error()
+	} else if len(entries.Damaged) > 0 {
+		v.SpareProblem = entries.Damaged[slices.Min(slices.Collect(maps.Keys(entries.Damaged)))].Error()
 	}
 	return v
 }

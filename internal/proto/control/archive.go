@@ -48,6 +48,8 @@ type Verification struct {
 	IndexCopied time.Time `json:"index_copied,omitzero"`
 	// PastProblem says why a restore to some earlier time would not work, or is empty.
 	PastProblem string `json:"past_problem,omitempty"`
+	// SpareProblem names damage to a copy that no restore needs, or is empty.
+	SpareProblem string `json:"spare_problem,omitempty"`
 }
 
 // VerifyArchive asks the leader to read the archive. It is called with the same random id until the result is Done.

@@ -2,7 +2,10 @@ package archival
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/archive"
@@ -22,6 +25,8 @@ const (
 	offerLife = 2 * time.Second
 	// retryPeriod is how long the archive is left alone after a failure.
 	retryPeriod = time.Second
+	// maxFailures is more copies than an archive keeps.
+	maxFailures = 8
 )
 
 // An Offer is what a node could be refilled from, by the leader's word.
@@ -53,6 +58,9 @@ type Reader struct {
 
 	trouble error
 	retryAt time.Duration
+	// folder is that of the copy last opened, and failures are the copies for which the node wants an older one.
+	folder   string
+	failures []*archivepb.RefillRequest_Failure
 
 	streams []*stream
 	// reads counts the parts asked for.
@@ -80,7 +88,7 @@ func (r *Reader) Release() { r.streams, r.log, r.proof = nil, nil, nil }
 func (r *Reader) Ask() {
 	if now := r.Env.Now(); now >= r.askAt {
 		r.askAt = now + askPeriod
-		request := &archivepb.Message_RefillRequest{RefillRequest: &archivepb.RefillRequest{Node: r.Name}}
+		request := &archivepb.Message_RefillRequest{RefillRequest: &archivepb.RefillRequest{Node: r.Name, Failures: r.failures}}
 		r.Catalog.SendToLeader(archive.Wrap(r.Catalog.Cluster(), &archivepb.Message{Body: request}))
 	}
 }
@@ -107,7 +115,7 @@ func (r *Reader) OnOffer(m *archivepb.RefillOffer, refilling bool) {
 
 func (r *Reader) open(contents *archive.Contents) {
 	var opened archive.Copy
-	r.opening = true
+	r.opening, r.folder = true, contents.Folder
 	r.Location.work(r.Env, manifestQueue, contents.Access, func(ctx context.Context, a archive.Archive) (err error) {
 		opened, err = a.OpenCopy(ctx, contents)
 		return err
@@ -125,8 +133,19 @@ func (r *Reader) note(err error) bool {
 			r.Logger.Error("cannot read the archive", "error", err)
 		}
 	}
+	if damage, is := errors.AsType[*archive.Damage](err); is {
+		r.noteDamage(damage.Object)
+	}
 	r.trouble = err
 	return err == nil
+}
+
+// noteDamage asks for another copy from now on. Damage to the newest copy's log is no reason, since older ones need that too.
+func (r *Reader) noteDamage(object string) {
+	known := slices.ContainsFunc(r.failures, func(f *archivepb.RefillRequest_Failure) bool { return f.Folder == r.folder })
+	if !known && (len(r.failures) > 0 || r.folder != "" && strings.HasPrefix(object, r.folder)) {
+		r.failures = append(r.failures[max(len(r.failures)+1-maxFailures, 0):], &archivepb.RefillRequest_Failure{Folder: r.folder, Object: object})
+	}
 }
 
 // Needed reports whether the leader has lately said that the node's group has no whole node.
