@@ -321,3 +321,28 @@ func TestEveryLeaderKnowsOfDamagedHistoryUntilTheObjectIsBack(t *testing.T) {
 	r.check(errors.Join(r.store.Delete(t.Context(), part), r.store.Create(t.Context(), part, sound)))
 	r.until("healthy", func() bool { return len(r.Status().Problems) == 0 })
 }
+
+// A hangingEnv ends no work once hangs is set.
+type hangingEnv struct {
+	loop.Env
+	hangs bool
+}
+
+func (e *hangingEnv) Work(q loop.Queue, work, done func()) {
+	if !e.hangs {
+		e.Env.Work(q, work, done)
+	}
+}
+
+func TestAStoreThatHangsIsAProblem(t *testing.T) {
+	r := newRig(t, 1)
+	env := &hangingEnv{Env: r.env}
+	r.env = env
+	r.lead("m2", "m3")
+	r.publishStep()
+	env.hangs = true
+	r.world.Run(20 * time.Second)
+	if s, err := r.Snapshot(0); err != nil || !strings.Contains(s.Obstacle, "has not answered") || len(r.Status().Problems) == 0 {
+		t.Fatalf("%+v, %v", s, err)
+	}
+}
