@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/platform/cli"
+	"github.com/hushdex/hushdex/internal/platform/logqueue"
 )
 
 // Each command adds itself to root, from its own file.
@@ -58,12 +60,13 @@ func main() {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w: see '%s --help'", err, cmd.CommandPath())
 	})
+	log.SetOutput(logqueue.Stderr) // for slog's default logger too
 	err := cli.Execute(ctx, root, os.Args[1:])
-	if code, ok := errors.AsType[exitCode](err); ok {
-		os.Exit(int(code))
+	code, chosen := errors.AsType[exitCode](err)
+	if err != nil && !chosen {
+		fmt.Fprintln(logqueue.Stderr, "hushdex:", err)
+		code = 2
 	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "hushdex:", err)
-		os.Exit(2)
-	}
+	logqueue.Stderr.Flush()
+	os.Exit(int(code))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/platform/logqueue"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/tools/relay"
 	"github.com/hushdex/hushdex/internal/web"
@@ -64,7 +65,7 @@ trust the relay not to put in its own key. It needs no credential or disk.`,
 		defer listener.Close()
 		scheme := "http"
 		if *certFile != "" {
-			certificate, err := process.LoadCertificate(*certFile, *keyFile, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)), metrics)
+			certificate, err := process.LoadCertificate(*certFile, *keyFile, slog.New(slog.NewTextHandler(logqueue.Stderr, nil)), metrics)
 			if err != nil {
 				return err
 			}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/logqueue"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
 )
@@ -125,7 +126,7 @@ func (f *Flags) Start(ctx context.Context) (*Process, error) {
 	if f.verbose {
 		level = slog.LevelDebug
 	}
-	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+	log := slog.New(slog.NewTextHandler(logqueue.Stderr, &slog.HandlerOptions{Level: level}))
 	slog.SetDefault(log)
 
 	p := &Process{Name: f.name, Dir: f.dir, Metrics: prometheus.NewRegistry()}

@@ -19,7 +19,12 @@ type bell struct {
 	room        [1]byte
 }
 
-// bells keeps as many as goroutines have ever yielded at once.
+// maxBells bounds their descriptors. A goroutine that finds all in use waits its turn, which yields as well.
+const maxBells = 32
+
+var bellsInUse = make(chan struct{}, maxBells)
+
+// bells keeps as many as goroutines have ever yielded at once, up to maxBells.
 var bells struct {
 	sync.Mutex
 	free []*bell
@@ -30,6 +35,7 @@ var bells struct {
 // runtime.Gosched does not do that: Go looks at the network only when no goroutine can
 // run, or else every 10 ms. So the caller waits for a byte, which it takes that look to see.
 func ToNetwork() {
+	bellsInUse <- struct{}{}
 	if b := takeBell(); b != nil {
 		b.rung = false
 		_ = b.raw.Read(b.ringOrHear) // a pipe that stays open cannot fail
@@ -37,6 +43,7 @@ func ToNetwork() {
 		bells.free = append(bells.free, b)
 		bells.Unlock()
 	}
+	<-bellsInUse
 	runtime.Gosched() // that look may have found others too
 }
 
