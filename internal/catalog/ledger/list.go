@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -49,6 +50,8 @@ type OpenList struct {
 	Search bool
 	// OvertakenAt is when another chain had last gone on with the provider, at the time of the order that opened the list.
 	OvertakenAt index.Position
+	// Passed is the Sequence up to which its items are deleted, because another chain has applied that one.
+	Passed uint64
 }
 
 // overtakes reports whether a marked advertisement was rejected before that, and so could undo later ones.
@@ -60,6 +63,9 @@ func (l *OpenList) code(c *coder) {
 	number(c, &l.Through)
 	c.flag(&l.Search)
 	number(c, &l.OvertakenAt)
+	if c.has(sixthEncoding) {
+		number(c, &l.Passed)
+	}
 }
 
 func listName(publisher, provider peer.ID) string { return string(publisher) + string(provider) }
@@ -184,8 +190,9 @@ func (x *tx) enlist(publisher peer.ID, ad *Ad, reason string) {
 	}
 	ch.Gaps, ch.Sequence = true, ch.Sequence+1
 	x.mark(ad.CID, publisher, mark{Kind: markRejected, Reason: reason, Provider: ad.Provider, Foreign: !x.speaksFor(publisher, ad.Provider)})
-	x.set(listKey(publisher, ad.Provider, ch.Sequence), &item)
-	x.listed[listName(publisher, ad.Provider)] = true
+	name, k := listName(publisher, ad.Provider), listKey(publisher, ad.Provider, ch.Sequence)
+	x.set(k, &item)
+	x.listed[name] = append(x.listed[name], k)
 	if reason == "" && x.rebuild == nil && x.openList(publisher, ad.Provider) == nil { // it has closed since the verdict
 		x.readList(publisher, ad.Provider, false)
 	}
@@ -217,9 +224,18 @@ func (s *state) reason(publisher peer.ID, m *mark) string {
 
 // emptyList is for a chain that passes an advertisement of the provider which another chain has applied.
 func (x *tx) emptyList(publisher, provider peer.ID) {
-	if name := listName(publisher, provider); x.chain(publisher).Gaps && (x.listed[name] || x.listsAny(publisher, provider, 0)) {
-		x.deleteAll(key(listSpace, name))
+	name := listName(publisher, provider)
+	emptied, checked := x.emptiedLists[name]
+	if emptied {
+		for _, k := range x.listed[name] {
+			x.delete(k)
+		}
+	} else if x.chain(publisher).Gaps {
+		if x.emptiedLists[name] = len(x.listed[name]) > 0 || !checked && x.listsAny(publisher, provider, 0); x.emptiedLists[name] {
+			x.deleteAll(key(listSpace, name))
+		}
 	}
+	delete(x.listed, name)
 	if x.openList(publisher, provider) != nil {
 		x.setList(publisher, provider, nil)
 	}
@@ -276,6 +292,7 @@ func (s *state) abandoned(publisher peer.ID, sequence uint64) bool {
 // advanceList applies a step in the Scope of a list.
 func (a *Advance) advanceList(x *tx) *Refusal {
 	l := x.openList(a.Publisher, x.listOf)
+	a.dropPassed(x, l)
 	if refusal := a.applyOps(x); refusal != nil {
 		return refusal
 	}
@@ -296,12 +313,37 @@ func (a *Advance) advanceList(x *tx) *Refusal {
 	return nil
 }
 
-// delist takes an advertisement off the list that is being read, and returns the Sequence that it had.
-func (x *tx) delist(publisher peer.ID, ad cid.Cid) uint64 {
+// dropPassed deletes a list's items up to the last that the step passes, which has overtaken them.
+func (a *Advance) dropPassed(x *tx, l *OpenList) {
+	before := l.Passed
+	for i := range a.Ops {
+		if op := &a.Ops[i]; op.Action == Pass {
+			m, _ := x.markOf(op.Ad.CID, a.Publisher)
+			l.Passed = max(l.Passed, m.Sequence)
+		}
+	}
+	if l.Passed == before {
+		return
+	}
+	// The fifth rules store no Passed, so the range starts at the first item that is left.
+	end := listKey(a.Publisher, l.Provider, l.Passed+1)
+	x.t.Scan(listKey(a.Publisher, l.Provider, before), end, func(first, _ []byte) bool {
+		x.deleteRange(bytes.Clone(first), end)
+		return false
+	})
+}
+
+// delist takes an advertisement off the list that is being read.
+func (x *tx) delist(publisher peer.ID, ad cid.Cid) {
 	m, _ := x.markOf(ad, publisher)
 	if m.Provider != "" {
 		x.delete(listKey(publisher, m.Provider, m.Sequence))
 	}
+	x.uncountRejection(publisher, ad, &m)
+}
+
+// uncountRejection is for a marked advertisement that leaves its list.
+func (x *tx) uncountRejection(publisher peer.ID, ad cid.Cid, m *mark) {
 	if r := &x.chain(publisher).Rejections; m.Reason != "" {
 		if r.Count -= min(r.Count, 1); r.Count == 0 {
 			*r = Rejections{}
@@ -309,7 +351,6 @@ func (x *tx) delist(publisher peer.ID, ad cid.Cid) uint64 {
 			*r = Rejections{Count: r.Count}
 		}
 	}
-	return m.Sequence
 }
 
 // sweepListItem drops one that can never count again. A chain may return to an abandoned branch.
@@ -387,7 +428,7 @@ func (s *state) listPage(publisher peer.ID, after uint64, open bool) *ListPage {
 	if l == nil {
 		return page
 	}
-	s.scanList(publisher, s.listOf, after, func(sequence uint64, item listItem) bool {
+	s.scanList(publisher, s.listOf, max(after, l.Passed), func(sequence uint64, item listItem) bool {
 		if _, due := s.due(publisher, l, sequence, &item, open); due {
 			page.Ads = append(page.Ads, item.Ad)
 		}

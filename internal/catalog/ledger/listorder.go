@@ -26,7 +26,7 @@ func (s *state) listHead(publisher, provider peer.ID) listHead {
 		return head
 	}
 	read := 0
-	s.scanList(publisher, provider, l.Through, func(sequence uint64, item listItem) bool {
+	s.scanList(publisher, provider, max(l.Through, l.Passed), func(sequence uint64, item listItem) bool {
 		m, due := s.due(publisher, l, sequence, &item, true)
 		_, applied := s.applied(item.Ad)
 		// Those beyond a page came later than this one, which stands for them.

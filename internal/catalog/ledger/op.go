@@ -189,7 +189,8 @@ func (x *tx) moveCursor(publisher peer.ID, ad cid.Cid) {
 func (x *tx) pass(publisher peer.ID, ad *Ad) {
 	row, _ := x.applied(ad.CID)
 	if ch := x.chain(publisher); x.listOf != "" {
-		x.deleteRange(listKey(publisher, x.listOf, 0), listKey(publisher, x.listOf, x.delist(publisher, ad.CID)+1))
+		m, _ := x.markOf(ad.CID, publisher)
+		x.uncountRejection(publisher, ad.CID, &m)
 	} else if x.emptyList(publisher, row.Provider); ad.Previous.Defined() && ad.Previous == ch.Tip && row.Publisher != publisher {
 		ch.Tip = cid.Undef
 	}

@@ -1,11 +1,14 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
 )
 
 // complete reports whether the draft has all that its live providers' chains have.
@@ -165,21 +168,27 @@ func (s *state) storedBy(publisher peer.ID) []peer.ID {
 
 // merge moves some rows of the draft that was last swapped in to their places in the table.
 func (x *tx) merge() {
-	left := x.rules().RefreshRows
-	x.scan(key(draftSpace, ordered(x.global.Merging)), "", func(rest string, value []byte) bool {
-		k := key(rest[0], rest[1:])
-		if x.setRaw(k, value); k[1] == appliedSpace {
-			var row applied
-			mustDecode(value, &row)
-			x.delete(key(markSpace, rest[1:], string(row.Publisher)))
-		}
-		left--
-		return left > 0
+	prefix := key(draftSpace, ordered(x.global.Merging))
+	var keys, values [][]byte
+	x.t.Scan(prefix, table.PrefixEnd(prefix), func(k, value []byte) bool {
+		keys, values = append(keys, bytes.Clone(k)), append(values, bytes.Clone(value))
+		return uint64(len(keys)) < x.rules().RefreshRows
 	})
-	if left == x.rules().RefreshRows {
+	if len(keys) == 0 {
 		x.global.Merging = 0
 		for _, r := range x.allRebuilds() {
 			x.swapIfReady(r)
 		}
+		return
 	}
+	for i, value := range values {
+		k := liveKey(keys[i])
+		if x.setRaw(k, value); k[1] == appliedSpace {
+			var row applied
+			mustDecode(value, &row)
+			x.delete(key(markSpace, string(k[2:]), string(row.Publisher)))
+		}
+	}
+	// The rows are gone already. Without this, each later step would scan past every one of their deletions.
+	x.writes = append(x.writes, func(t table.Writer) { t.DeleteRange(keys[0], keys[len(keys)-1]) })
 }

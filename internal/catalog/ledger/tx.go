@@ -48,8 +48,10 @@ type tx struct {
 	newCopySamples map[index.ProviderNumber][]uint64
 	// debts holds what it writes to debtSpace, and nil for what it deletes.
 	debts map[string]*debt
-	// editedLists names the open lists that it has changed, and listed those that it has added to.
-	editedLists, listed map[string]bool
+	// editedLists names the open lists that it has changed, and emptiedLists says of each list that it has checked whether it deletes the stored items.
+	editedLists, emptiedLists map[string]bool
+	// listed holds the keys that it adds to each list.
+	listed map[string][][]byte
 	// compared holds the differences that it has read or changed.
 	compared map[string]*difference
 }
@@ -73,7 +75,8 @@ func newTx(s *state, sealer seal.Sealer, at index.Position, now time.Time, runs 
 		newLinks:       map[string]bool{},
 		newCopySamples: map[index.ProviderNumber][]uint64{},
 		editedLists:    map[string]bool{},
-		listed:         map[string]bool{},
+		emptiedLists:   map[string]bool{},
+		listed:         map[string][][]byte{},
 		compared:       map[string]*difference{},
 		debts:          map[string]*debt{},
 	}
@@ -92,8 +95,25 @@ func (x *tx) delete(k []byte) {
 
 func (x *tx) deleteAll(prefix []byte) { x.deleteRange(prefix, table.PrefixEnd(prefix)) }
 
+// fewRows are deleted one by one. After each range deletion, Pebble goes through all that it has not flushed yet.
+const fewRows = 64
+
+// deleteRange must not be given many ranges that overlap and differ: Pebble's work grows with the square of their number.
 func (x *tx) deleteRange(first, end []byte) {
-	x.writes = append(x.writes, func(t table.Writer) { t.DeleteRange(first, end) })
+	x.writes = append(x.writes, func(t table.Writer) {
+		var keys [][]byte
+		t.Scan(first, end, func(k, _ []byte) bool {
+			keys = append(keys, bytes.Clone(k))
+			return len(keys) <= fewRows
+		})
+		if len(keys) > fewRows {
+			t.DeleteRange(first, end)
+			return
+		}
+		for _, k := range keys {
+			t.Delete(k)
+		}
+	})
 }
 
 func (x *tx) editChain(publisher peer.ID) *Chain {

@@ -57,7 +57,7 @@ func applyMaps(t table.Writer, before, after *State, record any) {
 		t.Set(MapKey, record.Map.Append(nil))
 	case Publication:
 		if before.Published < before.MapAt {
-			t.DeleteRange(supersededSpace, supersededKey(after.Published+1))
+			t.DeleteRange(supersededKey(before.Published+1), supersededKey(after.Published+1))
 		}
 	}
 }

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -29,21 +30,43 @@ func replayed(t *testing.T, release string) (w *world, recording ledgertest.Reco
 
 // At an upgrade, one member has saved what the old program made of a step, and another applies that step again.
 func TestAMemberThatReplaysAnOldLogHasTheTableOfOneThatSavedIt(t *testing.T) {
-	replaying, recording := replayed(t, "202b94c")
-	saved, _ := replayed(t, "202b94c")
-	saved.Load(recording)
-	for _, w := range []*world{replaying, saved} {
-		w.Adopt(ledger.NewestRules())
-	}
-	got, want := replaying.Rows(), saved.Rows()
-	for key, value := range want {
-		if got[key] != value || len(got) != len(want) {
-			t.Errorf("row %q is\n%q, and was saved as\n%q", key, got[key], value)
+	for _, release := range []string{"202b94c", "949f21bb"} {
+		replaying, recording := replayed(t, release)
+		saved, _ := replayed(t, release)
+		saved.Load(recording)
+		for _, w := range []*world{replaying, saved} {
+			w.Adopt(ledger.NewestRules())
+		}
+		got, want := replaying.Rows(), saved.Rows()
+		for key, value := range want {
+			if got[key] != value || len(got) != len(want) {
+				t.Errorf("row %q of release %s is\n%q, and was saved as\n%q", key, release, got[key], value)
+			}
 		}
 	}
 }
 
-// Each file in testdata was recorded by the code of its release. Provider p has had an earlier publisher, which is revoked, and a context of
+// In the recording, p has a provisional branch, s has skipped a missing advertisement, and q was rebuilt after a late mirror had passed its list.
+func TestAProvisionalBranchOfTheFifthRulesWaitsAfterTheUpgrade(t *testing.T) {
+	w, recording := replayed(t, "949f21bb")
+	w.Load(recording)
+	p := w.publisher("p")
+	p.add("b", "m", 2)
+	p.add("c", "m", 3)
+	wantText(t, fmt.Sprint(p.announce()), "until every catalog member runs the new release")
+	w.Adopt(ledger.NewestRules())
+	wantText(t, new(w.publisher("s").chain()).Unread(), "skipped unread")
+
+	p.fallBack(false)
+	wantText(t, fmt.Sprint(p.try()), "provider accept")
+	w.wantShown(1, 2, 5, 7, 8, 11)
+	p.mustAccept(p.head)
+	p.remove("a")
+	p.sync()
+	w.wantShown(2, 3, 5, 7, 8, 11)
+}
+
+// Each file in testdata was recorded by the code of its release. In these two, provider p has had an earlier publisher, which is revoked, and a context of
 // seven links with an extended provider. It has had an advertisement skipped, one superseded and one rejected. Provider q has removed a context, and was
 // reset. The ledger has swept some rows. Each addition has one hash, of a number below 40.
 func TestTheLedgersOfEarlierReleasesOpenWhole(t *testing.T) {

@@ -121,6 +121,13 @@ func (c *Catalog) BytesRead() int {
 	return c.table.read
 }
 
+// RangeDeletions returns how many the ledger has made.
+func (c *Catalog) RangeDeletions() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.table.rangeDeletions
+}
+
 // Reindex does what a restore with --reindex does, to the table and to the nodes.
 func (c *Catalog) Reindex() {
 	c.mu.Lock()

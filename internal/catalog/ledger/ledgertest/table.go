@@ -11,6 +11,8 @@ type memTable struct {
 	db *pebble.DB
 	// writes counts the calls that change it.
 	writes int
+	// rangeDeletions counts those of DeleteRange.
+	rangeDeletions int
 	// read counts the bytes that it has given.
 	read int
 }
@@ -44,7 +46,9 @@ func (t *memTable) Scan(first, end []byte, visit func(key, value []byte) bool) {
 func (t *memTable) Set(key, value []byte) { t.wrote(t.db.Set(key, value, pebble.NoSync)) }
 func (t *memTable) Delete(key []byte)     { t.wrote(t.db.Delete(key, pebble.NoSync)) }
 func (t *memTable) DeleteRange(first, end []byte) {
-	t.wrote(t.db.DeleteRange(first, end, pebble.NoSync))
+	if t.rangeDeletions++; bytes.Compare(first, end) < 0 {
+		t.wrote(t.db.DeleteRange(first, end, pebble.NoSync))
+	}
 }
 
 func (t *memTable) wrote(err error) {
