@@ -205,6 +205,7 @@ func (s source) travel() error {
 func (source) Offer(*ledger.Progress, []string)              {}
 func (source) Walk(cid.Cid)                                  {}
 func (source) Follow(cid.Cid, bool)                          {}
+func (source) FromStranger(cid.Cid) bool                     { return false }
 func (source) AllHeard() bool                                { return true }
 func (source) ManyAddrs() bool                               { return false }
 func (source) Uncached(cid.Cid) error                        { return nil }

@@ -70,3 +70,17 @@ func (x *tx) wakeOtherLists(publisher peer.ID) {
 		}
 	}
 }
+
+// listGap returns the gap that a list goes on in: the one that its provider's last advertisement was applied in.
+// The removal that ends it is listed or past, unless some chain is still on its way there.
+func (s *state) listGap(publisher, provider peer.ID) Gap {
+	p := s.provider(provider)
+	last, _ := s.applied(p.furthestOn(p.Publisher).Ad)
+	if last.Gap == 0 {
+		return Gap{}
+	}
+	return Gap{End: last.Gap, EndUnseen: slices.ContainsFunc(s.speakers(provider), func(speaker peer.ID) bool {
+		l := s.openList(speaker, provider)
+		return s.chain(speaker).Gap.End == last.Gap || speaker != publisher && l != nil && l.Gap == Gap{End: last.Gap}
+	})}
+}

@@ -244,13 +244,18 @@ func (a *Advance) change(x *tx, reading *Reading, op *Op) *Refusal {
 	if x.listOf != "" {
 		sequence = x.markFor(ad.CID, a.Publisher).Sequence // it keeps its place in the chain
 	}
-	firstOfRun := x.startsRun(op)
+	firstOfRun, addrs := x.startsRun(op), x.provider(ad.Provider).Addrs
 	p, refusal := x.effect(a.Publisher, op, sequence)
 	if refusal == nil && firstOfRun {
 		refusal = a.checkFilter(x, op)
 	}
 	if refusal != nil {
 		return refusal
+	}
+	// These do not become the provider's last advertisement, but may change what /providers says of it.
+	if (op.Resume != nil || op.Action == Supersede) && (ad.Extends && !op.Continues || !slices.Equal(addrs, p.Addrs)) && x.under(sixthVersion) {
+		p.trimHistory(x.published, x.acknowledged)
+		p.touch(x.at, x.now)
 	}
 	if op.Resume != nil {
 		x.noteUnfinishedTurn(a.Publisher, p, ad)

@@ -128,6 +128,7 @@ func (s *state) publisherInScope(id peer.ID, open bool) *Publisher {
 		p.ChecksHeads, p.AllRead = d.caughtUp(part) && d.mayBeShort(part), d.allRead()
 	} else if l := s.openList(id, s.listOf); l != nil {
 		p.Barred, p.Goal.Cursor, p.Lists, p.Reading = s.barred(id, open), p.Cursor, []OpenList{*l}, l.Reading
+		p.Gap = s.listGap(id, s.listOf)
 	} else {
 		return p
 	}

@@ -137,7 +137,7 @@ func (Ledger) Query(t table.Reader, published, acknowledged index.Position, data
 		p.listVerdicts(s, &q)
 	case adQuery:
 		for _, ad := range q.Ads {
-			p.add(s.adStatus(ad.CID, acknowledged))
+			p.add(s.adStatus(ad.CID, published, acknowledged))
 		}
 	case providerQuery:
 		addProvider(string(q.Peer))

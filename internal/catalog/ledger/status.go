@@ -68,7 +68,7 @@ func (a *AdStatus) code(c *coder) {
 	number(c, &a.Lag)
 }
 
-func (s *state) adStatus(ad cid.Cid, acknowledged index.Position) *AdStatus {
+func (s *state) adStatus(ad cid.Cid, published, acknowledged index.Position) *AdStatus {
 	if a, ok := s.applied(ad); ok && a.Retired {
 		return &AdStatus{State: Unknown}
 	} else if ok {
@@ -78,7 +78,7 @@ func (s *state) adStatus(ad cid.Cid, acknowledged index.Position) *AdStatus {
 			status.State = InProgress
 		case a.Superseded != "":
 			status.State, status.Reason = Superseded, a.Superseded
-		case p.HiddenAt > acknowledged:
+		case p.HiddenAt > published:
 			status.State = InProgress
 		case p.Hidden && s.policy(a.Provider).Standing == Denied && p.Refill.pending():
 			status.State, status.Reason = Rejected, "its provider is denied by the operator, and its entries have been dropped"
@@ -284,7 +284,7 @@ func (s *state) providerStatus(id peer.ID, published, acknowledged index.Positio
 		status.LastAd, status.LastAdTime, status.Lag = cid.Undef, time.Time{}, status.Lag+r.Owed
 		status.Problem = cmp.Or(s.refillProblem(id), status.Problem)
 	}
-	if status.LastAd.Defined() && slices.Contains([]State{Skipped, Superseded}, s.adStatus(status.LastAd, acknowledged).State) {
+	if status.LastAd.Defined() && slices.Contains([]State{Skipped, Superseded}, s.adStatus(status.LastAd, published, acknowledged).State) {
 		status.LastAd = cid.Undef // its entries were given up, or release 202b94c noted one that it superseded
 	}
 	if p.ExtendedBytes > 0 {

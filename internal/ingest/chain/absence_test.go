@@ -78,6 +78,7 @@ func TestGracesRunAtTheSameTime(t *testing.T) {
 		}
 		p.failFor(cid.Undef, nil, 4*failureGrace)
 		p.wantState(ledger.Skipped, p.head)
+		wantText(t, p.status(p.head).Reason, fetch.ErrMissing.Error())
 	}
 }
 

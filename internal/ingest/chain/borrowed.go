@@ -36,8 +36,8 @@ func (r *round) checkHeads(live *round) error {
 func (r *round) checkAgainstCursor(live *round, inUse cid.Cid) error {
 	for _, head := range append([]cid.Cid{inUse}, r.Source.OtherHeads(r.ctx, cid.Undef)...) {
 		shown, err := r.followBack(live, probe{head: head, cursor: r.chain.Goal.Cursor, seeks: appliedByAny})
-		if err != nil && head != inUse && isBlocking(err) {
-			continue // the address may be a stranger's
+		if err != nil && head != inUse && isBlocking(err) && r.Source.FromStranger(head) {
+			continue
 		} else if err != nil {
 			return err
 		}

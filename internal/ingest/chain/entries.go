@@ -165,7 +165,8 @@ func (a *applier) failed(j *job, p *piece, wasMissing bool) error {
 		if done, err := a.supersede(j, why, skips); done || err != nil {
 			a.givingUp = true
 			return err
-		} else if skips {
+		}
+		if skips {
 			a.givingUp = true
 			return a.giveUp(j, ledger.Op{Action: ledger.SkipMissing, Ad: j.op.Ad, Reason: reason(fmt.Errorf("entries: %w", err))})
 		}

@@ -37,6 +37,8 @@ type Source interface {
 	MayFork(ctx context.Context, head cid.Cid, announced bool) bool
 	// ManyAddrs reports whether more than one address has ever served a head.
 	ManyAddrs() bool
+	// FromStranger reports whether a head is served only at addresses that anyone could have set up.
+	FromStranger(head cid.Cid) bool
 	// AllHeard reports whether no address that has served the chain has only just stopped answering.
 	AllHeard() bool
 	// Head returns the head that the publisher signed, or cid.Undef if its chain is empty.

@@ -321,3 +321,34 @@ func playPartialMirrors(t *testing.T, seed uint64) *source {
 	w.Intercept = nil
 	return all[0]
 }
+
+func TestAListGoesOnInItsChainsGap(t *testing.T) {
+	w := newWorld(t)
+	id := peerID("provider")
+	w.setStanding(id, ledger.Allowed)
+	p := w.publishersOf(id, "host")[0]
+	p.publishFor(id, p.adding("pruned", "m", 1, 2))
+	pruned := p.head
+	for _, ad := range []ledger.Ad{p.adding("held", "m", 5), p.adding("middle", "m", 1), p.adding("between", "m", 6), removing("middle"), p.adding("last", "m", 1, 3), removing("pruned")} {
+		p.publishFor(id, ad)
+	}
+	held := [][]int{{5}, {6}, {1, 3}}
+	for _, hashes := range held {
+		w.failing[w.link(hashes)] = fetch.ErrUnreachable
+	}
+	w.failing[w.link([]int{1, 2})] = fetch.ErrMissing
+	_ = p.try()
+	w.wantState(ledger.Superseded, pruned)
+	w.setStanding(id, ledger.Denied)
+	p.sync()
+	w.setStanding(id, ledger.Allowed)
+	var shown bool
+	for _, hashes := range held {
+		delete(w.failing, w.link(hashes))
+		if _ = p.try(); shown && len(w.find(1)) == 0 {
+			t.Fatal("the moving content has vanished")
+		}
+		shown = len(w.find(1)) > 0
+	}
+	w.wantFound(1, "last=m@")
+}

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ipfs/go-cid"
 
@@ -70,4 +71,35 @@ func TestACachedHeadThatIsAnnouncedAgainIsNoRepeat(t *testing.T) {
 	if _ = p.settle(); p.chain().Repeat.Head.Defined() {
 		t.Fatal("the publisher is taken to have gone back")
 	}
+}
+
+func TestARebuildWaitsForANewerHeadAtAnAddressInUse(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	old := p.add("a", "m", 1)
+	p.remove("a")
+	p.sync()
+	newest := p.add("b", "m", 2)
+	p.head, p.otherHeads, p.othersInUse, w.failing[newest] = old, []cid.Cid{newest}, true, fetch.ErrRefused
+	w.forget(p.id)
+	_ = p.try()
+	w.wantShown()
+	clear(w.failing)
+	_ = p.try()
+	w.wantNoRebuild()
+	w.wantShown(2)
+}
+
+func TestAPauseThatThePublisherAskedForIsNoSilence(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.follower.Timing.Hide = time.Second
+	p.add("a", "m", 1)
+	p.sync()
+	p.paused = true
+	_ = p.settle()
+	w.wantShown(1)
+	p.down = true
+	_ = p.settle()
+	w.wantShown()
 }

@@ -63,3 +63,24 @@ func TestTheLastAdvertisementIsNeverOneWhoseEntriesWereGivenUp(t *testing.T) {
 		t.Fatal("it is not the last advertisement once it is back")
 	}
 }
+
+// go-libipni's reader keeps its copy of a provider until that time rises.
+func TestAnUnfinishedAdvertisementThatChangesAddressesMovesTheProvidersTime(t *testing.T) {
+	for _, superseded := range []bool{false, true} {
+		w := newWorld(t)
+		p := w.publisher("p")
+		p.add("a", "m", 1)
+		p.sync()
+		before, root := w.provider(p.id).LastAdTime, w.link([]int{2}, []int{3})
+		p.publish(ledger.Ad{ContextID: []byte("b"), Metadata: []byte("m"), Entries: root, Addrs: []string{"/dns4/new.example/tcp/1"}})
+		if p.lacks = name(root, byte(1)); superseded {
+			p.lacks, w.failing[w.link([]int{4})] = root, fetch.ErrUnreachable
+			p.add("stuck", "m", 4)
+			p.remove("b")
+		}
+		_ = p.try()
+		if w.wantFound(1, "a=m@/dns4/new.example/tcp/1"); !w.provider(p.id).LastAdTime.After(before) {
+			t.Errorf("the time stands still, with superseded=%v", superseded)
+		}
+	}
+}

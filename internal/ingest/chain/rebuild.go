@@ -123,7 +123,7 @@ func (r *round) chooseGoal(live *round, inUse cid.Cid) (ledger.Goal, error) {
 	heads := append([]cid.Cid{inUse}, r.Source.OtherHeads(r.ctx, cid.Undef)...)
 	for _, head := range heads {
 		through, err := r.leadsThrough(live, head, goal.Cursor)
-		if through && (!inUse.Defined() || inUse != live.rebuildTo) || err != nil && (head == inUse || !isBlocking(err)) { // any other address may be a stranger's
+		if through && (!inUse.Defined() || inUse != live.rebuildTo) || err != nil && (head == inUse || !isBlocking(err) || !r.Source.FromStranger(head)) {
 			return goal, err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 // A blockingError is why a chain waits. Unlike a failure of the catalog, it is put on the record.
@@ -158,9 +159,12 @@ func (r *round) catchUp() error {
 	blame := r.blame()
 	head, err := r.askHead(r.ctx, &r.chain)
 	r.head, r.headErr = head, err
-	if head.Defined() {
+	switch {
+	case head.Defined():
 		r.heard()
-	} else {
+	case errors.Is(err, fetch.ErrPaused):
+		r.unheard(BlameOpen)
+	default:
 		r.unheard(blame)
 	}
 	if err != nil {

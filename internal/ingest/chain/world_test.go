@@ -179,6 +179,10 @@ type source struct {
 	// cachedHead, if defined, is served in place of head while it is expected. cached is what Uncached says.
 	cachedHead cid.Cid
 	cached     error
+	// othersInUse is whether otherHeads come from addresses in use.
+	othersInUse bool
+	// paused is whether it has asked for no request.
+	paused bool
 	// lacks is a block that only other publishers serve.
 	lacks cid.Cid
 	// blame is what the other workers say, and reach what they were last told.
@@ -289,9 +293,12 @@ func (*source) Follow(cid.Cid, bool)             {}
 func (*source) Addrs() (_, _ []string)           { return nil, nil }
 
 func (s *source) Head(_ context.Context, expected cid.Cid) (cid.Cid, error) {
-	if s.down {
+	switch {
+	case s.down:
 		return cid.Undef, fetch.ErrUnreachable
-	} else if expected.Defined() && expected == s.cachedHead {
+	case s.paused:
+		return cid.Undef, fetch.ErrPaused
+	case expected.Defined() && expected == s.cachedHead:
 		return expected, nil
 	}
 	return s.head, nil
@@ -301,9 +308,10 @@ func (s *source) MayFork(_ context.Context, head cid.Cid, announced bool) bool {
 	return head == s.head || announced && !slices.Contains(s.otherHeads, head)
 }
 
-func (s *source) AllHeard() bool         { return !s.otherDown }
-func (*source) ManyAddrs() bool          { return false }
-func (s *source) Uncached(cid.Cid) error { return s.cached }
+func (s *source) FromStranger(cid.Cid) bool { return !s.othersInUse }
+func (s *source) AllHeard() bool            { return !s.otherDown }
+func (*source) ManyAddrs() bool             { return false }
+func (s *source) Uncached(cid.Cid) error    { return s.cached }
 
 func (s *source) OtherHeads(context.Context, cid.Cid) []cid.Cid { return s.otherHeads }
 

@@ -38,8 +38,9 @@ type candidate struct {
 	// base is the URL of the chain, set once the address has given a verified answer.
 	base atomic.Pointer[string]
 
-	// awaited is set while the address is asked for its head with no caller waiting.
-	awaited atomic.Bool
+	// awaited is set while the address is asked for its head with no caller waiting. lateHead is the outcome, until a caller takes it.
+	awaited  atomic.Bool
+	lateHead atomic.Pointer[cid.Cid]
 
 	adBatches, entryBatches batchOffer
 

@@ -186,7 +186,8 @@ func (c *Client) awaitHead(a *candidate) {
 	if a.awaited.CompareAndSwap(false, true) {
 		c.network.detached.Go(func() {
 			defer a.awaited.Store(false)
-			_, _ = fallBack(c.network.open, c, a, true, c.headFetcher(cid.Undef, Retry)) // which notes the outcome
+			head, _ := c.otherHead(c.network.open, a, cid.Undef, Retry) // which notes the outcome
+			a.lateHead.Store(&head)
 		})
 	}
 }
@@ -194,21 +195,25 @@ func (c *Client) awaitHead(a *candidate) {
 // OtherHeads returns the signed heads at the addresses that Head passed over.
 // It is for when Head has nothing new: the publisher may have moved, and left
 // a stale copy behind. It returns at once if there is only one address, and
-// within a fifth of the time-out otherwise.
+// within a fifth of the time-out otherwise. An address that needs longer is asked with nobody waiting, for the next call.
 func (c *Client) OtherHeads(ctx context.Context, expected cid.Cid) []cid.Cid {
 	ctx, cancel := context.WithTimeout(ctx, c.network.timeout/5)
 	defer cancel()
 	c.mu.Lock()
-	asked, inUse := c.headFrom, c.inUse
+	asked := c.headFrom
 	c.mu.Unlock()
 	others := c.others(asked)
 	heads := make([]cid.Cid, len(others))
 	var wg sync.WaitGroup
 	for i, a := range others {
 		wg.Go(func() {
-			heads[i], _ = fallBack(ctx, c, a, true, c.headFetcher(expected, Once))
-			if heads[i].Defined() && !isHTTP(a.addr) && !slices.Contains(inUse, a) {
-				c.network.hangUp(c.id, a.lane) // most are the same host, which takes few connections from one address
+			var err error
+			heads[i], err = c.otherHead(ctx, a, expected, Once)
+			if late := a.lateHead.Swap(nil); hurried(ctx, Once, err) {
+				if late != nil {
+					heads[i] = *late
+				}
+				c.awaitHead(a)
 			}
 		})
 	}
@@ -222,6 +227,19 @@ func (c *Client) OtherHeads(ctx context.Context, expected cid.Cid) []cid.Cid {
 	return distinct
 }
 
+func (c *Client) otherHead(ctx context.Context, a *candidate, expected cid.Cid, effort Effort) (cid.Cid, error) {
+	head, err := fallBack(ctx, c, a, true, c.headFetcher(expected, effort))
+	if err == nil && !isHTTP(a.addr) && !c.uses(a) {
+		c.network.hangUp(c.id, a.lane) // most are the same host, which takes few connections from one address
+	}
+	return head, err
+}
+
+// hurried reports whether a request may have failed only because it was given too little time.
+func hurried(ctx context.Context, effort Effort, err error) bool {
+	return err != nil && (effort == Once && errors.Is(err, errNoAnswer) || ctx.Err() != nil)
+}
+
 // errEmptyChain is an error within the package because nobody signs it: it
 // must neither prove an address nor stop the search for a head.
 var errEmptyChain = errors.New("the chain is empty")
@@ -229,8 +247,7 @@ var errEmptyChain = errors.New("the chain is empty")
 func (c *Client) headFetcher(expected cid.Cid, effort Effort) fetcher[cid.Cid] {
 	return func(ctx context.Context, from *candidate, client *http.Client, base string) (id cid.Cid, err error) {
 		defer func() {
-			// An address in use is not silent for having been given too little time.
-			if hurried := effort == Once && errors.Is(err, errNoAnswer) || ctx.Err() != nil; id.Defined() || !hurried || !c.uses(from) {
+			if !hurried(ctx, effort, err) {
 				c.noteHead(from, id)
 			}
 		}()
@@ -317,7 +334,7 @@ func (c *Client) block(ctx context.Context, r request) (body, error) {
 	var taken atomic.Bool
 	block, from, err := fetch(ctx, c, first, false, func(ctx context.Context, from *candidate, client *http.Client, base string) (body, error) {
 		r := r
-		r.client, r.url, r.mayDetach, r.toStranger = client, base+"/"+link.String(), from == first, c.isStranger(from)
+		r.client, r.url, r.mayDetach, r.toStranger = client, base+"/"+link.String(), from == first || c.hasPursued(from), c.isStranger(from)
 		block, err := getBlock(ctx, from, r)
 		if err == nil && taken.Swap(true) {
 			block.release()

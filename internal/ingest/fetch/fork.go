@@ -74,5 +74,7 @@ func (c *Client) askNewAddrs() {
 func (c *Client) AllHeard() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !slices.ContainsFunc(slices.Concat(c.inUse, c.copies), func(a *candidate) bool { return !a.answers() && c.heardLately(a) })
+	return !slices.ContainsFunc(slices.Concat(c.inUse, c.copies), func(a *candidate) bool {
+		return (!a.answers() || a.awaited.Load()) && c.heardLately(a)
+	})
 }

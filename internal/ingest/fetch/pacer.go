@@ -115,7 +115,7 @@ func (p *pacer) acquire(ctx context.Context, t ticket, longest time.Duration) (p
 		var resumed <-chan time.Time
 		switch left := time.Until(p.resume); {
 		case left > longest:
-			return 0, fmt.Errorf("%w before %s", errPaused, p.resume.UTC().Format(time.RFC3339))
+			return 0, fmt.Errorf("%w before %s", ErrPaused, p.resume.UTC().Format(time.RFC3339))
 		case t != p.waiting[0].ticket:
 		case left > 0:
 			resumed = time.After(left)

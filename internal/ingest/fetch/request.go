@@ -99,7 +99,8 @@ var (
 	errLost    = fmt.Errorf("%w: the request failed", ErrUnreachable)
 	errNoRoom  = fmt.Errorf("%w: this worker is busy with other answers", ErrUnreachable)
 	errTooSlow = fmt.Errorf("%w: no complete answer", ErrUnreachable)
-	errPaused  = fmt.Errorf("%w: it asked for no request", ErrUnreachable)
+	// ErrPaused is for a request that was never sent, because the publisher had asked for a pause.
+	ErrPaused = fmt.Errorf("%w: it asked for no request", ErrUnreachable)
 )
 
 var errAfterFailure = errors.New("just after it failed in another way")
@@ -110,7 +111,7 @@ func NewlyMissing(err error) bool { return errors.Is(err, errAfterFailure) }
 // MayCome reports whether err is from a publisher that keeps its caller waiting: by a rate limit, or with an answer that is still awaited.
 func MayCome(err error) bool {
 	status, ok := errors.AsType[*statusError](err)
-	return ok && status.rateLimited() || errors.Is(err, errPending) || errors.Is(err, errPaused)
+	return ok && status.rateLimited() || errors.Is(err, errPending) || errors.Is(err, ErrPaused)
 }
 
 func timedOut(kind error, r request, wait time.Duration) error {

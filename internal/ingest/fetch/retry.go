@@ -150,14 +150,18 @@ func (d *detachedRequests) take(url string, only *detachedRequest) *detachedRequ
 	return r
 }
 
-// keep holds r for the next caller, or ends it if there is no room.
-func (d *detachedRequests) keep(url string, r *detachedRequest) {
+// keep holds r for the next caller, or ends it if there is no room. Strangers leave half of that.
+func (d *detachedRequests) keep(sent request, r *detachedRequest) {
+	url, room := sent.url, maxDetached
+	if sent.toStranger {
+		room /= 2
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.byURL == nil {
 		d.byURL = map[string]*detachedRequest{}
 	}
-	if len(d.byURL) < maxDetached && d.byURL[url] == nil {
+	if len(d.byURL) < room && d.byURL[url] == nil {
 		d.byURL[url] = r
 	} else {
 		r.cancel()
@@ -218,13 +222,13 @@ func (a *candidate) tryDetached(ctx context.Context, r request) (body, error) {
 				d.cancel()
 				return body{}, timedOut(errNoAnswer, r, wait)
 			}
-			a.client.detached.keep(r.url, d)
+			a.client.detached.keep(r, d)
 			return body{}, timedOut(errPending, r, wait)
 		case <-ctx.Done():
 		}
 	}
 	if adopted {
-		a.client.detached.keep(r.url, d)
+		a.client.detached.keep(r, d)
 	} else {
 		d.cancel()
 	}

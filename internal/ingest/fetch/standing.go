@@ -201,6 +201,20 @@ func (c *Client) settles(a *candidate, head cid.Cid) bool {
 	return !a.standsInSince.IsZero() && head != a.standsInFrom && time.Since(a.standsInSince) >= timeoutsToSettle*c.network.timeout
 }
 
+// hasPursued reports whether a has served the head that the blocks being asked for are under.
+func (c *Client) hasPursued(a *candidate) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return a.served(c.pursued)
+}
+
+// FromStranger reports whether head is served by no address that has shown more than a stranger can.
+func (c *Client) FromStranger(head cid.Cid) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !slices.ContainsFunc(c.candidates, func(a *candidate) bool { return a.serves(head) && c.established(a) })
+}
+
 // speaks reports whether a's word counts for the blocks being asked for. A copy that was left behind lacks those under a newer head.
 func (c *Client) speaks(a *candidate) bool {
 	c.mu.Lock()

@@ -468,3 +468,42 @@ func TestABlockThatHasJustFailedOtherwiseIsNewlyMissing(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowAddressIsHeardBesideAStaleHome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(cid.DagJSON)
+		c.extend()
+		s, old := newSites(t, c, 2), c.signedHead()
+		s.set(0, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(old) })
+		c.extend()
+		s.set(1, after(3*time.Second, c.at(adPath)))
+		s.poll()
+		time.Sleep(time.Minute)
+		if heads := s.OtherHeads(t.Context(), cid.Undef); !slices.Contains(heads, c.head) {
+			t.Fatalf("the other heads are %v", heads)
+		}
+		s.set(1, after(time.Minute, c.at(adPath)))
+		s.Walk(c.head)
+		_, _ = s.Advertisement(t.Context(), c.head)
+		time.Sleep(time.Minute)
+		must(s.Advertisement(t.Context(), c.head))
+	})
+}
+
+func TestAnAddressInUseThatHangsIsNotHeard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(cid.DagJSON)
+		c.extend()
+		s := newSites(t, c, 2)
+		s.set(0, c.frozen())
+		s.set(1, c.at(adPath))
+		s.follow(c.extend())
+		s.set(1, hang)
+		for _, want := range []bool{false, true} {
+			if s.poll(); s.AllHeard() != want {
+				t.Fatalf("AllHeard is not %v", want)
+			}
+			time.Sleep(time.Minute)
+		}
+	})
+}

@@ -38,7 +38,7 @@ def test():
     s.missing, s.frozen_head = {str(removal)}, None
     c.announce(s)
     need(lambda: c.chain_status(ch).get("State") == "waiting", 30, "the chain to wait")
-    c.admin("provider", "skip", ch.id)
+    c.admin("provider", "skip", ch.id, "--drop-earlier")
     c.wait(ch.head)
     before, s.missing = c.found(content, ch.id), set()
     s.stop()

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A provider stops its server, and starts a new chain of two advertisements at a new HTTP address. The announce of the first arrives after that of the
+"""A provider stops its server, and starts a new chain of two advertisements at a new HTTP address, whose host it lists. The announce of the first arrives after that of the
 second. The head adds to the one last announced, which ingestion.md says is enough after 30 s. It is never followed.
 CONTROL=1: only the first is announced."""
 
@@ -16,7 +16,7 @@ def test():
     c.publish(s)
     s.stop()
     new = Chain(old.key)
-    first, second, t = new.ad(b"m", hs[:25]), new.ad(b"n", hs[25:]), c.serve(new)
+    first, second, t = new.ad(b"m", hs[:25]), new.ad(b"n", hs[25:], addrs=["/ip4/127.0.0.1/tcp/4001"]), c.serve(new)
     if not CONTROL:
         c.announce(t, second)
         time.sleep(4)

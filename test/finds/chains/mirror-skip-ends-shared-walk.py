@@ -32,7 +32,7 @@ def test():
     c.announce(m)
     if MODE == "skip" and not CONTROL:
         need(lambda: c.chain_status(mirror).get("State") == "waiting", 20, "the mirror's wait")
-        c.admin("provider", "skip", mirror.id)
+        c.admin("provider", "skip", mirror.id, "--drop-earlier")
     c.wait(mirror.head)
     ch.ad(b"later", hashes("later", 5), provider=B.id, signer=B)
     c.publish(s)

@@ -15,7 +15,7 @@ def test():
     def skip():
         if not CONTROL:
             need(lambda: c.chain_status(a).get("Blocked") == {"/": str(missing)}, 40, "the wait")
-            c.admin("provider", "skip", a.id)
+            c.admin("provider", "skip", a.id, "--drop-earlier")
         c.wait(a.head)
 
     a.ad(b"gone", gone)

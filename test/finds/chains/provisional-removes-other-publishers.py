@@ -23,7 +23,7 @@ def test():
 
     if CONTROL:
         add()
-    need(lambda: c.announce(stranger) or until(lambda: c.state(earlier.head) == "acknowledged", 2, 0.2), 60, "the provisional branch")
+    until(lambda: c.announce(stranger) or until(lambda: c.state(earlier.head) == "acknowledged", 2, 0.2), 60)
     if not CONTROL:
         add()
     need(lambda: c.found(hs, own.id) == 50, 5, "the new publisher's content")
@@ -31,7 +31,7 @@ def test():
     c.announce(stranger)
     until(lambda: c.state(earlier.head) == "acknowledged", 10, 0.2)
     got = c.found(hs, own.id)
-    return got != 50, "%d of 50 acknowledged hashes are found; the stranger's removal is %s" % (got, c.state(earlier.head))
+    return got != 50 or c.found(hashes("x", 5), own.id) > 0, "%d of 50 acknowledged hashes are found; the stranger's removal is %s" % (got, c.state(earlier.head))
 
 
 main(test)

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A provider follows providers.md: it stops its old server, and announces a new chain at a new HTTP address. A stranger (or a stale mirror) has
-announced an address that replays the last signed head. That one stands in for home, and the new chain is never followed.
+announced an address that replays the last signed head. That one stands in for home, and the new chain is never followed,
+although the operator accepts it if status asks for that.
 CONTROL=1: the stranger's address is announced, but dead."""
 
 from ipni import *
@@ -20,6 +21,8 @@ def test():
     ad, home, began = new.ad(b"n", hs), c.serve(new), time.time()
     for _ in range(9):
         c.announce(home)
+        if "provider accept" in c.chain_status(new).get("Reason", ""):
+            c.admin("provider", "accept", old.id, "--ad", str(ad))
         if until(lambda: c.state(ad) == "acknowledged", 10, 0.2):
             break
     got = c.found(hs, old.id)

@@ -2,6 +2,7 @@
 package ledgertest
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -27,6 +28,8 @@ type Catalog struct {
 	Intercept func(step control.Step, apply func() control.Receipt) (control.Receipt, error)
 	// ShortOfRoom holds a conversion back.
 	ShortOfRoom bool
+	// Acknowledged, unless it is 0, is where acknowledgements stand still, as they do while a group is unserved.
+	Acknowledged index.Position
 
 	mu                   sync.Mutex
 	table                memTable
@@ -182,7 +185,7 @@ func (c Conn) Commit(step control.Step, done func(control.Receipt, error)) {
 func (c Conn) Query(query []byte, done func(control.Answer, error)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	reply, err := ledger.New().Query(&c.table, c.published, c.published, query)
+	reply, err := ledger.New().Query(&c.table, c.published, cmp.Or(c.Acknowledged, c.published), query)
 	done(control.Answer{Published: c.published, Reply: reply}, err)
 }
 
