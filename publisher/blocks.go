@@ -28,8 +28,6 @@ const (
 	chunkBytes = 2 << 20
 	// smallChunk bounds a last chunk that waits in memory, to share its advertisement's write.
 	smallChunk = 16 << 10
-	// nonceField and targetField are protobuf fields of a signature's envelope, which defines those up to 5.
-	nonceField, targetField = 15, 14
 )
 
 // putEntries links each chunk to the one before it, so it holds only one in memory. It saves all but those that it returns.
@@ -89,7 +87,7 @@ func (c *chain) sign(ad *draft) (block, error) {
 	// A chain restarted from an empty or older folder could repeat an advertisement
 	// byte for byte, which an index takes as already applied. So each gets a nonce, in the
 	// one place that means nothing: an unknown protobuf field of the signature's envelope. A target goes there too.
-	for field, value := range []string{nonceField: rand.Text(), targetField: string(ad.target)} {
+	for field, value := range []string{fetch.NonceField: rand.Text(), fetch.TargetField: string(ad.target)} {
 		if value != "" {
 			ad.Signature = protowire.AppendString(protowire.AppendTag(ad.Signature, protowire.Number(field), protowire.BytesType), value)
 		}

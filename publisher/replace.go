@@ -12,7 +12,6 @@ import (
 	"github.com/ipfs/go-cid"
 	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
 	"github.com/ipni/go-libipni/ingest/schema"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
@@ -72,19 +71,7 @@ func targetOf(ad *fetch.Advertisement) []byte {
 	if ad.Remove || !temporaryID.Match(ad.ContextID) {
 		return nil
 	}
-	signed, err := schema.BytesToAdvertisement(ad.CID, ad.Block)
-	for rest := signed.Signature; err == nil && len(rest) > 0; {
-		number, _, size := protowire.ConsumeField(rest)
-		if size < 0 {
-			break
-		}
-		if number == targetField {
-			target, _ := protowire.ConsumeBytes(rest[protowire.SizeTag(number):])
-			return target
-		}
-		rest = rest[size:]
-	}
-	return nil
+	return ad.EnvelopeField(fetch.TargetField)
 }
 
 // familyOf returns the same for a context, its temporary contexts and its notices.

@@ -27,7 +27,9 @@ const keptUnused = time.Minute
 type Link struct {
 	Previous cid.Cid
 	// Size is that of its block.
-	Size   int
+	Size int
+	// Unique is whether it has a nonce, so that a publisher which starts again cannot repeat it.
+	Unique bool
 	Verify func() ledger.Ad
 }
 

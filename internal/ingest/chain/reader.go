@@ -33,6 +33,7 @@ type stretch struct {
 	checked  func()
 	links    []Link
 	ads      ledger.Ads // newest first
+	unique   []bool
 	verdicts []ledger.Verdict
 	checkErr error
 }
@@ -149,7 +150,7 @@ func (rd *reader) check(s *stretch) {
 	}
 	s.checkErr = rd.Turns.judge(rd.ctx, len(s.links), func() (err error) {
 		for _, link := range s.links {
-			s.ads = append(s.ads, link.Ad())
+			s.ads, s.unique = append(s.ads, link.Ad()), append(s.unique, link.Unique)
 		}
 		s.links = nil
 		s.verdicts, err = rd.Ledger.Verdicts(rd.ctx, rd.Publisher, rd.Open, s.ads)

@@ -141,3 +141,18 @@ func TestALongChainMayStartAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstAdvertisementWithANonceIsAnOldCopyAndNoRestart(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	first := p.add("a", "m", 1)
+	w.ads[first] = block{Ad: w.ads[first].Ad, unique: true}
+	p.remove("a")
+	p.sync()
+	p.head = first
+	p.sync()
+	p.add("b", "m", 2)
+	p.sync()
+	w.wantFound(1)
+	w.wantFound(2, "b=m@")
+}

@@ -91,7 +91,7 @@ func (r Remote) PeekLinks(ctx context.Context, from, until cid.Cid, limit int) (
 
 // linkOf returns a Link that calls use when it is verified.
 func linkOf(ad *fetch.Advertisement, use func()) Link {
-	return Link{Previous: ad.Previous, Size: len(ad.Block), Verify: func() ledger.Ad {
+	return Link{Previous: ad.Previous, Size: len(ad.Block), Unique: ad.EnvelopeField(fetch.NonceField) != nil, Verify: func() ledger.Ad {
 		use()
 		verified, err := verify(ad)
 		if err != nil {

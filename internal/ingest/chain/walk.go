@@ -43,6 +43,8 @@ type walk struct {
 	// end is the verdict on next, if that was fetched. atStart is whether it is a chain's first advertisement.
 	end     ledger.Verdict
 	atStart bool
+	// unique is whether next has a nonce. A chain that has gone back to it is then an older copy, and has not started again.
+	unique bool
 	// news is whether it has found anything that is not applied.
 	news bool
 	// accepted is whether it has found the head that the operator has accepted.
@@ -192,7 +194,7 @@ func (r *round) finish(w *walk, inUse bool) (news bool, err error) {
 	if w.found.ads == 0 || forks && !w.news || replacesBacklog && !forks && !inUse {
 		return false, nil
 	}
-	restarts := inUse && forks && w.next.Defined() && r.progress.Repeat.FromStart // which says nothing of another address
+	restarts := inUse && forks && w.next.Defined() && !w.unique && r.progress.Repeat.FromStart // which says nothing of another address
 	needsProof := forks || replacesBacklog || r.progress.Provisional || !extends && r.leavesFollowed(w)
 	if !needsProof && !extends {
 		needsProof, err = r.leavesMirrored(w)
@@ -284,7 +286,7 @@ func (r *round) settle(w *walk, c *stretch) error {
 	}
 	ads, next, over, forks := c.ads, c.previous, r.known(c.previous), true
 	if i := slices.IndexFunc(c.verdicts, func(v ledger.Verdict) bool { return v.Done }); i >= 0 {
-		w.end, w.atStart = c.verdicts[i], !ads[i].Previous.Defined()
+		w.end, w.atStart, w.unique = c.verdicts[i], !ads[i].Previous.Defined(), c.unique[i]
 		ads, next, over, forks = ads[:i], ads[i].CID, true, c.verdicts[i].Own
 	}
 	for _, v := range c.verdicts[:min(len(ads)+1, len(c.verdicts))] {

@@ -60,6 +60,7 @@ type world struct {
 type block struct {
 	ledger.Ad
 	previous cid.Cid
+	unique   bool
 }
 
 func newWorld(t testingT) *world {
@@ -219,7 +220,7 @@ func (s *source) publish(ad ledger.Ad) cid.Cid {
 	encoded := ledger.Ads{ad}.Encode()
 	encoded[0] = 7 // the version of the encoding, as in the recordings
 	ad.CID = name(s.head, encoded)
-	s.ads[ad.CID], s.head = block{ad, s.head}, ad.CID
+	s.ads[ad.CID], s.head = block{Ad: ad, previous: s.head}, ad.CID
 	return ad.CID
 }
 
@@ -317,7 +318,7 @@ func (s *source) OtherHeads(context.Context, cid.Cid) []cid.Cid { return s.other
 
 func (s *source) Advertisement(_ context.Context, id cid.Cid) (Link, error) {
 	b := s.ads[id]
-	return Link{Previous: b.previous, Size: b.Size(), Verify: func() ledger.Ad { return b.Ad }}, s.serve(id)
+	return Link{Previous: b.previous, Size: b.Size(), Unique: b.unique, Verify: func() ledger.Ad { return b.Ad }}, s.serve(id)
 }
 
 func (s *source) Entries(root cid.Cid, _ fetch.Effort) ReadEntries {
