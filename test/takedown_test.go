@@ -63,7 +63,8 @@ func TestATakedown(t *testing.T) {
 
 	check(os.WriteFile(list, fmt.Appendf(nil, "version: 1\r\n---\r\n/ipfs/%s/*\r\n/ipfs/%s\r\n/ipfs/%s/photo.jpg\r\n/ipns/bad.example\r\n",
 		hashes[1].B58String(), cidOf(later), cidOf(hashes[2])), 0o600))
-	content(0, "cannot apply 2 of the rules", "deny", "--file", list)
+	content(2, "2 of the rules were not applied", "deny", "--file", list)
+	content(0, "cannot apply 2 of the rules", "deny", "--file", list, "--accept-partial")
 	p.add("later", "m", []multihash.Multihash{later})
 	p.publish()
 	r.expectDenied(hashes[0], hashes[1], later)

@@ -39,14 +39,16 @@ func takedownCommand(cluster *process.AdminFlags, deny bool, use, short string) 
 A CID stands for one block, in every version and codec, and not for the blocks
 that it links to. With no CID and no --file, or with "-", a list is read from
 standard input. A list may be a denylist (IPIP-383). Its rules for paths, names
-and double hashes cannot be applied by an index, and are counted.
+and double hashes cannot be applied by an index. The command applies the rest, and
+then fails, unless you add --accept-partial.
 
 The command succeeds once lookups show the change. It is safe to repeat.`}
 	files := cmd.Flags().StringArrayP("file", "f", nil, "read a list of CIDs, or a denylist, from `FILE`")
+	partial := cmd.Flags().Bool("accept-partial", false, "succeed although a denylist has rules that an index cannot apply")
 	wait := addWaitFlag(cmd)
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		items, err := readRules(cmd, args, *files)
+		items, unapplied, err := readRules(cmd, args, *files)
 		if err != nil {
 			return err
 		}
@@ -70,6 +72,9 @@ The command succeeds once lookups show the change. It is safe to repeat.`}
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %d. In all, %d were denied before, and %d are now.\n",
 				map[bool]string{true: "Denied", false: "Allowed"}[deny], len(content), before, after)
+			if unapplied > 0 && !*partial {
+				return fmt.Errorf("%d of the rules were not applied; --accept-partial accepts that", unapplied)
+			}
 			return err
 		})
 	}
@@ -77,7 +82,8 @@ The command succeeds once lookups show the change. It is safe to repeat.`}
 }
 
 // readRules is readHashes for an order. A path is no order about its root, which may hold much else.
-func readRules(cmd *cobra.Command, args, files []string) ([]hashlist.Item, error) {
+// It also counts the rules that an index cannot apply.
+func readRules(cmd *cobra.Command, args, files []string) (_ []hashlist.Item, unapplied int, _ error) {
 	excepted, listed := hashlist.Exceptions{}, 0
 	items, err := readItems(cmd, args, files, func(name string, in io.Reader) (hashlist.List, error) {
 		d, err := hashlist.ReadDenylist(in)
@@ -85,6 +91,7 @@ func readRules(cmd *cobra.Command, args, files []string) ([]hashlist.Item, error
 			return d.List, err
 		}
 		if n := d.Unapplied(); n > 0 {
+			unapplied += n
 			cmd.PrintErrf("%s: an index cannot apply %d of the rules: %d for paths, %d for IPNS names, %d double hashes and %d others\n",
 				name, n, d.Paths, d.Names, d.DoubleHashes, d.Others)
 		}
@@ -93,7 +100,7 @@ func readRules(cmd *cobra.Command, args, files []string) ([]hashlist.Item, error
 		return d.List, nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	for _, named := range items[:len(items)-listed] { // the command line has the last word
 		delete(excepted, string(named.Hash))
@@ -106,17 +113,17 @@ func readRules(cmd *cobra.Command, args, files []string) ([]hashlist.Item, error
 	for i, item := range items {
 		root, whole := hashlist.Root(item.Text)
 		if !whole {
-			return nil, fmt.Errorf("%.200q is a path, and an index knows only blocks: give the CID that it leads to, or %s for the whole", item.Text, root)
+			return nil, 0, fmt.Errorf("%.200q is a path, and an index knows only blocks: give the CID that it leads to, or %s for the whole", item.Text, root)
 		}
 		if _, err := peer.Decode(root); err == nil && slices.Contains(args, item.Text) && !strings.HasPrefix(root, "Qm") {
-			return nil, fmt.Errorf("%s is a peer ID: use `hushdex provider %s`", root, cmd.Name())
+			return nil, 0, fmt.Errorf("%s is a peer ID: use `hushdex provider %s`", root, cmd.Name())
 		}
 		items[i].Text = root
 	}
 	if len(items) == 0 {
-		return nil, errors.New("nothing was changed: there is no rule for a CID")
+		return nil, 0, errors.New("nothing was changed: there is no rule for a CID")
 	}
-	return items, nil
+	return items, unapplied, nil
 }
 
 func denialsCommand(cluster *process.AdminFlags) *cobra.Command {

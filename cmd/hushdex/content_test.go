@@ -30,7 +30,7 @@ func TestTheLastRuleOfAllFilesCounts(t *testing.T) {
 		{nil, []string{local, upstream}, true},
 		{[]string{b}, []string{upstream, local}, true},
 	} {
-		items, err := readRules(cmd, test.args, test.files)
+		items, _, err := readRules(cmd, test.args, test.files)
 		denied := map[string]bool{}
 		for _, item := range items {
 			denied[item.Text] = true

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -72,7 +74,7 @@ func retireCredentialsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "retire",
 		Short: "Stop trusting the old credentials, once every process has the new ones",
-		Long: "Stop trusting the old credentials. Give it a folder that holds every role's.\nIt refuses while a running process lacks the new ones.\n\n" +
+		Long: "Stop trusting the old credentials. Give it a folder that holds every role's.\nIt refuses while a running process lacks the new ones, or an expected one does not answer.\n\n" +
 			copyAndRestart + "\nEach process refuses the old credentials from its restart on.",
 		Args: cobra.NoArgs,
 	}
@@ -96,10 +98,44 @@ func retireCredentialsCommand() *cobra.Command {
 	return cmd
 }
 
+// checkAllTrust gives a process that has just restarted a moment to report.
 func checkAllTrust(ctx context.Context, client *control.Client, set auth.SetID) error {
-	status, err := ledger.Promise(client.Status)(ctx)
-	if err != nil {
-		return err
+	for deadline := time.Now().Add(3 * time.Second); ; time.Sleep(insistPause) {
+		status, err := ledger.Promise(client.RollCall)(ctx)
+		if err != nil {
+			return err
+		}
+		if unheard(status) == nil || time.Now().After(deadline) {
+			return checkRetirement(status, set)
+		}
+	}
+}
+
+// unheard names the processes that the catalog expects, and that have not reported lately.
+func unheard(status control.Status) (names []string) {
+	for _, member := range status.Members {
+		if !member.Up {
+			names = append(names, "member "+string(member.Addr))
+		}
+	}
+	for _, node := range status.Nodes {
+		if !node.Up && (node.Group != 0 || node.Leaving != 0) {
+			names = append(names, "node "+node.Name)
+		}
+	}
+	for _, front := range status.FrontsDown {
+		names = append(names, "front "+front.Name)
+	}
+	for _, worker := range status.WorkersDown {
+		names = append(names, "worker "+worker)
+	}
+	return names
+}
+
+func checkRetirement(status control.Status, set auth.SetID) error {
+	if names := unheard(status); names != nil {
+		return fmt.Errorf("nothing was retired, since these do not answer, and may lack the new credentials: %s. Start them, or add --force if they are gone for good",
+			asText(strings.Join(names, ", ")))
 	}
 	if lacking := auth.DescribeHolders(status.Credentials, func(h auth.Holder) bool { return !slices.Contains(h.Trusts, set) }); lacking != "" {
 		return fmt.Errorf("nothing was retired, since these lack the new credentials and would be cut off: %s. %s", lacking, copyAndRestart)

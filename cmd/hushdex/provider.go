@@ -67,8 +67,8 @@ func init() {
 	changesPolicy(addAwaited("deny ID...", "Stop ingesting providers, and leave them out of answers", some, standing(ledger.Denied))).
 		Flags().BoolVar(&unseen, "unseen", false, "accept IDs that the index has never heard of")
 	changesPolicy(addAwaited("unlist ID...", "Undo allow or deny", some, standing(ledger.Unlisted)))
-	changesPolicy(add("allow-publisher PROVIDER PUBLISHER", "Let a publisher publish and sign for a provider", two, publisherRight(ledger.AllowPublisher)))
-	changesPolicy(add("revoke-publisher PROVIDER PUBLISHER", "Undo allow-publisher; what was ingested stays", two, publisherRight(ledger.RevokePublisher)))
+	changesPolicy(add("allow-publisher PROVIDER PUBLISHER", "Let a publisher publish and sign for a provider", two, allowPublisher))
+	changesPolicy(add("revoke-publisher PROVIDER PUBLISHER", "Undo allow-publisher; what was ingested stays", two, admin.Revoke))
 	var ad cid.Cid
 	readAd := func(text string) (err error) {
 		if ad, err = cid.Decode(text); err != nil {
@@ -116,15 +116,16 @@ func init() {
 	skipMissing.BoolVar(&all, "all", false, "for all providers that have no setting of their own")
 	skipMissing.BoolVar(&off, "off", false, "wait at what is missing, which is the default")
 
-	var quota ledger.Quota
-	flags := changesPolicy(add("quota [PROVIDER]", "Replace one provider's quota, or the default; a limit left out takes its default", cobra.MaximumNArgs(1),
+	var quota quotaFlags
+	quota.addTo(changesPolicy(add("quota [PROVIDER]", "Change one provider's quota, or the default; a limit left out stays as it is", cobra.MaximumNArgs(1),
 		func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
-			return order(ctx, c, ledger.Order{Verb: ledger.SetQuota, Peer: append(ids, "")[0], Quota: quota})
-		})).Flags()
-	flags.Uint64Var(&quota.Hashes, "hashes", 0, fmt.Sprintf("hashes sent for live contexts, repeats included (at first %d)", ledger.DefaultQuota.Hashes))
-	flags.Uint64Var(&quota.Contexts, "contexts", 0, fmt.Sprintf("live contexts (at first %d)", ledger.DefaultQuota.Contexts))
-	flags.Uint64Var(&quota.Crowding, "crowding", 0, fmt.Sprintf("entries in one 256th of the key space, past twice the even share (at first %d)", ledger.DefaultQuota.Crowding))
-	flags.Uint64Var(&quota.Ads, "advertisements", 0, fmt.Sprintf("advertisements in its own chain (at first %d)", ledger.DefaultQuota.Ads))
+			o, err := quota.order()
+			if err != nil {
+				return err
+			}
+			o.Peer = append(ids, "")[0]
+			return order(ctx, c, o)
+		})).Flags())
 	for _, cmd := range parent.Commands() {
 		if cmd.Name() != "list" && cmd.Name() != "status" {
 			addReasonFlag(cmd)
@@ -161,10 +162,8 @@ func order(ctx context.Context, c ledger.Client, o ledger.Order) error {
 	return err
 }
 
-func publisherRight(verb ledger.Verb) providerAction {
-	return func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
-		return order(ctx, c, ledger.Order{Verb: verb, Peer: ids[0], Publisher: ids[1]})
-	}
+func allowPublisher(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
+	return order(ctx, c, ledger.Order{Verb: ledger.AllowPublisher, Peer: ids[0], Publisher: ids[1]})
 }
 
 func setOnMissing(ctx context.Context, c ledger.Client, ids []peer.ID, all, off bool) error {

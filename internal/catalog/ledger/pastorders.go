@@ -81,9 +81,13 @@ func (o *Order) String() string {
 		text = "allow-publisher " + id + " " + o.Publisher.String()
 	case RevokePublisher:
 		text = "revoke-publisher " + id + " " + o.Publisher.String()
-	case SetQuota:
-		q := o.Quota
-		text = fmt.Sprintf("%s --hashes %d --contexts %d --crowding %d --advertisements %d", strings.TrimSpace("quota "+o.Peer.String()), q.Hashes, q.Contexts, q.Crowding, q.Ads)
+	case SetQuota, AmendQuota:
+		text = strings.TrimSpace("quota "+o.Peer.String()) + map[Verb]string{SetQuota: " --reset"}[o.Verb]
+		for i, limit := range []uint64{o.Quota.Hashes, o.Quota.Contexts, o.Quota.Crowding, o.Quota.Ads} {
+			if limit != 0 {
+				text += fmt.Sprintf(" --%s %d", []string{"hashes", "contexts", "crowding", "advertisements"}[i], limit)
+			}
+		}
 	case Skip:
 		if text = "skip " + id; o.Ad.Defined() {
 			text += " at " + o.Ad.String()

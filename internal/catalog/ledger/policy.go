@@ -126,6 +126,8 @@ const (
 	SetSmallLimit
 	// Open says that a restored index is about to be opened, and lacks nothing.
 	Open
+	// AmendQuota is SetQuota for only the limits that are not 0.
+	AmendQuota
 )
 
 // An Order is the operator's. Each Verb reads only the fields that it names.
@@ -168,6 +170,9 @@ func (o *Order) apply(x *tx) *Refusal {
 	switch {
 	case o.Verb == SetQuota && o.Peer == "":
 		x.global.Quota = o.Quota
+		return nil
+	case o.Verb == AmendQuota && o.Peer == "":
+		x.global.Quota = o.Quota.or(x.global.Quota)
 		return nil
 	case o.Verb == SetSmallLimit:
 		return x.setSmallLimit(o.SmallLimit)
@@ -216,6 +221,8 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	switch {
 	case o.Verb == SetQuota:
 		policy.Quota = o.Quota
+	case o.Verb == AmendQuota:
+		policy.Quota = o.Quota.or(policy.Quota)
 	case o.Verb == SetSuccession:
 		policy.Succession = o.Succession
 	case o.Verb == SetStanding && o.Standing <= Denied:

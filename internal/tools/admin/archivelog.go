@@ -12,6 +12,7 @@ import (
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/index"
 )
 
 // An Event is an order in the archived log, or what one step did for one provider.
@@ -52,12 +53,14 @@ func (r ArchiveRestore) ListLog(ctx context.Context, since archive.Point, show f
 }
 
 func listSegment(s archive.Segment, after uint64, show func(Event) error) error {
-	for i, e := range s.Entries {
-		at := s.After + 1 + uint64(i)
+	changes, err := s.Changes()
+	for _, change := range changes {
+		at := uint64(change.Position)
+		e := s.Entries[at-s.After-1]
 		if at <= after || !logstate.IsKind(e.Data, logstate.KindStep) {
 			continue
 		}
-		texts, err := describeStep(e)
+		texts, err := describeStep(e, change.Change)
 		if err != nil {
 			return fmt.Errorf("read position %d in %s: %w", at, s.Name(), err)
 		}
@@ -67,10 +70,10 @@ func listSegment(s archive.Segment, after uint64, show func(Event) error) error 
 			}
 		}
 	}
-	return nil
+	return err
 }
 
-func describeStep(e *archive.Entry) ([]string, error) {
+func describeStep(e *archive.Entry, change index.Change) ([]string, error) {
 	record, err := logstate.Decode(e.Data)
 	if err != nil {
 		return nil, err
@@ -78,13 +81,32 @@ func describeStep(e *archive.Entry) ([]string, error) {
 	logged, err := ledger.ReadLogged(record.(logstate.Step).Command)
 	switch command := logged.Command.(type) {
 	case *ledger.Advance:
-		if len(e.Change.GetOutcome()) > 0 {
-			return describeAdvance(command), err
+		if change.Empty() {
+			return nil, err
 		}
+		return append(describeAdvance(command), describeEffects(fmt.Sprint("publisher ", command.Publisher), change, len(command.Ops) > 0)...), err
 	case fmt.Stringer:
 		return []string{"operator: " + DescribeOrder(logged)}, err
 	}
-	return nil, err
+	return describeEffects("catalog", change, false), err
+}
+
+// describeEffects has lines for what no advertisement accounts for, such as a deletion for silence or the swap of a rebuild.
+func describeEffects(by string, change index.Change, advertised bool) (lines []string) {
+	for _, number := range change.RemovedProviders {
+		lines = append(lines, fmt.Sprintf("%s: provider number %d deleted, with all its contexts", by, number))
+	}
+	for _, p := range change.Providers {
+		if p.Hidden {
+			lines = append(lines, fmt.Sprintf("%s: provider number %d hidden", by, p.Number))
+		} else if !advertised {
+			lines = append(lines, fmt.Sprintf("%s: provider number %d shown or updated", by, p.Number))
+		}
+	}
+	if len(change.Removed) > 0 && !advertised {
+		lines = append(lines, fmt.Sprintf("%s: %d contexts removed", by, len(change.Removed)))
+	}
+	return lines
 }
 
 // DescribeOrder returns an operator's command, with its reason.

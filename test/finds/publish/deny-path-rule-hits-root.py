@@ -20,7 +20,7 @@ def scenario(w):
     roots, (other, wanted) = hx.cids("root", len(forms)), hx.cids("x", 2)
     index.must_publish("chain", "--context", "site", "--addr", hx.ADDR, other, wanted, *roots)
     rules = ["/ipfs/" + other] + [form % root for form, root in zip(forms, roots)] + ["/ipfs/%s/*" % wanted, "!/ipfs/%s/%s[id].html" % (wanted, lead)]
-    r = index.admin("content", "deny", "--file", w.write("list.deny", rules))
+    r = index.admin("content", "deny", "--accept-partial", "--file", w.write("list.deny", rules))
     hx.need(r.returncode == 0, r.stderr)
     taken = sum(f.get("reason") == "denied" for f in index.find(roots))
     served = index.find([wanted])[0].get("reason") != "denied"

@@ -462,7 +462,7 @@ class World:
         undo = []
         if self.chance("quota", 0.15):
             self.order("quota", id := self.r.choice(self.ids), *self.r.choice([("--hashes", "3000"), ("--contexts", "2")]))
-            undo.append(("quota", id))
+            undo.append(("quota", id, "--reset"))
             self.note("quota", id)
         if self.stored() and self.chance("deny", 0.15):
             self.may_be_hidden.add(id := self.r.choice(self.ids))

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/spf13/pflag"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+func TestOnlyResetLiftsALimit(t *testing.T) {
+	for args, want := range map[string]ledger.Verb{"": 0, "--hashes 0": 0, "--hashes 0 --contexts 1": 0, "--contexts 1": ledger.AmendQuota, "--reset": ledger.SetQuota} {
+		var f quotaFlags
+		var order ledger.Order
+		flags := pflag.NewFlagSet("quota", pflag.ContinueOnError)
+		flags.SetOutput(io.Discard)
+		f.addTo(flags)
+		err := flags.Parse(strings.Fields(args))
+		if err == nil {
+			order, err = f.order()
+		}
+		if order.Verb != want || (err == nil) != (want != 0) {
+			t.Errorf("%q gives %v, %v", args, &order, err)
+		}
+	}
+}
+
+func TestCredentialsAreNotRetiredWhileAnExpectedProcessIsUnheard(t *testing.T) {
+	missed := index.Node{Name: "missed"}
+	for _, status := range []control.Status{
+		{Members: []control.MemberStatus{{Addr: "missed"}}}, {FrontsDown: []index.Node{missed}}, {WorkersDown: []string{"missed"}},
+		{Nodes: []control.NodeStatus{{Node: missed, Group: 1}}}, {Nodes: []control.NodeStatus{{Node: missed, Leaving: 1}}},
+	} {
+		if err := checkRetirement(status, "new"); err == nil || !strings.Contains(err.Error(), "missed") {
+			t.Errorf("%+v: %v", status, err)
+		}
+	}
+	if err := checkRetirement(control.Status{Nodes: []control.NodeStatus{{Node: missed}, {Group: 1, Up: true}}}, "new"); err != nil {
+		t.Errorf("with a spare that has gone: %v", err)
+	}
+}
