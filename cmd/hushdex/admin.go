@@ -20,6 +20,7 @@ func withCatalog(ctx context.Context, flags *process.AdminFlags, run func(contex
 
 func withCatalogAt(ctx context.Context, endpoint *process.Endpoint, run func(context.Context, *control.Client) error) error {
 	client := control.NewClient(endpoint.Loop, endpoint.Catalog)
+	client.StampOrders("")
 	endpoint.Handle(loop.CatalogProtocol, client.Receive)
 	err := endpoint.Run(ctx, func(ctx context.Context) error { return run(ctx, client) })
 	if errors.Is(err, control.ErrUnavailable) {

@@ -170,10 +170,10 @@ catalog marks it as detached as soon as it can be reached.`,
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			if err := insist(ctx, client, control.Order{DetachArchive: true}, cmd.OutOrStdout()); err != nil {
+			guardOrders(client)
+			if err := insist(ctx, client, listed(cmd, control.Order{DetachArchive: true}), cmd.OutOrStdout()); err != nil {
 				return err
 			}
-			addToHistory(ctx, cmd, client)
 			noteOrders(ctx, cmd, flags, client)
 			if status, err := admin.AwaitArchive(ctx, client, archiveWait, func(s control.Status) bool { return !s.Archive.Unmarked }); err != nil || status.Archive.Unmarked {
 				cmd.PrintErrf("The archive is not marked as detached yet. Until it is, a restore trusts it, unless this command was recorded in or beside %s.\n", flags.OrdersFile())
@@ -197,10 +197,10 @@ complete copy of the catalog's table.`,
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			if err := insist(ctx, client, control.Order{AttachArchive: true}, io.Discard); err != nil {
+			guardOrders(client)
+			if err := insist(ctx, client, listed(cmd, control.Order{AttachArchive: true}), io.Discard); err != nil {
 				return err
 			}
-			addToHistory(ctx, cmd, client)
 			// After a failed attach and a repair, the leader has yet to try again. The verification reports any problem that stays.
 			_, _ = admin.AwaitArchive(ctx, client, archiveWait, func(s control.Status) bool { return !s.Archive.TableCopied.IsZero() && !s.Archive.IndexCopied.IsZero() })
 			result, err := admin.VerifyArchive(ctx, client)

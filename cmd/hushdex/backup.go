@@ -12,16 +12,37 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
+// whenAndWhere is what the workers' notes say of a change of keys or policy.
+func whenAndWhere() string {
+	host, _ := os.Hostname() // it only helps to find the file
+	return fmt.Sprintf("at %s on %s", time.Now().Format(time.RFC3339), cmp.Or(host, "an unknown machine"))
+}
+
+// guardOrders comes before each change of keys or policy. The workers then hear of it, even if the command does not live to see it.
+func guardOrders(client *control.Client) { client.StampOrders(whenAndWhere()) }
+
+// noteOutcome follows orders for the ledger that have ended with err, and returns that. One that the ledger has refused is noted too.
+func noteOutcome(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, client *control.Client, err error) error {
+	if err == nil || errors.Is(err, admin.ErrRecorded) {
+		noteOrders(ctx, cmd, flags, client)
+	} else if _, refused := errors.AsType[*ledger.Refusal](err); refused {
+		_, saveErr := admin.SaveOrders(ctx, client, flags.OrdersFile())
+		return errors.Join(err, saveErr)
+	}
+	return err
+}
+
 // noteOrders follows each change of keys or policy. The change stands even if they cannot be saved.
 func noteOrders(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, client *control.Client) {
 	const outdated = "No backup has this change yet: run `hushdex catalog backup`."
-	host, _ := os.Hostname() // it only helps to find the file
-	note := control.Order{NoteOrder: fmt.Sprintf("at %s on %s", time.Now().Format(time.RFC3339), cmp.Or(host, "an unknown machine"))}
+	client.StampOrders("")
+	note := control.Order{NoteOrder: whenAndWhere()}
 	var untold strings.Builder
 	err := insist(ctx, client, note, &untold)
 	if why := strings.TrimSpace(untold.String()); why != "" {

@@ -59,11 +59,9 @@ The command succeeds once lookups show the change. It is safe to repeat.`}
 			if err != nil {
 				return err
 			}
+			guardOrders(catalog)
 			err = admin.Operator{Catalog: catalog, Wait: *wait, Reason: c.Reason}.TakeDown(ctx, content, deny)
-			if err == nil || errors.Is(err, admin.ErrRecorded) {
-				noteOrders(ctx, cmd, cluster, catalog)
-			}
-			if err != nil {
+			if err := noteOutcome(ctx, cmd, cluster, catalog, err); err != nil {
 				return err
 			}
 			after, err := c.CountDenials(ctx)
@@ -84,7 +82,7 @@ The command succeeds once lookups show the change. It is safe to repeat.`}
 // readRules is readHashes for an order. A path is no order about its root, which may hold much else.
 // It also counts the rules that an index cannot apply.
 func readRules(cmd *cobra.Command, args, files []string) (_ []hashlist.Item, unapplied int, _ error) {
-	excepted, listed := hashlist.Exceptions{}, 0
+	excepted, inLists := hashlist.Exceptions{}, 0
 	items, err := readItems(cmd, args, files, func(name string, in io.Reader) (hashlist.List, error) {
 		d, err := hashlist.ReadDenylist(in)
 		if err != nil {
@@ -96,13 +94,13 @@ func readRules(cmd *cobra.Command, args, files []string) (_ []hashlist.Item, una
 				name, n, d.Paths, d.Names, d.DoubleHashes, d.Others)
 		}
 		excepted.Follow(&d)
-		listed += len(d.Items)
+		inLists += len(d.Items)
 		return d.List, nil
 	})
 	if err != nil {
 		return nil, 0, err
 	}
-	for _, named := range items[:len(items)-listed] { // the command line has the last word
+	for _, named := range items[:len(items)-inLists] { // the command line has the last word
 		delete(excepted, string(named.Hash))
 	}
 	if len(excepted) > 0 {

@@ -29,11 +29,7 @@ If one of them is in fact running, or is only paused, nodes can give stale answe
 			return errors.New("give either the nodes' names or --all")
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			err := insist(ctx, client, control.Order{Ended: names, AllEnded: *all}, cmd.OutOrStdout())
-			if err == nil {
-				addToHistory(ctx, cmd, client)
-			}
-			return err
+			return insist(ctx, client, listed(cmd, control.Order{Ended: names, AllEnded: *all}), cmd.OutOrStdout())
 		})
 	}
 	return cmd

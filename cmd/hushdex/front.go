@@ -39,10 +39,9 @@ func addForgetCommand(command *cobra.Command, role string, order func(name strin
 			return errors.New("the name is empty")
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
-			effect, err := ledger.Promise(func(done func(string, error)) { catalog.Administer(order(args[0]), done) })(ctx)
+			effect, err := ledger.Promise(func(done func(string, error)) { catalog.Administer(listed(cmd, order(args[0])), done) })(ctx)
 			if err == nil {
 				fmt.Fprintln(cmd.OutOrStdout(), effect)
-				addToHistory(ctx, cmd, catalog)
 			}
 			return err
 		})

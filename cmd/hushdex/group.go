@@ -29,12 +29,11 @@ func init() {
 			if err != nil {
 				return err
 			}
-			begun, err := ledger.Promise(func(done func(string, error)) { client.Administer(order, done) })(ctx)
+			begun, err := ledger.Promise(func(done func(string, error)) { client.Administer(listed(cmd, order), done) })(ctx)
 			if err != nil {
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), begun)
-			addToHistory(ctx, cmd, client)
 			if !*wait {
 				return nil
 			}
@@ -118,16 +117,13 @@ serve. The command waits for each step. If it is stopped, run it again.`,
 // mendZones orders one step after another, until the map is mended or the leader refuses.
 func mendZones(ctx context.Context, cmd *cobra.Command, client *control.Client) error {
 	var shards *index.Map
-	for first := true; ; first = false {
+	for order := listed(cmd, control.Order{MendZones: true}); ; order.History = nil {
 		cluster, err := awaitMove(ctx, client, shards, cmd.ErrOrStderr())
 		if err != nil {
 			return errors.New("stopped waiting; `hushdex group mend` goes on from here")
 		}
-		if err := insist(ctx, client, control.Order{MendZones: true}, cmd.OutOrStdout()); err != nil {
+		if err := insist(ctx, client, order, cmd.OutOrStdout()); err != nil {
 			return err
-		}
-		if first {
-			addToHistory(ctx, cmd, client)
 		}
 		if shards = cluster.Map; shards != nil && placement.Mended(shards, cluster.Successors()) {
 			return nil

@@ -16,9 +16,6 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-// noteTimeout outlasts an election.
-const noteTimeout = 5 * time.Second
-
 func init() {
 	cmd := &cobra.Command{Use: "history", Short: "List every operator command, with its time and its reason", Args: cobra.NoArgs}
 	flags := process.AddAdminFlags(cmd.Flags())
@@ -72,17 +69,15 @@ func ledgerFor(cmd *cobra.Command, catalog *control.Client) ledger.Client {
 	return ledger.Client{Catalog: ledger.Blocking(catalog), Reason: reasonOf(cmd)}
 }
 
-// addToHistory follows an order that the ledger has no part in. The order stands even if this fails.
-func addToHistory(ctx context.Context, cmd *cobra.Command, catalog *control.Client) {
+// listed returns an order that the ledger has no part in, with its line for the history.
+func listed(cmd *cobra.Command, order control.Order) control.Order {
 	words := append(strings.Fields(cmd.CommandPath())[1:], cmd.Flags().Args()...)
 	cmd.Flags().Visit(func(f *pflag.Flag) {
 		if f.Value.Type() == "bool" || f.Value.Type() == "int" { // the others say only where the cluster is
 			words = append(words, "--"+f.Name+"="+f.Value.String())
 		}
 	})
-	ctx, cancel := context.WithTimeout(ctx, noteTimeout)
-	defer cancel()
-	if _, err := ledgerFor(cmd, catalog).Send(time.Now(), &ledger.Note{Text: strings.Join(words, " ")})(ctx); err != nil {
-		cmd.PrintErrf("The command was accepted, but the catalog's history may lack it: %v\n", err)
-	}
+	note := &ledger.Note{Text: strings.Join(words, " ")}
+	order.History = ledger.EncodeLogged(ledger.Logged{Time: time.Now(), Command: note, Reason: reasonOf(cmd)})
+	return order
 }

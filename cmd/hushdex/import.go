@@ -113,6 +113,7 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 		}
 		return nil
 	}
+	guardOrders(catalog)
 	err = admin.Operator{Catalog: catalog, Wait: denialWait}.SetStanding(ctx, plan.Denials, ledger.Denied, true)
 	if err == nil {
 		err = plan.Start(ctx, c)

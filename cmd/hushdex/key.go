@@ -31,10 +31,10 @@ func init() {
 	run := func(order control.Order) func(*cobra.Command, []string) error {
 		return func(cmd *cobra.Command, _ []string) error {
 			return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
-				if _, err := ledger.Promise(func(done func(string, error)) { catalog.Administer(order, done) })(ctx); err != nil {
+				guardOrders(catalog)
+				if _, err := ledger.Promise(func(done func(string, error)) { catalog.Administer(listed(cmd, order), done) })(ctx); err != nil {
 					return err
 				}
-				addToHistory(ctx, cmd, catalog)
 				noteOrders(ctx, cmd, flags, catalog)
 				cluster, err := awaitKeys(ctx, catalog)
 				if err != nil {

@@ -54,11 +54,7 @@ func memberCommand(use, short string, count int, help string, order func(addrs [
 			}
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			err := insist(ctx, client, order(addrs), cmd.OutOrStdout())
-			if err == nil {
-				addToHistory(ctx, cmd, client)
-			}
-			return err
+			return insist(ctx, client, listed(cmd, order(addrs)), cmd.OutOrStdout())
 		})
 	}
 	addReasonFlag(cmd)
@@ -125,10 +121,9 @@ func openCommand() *cobra.Command {
 				case err != nil:
 					return err
 				case shown >= max(through, 1):
-					if err := insist(ctx, client, control.Order{Open: true, AcceptRollback: *rollback}, io.Discard); err != nil {
+					if err := insist(ctx, client, listed(cmd, control.Order{Open: true, AcceptRollback: *rollback}), io.Discard); err != nil {
 						return err
 					}
-					addToHistory(ctx, cmd, client)
 					return awaitOpen(ctx, client, cmd.OutOrStdout())
 				case status.Stalled != "":
 					return fmt.Errorf("the chains are back, but not yet acknowledged: %s", status.Stalled)

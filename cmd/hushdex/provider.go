@@ -149,11 +149,11 @@ func withPeers(cmd *cobra.Command, cluster *process.AdminFlags, args []string, r
 		}
 	}
 	return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *control.Client) error {
-		err := run(ctx, catalog, ids)
-		if cmd.Annotations[policyAnnotation] != "" && (err == nil || errors.Is(err, admin.ErrRecorded)) {
-			noteOrders(ctx, cmd, cluster, catalog)
+		if cmd.Annotations[policyAnnotation] == "" {
+			return run(ctx, catalog, ids)
 		}
-		return err
+		guardOrders(catalog)
+		return noteOutcome(ctx, cmd, cluster, catalog, run(ctx, catalog, ids))
 	})
 }
 

@@ -40,10 +40,11 @@ and changes no answer. That waits while a node is short of room: see "hushdex st
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
 			if len(args) > 0 {
-				if _, err := ledgerFor(cmd, catalog).Send(time.Now(), &order)(ctx); err != nil {
+				guardOrders(catalog)
+				_, err := ledgerFor(cmd, catalog).Send(time.Now(), &order)(ctx)
+				if err := noteOutcome(ctx, cmd, flags, catalog, err); err != nil {
 					return err
 				}
-				noteOrders(ctx, cmd, flags, catalog)
 			}
 			status, err := ledgerFor(cmd, catalog).SmallStatus(ctx)
 			if err == nil {

@@ -25,11 +25,7 @@ If they were, nodes can give stale answers until one that has later changes repo
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			err := insist(ctx, client, control.Order{Trust: true}, cmd.OutOrStdout())
-			if err == nil {
-				addToHistory(ctx, cmd, client)
-			}
-			return err
+			return insist(ctx, client, listed(cmd, control.Order{Trust: true}), cmd.OutOrStdout())
 		})
 	}
 	return cmd

@@ -113,11 +113,7 @@ func resumeIngestionCommand() *cobra.Command {
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			err := insist(ctx, client, control.Order{ResumeIngestion: true}, cmd.OutOrStdout())
-			if err == nil {
-				addToHistory(ctx, cmd, client)
-			}
-			return err
+			return insist(ctx, client, listed(cmd, control.Order{ResumeIngestion: true}), cmd.OutOrStdout())
 		})
 	}
 	return cmd

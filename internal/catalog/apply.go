@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"github.com/hushdex/hushdex/internal/catalog/lineage"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/catalog/receipts"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -17,10 +19,35 @@ type appliedEntry struct {
 	change     index.Change
 	reply      []byte
 	checkpoint logstate.Checkpoint
+	// receipts is set if the entry has changed them, even if it does not count.
+	receipts *receipts.Book
 }
 
 // applyEntry takes a committed entry into a table. The result depends on nothing else, so it is the same on every member.
 func applyEntry(ledger control.Ledger, e raftlog.Entry, t table.Writer) (appliedEntry, error) {
+	result, err := applyRecord(ledger, e, t)
+	order, record := logstate.Unwrap(e.Data)
+	if note := noteIn(e.Data, nil); err == nil && note != nil {
+		err = note.Apply(t)
+	}
+	if err == nil && order != nil && (result.counts || len(record) == 0) {
+		result.receipts, err = receipts.Record(t, receipts.Receipt{ID: order.ID, At: index.Position(e.Index), Reply: result.reply, History: order.History})
+	}
+	return result, err
+}
+
+// noteIn returns the note of an order that an entry has as its record, or beside that. It returns nil if there is none.
+func noteIn(entry []byte, record any) *lineage.Note {
+	if order, _ := logstate.Unwrap(entry); order != nil {
+		record, _ = decodeRecord(order.Note) // Only a leader makes one, and the log has checksums.
+	}
+	if note, is := record.(lineage.Note); is {
+		return &note
+	}
+	return nil
+}
+
+func applyRecord(ledger control.Ledger, e raftlog.Entry, t table.Writer) (appliedEntry, error) {
 	at := index.Position(e.Index)
 	record, err := decodeRecord(e.Data)
 	if err != nil {

@@ -41,11 +41,11 @@ type laterMap struct {
 // TakeLater takes the next entry that the branch leaves out, and returns its record.
 func (b *Branch) TakeLater(at index.Position, data []byte) (any, error) {
 	record, err := decodeRecord(data)
-	switch record := record.(type) {
-	case logstate.Remap:
-		b.maps = append(b.maps, laterMap{record.Map.Version, record.Map.OHTTP})
-	case lineage.Note:
-		b.Notes = append(b.Notes, record)
+	if remap, is := record.(logstate.Remap); is {
+		b.maps = append(b.maps, laterMap{remap.Map.Version, remap.Map.OHTTP})
+	}
+	if note := noteIn(data, record); note != nil {
+		b.Notes = append(b.Notes, *note)
 	}
 	b.originalEnd = at
 	return record, err

@@ -17,9 +17,15 @@ type caller struct {
 	id   uint64
 	// via is the member that passed the request on, if one did.
 	via loop.Addr
+	// order is set while a stamped one awaits its reply.
+	order *stampedOrder
 }
 
 func (c *Catalog) reply(to caller, kind control.Kind, body []byte) {
+	if to.order != nil {
+		to.order.end(kind, body)
+		return
+	}
 	payload := control.Frame{Kind: kind, ID: to.id, Body: body}.Payload()
 	if to.via == "" {
 		c.env.Send(to.addr, loop.Control, payload)
@@ -46,12 +52,13 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 		c.drop(m, err)
 		return
 	}
-	from := caller{m.From, m.Role, request.ID, via}
+	from := caller{addr: m.From, role: m.Role, id: request.ID, via: via}
 	if m.Role == auth.Ingest && c.lead != nil {
 		c.lead.upkeep.NoteWorker()
 	}
 	var worker control.Joining
 	var order control.Order
+	var ticket control.TicketRequest
 	switch {
 	case request.Kind == control.ProbeMember:
 		c.replyJSON(from, c.probe())
@@ -79,12 +86,14 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 		c.lead.onJoin(from, worker)
 	case request.Kind == control.Inspect:
 		c.replyJSON(from, c.lead.status())
-	case (request.Kind == control.Administer || request.Kind == control.Backup) && m.Role != auth.Admin:
+	case (request.Kind == control.Administer || request.Kind == control.AskTicket || request.Kind == control.Backup) && m.Role != auth.Admin:
 		c.refuse(from, "this needs the admin credential")
 	case request.Kind == control.Backup:
 		c.lead.onBackup(from, request.Body)
 	case request.Kind == control.Administer && json.Unmarshal(request.Body, &order) == nil:
-		c.lead.onOrder(from, order)
+		c.lead.stamps.onOrder(from, order)
+	case request.Kind == control.AskTicket && json.Unmarshal(request.Body, &ticket) == nil:
+		c.lead.stamps.tickets.Ask(from, ticket)
 	default:
 		c.refuse(from, "the request is malformed")
 	}
@@ -93,6 +102,9 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 func (l *leader) onStep(from caller, body []byte) {
 	if l.archiveState.Paused && from.role == auth.Ingest {
 		l.reply(from, control.Busy, nil)
+		return
+	}
+	if from.role == auth.Admin && l.stamps.onStep(from, body) {
 		return
 	}
 	l.upkeep.NoteCommand(l.steps.Offer(from.role, body, func(kind control.Kind, reply []byte) { l.reply(from, kind, reply) }))

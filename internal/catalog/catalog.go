@@ -25,6 +25,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/catalog/receipts"
 	"github.com/hushdex/hushdex/internal/catalog/rollback"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/catalog/upkeep"
@@ -104,6 +105,8 @@ type Catalog struct {
 	workerState  workers.State
 	orderState   lineage.State
 	archiveState *archiving.Member
+	// receipts is as of the last entry applied.
+	receipts receipts.Book
 	// resuming is set from a restore without a reindex until the first resumption.
 	resuming bool
 	// resumedHead is the row of resumedHeadKey, or 0.

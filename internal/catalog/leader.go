@@ -43,6 +43,7 @@ type leader struct {
 	orders    *lineage.Orders
 	upkeep    *upkeep.Scheduler
 	archive   *archiving.Gate
+	stamps    *stamps
 
 	// trusting is what each member has last reported. operatorTrusts is set by control.Order.Trust.
 	trusting       map[loop.Addr]trust
@@ -67,6 +68,7 @@ func newLeader(c *Catalog) *leader {
 		Now: c.env.Now, Random: c.env.Rand().Uint64, Propose: l.propose, Members: c.members, BytesSince: c.bytesSince, Log: c.cfg.Log,
 	}
 	l.log, l.nodes = log, session.NewTable(log)
+	l.stamps = newStamps(l)
 	l.rollback = rollback.NewDetector(log, l.nodes, c.findings, rollback.Witnesses{
 		Intact: l.logIsIntact, ArchiveHeard: func() bool { return l.archive.Heard() }, ArchiveAgrees: func() bool { return l.archive.Vouches() },
 	})
@@ -128,7 +130,7 @@ func (l *leader) propose(record []byte) (index.Position, bool) {
 	if !l.current() {
 		return 0, false
 	}
-	at, ok := l.member.Propose(record)
+	at, ok := l.member.Propose(l.stamps.entryFor(record))
 	return index.Position(at), ok
 }
 
@@ -196,6 +198,7 @@ func (l *leader) tick() {
 	l.steps.NoteSmallContexts(l.upkeep.SmallContexts())
 	l.steps.NoteMember(l.cfg.Self, l.shortage)
 	l.steps.Tick()
+	l.stamps.listNext()
 	l.watchers.wake(l.env.Now())
 	l.moveLeadToCentre()
 	l.moveLeadToArchive()

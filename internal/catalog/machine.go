@@ -29,7 +29,7 @@ func decodeRecord(data []byte) (any, error) {
 func (m machine) Load(t table.Reader, applied uint64) {
 	if err := cmp.Or(
 		m.state.Load(t, index.Position(applied)), m.checkRules(),
-		m.panelState.Load(t, m.env.Now()), m.findings.Load(t), m.frontState.Load(t), m.workerState.Load(t), m.orderState.Load(t), m.archiveState.Load(t),
+		m.panelState.Load(t, m.env.Now()), m.findings.Load(t), m.frontState.Load(t), m.workerState.Load(t), m.orderState.Load(t), m.archiveState.Load(t), m.receipts.Load(t),
 		logstate.LoadRow(t, resumedHeadKey, &m.resumedHead, codec.Uint[index.Position]), m.cfg.Ledger.Check(t),
 	); err != nil {
 		m.env.Halt(err)
@@ -61,7 +61,11 @@ func (m machine) Commit(e raftlog.Entry) {
 	m.findings.Commit(record)
 	m.frontState.Commit(record)
 	m.workerState.Commit(record)
-	m.orderState.Commit(record)
+	if note := noteIn(e.Data, record); note == nil {
+		m.orderState.Commit(record)
+	} else if m.orderState.Commit(*note); m.lead != nil {
+		m.lead.orders.OnNote()
+	}
 	m.archiveState.Commit(record)
 	if _, resumed := record.(logstate.Resumption); resumed {
 		m.resuming = false
@@ -81,10 +85,14 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 	if err != nil {
 		return func() { m.env.Halt(err) }
 	}
-	if !result.counts {
-		return func() { m.reached(at) }
-	}
 	return func() {
+		if result.receipts != nil {
+			m.receipts = *result.receipts
+		}
+		if !result.counts {
+			m.reached(at)
+			return
+		}
 		if result.state.Head == at {
 			m.onCheckpoint(result.checkpoint, result.change.Empty())
 		}

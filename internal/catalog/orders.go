@@ -76,6 +76,7 @@ func (l *leader) reshape(from caller, order control.Order) {
 		l.onceApplied(from, at, func() { l.reshape(from, order) })
 		return
 	}
+	defer l.stamps.actFor(from)()
 	switch next, why, err := l.planner.Plan(order, l.rounds.Proposed()); {
 	case errors.Is(err, reshape.ErrNoGroups):
 		l.refuse(from, l.stalled())
@@ -104,6 +105,7 @@ func (l *leader) forget(from caller, list expectedList, role, name string) {
 		l.onceApplied(from, at, func() { l.forget(from, list, role, name) })
 		return
 	}
+	defer l.stamps.actFor(from)()
 	switch err := list.Forget(name); {
 	case errors.Is(err, logstate.ErrNotProposed):
 		l.reply(from, control.Unavailable, nil)
@@ -119,6 +121,7 @@ func (l *leader) changeArchive(from caller, change func() error, effect string) 
 		l.onceApplied(from, at, func() { l.changeArchive(from, change, effect) })
 		return
 	}
+	defer l.stamps.actFor(from)()
 	switch err := change(); {
 	case errors.Is(err, logstate.ErrNotProposed):
 		l.reply(from, control.Unavailable, nil)
@@ -219,6 +222,7 @@ func (l *leader) proposeOpening(from caller) {
 
 // proposeOrder logs a record that can be repeated.
 func (l *leader) proposeOrder(from caller, record []byte, effect string) {
+	defer l.stamps.actFor(from)()
 	if at, ok := l.propose(record); ok {
 		l.replyWhenApplied(from, at, effect)
 	} else {

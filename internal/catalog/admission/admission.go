@@ -106,6 +106,7 @@ type heldStep struct {
 	role          auth.Role
 	reply         Reply
 	record        []byte
+	wrap          func([]byte) []byte
 	size, entries int
 	// copies is the most bytes that nodes may add to it.
 	copies  int
@@ -153,6 +154,15 @@ func (q *Queue) FullGroup() index.GroupID { return q.fullGroup }
 
 // Offer takes an encoded step, and replies once it is applied or turned away. It returns the size of its command, if it is taken.
 func (q *Queue) Offer(by auth.Role, body []byte, reply Reply) (commandBytes int) {
+	return q.offer(by, body, nil, reply)
+}
+
+// OfferOrder is Offer for an operator's step. wrap turns its record into the entry, just before that is proposed.
+func (q *Queue) OfferOrder(body []byte, wrap func(record []byte) []byte, reply Reply) {
+	q.offer(auth.Admin, body, wrap, reply)
+}
+
+func (q *Queue) offer(by auth.Role, body []byte, wrap func([]byte) []byte, reply Reply) (commandBytes int) {
 	r := codec.NewReader(body)
 	step := control.ReadStep(r)
 	size := max(len(body), minCharge)
@@ -180,7 +190,7 @@ func (q *Queue) Offer(by auth.Role, body []byte, reply Reply) (commandBytes int)
 	if size == minCharge {
 		room += smallStepReserve
 	}
-	held := heldStep{role: by, reply: reply, record: logstate.EncodeStep(q.log.Epoch, by, body), size: size, hasRuns: len(step.Runs) > 0, room: room, receivedAt: q.log.Now()}
+	held := heldStep{role: by, wrap: wrap, reply: reply, record: logstate.EncodeStep(q.log.Epoch, by, body), size: size, hasRuns: len(step.Runs) > 0, room: room, receivedAt: q.log.Now()}
 	for _, run := range step.Runs {
 		held.entries, held.copies = held.entries+run.Len(), held.copies+q.mostCopies(run)
 	}
@@ -260,6 +270,9 @@ func (q *Queue) Admit() {
 		passed = 0
 		if len(s.held) > 0 {
 			q.turns = append(q.turns, s)
+		}
+		if step.wrap != nil {
+			step.record = step.wrap(step.record)
 		}
 		var ok bool
 		step.at, ok = q.log.Propose(step.record)

@@ -38,12 +38,17 @@ func (o *Orders) Lineage() Lineage { return o.state.restored.at(&o.log.State) }
 
 // ProposeNote logs that an order was given.
 func (o *Orders) ProposeNote(text string) (index.Position, bool) {
-	o.noted++
-	note := Note{o.Lineage(), orderID{o.log.Epoch, o.noted}, text[:min(len(text), maxNoteText)]}
-	at, ok := o.log.Propose(note.append(logstate.Header(logstate.KindOrderNote)))
-	o.notedAt = max(o.notedAt, at)
-	return at, ok
+	return o.log.Propose(o.NewNote(text))
 }
+
+// NewNote returns the record for an order, which must be proposed at once.
+func (o *Orders) NewNote(text string) []byte {
+	o.noted++
+	return Note{o.Lineage(), orderID{o.log.Epoch, o.noted}, text[:min(len(text), maxNoteText)]}.append(logstate.Header(logstate.KindOrderNote))
+}
+
+// OnNote is for when a note has just been committed.
+func (o *Orders) OnNote() { o.notedAt = o.log.Committed }
 
 // ProposeAcceptance logs the operator's word that the restore may undo orders.
 func (o *Orders) ProposeAcceptance() (index.Position, bool) {

@@ -44,6 +44,7 @@ const (
 	KindDegraded
 	KindEndOfPause
 	KindIntent
+	KindOrder
 )
 
 // A Founding gives a cluster its identity. Only the first one counts.
@@ -112,7 +113,10 @@ func EncodeRules(rules control.Rules) []byte {
 func Header(kind Kind) []byte { return []byte{FormatVersion, byte(kind)} }
 
 // IsKind reports whether a record is of a kind.
-func IsKind(data []byte, kind Kind) bool { return bytes.HasPrefix(data, Header(kind)) }
+func IsKind(data []byte, kind Kind) bool {
+	_, record := Unwrap(data)
+	return bytes.HasPrefix(record, Header(kind))
+}
 
 // EncodeStep makes a record of a step that is already encoded.
 func EncodeStep(epoch replication.Epoch, by auth.Role, step []byte) []byte {
@@ -134,7 +138,7 @@ type Readers map[Kind]func(*codec.Reader) RowRecord
 
 // Decode returns a record, or nil for an entry of Raft's own.
 func Decode(data []byte, others ...Readers) (record any, err error) {
-	if len(data) == 0 {
+	if _, data = Unwrap(data); len(data) == 0 {
 		return nil, nil
 	}
 	r := codec.NewReader(data)

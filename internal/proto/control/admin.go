@@ -162,6 +162,10 @@ type FrontStatus struct {
 
 // An Order is an operator's change to the cluster. It sets one field, or both of the last two, and perhaps ShareZones.
 type Order struct {
+	// Stamp is set by the Client. History goes with it, and is the command of a step that lists the order in the history.
+	Stamp   *Stamp `json:",omitempty"`
+	History []byte `json:",omitempty"`
+
 	// AddGroups makes this many groups of spare nodes, and moves an equal share of the shards to each.
 	AddGroups int `json:"add_groups,omitempty"`
 	// DrainGroup moves a group's shards to the others. Its nodes then become spares.

@@ -49,6 +49,8 @@ type Client struct {
 	// garbled is why the last message could not be read, or nil. Calls that fail meanwhile name it.
 	garbled error
 	detour  detour
+	// stamp is nil unless StampOrders was called.
+	stamp *Stamp
 }
 
 type call struct {
@@ -78,7 +80,11 @@ func NewClient(env loop.Env, members []loop.Addr) *Client {
 
 // Commit appends a step to the log. Steps go out in the order of the calls.
 func (c *Client) Commit(step Step, done func(Receipt, error)) {
-	c.call(Commit, step.Append(make([]byte, 0, step.Size()+256)), func(body []byte, err error) {
+	send := func(body []byte, done func([]byte, error)) { c.call(Commit, body, done) }
+	if c.stamp != nil {
+		send = c.giveStep
+	}
+	send(step.Append(make([]byte, 0, step.Size()+256)), func(body []byte, err error) {
 		var receipt Receipt
 		if err == nil {
 			receipt.Position, receipt.Reply, err = readPositioned(body)
@@ -135,7 +141,11 @@ func (c *Client) Members(done func([]loop.Addr, error)) {
 
 // Administer carries out an order, and tells what it has set going. It needs the admin credential.
 func (c *Client) Administer(order Order, done func(string, error)) {
-	callJSON(c, Administer, order, done)
+	if c.stamp == nil || order.NoteOrder != "" {
+		callJSON(c, Administer, order, done)
+	} else {
+		c.giveOrder(order, asJSON(done))
+	}
 }
 
 // A BackupPage is a part of the catalog's table. Next is where the following one starts, or nil.
@@ -156,11 +166,7 @@ func (c *Client) Backup(id uint64, first []byte, done func(BackupPage, error)) {
 }
 
 func callJSON[Reply any](c *Client, kind Kind, request any, done func(Reply, error)) {
-	body, err := json.Marshal(request)
-	if err != nil {
-		panic(err) // this package's request types always encode
-	}
-	c.call(kind, body, asJSON(done))
+	c.call(kind, toJSON(request), asJSON(done))
 }
 
 func asJSON[Reply any](done func(Reply, error)) func([]byte, error) {
@@ -317,6 +323,8 @@ func (f Frame) failure() error {
 		return nil
 	case Busy:
 		return ErrBusy
+	case Outdated:
+		return errOutdated
 	case Refused:
 		return fmt.Errorf("%w: %s", ErrRefused, f.Body)
 	default:

@@ -20,6 +20,7 @@ const (
 	Backup
 	RollCall
 	AwaitPublication
+	AskTicket
 	// Any member answers ProbeMember, LocalQuery and BulkPing, which is padding that takes the way of steps.
 	ProbeMember
 	LocalQuery
@@ -32,6 +33,8 @@ const (
 	Busy
 	// Refused carries the reason.
 	Refused
+	// Outdated is for an order whose Ticket is void. It had no effect.
+	Outdated
 )
 
 // A Frame is a request or the reply with the same ID.

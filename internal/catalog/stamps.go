@@ -1,0 +1,154 @@
+package catalog
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/receipts"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+// stamps is the leader's part in what is common to all orders: the ticket, the receipt, the note for the workers, and the history.
+type stamps struct {
+	l       *leader
+	tickets receipts.Tickets[caller]
+	// open has the IDs of the orders that are taken, and have had no reply.
+	open map[uint64]bool
+	// acting is the order that the next record carries out, or nil.
+	acting *stampedOrder
+	// listing is set while a step for the history is on its way.
+	listing bool
+	// inherited is where earlier leaders' entries end.
+	inherited index.Position
+}
+
+func newStamps(l *leader) *stamps {
+	send := func(to caller, ticket control.Ticket) { l.replyJSON(to, ticket) }
+	return &stamps{l: l, inherited: l.state.Committed, open: map[uint64]bool{}, tickets: receipts.Tickets[caller]{Env: l.env, Epoch: uint64(l.log.Epoch), Book: &l.receipts, Send: send}}
+}
+
+// A stampedOrder is one that has been taken. Its reply goes through end.
+type stampedOrder struct {
+	*stamps
+	control.Stamp
+	history []byte
+	from    caller
+}
+
+// take calls carryOut if an order's ticket is valid, and no earlier attempt is in the log. If one is, it calls repeat.
+func (s *stamps) take(from caller, stamp control.Stamp, history []byte, carryOut func(caller), repeat func(caller, *receipts.Receipt)) {
+	l := s.l
+	decide := func() {
+		if !s.tickets.Use(stamp.Ticket) {
+			l.reply(from, control.Outdated, nil)
+			return
+		} else if s.open[stamp.ID] {
+			l.reply(from, control.Unavailable, nil)
+			return
+		}
+		s.open[stamp.ID], from.order = true, &stampedOrder{s, stamp, history, from}
+		switch receipt := l.receipts.Find(stamp.ID); {
+		case receipt != nil:
+			repeat(from, receipt)
+		case stamp.Earlier != nil && !l.receipts.HasAllSince(stamp.Earlier.Recorded):
+			l.refuse(from, "its reply was lost, and too many commands have come since to tell whether it was recorded: see `hushdex catalog history`")
+		default:
+			carryOut(from)
+		}
+	}
+	if stamp.Earlier != nil && l.state.Applied < l.state.Committed {
+		l.onceApplied(from, l.state.Committed, decide)
+	} else {
+		decide()
+	}
+}
+
+func (s *stamps) onOrder(from caller, order control.Order) {
+	if order.Stamp == nil {
+		s.l.onOrder(from, order)
+		return
+	}
+	s.take(from, *order.Stamp, order.History, func(from caller) { s.l.onOrder(from, order) },
+		func(from caller, _ *receipts.Receipt) { s.l.replyJSON(from, "the command is recorded") })
+}
+
+// onStep reports whether a step has a stamp, and takes it if so.
+func (s *stamps) onStep(from caller, body []byte) bool {
+	var stamp control.Stamp
+	r := codec.NewReader(body)
+	control.ReadStep(r)
+	step := body[:len(body)-r.Len()]
+	if json.Unmarshal(r.Rest(), &stamp) != nil {
+		return false
+	}
+	s.take(from, stamp, nil, func(from caller) {
+		s.l.steps.OfferOrder(step, from.order.wrap, func(kind control.Kind, reply []byte) { s.l.reply(from, kind, reply) })
+	}, func(from caller, receipt *receipts.Receipt) {
+		s.l.reply(from, control.Done, control.Positioned(receipt.At, receipt.Reply))
+	})
+	return true
+}
+
+// actFor makes the next record that is proposed carry out a caller's order, unless stop is called first.
+func (s *stamps) actFor(from caller) (stop func()) {
+	s.acting = from.order
+	return func() { s.acting = nil }
+}
+
+// entryFor is given every record that the leader proposes.
+func (s *stamps) entryFor(record []byte) []byte {
+	if o := s.acting; o != nil {
+		s.acting = nil
+		return o.wrap(record)
+	}
+	return record
+}
+
+func (o *stampedOrder) wrap(record []byte) []byte {
+	order := logstate.Order{ID: o.ID, History: o.history}
+	if o.Note != "" {
+		order.Note = o.l.orders.NewNote(o.Note)
+	}
+	return order.Wrap(record)
+}
+
+// end replies, but first lets the history catch up.
+func (o *stampedOrder) end(kind control.Kind, body []byte) {
+	if kind == control.Done && len(o.history) > 0 {
+		if o.l.receipts.Find(o.ID) == nil { // The order needed no record of the catalog's own.
+			o.l.propose(o.wrap(nil))
+		}
+		o.awaitListed(body, o.l.env.Now()+noteTimeout)
+		return
+	}
+	o.reply(kind, body)
+}
+
+func (o *stampedOrder) awaitListed(body []byte, deadline time.Duration) {
+	switch receipt := o.l.receipts.Find(o.ID); {
+	case !o.l.current():
+		o.reply(control.Unavailable, nil)
+	case receipt != nil && len(receipt.History) == 0, o.l.env.Now() >= deadline:
+		o.reply(control.Done, body)
+	default:
+		o.listNext()
+		o.l.env.After(tickPeriod/10, func() { o.awaitListed(body, deadline) })
+	}
+}
+
+func (o *stampedOrder) reply(kind control.Kind, body []byte) {
+	delete(o.open, o.ID)
+	o.l.reply(o.from, kind, body)
+}
+
+// listNext adds an order to the history, if that lacks one. It may be an earlier leader's.
+func (s *stamps) listNext() {
+	if receipt := s.l.receipts.Unlisted(); receipt != nil && !s.listing && s.l.state.Applied >= s.inherited {
+		s.listing = true
+		step := control.Step{Source: "operator", Command: receipt.History}
+		s.l.steps.OfferOrder(step.Append(nil), logstate.Order{ID: receipt.ID}.Wrap, func(control.Kind, []byte) { s.listing = false })
+	}
+}

@@ -1,0 +1,116 @@
+package control
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// This file is how a command gives an order at most once, and never after a later one.
+
+const (
+	// orderPatience is how long a command asks what has become of an order. It covers several elections.
+	orderPatience = 30 * time.Second
+	orderPause    = 200 * time.Millisecond
+)
+
+var errOutdated = errors.New("other operator commands keep coming first")
+
+// A Ticket is the leader's leave to give one order. It is void after CallTimeout, or once an order has come with a later ticket.
+type Ticket struct {
+	// Epoch is the leader's. Number counts its tickets, and IssuedAt is by its clock.
+	Epoch, Number uint64
+	IssuedAt      time.Duration
+	// Recorded counts the orders in the log so far.
+	Recorded uint64
+}
+
+// A TicketRequest asks for one.
+type TicketRequest struct {
+	// Overtaken is set if the last was void. Other commands then wait a moment for theirs.
+	Overtaken bool
+}
+
+// A Stamp goes with an order: in an Order, or as JSON after a Step.
+type Stamp struct {
+	Ticket
+	// ID is random, and the same in every attempt.
+	ID uint64
+	// Earlier is the ticket of the first attempt whose fate is unknown, if any.
+	Earlier *Ticket `json:",omitempty"`
+	// Note is set for a change of keys or policy, and is as Order.NoteOrder.
+	Note string `json:",omitempty"`
+}
+
+// StampOrders makes Commit and Administer give each order with a Stamp, and ask after it if its reply is lost.
+// It must not run at the same time as either.
+func (c *Client) StampOrders(note string) { c.stamp = &Stamp{Note: note} }
+
+// A giving is one order on its way. Its methods run on the loop.
+type giving struct {
+	*Client
+	Stamp
+	kind      Kind
+	encode    func(Stamp) []byte
+	done      func([]byte, error)
+	overtaken bool
+	deadline  time.Duration
+}
+
+func (c *Client) give(kind Kind, encode func(Stamp) []byte, done func([]byte, error)) {
+	g := &giving{Client: c, Stamp: *c.stamp, kind: kind, encode: encode, done: done}
+	c.env.Post(func() {
+		g.ID, g.deadline = c.env.Rand().Uint64(), c.env.Now()+orderPatience
+		g.attempt()
+	})
+}
+
+func (c *Client) giveStep(step []byte, done func([]byte, error)) {
+	c.give(Commit, func(s Stamp) []byte { return slices.Concat(step, toJSON(s)) }, done)
+}
+
+func (c *Client) giveOrder(order Order, done func([]byte, error)) {
+	c.give(Administer, func(s Stamp) []byte {
+		order.Stamp = &s
+		return toJSON(order)
+	}, done)
+}
+
+func (g *giving) attempt() {
+	callJSON(g.Client, AskTicket, TicketRequest{g.overtaken}, func(ticket Ticket, err error) {
+		if g.Ticket = ticket; err != nil {
+			g.end(nil, err)
+			return
+		}
+		g.call(g.kind, g.encode(g.Stamp), func(body []byte, err error) {
+			if errors.Is(err, ErrUnavailable) && g.Earlier == nil {
+				g.Earlier = &ticket
+			}
+			g.end(body, err)
+		})
+	})
+}
+
+func (g *giving) end(body []byte, err error) {
+	unknown, inTime := g.Earlier != nil && errors.Is(err, ErrUnavailable), g.env.Now() < g.deadline
+	switch g.overtaken = errors.Is(err, errOutdated); {
+	case inTime && g.overtaken:
+		g.attempt()
+	case inTime && unknown:
+		g.env.After(orderPause, g.attempt)
+	case unknown || g.overtaken && g.Earlier != nil:
+		g.done(nil, fmt.Errorf("the command may have been recorded, which `hushdex catalog history` will show: %w", err))
+	default:
+		g.done(body, err)
+	}
+}
+
+func toJSON(request any) []byte {
+	body, err := json.Marshal(request)
+	if err != nil {
+		panic(err) // this package's request types always encode
+	}
+	return body
+}
