@@ -55,3 +55,15 @@ func TestNoGapIsFilledAcrossADetach(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// A deposed leader's write may land while the log is being written again after a loss.
+func TestNoLogGoesOnFromASegmentOfItsLostEnd(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.grow(2)
+	check(f.store.Delete(f.ctx, segmentName(3)))
+	check(errors.Join(must(f.Resume(f.ctx, attached)).Append(f.ctx, entries(2)), f.writer.Append(f.ctx, entries(1))))
+	if _, err := f.Resume(f.ctx, attached); !IsDamage(err) {
+		t.Fatal(err)
+	}
+}

@@ -43,9 +43,21 @@ func (a Archive) Resume(ctx context.Context, at Attachment) (*Writer, error) {
 	case tail.Writer != at.Writer: // The store has lost this catalog's takeover.
 		return nil, tail.NextIsMissing()
 	case !tail.Starts():
-		err = a.require(ctx, tail.Number-1) // or the tail is one that append did not count
+		err = a.checkJoined(ctx, tail)
 	}
 	return &Writer{a, tail}, err
+}
+
+// checkJoined returns Damage if the tail was written after segments that the store had lost. A damaged one before it stops no writer.
+func (a Archive) checkJoined(ctx context.Context, tail Segment) error {
+	switch before, err := a.segment(ctx, tail.Number-1); {
+	case err == nil:
+		return tail.follows(before)
+	case IsDamage(err) && !isMissing(err):
+		return nil
+	default:
+		return err
+	}
 }
 
 // fences reports whether a log that ends at this segment belongs to another catalog than at's. Between
