@@ -34,6 +34,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/route"
+	"github.com/hushdex/hushdex/internal/seal"
 	"github.com/hushdex/hushdex/internal/stream"
 )
 
@@ -283,7 +284,9 @@ func (c *Client) Gather() (flush func()) {
 }
 
 func (c *Client) begin(l *call) {
-	switch pending := c.pending.Add(1); {
+	switch pending, invalid := c.pending.Add(1), seal.CheckMultihash(l.hash); {
+	case invalid != nil:
+		l.finish(nil, invalid)
 	case c.life.Err() != nil:
 		l.finish(nil, ErrClosed)
 	case pending > MaxPending:

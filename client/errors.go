@@ -7,6 +7,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/route"
+	"github.com/hushdex/hushdex/internal/seal"
 	"github.com/hushdex/hushdex/internal/stream"
 )
 
@@ -28,6 +29,8 @@ var (
 	ErrStalePin = errors.New("the index does not have the pin's key: get its present pin")
 	// ErrMixedIndexes means that the URLs given to New lead to more than one index. Each needs a client of its own.
 	ErrMixedIndexes = lookup.ErrMixedIndexes
+	// ErrNotMultihash means that the bytes to look up are something else, such as a whole CID or a bare digest.
+	ErrNotMultihash = seal.ErrNotMultihash
 	// ErrClosed means that the client was closed.
 	ErrClosed = errors.New("the client is closed")
 )

@@ -32,7 +32,8 @@ type relays struct {
 	client *Client
 	all    []*relay
 	// offered holds the relays' pin, for a reader that gave none.
-	offered ohttp.PinCache
+	offered  ohttp.PinCache
+	clusters relayClusters
 	// turns has a value for each lookup that is under way, posting for each that is using POSTs, and abandoned for each whose POSTs outlast it.
 	turns, posting, abandoned chan struct{}
 }
@@ -49,14 +50,14 @@ type relay struct {
 	// heard is set by any response, and probing while it is being found out whether the relay is down.
 	heard, probing, down atomic.Bool
 	asking               singleflight.Group
-	// cluster is the one that came with its last pin, or nil.
-	cluster atomic.Pointer[string]
+	// seen belongs to relayClusters.
+	seen sighting
 }
 
 func newRelays(c *Client, urls []string) (*relays, error) {
 	o := &c.options
 	rs := &relays{client: c, turns: make(chan struct{}, maxRelayed), posting: make(chan struct{}, maxPosting), abandoned: make(chan struct{}, maxPosting)}
-	rs.offered.Fetch = rs.fetchPin
+	rs.offered.Fetch, rs.clusters.changed = rs.fetchPin, make(chan struct{})
 	dialer, dials := stream.DialerOf(o.Transport)
 	for _, raw := range urls {
 		u, err := url.Parse(raw)
@@ -66,7 +67,7 @@ func newRelays(c *Client, urls []string) (*relays, error) {
 		if err := ohttp.CheckHop(raw); err != nil && !o.AllowPlainHTTP {
 			return nil, fmt.Errorf("relay %w: use https, or allow it with --allow-plain-http or Options.AllowPlainHTTP", err)
 		}
-		r := &relay{client: c, url: raw, pool: ohttp.NewPool(o.Transport)}
+		r := &relay{client: c, url: raw, pool: ohttp.NewPool(o.Transport), seen: sighting{url: raw}}
 		if _, standard := o.Transport.(*http.Transport); standard && u.Scheme == "https" {
 			r.handshakes = newHandshakes()
 		}
@@ -74,7 +75,7 @@ func newRelays(c *Client, urls []string) (*relays, error) {
 			config := stream.SealedConfig{Dialer: dialer, URL: u.String(), Streams: 1, Spacing: relaySpacing, Admit: (*stream.Sealed).Bound}
 			r.streams, r.updates = stream.NewSealedPool(config), stream.NewSealedPool(config)
 		}
-		rs.all = append(rs.all, r)
+		rs.all, rs.clusters.all = append(rs.all, r), append(rs.clusters.all, &r.seen)
 	}
 	return rs, nil
 }
@@ -118,6 +119,9 @@ func (r *relay) suspect() {
 				sleep(life, downFor)
 			}
 			if r.probe() {
+				if r.client.pin == nil { // it may have been started again, for another index
+					r.askForPin(time.Now().Add(probeWait), make(chan offeredPin, 1))
+				}
 				r.down.Store(false)
 				return
 			}

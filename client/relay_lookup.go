@@ -34,10 +34,12 @@ func (l *call) viaRelay() {
 		protocol, read = lookup.Protocol5, namedBucket
 	}
 	var found relayedAnswer
+	var source *relay
 	take := func(r *relay, response ohttp.Response) (err error) {
 		if response.ContentType != lookup.ContentType {
 			return statusError("the index behind "+r.url, response.Status)
 		}
+		source = r
 		found, err = read(response.Body)
 		return err
 	}
@@ -53,7 +55,11 @@ func (l *call) viaRelay() {
 		l.Fail(err)
 		return
 	}
-	l.finish(l.openRelayed(found))
+	opened, err := l.openRelayed(found)
+	if err == nil && len(opened) == 0 && c.pin == nil && len(c.relays.all) > 1 {
+		err = c.relays.clusters.admitAbsence(ctx, &source.seen)
+	}
+	l.finish(opened, err)
 }
 
 // A relayedAnswer is one of status OK. Its span is zero unless it may name records.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
@@ -64,67 +65,46 @@ type offeredPin struct {
 	err error
 }
 
-// fetchPin asks every relay that is up, and returns the first pin unless they lead to different indexes: one would deny what the other holds.
+// fetchPin asks every relay, and returns the first pin unless they are known to lead to different indexes. Slower relays still have their say afterwards.
 func (rs *relays) fetchPin(ctx context.Context) (ohttp.Pin, time.Duration, error) {
-	asked, up := rs.order()
-	if up > 0 {
-		asked = asked[:up]
-	}
 	deadline, _ := ctx.Deadline()
-	offers := make(chan offeredPin, len(asked))
-	for _, r := range asked {
-		go func() { offers <- r.fetchPin(deadline) }()
+	offers := make(chan offeredPin, len(rs.all))
+	for _, r := range rs.all {
+		r.askForPin(deadline, offers)
 	}
-	first := offeredPin{err: ErrUnavailable}
-	var enough <-chan time.Time
-	for left := len(asked); left > 0; left-- {
-		select {
-		case offer := <-offers:
-			if first.err != nil {
-				first = offer
-			}
-		case <-enough:
-			left = 0
-		}
-		if unknown, err := oneIndex(asked); first.err == nil && len(unknown) == 0 && err == nil {
+	var first offeredPin
+	for range rs.all {
+		if first = <-offers; first.err == nil {
 			break
-		} else if first.err == nil && enough == nil {
-			enough = time.After(othersWait)
 		}
 	}
-	unknown, err := oneIndex(asked)
-	for _, r := range unknown {
-		r.suspect()
+	order, up := rs.order()
+	unheard := func(agreeing []*sighting) []*relay {
+		return slices.DeleteFunc(slices.Clone(order[:up]), func(r *relay) bool { return slices.Contains(agreeing, &r.seen) })
+	}
+	ctx, cancel := context.WithTimeout(ctx, othersWait)
+	defer cancel()
+	agreeing, err := rs.clusters.await(ctx, func(agreeing []*sighting) bool { return len(unheard(agreeing)) == 0 })
+	if err == nil {
+		for _, r := range unheard(agreeing) {
+			r.suspect()
+		}
 	}
 	return first.Pin, first.Lifetime, errors.Join(first.err, err)
 }
 
-func (r *relay) fetchPin(deadline time.Time) (got offeredPin) {
-	ctx, cancel := context.WithDeadline(r.client.life, deadline)
-	defer cancel()
-	if r.streams != nil { // a middlebox that has dropped the connection for this has dropped the stream too
-		r.streams.Check()
-	}
-	if got.Pin, got.Offer, got.err = ohttp.FetchPin(ctx, r.pool, r.url); got.err == nil {
-		r.cluster.Store(new(got.Cluster))
-	} else {
-		r.cluster.Store(nil)
-	}
-	return got
-}
-
-// oneIndex returns the relays that have given no pin, and an error if two others have named different clusters.
-func oneIndex(relays []*relay) (unknown []*relay, err error) {
-	var seen, seenAt string
-	for _, r := range relays {
-		switch cluster := r.cluster.Load(); {
-		case cluster == nil:
-			unknown = append(unknown, r)
-		case seen == "":
-			seen, seenAt = *cluster, r.url
-		case *cluster != "" && *cluster != seen:
-			err = fmt.Errorf("%w: those behind the relays %s and %s", ErrMixedIndexes, seenAt, r.url)
+// askForPin starts a request, and sends its result to a channel that has room.
+func (r *relay) askForPin(deadline time.Time, result chan<- offeredPin) {
+	ended := r.client.relays.clusters.ask(&r.seen)
+	go func() {
+		ctx, cancel := context.WithDeadline(r.client.life, deadline)
+		defer cancel()
+		if r.streams != nil { // a middlebox that has dropped the connection for this has dropped the stream too
+			r.streams.Check()
 		}
-	}
-	return unknown, err
+		var got offeredPin
+		got.Pin, got.Offer, got.err = ohttp.FetchPin(ctx, r.pool, r.url)
+		ended(got.Cluster, got.err)
+		result <- got
+	}()
 }

@@ -128,8 +128,8 @@ export class Hushdex {
     this.#fetch = options.fetch ?? ((url, init) => fetch(url, init))
     this.#preference = new Preference(this.#urls.length, (place) => this.#timed((signal) => this.#probe(this.#urls[place] ?? '', signal)))
     if (relays !== undefined) {
-      const all = (this.#relays = new Relays(relays, this.#fetch))
-      this.#relayPin = new Cached(() => this.#timed((signal) => this.#retries.run(() => all.pin(signal), signal)))
+      const all = (this.#relays = new Relays(relays, this.#fetch, (work) => this.#timed(work)))
+      this.#relayPin = new Cached(() => this.#timed((signal) => this.#retries.run(() => all.pin(), signal)))
     } else if (this.#urls.length > 1) {
       // No lag extends these waits, or one slow URL would hold up the others for as long as it liked.
       this.#sameIndex = new SameIndex(this.#urls, this.#timeout, (url, timeout) => this.#timed((signal) => this.#layout(url, signal), timeout, () => 0))
@@ -159,6 +159,8 @@ export class Hushdex {
     if (records.length === 0) {
       this.#alternation.admitAbsence(bucket.source)
       this.#sameIndex?.admitAbsence()
+      const clusters = this.#pin === undefined ? this.#relays?.clusters : undefined
+      if (clusters !== undefined) await this.#timed((deadline) => unlessAborted(clusters.admitAbsence(bucket.source, deadline)), left, () => 0)
     }
     return records
   }

@@ -4,22 +4,40 @@ import { CID } from 'multiformats/cid'
 import * as Digest from 'multiformats/hashes/digest'
 import type { Bytes } from './codec.js'
 
-/** A CID, a multihash, or either as text. Text may also be an `ipfs://` URL or an `/ipfs/` path, whose root is looked up. */
+/** A CID, a multihash, or either as text. Text may also be an `ipfs://` URL, an `/ipfs/` path or a gateway's URL, whose root is looked up. */
 export type Content = string | Uint8Array | { bytes: Uint8Array } | { multihash: { bytes: Uint8Array } }
 
 /** Leaves room for any CID in base2. */
 const maxTextSize = 4096
 
+/** Finds the CID in an `ipfs://` URL, a subdomain gateway's URL or an `/ipfs/` path. */
+const rooted = /^(?:ipfs:\/\/(?:ipfs\/)?([^/?#]+)|https?:\/\/([^./]{40,})\.ipfs\.|(?:https?:\/\/[^/]+)?\/?ipfs\/([^/?#]+))/i
+/** Keeps short words and numbers from passing for multihashes. */
+const minDigestSize = 16
+/** Those of the usual digests. About one in 400 has the form of a multihash by chance. */
+const checksumSizes = [16, 20, 32, 48, 64]
+/** The ranges of codes that the multicodec table lists for multihashes. */
+const hashFunctions = [
+  [0, 0], [0x11, 0x1e], [0x20, 0x20], [0x56, 0x56], [0xd4, 0xd5], [0x1011, 0x1015], [0x1052, 0x1055], [0x1100, 0x1100], [0x1d01, 0x1d01], [0x534d, 0x534d],
+  [0xb201, 0xb260], [0xb301, 0xb3e0], [0xb401, 0xb402], [0xb502, 0xb502], [0xb510, 0xb510], [0xb702, 0xb702], [0xd00d, 0xd00d], [0xed20, 0xed20],
+] as const
+
+const isHashFunction = (code: number): boolean => hashFunctions.some(([first, last]) => code >= first && code <= last)
+
+/** Takes a CID of version 1 with any multihash, or a multihash by itself that is plausible. A CID of version 0 is such a one. */
+function decode(bytes: Uint8Array, isPlausible: (code: number, size: number) => boolean): Uint8Array {
+  if (bytes[0] === 1) return CID.decode(bytes).multihash.bytes
+  const { code, size } = Digest.decode(bytes)
+  if (!isPlausible(code, size)) throw new TypeError('it has the form of a multihash, but likely by chance')
+  return bytes
+}
+
 function fromBinary(bytes: Uint8Array): Uint8Array {
-  try {
-    return CID.decode(bytes).multihash.bytes
-  } catch {
-    return Digest.decode(bytes).bytes
-  }
+  return decode(bytes, (code) => isHashFunction(code) || !checksumSizes.includes(bytes.length))
 }
 
 function fromText(content: string): Uint8Array {
-  const text = /(?:^ipfs:\/\/|\/ipfs\/)([^/?#]+)/.exec(content)?.[1] ?? content.trim()
+  const text = rooted.exec(content.trim())?.slice(1).join('') ?? content.trim()
   const readings = [
     ...Object.values(bases).filter((base) => text.startsWith(base.prefix)).map((base) => () => base.decoder.decode(text)),
     () => bases.base58btc.baseDecode(text),
@@ -27,7 +45,7 @@ function fromText(content: string): Uint8Array {
   ]
   for (const read of text.length <= maxTextSize ? readings : []) {
     try {
-      return fromBinary(read())
+      return decode(read(), (code, size) => isHashFunction(code) && size >= minDigestSize)
     } catch {
       // The text may be in the next encoding.
     }

@@ -1,6 +1,6 @@
 import { abortable } from './async.js'
-import { HushdexError } from './errors.js'
 import { type Fetch, request } from './http.js'
+import { RelayClusters } from './relay-clusters.js'
 import { type Offer, fetchPin } from './relay.js'
 
 /** How long a relay that is suspected has to show that it is there. */
@@ -18,16 +18,19 @@ export interface Relay {
   /** When it was last found to be down, unless it is up. */
   downAt?: number | undefined
   probing?: boolean
-  /** The one that came with its last pin, which is null if none did. */
-  cluster?: string | null | undefined
 }
 
 /** A reader's relays, and which of them are down. */
 export class Relays {
   readonly all: Relay[]
+  readonly clusters: RelayClusters<Relay>
+  /** Set once the reader has shown that it has no pin of its own. */
+  #needsPins = false
 
-  constructor(urls: readonly string[], private readonly fetch: Fetch) {
+  /** `timed` runs work until it ends, its time is up or the client is closed. */
+  constructor(urls: readonly string[], private readonly fetch: Fetch, private readonly timed: (work: (signal: AbortSignal) => Promise<Offer>) => Promise<Offer>) {
     this.all = urls.map((url) => ({ url, heardAt: -Infinity }))
+    this.clusters = new RelayClusters(this.all)
   }
 
   /**
@@ -60,33 +63,33 @@ export class Relays {
         clearTimeout(timer)
         relay.probing = false
         relay.downAt = up ? undefined : performance.now()
+        if (up && this.#needsPins) void this.#askForPin(relay) // it may have been started again, for another index
       })
   }
 
-  /** Asks every relay that is up, and returns the first pin unless they lead to different indexes: one would deny what the other holds. */
-  async pin(signal: AbortSignal): Promise<Offer> {
+  /** Asks every relay, and returns the first pin unless they are known to lead to different indexes. Slower relays still have their say afterwards. */
+  async pin(): Promise<Offer> {
+    this.#needsPins = true
     const up = this.order().filter(({ downAt }) => downAt === undefined)
-    const asked = up.length > 0 ? up : this.all
-    const offers = asked.map(async (relay) => {
-      try {
-        const offer = await fetchPin(this.fetch, relay.url, signal)
-        relay.cluster = offer.cluster
-        return offer
-      } catch (error) {
-        if (!signal.aborted) relay.cluster = undefined
-        throw error
-      }
-    })
+    const offers = this.all.map((relay) => this.#askForPin(relay))
     const ended = Promise.all(offers.map((offer) => offer.catch(() => undefined)))
     const first = await Promise.race(offers.map((offer) => offer.catch(() => ended.then(() => offer))))
-    const clusters = (): number => new Set(asked.flatMap(({ cluster }) => cluster ?? [])).size
-    if (clusters() > 1 || asked.some(({ cluster }) => cluster === undefined)) {
-      let timer: ReturnType<typeof setTimeout> | undefined
-      await Promise.race([ended, new Promise((resolve) => (timer = setTimeout(resolve, othersMs)))])
+    const late = new AbortController()
+    const timer = setTimeout(() => {
+      late.abort()
+    }, othersMs)
+    try {
+      const agreeing = await this.clusters.agreeing(late.signal, (some) => up.every((relay) => some.includes(relay)))
+      for (const relay of up) if (!agreeing.includes(relay)) this.suspect(relay)
+    } finally {
       clearTimeout(timer)
     }
-    for (const relay of asked) if (relay.cluster === undefined) this.suspect(relay)
-    if (clusters() > 1) throw new HushdexError('mixed-indexes', `those behind the relays ${asked.map(({ url }) => url).join(' and ')}`)
     return first
+  }
+
+  #askForPin(relay: Relay): Promise<Offer> {
+    const offer = this.timed((signal) => fetchPin(this.fetch, relay.url, signal))
+    this.clusters.note(relay, offer)
+    return offer
   }
 }

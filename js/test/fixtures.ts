@@ -24,6 +24,11 @@ export function vector(heading: string, name: string): string {
   return value
 }
 
+/** Returns cases that the Go client is tested with too. */
+export function sharedCases(name: string): unknown {
+  return JSON.parse(readFileSync(new URL(`../../client/testdata/${name}.json`, import.meta.url), 'utf8'))
+}
+
 export const compact = (name: string): string => vector('`compact`', name)
 
 export function frames(body: string, status = 200, type = lookupType): Response {

@@ -5,7 +5,7 @@ import { BHttpEncoder } from 'bhttp-ts'
 import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from 'hpke'
 import { Hushdex, type Options } from 'hushdex'
 import { KeyConfig, OHTTPServer } from 'ohttp-ts'
-import { type Respond, compact, faults, frame, frames, hex, toHex, vector } from './fixtures.js'
+import { type Respond, compact, faults, frame, frames, hex, sharedCases, toHex, vector } from './fixtures.js'
 
 const relay = 'https://relay.invalid/path'
 const multihash = hex(compact('multihash'))
@@ -164,3 +164,32 @@ test('relays of two indexes are refused', async () => {
 test('an empty list of relays does not send lookups past them', () => {
   assert.throws(() => new Hushdex({ index: 'http://index.invalid', relay: [] }), TypeError)
 })
+
+// Each word of a step is a relay's cluster. "-" is a relay that is down, and "~" marks a slow one. No index has the content.
+for (const [name, steps] of Object.entries(sharedCases('relays') as Record<string, { relays: string; want?: string }[]>)) {
+  test(`an empty answer needs most relays to agree: ${name}`, async () => {
+    const { fetch: working } = client(() => frames(frame('000000')))
+    let states = steps[0]?.relays.split(' ') ?? []
+    const urls = states.map((_, i) => `https://relay${String(i)}.invalid`)
+    const delays: Promise<void>[] = []
+    const fetch = async (url: string, init: RequestInit): Promise<Response> => {
+      const state = states[urls.indexOf(url)] ?? '-'
+      if (state === '-') throw new TypeError('refused')
+      const delay = setTimeout(state.endsWith('~') ? 600 : 0, undefined, { signal: init.signal ?? undefined })
+      delays.push(delay)
+      await delay
+      const response = await working(relay, init)
+      response.headers.set('Hushdex-Cluster', state.charAt(0))
+      response.headers.set('Cache-Control', 'max-age=0')
+      return response
+    }
+    const index = new Hushdex({ relay: urls, fetch, timeout: 60_000 })
+    for (const { relays, want } of steps) {
+      states = relays.split(' ')
+      const got = await index.find(multihash).then(() => 'nobody', (error: unknown) => (error as { code: string }).code)
+      assert.equal(got, want ?? got, relays)
+      await Promise.allSettled(delays)
+    }
+    index.close()
+  })
+}

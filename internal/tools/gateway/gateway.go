@@ -19,6 +19,7 @@ import (
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/outside"
 	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/seal"
 	"github.com/hushdex/hushdex/internal/tools/hashlist"
 	"github.com/hushdex/hushdex/internal/web"
 )
@@ -172,10 +173,10 @@ func failure(err error) response {
 func parseHash(dir, name string) (multihash.Multihash, error) {
 	// Unlike a list's reader, this path can take a multihash of any length for what it is.
 	if dir == "/multihash/" {
-		if hash, err := outside.Hash(name, multihash.FromB58String); err == nil {
+		if hash, err := outside.Hash(name, multihash.FromB58String); err == nil && seal.CheckMultihash(hash) == nil {
 			return hash, nil
 		}
-		if hash, err := multihash.FromHexString(name); err == nil {
+		if hash, err := multihash.FromHexString(name); err == nil && seal.CheckMultihash(hash) == nil {
 			return hash, nil
 		}
 	}

@@ -11,12 +11,12 @@ import (
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multibase"
-	"github.com/multiformats/go-multicodec"
 	"github.com/multiformats/go-multihash"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/hushdex/hushdex/internal/outside"
+	"github.com/hushdex/hushdex/internal/seal"
 )
 
 // minDigest keeps short words and numbers from passing for bare multihashes.
@@ -70,7 +70,7 @@ func fromMultibase(text string) (multihash.Multihash, error) {
 // isPlausible keeps checksums from passing for bare multihashes: one in 500 has the right length byte.
 func isPlausible(h multihash.Multihash) bool {
 	decoded, err := multihash.Decode(h)
-	return err == nil && decoded.Length >= minDigest && multicodec.Code(decoded.Code).Tag() == "multihash"
+	return err == nil && decoded.Length >= minDigest && seal.IsHashFunction(decoded.Code)
 }
 
 // parseField is Parse for one field among others, where a short word may happen to decode as a CID.
