@@ -94,9 +94,13 @@ func TestAnotherIndexersProvidersAreImported(t *testing.T) {
 	imports(1, "Left out "+denied.id.String()+".*Left out "+inactive.id.String()+".*Waiting "+broken.id.String()+".*Waiting "+unplaced.id.String()+
 		".*must announce.*Not ready for readers.*3 of 5 providers complete", indexer.URL, "--stuck-after", "2s")
 	r := readerOf(t, c)
+	if records, err := r.clients[0].Find(t.Context(), hashes[0]); !isRefusal(err) {
+		t.Fatalf("an index that is not ready answers %v, with error %v", records, err)
+	}
+	awaitStatus(t, c, 1, "lookups are refused until `hushdex provider import`")
+	imports(0, "Ready for readers, by --enough", indexer.URL, "--enough", "60")
 	r.expect(hashes, own.record("c", "m"), served.record("c", "m"))
 	r.expect(removed)
-	imports(0, "Ready for readers, by --enough", indexer.URL, "--enough", "60")
 
 	broken.faults.Delete(link)
 	unplaced.announce()
@@ -172,7 +176,7 @@ func TestAnImportIsNotReadyWithoutEarlierPublishers(t *testing.T) {
 
 	t.Log("a chain that nothing leads to cannot be ruled out, and must not come after a removal")
 	o := hushdex(t, "provider", "import", indexer.URL, "--dir", c.Dir)
-	if err := o.differs(0, "Caught up with the listed publishers, for 4 of 4.*--earlier none"); err != nil || strings.Contains(o.stdout, "Ready") {
+	if err := o.differs(1, "Caught up with the listed publishers, for 4 of 4.*--earlier none"); err != nil || strings.Contains(o.stdout, "Ready") {
 		t.Errorf("%v: %+v", err, o)
 	}
 	imports(2, "bring back what it removed", fmt.Sprintf("%s=%s", left.id, service.id))

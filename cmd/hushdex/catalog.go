@@ -33,7 +33,7 @@ in which its own entry is the address that it advertises.`,
 func init() {
 	set := catalogCommand.Flags()
 	common := process.AddFlags(set, auth.Catalog)
-	cfg := catalog.Config{FS: vfs.Default, Ledger: ledger.New()}
+	cfg := catalog.Config{FS: vfs.Default, Ledger: ledger.New(), AwaitWorker: true}
 	format := set.String("format", string(index.DefaultFormat), "how a new cluster seals its entries: compact or ipni")
 	set.IntVar(&cfg.Nodes, "nodes", placement.GroupSize, "how many nodes a new cluster waits for before it forms groups of three")
 	retention := set.Uint16("log-retention", catalog.DefaultRetention>>20, "`MiB` of log to keep for a node that is behind; past that it copies from its group")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -44,9 +45,10 @@ The list decides who may publish for whom, so look at it first with --dry-run.
 Providers that the indexer blocks are denied here. It does not list a provider's
 earlier publishers: name them with --earlier, in the first run.
 
-The exit status is 0 once enough providers have caught up with that indexer,
-1 if the rest are stuck, and 2 on an error. Ingestion goes on if the command is
-stopped, and it can be run again at any time.`,
+The exit status is 0 once the index is ready for readers: enough providers have
+caught up with that indexer, and --earlier is given. It is 1 if it is not ready,
+and 2 on an error. An index that was empty refuses lookups until it is ready.
+Ingestion goes on if the command is stopped, and it can be run again at any time.`,
 		Example: "  hushdex provider import https://indexer.example --dir demo",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -116,6 +118,9 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 	guardOrders(catalog)
 	err = admin.Operator{Catalog: catalog, Wait: denialWait}.SetStanding(ctx, plan.Denials, ledger.Denied, true)
 	if err == nil {
+		err = closeIfEmpty(ctx, catalog, out)
+	}
+	if err == nil {
 		err = plan.Start(ctx, c)
 	}
 	noteOrders(ctx, cmd, f.cluster, catalog)
@@ -137,7 +142,13 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 			"Their chains are still tried. Mend or deny them, or lower --enough, and run the import again.\n", missing, progress.Total())
 		return exitCode(1)
 	case len(f.earlier) == 0:
-		fmt.Fprintf(out, "Caught up with the listed publishers, for %d of %d providers. %s\n", progress.Done, progress.Total(), earlierCaveat)
+		fmt.Fprintf(out, "Caught up with the listed publishers, for %d of %d providers, but not ready for readers. %s\n", progress.Done, progress.Total(), earlierCaveat)
+		return exitCode(1)
+	}
+	if err := openAfterImport(ctx, catalog); err != nil {
+		return err
+	}
+	switch {
 	case missing > 0:
 		fmt.Fprintf(out, "Ready for readers, by --enough: lookups still miss content of %d of %d providers.\n", missing, progress.Total())
 	case len(progress.Gaps) > 0:
@@ -147,6 +158,27 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 	}
 	fmt.Fprintln(out, "Ask providers to announce here too. Until they do, their changes come with each poll.")
 	return nil
+}
+
+// closeIfEmpty keeps an index that has no content yet from saying that nobody has what is still to be imported.
+func closeIfEmpty(ctx context.Context, catalog *control.Client, out io.Writer) error {
+	providers, err := ledger.Client{Catalog: ledger.Blocking(catalog)}.Providers(ctx)
+	if err != nil || len(providers) > 0 {
+		return err
+	}
+	return insist(ctx, catalog, control.Order{CloseForImport: true}, out)
+}
+
+// openAfterImport undoes that, also for an earlier run.
+func openAfterImport(ctx context.Context, catalog *control.Client) error {
+	status, err := ledger.Promise(catalog.Status)(ctx)
+	if err != nil || !status.Importing {
+		return err
+	}
+	if err := insist(ctx, catalog, control.Order{Open: true}, io.Discard); err != nil {
+		return err
+	}
+	return awaitOpen(ctx, catalog, io.Discard)
 }
 
 func (f *importFlags) addEarlier(ctx context.Context, c ledger.Client, plan *importer.Plan, list []importer.Provider) error {

@@ -68,6 +68,8 @@ type Config struct {
 	// Format and Nodes count only when the cluster is made. Its first groups form once Nodes nodes have shown up.
 	Format index.Format
 	Nodes  int
+	// AwaitWorker makes them wait for a worker too, whose folder may show that the cluster should not be new.
+	AwaitWorker bool
 
 	// Retention is how many bytes of published log are kept for a node that is behind. 0 means DefaultRetention.
 	Retention int64

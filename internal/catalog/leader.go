@@ -48,6 +48,8 @@ type leader struct {
 	// trusting is what each member has last reported. operatorTrusts is set by control.Order.Trust.
 	trusting       map[loop.Addr]trust
 	operatorTrusts bool
+	// otherIndex is what describeOtherIndex returned at the last tick.
+	otherIndex string
 	// replies wait for the next review, and readIndexes for the doubt about earlier leaders' publications to end.
 	replies     []func()
 	readIndexes []readIndexRequest
@@ -91,6 +93,7 @@ func newLeader(c *Catalog) *leader {
 	l.planner = reshape.New(log, l.nodes, reshape.Config{
 		Credentials: c.cfg.Credentials,
 		Nodes:       c.cfg.Nodes, ReplaceAfter: c.cfg.ReplaceAfter, Leased: l.leases.Leased, Disputed: l.rollback.Disputed,
+		FirstGroupsWait: l.firstGroupsWait,
 	})
 	l.fronts = fronts.NewRoster(log, l.nodes, &c.frontState, l.leases.Leased, l.announceFronts)
 	l.workers = workers.NewRoster(log, &c.workerState)
@@ -182,6 +185,7 @@ func (l *leader) tick() {
 	l.leases.Tick()
 	l.panels.Tick()
 	l.rollback.Tick()
+	l.otherIndex = l.describeOtherIndex()
 	l.shareTrust()
 	l.fronts.Tick()
 	l.workers.Tick()

@@ -54,3 +54,11 @@ func (o *Orders) reviewPanels(panels []keptPanel) []keptPanel {
 	}
 	return panels[:min(len(panels), memoNotes)]
 }
+
+// OriginsIn returns the origins of the indexes that a memo has notes of.
+func OriginsIn(memo control.Memo) (origins []uint64) {
+	for _, n := range decodeKept(memo.Orders, readNote) {
+		origins = append(origins, uint64(n.Origin))
+	}
+	return origins
+}

@@ -45,6 +45,7 @@ const (
 	KindEndOfPause
 	KindIntent
 	KindOrder
+	KindImport
 )
 
 // A Founding gives a cluster its identity. Only the first one counts.
@@ -75,8 +76,11 @@ type Publication struct {
 	Digest replication.Digest
 }
 
-// An Opening lets nodes answer again after a restore.
+// An Opening lets nodes answer again after a restore or an Import.
 type Opening struct{}
+
+// An Import keeps nodes from answering while an empty index is filled with another indexer's providers.
+type Import struct{}
 
 func (f Founding) append(dst []byte) []byte {
 	return append(codec.AppendBytes(codec.AppendUint(dst, f.Cluster), f.Sealing.Format), f.Sealing.Secret[:]...)
@@ -162,6 +166,8 @@ func Decode(data []byte, others ...Readers) (record any, err error) {
 		record = control.Rules{Version: r.Uint64(), Limits: r.Bytes()}
 	case KindOpening:
 		record = Opening{}
+	case KindImport:
+		record = Import{}
 	case KindDegraded:
 		record = readDegraded(r)
 	case KindIntent:

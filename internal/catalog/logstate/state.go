@@ -38,6 +38,8 @@ type State struct {
 	Epochs [RecentEpochs]replication.Mark
 	// Closed keeps nodes from answering, from a restore that emptied the index until an opening.
 	Closed bool
+	// Importing does so from an Import until an opening.
+	Importing bool
 	// Rules is the version in force. While it is 0, steps follow the rules of release 92966d8 and have no digest.
 	Rules uint64
 	// earlier continues Epochs. It is not in the row, so a state that is read from there has only what it has gained since.
@@ -71,7 +73,9 @@ func (s *State) Advance(at index.Position, record any) bool {
 		}
 		s.Rules = record.Version
 	case Opening:
-		s.Closed = false
+		s.Closed, s.Importing = false, false
+	case Import:
+		s.Importing = true
 	case RowRecord:
 	default:
 		return false
@@ -85,7 +89,11 @@ func (s *State) Encode() []byte {
 	for _, last := range s.Epochs {
 		dst = last.Append(dst)
 	}
-	return codec.AppendUint(codec.AppendUint(codec.AppendBool(dst, s.Closed), s.Rules), s.Digest)
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendBool(dst, s.Closed), s.Rules), s.Digest)
+	if s.Importing {
+		return codec.AppendBool(dst, true)
+	}
+	return dst
 }
 
 func decodeState(data []byte) (State, error) {
@@ -105,6 +113,7 @@ func decodeState(data []byte) (State, error) {
 	if version > 1 {
 		s.Rules, s.Digest = r.Uint64(), codec.Uint[replication.Digest](r)
 	}
+	s.Importing = r.Len() > 0 && r.Bool()
 	return s, r.Close()
 }
 

@@ -27,6 +27,8 @@ type Config struct {
 	Leased func(*session.Session) bool
 	// Disputed reports whether nodes contradict the log. None is replaced then, since it may hold the only copy of what the log has lost.
 	Disputed func() bool
+	// FirstGroupsWait, if set, says why the first groups may not form yet, or returns "".
+	FirstGroupsWait func() string
 	// Credentials is the set that new Oblivious HTTP keys are derived from.
 	Credentials auth.SetID
 }
@@ -95,7 +97,7 @@ func (p *Planner) Tick() {
 // planFirst returns the first map, once as many nodes are up as the cluster waits for.
 func (p *Planner) planFirst(count int, zoning placement.Zoning) (*index.Map, error) {
 	spares := p.nodes.Spares()
-	if len(spares) < p.cfg.Nodes {
+	if len(spares) < p.cfg.Nodes || p.firstGroupsWait() != "" {
 		return nil, errors.New(p.AwaitedNodes())
 	}
 	first, err := placement.First(p.log.Sealing.Format, spares, count, zoning)
@@ -109,9 +111,19 @@ func (p *Planner) planFirst(count int, zoning placement.Zoning) (*index.Map, err
 	return first, nil
 }
 
+func (p *Planner) firstGroupsWait() string {
+	if p.cfg.FirstGroupsWait == nil {
+		return ""
+	}
+	return p.cfg.FirstGroupsWait()
+}
+
 // AwaitedNodes says why there are no groups yet.
 func (p *Planner) AwaitedNodes() string {
 	spares, wanted := p.nodes.Spares(), p.cfg.Nodes/placement.GroupSize
+	if reason := p.firstGroupsWait(); reason != "" && len(spares) >= p.cfg.Nodes {
+		return reason
+	}
 	if capacity := placement.Capacity(spares); len(spares) >= p.cfg.Nodes && capacity < wanted {
 		return fmt.Sprintf("a group needs three zones, so the nodes (%s) make %d of the first %d groups: start nodes in other zones, "+
 			"or form the groups with `hushdex group add --count N`, which may take --share-zones", placement.DescribeZones(spares), capacity, wanted)

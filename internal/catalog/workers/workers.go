@@ -86,7 +86,7 @@ func (r *Roster) FillRoster(roster *control.Roster, asker control.Joining, role 
 // FillStatus adds the workers to a status. It calls clash for each name that two of them use.
 func (r *Roster) FillStatus(status *control.Status, clash func(name, first, second string)) {
 	status.Workers, status.WorkersDown, status.WorkersStuck = r.live(), r.allDown(), r.stuck()
-	status.WorkersHung = r.namesWhere(func(w joined) bool { return w.DiskHangs })
+	status.WorkersHung = r.NamesWhere(func(w control.Joining) bool { return w.DiskHangs })
 	status.Unfetched = map[string]int{}
 	for _, w := range r.workers {
 		for name, chains := range w.StandsInFor {
@@ -110,11 +110,14 @@ func (r *Roster) live() []control.Worker {
 	return live
 }
 
-func (r *Roster) stuck() []string { return r.namesWhere(func(w joined) bool { return w.StepsLost }) }
+func (r *Roster) stuck() []string {
+	return r.NamesWhere(func(w control.Joining) bool { return w.StepsLost })
+}
 
-func (r *Roster) namesWhere(test func(joined) bool) (names []string) {
+// NamesWhere returns the live workers whose last heartbeat passes a test.
+func (r *Roster) NamesWhere(test func(control.Joining) bool) (names []string) {
 	for _, w := range r.workers {
-		if test(w) && r.alive(w) {
+		if test(w.Joining) && r.alive(w) {
 			names = append(names, w.Name)
 		}
 	}

@@ -1,7 +1,9 @@
 package worker
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -21,6 +23,8 @@ type ingested struct {
 	// origin is that of the index, once its file has been read. Only the noteKeeper changes it and closed.
 	origin uint64
 	closed bool
+	// stored has the origins of all indexes that have a file.
+	stored []uint64
 }
 
 func (in *ingested) note(id peer.ID, read bool) {
@@ -44,7 +48,30 @@ func (in *ingested) shown() (names []string, origin uint64) {
 }
 
 func (w *Worker) ingestedFile(origin uint64) string {
-	return w.FS.PathJoin(w.FS.PathDir(w.MemoFile), fmt.Sprintf("publishers-%016x", origin))
+	return w.FS.PathJoin(w.FS.PathDir(w.MemoFile), fmt.Sprintf(ingestedName, origin))
+}
+
+const ingestedName = "publishers-%016x"
+
+// findIngested finds out which indexes have a file.
+func (w *Worker) findIngested() error {
+	names, err := w.FS.List(w.FS.PathDir(w.MemoFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		var origin uint64
+		if _, err := fmt.Sscanf(name, ingestedName, &origin); err == nil {
+			w.ingested.stored = append(w.ingested.stored, origin)
+		}
+	}
+	return err
+}
+
+func (in *ingested) origins() []uint64 {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return slices.Clone(in.stored)
 }
 
 // keepIngested saves what is new, and takes a roster, which is zero if the heartbeat failed.
@@ -85,7 +112,9 @@ func (w *Worker) saveIngested() error {
 		return nil
 	}
 	names := slices.Sorted(maps.Keys(in.ids))
-	in.unsaved = false
+	if in.unsaved = false; !slices.Contains(in.stored, in.origin) {
+		in.stored = append(in.stored, in.origin)
+	}
 	in.mu.Unlock()
 	err := w.replaceFile(w.ingestedFile(in.origin), []byte(strings.Join(names, "\n")+"\n"))
 	in.mu.Lock()

@@ -152,6 +152,9 @@ func (w *Worker) Run(ctx context.Context) error {
 	if err := w.FS.MkdirAll(w.KeysDir, 0o700); err != nil {
 		return err
 	}
+	if err := w.findIngested(); err != nil {
+		return err
+	}
 	defer w.running.Wait()
 	w.running.Go(func() { w.trimKeys(ctx) })
 	// The next start tries again, and reports a failure. No stop waits for it, since the disk may hang.
@@ -209,6 +212,7 @@ func (w *Worker) beat(ctx context.Context) {
 	for {
 		joining := w.joining()
 		joining.Memo, joining.Stopping, joining.DiskHangs = notes.memo, w.stopping.Load(), w.disk.hangs()
+		joining.Origins = w.ingested.origins()
 		joining.Ingested, joining.IngestedFor = w.ingested.shown()
 		roster, err := ledger.Promise(func(done func(control.Roster, error)) { w.Catalog.Join(joining, done) })(ctx)
 		notes.keep(ctx, roster)

@@ -27,6 +27,8 @@ type Status struct {
 	Stalled string `json:"stalled,omitempty"`
 	// Closed is set while lookups are refused, because the index is being rebuilt after a restore.
 	Closed bool `json:"closed,omitempty"`
+	// Importing is set while they are refused because an import is filling it.
+	Importing bool `json:"importing,omitempty"`
 	// Undone tells of the operator's orders that a closed index is without, or is empty.
 	Undone  string        `json:"undone,omitempty"`
 	Archive ArchiveStatus `json:"archive"`
@@ -192,6 +194,8 @@ type Order struct {
 	ForgetWorker string `json:"forget_worker,omitempty"`
 	// Open lets a closed index answer. It can be repeated.
 	Open bool `json:"open,omitempty"`
+	// CloseForImport stops lookups until Open.
+	CloseForImport bool `json:",omitempty"`
 	// AcceptRollback goes with Open, and opens an index whose restore has undone orders.
 	AcceptRollback bool `json:"accept_rollback,omitempty"`
 	// NoteOrder says when and where the keys or the policy have just been changed. It can be repeated.

@@ -77,6 +77,8 @@ type Joining struct {
 	StepsLost bool `json:",omitempty"`
 	// Memo is the last Roster's Memo that it has stored.
 	Memo Memo `json:",omitzero"`
+	// Origins has the Roster.Origin of each index for which it has noted publishers.
+	Origins []uint64 `json:",omitempty"`
 	// Ingested lists, while the index is closed, the publishers whose chains it has ever read for that index.
 	// IngestedFor is then the index's Roster.Origin, also if the list is empty.
 	Ingested    []string `json:",omitempty"`

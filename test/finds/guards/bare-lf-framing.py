@@ -15,7 +15,7 @@ CONTROLS = [CHUNKED + b"\r\n2\n\x01\0\r\n0\r\n\r\n" + NEXT, CHUNKED + b"Content-
 
 
 def test(cluster):
-    cluster.start(workers=0)
+    cluster.start()
     statuses = []
     for data in CONTROLS if CONTROL else INPUTS:
         with socket.create_connection(("127.0.0.1", cluster.ports["node-0"]), 5) as s:

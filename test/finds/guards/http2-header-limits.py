@@ -39,7 +39,7 @@ def exchange(port, data, seconds):
 
 
 def test(cluster):
-    cluster.start(workers=0)
+    cluster.start()
     cert, key = os.path.join(cluster.dir, "cert.pem"), os.path.join(cluster.dir, "key.pem")
     subprocess.run(
         ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-keyout", key, "-out", cert, "-subj", "/CN=index"], check=True, capture_output=True

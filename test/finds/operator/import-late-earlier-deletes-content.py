@@ -20,7 +20,7 @@ def test():
     indexer.answer = lambda path: (200, json.dumps([info] if path == "/providers" else info).encode())
     command = ["provider", "import", "http://127.0.0.1:%d" % indexer.port]
     named = ["--earlier", "%s=%s/p2p/%s" % (present.id, earlier.multiaddr(), earlier.id)]
-    c.admin(*command, *(named if CONTROL else []))
+    c.admin(*command, *(named if CONTROL else ["--earlier", "none"]))
     if c.count(content, present) != {"found": 100}:
         raise SetupFailed("the first run did not bring the content")
     second = c.admin(*command, *named, must=False)
