@@ -18,8 +18,6 @@ import (
 type Position struct {
 	// Applied is the newest entry that may be archived. Head is the newest that something waits for, such as its publication.
 	Applied, Head, Published uint64
-	// Committed is at least Applied. No earlier leader can have archived more.
-	Committed uint64
 	// Replicated is how much of what is published has reached a majority of every group.
 	Replicated uint64
 	// Base is the position before the log's first entry. Only after a restore is it past Replicated, and the table then has the entries between.

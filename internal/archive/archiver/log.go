@@ -223,16 +223,13 @@ func (c Config) checkAbandoned(ctx context.Context, at Position, lastClaim *uint
 }
 
 // checkHistory returns an error unless the catalog's log has the archive's last entry, and so all before it.
-// It has not if the members were rolled back. For a moment, a new leader may also not have applied it.
+// It has not if the members were rolled back.
 func (c Config) checkHistory(tail archive.Segment, at Position) error {
-	switch through := tail.Through(); {
-	case through <= at.Applied:
-		term, err := c.Source.TermAt(through)
+	if tail.Through() <= at.Applied {
+		term, err := c.Source.TermAt(tail.Through())
 		if err != nil || term == tail.LastTerm || term == 0 || tail.LastTerm == 0 {
 			return err
 		}
-	case through <= at.Committed:
-		return fmt.Errorf("the leader has yet to apply position %d, at which the archive ends", through)
 	}
 	return AheadError(tail.Through())
 }

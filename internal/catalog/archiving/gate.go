@@ -38,7 +38,9 @@ type Gate struct {
 	proposed   Attachment
 	proposedAt index.Position
 
-	run *run
+	// inherited is the most that earlier leaders can have archived. The archiver starts once it is applied, and can be compared.
+	inherited index.Position
+	run       *run
 	// awaited is the newest position that a round or an order waits for. The members agree on an
 	// announce only at their next tick, so it shares a segment with the advertisement that follows it.
 	awaited index.Position
@@ -66,7 +68,7 @@ type sighting struct {
 
 // NewGate returns the gate of a member that has just begun to lead.
 func NewGate(log *logstate.Leader, member *Member, cfg Config) *Gate {
-	g := &Gate{log: log, member: member, cfg: cfg, access: map[loop.Addr]heardAccess{}, proposed: member.Attachment}
+	g := &Gate{log: log, member: member, cfg: cfg, access: map[loop.Addr]heardAccess{}, proposed: member.Attachment, inherited: log.Committed}
 	g.NoteMember(cfg.Self, member.Access(cfg.Env.Now()))
 	return g
 }
@@ -137,14 +139,14 @@ func (g *Gate) archived() index.Position {
 func (g *Gate) drive() {
 	at := archiver.Position{
 		Applied: uint64(g.log.Applied), Head: uint64(g.awaited), Published: uint64(g.log.Published), Replicated: uint64(g.log.Replicated()),
-		Base: g.cfg.Log.First() - 1, Joined: g.cfg.Log.JoinedAt(), Committed: uint64(g.log.Committed),
+		Base: g.cfg.Log.First() - 1, Joined: g.cfg.Log.JoinedAt(),
 	}
 	want := g.member.Attachment
 	if g.run != nil && g.run.of != want {
 		g.Close()
 	}
 	switch {
-	case g.run == nil && want.ID != 0 && !want.Superseded() && g.member.Located():
+	case g.run == nil && want.ID != 0 && !want.Superseded() && g.member.Located() && g.log.Applied >= g.inherited:
 		g.start(want, at)
 	case g.run != nil && g.run.told != at:
 		g.run.told = at
