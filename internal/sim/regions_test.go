@@ -117,3 +117,19 @@ func TestAcrossRegionsSlowDisksShowNoPast(t *testing.T) {
 		c.awaitRecovery()
 	})
 }
+
+func TestAFarNodeRegainsItsLeaseThoughRoundsNeverPause(t *testing.T) {
+	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
+		s := randomShape(w)
+		s.Nodes, s.Spares, s.Reshaping, s.Policing, s.Pace, s.Sluggish = 3, 0, false, false, 200*time.Millisecond, 3*time.Millisecond
+		c := newCluster(t, w, s)
+		c.await("the first answer", func() bool { return c.status.Map != nil && c.allReady() })
+		far := c.nodes[2]
+		crash(far)
+		w.Run(pastLease)
+		w.Delay(c.members, c.nodes[2:], 400*time.Millisecond)
+		if start(far); !w.RunUntil(15*time.Second, func() bool { return ready(far) == nil }) {
+			t.Fatalf("its readiness is %v", ready(far))
+		}
+	})
+}

@@ -55,8 +55,9 @@ type prepareTiming struct {
 	took time.Duration
 }
 
-// NoteReport takes the prepare that s has just reported. Lookups are in doubt meanwhile, so the last answer is acted on at once.
+// NoteReport takes the position and the prepare that s has just reported. Lookups are in doubt meanwhile, so the last answer is acted on at once.
 func (r *Rounds) NoteReport(s *session.Session) {
+	r.considerHold(s)
 	timing := r.timings[s]
 	if s.Prepare == 0 || s.Prepare != timing.asked {
 		return

@@ -98,6 +98,7 @@ type Rounds struct {
 	cancelledAt index.Position
 	timings     map[*session.Session]prepareTiming
 	sizing      sizing
+	catchUp     catchUp
 	// Until pausedUntil, no round takes a step.
 	pausedUntil time.Duration
 	// degraded is the newest such record in the log, committed or not. It is at degradedAt, if this leader proposed it.
@@ -129,6 +130,7 @@ func New(log *logstate.Leader, nodes *session.Table, cfg Config) *Rounds {
 	return &Rounds{
 		log: log, nodes: nodes, cfg: cfg, proposed: log.Published, announced: log.Published, degraded: log.Degraded,
 		round: round{target: log.Published, targetDigest: log.Digest}, timings: map[*session.Session]prepareTiming{},
+		catchUp: catchUp{holds: map[string]time.Duration{}},
 	}
 }
 
@@ -181,12 +183,17 @@ func (r *Rounds) Advance(limit index.Position) {
 		r.cfg.Wake(wait)
 		return
 	}
+	if wait := r.holdLeft(); wait > 0 && r.cfg.Answering() {
+		r.cfg.Wake(wait)
+		return
+	}
 	target, published := r.nextTarget(limit), r.log.MapFor(r.proposed)
 	r.round = round{
 		target: target, targetDigest: r.log.Checkpoints.DigestAt(target), openedAt: r.log.Now(), cutShort: target < limit,
 		targetMap: r.log.Shards, publishedMap: published,
 	}
 	r.growing = growingGroups(published, r.targetMap)
+	r.catchUp.noteOpening(target, r.openedAt)
 	r.Broadcast()
 }
 

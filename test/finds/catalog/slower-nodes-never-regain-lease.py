@@ -1,0 +1,124 @@
+#!/usr/bin/env python3
+"""After a short outage, nodes that are slower than the rest get no lease for as long as advertisements keep coming (C11, C16, C9, C21).
+
+Trigger: a provider publishes 20 small advertisements a second. In one group of two, a sync takes DELAY (0.5) s, which the cluster
+bears: all is answered and acknowledged. That group's processes are paused for 4 s. From then on all its lookups are refused, and
+nothing in the whole index is acknowledged, although its nodes are up, complete and under a second behind. A lull ends it.
+MODE=restart: only one node is slow, and it is restarted with SIGTERM, as in an upgrade. It is never ready again.
+MODE=region: no slow disk and no fault. Zone c, with one member, is RTT (0.25) s from the other two. Its nodes are restarted, as in an upgrade.
+CONTROL=1: the same pause or restart, with equally slow disks in every node, or with no distance.
+Belongs in test/finds/catalog.
+
+Cause: decideLease (catalog/nodes.go) gives no lease to a node that is Behind, that is, lacks the last proposed position. Rounds wait
+neither for a node without a lease nor for an unserved group, and start every 125 ms. So a node that needs longer than that to fetch,
+sync and report a target is always one round late. Nothing holds a round back to let it in.
+"""
+
+import asyncio
+import threading
+
+from blocks import hashes, json_announce
+from hx import *
+from ipni import Chain, Server
+
+private_namespaces()
+RTT = 0 if CONTROL else float(os.environ.get("RTT", "0.25"))
+MODE, DELAY, WATCH = os.environ.get("MODE", "pause"), float(os.environ.get("DELAY", "0.5")), int(os.environ.get("WATCH", "45"))
+
+
+def start_slowly(p: Proc) -> None:
+    """Starts a node on a disk whose syncs take DELAY."""
+    inject = "inject=fsync,fdatasync:delay_enter=%d" % (DELAY * 1e6)
+    strace = ["strace", "-D", "-f", "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=fsync,fdatasync", "-e", inject]
+    p.child = spawn([*strace, HUSHDEX, *p.args(p.c.credentials, p.c.catalog())], p.log)
+
+
+async def carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
+    later = asyncio.get_running_loop().call_later
+    try:
+        while data := await source.read(1 << 20):
+            later(RTT / 2, lambda piece: sink.is_closing() or sink.write(piece), data)
+    except OSError:
+        pass
+    later(RTT / 2, sink.close)
+
+
+def move_away(c: Cluster, far: list[Proc]) -> None:
+    """Sends the mesh connections between some processes and the rest through a proxy that delays them."""
+    loop = asyncio.new_event_loop()
+    c.nft("table ip far { chain out { type nat hook output priority -100; }\n}\n")
+    for p in c.procs:
+
+        async def join(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, port: int = p.mesh_port) -> None:
+            try:
+                back, forth = await asyncio.open_connection("127.0.0.1", port)
+            except OSError:
+                return writer.close()
+            await asyncio.gather(carry(reader, forth), carry(back, writer))
+
+        proxy, others = c.take_port(), ",".join(str(q.gid) for q in c.procs if (q in far) != (p in far))
+        loop.run_until_complete(asyncio.start_server(join, "127.0.0.1", proxy))
+        c.nft("add rule ip far out meta skgid { %s } tcp dport %d redirect to :%d\n" % (others, p.mesh_port, proxy))
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+
+
+def scenario(c: Cluster) -> tuple[bool, str]:
+    c.plan(nodes=6)
+    if MODE == "region":
+        move_away(c, [c.members[2], *c.nodes[2::3]])
+    c.start()
+    if MODE == "region":
+        wait("a central member to lead", lambda: c.leader() is not c.members[2], 90, 1)
+    named = {p.name: p for p in c.nodes}
+    group = [named[n["name"]] for n in c.status()["map"]["groups"][1]["nodes"]]
+    victims = {"pause": group, "restart": group[2:], "region": c.nodes[2::3]}[MODE]
+    for p in [] if MODE == "region" else c.nodes if CONTROL else victims:
+        p.stop()
+        start_slowly(p)
+        wait("a node to start", p.ready)
+    wait("a healthy cluster", c.healthy)
+    content = cids("content", 200)
+    c.must_publish("content", content + cids("more", 5000))
+
+    chain, ads, done = Chain(), [], threading.Event()
+    server = Server(chain, c.take_port())
+
+    def publish() -> None:
+        while not done.wait(0.05):
+            ads.append(chain.ad(b"%d" % len(ads), hashes(str(len(ads)), 5)))
+            request(c.workers[0].url + "/announce", *json_announce(chain.head, server.multiaddr()))
+
+    def acknowledged(ad: object) -> bool:
+        return '"acknowledged"' in get("%s/sync/status/ad/%s" % (c.workers[0].url, ad))[1]
+
+    def recovers(seconds: float) -> bool:
+        ad = ads[-1]
+        return until(lambda: all(p.ready() for p in c.nodes) and acknowledged(ad), seconds, 0.2)
+
+    threading.Thread(target=publish, daemon=True).start()
+    time.sleep(5)
+    if not recovers(5) or c.count(content) != (200, 0, 0):
+        raise SetupFailed("the slow disks alone are too much")
+    if MODE == "pause":
+        for number in signal.SIGSTOP, signal.SIGCONT:
+            for p in victims:
+                p.signal(number)
+            time.sleep(4 * (number == signal.SIGSTOP))
+    else:
+        for p in victims:
+            p.stop()
+        for p in victims:
+            (Proc.start if MODE == "region" else start_slowly)(p)
+    began = time.time()
+    if recovers(WATCH):
+        return False, "every node is ready, and acknowledgements go on, after %.1f s" % (time.time() - began)
+    say("status:", *c.problems() or ["Healthy"])
+    waiting, unready, refused = sum(not acknowledged(ad) for ad in ads[::20]) * 20, [p.name for p in c.nodes if not p.ready()], c.count(content)[2]
+    say("/ready of", victims[0].name, "says:", victims[0].why())
+    done.set()
+    lull = time.time()
+    say("once the provider stops, it recovers:", recovers(20), "after %.1f s" % (time.time() - lull))
+    return True, "after %d s, %s are not ready, %d of 200 lookups fail, and about %d advertisements wait" % (WATCH, unready, refused, waiting)
+
+
+main(scenario)
