@@ -298,25 +298,27 @@ func (h *heldStep) waitsFor(overrun int64) bool {
 	return overrun > 0
 }
 
+// reviewDisks finds a group that needs its full nodes. Each addition would be more for their reserves to take, on the way to the map that relieves them.
+// Until they begin to spend those, a group may go on with one complete node that has room to spare.
 func (q *Queue) reviewDisks() {
 	q.fullGroup, q.diskRoom = 0, 0
 	for _, g := range q.log.Groups() {
-		full, able := 0, 0
+		full, able, spending, roomy := 0, 0, false, false
 		for _, node := range g.Nodes {
 			s := q.nodes.Latest(node.Name)
 			if !q.nodes.Up(s) {
 				continue
 			}
-			if s.Full {
-				full++
+			if s.Full || s.LogFull {
+				full, spending = full+1, spending || s.Full
 			} else {
-				able++
+				able, roomy = able+1, roomy || s.Spare > 0 && q.nodes.Complete(s, q.log.Shards)
 			}
 			if s.Backlog != 0 {
 				q.diskRoom = int(min(s.Backlog, uint64(cmp.Or(q.diskRoom, maxUnpublished))))
 			}
 		}
-		if full > 0 && able < g.Majority() && q.log.Shards.Owns(g.ID) {
+		if full > 0 && able < g.Majority() && (spending || !roomy) && q.log.Shards.Owns(g.ID) {
 			q.fullGroup = g.ID
 		}
 	}

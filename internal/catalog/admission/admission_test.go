@@ -104,6 +104,19 @@ func TestNoAdditionIsAdmittedWhileAGroupIsFull(t *testing.T) {
 	}
 }
 
+func TestAdditionsWaitForAFullGroupThatStillHasItsReserves(t *testing.T) {
+	f := newFixture(2)
+	for _, name := range []string{"a1", "b1"} {
+		f.hear(name, func(r *replication.Report) { r.LogFull = true })
+	}
+	if f.hear("c1", func(r *replication.Report) { r.Spare = 1 << 30 }); !f.offerAddition("a") {
+		t.Fatal("a group does not go on with one node that has room")
+	}
+	if f.hear("c1", func(*replication.Report) {}); f.offerAddition("b") || !f.offer("c", 2*minCharge) || f.FullGroup() != 1 {
+		t.Fatalf("with the third node nearly full, %d bytes are held", f.held)
+	}
+}
+
 func TestAdditionsAndThenRemovalsWaitAsTheLogsBudgetIsSpent(t *testing.T) {
 	f := newFixture(2)
 	f.Append(logstate.Degraded{{ID: 1, Replicated: f.Head}}.Encode())

@@ -76,6 +76,8 @@ type Report struct {
 	Whole index.Spans
 	// NoRoom is set while the node lacks the disk space for a write, and WritesFail while its disk refuses writes for any other reason.
 	NoRoom, WritesFail bool
+	// LogFull is set while lack of space keeps the node from following the log, even if it still has its reserve.
+	LogFull bool
 }
 
 func (m Report) append(dst []byte) []byte { return m.appendFields(append(dst, kindReport)) }
@@ -93,7 +95,7 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendBool(m.Vitals.append(dst), m.Full), m.Backlog)
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Spare), m.Overrides)
 	dst = m.Panel.append(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Prepared))
-	return codec.AppendBool(codec.AppendBool(m.Whole.Append(dst), m.NoRoom), m.WritesFail)
+	return codec.AppendBool(codec.AppendBool(codec.AppendBool(m.Whole.Append(dst), m.NoRoom), m.WritesFail), m.LogFull)
 }
 
 func readReport(r *codec.Reader) Message {
@@ -103,7 +105,7 @@ func readReport(r *codec.Reader) Message {
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
 		r.Uint64(), r.Uint64(), ReadHostLocks(r), readVitals(r),
 		r.Bool(), r.Uint64(), r.Uint64(), r.Uint64(), codec.Uint[index.Position](r), codec.Uint[index.Position](r), readPanelReport(r),
-		index.ReadSpans(r), r.Bool(), r.Bool(),
+		index.ReadSpans(r), r.Bool(), r.Bool(), r.Bool(),
 	}
 }
 

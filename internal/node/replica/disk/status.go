@@ -2,14 +2,13 @@ package disk
 
 import (
 	"cmp"
-	"errors"
-	"syscall"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica/changeset"
 	"github.com/hushdex/hushdex/internal/node/replica/manifest"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
@@ -95,12 +94,13 @@ func (d *Disk) Describe(m *replication.Report) {
 	safe := d.writer.flushedOf(ahead.Whole()).Without(d.damage.Slots())
 	m.Whole, m.NoRoom = safe, d.reserve.Spent
 	for _, err := range [...]error{d.jobs.failed[logQueue], d.writer.saveErr, d.jobs.failed[importQueue]} {
-		if errors.Is(err, syscall.ENOSPC) {
+		if diskio.NoRoom(err) {
 			m.NoRoom = true
 		} else if err != nil {
 			m.WritesFail = true
 		}
 	}
+	m.LogFull = diskio.NoRoom(d.jobs.failed[logQueue]) || m.NoRoom && !d.mayLog()
 	if ahead.Map != nil {
 		m.MapVersion, m.HoldsOwned, m.HoldsAll = ahead.Map.Version, safe.Includes(ahead.Owned), safe.Includes(ahead.Wanted)
 	}
