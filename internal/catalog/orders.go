@@ -185,7 +185,7 @@ func (l *leader) changeMembers(from caller, order control.Order, asked time.Dura
 func (l *leader) replaceMember(from caller, order control.Order) {
 	l.member.Replace(order.RemoveMember, order.AddMember, func(err error) {
 		switch {
-		case errors.Is(err, raftlog.ErrNotLeader):
+		case errors.Is(err, raftlog.ErrNotLeader), errors.Is(err, raftlog.ErrCatchingUp):
 			l.reply(from, control.Unavailable, nil)
 		case err != nil:
 			l.refuse(from, err.Error())

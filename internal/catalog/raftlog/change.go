@@ -16,6 +16,9 @@ import (
 // short by an election. Asking the leader again is safe.
 var ErrNotLeader = errors.New("this member does not lead")
 
+// ErrCatchingUp reports a replacement whose new member has been added, and cannot yet take the old one's place. Asking again is safe.
+var ErrCatchingUp = errors.New("the new member is still catching up")
+
 // changeTicks is how long a change waits for enough members to show that they are fit.
 const changeTicks = 4 * secondTicks
 
@@ -31,7 +34,8 @@ type change struct {
 	done         func(error)
 }
 
-// Replace removes one member and then adds another; either may be "". The new
+// Replace removes one member and adds another; either may be "". A member that works
+// stays until the new one has caught up, and any other is removed first. The new
 // one must already run, with an empty disk and the new list of members. done
 // runs later. Whatever is already so is skipped, so the call can be repeated.
 func (m *Member) Replace(remove, add loop.Addr, done func(error)) {
@@ -102,7 +106,8 @@ func (m *Member) stepChange(c *change) (ended bool, err error) {
 	if len(steps) == 0 {
 		return true, nil
 	}
-	if err := m.checkSteps(c, steps); err != nil {
+	step, err := m.nextStep(c, steps)
+	if err != nil {
 		if c.asked < m.ticks {
 			c.asked = m.ticks
 			m.askAll()
@@ -112,9 +117,28 @@ func (m *Member) stepChange(c *change) (ended bool, err error) {
 		}
 		return m.ticks-c.began >= changeTicks, err
 	}
-	err = m.proposeMembers(steps[0].kind, steps[0].addr, steps[0].next)
+	err = m.proposeMembers(step.kind, step.addr, step.next)
 	c.index, c.began = m.log.last().index, m.ticks
 	return err != nil, err
+}
+
+// nextStep orders the steps so that the catalog never has fewer working members than before.
+func (m *Member) nextStep(c *change, steps []changeStep) (changeStep, error) {
+	err := m.checkSteps(c, steps)
+	if c.add == "" || !m.members.has(c.remove) {
+		return steps[0], err
+	}
+	old, added := m.peer(c.remove), m.members.has(c.add)
+	works := m.fit(c, old)
+	switch {
+	case !works && m.responsive(old) && m.ticks-c.began < changeTicks/2:
+		return changeStep{}, fmt.Errorf("%s has yet to show whether it works", c.remove)
+	case works && added && !m.fit(c, m.peer(c.add)):
+		return changeStep{}, ErrCatchingUp
+	case works && !added:
+		return changeStep{pb.ConfChangeAddNode, c.add, membership{addrs: append(slices.Clone(m.members.addrs), c.add)}}, err
+	}
+	return steps[0], err
 }
 
 func (m *Member) checkSteps(c *change, steps []changeStep) error {

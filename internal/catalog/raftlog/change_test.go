@@ -134,3 +134,22 @@ func TestRetiredMembersDoNotMakeASecondCatalog(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacingAWorkingMemberOutlastsADeathAtEachStep(t *testing.T) {
+	for steps := 1; steps <= 2; steps++ {
+		c := runningCluster(t, 3)
+		leader, followers := c.roles()
+		old, kept, m := followers[0], followers[1], machineOf(leader)
+		added := c.add("x", []loop.Addr{leader.Addr, kept.Addr, "x"})
+		c.w.Run(time.Second)
+		m.Replace(old.Addr, "x", func(error) {})
+		for range steps {
+			at := machineOf(kept).MembersChangedAt()
+			if !c.w.RunUntil(10*time.Second, func() bool { return machineOf(kept).MembersChangedAt() > at }) {
+				t.Fatal("the members did not change")
+			}
+		}
+		leader.Crash(true)
+		c.awaitProgress(kept, added)
+	}
+}
