@@ -80,6 +80,8 @@ func (l *leader) reshape(from caller, order control.Order) {
 	}
 	defer l.stamps.actFor(from)()
 	switch next, why, err := l.planner.Plan(order, l.rounds.Proposed()); {
+	case err != nil && l.log.Age() < session.SilentAfter: // The nodes that it lacks may have yet to report to this leader.
+		l.once(from, func() bool { return l.log.Age() >= session.SilentAfter }, func() { l.reshape(from, order) })
 	case errors.Is(err, reshape.ErrNoGroups):
 		l.refuse(from, l.stalled())
 	case err != nil:

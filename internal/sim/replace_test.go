@@ -132,3 +132,19 @@ func TestACopyEndsThoughEveryPageIsLate(t *testing.T) {
 		c.awaitRecovery()
 	})
 }
+
+func TestANewLeaderHearsFromTheSparesBeforeItRefusesAGroup(t *testing.T) {
+	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
+		c := clusterWithSpares(t, w, 3, 3)
+		mend, old := w.Split(c.nodesOf(0), c.members), c.leader()
+		old.Program().(member).Drain(func() {})
+		c.await("a new leader", func() bool { return c.status.Leader != old.Addr })
+		var outcomes []error
+		c.operator.Program().(*worker).client.Administer(control.Order{AddGroups: 1}, func(_ string, err error) { outcomes = append(outcomes, err) })
+		w.Run(100 * time.Millisecond)
+		mend()
+		if w.Run(3 * time.Second); len(outcomes) != 1 || outcomes[0] != nil {
+			t.Fatalf("the command ended with %v", outcomes)
+		}
+	})
+}
