@@ -46,6 +46,8 @@ var (
 	unreadable = failure(http.StatusInternalServerError, "A stored record has a layout that this version cannot read.")
 	notIPNI    = failure(http.StatusNotImplemented, "IPNI's encrypted endpoints need a cluster made with --format ipni. "+
 		"For this one, use `hushdex find`, the Go client, or `hushdex gateway` on your own machine.")
+	wouldMislead = failure(http.StatusNotImplemented, "A context of this content has extended providers and an ID that is not text, which IPNI's /providers cannot describe. "+
+		"Use `hushdex find`, the Go client, or `hushdex gateway` on your own machine.")
 	stockHeads = map[string]*web.Head{jsonType: newHead(http.StatusOK, jsonType), ndjsonType: newHead(http.StatusOK, ndjsonType)}
 )
 
@@ -156,7 +158,8 @@ func stockMetadata(text string) (_ *stockLookup, q forward.Query, problem string
 	q = forward.Query{Query: lookup.Query{Key: index.Key(alias), Bits: index.KeyBits}, ByAlias: true, Alias: forward.Alias(alias)}
 	return &stockLookup{head: stockHeads[jsonType], encode: func(dst []byte, entries iter.Seq2[[]byte, envelope.Context]) []byte {
 		for _, c := range entries {
-			dst = base64.StdEncoding.AppendEncode(append(dst, `{"EncryptedMetadata":"`...), c.Metadata)
+			metadata, _ := c.StockMetadata()
+			dst = base64.StdEncoding.AppendEncode(append(dst, `{"EncryptedMetadata":"`...), metadata)
 		}
 		return append(dst, "\"}\n"...)
 	}}, q, ""
@@ -210,16 +213,23 @@ func (l *stockLookup) answer(dst []byte, entries []lookup.Entry) response {
 		return takenDown
 	}
 	var err error
+	var misleads bool
 	dst = l.encode(dst, func(yield func([]byte, envelope.Context) bool) {
 		for _, e := range entries {
 			var outside envelope.Context
 			if outside, err = envelope.Parse(e.Context); err != nil || !yield(e.Value, outside) {
 				return
 			}
+			if _, misleads = outside.StockMetadata(); misleads && !l.query.ByAlias {
+				return
+			}
 		}
 	})
 	if err != nil {
 		return unreadable
+	}
+	if misleads && !l.query.ByAlias {
+		return wouldMislead
 	}
 	return response{l.head, dst}
 }

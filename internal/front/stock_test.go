@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/index/envelope"
 )
 
 var storedMetadata = metadataPath + strings.Repeat("1", 32)
@@ -47,5 +48,15 @@ func TestARequestForMetadataOutwaitsRefusalsThatMayPass(t *testing.T) {
 		front.wantStatus(storedMetadata, http.StatusOK)
 		refuse(true)
 		front.wantStatus(storedMetadata, http.StatusServiceUnavailable)
+	})
+}
+
+func TestAStockLookupThatWouldMisleadFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, key := newTestCluster(t, index.IPNI), index.Key(bytes.Repeat([]byte{7}, index.KeySize))
+		marked := match(key, 1, 2)
+		marked.Context = envelope.Context{EntryNonce: make([]byte, envelope.NonceSize), Metadata: []byte(envelope.MisleadsStock + "box")}.Append(nil)
+		c.add(match(key, 1, 1), marked, match(key, 1, 3))
+		c.nodes[0].wantStatus(encryptedPath+"multihash/5620"+strings.Repeat("07", 32), http.StatusNotImplemented)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"hash"
 	"slices"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
@@ -92,11 +93,23 @@ func (s Sealer) Alias(provider peer.ID, contextID []byte) []byte {
 }
 
 // Context returns the sealed record of one of a provider's contexts.
-func (s Sealer) Context(provider peer.ID, c Context) []byte {
+func (s Sealer) Context(provider peer.ID, c Context) []byte { return s.context(provider, c, "") }
+
+// MisleadsStock reports whether IPNI's own reader would miss a context's extended providers. It looks for them by an ID in JSON, which holds only text.
+func (s Sealer) MisleadsStock(c Context) bool {
+	return s.format == index.IPNI && (len(c.Extended) > 0 || c.Override) && !utf8.Valid(c.ID)
+}
+
+// MarkedContext is Context for one that MisleadsStock, which nodes then know.
+func (s Sealer) MarkedContext(provider peer.ID, c Context) []byte {
+	return s.context(provider, c, envelope.MisleadsStock)
+}
+
+func (s Sealer) context(provider peer.ID, c Context, mark string) []byte {
 	e := s.entries(provider, c.ID)
 	outside := envelope.Context{EntryNonce: e.nonce}
 	if s.format == index.IPNI {
-		outside.Metadata = s.appendBox(nil, e.secret, c.Metadata)
+		outside.Metadata = append([]byte(mark), s.appendBox(nil, e.secret, c.Metadata)...)
 	}
 	return s.appendBox(outside.Append(nil), e.secret, c.append(s.providerSecret(provider)))
 }

@@ -64,6 +64,8 @@ type contextRecord struct {
 	WithinLimit, Small bool
 	// Crowds means that it is never within the limit, since it has an entry where its provider gets no more copies.
 	Crowds bool
+	// MisleadsStock is whether nodes have it marked so.
+	MisleadsStock bool
 }
 
 // life names the context from its first entries until its removal, also if it is emptied on the way. It is 0 before and after.
@@ -93,6 +95,9 @@ func (r *contextRecord) code(c *coder) {
 		c.flag(&r.Small)
 		c.flag(&r.Crowds)
 		number(c, &r.CopySamples)
+		if c.has(sixthEncoding) {
+			c.flag(&r.MisleadsStock)
+		}
 		return
 	}
 	if c.has(fourthEncoding) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"unicode/utf8"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/legacy"
 	"github.com/hushdex/hushdex/internal/catalog/table"
@@ -172,6 +173,23 @@ func (Ledger) Adopt(t table.Writer, next control.Rules) error {
 			return err
 		}
 	}
-	t.Set(key(rulesSpace), next.Limits)
+	marks := next.Version >= sixthVersion && !newState(t).under(sixthVersion)
+	if t.Set(key(rulesSpace), next.Limits); marks {
+		refreshExtendedContexts(t)
+	}
 	return nil
+}
+
+// refreshExtendedContexts has a refresh mark those that mislead IPNI's own reader, if any may.
+func refreshExtendedContexts(t table.Writer) {
+	x, found := restoring(t), false
+	x.scan(key(extensionSpace), "", func(rest string, _ []byte) bool {
+		found = !utf8.ValidString(rest[orderedSize:])
+		return !found
+	})
+	if !found {
+		return
+	}
+	x.global.Refresh.restart(x.at)
+	x.commit()
 }

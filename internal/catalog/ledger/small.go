@@ -61,7 +61,8 @@ func (x *tx) countEntries(c *contextRecord, run index.Run) {
 // It reports whether the change must list it as small.
 func (x *tx) sendContext(old *oldContext, c *contextRecord, change *index.Change) (listed bool) {
 	born := old.Generation != c.Generation
-	changed := born || !bytes.Equal(encode(&old.description), encode(&c.description))
+	c.MisleadsStock = x.misleadsStock(old.id, &c.description)
+	changed := born || c.MisleadsStock != old.MisleadsStock || !bytes.Equal(encode(&old.description), encode(&c.description))
 	mayBeSmall, filled := c.WithinLimit && c.Extension.empty(), x.filled[c.Generation]
 	if !changed && mayBeSmall == old.Small && (!old.Small || !filled) {
 		return false
@@ -86,15 +87,26 @@ func (x *tx) sendRemoval(old *oldContext, change *index.Change) {
 	}
 }
 
+func (d *description) plain(id []byte) seal.Context {
+	return seal.Context{ID: id, Metadata: d.Metadata, Extended: without(d.Extension.Providers, d.Withheld), Override: d.Extension.Override}
+}
+
+func (x *tx) misleadsStock(id []byte, d *description) bool {
+	return x.under(sixthVersion) && x.sealer.MisleadsStock(d.plain(id))
+}
+
 // sealed returns the record of a context, as d describes it.
 func (x *tx) sealed(of *oldContext, d *description) index.Context {
-	plain := seal.Context{ID: of.id, Metadata: d.Metadata, Extended: without(d.Extension.Providers, d.Withheld), Override: d.Extension.Override}
+	sealRecord := x.sealer.Context
+	if x.misleadsStock(of.id, d) {
+		sealRecord = x.sealer.MarkedContext
+	}
 	return index.Context{
 		Generation: d.Generation,
 		Provider:   x.provider(of.provider).Number,
 		Class:      d.Class,
 		Alias:      x.sealer.Alias(of.provider, of.id),
-		Sealed:     x.sealer.Context(of.provider, plain),
+		Sealed:     sealRecord(of.provider, d.plain(of.id)),
 	}
 }
 

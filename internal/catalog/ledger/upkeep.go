@@ -144,7 +144,8 @@ func (x *tx) refreshProvider(r *refresh, left *allowance) (finished bool) {
 		if relisted || trimmed {
 			x.editProvider(r.Provider).touch(x.at, x.now)
 		}
-		if relisted || c.Generation != 0 && (p.Merged && !p.inOwnClass(c) || r.Classing && c.Class == index.Unclassed) {
+		unmarked := c.MisleadsStock != x.misleadsStock([]byte(id), &c.description)
+		if relisted || c.Generation != 0 && (unmarked || p.Merged && !p.inOwnClass(c) || r.Classing && c.Class == index.Unclassed) {
 			// A provider that already has too many classes keeps the rest of its contexts unclassed, and so in every answer.
 			x.classify(x.editProvider(r.Provider), x.editContext(r.Provider, []byte(id)))
 			r.ChangedAt, left.bytes = x.at, left.bytes-len(encode(&c.description))

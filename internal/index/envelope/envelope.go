@@ -2,13 +2,20 @@
 // can be told apart without a key. A node needs them for the stock IPNI answers.
 package envelope
 
-import "github.com/hushdex/hushdex/internal/platform/codec"
+import (
+	"bytes"
+
+	"github.com/hushdex/hushdex/internal/platform/codec"
+)
 
 // NonceSize is the size of every nonce.
 const NonceSize = 12
 
 // Version is the first byte of every sealed record, a provider's too.
 const Version = 1
+
+// MisleadsStock is put before the Metadata of a context for which IPNI's own reader would list wrong providers. No real one starts with such a nonce.
+const MisleadsStock = "\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00"
 
 // A Context is a context's sealed record, taken apart.
 type Context struct {
@@ -19,6 +26,11 @@ type Context struct {
 	Metadata []byte
 	// Box is the record proper. Its tag covers the other fields too.
 	Box []byte
+}
+
+// StockMetadata returns Metadata without MisleadsStock, and whether it had that.
+func (c Context) StockMetadata() (_ []byte, misleads bool) {
+	return bytes.CutPrefix(c.Metadata, []byte(MisleadsStock))
 }
 
 // Append encodes c.
@@ -37,11 +49,15 @@ func Parse(sealed []byte) (Context, error) {
 	return c, r.Err()
 }
 
-// AppendHead appends a record that has only the entry nonce of a sealed one. If that does not parse, neither does the result.
+// AppendHead appends a record that has only the entry nonce of a sealed one, and any MisleadsStock. If that does not parse, neither does the result.
 func AppendHead(dst, sealed []byte) []byte {
 	c, err := Parse(sealed)
 	if err != nil {
 		return append(dst, Version)
 	}
-	return append(append(append(dst, Version), c.EntryNonce...), 0)
+	head := Context{EntryNonce: c.EntryNonce}
+	if _, misleads := c.StockMetadata(); misleads {
+		head.Metadata = []byte(MisleadsStock)
+	}
+	return head.Append(dst)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/index/envelope"
 )
 
 func replayed(t *testing.T, release string) (w *world, recording ledgertest.Recording) {
@@ -106,6 +107,26 @@ func TestTheLedgersOfEarlierReleasesOpenWhole(t *testing.T) {
 				w.wantFound(16)
 				w.wantFound(22, "last=n@/dns4/new/tcp/1")
 			})
+		}
+	}
+}
+
+// In the recording, hash 20 is in such a context.
+func TestAContextWhoseExtendedProvidersJSONCannotNameIsMarked(t *testing.T) {
+	w, _ := replayed(t, "949f21bb")
+	w.Adopt(ledger.NewestRules())
+	p := w.publisher("new")
+	for n, id := range []string{"\xff", "text"} {
+		ad := p.adding(id, "m", 21+n)
+		ad.Extends, ad.Extension.Override = true, true
+		p.publish(ad)
+	}
+	p.add("\xfe", "m", 23)
+	p.sync()
+	for n, want := range map[int]bool{20: true, 21: true, 22: false, 23: false} {
+		outside, err := envelope.Parse(envelope.AppendHead(nil, w.Find(hash(n))[0].Sealed))
+		if _, got := outside.StockMetadata(); got != want || err != nil {
+			t.Errorf("the context of hash %d is marked: %v (%v)", n, got, err)
 		}
 	}
 }

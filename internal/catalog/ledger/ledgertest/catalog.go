@@ -330,6 +330,8 @@ type Record struct {
 	Provider seal.Provider
 	Context  seal.Context
 	Class    index.Class
+	// Sealed is the context's record.
+	Sealed []byte
 }
 
 // Find does what a reader would, on all that is committed. Records are in the order of their generations.
@@ -344,7 +346,7 @@ func (c *Catalog) Find(hash []byte) (records []Record) {
 		}
 		secret, err := seal.OpenValue(nil, c.Sealing.Format, hash, values[generation], context.Sealed)
 		must(err)
-		r := Record{Class: context.Class}
+		r := Record{Class: context.Class, Sealed: context.Sealed}
 		var providerSecret seal.ProviderSecret
 		r.Context, providerSecret, err = secret.Open(context.Sealed)
 		must(err)
