@@ -171,3 +171,26 @@ func FuzzAnnounce(f *testing.F) {
 		}
 	})
 }
+
+func TestABurstOfGossipKeepsNoOtherAnnounceOut(t *testing.T) {
+	q, busy, moved := newAnnounceQueue(), Announce{Publisher: "busy"}, Announce{Publisher: "moved"}
+	for n := range 2 * maxQueuedAnnounces {
+		busy.Head = linkFor(n > 0)
+		q.add(busy)
+	}
+	for _, addr := range []string{"/dns4/own.example/https", "/dns4/stranger.example/https"} {
+		moved.Addrs = []multiaddr.Multiaddr{multiaddr.StringCast(addr)}
+		q.add(moved)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var got []Announce
+	q.run(ctx, func(a Announce) {
+		if got = append(got, a); len(q.order) == 0 {
+			stop()
+		}
+	})
+	if len(got) != 3 || got[0].Head != busy.Head {
+		t.Fatalf("%d were delivered, the first with head %s", len(got), got[0].Head)
+	}
+}

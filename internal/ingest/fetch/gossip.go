@@ -23,7 +23,7 @@ const redialInterval = 5 * time.Second
 
 // Gossip joins a gossipsub topic through peers, which the operator chose, and
 // delivers its announces one at a time until ctx ends. While deliver is busy,
-// announces past a short queue are dropped, and left for polling to find.
+// each publisher's newest one waits.
 func (n *Network) Gossip(ctx context.Context, log *slog.Logger, peers []peer.AddrInfo, topicName string, deliver func(Announce)) error {
 	// This host is not the one that fetches, so no announce can add an address
 	// to a chosen peer.
@@ -53,6 +53,8 @@ func (n *Network) Gossip(ctx context.Context, log *slog.Logger, peers []peer.Add
 	for _, p := range peers {
 		wg.Go(func() { stayConnected(ctx, log, h, p) })
 	}
+	queue := newAnnounceQueue()
+	wg.Go(func() { queue.run(ctx, deliver) })
 	for {
 		msg, err := subscription.Next(ctx)
 		if ctx.Err() != nil {
@@ -69,7 +71,9 @@ func (n *Network) Gossip(ctx context.Context, log *slog.Logger, peers []peer.Add
 		if len(announce.Addrs) == 0 {
 			announce.Addrs = Shortlist(h.Peerstore().Addrs(announce.Publisher))
 		}
-		deliver(announce)
+		if !queue.add(announce) {
+			log.Debug("dropped a gossiped announce, since too many are waiting", "publisher", announce.Publisher)
+		}
 	}
 }
 
