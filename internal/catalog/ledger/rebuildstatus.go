@@ -116,7 +116,11 @@ type RebuildTask struct {
 	ID RebuildID
 	// Due means that the chain is to be read now. Ready means that the next step of the live chain makes the swap.
 	Due, Ready bool
-	Goal       Goal
+	// Others counts the rebuild's other chains, if the draft has all of this one, and is not stuck.
+	Others uint64
+	// Closing means that the swap waits for those, and that none is being read for the first time.
+	Closing bool
+	Goal    Goal
 	// Reading is the draft's.
 	Reading
 }
@@ -125,6 +129,8 @@ func (t *RebuildTask) code(c *coder) {
 	number(c, &t.ID)
 	c.flag(&t.Due)
 	c.flag(&t.Ready)
+	number(c, &t.Others)
+	c.flag(&t.Closing)
 	t.Goal.code(c)
 	t.Reading.code(c)
 }
@@ -133,9 +139,25 @@ func (s *state) rebuildTasks(publisher peer.ID) (tasks []RebuildTask) {
 	for _, r := range s.rebuildsReading(publisher) {
 		d, p := s.draftOf(r), r.part(publisher)
 		due := d.awaited(p) == "" && (!d.caughtUp(p) && d.goal(p).Head.Defined() || d.caughtUp(p) && d.mayBeShort(p)) || d.unnamed(p) != ""
-		tasks = append(tasks, RebuildTask{r.ID, due, s.globals().Merging == 0 && d.ready(), p.Goal, d.chain(publisher).Reading})
+		task := RebuildTask{ID: r.ID, Due: due, Ready: s.globals().Merging == 0 && d.ready(), Goal: p.Goal, Reading: d.chain(publisher).Reading}
+		if state, _ := d.progress(); state == Rebuilding && d.caughtUp(p) {
+			task.Others, task.Closing = d.awaitedBy(p)
+		}
+		tasks = append(tasks, task)
 	}
 	return tasks
+}
+
+// awaitedBy returns a RebuildTask's Others and Closing.
+func (d draft) awaitedBy(p *part) (others uint64, closing bool) {
+	closing = !d.complete()
+	for i := range d.rebuild.Parts {
+		if other := &d.rebuild.Parts[i]; other != p && d.live.chain(other.Publisher).known() {
+			others++
+			closing = closing && (!other.Goal.Chosen || d.caughtUp(other) || d.chain(other.Publisher).Served != 0)
+		}
+	}
+	return others, closing
 }
 
 // Rebuild returns the status of a provider's rebuild.

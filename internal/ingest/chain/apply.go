@@ -122,7 +122,7 @@ func (r *round) applyBacklog(atHead bool) error {
 	a := r.newApplier()
 	defer a.close()
 	a.later = r.backlog.segments
-	r.progress.Lag = r.backlog.ads
+	r.progress.Lag = r.backlog.ads + r.list.left()
 	if r.unfinished != nil {
 		r.progress.Lag += r.unfinished.found.ads
 	}

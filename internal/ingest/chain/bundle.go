@@ -26,7 +26,7 @@ type bundle struct {
 // They are not while the chain is stuck, since each of its rounds would fetch them again.
 func (a *applier) bundles() bool {
 	return a.Shortcuts != nil && a.Shortcuts.SendsEntryBatches() && a.adSize <= lightWork && !a.progress.Blocked.Defined() &&
-		a.Turns.canKeep(ownPrefetch)
+		a.widestWindow == 0 && a.Turns.canKeep(ownPrefetch)
 }
 
 // startBundles may be called from any task.

@@ -82,7 +82,7 @@ func (a *applier) ingest(j *job) error {
 		}
 		_, wasMissing := a.missingEntries[j.op.Ad.CID]
 		j.staysMissing = j.op.Action != ledger.Refill && a.missingEntries.note(j.op.Ad.CID, p.at, p.attempt)
-		if p.err != nil {
+		if a.fitWindow(p); p.err != nil {
 			a.consume(j)
 			return a.failed(j, p, wasMissing)
 		}
@@ -161,7 +161,7 @@ func (a *applier) failed(j *job, p *piece, wasMissing bool) error {
 	case a.givingUp || a.failedEntries.is(ad, p.at) && a.lasted(a.failedEntries):
 		a.failedEntries.note(ad, p.at, p.asked)
 		why := fmt.Errorf("its entries cannot be had: %w", err)
-		skips := p.missing && j.staysMissing
+		skips := p.missing && j.staysMissing && !a.list.cutShort
 		if done, err := a.supersede(j, why, skips); done || err != nil {
 			a.givingUp = true
 			return err

@@ -127,6 +127,8 @@ type Follower struct {
 	steps, spools uint64
 	// firstStretch is how many advertisements a walk reads before it first asks the ledger, if that is over one.
 	firstStretch int
+	// widestWindow bounds how many advertisements are downloaded at once, unless it is 0.
+	widestWindow int
 	// mostAds is the chain's quota, as of the last round.
 	mostAds uint64
 	// The backlog goes on from where the chain was at token basis, and from
@@ -161,7 +163,9 @@ type Follower struct {
 	list      listReader
 	// nearGoal is set once a rebuild has applied all that one walk has found.
 	nearGoal bool
-	probes   map[probe]cid.Cid
+	// caughtUpAt is when a rebuild last came to a goal that the live chain had moved on.
+	caughtUpAt time.Time
+	probes     map[probe]cid.Cid
 	// barrier is an advertisement that must start a step, because the catalog refused it in the middle of one.
 	barrier cid.Cid
 	// overLimit holds the last advertisements that the ledger refused for passing a limit.
@@ -233,7 +237,7 @@ const firstRetry = 200 * time.Millisecond
 func (f *Follower) Round(ctx context.Context) (again time.Duration, err error) {
 	r := f.newRound(ctx)
 	err = r.run(r.followChain)
-	caughtUp := err == nil
+	caughtUp := err == nil && r.heldUntil.IsZero()
 	if ctx.Err() == nil && (err == nil || isBlocking(err)) {
 		r.noteReach(err)
 		f.reported = r.progress
@@ -250,6 +254,8 @@ func (f *Follower) Round(ctx context.Context) (again time.Duration, err error) {
 		f.retryingSince = now
 	}
 	switch {
+	case err == nil && !r.heldUntil.IsZero():
+		return max(r.heldUntil.Sub(now), 0), nil
 	case err == nil && newer:
 		f.retryingSince = time.Time{}
 		return 0, nil

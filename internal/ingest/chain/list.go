@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/ipfs/go-cid"
@@ -12,7 +13,7 @@ import (
 // The ledger lists the advertisements that a chain has rejected for want of a right. Once that is given, they
 // are fetched by name into a backlog, and applied like any other. So the chain is not walked again.
 
-// fetchesAtOnce is how many listed advertisements are asked for at the same time.
+// fetchesAtOnce is how many listed advertisements are asked for at the same time, unless the publisher's pace allows more.
 const fetchesAtOnce = 16
 
 // A listReader is how far a follower has taken its list into its backlog.
@@ -20,6 +21,10 @@ type listReader struct {
 	// through is the Sequence up to which the ledger has named advertisements, and unfetched are the last of those.
 	through   uint64
 	unfetched []cid.Cid
+	// unnamed counts those that follow, up to Sequence counted.
+	unnamed, counted uint64
+	// cutShort is set while the backlog lacks some only because time has run out.
+	cutShort bool
 	// searched is set once the search for an earlier release's rejections is over.
 	searched bool
 }
@@ -37,20 +42,57 @@ func (r *round) readList() error {
 		return err
 	}
 	stuck := r.fetchListed()
-	if stuck != nil && !isBlocking(stuck) {
+	if r.list.cutShort = errors.Is(stuck, errPaused); stuck != nil && !isBlocking(stuck) && !r.list.cutShort {
 		return stuck
 	}
-	if err := r.applyBacklog(false); err != nil || stuck != nil {
-		r.progress.Lag = max(r.progress.Lag, uint64(len(r.list.unfetched)))
-		return cmp.Or(err, stuck)
+	if stuck != nil {
+		if err := r.countListed(); err != nil {
+			return err
+		}
+	}
+	r.progress.Lag = r.backlog.ads + r.list.left()
+	if r.list.cutShort {
+		return r.applyPartOfList()
+	}
+	if err := cmp.Or(r.applyBacklog(false), stuck); err != nil {
+		return err
 	}
 	r.reachHead()
 	r.settled = true
 	return r.commit(&step{Advance: ledger.Advance{AtHead: true, Through: r.list.through}})
 }
 
-// fetchListed adds the rest of the list to the backlog, up to an advertisement that cannot be fetched.
+// applyPartOfList goes as far as it can without the rest of the list, which may have the removal that ends a wait or a gap.
+func (r *round) applyPartOfList() error {
+	if r.progress.Gap.End == 0 {
+		if err := r.drain(r.applyBacklog(false)); err != nil && !isBlocking(err) {
+			return err
+		}
+	}
+	return cmp.Or(r.report(false), errPaused)
+}
+
+// left counts the listed advertisements that are not in the backlog.
+func (l *listReader) left() uint64 { return uint64(len(l.unfetched)) + l.unnamed }
+
+// countListed counts up to the list's end.
+func (r *round) countListed() error {
+	for l, more := &r.list, true; more; {
+		page, err := r.Ledger.Listed(r.ctx, r.Publisher, r.Open, max(l.counted, l.through))
+		if err != nil {
+			return err
+		}
+		l.counted, l.unnamed, more = page.Through, l.unnamed+uint64(len(page.Ads)), page.More && !r.timeIsUp()
+	}
+	return nil
+}
+
+// fetchListed adds the rest of the list to the backlog, up to an advertisement that cannot be fetched. It leaves half of the round's time for applying them.
 func (r *round) fetchListed() error {
+	atOnce, until := fetchesAtOnce, r.began.Add(r.until.Sub(r.began)/2)
+	if r.Shortcuts != nil {
+		atOnce = max(atOnce, r.Shortcuts.Pace().Most)
+	}
 	for l, more := &r.list, true; more || len(l.unfetched) > 0; {
 		if len(l.unfetched) == 0 {
 			page, err := r.Ledger.Listed(r.ctx, r.Publisher, r.Open, l.through)
@@ -58,9 +100,12 @@ func (r *round) fetchListed() error {
 				return err
 			}
 			l.through, l.unfetched, more = page.Through, page.Ads, page.More
+			if l.unnamed -= min(l.unnamed, uint64(len(page.Ads))); l.through >= l.counted || !more {
+				l.unnamed = 0
+			}
 			continue
 		}
-		ads, stuck := r.fetchAll(l.unfetched[:min(len(l.unfetched), fetchesAtOnce)])
+		ads, stuck := r.fetchAll(l.unfetched[:min(len(l.unfetched), atOnce)])
 		if err := r.addListed(ads); err != nil {
 			return err
 		}
@@ -70,7 +115,7 @@ func (r *round) fetchListed() error {
 			}
 			l.unfetched = l.unfetched[1:]
 		}
-		if r.timeIsUp() {
+		if r.Runtime.Now().After(until) && (more || len(l.unfetched) > 0) {
 			return errPaused
 		}
 	}

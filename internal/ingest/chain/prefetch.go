@@ -1,9 +1,11 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
@@ -23,6 +25,8 @@ const (
 	usualWindow = 32
 	// currentPieces is how many the current advertisement needs: one in use and two on their way.
 	currentPieces = 3
+	// quickPiece is how soon a piece must come to show that the link has room for twice as many.
+	quickPiece = 5 * time.Second
 )
 
 // errNoRoom is for a piece that was larger than expected, and must be fetched again.
@@ -109,7 +113,7 @@ func sealAll(sealer seal.EntrySealer, hashes []multihash.Multihash) index.Run {
 // prefetch starts what the window and the budget allow, nearest first. With a turn, the current job always gets a piece.
 func (a *applier) prefetch() error {
 	// Many large advertisements would each get a little of the budget, and none would be ready in time.
-	window := min(a.window, 1+a.budget.most()/max(a.adSize, 1))
+	window := min(a.window, cmp.Or(a.widestWindow, a.window), 1+a.budget.most()/max(a.adSize, 1))
 	for i, j := range a.jobs {
 		if !j.fetches() {
 			continue
@@ -137,6 +141,19 @@ func (a *applier) widen() {
 		most = max(most, a.Shortcuts.Pace().Most*3/4) // or samples of the head would queue behind entries, and come in bunches
 	}
 	a.window = min(2*a.window, most)
+}
+
+// fitWindow fits the downloads to the publisher's link. They share it, so too many would all time out together, in every round.
+func (a *applier) fitWindow(p *piece) {
+	switch {
+	case errors.Is(p.err, fetch.ErrTooSlow):
+		a.widestWindow = 1
+	case p.err != nil || p.answered.Sub(p.asked) > quickPiece:
+	case a.widestWindow < usualWindow:
+		a.widestWindow *= 2
+	default:
+		a.widestWindow = 0
+	}
 }
 
 // extend starts j's next piece, unless one is under way or none is left. It reports false if the budget has no room.

@@ -46,6 +46,8 @@ type round struct {
 	began  time.Time
 	// until is when a list's or a rebuild's round should end, or zero.
 	until time.Time
+	// heldUntil is set if the live chain stands still for a rebuild.
+	heldUntil time.Time
 	// chain is as the ledger had it when the round began. The head is asked for
 	// only afterwards, so the compare-and-swap also fences a head that has grown stale.
 	chain ledger.Publisher
@@ -132,7 +134,7 @@ func (r *round) drain(err error) error {
 
 // followChain reads the live chain.
 func (r *round) followChain() error {
-	if err := r.drain(r.catchUp()); err != nil {
+	if err := r.drain(r.catchUp()); err != nil || !r.heldUntil.IsZero() {
 		return err
 	}
 	return r.checkFollowed()
@@ -175,6 +177,10 @@ func (r *round) catchUp() error {
 	}
 	if err := r.reportReturn(); err != nil {
 		return err
+	}
+	if r.holdForRebuilds() {
+		r.settled = true
+		return nil
 	}
 	err = r.discover(head)
 	if err != nil && !isBlocking(err) {

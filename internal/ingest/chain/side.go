@@ -37,7 +37,7 @@ func (r *round) readOnTheSide(err error) error {
 	if failed != nil {
 		return failed
 	}
-	var scopes []ledger.Scope
+	var scopes, waiting []ledger.Scope
 	for _, l := range now.Lists {
 		scopes = append(scopes, ledger.Scope{List: l.Provider})
 	}
@@ -47,9 +47,11 @@ func (r *round) readOnTheSide(err error) error {
 		}
 		if task.Due {
 			scopes = append(scopes, ledger.Scope{Rebuild: task.ID})
+		} else { // it keeps its walk: an earlier chain that is busy takes the turn back again and again
+			waiting = append(waiting, ledger.Scope{Rebuild: task.ID})
 		}
 	}
-	r.closeSides(scopes)
+	r.closeSides(slices.Concat(scopes, waiting))
 	for _, scope := range scopes {
 		failed := r.readInScope(scope, len(scopes))
 		if errors.Is(failed, errMisled) {
@@ -79,12 +81,31 @@ func (r *round) readInScope(scope ledger.Scope, sharing int) error {
 	if scope.Rebuild != 0 {
 		read = func() error { return side.readForRebuild(r) }
 	}
+	again := side.nearGoal
 	err := side.run(read)
+	if again && err == nil && !side.chain.ChecksHeads {
+		side.caughtUpAt = r.Runtime.Now()
+	}
 	side.early.End(err == nil)
 	if r.applied = r.applied || side.applied; errors.Is(err, ErrForgotten) || errors.Is(err, errReplan) {
 		return errPaused
 	}
 	return err
+}
+
+// holdForRebuilds reports whether the live chain is to stand still for now. A swap needs all of a rebuild's chains at their goals at one instant.
+// So a chain that a rebuild has had to catch up with more than once gives each of the others as long as it would have given its own reading.
+func (r *round) holdForRebuilds() bool {
+	for _, task := range r.chain.Rebuilds {
+		side, hold := r.sides[ledger.Scope{Rebuild: task.ID}], sideTurn*time.Duration(task.Others)
+		if task.Closing {
+			hold = max(hold, lastStretch)
+		}
+		if side != nil && task.Others > 0 && r.began.Before(side.caughtUpAt.Add(hold)) {
+			r.heldUntil = side.caughtUpAt.Add(hold)
+		}
+	}
+	return !r.heldUntil.IsZero()
 }
 
 // side returns the follower of a scope.

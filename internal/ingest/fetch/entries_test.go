@@ -89,6 +89,19 @@ func TestEntriesPastALimit(t *testing.T) {
 }
 
 func TestHAMTGetsThroughARateLimit(t *testing.T) {
+	readHAMTInBursts(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Retry-After", "60")
+		w.WriteHeader(http.StatusTooManyRequests)
+	})
+}
+
+func TestAHAMTGoesOnAfterAnyRefusal(t *testing.T) {
+	for _, code := range []int{http.StatusForbidden, http.StatusNotFound, http.StatusOK} {
+		readHAMTInBursts(t, status(code))
+	}
+}
+
+func readHAMTInBursts(t *testing.T, refuse http.HandlerFunc) {
 	c, all := newChain(cid.DagCBOR), hashes(1200)
 	c.extend()
 	root := c.hamt(all)
@@ -101,8 +114,7 @@ func TestHAMTGetsThroughARateLimit(t *testing.T) {
 				c.at(adPath)(w, r)
 				return
 			}
-			w.Header().Set("Retry-After", "60")
-			w.WriteHeader(http.StatusTooManyRequests)
+			refuse(w, r)
 		})
 		for range 6 {
 			left.Store(20)

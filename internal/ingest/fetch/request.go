@@ -36,7 +36,9 @@ type request struct {
 	mayDetach bool
 	// toStranger is set for a block that is asked of an address which anyone may have announced.
 	toStranger bool
-	effort     Effort
+	// newConn asks for a connection of its own.
+	newConn bool
+	effort  Effort
 }
 
 // uncached returns r with a URL that no cache has seen. Caches in front of a
@@ -98,20 +100,21 @@ var (
 	errPending = fmt.Errorf("%w yet", errNoAnswer)
 	errLost    = fmt.Errorf("%w: the request failed", ErrUnreachable)
 	errNoRoom  = fmt.Errorf("%w: this worker is busy with other answers", ErrUnreachable)
-	errTooSlow = fmt.Errorf("%w: no complete answer", ErrUnreachable)
+	// ErrTooSlow is for an answer that kept coming, and did not end in time.
+	ErrTooSlow = fmt.Errorf("%w: no complete answer", ErrUnreachable)
 	// ErrPaused is for a request that was never sent, because the publisher had asked for a pause.
 	ErrPaused = fmt.Errorf("%w: it asked for no request", ErrUnreachable)
 )
 
-var errAfterFailure = errors.New("just after it failed in another way")
+var errAfterFailure = errors.New("just after another failure")
 
-// NewlyMissing reports whether err is an ErrMissing from a request that had to be tried again for some other failure.
+// NewlyMissing reports whether err is an ErrMissing that directly follows another kind of failure, or one at another node of a HAMT.
 func NewlyMissing(err error) bool { return errors.Is(err, errAfterFailure) }
 
-// MayCome reports whether err is from a publisher that keeps its caller waiting: by a rate limit, or with an answer that is still awaited.
+// MayCome reports whether err is from a publisher that keeps its caller waiting: by a rate limit, or with an answer that is slow or still awaited.
 func MayCome(err error) bool {
 	status, ok := errors.AsType[*statusError](err)
-	return ok && status.rateLimited() || errors.Is(err, errPending) || errors.Is(err, ErrPaused)
+	return ok && status.rateLimited() || errors.Is(err, errPending) || errors.Is(err, ErrPaused) || errors.Is(err, ErrTooSlow)
 }
 
 func timedOut(kind error, r request, wait time.Duration) error {
@@ -144,6 +147,7 @@ func (n *Network) send(ctx context.Context, r request, wait time.Duration, progr
 	if err != nil {
 		return body{}, failure(ErrUnreachable, err)
 	}
+	req.Close = r.newConn
 	req.Header = http.Header{"User-Agent": {userAgent}, "Accept-Encoding": {"gzip"}}
 	if r.schema != "" {
 		req.Header.Set("Ipni-Cid-Schema-Type", r.schema)
@@ -170,7 +174,7 @@ func (n *Network) send(ctx context.Context, r request, wait time.Duration, progr
 	if !r.link.Defined() {
 		whole = n.timeout // it is small, and one fetch may try several places
 	}
-	defer time.AfterFunc(whole, func() { cancel(errTooSlow) }).Stop()
+	defer time.AfterFunc(whole, func() { cancel(ErrTooSlow) }).Stop()
 	timer.Reset(pause)
 	progress()
 
@@ -190,8 +194,8 @@ func (n *Network) send(ctx context.Context, r request, wait time.Duration, progr
 	case errors.Is(err, errNoRoom):
 	case err != nil && errors.Is(cause, errNoAnswer):
 		return body{}, fmt.Errorf("%w: it started one, which then hung", timedOut(errNoAnswer, r, pause))
-	case err != nil && errors.Is(cause, errTooSlow):
-		return body{}, timedOut(errTooSlow, r, whole)
+	case err != nil && errors.Is(cause, ErrTooSlow):
+		return body{}, timedOut(ErrTooSlow, r, whole)
 	}
 	return got, err
 }

@@ -82,8 +82,8 @@ func (a *candidate) get(ctx context.Context, r request) (body, error) {
 		// A try that has used up much time is not followed by another before the caller hears of it.
 		case r.effort == Once, silent && wait == n.timeout, time.Since(began) > n.timeout*3/2:
 			return body{}, err
-		case silent:
-			wait = n.timeout
+		case silent: // whatever has cut one idle connection has cut the others too
+			wait, r.newConn = n.timeout, true
 		case status.retryAfter > longest:
 			return body{}, fmt.Errorf("%w, which asks for a pause of %v", err, status.retryAfter)
 		case time.Since(firstFailure) > budget:

@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"net/url"
 	"path"
@@ -15,6 +17,8 @@ import (
 	"github.com/ipni/go-libipni/maurl"
 
 	"github.com/hushdex/hushdex/internal/platform/memnet"
+
+	"github.com/hushdex/hushdex/internal/ingest/plainhttp"
 )
 
 // provenClient returns a client that has had c's head. Requests for blocks go to blocks.
@@ -264,4 +268,45 @@ func bubbledClient(t *testing.T, c *chain, handler http.HandlerFunc) *Client {
 	t.Cleanup(n.Close)
 	must(client.Head(t.Context(), cid.Undef))
 	return client
+}
+
+func TestARetryAfterSilenceUsesANewConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(cid.DagJSON)
+		c.extend()
+		s := newSites(t, c, 1)
+		transport, cut := s.network.web.Transport.(*plainhttp.Transport), new(atomic.Bool)
+		dial := transport.Usual.DialContext
+		transport.CloseIdleConnections()
+		transport.Usual.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dial(ctx, network, address)
+			if !cut.Load() {
+				conn = cutConn{conn, cut}
+			}
+			return conn, err
+		}
+		s.set(0, after(time.Millisecond, c.at(adPath)))
+		var opening sync.WaitGroup
+		for range 3 {
+			opening.Go(func() { must(s.Advertisement(t.Context(), c.head)) })
+		}
+		opening.Wait()
+		cut.Store(true)
+		if _, err := s.Advertisement(t.Context(), c.head); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+// A cutConn loses all that is written once it is cut, as behind a firewall that has forgotten it.
+type cutConn struct {
+	net.Conn
+	cut *atomic.Bool
+}
+
+func (c cutConn) Write(data []byte) (int, error) {
+	if c.cut.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
 }

@@ -30,8 +30,13 @@ func (t *Transport) CloseIdleConnections() {
 	t.idle.closeAll()
 }
 
-// RoundTrip implements http.RoundTripper.
+// RoundTrip implements http.RoundTripper. A request with Close gets a new connection.
 func (t *Transport) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.Close {
+		once := t.Usual.Clone()
+		once.DisableKeepAlives = true
+		return once.RoundTrip(req)
+	}
 	if req.URL.Scheme != "http" || req.Method != http.MethodGet || req.Body != nil || !isASCII(req.URL.Hostname()) {
 		return t.Usual.RoundTrip(req)
 	}

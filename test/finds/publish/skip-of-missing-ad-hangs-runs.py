@@ -33,7 +33,7 @@ def scenario(w):
     publish(12, "--context", "c", hx.cid("c"))
     print(index.get("/sync/status/" + provider))
     if not hx.CONTROL:
-        r = index.admin("provider", "skip", provider)
+        r = index.admin("provider", "skip", provider, "--drop-earlier")
         hx.need(r.returncode == 0, r.stderr)
         publish(8)
     hidden.clear()
