@@ -89,6 +89,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [cost-of-an-upload](cost-of-an-upload.md) | An upload costs the catalog about 15% less than at f9691e9, and all servers together hardly less. Point reads are still a third. | |
 | [contexts](contexts.md) | Five million contexts fit: no process passed 511 MiB. The catalog limited the load, to 6,000 advertisements a second. | Partly: the cost of a lookup, by [named-records](named-records.md); a node's memory, by [block-cache](block-cache.md). |
 | [outside-assumptions](outside-assumptions.md) | `io_submit` can wait, so the runtime is told of it, at no cost that we could measure. The linknames are tied to a version of Go. | |
+| [node-deletions](node-deletions.md) | Every deletion by a node, and its proof. A node drops a slot only once another has all of it. | |
 
 ## Ingestion
 
@@ -121,6 +122,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [after-a-skip](after-a-skip.md) | After a missing advertisement is skipped, a chain changes that provider only once it is known to be past the skip, or by `provider accept`. | |
 | [mirrors-in-gaps](mirrors-in-gaps.md) | Rows name the open gap, so a mirror that takes over inside one commits a removal only with the rest of it. | |
 | [publishing-package](publishing-package.md) | Append-only packs and shared writes let a service save 7,000 advertisements a second, in a folder that can still be copied and shared. | |
+| [publisher-folder-damage](publisher-folder-damage.md) | A pack records where its confirmed records end, which tells damage from an interrupted write. | |
 
 ## Catalog
 
@@ -149,6 +151,8 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [splitting-the-leader](splitting-the-leader.md) | 174 methods became eleven parts and 41 methods. Backward references fell from 187 of 341 to 16 of 163, and 365 simulated worlds send the same bytes. | |
 | [splitting-the-replica](splitting-the-replica.md) | `Replica` went from 138 methods to 37, and backward references from 112 to 2, with every simulated message unchanged. | |
 | [pebble-on-a-failing-disk](pebble-on-a-failing-disk.md) | After a lack of space in any call, all unsynced bytes are written again. About 1,300 power cuts without Pebble's log found one missing sync of a folder. | |
+| [order-of-restores](order-of-restores.md) | Each takeover of the archive records its ancestors, and one function says which writer gives way. | |
+| [archive-deletions](archive-deletions.md) | Every deletion from the archive, and its proof. Only a listing shows that an object is absent. | |
 
 ## Privacy and formats
 
@@ -260,25 +264,45 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 
 | Entry | Bug |
 |---|---|
+| [acknowledged-reads-in-progress](bug-acknowledged-reads-in-progress.md) | Acknowledged advertisements read `in-progress` again. |
+| [add-waits-for-the-index](bug-add-waits-for-the-index.md) | `Add` waited for the index, and past its deadline. |
 | [addresses-end-search](bug-addresses-end-search.md) | Some addresses kept Helia or Kubo from a provider that had the content. |
 | [after-the-conversion](bug-after-the-conversion.md) | An upgrade left a denial unsent, and restores mishandled the rebuilds that it starts. |
 | [allow-rereads-everything](bug-allow-rereads-everything.md) | Widening the policy for one provider read a whole chain anew. |
 | [announce-sets-status](bug-announce-sets-status.md) | A stranger's announce changed the status of another's advertisement. |
 | [another-index](bug-another-index.md) | Readers took answers from another index. |
+| [archive-log-omits-deletions](bug-archive-log-omits-deletions.md) | `archive log` had no line for a provider that was deleted or hidden for silence. |
+| [archive-restore-erases-worker-note](bug-archive-restore-erases-worker-note.md) | A restore from the archive erased a worker's note of a lost takedown. |
 | [backlog-eats-reserve](bug-backlog-eats-reserve.md) | Advertisements that waited used up a full group's reserve before `group add` could relieve it. |
 | [backup-drops-error](bug-backup-drops-error.md) | A backup could take a refusal for its last page. |
 | [backup-replaced](bug-backup-replaced.md) | A backup of another or an older catalog replaced the only good one. |
 | [bare-line-feed](bug-bare-line-feed.md) | A bare line feed could frame a request. |
+| [binary-context-misleads-stock-reader](bug-binary-context-misleads-stock-reader.md) | go-libipni's reader listed the wrong extended providers. |
+| [blocked-log](bug-blocked-log.md) | A log that was not read stopped a worker, a node or an election. |
+| [branch-cannot-be-restored](bug-branch-cannot-be-restored.md) | An index made by `--until` could not always be restored itself. |
+| [busy-chain-outruns-list](bug-busy-chain-outruns-list.md) | After a late permission, a busy provider never started. |
+| [busy-gossip-drops-announces](bug-busy-gossip-drops-announces.md) | One publisher's gossip made workers drop the announces of others. |
+| [busy-mirror-starves-rebuild](bug-busy-mirror-starves-rebuild.md) | A rebuild never ended while two publishers kept advertising. |
 | [busy-reader-downs-haproxy](bug-busy-reader-downs-haproxy.md) | One busy reader made the supplied HAProxy refuse everyone. |
+| [busy-service-gives-other-index-the-chain](bug-busy-service-gives-other-index-the-chain.md) | A busy service gave its chain to another index at the same URL. |
+| [cached-head-undoes-removal](bug-cached-head-undoes-removal.md) | A cached head made a reindex or a rebuild undo changes. |
+| [cancel-deletes-moved-copy](bug-cancel-deletes-moved-copy.md) | A cancel had a move's target delete the only copies. |
+| [cancelled-mend-deletes-last-copy](bug-cancelled-mend-deletes-last-copy.md) | A node deleted its group's last copy by a map that had been cancelled. |
 | [car-ends](bug-car-ends.md) | `publish` took a part of a CAR stream for the whole. |
 | [catalog-learns-crowded-bucket](bug-catalog-learns-crowded-bucket.md) | The catalog learnt that a crowded bucket had been asked for. |
 | [chains-await-each-other](bug-chains-await-each-other.md) | Chains that were read anew waited for each other, or for an empty one, for good. |
 | [change-counts-the-dead](bug-change-counts-the-dead.md) | A change of members could leave no working majority. |
+| [check-outlasts-memory](bug-check-outlasts-memory.md) | `publish` called applied removals skipped. |
 | [checker-blind-spots](bug-checker-blind-spots.md) | The lab's checker passed three kinds of wrong answer. |
 | [class-hides-protocol](bug-class-hides-protocol.md) | A default answer lost a protocol or a host that only an old context had. |
 | [client-forgets-members](bug-client-forgets-members.md) | Workers never learnt of new members. |
 | [clients-stay-on-dead-fronts](bug-clients-stay-on-dead-fronts.md) | Clients spent all their tries on dead fronts, again and again. |
+| [copy-lacks-parts](bug-copy-lacks-parts.md) | A copy that lacked parts replaced the only sound one. |
 | [crowding-counts-removed](bug-crowding-counts-removed.md) | The crowding quota counted removed entries, and stopped honest providers. |
+| [damaged-copy-has-no-fallback](bug-damaged-copy-has-no-fallback.md) | One damaged part blocked a restore, although an older copy was sound. |
+| [damaged-log-stays](bug-damaged-log-stays.md) | While a group was degraded, a damaged segment could not be mended. |
+| [damaged-pack-drops-changes](bug-damaged-pack-drops-changes.md) | Damage to a publisher's folder silently dropped confirmed changes. |
+| [dead-group-empties-stock-answers](bug-dead-group-empties-stock-answers.md) | With one group down, go-libipni's reader said "nobody" for other groups' content. |
 | [dead-group-storms-nginx](bug-dead-group-storms-nginx.md) | Behind the supplied nginx, one dead group slows the lookups of the others. |
 | [deaf-leader](bug-deaf-leader.md) | A leader that could not hear put off the election for up to 2 s. |
 | [declined-beside-backlog](bug-declined-beside-backlog.md) | A head that extends the chain was never followed after a mirror had applied the backlog. |
@@ -287,16 +311,22 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [denylist-wrong-content](bug-denylist-wrong-content.md) | Denylists took down the wrong content. |
 | [diluted-sample](bug-diluted-sample.md) | A run of repeats was judged new by a sample that read nothing. |
 | [drain-ends-pair](bug-drain-ends-pair.md) | A drain ended its group's pair. |
+| [drill-blocks-real-restore](bug-drill-blocks-real-restore.md) | After a drill, a sound archive was refused. |
 | [dropped-rows](bug-dropped-rows.md) | Lists lost rows without a word. |
 | [elections-restart-wait](bug-elections-restart-wait.md) | Each election started the wait of 40 s for dead processes again. |
+| [empty-folders-answer-nobody](bug-empty-folders-answer-nobody.md) | A restart on empty folders founded a new index that said nobody has anything. |
 | [empty-member-ends-terms](bug-empty-member-ends-terms.md) | Lookups stop 35 s after the leader is lost if a majority of the members runs only with an empty one. |
 | [empty-override](bug-empty-override.md) | An `Override` without providers did not hide the provider's extended providers. |
 | [empty-spare-counted](bug-empty-spare-counted.md) | An empty spare counted as a complete node. |
 | [endless-peer-leases](bug-endless-peer-leases.md) | A pair or group that was cut off answered from the past without end. |
 | [extended-metadata](bug-extended-metadata.md) | An extended provider without metadata was not read as the IPNI specification says. |
+| [failed-add-is-published](bug-failed-add-is-published.md) | An `Add` that failed was published all the same. |
 | [failed-rename](bug-failed-rename.md) | Each failed rename left a whole flush on the disk. |
+| [failed-sync-outlives-restart](bug-failed-sync-outlives-restart.md) | After a failed sync and a restart, a power cut took all that was confirmed since. |
+| [false-success](bug-false-success.md) | Five commands exited with 0 without doing what they said. |
 | [fetch-budget](bug-fetch-budget.md) | One chain could take gigabytes of a worker's memory. |
 | [firewall-silence](bug-firewall-silence.md) | The workers' own firewall got healthy providers hidden and deleted. |
+| [first-backup-undoes-removal](bug-first-backup-undoes-removal.md) | Restoring a publisher's first backup undid a removal. |
 | [first-key-unsalted](bug-first-key-unsalted.md) | The first key of Oblivious HTTP could never be forgotten. |
 | [first-release-reset-blocks-open](bug-first-release-reset-blocks-open.md) | A reset by release 92966d8 made every later `catalog open` refuse. |
 | [flood-through-front](bug-flood-through-front.md) | One address that flooded a front got others' lookups refused. |
@@ -311,10 +341,12 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [frozen-worker-disk](bug-frozen-worker-disk.md) | A worker whose disk hung kept its chains, and ingested nothing. |
 | [full-disk-hides-acknowledged](bug-full-disk-hides-acknowledged.md) | Nodes that could not flush acknowledged what they never stored, and lookups failed. |
 | [full-group-has-no-cure](bug-full-group-has-no-cure.md) | A group with full disks could not log the very orders that would relieve it. |
+| [full-group-outruns-reserve](bug-full-group-outruns-reserve.md) | With several groups, a full one could not be relieved. |
 | [gaps-with-a-partial-mirror](bug-gaps-with-a-partial-mirror.md) | Where a mirror spoke for only some providers, a chain waited for good at a removal, or hid content for a while. |
 | [gateway-cut-looks-whole](bug-gateway-cut-looks-whole.md) | A gateway's cut answer looked whole in HTTP/1.0. |
 | [gossip-back-off](bug-gossip-back-off.md) | Workers came back to a gossip peer up to five minutes after it did. |
 | [hamt-rate-limit](bug-hamt-rate-limit.md) | A HAMT never got through a publisher's rate limit. |
+| [hamt-restarts-at-each-refusal](bug-hamt-restarts-at-each-refusal.md) | A HAMT never got past a rate limit that answers 403. |
 | [healthy-with-dead-worker](bug-healthy-with-dead-worker.md) | Status said Healthy with a dead worker, or with one or two members. |
 | [helia-hides-errors](bug-helia-hides-errors.md) | Through Helia, a failed lookup looked like content that nobody has. |
 | [history-lacks-forget](bug-history-lacks-forget.md) | The history lacked `front forget`. |
@@ -322,8 +354,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [huge-chain-rows](bug-huge-chain-rows.md) | A publisher could store megabytes with its chain, and the sweep then ended every member. |
 | [huge-hamt-node](bug-huge-hamt-node.md) | A HAMT node far past its limit stopped its chain. |
 | [hung-disk-stays-ready](bug-hung-disk-stays-ready.md) | A node whose disk hung stayed ready, and status did not name it. |
+| [hung-mount-stalls-copy](bug-hung-mount-stalls-copy.md) | A mount that hung on one node stopped every copy, and status was Healthy. |
+| [import-answers-nobody](bug-import-answers-nobody.md) | Content that an import had not read yet looked as if nobody had it. |
 | [import-reads-out-of-order](bug-import-reads-out-of-order.md) | An import read a provider's publishers out of order. |
 | [import-ready-too-soon](bug-import-ready-too-soon.md) | An import said that it was ready although content was missing. |
+| [inline-root-skips-dag-check](bug-inline-root-skips-dag-check.md) | A cut CAR with an inlined root was taken for whole. |
 | [inlined-entries](bug-inlined-entries.md) | Content hashes that were inlined in a link reached the catalog in the clear. |
 | [interrupted-restore](bug-interrupted-restore.md) | An interrupted restore ended in an empty index that was open. |
 | [ipni-readers](bug-ipni-readers.md) | Readers listed an extended provider without addresses, and lost a protocol behind a bare HTTP one. |
@@ -332,46 +367,69 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [large-slot-deadlock](bug-large-slot-deadlock.md) | Nodes waited for each other's slots for large lookups. |
 | [last-advertisement-vouches](bug-last-advertisement-vouches.md) | `LastAdvertisement` seemed to vouch for advertisements that had no effect. |
 | [late-instead-of-refused](bug-late-instead-of-refused.md) | In overload, a request could outlast its reader's timeout with neither an answer nor a refusal. |
+| [late-mirror-chokes-catalog](bug-late-mirror-chokes-catalog.md) | Late permission for a mirror choked every catalog member. |
 | [late-pages](bug-late-pages.md) | A copy over a slow link never ended. |
 | [late-publisher-undoes-later](bug-late-publisher-undoes-later.md) | An earlier publisher that was read again late undid what a later one had done. |
+| [leader-cut-from-archive](bug-leader-cut-from-archive.md) | A leader that alone could not write to the archive stopped all changes. |
 | [leader-cut-from-one-node](bug-leader-cut-from-one-node.md) | A leader that one needed node could not reach kept the lead. |
 | [leader-without-progress](bug-leader-without-progress.md) | A leader that could make no progress kept the lead. |
 | [libp2p-move](bug-libp2p-move.md) | A libp2p publisher that moved was not followed while its old process ran. |
+| [list-forgets-gap](bug-list-forgets-gap.md) | Moving content vanished while a list was applied. |
 | [lists-read-wrong-part](bug-lists-read-wrong-part.md) | A title, a column named `piece_cid` or a defanged URL made a list mean other content. |
 | [log-outgrows-retention](bug-log-outgrows-retention.md) | One dead member made the others' logs grow to eight times the retention. |
 | [long-bucket-read-by-each](bug-long-bucket-read-by-each.md) | Each lookup of a long bucket that kept changing read it all, and waited for a round, in its slot. |
 | [long-chain-never-checked](bug-long-chain-never-checked.md) | `publish` never finished checking a long chain at a distant index. |
 | [long-ids](bug-long-ids.md) | A long CID, peer ID or address from outside took a worker's cores or memory, or stopped a chain unseen. |
+| [lost-takeover-stops-lookups](bug-lost-takeover-stops-lookups.md) | A restored catalog took its predecessor for its successor, and stopped all lookups. |
+| [malformed-block-starts-chain](bug-malformed-block-starts-chain.md) | A malformed block was taken for the start of its chain. |
+| [many-removals-drop-metadata](bug-many-removals-drop-metadata.md) | Past 1,024 removals in a round, `/metadata` forgot them at once. |
 | [member-cannot-find-members](bug-member-cannot-find-members.md) | A member whose disk knew other members than its list never joined. |
 | [member-cannot-start-full](bug-member-cannot-start-full.md) | A member could not start on a full disk. |
+| [member-scrub-reads-its-cache](bug-member-scrub-reads-its-cache.md) | A member's scrub read its caches, so damage added up unseen. |
+| [member-table-is-world-readable](bug-member-table-is-world-readable.md) | Any local user could read a member's table. |
 | [merges-eat-reserve](bug-merges-eat-reserve.md) | Merges used up a full node's reserve, so `group add` never relieved it. |
 | [mirror-repeats-forgotten](bug-mirror-repeats-forgotten.md) | A mirror applied an old removal that the ledger had forgotten. |
 | [missing-log-file](bug-missing-log-file.md) | A missing log file stopped all trimming. |
+| [narrow-uplink](bug-narrow-uplink.md) | A publisher on a narrow link never got through. |
+| [new-leader-misses-spares](bug-new-leader-misses-spares.md) | A new leader refused `group add` with "0 are up", while spares ran. |
 | [newer-disk-cure-fails](bug-newer-disk-cure-fails.md) | The cure that status named for rolled-back members did not work. |
+| [no-hash-reads-as-nobody](bug-no-hash-reads-as-nobody.md) | Input that was no hash read as "nobody has it". |
+| [object-store-habits](bug-object-store-habits.md) | Slow links and ordinary habits of object stores stopped the archive. |
 | [old-announce-counts-again](bug-old-announce-counts-again.md) | An announce from long ago counted again, and kept the index closed. |
 | [old-epoch-accepts-rollback](bug-old-epoch-accepts-rollback.md) | After 16 leaders, every node accepted a catalog that was rolled back. |
 | [old-head-cuts-reading-short](bug-old-head-cuts-reading-short.md) | An old head cut short the reading of a shared chain after `reset --forget`. |
+| [old-site-answers-after-reattach](bug-old-site-answers-after-reattach.md) | An old site answered again once its successor had detached and attached. |
+| [older-copy-waits-out-timeout](bug-older-copy-waits-out-timeout.md) | `publish` from an older copy waited out its timeout. |
 | [one-key-estimate](bug-one-key-estimate.md) | A node that had begun to copy said that the index had one key. |
+| [one-machine-holds-a-group](bug-one-machine-holds-a-group.md) | Without zones, a group's three nodes were put on one machine. |
 | [one-url-two-indexes](bug-one-url-two-indexes.md) | One URL with two indexes behind it was followed to either. |
 | [open-ignores-skip](bug-open-ignores-skip.md) | `catalog open` succeeded after a skip by hand had lost acknowledged advertisements. |
 | [open-misses-late-publisher](bug-open-misses-late-publisher.md) | `catalog open` missed that a later publisher's order was unknown. |
 | [open-misses-new-publisher](bug-open-misses-new-publisher.md) | `catalog open` succeeded without a publisher that had first announced after the last saved orders. |
 | [open-proves-nothing](bug-open-proves-nothing.md) | `catalog open` and `provider allow` succeeded after a reindex although content was not back. |
 | [opening-past-timeout](bug-opening-past-timeout.md) | Both clients went far past their timeout while they opened answers. |
+| [orders-late-lost-or-twice](bug-orders-late-lost-or-twice.md) | An order could arrive late, be given twice, or go unnoted. |
 | [other-index-gets-chain](bug-other-index-gets-chain.md) | One index could get the chain that was meant for another. |
 | [outage-evicts-nodes](bug-outage-evicts-nodes.md) | The end of a long outage cost sound nodes their places. |
 | [outvoted-witnesses](bug-outvoted-witnesses.md) | Two rolled-back nodes outvoted four that contradicted the catalog. |
+| [overload-empties-stock-answers](bug-overload-empties-stock-answers.md) | Under heavy overload, go-libipni's reader said "nobody". |
+| [overwrite-outlives-removal](bug-overwrite-outlives-removal.md) | Content that was published during a replacement outlived its removal. |
 | [panic-ends-process](bug-panic-ends-process.md) | A panic on the lookup path ended the process. |
 | [parted-logs-mix](bug-parted-logs-mix.md) | Members whose disks were rolled back to different times mixed their logs. |
 | [passed-over-applied-later](bug-passed-over-applied-later.md) | What one chain had skipped was applied out of order, or ended another's walk. |
+| [passing-error-ends-catalog](bug-passing-error-ends-catalog.md) | Passing read errors on all members stopped the catalog for good. |
 | [passing-read-error](bug-passing-read-error.md) | A read error that passed made a group delete its only copies. |
 | [pin-at-shard-boundary](bug-pin-at-shard-boundary.md) | A short pin failed for the buckets that lie across two shards. |
+| [popular-hash-leaks-gateway-files](bug-popular-hash-leaks-gateway-files.md) | A burst of large answers left a gateway with hundreds of open files. |
 | [power-cut-loses-reserve](bug-power-cut-loses-reserve.md) | After a power cut, a full node's reserve could not be spent. |
 | [protocol-reverts](bug-protocol-reverts.md) | A run without `--protocol` could undo a context's last protocol. |
 | [provisional-judged-at-walk](bug-provisional-judged-at-walk.md) | A provisional branch removed a context that was added after its walk. |
 | [publish-copy-lacks-head](bug-publish-copy-lacks-head.md) | A copy of a `publish` folder made during a run was unusable. |
 | [publish-half-a-list](bug-publish-half-a-list.md) | Ctrl-C could make `publish` commit half a list, and was ignored during a wait for input. |
+| [quota-keeps-group-full](bug-quota-keeps-group-full.md) | A group that was full by a disk quota could not be replaced. |
+| [read-errors-empty-moved-group](bug-read-errors-empty-moved-group.md) | Passing read errors made nodes delete the only copies of shards that had moved. |
 | [ready-before-cache](bug-ready-before-cache.md) | A restarted process was ready while it still had a fifth of its capacity. |
+| [rebuild-from-stale-head](bug-rebuild-from-stale-head.md) | A rebuild went back to a stale head while the present server hung. |
 | [records-copy-never-ends](bug-records-copy-never-ends.md) | A node whose records took longer to copy than the log was retained started again without end. |
 | [refill-reorders-contexts](bug-refill-reorders-contexts.md) | After a reset, a shortened answer keeps older contexts in place of the newest. |
 | [refilled-nodes-accept-rollback](bug-refilled-nodes-accept-rollback.md) | Nodes whose mark had no epoch accepted a catalog that was rolled back. |
@@ -382,14 +440,19 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [repair-adopts-killed-run](bug-repair-adopts-killed-run.md) | A copy of a `publish` folder could adopt the advertisement of a killed run. |
 | [repair-publishes-refused-run](bug-repair-publishes-refused-run.md) | Mending a copied `publish` folder carried out a refused command. |
 | [repeated-allow](bug-repeated-allow.md) | A repeated `provider allow` succeeded before lookups showed it. |
+| [repeated-move-empties-write-ahead-log](bug-repeated-move-empties-write-ahead-log.md) | After a cancel, a second move and a power cut, nodes emptied their write-ahead logs. |
 | [repeated-queries](bug-repeated-queries.md) | The leader ran every copy of a query that was sent again, so a short delay could stop ingestion for good. |
 | [repeats-hold-up-others](bug-repeats-hold-up-others.md) | A flood of repeats on cold nodes held up everyone's acknowledgements for 45 s. |
 | [replace-cannot-mend-stuck-context](bug-replace-cannot-mend-stuck-context.md) | `publish --replace` waited for ever behind the content that it replaced. |
 | [replace-leader-fails](bug-replace-leader-fails.md) | Replacing the leader often failed at once. |
+| [replace-leaves-two-members](bug-replace-leaves-two-members.md) | One death during `catalog replace` stopped the catalog. |
+| [replace-receipt-hides-skip](bug-replace-receipt-hides-skip.md) | `Wait` confirmed a replacement that the index had skipped. |
 | [replace-withdraws](bug-replace-withdraws.md) | `publish --replace` withdrew content that was to stay. |
+| [replacement-blocks-takedowns](bug-replacement-blocks-takedowns.md) | A spare in a dead group stopped takedowns in every group. |
 | [rereading-decides-anew](bug-rereading-decides-anew.md) | A reset or a reindex decided a provider's history anew. |
 | [rerun-success](bug-rerun-success.md) | `publish` exited 0 although earlier content of its folder was not in force. |
 | [reset-after-fork-rejudges](bug-reset-after-fork-rejudges.md) | A reset after a fork decided rights and skips anew. |
+| [restart-under-load-crashes-node](bug-restart-under-load-crashes-node.md) | A node that started under load could crash with a nil pointer. |
 | [restarted-chain-repeats](bug-restarted-chain-repeats.md) | A restarted chain that repeated its old advertisements was acknowledged with no effect. |
 | [restore-drops-rejudged](bug-restore-drops-rejudged.md) | A restore lost what a wider policy had let in since the backup. |
 | [restore-lacks-log](bug-restore-lacks-log.md) | A restore without a reindex promised nodes a log that it did not have. |
@@ -400,43 +463,63 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [restored-folder-guesses](bug-restored-folder-guesses.md) | A restored `publish` folder started its chain again, or repeated a replacement at other indexers. |
 | [restored-folder-removes-last-copy](bug-restored-folder-removes-last-copy.md) | A restored `publish` folder removed the only copy of acknowledged content. |
 | [restored-folder-replays-replace](bug-restored-folder-replays-replace.md) | A folder that was copied during a replacement did it again. |
+| [restored-folder-reverts-protocol](bug-restored-folder-reverts-protocol.md) | A restored folder brought back an old protocol after a fork. |
 | [restored-folder-undoes-settings](bug-restored-folder-undoes-settings.md) | A restored `publish` folder undid `--protocol` and `--addr`. |
+| [restored-table-opens-empty](bug-restored-table-opens-empty.md) | A restored table with a damaged manifest was deleted, and a new index said "nobody". |
 | [retries-link-lookups](bug-retries-link-lookups.md) | By holding back answers, the index could sort relayed lookups by reader. |
+| [retry-after-counts-as-silence](bug-retry-after-counts-as-silence.md) | A publisher that asked for a pause was hidden as silent. |
 | [revoked-mirror-catches-up](bug-revoked-mirror-catches-up.md) | A revoked mirror counted as caught up for its provider. |
 | [rollback-before-publication](bug-rollback-before-publication.md) | After a rollback of every member to just before a publication, nodes answered from the past. |
 | [rolling-moves-stall](bug-rolling-moves-stall.md) | One death stopped acknowledgements for 36 s after the node's peers had been moved. |
 | [room-shrinks-slowly](bug-room-shrinks-slowly.md) | After the loss of a zone, the nodes that were left took 200 ms to ask for larger requests. |
 | [scrub-never-wraps](bug-scrub-never-wraps.md) | Under steady ingestion the scrub never came back to older files. |
 | [second-denial-ends-wait](bug-second-denial-ends-wait.md) | A denial succeeded early if another followed it closely. |
+| [second-restore-revives-old-content](bug-second-restore-revives-old-content.md) | A folder that was restored twice advertised withdrawn content again. |
+| [second-restore-undoes-takedown](bug-second-restore-undoes-takedown.md) | A second restore undid takedowns that admin/orders knew of. |
+| [segment-outgrows-object](bug-segment-outgrows-object.md) | With millions of denials, `content allow` stopped all changes. |
 | [serve-gives-up](bug-serve-gives-up.md) | `publish --serve` ended by itself. |
+| [sick-node-stalls-move](bug-sick-node-stalls-move.md) | One node that could not write kept a move from ending. |
+| [skip-drops-unseen-removals](bug-skip-drops-unseen-removals.md) | `provider skip` silently dropped earlier removals. |
+| [skip-loses-its-reason](bug-skip-loses-its-reason.md) | Skipped entries had no reason in their status. |
+| [skip-missing-without-grace](bug-skip-missing-without-grace.md) | `skip-missing` dropped entries that were half a second late. |
 | [skip-of-missing-ad-hangs-runs](bug-skip-of-missing-ad-hangs-runs.md) | After `provider skip` of a missing advertisement, every `publish` run hung. |
 | [skip-undone-after-handover](bug-skip-undone-after-handover.md) | A skipped advertisement came back after another of its provider's chains had gone on. |
 | [skipped-pieces-lost-at-reset](bug-skipped-pieces-lost-at-reset.md) | The committed pieces of a skipped advertisement were lost at a reset or a reindex. |
 | [slow-follower-copies](bug-slow-follower-copies.md) | A member whose link is slower than the log grows copied the table again and again. |
 | [slow-link-hedges](bug-slow-link-hedges.md) | On a slow link, clients crowded out their own answer. |
 | [slow-member-refuses-takedowns](bug-slow-member-refuses-takedowns.md) | While ingestion went at a slow member's pace, takedowns and announces were refused. |
+| [slow-new-address-never-followed](bug-slow-new-address-never-followed.md) | A slow new address was never followed while the old one answered. |
 | [slow-readers-fill-relay](bug-slow-readers-fill-relay.md) | Twenty addresses that read slowly could fill a relay. |
+| [slow-relay-hides-second-index](bug-slow-relay-hides-second-index.md) | A relayed reader said "nobody" when the right relays were slow or down. |
 | [slow-stranger](bug-slow-stranger.md) | A stranger who replayed old heads slowly stalled chains. |
+| [slower-nodes-never-regain-lease](bug-slower-nodes-never-regain-lease.md) | Slow or distant nodes got no lease for as long as advertisements kept coming. |
 | [small-index-bucket-filled](bug-small-index-bucket-filled.md) | In a small index, one provider could fail every default lookup of a bucket. |
 | [sni-vouching](bug-sni-vouching.md) | A stranger's host passed for an address that the provider had listed. |
 | [stale-backup](bug-stale-backup.md) | A backup could lack confirmed orders, or be empty. |
 | [stale-heads-stall-rejudging](bug-stale-heads-stall-rejudging.md) | After `provider allow`, a chain went back and forth between two stale heads for good. |
 | [stale-stand-in](bug-stale-stand-in.md) | A copy of the last head could stand in for a publisher for good. |
+| [stale-survivor-ignores-archive](bug-stale-survivor-ignores-archive.md) | A catalog answered although its archive showed that it had lost changes. |
 | [stall-alert-silent](bug-stall-alert-silent.md) | The alert for stalled acknowledgements stayed silent while the members could not write. |
 | [status-of-what-is-in-force](bug-status-of-what-is-in-force.md) | Some advertisements had a status that was not true of them. |
+| [stock-reader-keeps-old-address](bug-stock-reader-keeps-old-address.md) | go-libipni's reader kept an old address. |
 | [stock-reader-partial](bug-stock-reader-partial.md) | IPNI's own private reader gave empty or partial answers without an error. |
+| [stranger-replaces-chain](bug-stranger-replaces-chain.md) | A stranger could wipe or revive a provider's content. |
 | [stranger-speaks](bug-stranger-speaks.md) | A stranger's address could reject or skip a provider's advertisements, or replace its chain. |
+| [stray-404](bug-stray-404.md) | One false 404 made the leader delete a copy or a segment. |
 | [superseding-opens-gap](bug-superseding-opens-gap.md) | Content that moved through a superseded context read as absent. |
 | [sweep-restarts-walk](bug-sweep-restarts-walk.md) | The sweep kept a provider's second publisher from finishing its walk. |
+| [table-reads-other-columns](bug-table-reads-other-columns.md) | A table's header named one column, and another was read. |
 | [trim-outruns-member](bug-trim-outruns-member.md) | The members trimmed entries that a running member still needed. |
 | [trimmed-wipes-store](bug-trimmed-wipes-store.md) | A node that was told that the log was trimmed deleted a store which nobody could replace. |
 | [unbounded-handlers](bug-unbounded-handlers.md) | One address could keep a worker busy outside its queue, and fill the log with refused announces. |
+| [unfinished-replace-stalls-service](bug-unfinished-replace-stalls-service.md) | An unfinished replacement slowed every later `Add`. |
 | [unit-cannot-bind-443](bug-unit-cannot-bind-443.md) | The systemd unit could not run the manual's front. |
 | [unlisted-provider-returns](bug-unlisted-provider-returns.md) | An extended provider that was taken off a list returned when a forked chain was read anew. |
 | [unreadable-log-stops-start](bug-unreadable-log-stops-start.md) | A node or member whose log had one unreadable block never started again. |
 | [unsynced-folder](bug-unsynced-folder.md) | A power cut could take a whole new folder. |
 | [upgrade-splits-members](bug-upgrade-splits-members.md) | After an upgrade, members held different ledgers. |
 | [upkeep-passes-backup](bug-upkeep-passes-backup.md) | The leader's sweep moved the nodes past a backup. |
+| [verify-passes-damaged-history](bug-verify-passes-damaged-history.md) | Damage to the archive's history passed `verify`, and an election forgot any damage. |
 | [wait-for-silent-node](bug-wait-for-silent-node.md) | `--wait` ended when the new node was silent for a moment. |
 | [way-back-undoes-takedowns](bug-way-back-undoes-takedowns.md) | Going back to an earlier release undid takedowns in silence. |
 | [window-widens-slowly](bug-window-widens-slowly.md) | A lookup behind 255 that wait was held up for 42 ms, and its test had been loosened. |
