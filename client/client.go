@@ -52,7 +52,7 @@ const GatewayRecordsBytes = 256 << 20
 // MaxCandidates bounds Options.Candidates.
 const MaxCandidates = 4096
 
-// MaxPending is how many lookups a Client has under way at most. More fail with ErrOverloaded.
+// MaxPending is how many lookups a Client has under way at most. More fail with ErrClientBusy.
 const MaxPending = 1 << 17
 
 // These bound the connections that carry a request for each batch. A stream takes one more for each node.
@@ -290,7 +290,7 @@ func (c *Client) begin(l *call) {
 	case c.life.Err() != nil:
 		l.finish(nil, ErrClosed)
 	case pending > MaxPending:
-		l.finish(nil, ErrOverloaded)
+		l.finish(nil, ErrClientBusy)
 	case c.relays != nil:
 		go l.viaRelay()
 	case c.routed.Load() || !c.park(l):

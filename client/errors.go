@@ -15,6 +15,8 @@ import (
 var (
 	// ErrOverloaded means that the lookup was refused because of load. Try again in a second.
 	ErrOverloaded = route.ErrOverloaded
+	// ErrClientBusy means that the client refused the lookup at a limit of its own, which says nothing of the index. It matches ErrOverloaded too.
+	ErrClientBusy error = clientBusyError{}
 	// ErrUnavailable means that no replica that could vouch for an answer was reached in time.
 	ErrUnavailable = route.ErrUnavailable
 	// ErrTooLarge means that the answer is past the protocol's limits. Ask for
@@ -35,9 +37,15 @@ var (
 	ErrClosed = errors.New("the client is closed")
 )
 
+type clientBusyError struct{}
+
+func (clientBusyError) Error() string { return "this client is overloaded" }
+
+func (clientBusyError) Unwrap() error { return ErrOverloaded }
+
 var errUnanswered = fmt.Errorf("%w: the response ended early", ErrUnavailable)
 
-var errUnopened = fmt.Errorf("%w: this client has more large answers than it can open in time", ErrOverloaded)
+var errUnopened = fmt.Errorf("%w: it has more large answers than it can open in time", ErrClientBusy)
 
 // errTooLargeToRelay is ErrTooLarge, with the lower limits that a relay's readers have.
 var errTooLargeToRelay = fmt.Errorf("%w, or the budget of a relayed lookup: ask for fewer candidates, or get a newer pin if the index has grown", ErrTooLarge)

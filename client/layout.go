@@ -221,7 +221,7 @@ type fetchedLayout struct {
 }
 
 func (c *Client) fetchLayout(ctx context.Context, url string) (layout fetchedLayout, err error) {
-	body, header, err := c.fetch(ctx, http.MethodGet, url, lookup.LayoutPath, lookup.ContentType, nil, lookup.MaxLayoutSize)
+	body, header, err := c.fetch(ctx, http.MethodGet, url, lookup.LayoutPath, lookup.ContentType, nil, lookup.MaxLayoutSize, func() {})
 	if err != nil {
 		return layout, err
 	}

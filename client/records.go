@@ -9,18 +9,25 @@ import (
 	"github.com/hushdex/hushdex/internal/records"
 )
 
-// recordsTimeout lets a page of records cross a slow link.
-const recordsTimeout = 30 * time.Second
+// An update of the records is given up after recordsSilence without a byte. recordsTimeout lets the largest cross a link of 128 kbit/s.
+const recordsSilence, recordsTimeout = 30 * time.Second, 15 * time.Minute
+
+// withRecordsDeadline returns the context for one update, and a function to call whenever some of that arrives.
+func withRecordsDeadline(ctx context.Context) (_ context.Context, arrived, cancel func()) {
+	ctx, end := context.WithTimeout(ctx, recordsTimeout)
+	silence := time.AfterFunc(recordsSilence, end)
+	return ctx, func() { silence.Reset(recordsSilence) }, func() { silence.Stop(); end() }
+}
 
 // followRecords keeps the client's copy of the records up to date until it is closed. It keeps to
 // one given URL for as long as that serves it. A failure only means that more records come whole.
 func (c *Client) followRecords() {
 	at := rand.IntN(len(c.given))
 	c.records.Follow(c.life, func(ctx context.Context, request []byte) ([]byte, error) {
-		ctx, cancel := context.WithTimeout(ctx, recordsTimeout)
+		ctx, arrived, cancel := withRecordsDeadline(ctx)
 		defer cancel()
 		url := c.given[at%len(c.given)]
-		update, _, err := c.fetch(ctx, http.MethodPost, url, records.Path, records.ContentType, request, records.MaxResponseSize)
+		update, _, err := c.fetch(ctx, http.MethodPost, url, records.Path, records.ContentType, request, records.MaxResponseSize, arrived)
 		return update, err
 	}, func(error) { at++ })
 }

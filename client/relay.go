@@ -73,7 +73,9 @@ func newRelays(c *Client, urls []string) (*relays, error) {
 		}
 		if dials {
 			config := stream.SealedConfig{Dialer: dialer, URL: u.String(), Streams: 1, Spacing: relaySpacing, Admit: (*stream.Sealed).Bound}
-			r.streams, r.updates = stream.NewSealedPool(config), stream.NewSealedPool(config)
+			r.streams = stream.NewSealedPool(config)
+			config.SlowBodies = true
+			r.updates = stream.NewSealedPool(config)
 		}
 		rs.all, rs.clusters.all = append(rs.all, r), append(rs.clusters.all, &r.seen)
 	}
@@ -145,12 +147,17 @@ func (r *relay) probe() (up bool) {
 }
 
 // mayHaveEvicted reports whether the relay may have ended a stream because of the index's answers. See ohttp.EvictingHeader.
-func (r *relay) mayHaveEvicted() bool {
-	may, _, _ := r.asking.Do("", func() (any, error) {
+func (r *relay) mayHaveEvicted(ctx context.Context) bool {
+	answer := r.asking.DoChan("", func() (any, error) {
 		status, header, err := r.options()
 		return errors.Is(err, context.DeadlineExceeded) || status == http.StatusTooManyRequests || header.Get(ohttp.EvictingHeader) != "", nil
 	})
-	return may.(bool)
+	select {
+	case may := <-answer:
+		return may.Val.(bool)
+	case <-ctx.Done():
+		return true
+	}
 }
 
 // options asks the relay something that it answers by itself.

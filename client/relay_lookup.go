@@ -26,12 +26,13 @@ func (l *call) viaRelay() {
 	select {
 	case c.relays.turns <- struct{}{}:
 	case <-ctx.Done():
-		l.Fail(fmt.Errorf("%w: %d lookups are waiting for the relay", ErrOverloaded, maxRelayed))
+		l.Fail(fmt.Errorf("%w: %d lookups are waiting for the relay", ErrClientBusy, maxRelayed))
 		return
 	}
 	protocol, read := lookup.Protocol1, wholeBucket
+	var kept records.Recent
 	if c.records != nil && c.records.HoldsAll() {
-		protocol, read = lookup.Protocol5, namedBucket
+		protocol, read, kept = lookup.Protocol5, namedBucket, c.records.Recent()
 	}
 	var found relayedAnswer
 	var source *relay
@@ -55,7 +56,7 @@ func (l *call) viaRelay() {
 		l.Fail(err)
 		return
 	}
-	opened, err := l.openRelayed(found)
+	opened, err := l.openRelayed(found, kept)
 	if err == nil && len(opened) == 0 && c.pin == nil && len(c.relays.all) > 1 {
 		err = c.relays.clusters.admitAbsence(ctx, &source.seen)
 	}
@@ -69,9 +70,9 @@ type relayedAnswer struct {
 }
 
 // openRelayed comes after the last try, so a copy that cannot complete the answer changes nothing that is sent.
-func (l *call) openRelayed(a relayedAnswer) (_ []Record, err error) {
+func (l *call) openRelayed(a relayedAnswer, kept records.Recent) (_ []Record, err error) {
 	if !a.span.IsZero() {
-		if a.held, err = l.client.records.Within(a.span); err != nil {
+		if a.held, err = l.client.records.Within(a.span, kept); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}
@@ -135,7 +136,7 @@ func answerError(malformed error, id int, status lookup.Status, format index.For
 // fetchRecords is a records.Fetch. Its requests have the copy's mark, and so show the index which updates are one reader's. They share nothing with a lookup.
 func (rs *relays) fetchRecords(ctx context.Context, request []byte) (update []byte, _ error) {
 	end := time.Now().Add(recordsTimeout)
-	ctx, cancel := context.WithDeadline(ctx, end)
+	ctx, arrived, cancel := withRecordsDeadline(ctx)
 	defer cancel()
 	take := func(r *relay, response ohttp.Response) error {
 		if update = response.Body; response.ContentType != records.ContentType {
@@ -144,7 +145,7 @@ func (rs *relays) fetchRecords(ctx context.Context, request []byte) (update []by
 		return nil
 	}
 	err := rs.withPin(ctx, func(pin ohttp.Pin) error {
-		t := tries{relays: rs, key: pin.Key, request: ohttp.Request{Method: http.MethodPost, Path: records.Path, Body: request}, last: end, end: end, take: take}
+		t := tries{relays: rs, key: pin.Key, request: ohttp.Request{Method: http.MethodPost, Path: records.Path, Body: request}, last: end, end: end, take: take, arrived: arrived}
 		return t.run(ctx)
 	})
 	return update, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
@@ -18,6 +19,8 @@ const (
 	maxRelayed, maxPosting = 2000, 512
 	// relayTries bounds one lookup's requests, unless there are more relays than that.
 	relayTries = 4
+	// moveUpdateAfter is how long an update of the records waits in silence before it goes to another relay too. The copy lasts 10 s.
+	moveUpdateAfter = 2 * time.Second
 )
 
 var (
@@ -38,6 +41,8 @@ type tries struct {
 	last, end time.Time
 	// take reads a response, and may fail as a try does.
 	take func(r *relay, response ohttp.Response) error
+	// arrived, if set, is called for each part of a response.
+	arrived func()
 
 	results chan tried
 	// next fires when another try is due.
@@ -71,7 +76,7 @@ func (t *tries) run(ctx context.Context) error {
 		}
 		select {
 		case got := <-t.results:
-			again, err := t.judge(got)
+			again, err := t.judge(ctx, got)
 			if failed++; !again || failed == most || ctx.Err() != nil {
 				return err
 			}
@@ -93,7 +98,7 @@ func (t *tries) stop(ctx context.Context) {
 	if t.next.Stop(); t.posts == nil {
 		return
 	}
-	if <-t.posting; ctx.Err() != nil {
+	if <-t.posting; ctx.Err() != nil && t.request.Path != records.Path {
 		select {
 		case t.abandoned <- struct{}{}:
 			context.AfterFunc(t.posts, func() { <-t.abandoned })
@@ -114,6 +119,9 @@ func (t *tries) start(ctx context.Context, r *relay) {
 	for streams != nil {
 		s, _, opened := streams.Get()
 		if s != nil {
+			if streams == r.updates && len(t.all) > 1 { // the index knows which updates are one reader's anyway
+				t.next.Reset(moveUpdateAfter)
+			}
 			t.send(s, r)
 			return
 		} else if opened == nil {
@@ -136,7 +144,7 @@ func (t *tries) start(ctx context.Context, r *relay) {
 }
 
 // judge returns a try's error, and whether that is a reason for another.
-func (t *tries) judge(got tried) (again bool, err error) {
+func (t *tries) judge(ctx context.Context, got tried) (again bool, err error) {
 	if got.streamed != nil {
 		got.response, got.err = got.streamed.open()
 	}
@@ -158,7 +166,7 @@ func (t *tries) judge(got tried) (again bool, err error) {
 		err = fmt.Errorf("%w: %w", ErrBadAnswer, got.err)
 	default:
 		got.relay.suspect()
-		again = !errors.Is(got.err, errStreamEnded) || !got.relay.mayHaveEvicted()
+		again = !errors.Is(got.err, errStreamEnded) || !got.relay.mayHaveEvicted(ctx)
 		return again, fmt.Errorf("%w: through the relay %s: %w", ErrUnavailable, got.relay.url, got.err)
 	}
 	if got.streamed == nil {
@@ -178,6 +186,8 @@ type streamTry struct {
 	asked    time.Time
 	status   int
 	body     []byte
+	// downloading is set once an update of the records has begun to arrive. A second try would then only share its link.
+	downloading atomic.Bool
 }
 
 func (t *tries) send(s *stream.Sealed, r *relay) {
@@ -191,8 +201,12 @@ func (t *tries) send(s *stream.Sealed, r *relay) {
 }
 
 func (s *streamTry) Take(response ohttp.StreamResponse, body io.Reader) stream.Flusher {
+	if s.request.Path == records.Path {
+		s.downloading.Store(true)
+		s.next.Stop()
+	}
 	s.status, s.body = response.Status, make([]byte, response.Size)
-	if _, err := io.ReadFull(watchedBody{io.NopCloser(body), func(int) { s.relay.arriving(s.asked) }}, s.body); err != nil {
+	if _, err := io.ReadFull(watchedBody{io.NopCloser(body), func(int) { s.arriving(s.relay, s.asked) }}, s.body); err != nil {
 		s.Ended()
 	} else {
 		s.results <- tried{relay: s.relay, streamed: s}
@@ -200,7 +214,11 @@ func (s *streamTry) Take(response ohttp.StreamResponse, body io.Reader) stream.F
 	return nil
 }
 
-func (s *streamTry) Silent() { s.next.Reset(0) }
+func (s *streamTry) Silent() {
+	if !s.downloading.Load() {
+		s.next.Reset(0)
+	}
+}
 
 func (s *streamTry) Ended() { s.results <- tried{relay: s.relay, err: errStreamEnded} }
 
@@ -215,7 +233,10 @@ func (s *streamTry) open() (ohttp.Response, error) {
 }
 
 // arriving follows each part of a response. The lag puts off timeouts, and nothing that the index can see.
-func (r *relay) arriving(asked time.Time) {
+func (t *tries) arriving(r *relay, asked time.Time) {
+	if t.arrived != nil {
+		t.arrived()
+	}
 	r.heard.Store(true)
 	r.client.lag.Note(asked, time.Now())
 }
@@ -230,12 +251,12 @@ func (t *tries) post(ctx context.Context, r *relay) {
 		}
 	}
 	if t.posts == nil {
-		t.results <- tried{relay: r, err: fmt.Errorf("%w: %d lookups are waiting for the relay", ErrOverloaded, maxPosting)}
+		t.results <- tried{relay: r, err: fmt.Errorf("%w: %d lookups are waiting for the relay", ErrClientBusy, maxPosting)}
 		return
 	}
 	t.next.Reset(ohttp.HedgeAfter)
 	t.client.streams.Go(func() {
-		response, err := ohttp.RoundTrip(t.posts, postTry{r, t.next}, r.url, t.key, t.request)
+		response, err := ohttp.RoundTrip(t.posts, postTry{r, t.next, t.arriving}, r.url, t.key, t.request)
 		t.results <- tried{relay: r, response: response, err: err}
 	})
 }
@@ -243,7 +264,8 @@ func (t *tries) post(ctx context.Context, r *relay) {
 // A postTry puts off the next try whenever some of its response arrives, since that would tell the index that its reader is slow.
 type postTry struct {
 	*relay
-	next *time.Timer
+	next     *time.Timer
+	arriving func(*relay, time.Time)
 }
 
 func (p postTry) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -264,7 +286,7 @@ func (p postTry) RoundTrip(request *http.Request) (*http.Response, error) {
 		p.next.Reset(ohttp.HedgeAfter)
 		watchBody(response, func(int) {
 			p.next.Reset(ohttp.HedgeAfter)
-			p.arriving(asked)
+			p.arriving(p.relay, asked)
 		})
 	}
 	return response, err

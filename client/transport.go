@@ -182,7 +182,7 @@ func (in *receiver) read(d *delivery, arrived time.Time) (_ lookup.Header, err e
 }
 
 // fetch returns the body of a 200, cut at limit, and its header.
-func (c *Client) fetch(ctx context.Context, method, url, path, contentType string, request []byte, limit int64) ([]byte, http.Header, error) {
+func (c *Client) fetch(ctx context.Context, method, url, path, contentType string, request []byte, limit int64, arrived func()) ([]byte, http.Header, error) {
 	asked := time.Now()
 	response, err := c.roundTrip(ctx, method, url, path, contentType, request)
 	if err != nil {
@@ -192,7 +192,7 @@ func (c *Client) fetch(ctx context.Context, method, url, path, contentType strin
 	if response.StatusCode != http.StatusOK {
 		return nil, nil, statusError(url, response.StatusCode)
 	}
-	watchBody(response, func(int) { c.lag.Note(asked, time.Now()) })
+	watchBody(response, func(int) { c.lag.Note(asked, time.Now()); arrived() })
 	body, err := io.ReadAll(io.LimitReader(response.Body, limit))
 	if err != nil {
 		return nil, nil, unreachable(url, err)

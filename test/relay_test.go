@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/ipfs/go-cid"
@@ -296,4 +297,26 @@ func TestOpenPCCAsksTheIndex(t *testing.T) {
 		defer response.Body.Close()
 		return response.StatusCode, response.Header.Get("Content-Type"), must(io.ReadAll(response.Body))
 	})
+}
+
+func TestARelayedGatewayKeepsNoCopyUnasked(t *testing.T) {
+	t.Parallel()
+	var posted sync.Map
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		posted.Store(r.URL.Path, true)
+		w.WriteHeader(http.StatusBadGateway)
+	}))
+	defer relay.Close()
+	for _, flags := range []string{"/default", "/asked --records-mib 8"} {
+		startDaemon(t, append([]string{localtest.Binary(t)}, strings.Fields("gateway --listen 127.0.0.1:0 --relay "+relay.URL+flags)...)...).await(`http://\S+\n`)
+	}
+	localtest.Eventually(t, func() error {
+		if _, downloads := posted.Load("/asked"); !downloads {
+			return errors.New("the gateway that was given --records-mib asks for nothing")
+		}
+		return nil
+	})
+	if _, downloads := posted.Load("/default"); downloads {
+		t.Error("an idle gateway with default options sent a request")
+	}
 }

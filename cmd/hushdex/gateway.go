@@ -46,7 +46,8 @@ It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			process.SurviveHangup()
-			if !cmd.Flags().Changed("records-mib") {
+			// Behind a relay, a copy can fail lookups, and lets the index set the gateway apart by stalling its download.
+			if !cmd.Flags().Changed("records-mib") && len(index.options.Relays) == 0 {
 				memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
 				if err != nil {
 					return fmt.Errorf("cannot tell how much memory there is, so give --records-mib: %w", err)
@@ -94,7 +95,7 @@ It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
 	}
 	index.add(cmd)
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7390", "`HOST:PORT` to serve on")
-	cmd.Flags().IntVar(&recordsMiB, "records-mib", 0, "`MiB` of memory for a copy of the index's sealed records, which makes answers a tenth of the size; 0 keeps none (default: about an eighth of the memory)")
+	cmd.Flags().IntVar(&recordsMiB, "records-mib", 0, "`MiB` of memory for a copy of the index's sealed records, which makes answers a tenth of the size; 0 keeps none (default: about an eighth of the memory, or 0 with --relay)")
 	cmd.Flags().StringVar(&fallback, "fallback", "", "`URL` of another router, which is asked in the clear for what nobody in the index has, and for peers and IPNS")
 	scrapers = addMetricsAllow(cmd)
 	root.AddCommand(cmd)

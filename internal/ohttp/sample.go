@@ -4,7 +4,10 @@ import "slices"
 
 // sampledSizes are those that a Sample chooses from. They are few, so that servers choose alike
 // and seldom choose again: each choice shows a relay another cut through the buckets.
-var sampledSizes = [...]int{2 << 10, 3 << 10, 4 << 10, 6 << 10, 8 << 10, 12 << 10, smallestResponse, 24 << 10, 32 << 10, 48 << 10, 64 << 10}
+var sampledSizes = [...]int{
+	2 << 10, 3 << 10, 4 << 10, 6 << 10, 8 << 10, 12 << 10, smallestResponse, 24 << 10, 32 << 10, 48 << 10, 64 << 10,
+	96 << 10, 128 << 10, 192 << 10, 256 << 10, 384 << 10, 512 << 10, 768 << 10, 1 << 20, // for a pin that the index has outgrown 60-fold
+}
 
 const (
 	// answerOverhead is about what a sealed answer takes besides its bucket.

@@ -45,3 +45,16 @@ func TestNearlyAllAnswersHaveOneSizeWhateverTheIndexHolds(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutgrownPinsAnswersHaveOneSize(t *testing.T) {
+	for _, large := range []int{1 << 10, 5 << 10, 9 << 10} {
+		sample := NewSample(20, []int{large}, []int{large})
+		for shorter := range uint8(7) { // a pin works until the index has grown about 60-fold
+			for _, named := range []bool{false, true} {
+				if least, most := sample.PaddedSize(20-shorter, named, answerOverhead), sample.PaddedSize(20-shorter, named, large<<shorter); least != most {
+					t.Errorf("buckets of %d bytes, grown %d-fold, take from %d to %d", large, 1<<shorter, least, most)
+				}
+			}
+		}
+	}
+}

@@ -28,7 +28,7 @@ type Fetch func(ctx context.Context, request []byte) ([]byte, error)
 // fetches depends on the index and that size alone, never on a lookup.
 type Copy struct {
 	maxSize  int
-	versions atomic.Pointer[recent]
+	versions atomic.Pointer[Recent]
 	refusals int
 	// A relayed copy is of use only if it holds all. One that is too small for that holds nothing, and is not followed.
 	relayed, tooSmall bool
@@ -40,7 +40,7 @@ func NewCopy(maxSize int) *Copy { return &Copy{maxSize: max(maxSize, 0)} }
 
 // Current returns the newest version, which is nil at first. Any goroutine may call it.
 func (c *Copy) Current() *Version {
-	if r := c.recent(); len(r) > 0 {
+	if r := c.Recent(); len(r) > 0 {
 		return r[0]
 	}
 	return nil
@@ -95,10 +95,10 @@ func (c *Copy) Update(response []byte) (more bool, err error) {
 	next := old.after(&u, c.maxSize)
 	c.refusals = 0
 	if c.relayed {
-		c.versions.Store(new(c.recent().with(next)))
+		c.versions.Store(new(c.Recent().with(next)))
 		c.decide(old, next)
 	} else {
-		c.versions.Store(&recent{next})
+		c.versions.Store(&Recent{next})
 	}
 	return !next.complete && (next.size > old.Size() || len(response) > pageSize), nil
 }

@@ -16,15 +16,15 @@ var ErrOutOfStep = errors.New("the copy of the records is out of date, since its
 // The older ones serve the answers of a server that is a little behind the one which gave the newest.
 const keptVersions = 6
 
-// recent is the versions that a copy keeps, the newest first. It is replaced, and never changed.
-type recent []*Version
+// Recent is the versions that a copy keeps, the newest first. It is replaced, and never changed.
+type Recent []*Version
 
 // with returns the list once v is the newest. A version that lacks pages is superseded.
-func (r recent) with(v *Version) recent {
+func (r Recent) with(v *Version) Recent {
 	if len(r) > 0 && !r[0].complete {
 		r = r[1:]
 	}
-	return slices.Concat(recent{v}, r[:min(len(r), keptVersions-1)])
+	return slices.Concat(Recent{v}, r[:min(len(r), keptVersions-1)])
 }
 
 // NewRelayedCopy is NewCopy for a reader behind a relay, whose lookups cannot say what it holds.
@@ -60,9 +60,10 @@ func (c *Copy) decide(old, next *Version) {
 	}
 }
 
-// Within returns the newest version whose mark lies in a span.
-func (c *Copy) Within(s lookup.Span) (*Version, error) {
-	for _, v := range c.recent() {
+// Within returns the newest version whose mark lies in a span, among the present ones and those that a lookup began with.
+// On a narrow link, the copy may have left the span before the answer is through.
+func (c *Copy) Within(s lookup.Span, earlier Recent) (*Version, error) {
+	for _, v := range slices.Concat(c.Recent(), earlier) {
 		if s.Contains(v.held.Mark) {
 			return v, nil
 		}
@@ -76,7 +77,8 @@ func Follows(request []byte, version *lookup.Held) bool {
 	return err == nil && q.held.Includes(version)
 }
 
-func (c *Copy) recent() recent {
+// Recent returns the versions that the copy keeps now.
+func (c *Copy) Recent() Recent {
 	if r := c.versions.Load(); r != nil {
 		return *r
 	}

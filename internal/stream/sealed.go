@@ -47,6 +47,8 @@ type Sealed struct {
 	spacer   spacing.Spacer
 	patience int // in looks
 	heard    atomic.Bool
+	// inBody is set while a response is being read.
+	inBody atomic.Bool
 	// load counts the requests that are awaited, and the size of the response that is arriving.
 	load atomic.Int64
 
@@ -170,8 +172,9 @@ func (s *Sealed) look(w watch) (silent []Sink, retires bool) {
 		s.retired, silent = true, slices.Collect(maps.Values(s.sinks))
 	}
 	if w.looks++; w.looks%int(abandonAfter/lookEvery) == 1 {
+		arriving := s.pool.SlowBodies && s.inBody.Load() && w.silent < int(abandonAfter/lookEvery)
 		for id := range s.sinks {
-			if id < w.due {
+			if id < w.due && !arriving {
 				s.Abort()
 				break
 			}
@@ -224,10 +227,12 @@ func (s *Sealed) readMessage(in *bufio.Reader) (ok bool) {
 		body.N = int64(response.Size)
 		weight := body.N / loadBytes
 		s.load.Add(weight)
+		s.inBody.Store(true)
 		if f := sink.Take(response, body); f != nil {
 			flushers = append(flushers, f)
 		}
 		_, err = in.Discard(int(body.N))
+		s.inBody.Store(false)
 		s.load.Add(-weight - 1)
 		s.mu.Lock()
 		delete(s.sinks, response.ID) // only now, so that a body which stops half way is watched too

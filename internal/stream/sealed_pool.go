@@ -30,6 +30,8 @@ type SealedConfig struct {
 	Spacing time.Duration
 	// Admit, if set, says whether a stream that has just opened may be used.
 	Admit func(*Sealed) bool
+	// SlowBodies lets a response take longer than abandonAfter, for as long as it keeps arriving.
+	SlowBodies bool
 }
 
 // A SealedPool keeps streams of sealed requests to one URL, and opens them as they are needed.

@@ -99,8 +99,8 @@ func (x *exchange) passOn(ctx context.Context) (outcome string) {
 	case status == http.StatusNotFound:
 		x.nobody().send(x.to)
 		return answered
-	case status == http.StatusOK && x.put:
-		response{status: status}.send(x.to)
+	case status/100 == 2 && x.put:
+		response{status: http.StatusOK}.send(x.to)
 		return answered
 	case status == http.StatusOK && x.dir == ipnsDir && contentType != ipnsType:
 		// Delegated Routing says so that there is no record.

@@ -198,3 +198,12 @@ func TestAReaderThatHangsUpEndsItsRequestToTheFallback(t *testing.T) {
 	response.Body.Close()
 	<-ended
 }
+
+func TestAFallbackMayConfirmARecordWithAnySuccess(t *testing.T) {
+	for _, status := range []int{http.StatusCreated, http.StatusNoContent} {
+		fallback, _ := otherRouter(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
+		if r := send(t, http.MethodPut, start(t, Gateway{Fallback: fallback})+ipnsDir+alice.String(), ""); r.status != http.StatusOK {
+			t.Errorf("%d became %v", status, r)
+		}
+	}
+}

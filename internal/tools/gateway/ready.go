@@ -60,7 +60,7 @@ func (r *readiness) check() error {
 		select {
 		case failure = <-results:
 			// An index that is overloaded is within reach, and no other gateway would do better.
-			if ended++; failure == nil || errors.Is(failure, client.ErrOverloaded) {
+			if ended++; failure == nil || errors.Is(failure, client.ErrOverloaded) && !errors.Is(failure, client.ErrClientBusy) {
 				return nil
 			}
 		case <-time.After(nextTryAfter):

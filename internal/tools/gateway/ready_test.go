@@ -28,7 +28,7 @@ func TestAGatewayIsReadyWhileAnyLookupIsAnswered(t *testing.T) {
 			r.ServeHTTP(w, nil)
 			return w.Code
 		}
-		for cause, want := range map[error]int{nil: 200, client.ErrOverloaded: 200, client.ErrUnavailable: 503, client.ErrMixedIndexes: 503, client.ErrStalePin: 503} {
+		for cause, want := range map[error]int{nil: 200, client.ErrOverloaded: 200, client.ErrClientBusy: 503, client.ErrUnavailable: 503, client.ErrMixedIndexes: 503, client.ErrStalePin: 503} {
 			outcome = func(done func([]client.Record, error)) { done(nil, cause) }
 			time.Sleep(readyFor)
 			got := status()

@@ -74,7 +74,7 @@ func (g *gateway) sound(transport http.RoundTripper) bool {
 	if age >= probeEvery {
 		g.probing, g.probedAt = true, time.Now()
 		go func() {
-			ready := g.probe(transport)
+			ready := g.probe(context.Background(), transport)
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			g.probing, g.unready = false, !ready
@@ -91,8 +91,8 @@ func (g *gateway) failed() {
 }
 
 // probe takes any status under 500 for ready, since a proxy may hide that path.
-func (g *gateway) probe(transport http.RoundTripper) (ready bool) {
-	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+func (g *gateway) probe(ctx context.Context, transport http.RoundTripper) (ready bool) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.readyURL, nil)
 	if err != nil {

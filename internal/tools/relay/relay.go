@@ -49,6 +49,9 @@ type Relay struct {
 	cluster atomic.Value
 	// describe answers all but POST.
 	describe web.Handler
+	outage   outage
+	life     context.Context
+	end      context.CancelFunc
 }
 
 // New returns a relay to the index at the given find URLs. It must be closed.
@@ -84,12 +87,14 @@ func New(urls []string, transport http.RoundTripper, metrics prometheus.Register
 		Name: "hushdex_relay_repeated_total", Help: "Requests from readers' streams that were sent again, because a server of the index failed or was late.",
 	})
 	r.answered, r.streamed, r.posted = r.responses.WithLabelValues("200"), sent.WithLabelValues("stream"), sent.WithLabelValues("post")
+	r.life, r.end = context.WithCancel(context.Background())
 	r.mixer.send = r.dispatch
 	return r, nil
 }
 
 // Close ends the streams to the index.
 func (r *Relay) Close() {
+	r.end()
 	for _, g := range r.gateways {
 		if g.streams != nil {
 			g.streams.Close()

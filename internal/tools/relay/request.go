@@ -44,6 +44,10 @@ func (r *Relay) admit(q *request) {
 	q.relay, q.tries, q.underWay, q.waited = r, 1, 1, ohttp.HedgeAfter
 	q.timer = time.AfterFunc(ohttp.HedgeAfter, q.late)
 	q.mu.Unlock()
+	if q.repeatable && r.outage.found.Load() {
+		q.fail(unreachable)
+		return
+	}
 	r.mixer.add(q)
 }
 
@@ -67,6 +71,7 @@ func (q *request) late() {
 // repeat starts another try, if there may be one. It needs mu.
 func (q *request) repeat() {
 	if q.repeatable && q.tries < maxTries {
+		q.relay.watchForOutage()
 		q.tries++
 		q.underWay++
 		q.relay.repeated.Inc()

@@ -1,0 +1,150 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/records"
+)
+
+func TestALostRelayExtendsNoTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		g.fail(stall(100*time.Millisecond), 0)
+		const timeout = 300 * time.Millisecond
+		var dials atomic.Int32
+		dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if dials.Add(1) > 1 {
+				<-t.Context().Done()
+				return nil, errors.New("no answer")
+			}
+			conn, err := g.network.Dial(ctx, network, addr)
+			time.AfterFunc(50*time.Millisecond, func() { conn.Close() })
+			return conn, err
+		}
+		c := g.client(0, Options{Relay: g.relay, Pin: g.pin(3, 8).String(), Timeout: timeout, Transport: &http.Transport{DialContext: dial}})
+		began := time.Now()
+		if _, err := c.Find(t.Context(), hash(1)); !errors.Is(err, ErrUnavailable) || time.Since(began) > timeout {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+// relayWithFault returns another relay, whose only find URL has a fault while the flag is set.
+func (g *fakeGateway) relayWithFault(fault http.HandlerFunc) (url string, faulty *atomic.Bool) {
+	faulty, g.manyServers = new(atomic.Bool), true
+	g.url = g.network.Serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if faulty.Load() {
+			fault(w, r)
+		} else {
+			g.ServeHTTP(w, r)
+		}
+	}))
+	url, _ = g.newRelay(g.network.Dial)
+	return url, faulty
+}
+
+func TestAReaderLeavesARelayWhoseFrontsAreNotReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		other, faulty := g.relayWithFault(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) })
+		o := Options{Relays: []string{other, g.relay}, Pin: g.pin(3, 8).String()}
+		c := g.client(0, o)
+		faulty.Store(true)
+		failed := 0
+		for i := range 200 {
+			if _, err := c.Find(t.Context(), hash(i)); err != nil {
+				failed++
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		if failed > 1 {
+			t.Errorf("%d lookups failed beside a sound relay", failed)
+		}
+		faulty.Store(false)
+		time.Sleep(time.Second)
+		o.Relays = o.Relays[:1]
+		g.wantTruth(g.client(0, o), 1)
+	})
+}
+
+func TestAnUpdateMovesOnFromARelayThatIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		other, faulty := g.relayWithFault(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
+		g.client(0, Options{Relays: []string{other, g.relay}, Pin: g.pin(3, 8).String(), RecordsBytes: 1 << 20})
+		time.Sleep(10 * time.Second)
+		faulty.Store(true)
+		time.Sleep(time.Minute)
+		g.change(func() {
+			g.updatedAt = append(g.updatedAt, time.Now())
+			for i := 1; i < len(g.updatedAt); i++ {
+				if gap := g.updatedAt[i].Sub(g.updatedAt[i-1]); gap > 5*time.Second {
+					t.Errorf("two updates were %v apart", gap)
+				}
+			}
+		})
+	})
+}
+
+func TestAPageOfRecordsMayTakeMinutesWhileItArrives(t *testing.T) {
+	page, _ := records.Respond(nil, paddedRecords{each: 20_000}, records.NewCopy(1<<20).Request())
+	for _, relayed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newFakeGateway(t)
+			g.update.Store(&page)
+			link := &middlebox{network: g.network, perKiB: 400 * time.Millisecond}
+			o := Options{Pin: g.pin(3, 8).String(), RecordsBytes: 1 << 20, Transport: &http.Transport{DialContext: link.dial}}
+			if relayed {
+				o.Relay = g.relay
+			}
+			c, _ := New([]string{g.network.Serve(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(page) }))}, o)
+			time.Sleep(2 * time.Minute)
+			if size, _ := c.RecordsHeld(); size == 0 {
+				t.Errorf("relayed %t: no page has arrived", relayed)
+			}
+			c.Close()
+			time.Sleep(time.Minute) // for the link's reads
+		})
+	}
+}
+
+// laterRecords are the same records, some steps on.
+type laterRecords struct {
+	fakeRecords
+	steps index.Position
+}
+
+func (l laterRecords) Held() lookup.Held {
+	held := l.fakeRecords.Held()
+	held.Mark.Position += l.steps
+	return held
+}
+
+func TestASlowAnswerIsOpenedWithTheCopyThatItsLookupBeganWith(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		g.nameRecords()
+		g.manyServers = true
+		c := g.client(0, Options{Relay: g.relay, Pin: g.pin(3, 8).String(), RecordsBytes: 1 << 20, Timeout: time.Minute})
+		time.Sleep(5 * time.Second)
+		g.fail(stall(14*time.Second), 0)
+		var looking sync.WaitGroup
+		looking.Go(func() { g.wantTruth(c, 1) })
+		for step := range index.Position(40) {
+			update, _ := records.Respond(nil, laterRecords{steps: 1 + step}, records.NewCopy(1<<20).Request())
+			time.Sleep(500 * time.Millisecond)
+			g.update.Store(&update)
+		}
+		looking.Wait()
+	})
+}
