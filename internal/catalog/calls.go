@@ -125,8 +125,8 @@ func (l *leader) onJoin(from caller, worker control.Joining) {
 	roster.StepEntries = l.rounds.MaxEntries()
 	if from.role == auth.Ingest {
 		roster.Sealing, roster.Memo = l.state.Sealing, l.orders.ReviewMemo(worker.Memo, l.answering)
-		roster.Origin, roster.Closed = uint64(l.orders.Lineage().Origin), l.state.Closed
-		roster.ArchiveWriter = l.archiveState.Writer
+		roster.Cluster, roster.Origin, roster.Closed = uint64(l.state.Cluster), uint64(l.orders.Lineage().Origin), l.state.Closed
+		roster.ArchiveWriter, roster.Inherited = l.archiveState.Writer, l.orders.Lineage().Inherited()
 	}
 	if from.role == auth.Ingest && worker.Name != "" {
 		l.workers.Join(worker, roster.Origin)

@@ -33,10 +33,11 @@ func TestAClosedIndexKnowsEachWorkersPublishersOrThatItLacksThem(t *testing.T) {
 	s.reindex(s.mustBackUp(operator), nil)
 	want("before the worker has started", nil, absent)
 
-	join(worker, control.Joining{Worker: self, IngestedFor: origin + 1})
+	cluster := join(worker, control.Joining{Worker: self}).Cluster
+	join(worker, control.Joining{Worker: self, IngestedFor: origin + 1, Recalled: cluster})
 	want("after a list for another index", nil, absent)
 
-	join(worker, control.Joining{Worker: self, Ingested: late, IngestedFor: origin})
+	join(worker, control.Joining{Worker: self, Ingested: late, IngestedFor: origin, Recalled: cluster})
 	want("while the worker is paused", late, nil)
 
 	join(worker, control.Joining{Worker: self, Stopping: true})

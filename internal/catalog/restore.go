@@ -1,9 +1,12 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 
+	"github.com/hushdex/hushdex/internal/catalog/archiving"
+	"github.com/hushdex/hushdex/internal/catalog/fronts"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/table"
@@ -27,6 +30,9 @@ func ReadKeys(t table.Reader) (index.OHTTPKeys, error) {
 	return m.OHTTP, nil
 }
 
+// refoundedKeys name the rows that Refound keeps. The shard map is there only for its keys, which readers have pinned.
+var refoundedKeys = [][]byte{logstate.MapKey, workers.ExpectedKey, fronts.KnownURLsKey, archiving.PausedKey}
+
 // Refound makes a restored table found a new cluster of the same format, for empty nodes, with the Oblivious HTTP keys of
 // newest. That cluster is closed, since it would deny content that was acknowledged. If newest is nil, the keys
 // are t's own, and the operator accepts that later orders are undone. The caller must make the ledger start over.
@@ -38,18 +44,18 @@ func Refound(t table.Writer, newest table.Reader) error {
 	v, err := lineage.Read(newest)
 	old, stateErr := logstate.Read(t)
 	err = cmp.Or(err, stateErr)
-	lastMap, hadMap := newest.Get(logstate.MapKey)
-	expected, hadWorkers := newest.Get(workers.ExpectedKey)
-	if !hadWorkers {
-		expected, hadWorkers = t.Get(workers.ExpectedKey)
+	kept := table.Rows{}
+	for _, from := range []table.Reader{t, newest} {
+		for _, key := range refoundedKeys {
+			if row, found := from.Get(key); found {
+				kept[string(key)] = bytes.Clone(row)
+			}
+		}
 	}
 	space := []byte{table.CatalogSpace}
 	t.DeleteRange(space, table.PrefixEnd(space))
-	if hadWorkers {
-		t.Set(workers.ExpectedKey, expected)
-	}
-	if hadMap {
-		t.Set(logstate.MapKey, lastMap) // only for its keys, which readers have pinned
+	for key, row := range kept {
+		t.Set([]byte(key), row)
 	}
 	v.Refound(t, rolledBack)
 	t.Set(logstate.StateKey, (&logstate.State{Founding: logstate.Founding{Sealing: control.Sealing{Format: old.Sealing.Format}}, Closed: true}).Encode())

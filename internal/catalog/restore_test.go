@@ -4,7 +4,10 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/hushdex/hushdex/internal/catalog/archiving"
+	"github.com/hushdex/hushdex/internal/catalog/fronts"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 )
 
@@ -25,5 +28,16 @@ func TestKnownIssueARestoreForgetsThatAGroupHadJustComeBack(t *testing.T) {
 	degraded, readErr := logstate.ReadDegraded(rows)
 	if got := degraded.Acknowledged(state.Published); got != 5 || err != nil || readErr != nil {
 		t.Fatalf("position %d is acknowledged: %v, %v", got, err, readErr)
+	}
+}
+
+func TestAReindexKeepsTheKnownURLsAndThePause(t *testing.T) {
+	urls, pause := string(fronts.KnownURLsKey), string(archiving.PausedKey)
+	for want, newest := range map[string]table.Reader{"the backup's": nil, "newer": table.Rows{urls: []byte("newer")}} {
+		rows := logtest.Rows{Rows: table.Rows{urls: []byte("the backup's"), pause: nil}}
+		err := Refound(rows, newest)
+		if _, paused := rows.Rows[pause]; err != nil || !paused || string(rows.Rows[urls]) != want {
+			t.Errorf("it is paused: %v, and its URLs are %q, want %q; error %v", paused, rows.Rows[urls], want, err)
+		}
 	}
 }

@@ -9,17 +9,17 @@ import (
 
 const pausedProblem = "ingestion is paused, since this index was restored to an earlier point: once no chain would repeat the mistake, run `hushdex ingest resume`"
 
-// pausedKey names a row that is there during the pause.
-var pausedKey = []byte{table.CatalogSpace, 'Z'}
+// PausedKey names a row that is there during the pause. A reindex keeps it.
+var PausedKey = []byte{table.CatalogSpace, 'Z'}
 
 // Pause starts the pause in a restored table.
-func Pause(t table.Writer) { t.Set(pausedKey, nil) }
+func Pause(t table.Writer) { t.Set(PausedKey, nil) }
 
 // An endOfPause is a record.
 type endOfPause struct{}
 
 func (endOfPause) Apply(t table.Writer) error {
-	t.Delete(pausedKey)
+	t.Delete(PausedKey)
 	return nil
 }
 
@@ -28,7 +28,7 @@ func EndOfPause() []byte { return logstate.Header(logstate.KindEndOfPause) }
 
 // Load starts again from a table.
 func (m *Member) Load(t table.Reader) error {
-	_, m.Paused = t.Get(pausedKey)
+	_, m.Paused = t.Get(PausedKey)
 	return m.Attachment.Load(t)
 }
 

@@ -43,7 +43,7 @@ type State struct {
 
 // Load starts again from a table.
 func (s *State) Load(t table.Reader) error {
-	return cmp.Or(logstate.LoadRow(t, knownURLsKey, &s.known, readKnownURLs), logstate.LoadRow(t, expectedKey, &s.expected, readExpected))
+	return cmp.Or(logstate.LoadRow(t, KnownURLsKey, &s.known, readKnownURLs), logstate.LoadRow(t, expectedKey, &s.expected, readExpected))
 }
 
 // Commit takes the next record of any kind.

@@ -16,14 +16,15 @@ const maxRetiredURLs = 256
 // A reader that was given one can so tell that it is not another index's. This is a record, which replaces the list, and the row that keeps it.
 type knownURLs []string
 
-var knownURLsKey = []byte{table.CatalogSpace, 'F'}
+// KnownURLsKey names that row. A reindex keeps it, since readers keep their lists.
+var KnownURLsKey = []byte{table.CatalogSpace, 'F'}
 
 func (k knownURLs) append(dst []byte) []byte { return codec.AppendTexts(dst, k) }
 
 func readKnownURLs(r *codec.Reader) knownURLs { return codec.List(r, (*codec.Reader).Text) }
 
 func (k knownURLs) Apply(t table.Writer) error {
-	t.Set(knownURLsKey, k.append(nil))
+	t.Set(KnownURLsKey, k.append(nil))
 	return nil
 }
 

@@ -49,6 +49,8 @@ type Announce struct {
 	Addrs     []string
 	// Open admits publishers that are not on the allow list.
 	Open bool
+	// Followed is a worker's word that the chain had been followed to Ad before the index was restored.
+	Followed bool
 }
 
 func (*Announce) kind() uint8 { return announceKind }
@@ -58,6 +60,9 @@ func (a *Announce) code(c *coder) {
 	c.cid(&a.Ad)
 	list(c, &a.Addrs, text)
 	c.flag(&a.Open)
+	if c.has(sixthEncoding) {
+		c.flag(&a.Followed)
+	}
 }
 
 func (a *Announce) apply(x *tx) *Refusal {
@@ -68,6 +73,14 @@ func (a *Announce) apply(x *tx) *Refusal {
 	if rules.longText(a.Addrs...) {
 		return refuse(Invalid, "an address may take %d bytes", rules.TextSize)
 	}
+	if a.Followed {
+		return a.recall(x)
+	}
+	return a.take(x)
+}
+
+func (a *Announce) take(x *tx) *Refusal {
+	rules := x.rules()
 	if reason := x.barred(a.Publisher, a.Open); reason != "" {
 		return refuse(Forbidden, "%s", reason)
 	}

@@ -22,6 +22,8 @@ type catchUp struct {
 	At index.Position
 	// Expected is an advertisement that the chain is known to have gone past, until it has again.
 	Expected cid.Cid
+	// Recalled are more of those, from the workers' notes.
+	Recalled []cid.Cid
 	// Narrowed means that the policy for one of its providers has become stricter since the backup.
 	Narrowed bool
 	// Doubt says why catching up may have ended otherwise than it did before, or is empty.
@@ -43,6 +45,9 @@ func (u *catchUp) code(c *coder) {
 	if c.has(fifthEncoding) {
 		text(c, &u.Lost)
 		c.flag(&u.Awaited)
+	}
+	if c.has(sixthEncoding) {
+		list(c, &u.Recalled, (*coder).cid)
 	}
 }
 
@@ -72,6 +77,38 @@ func (s *state) passed(ad cid.Cid, publisher peer.ID) bool {
 	return !ad.Defined() || applied || ad == s.chain(publisher).Cursor || s.settled(ad, publisher)
 }
 
+// unreached returns an advertisement that a chain had gone past before the restore, and has not again, or cid.Undef.
+func (s *state) unreached(publisher peer.ID) cid.Cid {
+	u := &s.chain(publisher).CatchUp
+	for _, ad := range append([]cid.Cid{u.Expected}, u.Recalled...) {
+		if !s.passed(ad, publisher) {
+			return ad
+		}
+	}
+	return cid.Undef
+}
+
+// expect adds to the advertisements that a chain must pass again.
+func (x *tx) expect(publisher peer.ID, ads ...cid.Cid) {
+	if ads = slices.DeleteFunc(slices.Clone(ads), func(ad cid.Cid) bool { return x.passed(ad, publisher) }); len(ads) > 0 {
+		u := &x.editChain(publisher).CatchUp
+		u.Behind = true
+		u.Recalled, _ = newestFirst(ads, u.Recalled, x.rules().Announced)
+	}
+}
+
+// recall takes a worker's note. The chain must come that far again, even if it may not be followed now.
+func (a *Announce) recall(x *tx) *Refusal {
+	if contact, followed := x.contact(a.Publisher); followed && x.passed(a.Ad, a.Publisher) { // An announce would say that the head has gone back.
+		contact.Candidates, _ = newestFirst(a.Addrs, contact.Candidates, x.rules().Candidates)
+		x.notice(a.Publisher, x.unspent(a.Publisher, contact))
+		return nil
+	}
+	_ = a.take(x) // A refusal has changed nothing.
+	x.expect(a.Publisher, a.Ad)
+	return nil
+}
+
 // noteNarrowed marks the chains of a provider whose policy has lost something since the backup.
 func (x *tx) noteNarrowed(id peer.ID, old, now *Policy) {
 	revoked := slices.ContainsFunc(now.Revoked, func(publisher peer.ID) bool { return !slices.Contains(old.Revoked, publisher) })
@@ -89,6 +126,7 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 	if ad.CID == u.Expected {
 		u.Expected = cid.Undef
 	}
+	u.Recalled = slices.DeleteFunc(u.Recalled, ad.CID.Equals)
 	if !u.UnderWay() || op.Action == Pass || op.Action == Defer || ad.Invalid != "" {
 		return
 	}

@@ -44,7 +44,7 @@ func (s *state) shortOf(id peer.ID) (short Problem) {
 			} else {
 				problem.Reason += ": " + stuck
 			}
-		case (polled && s.behind(publisher) || u.Awaited && ch.Presence >= Silent) && (s.mustCatchUp(publisher, id) || !s.passed(u.Expected, publisher)):
+		case (polled && s.behind(publisher) || u.Awaited && ch.Presence >= Silent) && (s.mustCatchUp(publisher, id) || s.unreached(publisher).Defined()):
 			stuck := ch.Problem()
 			problem.Reason, problem.Since = "has not been read to its head", stuck.Since
 			if stuck.State == "" {
@@ -52,8 +52,8 @@ func (s *state) shortOf(id peer.ID) (short Problem) {
 			} else {
 				problem.Reason += ": " + stuck.Reason
 			}
-		case !s.passed(u.Expected, publisher):
-			problem.Reason = "had reached " + u.Expected.String() + ", and has not again"
+		case s.unreached(publisher).Defined():
+			problem.Reason = "had reached " + s.unreached(publisher).String() + ", and has not again"
 		case u.mayLackRemovals() != "":
 			problem.Reason = "is in doubt: " + u.mayLackRemovals()
 		default:
@@ -90,7 +90,7 @@ func (x *tx) hold(id peer.ID) {
 func (x *tx) holdBack(id peer.ID) {
 	if !x.provider(id).Refill.Judged && slices.ContainsFunc(x.sources(id), func(publisher peer.ID) bool {
 		u := &x.chain(publisher).CatchUp
-		return u.Behind || !x.passed(u.Expected, publisher) || u.mayLackRemovals() != ""
+		return u.Behind || x.unreached(publisher).Defined() || u.mayLackRemovals() != ""
 	}) {
 		x.hold(id)
 	}
@@ -153,8 +153,8 @@ func (x *tx) acceptRollback(id peer.ID) *Refusal {
 		if slices.ContainsFunc(x.spokenFor(publisher), func(other peer.ID) bool { return x.provider(other).Number != 0 && !x.provider(other).Refill.accepted() }) {
 			continue
 		}
-		if u := x.chain(publisher).CatchUp; u.Doubted() != "" || u.Expected.Defined() || u.Awaited {
-			u.Doubt, u.Rejected, u.Lost, u.Expected, u.Awaited = "", "", "", cid.Undef, false
+		if u := x.chain(publisher).CatchUp; u.Doubted() != "" || u.Expected.Defined() || len(u.Recalled) > 0 || u.Awaited {
+			u.Doubt, u.Rejected, u.Lost, u.Expected, u.Recalled, u.Awaited = "", "", "", cid.Undef, nil, false
 			x.editChain(publisher).CatchUp = u
 		}
 	}

@@ -67,8 +67,8 @@ func (s *state) chainShortfall(publisher peer.ID) *Shortfall {
 	case !s.showsAny(publisher):
 	case s.behind(publisher):
 		f.Reason = "its chain has not been read to its head"
-	case !s.passed(u.Expected, publisher):
-		f.Reason = fmt.Sprintf("its chain had reached %s, and has not again", u.Expected)
+	case s.unreached(publisher).Defined():
+		f.Reason = fmt.Sprintf("its chain had reached %s, and has not again", s.unreached(publisher))
 	default:
 		f.Reason = u.Doubted()
 		return f

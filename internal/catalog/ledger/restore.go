@@ -111,6 +111,7 @@ func (x *tx) keepChains(newer *state) {
 		if last := cmp.Or(later.CatchUp.Expected, later.Restart.Head, later.Cursor); !x.passed(last, publisher) {
 			ch.CatchUp.Expected = last
 		}
+		x.expect(publisher, later.CatchUp.Recalled...)
 		if !x.followed(publisher) {
 			x.global.Contacts++
 			x.notice(publisher, Contact{Candidates: later.Addrs})

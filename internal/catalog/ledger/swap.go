@@ -128,6 +128,7 @@ func (x *tx) swapChain(d draft, p *part) {
 		ch.Cursor, ch.Partial, ch.Epoch, ch.Ads, ch.Restart = p.Goal.Head, Partial{}, read.Epoch, read.Ads, restart{}
 		ch.Progress = Progress{Addrs: ch.Addrs, Copies: ch.Copies, ManyAddrs: ch.ManyAddrs, Head: p.Goal.Head, Served: ch.Served, Presence: ch.Presence, Silence: ch.Silence}
 		ch.Gaps, ch.OldRejections, ch.CatchUp.Expected, ch.Forgotten, ch.AcceptedHead = false, false, cid.Undef, 0, cid.Undef
+		ch.CatchUp.Recalled = nil
 	}
 	ch.Gaps = ch.Gaps || read.Gaps
 	for _, id := range x.spokenFor(publisher) {

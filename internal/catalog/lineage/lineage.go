@@ -96,6 +96,17 @@ func (v Lineage) MayReplace(old Lineage) bool {
 	})
 }
 
+// Inherited returns control.Roster.Inherited, with 0 where an earlier release recorded nothing.
+func (v Lineage) Inherited() []index.Position {
+	heads := make([]index.Position, v.Refoundings)
+	for _, k := range v.ancestors {
+		if k.Refoundings < v.Refoundings {
+			heads[k.Refoundings] = k.Head
+		}
+	}
+	return heads
+}
+
 // clusterAt returns the ID that the cluster had after so many refoundings, or 0 if that is not known.
 func (v Lineage) clusterAt(refoundings uint64) replication.ClusterID {
 	for _, k := range append(slices.Clip(v.ancestors), v) {

@@ -64,7 +64,7 @@ func (r *Roster) Tick() {
 		case w.Stopping && i >= 0 && !r.log.Closed:
 			next = slices.Delete(next, i, i+1)
 		case w.Stopping || i >= 0 || r.down(w.Name):
-		case vacant >= 0:
+		case vacant >= 0 && !r.log.Closed:
 			next[vacant] = w.Name
 		default:
 			next = append(next, w.Name)

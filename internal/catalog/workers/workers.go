@@ -62,7 +62,9 @@ func (r *Roster) Join(worker control.Joining, origin uint64) {
 		r.failuresChanges++
 	}
 	w.Joining, w.heardAt = worker, r.log.Now()
-	r.remembered.add(worker, origin)
+	if worker.Recalled == uint64(r.log.Cluster) {
+		r.remembered.add(worker, origin)
+	}
 }
 
 // FillRoster adds the workers to the reply to a worker or an operator.

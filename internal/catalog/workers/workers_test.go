@@ -75,3 +75,24 @@ func TestTwoWorkersOfOneNameClash(t *testing.T) {
 		t.Fatalf("the clashes are %v", clashes)
 	}
 }
+
+func TestAClosedIndexAwaitsEveryExpectedWorkersNotes(t *testing.T) {
+	f := newFixture()
+	f.after(named("old"))
+	f.Closed = true
+	awaited := func(joining ...control.Joining) []string {
+		var roster control.Roster
+		f.after(joining...)
+		f.FillRoster(&roster, control.Joining{}, auth.Admin)
+		return roster.IngestedUnknown
+	}
+	old, added := named("old"), named("added")
+	added.Recalled = uint64(logtest.Cluster)
+	if without, recalling := awaited(added), awaited(added, old); !slices.Equal(without, []string{"old"}) || !slices.Equal(recalling, without) {
+		t.Fatalf("it awaits %v without the old worker, and %v while that one tells of its chains", without, recalling)
+	}
+	old.Recalled = added.Recalled
+	if left := awaited(added, old); len(left) > 0 {
+		t.Fatalf("it still awaits %v", left)
+	}
+}

@@ -112,6 +112,16 @@ type Config struct {
 	Keys     *KeyFiles
 	// Committed, if set, hears of each step that the ledger has taken.
 	Committed func(*ledger.Advance)
+	// Notes may be nil.
+	Notes Notes
+}
+
+// Notes keep what a restored catalog must learn of a chain: where it was served, and how far it was followed.
+type Notes interface {
+	// Require comes before a step that applies advertisements. It returns nil once their addresses are noted durably.
+	Require(ledger.Progress) error
+	// Note follows a step that has applied some, or has reached the head, at a position.
+	Note(ledger.Progress, index.Position)
 }
 
 // ErrForgotten means that the ledger no longer lists the publisher, so following it is over.

@@ -47,6 +47,14 @@ var shortChains = map[string]func(r *restoral) (mend func()){
 		r.restore()
 		return func() { r.p.head = tip }
 	},
+	"the head is stale, as only a worker knows": func(r *restoral) func() {
+		stale := r.p.head
+		tip := r.p.remove("gone")
+		r.p.head = stale
+		r.restore()
+		r.p.recall(tip)
+		return func() { r.p.head = tip }
+	},
 	"the chain has started again": func(r *restoral) func() {
 		r.p.remove("gone")
 		r.p.sync()

@@ -116,6 +116,7 @@ func (f *Follower) side(scope ledger.Scope) *Follower {
 	cfg := f.Config
 	f.sidesMade++
 	cfg.Ledger.Scope, cfg.Session, cfg.Workers = scope, f.Session+f.sidesMade<<32, nil
+	cfg.Notes = nil
 	if scope.Rebuild != 0 {
 		cfg.Keys = nil // the files are those of the live contexts
 	}

@@ -181,6 +181,9 @@ func (r *round) send(s *step) error {
 	s.Progress.Addrs, s.Progress.Copies = r.Source.Addrs()
 	s.Progress.ManyAddrs = r.Source.ManyAddrs()
 	s.Progress.Unwalked, s.Progress.FallsBehind = r.early.Lag(s.AtHead)
+	if err := r.requireNote(s); err != nil {
+		return err
+	}
 	r.token = s.To
 
 	f, earlier := &pendingStep{step: s, sentAt: r.Runtime.Now()}, func() {}
@@ -196,6 +199,21 @@ func (r *round) send(s *step) error {
 	})
 	r.pending = append(r.pending, f)
 	return nil
+}
+
+// requireNote makes the chain wait, or go to another worker, unless a restore could find the publisher again.
+func (r *round) requireNote(s *step) error {
+	if r.Notes == nil || len(s.Ops) == 0 || s.refills() {
+		return nil
+	}
+	failed := r.Notes.Require(s.Progress)
+	if failed == nil {
+		return nil
+	}
+	if err := r.awaitSteps(0); err != nil {
+		return err
+	}
+	return r.waitAt(s, fmt.Errorf("%w: noting the publisher's address: %w", errDisk, failed))
 }
 
 // awaitSteps waits until no more than keep steps are in flight.
@@ -216,6 +234,9 @@ func (r *round) awaitSteps(keep int) error {
 		if len(f.Ops)+len(f.Queued) > 0 {
 			r.progressed = true
 			r.setReach(Reaches)
+		}
+		if r.Notes != nil && (len(f.Ops) > 0 || f.AtHead) {
+			r.Notes.Note(f.Progress, at)
 		}
 		if r.Committed != nil {
 			r.Committed(&f.Advance)
@@ -259,13 +280,17 @@ func (r *round) aborted(s *step, err error) error {
 		}
 		err = fmt.Errorf("%w: %w", errUncut, err)
 	}
-	// The same step would be refused again, so the chain waits.
+	if refusal.Cause == ledger.OverLimit && len(s.Ops) > 0 {
+		r.overLimit = withHead(r.overLimit, s.Ops[refusal.Op].Ad.CID)
+	}
+	return r.waitAt(s, err) // The same step would be refused again.
+}
+
+// waitAt takes back a step that was not committed, with none in flight, and returns why the chain waits.
+func (r *round) waitAt(s *step, err error) error {
 	r.token, r.progress = s.From, r.chain.Progress
 	if len(s.Ops) == 0 {
 		return blockedAt(cid.Undef, "the catalog does not take the chain's next step: %w", err)
-	}
-	if refusal.Cause == ledger.OverLimit {
-		r.overLimit = withHead(r.overLimit, s.Ops[refusal.Op].Ad.CID)
 	}
 	r.progress.Head, r.progress.Forked, r.progress.Lag = s.Progress.Head, s.Progress.Forked, s.Progress.Lag+s.ads
 	r.progress.Presence, r.progress.Silence, r.progress.Provisional = ledger.Present, 0, s.Progress.Provisional

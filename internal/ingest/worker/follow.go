@@ -79,7 +79,7 @@ func (w *Worker) assign(ctx context.Context, r *roster, id peer.ID) *followed {
 		ctx, stop := context.WithCancel(ctx)
 		c = &followed{tag: tagOf(id), stop: stop, wake: make(chan struct{}, 1), ranking: ranked, interrupt: func() {}}
 		w.chains[id] = c
-		w.running.Go(func() { w.follow(ctx, r.Sealing, id, c) })
+		w.running.Go(func() { w.follow(ctx, &r.Roster, id, c) })
 	default:
 		if c != nil {
 			c.stop()
@@ -89,14 +89,14 @@ func (w *Worker) assign(ctx context.Context, r *roster, id peer.ID) *followed {
 	return nil
 }
 
-func (w *Worker) follow(ctx context.Context, sealing control.Sealing, id peer.ID, c *followed) {
+func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *followed) {
 	defer c.stop()
 	// A restored catalog does not list the publisher either, so only a step of its own strikes it from those ingested.
 	givenUp := false
 	remote := chain.Remote{Client: w.Publishers.Client(id)}
 	f := chain.New(chain.Config{
 		Publisher: id, Session: rand.Uint64() | 1<<63, Open: w.Open, Timing: w.Timing,
-		Sealer: seal.New(sealing.Format, sealing.Secret), Ledger: w.ledger,
+		Sealer: seal.New(of.Sealing.Format, of.Sealing.Secret), Ledger: w.ledger, Notes: chainNotes{w, id, of},
 		Source: remote, Shortcuts: remote, AheadMemory: &w.aheadMemory, Runtime: chain.Goroutines{}, Workers: peers{w, c},
 		Positions: func() (published, acknowledged index.Position) {
 			roster := w.roster.Load()

@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
@@ -17,9 +17,15 @@ import (
 // ingested is the publishers whose chains this worker has read for one index. A restored catalog does not know those that came
 // after its files were saved, and would open without their content. So they are kept beside the memo, one on each line.
 type ingested struct {
-	mu      sync.Mutex
-	ids     map[string]bool
-	unsaved bool
+	// saving is held while the file is written, or another index's is read. It comes before mu.
+	saving sync.Mutex
+
+	mu    sync.Mutex
+	notes map[string]chainNote
+	// saved is what the file has. unsaved is set if it lacks more than how far chains have come, and stale if it lacks anything.
+	saved          map[string]chainNote
+	unsaved, stale bool
+	savedAt        time.Time
 	// origin is that of the index, once its file has been read. Only the noteKeeper changes it and closed.
 	origin uint64
 	closed bool
@@ -27,12 +33,16 @@ type ingested struct {
 	stored []uint64
 }
 
+// headsSavedEvery bounds how often the file is written only because chains have gone on.
+const headsSavedEvery = time.Second
+
 func (in *ingested) note(id peer.ID, read bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if name := id.String(); in.ids[name] != read {
-		if in.ids[name], in.unsaved = true, true; !read {
-			delete(in.ids, name)
+	name := id.String()
+	if _, noted := in.notes[name]; noted != read {
+		if in.notes[name], in.unsaved = (chainNote{}), true; !read {
+			delete(in.notes, name)
 		}
 	}
 }
@@ -44,7 +54,7 @@ func (in *ingested) shown() (names []string, origin uint64) {
 	if !in.closed {
 		return nil, 0
 	}
-	return slices.Sorted(maps.Keys(in.ids)), in.origin
+	return slices.Sorted(maps.Keys(in.notes)), in.origin
 }
 
 func (w *Worker) ingestedFile(origin uint64) string {
@@ -80,21 +90,13 @@ func (w *Worker) keepIngested(r control.Roster) error {
 	if r.Origin == in.origin && in.closed && !r.Closed {
 		w.forgetGivenUp()
 	}
-	err := w.saveIngested()
+	err := w.saveIngested(func() bool {
+		return in.unsaved || in.stale && (r.Origin != in.origin || time.Since(in.savedAt) >= headsSavedEvery)
+	})
 	if r.Origin != 0 && r.Origin != in.origin {
-		saved, err := w.readFile(w.ingestedFile(r.Origin))
-		if err != nil {
+		if err := w.loadIngested(r.Origin); err != nil {
 			return err
 		}
-		in.mu.Lock()
-		if in.origin != 0 {
-			clear(in.ids)
-		}
-		for _, name := range strings.Fields(string(saved)) {
-			in.ids[name] = true
-		}
-		in.origin = r.Origin
-		in.mu.Unlock()
 	}
 	if r.Origin != 0 {
 		in.mu.Lock()
@@ -104,22 +106,45 @@ func (w *Worker) keepIngested(r control.Roster) error {
 	return err
 }
 
-func (w *Worker) saveIngested() error {
+func (w *Worker) loadIngested(origin uint64) error {
 	in := &w.ingested
+	in.saving.Lock()
+	defer in.saving.Unlock()
+	file, err := w.readFile(w.ingestedFile(origin))
+	if err != nil {
+		return err
+	}
 	in.mu.Lock()
-	if !in.unsaved || in.origin == 0 {
+	defer in.mu.Unlock()
+	if in.origin != 0 {
+		clear(in.notes)
+	}
+	in.origin, in.saved = origin, decodeChainNotes(file)
+	maps.Copy(in.notes, in.saved)
+	return nil
+}
+
+// saveIngested writes the file if that is due, which it asks under ingested.mu.
+func (w *Worker) saveIngested(due func() bool) error {
+	in := &w.ingested
+	in.saving.Lock()
+	defer in.saving.Unlock()
+	in.mu.Lock()
+	if in.origin == 0 || !due() {
 		in.mu.Unlock()
 		return nil
 	}
-	names := slices.Sorted(maps.Keys(in.ids))
-	if in.unsaved = false; !slices.Contains(in.stored, in.origin) {
+	notes := maps.Clone(in.notes)
+	if in.unsaved, in.stale = false, false; !slices.Contains(in.stored, in.origin) {
 		in.stored = append(in.stored, in.origin)
 	}
 	in.mu.Unlock()
-	err := w.replaceFile(w.ingestedFile(in.origin), []byte(strings.Join(names, "\n")+"\n"))
+	err := w.replaceFile(w.ingestedFile(in.origin), encodeChainNotes(notes))
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.unsaved = in.unsaved || err != nil
+	if in.unsaved = in.unsaved || err != nil; err == nil {
+		in.saved, in.savedAt = notes, time.Now()
+	}
 	return err
 }
 
@@ -134,6 +159,6 @@ func (w *Worker) forgetGivenUp() {
 	in := &w.ingested
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	maps.DeleteFunc(in.ids, func(name string, _ bool) bool { return !listed[name] })
+	maps.DeleteFunc(in.notes, func(name string, _ chainNote) bool { return !listed[name] })
 	in.unsaved = true
 }

@@ -30,14 +30,15 @@ func TestAPublisherThatTheCatalogLacksStaysIngested(t *testing.T) {
 	w.assign(t.Context(), &roster{Roster: control.Roster{Sealing: control.Sealing{Format: index.Compact}, Workers: []control.Worker{self}}}, late)
 	w.mu.Unlock()
 	w.running.Wait()
-	if _, followed := w.chains[late]; followed || !w.ingested.ids[late.String()] {
-		t.Fatalf("it is followed: %v, and the ingested are %v", followed, w.ingested.ids)
+	_, noted := w.ingested.notes[late.String()]
+	if _, followed := w.chains[late]; followed || !noted {
+		t.Fatalf("it is followed: %v, and the ingested are %v", followed, w.ingested.notes)
 	}
 }
 
 func TestAnEmptyIndexBetweenTwoRestoresLeavesThePublishersListed(t *testing.T) {
 	w := &Worker{Config: Config{FS: vfs.NewMem(), MemoFile: "memo"}}
-	w.ingested.ids = map[string]bool{}
+	w.ingested.notes = map[string]chainNote{}
 	late := peer.ID("late")
 	w.ingested.note(late, true)
 	for _, r := range []control.Roster{{Origin: 1}, {Origin: 1, Closed: true}, {Origin: 2}, {Origin: 1, Closed: true}} {

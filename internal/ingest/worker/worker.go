@@ -109,7 +109,7 @@ func New(cfg Config) *Worker {
 		inquiries:   make(chan inquiry, maxQueries),
 		chains:      map[peer.ID]*followed{},
 	}
-	w.ingested.ids = map[string]bool{}
+	w.ingested.notes = map[string]chainNote{}
 	w.roster.Store(&roster{})
 	w.heardAt.Store(&time.Time{})
 	w.joinErr.Store(new(errors.New("the catalog has not answered yet")))
@@ -208,17 +208,18 @@ func (w *Worker) Run(ctx context.Context) error {
 func (w *Worker) beat(ctx context.Context) {
 	ticker := time.NewTicker(heartbeat)
 	defer ticker.Stop()
-	notes := &noteKeeper{w: w, memo: w.readMemo()}
+	notes, recall := &noteKeeper{w: w, memo: w.readMemo()}, &recaller{w: w}
 	for {
 		joining := w.joining()
 		joining.Memo, joining.Stopping, joining.DiskHangs = notes.memo, w.stopping.Load(), w.disk.hangs()
-		joining.Origins = w.ingested.origins()
+		joining.Origins, joining.Recalled = w.ingested.origins(), recall.told.Load()
 		joining.Ingested, joining.IngestedFor = w.ingested.shown()
 		roster, err := ledger.Promise(func(done func(control.Roster, error)) { w.Catalog.Join(joining, done) })(ctx)
 		notes.keep(ctx, roster)
 		if _, origin := w.ingested.shown(); roster.Closed && origin != joining.IngestedFor {
 			continue // The catalog must have them before this worker helps it to open.
 		}
+		recall.start(ctx, roster)
 		if was := w.joinErr.Swap(&err); err == nil {
 			w.Publishers.FetchFor(indexName(roster.Origin))
 			if last := w.roster.Swap(w.roster.Load().next(roster)); last.Workers != nil && roster.Lookups >= last.Lookups && roster.SlowLookups >= last.SlowLookups {

@@ -83,14 +83,18 @@ type Joining struct {
 	// IngestedFor is then the index's Roster.Origin, also if the list is empty.
 	Ingested    []string `json:",omitempty"`
 	IngestedFor uint64   `json:",omitempty"`
+	// Recalled is the Roster.Cluster that it has also told where those chains were served, and how far it had followed them.
+	Recalled uint64 `json:",omitempty"`
 }
 
 // A Roster is what a worker needs to take its share of the publishers.
 type Roster struct {
-	// Origin is the ID that the cluster had before any restore.
-	Origin                  uint64
+	// Cluster is the cluster's ID, and Origin the one that it had before any restore.
+	Cluster, Origin         uint64
 	Sealing                 Sealing
 	Published, Acknowledged index.Position
+	// Inherited has a position for each earlier cluster of this index, oldest first: how much of its log the next was restored with.
+	Inherited []index.Position `json:",omitempty"`
 	// ArchiveWriter changes when the catalog is restored from its archive, which may lack steps that were not yet published.
 	ArchiveWriter uint64 `json:",omitempty"`
 	// Workers are those heard from lately, by name. One whose steps are lost is left out, unless that is so of all.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog"
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
+	"github.com/hushdex/hushdex/internal/catalog/fronts"
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
@@ -38,7 +39,7 @@ type Orders struct {
 }
 
 func orderPrefixes() [][]byte {
-	return slices.Concat(lineage.KeyPrefixes(), ledger.PolicyPrefixes(), [][]byte{archiving.Key, panel.Key})
+	return slices.Concat(lineage.KeyPrefixes(), ledger.PolicyPrefixes(), [][]byte{archiving.Key, panel.Key, fronts.KnownURLsKey})
 }
 
 // SaveOrders writes those of the running catalog to a file, and returns its name. If the file at path holds

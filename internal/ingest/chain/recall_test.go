@@ -1,0 +1,60 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+)
+
+// recall is what a worker tells a restored catalog.
+func (s *source) recall(head cid.Cid) {
+	if _, err := s.Client(auth.Ingest).Send(s.now, &ledger.Announce{Publisher: s.id, Ad: head, Open: true, Followed: true})(context.Background()); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+type fakeNotes struct {
+	failure error
+	head    cid.Cid
+}
+
+func (n *fakeNotes) Require(ledger.Progress) error            { return n.failure }
+func (n *fakeNotes) Note(p ledger.Progress, _ index.Position) { n.head = p.Head }
+
+func TestNothingIsAppliedFromAnAddressThatCannotBeNoted(t *testing.T) {
+	w, notes := newWorld(t), &fakeNotes{failure: errors.New("no space left")}
+	p := w.publisher("p")
+	p.follower.Notes = notes
+	head := p.add("a", "m", 1)
+	_ = p.try()
+	w.wantFound(1)
+	if wantText(t, p.chain().Waiting, "no space left"); !p.follower.diskFailed {
+		t.Fatal("the chain would not go to another worker")
+	}
+	notes.failure = nil
+	p.sync()
+	if w.wantFound(1, "a=m@"); notes.head != head {
+		t.Fatalf("head %s is noted, want %s", notes.head, head)
+	}
+}
+
+func TestAPublisherThatHadReturnedSinceTheBackupIsFollowedAgain(t *testing.T) {
+	r := afterBackupOf(t, func(p, _ *source) {
+		p.add("old", "m", 1)
+		p.sync()
+		p.expire()
+	})
+	r.restore()
+	r.p.down = false
+	r.p.recall(r.p.add("new", "m", 2))
+	wantText(t, r.shortfalls(), "has not been read to its head")
+	_ = r.p.settle()
+	r.wantWhole()
+	r.wantShown(1, 2)
+}

@@ -1,0 +1,115 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+// A chainNote says where a chain was served, and to which head it was followed. It is zero if only the publisher is known.
+type chainNote struct {
+	head  cid.Cid
+	addrs []string
+	// at is the position of the step, in the cluster that came after so many earlier ones of the index.
+	cluster uint
+	at      index.Position
+}
+
+func (n chainNote) has(addrs []string) bool {
+	return n.head.Defined() && !slices.ContainsFunc(addrs, func(addr string) bool { return !slices.Contains(n.addrs, addr) })
+}
+
+// lostBy reports whether the note may be of a step that a restore has undone. It takes control.Roster.Inherited.
+func (n chainNote) lostBy(inherited []index.Position) bool {
+	return n.head.Defined() && (n.cluster >= uint(len(inherited)) || n.at > inherited[n.cluster])
+}
+
+// encodeChainNotes writes a line for each publisher: its ID and then, which releases up to 949f21bb left out, the fields of its note.
+func encodeChainNotes(notes map[string]chainNote) (file []byte) {
+	for _, name := range slices.Sorted(maps.Keys(notes)) {
+		file = append(file, name...)
+		if n := notes[name]; n.head.Defined() {
+			file = fmt.Appendf(file, "\t%s %d %d", n.head, n.cluster, n.at)
+			for _, addr := range n.addrs {
+				file = strconv.AppendQuote(append(file, '\t'), addr)
+			}
+		}
+		file = append(file, '\n')
+	}
+	return file
+}
+
+// decodeChainNotes keeps of a damaged line what it can read.
+func decodeChainNotes(file []byte) map[string]chainNote {
+	notes := map[string]chainNote{}
+	for line := range strings.Lines(string(file)) {
+		if fields := strings.Split(strings.TrimSpace(line), "\t"); fields[0] != "" {
+			notes[fields[0]] = decodeChainNote(fields[1:])
+		}
+	}
+	return notes
+}
+
+func decodeChainNote(fields []string) (n chainNote) {
+	if len(fields) == 0 {
+		return n
+	}
+	var head string
+	if _, err := fmt.Sscan(fields[0], &head, &n.cluster, &n.at); err == nil {
+		n.head, _ = cid.Decode(head) // which is then undefined
+	}
+	for _, field := range fields[1:] {
+		if addr, err := strconv.Unquote(field); err == nil {
+			n.addrs = append(n.addrs, addr)
+		}
+	}
+	return n
+}
+
+// chainNotes is the chain.Notes of one chain, in the cluster of a roster.
+type chainNotes struct {
+	w  *Worker
+	id peer.ID
+	of *control.Roster
+}
+
+func (c chainNotes) Require(p ledger.Progress) error {
+	in, name := &c.w.ingested, c.id.String()
+	lacking := func() bool { return !in.saved[name].has(p.Addrs) }
+	in.mu.Lock()
+	origin, due := in.origin, lacking()
+	in.mu.Unlock()
+	if origin != c.of.Origin {
+		return errors.New("the file of the publishers that it has read is unreadable")
+	} else if !due {
+		return nil
+	}
+	c.Note(p, c.w.roster.Load().Published+1)
+	return c.w.saveIngested(lacking)
+}
+
+func (c chainNotes) Note(p ledger.Progress, at index.Position) {
+	in, name := &c.w.ingested, c.id.String()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.origin != c.of.Origin || !p.Head.Defined() || p.Presence >= ledger.Silent {
+		return
+	}
+	next := chainNote{p.Head, p.Addrs, uint(len(c.of.Inherited)), at}
+	if old := in.notes[name]; in.closed && old.lostBy(c.of.Inherited) { // The chain may not have caught up with it yet.
+		others := slices.DeleteFunc(slices.Clone(old.addrs), func(addr string) bool { return slices.Contains(p.Addrs, addr) })
+		next = old
+		next.addrs = slices.Concat(others[:min(len(others), ledger.MaxCandidates)], p.Addrs)
+	}
+	in.notes[name], in.stale = next, true
+}

@@ -1,0 +1,76 @@
+package worker
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+var oldHead, newHead = cid.MustParse("bafkqaalb"), cid.MustParse("bafkqaalc")
+
+// startNotes returns the notes of one chain, in a new worker that has joined a cluster.
+func startNotes(t *testing.T, fs vfs.FS, r control.Roster) chainNotes {
+	w := &Worker{Config: Config{FS: fs, MemoFile: "/memo"}}
+	w.ingested.notes = map[string]chainNote{}
+	w.roster.Store(&roster{Roster: r})
+	if err := errors.Join(w.findIngested(), w.keepIngested(r)); err != nil {
+		t.Fatal(err)
+	}
+	return chainNotes{w, "publisher", &r}
+}
+
+func TestANoteOutlastsARestartAndACatchUpAtTheOldAddress(t *testing.T) {
+	fs, restored := vfs.NewMem(), control.Roster{Origin: 1, Closed: true, Inherited: []index.Position{5}}
+	moved := startNotes(t, fs, control.Roster{Origin: 1, Published: 9}).Require(ledger.Progress{Head: newHead, Addrs: []string{"/new\taddress"}})
+	again := startNotes(t, fs, restored).Require(ledger.Progress{Head: oldHead, Addrs: []string{"/old"}})
+	if err := errors.Join(moved, again); err != nil {
+		t.Fatal(err)
+	}
+	c := startNotes(t, fs, restored)
+	n := c.w.ingested.notes[c.id.String()]
+	if n.head != newHead || !n.has([]string{"/new\taddress", "/old"}) || !n.lostBy(restored.Inherited) || n.lostBy([]index.Position{10}) {
+		t.Errorf("the note is %+v", n)
+	}
+	if origins := c.w.ingested.origins(); !slices.Equal(origins, []uint64{1}) {
+		t.Errorf("it has notes of the indexes %v", origins)
+	}
+}
+
+func TestAFullDiskHoldsUpOnlyANewAddress(t *testing.T) {
+	var full errorfs.Toggle
+	full.Injector = errorfs.ErrInjected
+	c := startNotes(t, errorfs.Wrap(vfs.NewMem(), &full), control.Roster{Origin: 1})
+	first := c.Require(ledger.Progress{Head: oldHead, Addrs: []string{"/old"}})
+	full.On()
+	if err := errors.Join(first, c.Require(ledger.Progress{Head: newHead, Addrs: []string{"/old"}})); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		if c.Require(ledger.Progress{Head: newHead, Addrs: []string{"/new"}}) == nil {
+			t.Fatal("an address counts as noted")
+		}
+	}
+}
+
+func TestAListOfRelease949f21bbIsRead(t *testing.T) {
+	file, err := os.ReadFile("testdata/publishers-949f21bb")
+	notes := decodeChainNotes(file)
+	for name := range notes {
+		_, invalid := peer.Decode(name)
+		err = errors.Join(err, invalid)
+	}
+	if err != nil || len(notes) != 2 || !bytes.Equal(encodeChainNotes(notes), file) {
+		t.Fatalf("it has %v, with error %v", notes, err)
+	}
+}

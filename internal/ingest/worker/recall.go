@@ -1,0 +1,64 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+// recallsInFlight leaves room for other announces.
+const recallsInFlight = 16
+
+// A recaller tells each reindexed catalog of the chains that this worker had followed further than the restored files know.
+type recaller struct {
+	w *Worker
+	// told is the last cluster that has heard all of it.
+	told atomic.Uint64
+	busy atomic.Bool
+}
+
+// start goes on in the background, if that is due. After a failure, the next call tries again.
+func (c *recaller) start(ctx context.Context, r control.Roster) {
+	if !r.Closed || c.told.Load() == r.Cluster || c.busy.Swap(true) {
+		return
+	}
+	c.w.ingested.mu.Lock()
+	notes := maps.Clone(c.w.ingested.notes)
+	c.w.ingested.mu.Unlock()
+	maps.DeleteFunc(notes, func(_ string, n chainNote) bool { return !n.lostBy(r.Inherited) })
+	c.w.running.Go(func() {
+		defer c.busy.Store(false)
+		if c.tell(ctx, notes) == nil {
+			c.told.Store(r.Cluster)
+		}
+	})
+}
+
+func (c *recaller) tell(ctx context.Context, notes map[string]chainNote) error {
+	telling, ctx := errgroup.WithContext(ctx)
+	telling.SetLimit(recallsInFlight)
+	for name, n := range notes {
+		telling.Go(func() error {
+			id, err := peer.Decode(name)
+			if err != nil || ctx.Err() != nil { // A damaged line names nobody.
+				return ctx.Err()
+			}
+			// A chain whose permission the restore has undone waits until that is given again.
+			_, err = c.w.ledger.Send(time.Now(), &ledger.Announce{Publisher: id, Ad: n.head, Addrs: n.addrs, Open: true, Followed: true})(ctx)
+			if refusal, refused := errors.AsType[*ledger.Refusal](err); refused && refusal.Cause == ledger.Invalid {
+				c.w.Log.Warn("a damaged note is ignored", "publisher", id, "error", err)
+				return nil
+			}
+			return err
+		})
+	}
+	return telling.Wait()
+}
