@@ -120,6 +120,15 @@ func (x *tx) noteNarrowed(id peer.ID, old, now *Policy) {
 	}
 }
 
+// noteNarrowedNow does so for an order that comes before some publishers' chains have caught up.
+func (x *tx) noteNarrowedNow(publishers []peer.ID) {
+	for _, publisher := range publishers {
+		if x.under(sixthVersion) && x.chain(publisher).CatchUp.Behind {
+			x.editChain(publisher).CatchUp.Narrowed = true
+		}
+	}
+}
+
 // noteCatchingUp notes an op whose outcome may differ from the one that it had after the backup.
 func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 	u, ad := &x.chain(publisher).CatchUp, &op.Ad

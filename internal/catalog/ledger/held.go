@@ -44,7 +44,7 @@ func (s *state) shortOf(id peer.ID) (short Problem) {
 			} else {
 				problem.Reason += ": " + stuck
 			}
-		case (polled && s.behind(publisher) || u.Awaited && ch.Presence >= Silent) && (s.mustCatchUp(publisher, id) || s.unreached(publisher).Defined()):
+		case (polled && s.behind(publisher) || u.Awaited && (ch.Presence >= Silent || s.under(sixthVersion))) && (s.mustCatchUp(publisher, id) || s.unreached(publisher).Defined()):
 			stuck := ch.Problem()
 			problem.Reason, problem.Since = "has not been read to its head", stuck.Since
 			if stuck.State == "" {
@@ -67,14 +67,17 @@ func (s *state) shortOf(id peer.ID) (short Problem) {
 }
 
 // mustCatchUp reports whether a publisher may have advertisements of a provider that no other has brought since the backup.
-// That is so of the last one that spoke, and of any with a chain of its own, unless a mirror of it has caught up.
+// That is so of the last one that spoke, and of any with a chain of its own. A mirror is excused once the chain that it copies
+// has caught up, and never the other way round: equal heads may only show that the mirror has not moved.
 func (s *state) mustCatchUp(publisher, id peer.ID) bool {
 	ch := s.chain(publisher)
-	if publisher != s.provider(id).Publisher && (!s.speaksFor(publisher, id) || ch.known() && !ch.Tip.Defined()) {
+	hadRight := s.speaksFor(publisher, id) || ch.CatchUp.Narrowed && s.under(sixthVersion)
+	if publisher != s.provider(id).Publisher && (!hadRight || ch.known() && !ch.Tip.Defined()) {
 		return false
 	}
-	return !slices.ContainsFunc(s.served(id), func(mirror peer.ID) bool {
-		return s.speaksFor(mirror, id) && s.chain(mirror).Head == ch.Head && !s.behind(mirror) && !s.chain(mirror).CatchUp.Awaited // a revoked one catches up by rejecting
+	return !slices.ContainsFunc(s.served(id), func(other peer.ID) bool {
+		copied := other == id || publisher != id && other == s.provider(id).Publisher || !s.under(sixthVersion)
+		return copied && s.speaksFor(other, id) && s.chain(other).Head == ch.Head && !s.behind(other) && !s.chain(other).CatchUp.Awaited // a revoked one catches up by rejecting
 	})
 }
 

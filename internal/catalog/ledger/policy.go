@@ -261,6 +261,7 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	}
 	if o.Verb == RevokePublisher && listed >= 0 || was == Allowed && policy.Standing == Unlisted {
 		policy.Narrowings++
+		x.noteNarrowedNow(concerned)
 	}
 	x.set(key(policySpace, string(o.Peer)), policy)
 	for _, publisher := range concerned {

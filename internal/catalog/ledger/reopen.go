@@ -80,6 +80,7 @@ func (s *state) chainShortfall(publisher peer.ID) *Shortfall {
 }
 
 // listUnheard adds the peers that the policy for id allows and of which no chain is known. They may have begun after the backup.
+// It also adds its revoked publishers whose chains fall short, and count for no other provider.
 func (p *page) listUnheard(s *state, id peer.ID) {
 	const reason = "no chain of it is known, so what it advertised after the backup would be missing"
 	policy, known := s.policy(id), func(publisher peer.ID) bool { return s.chain(publisher).known() }
@@ -88,6 +89,11 @@ func (p *page) listUnheard(s *state, id peer.ID) {
 	}
 	if policy.Standing == Allowed && !slices.ContainsFunc(s.everSpeakers(id), known) {
 		p.add(&Shortfall{Peer: id, Reason: "it is allowed, and " + reason})
+	}
+	for _, publisher := range policy.Revoked {
+		if ad := s.unreached(publisher); ad.Defined() && !s.showsAny(publisher) {
+			p.add(&Shortfall{Peer: publisher, Reason: fmt.Sprintf("it published for %s, and its chain had reached %s, and has not again", id, ad)})
+		}
 	}
 	for _, publisher := range policy.Publishers {
 		if !known(publisher) && publisher != s.provider(id).Signer && s.policy(publisher).Standing != Denied {

@@ -95,11 +95,12 @@ func (x *tx) keepChains(newer *state) {
 	newer.scan(key(chainSpace), "", func(id string, _ []byte) bool {
 		publisher := peer.ID(id)
 		later := newer.chain(publisher)
-		if !later.known() || later.Presence == Gone {
+		awaited := later.CatchUp.Behind && newer.followed(publisher) // The newer table is itself of a restore.
+		if !later.known() && !awaited || later.Presence == Gone {
 			return true
 		}
 		ch := x.editChain(publisher)
-		ch.CatchUp.Behind = true
+		ch.CatchUp.Behind, ch.CatchUp.Doubt = true, cmp.Or(later.CatchUp.Doubt, ch.CatchUp.Doubt)
 		if !later.Forked.Equal(ch.Forked) && !later.Forked.IsZero() {
 			ch.CatchUp.Doubt = "its chain has forked since the backup, and its head does not lead to all that was applied"
 		} else if ch.known() && (later.Epoch != ch.Epoch || later.Forgets > ch.Forgets) {

@@ -287,3 +287,80 @@ func TestAProviderThatARestoredIndexHasShownReturnsAfterADenial(t *testing.T) {
 		w.wantShown(1)
 	}
 }
+
+func TestALaggingMirrorDoesNotCatchUpForTheChainThatItCopies(t *testing.T) {
+	r := afterBackupOf(t, func(p, mirror *source) {
+		p.allowPublisher(p.id, mirror.id)
+		mirror.head = p.add("gone", "m", 1)
+		p.sync()
+		mirror.sync()
+	})
+	r.p.remove("gone")
+	r.p.down = true
+	r.restore()
+	r.force()
+	r.wantFound(1)
+}
+
+func TestADeniedPublishersChainCountsForTheProviderThatItSpokeFor(t *testing.T) {
+	r := withGone(t)
+	r.other.publishFor(r.p.id, removing("gone"))
+	r.other.sync()
+	r.revoke()
+	r.setStanding(r.other.id, ledger.Denied)
+	r.restore()
+	wantText(t, r.shortfalls(), "has not again")
+	r.force()
+	r.wantFound(1)
+}
+
+func TestASecondRestoreKeepsWhatTheFirstWasShortOf(t *testing.T) {
+	for how, fallShort := range map[string]func(*restoral) func(){
+		"a later publisher": shortChains["a publisher that only the orders know is down"],
+		"a fork": func(r *restoral) func() {
+			trunk := r.p.head
+			r.p.remove("gone")
+			r.p.sync()
+			r.p.head = trunk
+			r.p.add("branch", "m", 3)
+			r.p.sync()
+			r.restore()
+			return nil
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			r := withGone(t)
+			fallShort(r)
+			r.backup = withGone(t).backup
+			r.restore()
+			r.force()
+			r.wantFound(1)
+		})
+	}
+}
+
+func TestTakingARightAwayReleasesNoHeldProvider(t *testing.T) {
+	for how, restrict := range map[string]func(*restoral){
+		"denied":                 func(r *restoral) { r.setStanding(r.other.id, ledger.Denied) },
+		"revoked":                (*restoral).revoke,
+		"revoked, and then read": func(r *restoral) { r.revoke(); clear(r.failing) },
+	} {
+		t.Run(how, func(t *testing.T) {
+			r := afterBackupOf(t, func(p, other *source) {
+				p.allowPublisher(p.id, other.id)
+				other.publishFor(p.id, removing("none"))
+				other.sync()
+				p.add("gone", "m", 1)
+				p.sync()
+			})
+			r.other.publishFor(r.p.id, removing("gone"))
+			r.failing[r.other.head] = fetch.ErrUnreachable
+			r.restore()
+			r.force()
+			restrict(r)
+			r.p.add("later", "m", 2)
+			_, _ = r.other.settle(), r.p.settle()
+			r.wantFound(1)
+		})
+	}
+}
