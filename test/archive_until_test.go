@@ -42,6 +42,10 @@ func TestGoingBackUndoesRemovalsAndKeepsTakedowns(t *testing.T) {
 	p.remove("logged")
 	p.add("late", "m", late)
 	p.publish()
+	newcomer := newProvider(t, "newcomer", c.p.ingest)
+	first := newcomer.hashes(10)
+	newcomer.add("first", "m", first)
+	newcomer.publish()
 	c.order(0, "whole new copy", "archive", "snapshot")
 	c.order(0, "Denied: 2", "content", "deny", cidOf(copied[1]), cidOf(copied[2]), "--reason", "a court")
 	c.order(0, "", "content", "allow", cidOf(copied[0]), cidOf(copied[2]))
@@ -104,7 +108,9 @@ func TestGoingBackUndoesRemovalsAndKeepsTakedowns(t *testing.T) {
 
 	past.order(0, "ingestion goes on", "ingest", "resume")
 	awaitStatus(t, past.Cluster, 0, "Healthy")
-	p.ingest = past.URLs(auth.Ingest)[0]
+	p.ingest, newcomer.ingest = past.URLs(auth.Ingest)[0], past.URLs(auth.Ingest)[0]
+	newcomer.await(newcomer.head, "acknowledged") // with no new announce
+	past.r.expect(first, newcomer.record("first", "m"))
 	p.publish()
 	past.r.expect(logged)
 	past.r.expect(late, p.record("late", "m"))

@@ -94,6 +94,13 @@ func describeBranch(out io.Writer, b admin.Branch) error {
 		fate := map[bool]string{true: "kept", false: "left out"}[o.Kept()]
 		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", o.Time.Format(time.RFC3339), o.Position, fate, asText(admin.DescribeOrder(o.Logged)))
 	}
+	for _, c := range b.Chains {
+		fate := "is followed there once ingestion resumes, if the policy allows it"
+		if c.Refusal != nil {
+			fate = "is not followed there until it announces again, since " + asText(c.Refusal.Error())
+		}
+		fmt.Fprintf(table, "Publisher %s was later read at %s, and %s.\n", c.Publisher, asText(strings.Join(c.Addrs, ", ")), fate)
+	}
 	var names []string
 	for _, g := range b.Map.Groups {
 		for _, node := range g.Nodes {

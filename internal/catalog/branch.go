@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/hushdex/hushdex/internal/archive"
@@ -32,6 +33,9 @@ type Branch struct {
 	Notes       []lineage.Note
 	originalEnd index.Position
 }
+
+// ErrRefused starts the error of a step that is in a Branch's log, and has changed nothing.
+var ErrRefused = errors.New("the ledger refuses it")
 
 type laterMap struct {
 	version uint64
@@ -69,13 +73,13 @@ func (b *Branch) append(draft raftlog.Draft, record []byte) (result appliedEntry
 func (b *Branch) appendStep(draft raftlog.Draft, by auth.Role, command []byte) error {
 	result, err := b.append(draft, logstate.EncodeStep(b.Epoch, by, control.Step{Command: command}.Append(nil)))
 	if err == nil && len(result.reply) > 0 {
-		err = fmt.Errorf("the ledger refuses it: %q", result.reply)
+		err = fmt.Errorf("%w: %q", ErrRefused, result.reply)
 	}
 	return err
 }
 
-// startRules starts this program's rules, without which the ledger takes no new step.
-func (b *Branch) startRules(draft raftlog.Draft) error {
+// StartRules comes first. It starts this program's rules, without which the ledger takes no new step.
+func (b *Branch) StartRules(draft raftlog.Draft) error {
 	var state logstate.State
 	err := draft.Rehearse(func(t table.Writer) (err error) {
 		state, err = logstate.Read(t)
@@ -89,18 +93,17 @@ func (b *Branch) startRules(draft raftlog.Draft) error {
 
 // Order gives an operator's command again.
 func (b *Branch) Order(draft raftlog.Draft, command []byte) error {
-	if err := b.startRules(draft); err != nil {
-		return err
-	}
 	return b.appendStep(draft, auth.Admin, command)
+}
+
+// Announce gives a worker's announce.
+func (b *Branch) Announce(draft raftlog.Draft, command []byte) error {
+	return b.appendStep(draft, auth.Ingest, command)
 }
 
 // Publish completes what the orders have begun, and publishes that with a shard map that has the original's newest keys.
 // It has no addresses, so that neither nodes nor readers turn to the original's nodes.
 func (b *Branch) Publish(draft raftlog.Draft) error {
-	if err := b.startRules(draft); err != nil {
-		return err
-	}
 	var shards *index.Map
 	for urgent := true; urgent; {
 		var command []byte

@@ -83,3 +83,35 @@ func KeepPolicy(t table.Writer, newer table.Reader) {
 	x.awaitUnheard()
 	x.commit()
 }
+
+// Restricting returns as much of an order as gives nothing that a table's policy withholds, or nil.
+func Restricting(t table.Reader, o *Order) Command {
+	s := newState(t)
+	switch {
+	case o.Verb == SetStanding && (o.Standing == Denied || o.Standing == Unlisted && s.policy(o.Peer).Standing != Denied),
+		o.Verb == RevokePublisher, o.Verb == SetOnMissing && o.OnMissing == MissingWaits:
+		return o
+	case o.Verb == SetQuota || o.Verb == AmendQuota:
+		old, next := s.quotaUnder(o.Peer, s.globals()), o.Quota
+		ifLower := func(next, old uint64) uint64 {
+			if next < old {
+				return next
+			}
+			return 0
+		}
+		lower := Quota{ifLower(next.Hashes, old.Hashes), ifLower(next.Contexts, old.Contexts), ifLower(next.Crowding, old.Crowding), ifLower(next.Ads, old.Ads)}
+		if lower != (Quota{}) {
+			return &Order{Verb: AmendQuota, Peer: o.Peer, Quota: lower}
+		}
+	}
+	return nil
+}
+
+// After returns one order with the effect of an earlier one of the same setting, followed by o.
+func (o *Order) After(earlier *Order) *Order {
+	both := *o
+	if o.Verb == AmendQuota {
+		both.Quota = o.Quota.or(earlier.Quota)
+	}
+	return &both
+}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -131,4 +132,10 @@ func (x *tx) awaitUnheard() {
 		}
 		return true
 	})
+}
+
+// Follows reports whether a table has a publisher polled at all of some addresses.
+func Follows(t table.Reader, publisher peer.ID, addrs []string) bool {
+	s := newState(t)
+	return s.followed(publisher) && !slices.ContainsFunc(addrs, func(addr string) bool { return !slices.Contains(s.chain(publisher).Addrs, addr) })
 }

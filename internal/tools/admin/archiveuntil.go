@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +27,7 @@ type Branch struct {
 	// Position is the last of the original's that it has.
 	Position uint64
 	Later    []*LaterOrder
+	Chains   []LaterChain
 	// Map names the nodes that it needs.
 	Map *index.Map
 }
@@ -44,7 +46,7 @@ func (r ArchiveRestore) RunUntil(ctx context.Context, fs vfs.FS, dir string, unt
 	random := r.Archive.Random
 	b := &branching{
 		restoreAttempt: restoreAttempt{ArchiveRestore: r, ctx: ctx, replay: catalog.Replay{Ledger: ledger.New()}},
-		past:           past, attachment: archive.Attachment{ID: random() | 1, Writer: random() | 1}, result: Branch{Position: past.Position},
+		past:           past, attachment: archive.Attachment{ID: random() | 1, Writer: random() | 1}, result: Branch{Position: past.Position}, chains: laterChains{},
 		branch: catalog.Branch{Ledger: ledger.New(), Cluster: replication.ClusterID(random() | 1), Epoch: replication.NewEpoch(random())},
 	}
 	backup := r.Archive.ReadPiece(ctx, past.Table.Folder, past.Table.Pieces[0])
@@ -60,6 +62,7 @@ type branching struct {
 	branch     catalog.Branch
 	attachment archive.Attachment
 	result     Branch
+	chains     laterChains
 	// laterEnd is the last segment that was searched for orders.
 	laterEnd archive.Segment
 	// lossAccepted is whether the original comes from a restore that was allowed to undo orders.
@@ -94,7 +97,28 @@ func (b *branching) run(draft raftlog.Draft, into archive.Archive) error {
 	if err := b.readLater(original); err != nil { // The copy may have taken hours.
 		return err
 	}
-	markRestrictions(b.result.Later)
+	if err := b.repeatLater(draft); err != nil {
+		return err
+	}
+	if err := b.branch.Publish(draft); err != nil {
+		return err
+	}
+	return archived.Finish(b.ctx)
+}
+
+// repeatLater gives the new index the later restrictions, and tells it where the later publishers are.
+func (b *branching) repeatLater(draft raftlog.Draft) error {
+	if err := b.branch.StartRules(draft); err != nil {
+		return err
+	}
+	err := draft.Rehearse(func(t table.Writer) error {
+		markRestrictions(b.result.Later, t)
+		b.result.Chains = b.chains.unknownTo(t)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	for _, order := range b.result.Later {
 		if order.kept == nil {
 			continue
@@ -103,10 +127,13 @@ func (b *branching) run(draft raftlog.Draft, into archive.Archive) error {
 			return fmt.Errorf("repeat the operator command at position %d: %w", order.Position, err)
 		}
 	}
-	if err := b.branch.Publish(draft); err != nil {
-		return err
+	for i, chain := range b.result.Chains {
+		err := b.branch.Announce(draft, ledger.EncodeLogged(ledger.Logged{Time: b.Archive.Now(), Command: &chain.Announce}))
+		if b.result.Chains[i].Refusal = err; err != nil && !errors.Is(err, catalog.ErrRefused) {
+			return err
+		}
 	}
-	return archived.Finish(b.ctx)
+	return nil
 }
 
 // readLater collects the orders that follow the point, or those that it has so far. It fails if there may be others.
@@ -162,6 +189,10 @@ func (b *branching) takeLater(s archive.Segment, after uint64) error {
 			order := &LaterOrder{Position: at}
 			order.Logged, err = ledger.ReadLogged(step.Command)
 			b.result.Later = append(b.result.Later, order)
+		} else if step.By == auth.Ingest {
+			if logged, malformed := ledger.ReadLogged(step.Command); malformed == nil { // or the original has refused it
+				b.chains.take(logged)
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("read position %d in %s: %w", at, s.Name(), err)

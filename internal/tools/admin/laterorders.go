@@ -1,12 +1,14 @@
 package admin
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -21,11 +23,11 @@ type LaterOrder struct {
 // Kept reports whether the restored index has the order, less any hashes that were allowed again.
 func (o *LaterOrder) Kept() bool { return o.kept != nil }
 
-// markRestrictions keeps the orders that take something away, unless a later one gave it back: takedowns,
-// denied providers and revoked publishers. Nothing that gives is kept, since that may have been the mistake.
-func markRestrictions(orders []*LaterOrder) {
-	type right struct{ provider, publisher peer.ID }
-	allowed, decided := map[index.Key]bool{}, map[right]bool{}
+// markRestrictions keeps the orders that take something away, unless a later one gave it back: takedowns, and
+// what narrows the policy of restored. Nothing that gives is kept, since that may have been the mistake.
+func markRestrictions(orders []*LaterOrder, restored table.Reader) {
+	markPolicy(orders, restored)
+	allowed := map[index.Key]bool{}
 	for _, o := range slices.Backward(orders) {
 		switch command := o.Command.(type) {
 		case *ledger.Takedown:
@@ -39,12 +41,27 @@ func markRestrictions(orders []*LaterOrder) {
 			if strings.HasPrefix(command.Text, "key ") { // for the history: the keys themselves come with the shard map
 				o.kept = command
 			}
-		case *ledger.Order:
-			if about := (right{command.Peer, command.Publisher}); slices.Contains([]ledger.Verb{ledger.SetStanding, ledger.AllowPublisher, ledger.RevokePublisher}, command.Verb) && !decided[about] {
-				if decided[about] = true; command.Verb == ledger.RevokePublisher || command.Standing == ledger.Denied {
-					o.kept = command
-				}
-			}
 		}
+	}
+}
+
+// markPolicy looks at the last order of each setting.
+func markPolicy(orders []*LaterOrder, restored table.Reader) {
+	type setting struct {
+		verb                ledger.Verb
+		provider, publisher peer.ID
+	}
+	sameAs := map[ledger.Verb]ledger.Verb{ledger.RevokePublisher: ledger.AllowPublisher, ledger.AmendQuota: ledger.SetQuota}
+	last, effects := map[setting]*LaterOrder{}, map[setting]*ledger.Order{}
+	for _, o := range orders {
+		effect, isOrder := o.Command.(*ledger.Order)
+		if !isOrder {
+			continue
+		}
+		about := setting{cmp.Or(sameAs[effect.Verb], effect.Verb), effect.Peer, effect.Publisher}
+		if earlier := last[about]; earlier != nil {
+			earlier.kept, effect = nil, effect.After(effects[about])
+		}
+		last[about], effects[about], o.kept = o, effect, ledger.Restricting(restored, effect)
 	}
 }
