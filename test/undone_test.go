@@ -64,8 +64,9 @@ func TestOpenWaitsForAPublisherThatOnlyAWorkerRemembers(t *testing.T) {
 	late.publish()
 
 	for _, worker := range c.Role(auth.Ingest) {
-		worker.Stop()
+		worker.Kill()
 	}
+	late.faults.Store(late.head, func() error { return errors.New("disk failure") })
 	destroy(slices.Concat(c.Role(auth.Catalog), c.Role(auth.Node))...)
 	succeed(t, "catalog", "restore", "--nodes-stopped", backup, "--dir", c.Role(auth.Catalog)[0].Dir, "--reindex", "--keep", backup)
 	for _, p := range c.Processes {
@@ -80,8 +81,8 @@ func TestOpenWaitsForAPublisherThatOnlyAWorkerRemembers(t *testing.T) {
 			return err
 		})
 	}
-	ends(t, 2, late.id.String()+".*must announce again", "catalog", "open", "--dir", c.Dir)
-	late.publish()
+	ends(t, 2, late.id.String()+".*has not been read to its head", "catalog", "open", "--dir", c.Dir)
+	late.faults.Delete(late.head)
 	localtest.Eventually(t, func() error { return hushdex(t, "catalog", "open", "--dir", c.Dir).differs(0, "is open") })
 	readerOf(t, c).expect(hashes, late.record("c", "m"))
 }
@@ -98,6 +99,7 @@ func TestAForcedIndexShowsAShortChainOnlyByName(t *testing.T) {
 	succeed(t, "provider", "allow-publisher", p.id.String(), late.id.String(), "--dir", c.Dir)
 	late.add("own", "m", late.hashes(1)) // and it could have removed p's content
 	late.publish()
+	late.faults.Store(late.head, func() error { return errors.New("disk failure") })
 
 	for _, worker := range c.Role(auth.Ingest) {
 		worker.Stop()
@@ -115,7 +117,7 @@ func TestAForcedIndexShowsAShortChainOnlyByName(t *testing.T) {
 	ends(t, 0, "Left out of answers: "+p.id.String(), "catalog", "open", "--force", "--dir", c.Dir)
 	r := readerOf(t, c)
 	r.expect(hashes)
-	ends(t, 0, "must announce again", "provider", "status", p.id.String(), "--dir", c.Dir)
+	ends(t, 0, late.id.String()+" has not been read to its head", "provider", "status", p.id.String(), "--dir", c.Dir)
 	succeed(t, "provider", "accept-rollback", p.id.String(), "--dir", c.Dir)
 	r.expect(hashes, p.record("c", "m"))
 }

@@ -71,7 +71,7 @@ func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing ledge
 		return err
 	}
 	for _, id := range ids {
-		if v := all[id]; v == nil || v.policy.Standing != ledger.Denied && !v.provider.Refilling {
+		if v := all[id]; v == nil || v.policy.Standing != ledger.Denied && (!v.provider.Refilling || standing == ledger.Unlisted) {
 			continue
 		}
 		if err := o.awaitRefill(ctx, id, deadline); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -24,7 +25,7 @@ func CheckReindexed(ctx context.Context, catalog *control.Client, force, acceptR
 		return 0, errors.New(status.Undone)
 	}
 	c := ledger.Client{Catalog: ledger.Blocking(catalog)}
-	workers, err := ledger.Promise(func(done func(control.Roster, error)) { catalog.Join(control.Joining{}, done) })(ctx)
+	workers, err := awaitWorkersNotes(ctx, catalog)
 	if err != nil {
 		return 0, err
 	}
@@ -50,6 +51,22 @@ func CheckReindexed(ctx context.Context, catalog *control.Client, force, acceptR
 		return 0, fmt.Errorf("the content of some providers is not back yet, as listed above, such as that of %s; wait, or open without it with --force", missing[0].Peer)
 	}
 	return openByForce(ctx, c, unknown, out)
+}
+
+// awaitWorkersNotes returns the roster once every running worker has given its notes, which even a forced opening must heed.
+func awaitWorkersNotes(ctx context.Context, catalog *control.Client) (control.Roster, error) {
+	const timeout = 10 * time.Second
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pollPeriod) {
+		roster, err := ledger.Promise(func(done func(control.Roster, error)) { catalog.Join(control.Joining{}, done) })(ctx)
+		i := slices.IndexFunc(roster.Workers, func(w control.Worker) bool { return slices.Contains(roster.IngestedUnknown, w.Name) })
+		if err != nil || i < 0 {
+			return roster, err
+		}
+		if time.Now().After(deadline) {
+			return roster, fmt.Errorf("worker %q is running, but has yet to tell the catalog which publishers it has read: "+
+				"check `hushdex status` and that worker's log, and try again", roster.Workers[i].Name)
+		}
+	}
 }
 
 // openByForce lets into answers what is back of each provider whose chains have caught up, and names the others.
@@ -93,7 +110,8 @@ func unknownPublishers(ctx context.Context, c ledger.Client, read []string) (unk
 		if err != nil {
 			return nil, err
 		}
-		if p.Barred == "" && !p.Head.Defined() && !p.Cursor.Defined() {
+		recalled := p.CatchUp.Behind && p.Contact.Position != 0 // and so among the shortfalls
+		if p.Barred == "" && !recalled && !p.Head.Defined() && !p.Cursor.Defined() {
 			unknown = append(unknown, ledger.Shortfall{Peer: id, Reason: "a worker has read its chain, and the restored catalog knows none: it must announce again"})
 		}
 	}
