@@ -122,12 +122,7 @@ func TestAFirstGroupWhoseStoresAreAllDamagedIsFilledFromTheWholeLog(t *testing.T
 func TestAReplacedNodeWithTheLastCopyOutlastsReadErrors(t *testing.T) {
 	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
 		c := trimmedGroups(t, w, 2)
-		old := c.nodesOf(1)
-		c.startSpares()
-		c.await("the spares", func() bool { return len(c.status.Nodes) == 9 && c.allReady() })
-		mend := w.Split(c.nodes[6:], old)
-		c.give(replacementOf(old[0]))
-		c.awaitProgress()
+		old, mend := c.stalledReplacement()
 		c.awaitAcknowledged()
 		crash(old[1:]...)
 		c.restartWithReadErrors(old[0])
@@ -135,6 +130,28 @@ func TestAReplacedNodeWithTheLastCopyOutlastsReadErrors(t *testing.T) {
 		mend()
 		c.awaitRecovery()
 	})
+}
+
+func TestAGroupCopiesFromAReplacedNodeAtItsNewAddress(t *testing.T) {
+	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
+		c := trimmedCluster(t, w)
+		old, mend := c.stalledReplacement()
+		c.moveNode(0)
+		startEmpty(old[1:]...)
+		mend()
+		c.awaitRecovery()
+	})
+}
+
+// stalledReplacement returns the nodes that the first group had, once the first of them has lost its place to a spare. That copies nothing before mend.
+func (c *cluster) stalledReplacement() (old []*world.Process, mend func()) {
+	old, first := c.nodesOf(1), len(c.nodes)
+	c.startSpares()
+	c.await("the spares", func() bool { return len(c.status.Nodes) == len(c.nodes) && c.allReady() })
+	mend = c.w.Split(c.nodes[first:], old)
+	c.give(replacementOf(old[0]))
+	c.awaitProgress()
+	return old, mend
 }
 
 // youngCluster returns one group, whose catalog keeps its whole log.
