@@ -104,6 +104,8 @@ type Rounds struct {
 	// degraded is the newest such record in the log, committed or not. It is at degradedAt, if this leader proposed it.
 	degraded   logstate.Degraded
 	degradedAt index.Position
+	// trimmedAt is the position of the last publication that only trimmed the log.
+	trimmedAt index.Position
 }
 
 // A round is the open one, or else the last.
@@ -159,9 +161,10 @@ func (r *Rounds) Waited() time.Duration {
 	return r.log.Now() - r.openedAt
 }
 
-// Tick reviews the degraded groups and the size of rounds.
+// Tick reviews the degraded groups, the start of the log and the size of rounds.
 func (r *Rounds) Tick() {
 	r.reviewGroups()
+	r.trimIfIdle()
 	r.resize()
 }
 
@@ -169,7 +172,7 @@ func (r *Rounds) Tick() {
 func (r *Rounds) Advance(limit index.Position) {
 	paused := r.log.Now() < r.pausedUntil
 	if r.open() && (!paused || r.intended == r.target) && r.advancePrepare() {
-		if _, ok := r.log.Propose(logstate.Publication{Published: r.target, Oldest: r.oldestNeeded(), Digest: r.targetDigest}.Encode()); ok {
+		if _, ok := r.log.Propose(logstate.Publication{Published: r.target, Oldest: r.oldestNeeded(r.targetMap), Digest: r.targetDigest}.Encode()); ok {
 			r.cfg.RoundTime.Observe(r.Waited().Seconds())
 			r.proposed, r.prepare, r.shortGrace = r.target, prepare{}, false
 			r.Announce()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/admission"
 	"github.com/hushdex/hushdex/internal/catalog/lease"
+	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
@@ -136,6 +137,24 @@ func TestTheLogIsKeptForANodeThatIsBehindUpToTheRetention(t *testing.T) {
 	}
 	if f.Oldest <= behind {
 		t.Fatalf("%d bytes are kept", f.BytesSince(f.Oldest))
+	}
+}
+
+func TestTheLogOfAGroupThatHasRecoveredIsTrimmedWithoutAStep(t *testing.T) {
+	f := newFixture()
+	f.cfg.Answering = func() bool { return true }
+	f.degraded = logstate.Degraded{{ID: 1}}
+	for f.BytesSince(0) < 3*f.cfg.Retention {
+		f.publishes("a1", "b1", "c1")
+	}
+	for range 3 {
+		f.Clock += trimWhenIdle
+		f.leasedUntil["a1"], f.leasedUntil["b1"] = f.Clock+lease.Wait, f.Clock+lease.Wait
+		f.obey("a1", "b1", "c1")
+		f.Tick()
+	}
+	if kept := f.BytesSince(f.Oldest); kept > f.cfg.Retention || f.CommitAll() > 0 {
+		t.Fatalf("%d bytes are kept, or the trims go on", kept)
 	}
 }
 

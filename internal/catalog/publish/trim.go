@@ -2,13 +2,31 @@ package publish
 
 import (
 	"sort"
+	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
-// oldestNeeded returns where the log may be trimmed to.
-func (r *Rounds) oldestNeeded() index.Position {
-	oldest := r.oldestRetained(r.targetMap)
+// trimWhenIdle is how long after a round has opened the log may be trimmed without another.
+const trimWhenIdle = 2 * time.Second
+
+// trimIfIdle repeats the last publication with a later start of the log, if more than the retention is kept for nothing.
+// The next round would do so, but its steps may be waiting for that very space.
+func (r *Rounds) trimIfIdle() {
+	m := r.log.PublishedMap()
+	if m == nil || r.target > r.log.Published || r.trimmedAt > r.log.Committed || r.log.Now()-r.openedAt < trimWhenIdle ||
+		r.log.BytesSince(r.log.Oldest) <= r.cfg.Retention || !r.cfg.Answering() {
+		return
+	}
+	if oldest := r.oldestNeeded(m); oldest > r.log.Oldest {
+		r.trimmedAt, _ = r.log.Propose(logstate.Publication{Published: r.log.Published, Oldest: oldest, Digest: r.log.Digest}.Encode())
+	}
+}
+
+// oldestNeeded returns where the log may be trimmed to, once a map is published.
+func (r *Rounds) oldestNeeded(m *index.Map) index.Position {
+	oldest := r.oldestRetained(m)
 	for _, g := range r.degraded {
 		oldest = min(oldest, g.Oldest)
 	}
