@@ -124,7 +124,7 @@ func (d *description) opaque() bool {
 // classify puts a live context in the class of what it now offers, and reports whether the provider has room for that.
 // No class hides a host or an offered protocol. But hosts may differ from one context to the next, and opaque metadata reads
 // as endless different codes. Such contexts leave a quarter of the classes to others, for as long as they fit in
-// RuleSet.UnclassedBytes. Without a class they are in every answer.
+// RuleSet.UnclassedBytes. Without a class they are in every answer. Past that, a provider of opaque metadata has unknown codes share a class.
 func (x *tx) classify(p *provider, c *contextRecord) bool {
 	r, opaque := x.rules(), c.opaque()
 	p.Opaque = p.Opaque || opaque
@@ -139,14 +139,36 @@ func (x *tx) classify(p *provider, c *contextRecord) bool {
 	}
 	limit, size := r.Classes, uint64(len(encode(&c.description)))+recordOverhead
 	varies := len(c.Extension.Providers) > 0 || p.Opaque && mayBeNoise(offeredProtocols(c.Metadata))
-	spare := varies && p.UnclassedBytes+size <= r.UnclassedBytes
-	if spare {
+	noisy := p.Opaque && x.under(sixthVersion) && !onlyTransports(c.Metadata)
+	spare := (varies || noisy) && p.UnclassedBytes+size <= r.UnclassedBytes
+	if spare || noisy {
 		limit = limit * 3 / 4
 	}
 	if c.Class = p.Classes.join(offerOf(&c.description, offeredProtocols), limit); c.Class == index.Unclassed && spare {
 		c.UnclassedBytes, p.UnclassedBytes = size, p.UnclassedBytes+size
 	}
+	if c.Class == index.Unclassed && !spare && noisy {
+		c.Class = p.Classes.joinShared(&c.description, r.Classes)
+	}
 	return c.Class != index.Unclassed || spare
+}
+
+func knownTransports(metadata []byte) []multicodec.Code {
+	return slices.DeleteFunc(shownProtocols(metadata), func(code multicodec.Code) bool { return !slices.Contains(transports, code) })
+}
+
+// onlyTransports reports whether metadata is well formed, and has no unknown code.
+func onlyTransports(metadata []byte) bool {
+	codes, whole := seal.Protocols(metadata)
+	return whole && len(codes) == len(knownTransports(metadata))
+}
+
+// joinShared is join for metadata that may be noise, and has no room of its own. It goes by the known transports or, failing that, by no protocol.
+func (cs *classes) joinShared(d *description, limit uint64) index.Class {
+	if class := cs.join(offerOf(d, knownTransports), limit*3/4); class != index.Unclassed {
+		return class
+	}
+	return cs.join(offerOf(d, func([]byte) []multicodec.Code { return nil }), limit)
 }
 
 // recordOverhead is about what a context's ID, its seal and an entry add to its description in an answer.

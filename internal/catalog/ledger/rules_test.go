@@ -391,3 +391,45 @@ func BenchmarkTableGrowth(b *testing.B) {
 		})
 	}
 }
+
+func TestRepeatsCostNoCrowdingQuota(t *testing.T) {
+	c, rules, random := &chain{Catalog: ledgertest.New(t, index.Compact)}, ledger.NewestRules(), rand.New(rand.NewPCG(1, 2))
+	rules.Quota.Crowding = 100
+	c.Adopt(rules)
+	shared := randomHashes(random, 60)
+	advertise := func(site int) error {
+		return c.apply(ledger.Ad{ContextID: fmt.Append(nil, site), Metadata: []byte(bitswap)}, append(randomHashes(random, 1), shared...)...)
+	}
+	for n := range 500 {
+		if err := advertise(n % 10); err != nil {
+			t.Fatalf("advertisement %d: %v", n, err)
+		}
+	}
+	for site := 10; advertise(site) == nil; site++ {
+		if site > 200 {
+			t.Fatal("a real crowd passes the quota")
+		}
+	}
+}
+
+func TestRandomMetadataNeverRunsOutOfClasses(t *testing.T) {
+	for _, prefix := range []string{"", "\x81\x80\xc0\x01"} {
+		c, rules, random := &chain{Catalog: ledgertest.New(t, index.Compact)}, ledger.NewestRules(), rand.NewChaCha8([32]byte{})
+		rules.UnclassedBytes = 1000
+		c.Adopt(rules)
+		for n := range 3000 {
+			digest := make([]byte, 32)
+			_, _ = random.Read(digest)
+			if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: append([]byte(prefix), digest...)}, name(n).Hash()); err != nil {
+				t.Fatalf("context %d: %v", n, err)
+			}
+		}
+		hash := name("content").Hash()
+		for _, metadata := range []string{bitswap, gateway, graphsync("a")} {
+			if err := c.apply(ledger.Ad{ContextID: []byte(metadata), Metadata: []byte(metadata)}, hash); err != nil {
+				t.Fatal(err)
+			}
+		}
+		c.wantOwnClasses(t, hash, 3)
+	}
+}

@@ -51,9 +51,12 @@ func (x *tx) sampler(space byte, c *contextRecord, bits uint64) sampler {
 	return sampler{binary.BigEndian.Uint64(secret) | 1, binary.BigEndian.Uint64(secret[8:]), bits}
 }
 
-func (s sampler) picks(entry []byte) bool {
-	return s.bits > 0 && (binary.BigEndian.Uint64(entry[index.KeySize-8:])*s.factor+s.offset)>>(64-s.bits) == 0
+// scramble returns a number whose high bits no provider can choose.
+func (s sampler) scramble(entry []byte) uint64 {
+	return binary.BigEndian.Uint64(entry[index.KeySize-8:])*s.factor + s.offset
 }
+
+func (s sampler) picks(entry []byte) bool { return s.bits > 0 && s.scramble(entry)>>(64-s.bits) == 0 }
 
 // keepSample writes one, and reports whether it is new.
 func (x *tx) keepSample(space byte, p *provider, c *contextRecord, contextID []byte, place uint64) bool {

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -18,15 +20,23 @@ const regions = 256
 type peak struct {
 	Region  uint8
 	Entries uint64
+	// Keys holds two secret bytes for each of the last peakKeys that were counted, so that their repeats are not.
+	Keys string
 }
+
+// peakKeys is more than a run that workers do not filter is likely to have in one region.
+const peakKeys = 8
 
 func (p *peak) code(c *coder) {
 	number(c, &p.Region)
 	number(c, &p.Entries)
+	if c.has(sixthEncoding) {
+		text(c, &p.Keys)
+	}
 }
 
 // spread counts a run's entries.
-func (u *usage) spread(run index.Run, c *contextRecord, r *RuleSet) {
+func (u *usage) spread(run index.Run, c *contextRecord, r *RuleSet, secret sampler) {
 	if len(u.Spread) != regions {
 		u.Spread = make([]uint32, regions)
 	}
@@ -35,11 +45,16 @@ func (u *usage) spread(run index.Run, c *contextRecord, r *RuleSet) {
 		counts[run.Data[i]]++
 	}
 	share := 2 * uint64(run.Len()) / regions
+	end := 0
 	for region, n := range counts {
-		u.Spread[region] += uint32(n)
-		if n > share {
-			c.addPeak(peak{uint8(region), n - share})
+		if end += int(n); n > share {
+			p := c.peakIn(uint8(region))
+			if r.Version >= sixthVersion {
+				n -= p.countRepeats(run, end-int(n), end, secret)
+			}
+			p.Entries += n - min(n, share)
 		}
+		u.Spread[region] += uint32(n)
 	}
 	if u.measureCrowding() > r.SpreadWindow {
 		u.Levelled /= 2
@@ -49,13 +64,29 @@ func (u *usage) spread(run index.Run, c *contextRecord, r *RuleSet) {
 	}
 }
 
-func (r *contextRecord) addPeak(p peak) {
-	i, found := slices.BinarySearchFunc(r.Peaks, p, func(a, b peak) int { return cmp.Compare(a.Region, b.Region) })
-	if found {
-		r.Peaks[i].Entries += p.Entries
-	} else {
-		r.Peaks = slices.Insert(r.Peaks, i, p)
+// peakIn returns the context's peak in a region, which it adds if need be.
+func (r *contextRecord) peakIn(region uint8) *peak {
+	i, found := slices.BinarySearchFunc(r.Peaks, region, func(p peak, region uint8) int { return cmp.Compare(p.Region, region) })
+	if !found {
+		r.Peaks = slices.Insert(r.Peaks, i, peak{Region: region})
 	}
+	return &r.Peaks[i]
+}
+
+// countRepeats returns how many of some entries of a run the peak has counted before, and remembers the others.
+func (p *peak) countRepeats(run index.Run, first, end int, secret sampler) (repeats uint64) {
+	known := []byte(p.Keys)
+	before := slices.Collect(slices.Chunk(known, 2))
+	for i := first; i < end; i++ {
+		short := binary.BigEndian.AppendUint16(nil, uint16(secret.scramble(run.Entry(i))>>48))
+		if slices.ContainsFunc(before, func(k []byte) bool { return bytes.Equal(k, short) }) {
+			repeats++
+		} else {
+			known = append(known, short...)
+		}
+	}
+	p.Keys = string(known[max(len(known)-2*peakKeys, 0):])
+	return repeats
 }
 
 // level takes off the peaks of a context that is removed.

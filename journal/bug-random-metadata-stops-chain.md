@@ -1,0 +1,11 @@
+# Digests as metadata stopped a chain for good
+
+**Found by** a model that did not write the code (`ingest/random-metadata-stops-chain`).
+
+**How it showed.** A provider whose metadata was 32 random bytes stopped at 19,892 contexts.
+
+**Cause.** Some digests parse as an unknown protocol, and each of those needed a class or room without one.
+
+**Fix.** Under rules 6, such metadata shares a class once that room is used up, if its provider has ever sent opaque metadata. A quarter of the classes stays free for known transports. The cost is that a default answer may leave out a real but unknown protocol of such a provider, with `more` set.
+
+**Tests.** `TestRandomMetadataNeverRunsOutOfClasses`.
