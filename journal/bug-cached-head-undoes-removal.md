@@ -15,3 +15,5 @@ A cache can also ignore the query, and nginx then leaves no trace. So a rebuild 
 **What is left.** A restored index that knows of no later head cannot notice a cache that ignores the query.
 
 **Tests.** `TestAHeadSaysWhetherItPassedCaches`, and those in `chain/head_test.go`.
+
+**The fix had a bug**, found by a model that did not write the code (`chains/rate-limit-blocks-open`). The second request was sent only once, right after the first, so a rate limit always refused it. It is now tried again where something waits for it (`TestAHeadPassesCachesBehindARateLimit`).

@@ -9,3 +9,5 @@
 **Fix.** Such an address is asked again with the usual time, and counts as unheard until then. A rebuild waits for any head that an address in use serves. It costs only that wait.
 
 **Tests.** `TestAnAddressInUseThatHangsIsNotHeard`, `TestARebuildWaitsForANewerHeadAtAnAddressInUse`.
+
+**The fix had a bug**, found by a model that did not write the code (`chains/slow-copy-blocks-rebuild`). An address that was merely slow always had a request under way, and so was never heard. Its last late answer now counts (`TestSlowCopiesAreHeard`).

@@ -11,3 +11,5 @@
 **Cost.** A batch of up to 256 advertisements with missing entries takes 2 s, where a whole round did. Meanwhile the worker asks for the rest of the batch, so that their times run together. Blocks that are there may be fetched twice.
 
 **Tests.** `TestABlockIsSkippedOnlyAfterAnUnbrokenAbsence`, `TestEachBlockHasAGraceOfItsOwn`, `TestGracesRunAtTheSameTime`, `TestABlockThatHasJustFailedOtherwiseIsNewlyMissing`.
+
+**The fix had a bug**, found by a model that did not write the code (`chains/restart-counts-as-missing`). While the head failed, nobody asked for the block, and that time counted. Such a failure now ends every count (`TestAnOutageOfTheWholeServerBreaksAnAbsence`).

@@ -35,6 +35,17 @@ func (m *absences) note(ad cid.Cid, at fetch.Cursor, try attempt) (lasted bool) 
 	return false
 }
 
+// forgetAbsences is for a publisher that has failed in some other way. It may be slow to bring any block back.
+func (f *Follower) forgetAbsences() {
+	f.missingEntries, f.missingAds = nil, nil
+	for _, p := range f.refilling.passes {
+		p.lackingSince = time.Time{}
+	}
+	for _, side := range f.sides {
+		side.forgetAbsences()
+	}
+}
+
 // adStaysMissing is note for an advertisement that this round has asked for.
 func (r *round) adStaysMissing(ad cid.Cid, err error) bool {
 	return r.missingAds.note(ad, nil, attempt{r.began, r.Runtime.Now(), err})

@@ -105,3 +105,18 @@ func TestASkipDropsUnseenAdvertisementsOnlyIfToldTo(t *testing.T) {
 		t.Fatal("the status still shows a gap")
 	}
 }
+
+func TestAnOutageOfTheWholeServerBreaksAnAbsence(t *testing.T) {
+	for _, entries := range []bool{false, true} {
+		p := skippingPublisher(t)
+		block := p.add("late", "m", 1)
+		if p.add("last", "m", 2); entries {
+			block = p.link([]int{1})
+		}
+		for _, p.down = range []bool{false, true, false} {
+			p.failFor(block, fetch.ErrMissing, 1500*time.Millisecond)
+		}
+		p.sync()
+		p.wantShown(0, 1, 2)
+	}
+}

@@ -172,7 +172,9 @@ func (a *applier) failed(j *job, p *piece, wasMissing bool) error {
 		}
 	}
 	a.failedEntries.note(ad, p.at, p.asked)
-	if !wasMissing && errors.Is(err, fetch.ErrMissing) {
+	if !errors.Is(err, fetch.ErrMissing) {
+		a.missingEntries = nil // the later ones are not asked for meanwhile
+	} else if !wasMissing {
 		if skips, _ := a.skipsMissing(j.op.Ad.Provider); skips || j.skipped || a.givingUp { // an error comes again with the round's report
 			a.findMoreMissing()
 		}

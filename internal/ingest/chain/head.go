@@ -18,6 +18,9 @@ func (f *Follower) askHead(ctx context.Context, chain *ledger.Publisher) (cid.Ci
 	if head.Defined() && f.Workers != nil {
 		f.Workers.Heard()
 	}
+	if !head.Defined() {
+		f.forgetAbsences()
+	}
 	return head, err
 }
 

@@ -168,8 +168,10 @@ func (r *round) checkReplacement(live *round, head cid.Cid) error {
 		return r.declineFork(head)
 	case !trusted:
 		return blockedAt(cid.Undef, "an address says that the chain is empty, and the publisher's key has not confirmed that address")
-	case errors.Is(cached, fetch.ErrUnreachable), cached != nil && !head.Defined():
+	case cached != nil && !head.Defined():
 		return blockedByCache(cached)
+	case errors.Is(cached, fetch.ErrUnreachable):
+		return r.awaitAcceptance(head, fmt.Errorf("%w; the head is read once that works", blockedByCache(cached)))
 	case !head.Defined(), cached == nil && (announced || head == r.chain.Goal.Head):
 		return nil
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipld/go-ipld-prime/datamodel"
@@ -95,22 +97,29 @@ func salvagePrevious(id cid.Cid, block []byte) (cid.Cid, error) {
 	return cidOf(link), nil
 }
 
-// checkStartsChain is for a map without a PreviousID. That shows the start of a chain only if it has just an advertisement's fields:
-// any other may be the link under a wrong name, and a block that lacks one field may have lost that one too.
+// checkStartsChain is for a map without a PreviousID. That does not show the start of a chain if it lacks another field too,
+// or if some unknown field may be the link under a wrong name.
 func checkStartsChain(node datamodel.Node) error {
-	count := func(names ...string) (n int64) {
-		for _, name := range names {
-			if _, err := node.LookupByString(name); err == nil {
-				n++
-			}
+	required, found := []string{"Provider", "Addresses", "Signature", "Entries", "ContextID", "Metadata", "IsRm"}, 0
+	for fields := node.MapIterator(); !fields.Done(); {
+		key, value, _ := fields.Next() // a map in memory has every entry, and text for keys
+		if name, _ := key.AsString(); slices.Contains(required, name) {
+			found++
+		} else if name != "ExtendedProvider" && mayHoldLink(value) {
+			return fmt.Errorf("%w: it has no PreviousID, and its unknown field %.40q may lead to an earlier advertisement", ErrMalformed, name)
 		}
-		return n
 	}
-	required := []string{"Provider", "Addresses", "Signature", "Entries", "ContextID", "Metadata", "IsRm"}
-	if n := count(required...); n < int64(len(required)) || n+count("PreviousID", "ExtendedProvider") < node.Length() {
-		return fmt.Errorf("%w: it has no PreviousID, and other fields than an advertisement, so nothing shows what comes before it", ErrMalformed)
+	if found < len(required) {
+		return fmt.Errorf("%w: it lacks PreviousID and other fields of an advertisement, so nothing shows what comes before it", ErrMalformed)
 	}
 	return nil
+}
+
+func mayHoldLink(node datamodel.Node) bool {
+	if text, err := node.AsString(); err == nil {
+		return len(text) > minDigestSize && !strings.Contains(text, " ")
+	}
+	return !slices.Contains([]datamodel.Kind{datamodel.Kind_Null, datamodel.Kind_Bool, datamodel.Kind_Int, datamodel.Kind_Float}, node.Kind())
 }
 
 func (ad *Advertisement) readFields() error {

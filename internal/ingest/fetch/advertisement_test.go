@@ -95,6 +95,8 @@ func TestOnlyAnAdvertisementsOwnFieldsShowTheStartOfAChain(t *testing.T) {
 	for text, want := range map[string]error{
 		fields:                        nil,
 		fields + `,"PreviousID":null`: nil,
+		fields + `,"Note":"text"`:     nil,
+		fields + `,"Before":"` + linkFor(false).String() + `"`:           ErrMalformed,
 		fields + `,"PreviousId":{"/":"` + linkFor(false).String() + `"}`: ErrMalformed,
 		`"Entries":[]`: ErrMalformed,
 		"":             ErrMalformed,

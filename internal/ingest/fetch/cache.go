@@ -14,7 +14,6 @@ var errNotAskedAgain = fmt.Errorf("%w: it has yet to be asked", ErrUnreachable)
 
 // headPastCaches repeats a request for the head with a URL that no cache has seen. If that fails, it returns the first outcome: some servers take no query.
 func (c *Client) headPastCaches(ctx context.Context, from *candidate, r request, first cid.Cid, firstErr error) (cid.Cid, error) {
-	r.effort = Once
 	head, err := c.getHead(ctx, from, r.uncached())
 	if status, ok := errors.AsType[*statusError](err); ok && status.code >= http.StatusInternalServerError {
 		err = failure(ErrUnreachable, err)

@@ -38,7 +38,7 @@ type candidate struct {
 	// base is the URL of the chain, set once the address has given a verified answer.
 	base atomic.Pointer[string]
 
-	// awaited is set while the address is asked for its head with no caller waiting. lateHead is the outcome, until a caller takes it.
+	// awaited is set while the address is asked for its head with no caller waiting. lateHead is the outcome, until there is a newer one.
 	awaited  atomic.Bool
 	lateHead atomic.Pointer[cid.Cid]
 

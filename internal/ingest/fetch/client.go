@@ -209,7 +209,7 @@ func (c *Client) OtherHeads(ctx context.Context, expected cid.Cid) []cid.Cid {
 		wg.Go(func() {
 			var err error
 			heads[i], err = c.otherHead(ctx, a, expected, Once)
-			if late := a.lateHead.Swap(nil); hurried(ctx, Once, err) {
+			if late := a.lateHead.Load(); hurried(ctx, Once, err) {
 				if late != nil {
 					heads[i] = *late
 				}
@@ -259,6 +259,8 @@ func (c *Client) headFetcher(expected cid.Cid, effort Effort) fetcher[cid.Cid] {
 		case id.Defined() && id == expected:
 			c.noteCache(from, errNotAskedAgain)
 			return id, err
+		case expected.Defined() || err != nil && !errors.Is(err, errEmptyChain): // nothing waits for the second answer
+			r.effort = Once
 		}
 		return c.headPastCaches(ctx, from, r, id, err)
 	}

@@ -75,6 +75,6 @@ func (c *Client) AllHeard() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return !slices.ContainsFunc(slices.Concat(c.inUse, c.copies), func(a *candidate) bool {
-		return (!a.answers() || a.awaited.Load()) && c.heardLately(a)
+		return (!a.answers() || a.awaited.Load() && a.lateHead.Load() == nil) && c.heardLately(a)
 	})
 }

@@ -126,7 +126,7 @@ func (c *Client) bySeniority() []*candidate { return slices.Concat(c.inUse, c.ca
 func (c *Client) noteHead(a *candidate, head cid.Cid) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !head.Defined() {
+	if a.lateHead.Store(nil); !head.Defined() {
 		if a.silentSince.IsZero() {
 			a.silentSince = time.Now()
 		}

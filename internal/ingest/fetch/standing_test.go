@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -504,6 +505,43 @@ func TestAnAddressInUseThatHangsIsNotHeard(t *testing.T) {
 				t.Fatalf("AllHeard is not %v", want)
 			}
 			time.Sleep(time.Minute)
+		}
+	})
+}
+
+func TestAHeadPassesCachesBehindARateLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(cid.DagJSON)
+		c.extend()
+		s := newSites(t, c, 1)
+		var next atomic.Int64
+		s.set(0, func(w http.ResponseWriter, r *http.Request) {
+			if time.Now().UnixMilli() < next.Load() {
+				w.WriteHeader(http.StatusTooManyRequests)
+				return
+			}
+			next.Store(time.Now().UnixMilli() + 500)
+			c.at(adPath)(w, r)
+		})
+		if wantHead(t, s.Client, c.head); s.Uncached(c.head) != nil {
+			t.Fatal(s.Uncached(c.head))
+		}
+	})
+}
+
+func TestSlowCopiesAreHeard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(cid.DagJSON)
+		c.extend()
+		s := newSites(t, c, 3)
+		s.RecallCopies(s.addrs[1:]...)
+		s.set(1, after(3*time.Second, c.at(adPath)))
+		s.set(2, after(7*time.Second, c.at(adPath)))
+		for range 20 {
+			s.poll()
+		}
+		if !s.AllHeard() {
+			t.Fatal("they are not")
 		}
 	})
 }
