@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
+
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
@@ -66,7 +68,7 @@ func TestOpenWaitsForAPublisherThatOnlyAWorkerRemembers(t *testing.T) {
 	for _, worker := range c.Role(auth.Ingest) {
 		worker.Kill()
 	}
-	late.faults.Store(late.head, func() error { return errors.New("disk failure") })
+	late.faults.Store(cidlink.Link{Cid: late.head}, func() error { return errors.New("disk failure") })
 	destroy(slices.Concat(c.Role(auth.Catalog), c.Role(auth.Node))...)
 	succeed(t, "catalog", "restore", "--nodes-stopped", backup, "--dir", c.Role(auth.Catalog)[0].Dir, "--reindex", "--keep", backup)
 	for _, p := range c.Processes {
@@ -82,7 +84,7 @@ func TestOpenWaitsForAPublisherThatOnlyAWorkerRemembers(t *testing.T) {
 		})
 	}
 	ends(t, 2, late.id.String()+".*has not been read to its head", "catalog", "open", "--dir", c.Dir)
-	late.faults.Delete(late.head)
+	late.faults.Delete(cidlink.Link{Cid: late.head})
 	localtest.Eventually(t, func() error { return hushdex(t, "catalog", "open", "--dir", c.Dir).differs(0, "is open") })
 	readerOf(t, c).expect(hashes, late.record("c", "m"))
 }
@@ -99,7 +101,7 @@ func TestAForcedIndexShowsAShortChainOnlyByName(t *testing.T) {
 	succeed(t, "provider", "allow-publisher", p.id.String(), late.id.String(), "--dir", c.Dir)
 	late.add("own", "m", late.hashes(1)) // and it could have removed p's content
 	late.publish()
-	late.faults.Store(late.head, func() error { return errors.New("disk failure") })
+	late.faults.Store(cidlink.Link{Cid: late.head}, func() error { return errors.New("disk failure") })
 
 	for _, worker := range c.Role(auth.Ingest) {
 		worker.Stop()
@@ -117,7 +119,9 @@ func TestAForcedIndexShowsAShortChainOnlyByName(t *testing.T) {
 	ends(t, 0, "Left out of answers: "+p.id.String(), "catalog", "open", "--force", "--dir", c.Dir)
 	r := readerOf(t, c)
 	r.expect(hashes)
-	ends(t, 0, late.id.String()+" has not been read to its head", "provider", "status", p.id.String(), "--dir", c.Dir)
+	localtest.Eventually(t, func() error { // once its worker has given up the first try
+		return hushdex(t, "provider", "status", p.id.String(), "--dir", c.Dir).differs(0, late.id.String()+" has not been read to its head")
+	})
 	succeed(t, "provider", "accept-rollback", p.id.String(), "--dir", c.Dir)
 	r.expect(hashes, p.record("c", "m"))
 }

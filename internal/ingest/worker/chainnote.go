@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -94,7 +95,7 @@ func (c chainNotes) Require(p ledger.Progress) error {
 	} else if !due {
 		return nil
 	}
-	c.Note(p, c.w.roster.Load().Published+1)
+	c.Note(p, math.MaxUint64) // The step has no position yet, so any restore may lack it.
 	return c.w.saveIngested(lacking)
 }
 

@@ -23,7 +23,6 @@ var oldHead, newHead = cid.MustParse("bafkqaalb"), cid.MustParse("bafkqaalc")
 func startNotes(t *testing.T, fs vfs.FS, r control.Roster) chainNotes {
 	w := &Worker{Config: Config{FS: fs, MemoFile: "/memo"}}
 	w.ingested.notes = map[string]chainNote{}
-	w.roster.Store(&roster{Roster: r})
 	if err := errors.Join(w.findIngested(), w.keepIngested(r)); err != nil {
 		t.Fatal(err)
 	}
@@ -32,14 +31,14 @@ func startNotes(t *testing.T, fs vfs.FS, r control.Roster) chainNotes {
 
 func TestANoteOutlastsARestartAndACatchUpAtTheOldAddress(t *testing.T) {
 	fs, restored := vfs.NewMem(), control.Roster{Origin: 1, Closed: true, Inherited: []index.Position{5}}
-	moved := startNotes(t, fs, control.Roster{Origin: 1, Published: 9}).Require(ledger.Progress{Head: newHead, Addrs: []string{"/new\taddress"}})
+	moved := startNotes(t, fs, control.Roster{Origin: 1}).Require(ledger.Progress{Head: newHead, Addrs: []string{"/new\taddress"}})
 	again := startNotes(t, fs, restored).Require(ledger.Progress{Head: oldHead, Addrs: []string{"/old"}})
 	if err := errors.Join(moved, again); err != nil {
 		t.Fatal(err)
 	}
 	c := startNotes(t, fs, restored)
 	n := c.w.ingested.notes[c.id.String()]
-	if n.head != newHead || !n.has([]string{"/new\taddress", "/old"}) || !n.lostBy(restored.Inherited) || n.lostBy([]index.Position{10}) {
+	if n.head != newHead || !n.has([]string{"/new\taddress", "/old"}) || !n.lostBy(restored.Inherited) {
 		t.Errorf("the note is %+v", n)
 	}
 	if origins := c.w.ingested.origins(); !slices.Equal(origins, []uint64{1}) {
@@ -72,5 +71,13 @@ func TestAListOfRelease949f21bbIsRead(t *testing.T) {
 	}
 	if err != nil || len(notes) != 2 || !bytes.Equal(encodeChainNotes(notes), file) {
 		t.Fatalf("it has %v, with error %v", notes, err)
+	}
+}
+
+func TestANoteThatTheRestoredFilesCoverIsNotRecalled(t *testing.T) {
+	c := startNotes(t, vfs.NewMem(), control.Roster{Origin: 1})
+	c.Note(ledger.Progress{Head: oldHead}, 10)
+	if n := c.w.ingested.notes[c.id.String()]; !n.lostBy([]index.Position{9}) || n.lostBy([]index.Position{10}) {
+		t.Errorf("the note is %+v", n)
 	}
 }
