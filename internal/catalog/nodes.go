@@ -109,7 +109,7 @@ func (l *leader) onReadIndexRequest(from loop.Addr, q replication.ReadIndexReque
 	case !l.answering():
 	case q.WorkerOnly:
 		l.confirm(func() {
-			l.tell(from, replication.ReadIndexReply{ID: q.ID, Cluster: l.state.Cluster, WorkerUp: l.workers.AnyUp()})
+			l.tell(from, replication.ReadIndexReply{ID: q.ID, Cluster: l.state.Cluster, WorkerUp: l.workers.DescribeProviders()})
 		})
 	case l.state.Published >= l.rollback.PossiblyPublished():
 		l.confirm(func() {

@@ -69,7 +69,7 @@ func (r *Roster) Join(worker control.Joining, origin uint64) {
 
 // FillRoster adds the workers to the reply to a worker or an operator.
 func (r *Roster) FillRoster(roster *control.Roster, asker control.Joining, role auth.Role) {
-	roster.Workers, roster.StepsLost = r.live(), asker.StepsLost
+	roster.Workers, roster.Absent, roster.StepsLost = r.live(), r.allDown(), asker.StepsLost
 	if stuck := r.stuck(); len(stuck) < len(roster.Workers) {
 		roster.Workers = slices.DeleteFunc(roster.Workers, func(w control.Worker) bool { return slices.Contains(stuck, w.Name) })
 	}
@@ -126,7 +126,13 @@ func (r *Roster) NamesWhere(test func(control.Joining) bool) (names []string) {
 	return names
 }
 
-// AnyUp reports whether any worker is there to describe providers.
+// DescribeProviders reports whether a reader that asks the workers in turn gets an answer in time.
+func (r *Roster) DescribeProviders() bool {
+	absent := func(name string) bool { return slices.Contains(r.state.expected, name) && r.down(name) }
+	return r.AnyUp() && r.NamesWhere(func(w control.Joining) bool { return slices.ContainsFunc(w.Hanging, absent) }) == nil
+}
+
+// AnyUp reports whether any worker is running, and not stopping.
 func (r *Roster) AnyUp() bool {
 	return slices.ContainsFunc(r.workers, func(w joined) bool { return !w.Stopping && r.alive(w) })
 }

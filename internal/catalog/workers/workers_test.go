@@ -96,3 +96,23 @@ func TestAClosedIndexAwaitsEveryExpectedWorkersNotes(t *testing.T) {
 		t.Fatalf("it still awaits %v", left)
 	}
 }
+
+func TestAWorkerThatHangsStopsReadersUntilItReturnsOrIsForgotten(t *testing.T) {
+	f, witness := newFixture(), named("witness")
+	want := func(when string, described bool, joining ...control.Joining) {
+		t.Helper()
+		if f.after(joining...); f.DescribeProviders() != described {
+			t.Errorf("%s, providers are described: %v", when, !described)
+		}
+	}
+	want("at first", true, witness, named("w"))
+	want("while it refuses connections", true, witness)
+	witness.Hanging = []string{"w"}
+	want("while it hangs", false, witness)
+	want("once it is back", true, witness, named("w"))
+	want("while it hangs again", false, witness)
+	if err := f.Forget("w"); err != nil {
+		t.Fatal(err)
+	}
+	want("once it is forgotten", true, witness)
+}

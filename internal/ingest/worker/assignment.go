@@ -111,7 +111,7 @@ func (r ranking) failing() (names []string) {
 
 // joining returns this worker's heartbeat.
 func (w *Worker) joining() control.Joining {
-	j := control.Joining{Worker: w.Self, FailuresVersion: w.roster.Load().FailuresVersion, StandsInFor: map[string]int{}}
+	j := control.Joining{Worker: w.Self, FailuresVersion: w.roster.Load().FailuresVersion, StandsInFor: map[string]int{}, Hanging: *w.hanging.Load()}
 	var records [][]byte
 	w.mu.Lock()
 	defer w.mu.Unlock()

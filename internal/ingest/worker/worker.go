@@ -76,6 +76,8 @@ type Worker struct {
 	// roster is the last one received, and joinErr is why the last heartbeat failed, if it did.
 	roster  atomic.Pointer[roster]
 	joinErr atomic.Pointer[error]
+	// hanging is Joining.Hanging.
+	hanging atomic.Pointer[[]string]
 	// heardAt is when any publisher last served a head.
 	heardAt atomic.Pointer[time.Time]
 	// linkInDoubt holds a token when a publisher is silent and no other has answered since.
@@ -112,6 +114,7 @@ func New(cfg Config) *Worker {
 	w.ingested.notes = map[string]chainNote{}
 	w.roster.Store(&roster{})
 	w.heardAt.Store(&time.Time{})
+	w.hanging.Store(new([]string))
 	w.joinErr.Store(new(errors.New("the catalog has not answered yet")))
 	w.keys = w.newKeyFiles()
 	w.metrics = newMetrics(w)
@@ -162,6 +165,7 @@ func (w *Worker) Run(ctx context.Context) error {
 	w.running.Go(func() { w.beat(ctx) })
 	w.running.Go(func() { w.watchSilent(ctx) })
 	w.running.Go(func() { w.checkLink(ctx) })
+	w.running.Go(func() { w.watchAbsent(ctx) })
 	w.running.Go(func() { w.answerInquiries(ctx) })
 	var bookmark string
 	last := &roster{}

@@ -218,7 +218,7 @@ type ReadIndexReply struct {
 	Cluster   ClusterID
 	Published index.Position
 	Digest    Digest
-	// WorkerUp is set if the leader had lately heard from a worker that is not stopping.
+	// WorkerUp is set if the leader had lately heard from a worker that is not stopping, and knew of none that hangs.
 	WorkerUp bool
 }
 

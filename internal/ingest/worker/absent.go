@@ -1,0 +1,49 @@
+package worker
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// IPNI's own reader asks the ingest URLs in turn. One that refuses connections does no harm. One that hangs
+// uses up the lookup's time, and the reader then says "nobody". So the workers tell the catalog of those.
+
+// hangsAfter is how long an absent worker's URL may take to answer or fail.
+const hangsAfter = time.Second
+
+// watchAbsent keeps Worker.hanging up to date.
+func (w *Worker) watchAbsent(ctx context.Context) {
+	client := &http.Client{Timeout: hangsAfter, Transport: &http.Transport{DisableKeepAlives: true}}
+	urls := map[string]string{}
+	for tick := time.Tick(heartbeat); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		r := w.roster.Load()
+		for _, other := range r.Workers {
+			urls[other.Name] = other.URL
+		}
+		w.hanging.Store(new(slices.DeleteFunc(slices.Clone(r.Absent), func(name string) bool {
+			return r.Sealing.Format != index.IPNI || !hangs(ctx, client, urls[name])
+		})))
+	}
+}
+
+func hangs(ctx context.Context, client *http.Client, url string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/ready", nil)
+	if err != nil {
+		return false
+	}
+	response, err := client.Do(request)
+	if err == nil {
+		err = response.Body.Close()
+	}
+	return os.IsTimeout(err)
+}

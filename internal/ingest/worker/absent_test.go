@@ -1,0 +1,34 @@
+package worker
+
+import (
+	"context"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+func TestOnlyAnAbsentWorkerWhoseURLHangsIsReported(t *testing.T) {
+	t.Parallel()
+	paused, killed := httptest.NewUnstartedServer(nil), httptest.NewServer(nil)
+	defer paused.Close()
+	killed.Close()
+	w := &Worker{}
+	w.roster.Store(&roster{Roster: control.Roster{
+		Sealing: control.Sealing{Format: index.IPNI}, Absent: []string{"killed", "never seen", "paused"},
+		Workers: []control.Worker{{Name: "killed", URL: killed.URL}, {Name: "paused", URL: "http://" + paused.Listener.Addr().String()}},
+	}})
+	ctx, stop := context.WithCancel(t.Context())
+	w.running.Go(func() { w.watchAbsent(ctx) })
+	for w.hanging.Load() == nil {
+		time.Sleep(heartbeat / 10)
+	}
+	if got := *w.hanging.Load(); !slices.Equal(got, []string{"paused"}) {
+		t.Errorf("it reports %q", got)
+	}
+	stop()
+	w.running.Wait()
+}
