@@ -232,3 +232,20 @@ func TestACopyOfTheEntriesShowsThatTheLogHasLostItsEnd(t *testing.T) {
 	}
 	c.restore(2, must(filepath.Rel(c.folder, lost[0]))+" is missing")
 }
+
+func TestAnAttachLeavesTheOldBackupUntilItHasACopy(t *testing.T) {
+	t.Parallel()
+	c := startArchived(t, local.Options{Nodes: 3})
+	c.publish("first")
+	c.order(0, "", "archive", "detach")
+	manifests := func() []string { return must(filepath.Glob(filepath.Join(c.folder, "table/*/manifest"))) }
+	old := len(manifests())
+	c.order(0, "attached, and complete", "archive", "attach")
+	c.loseCatalog()
+	for _, manifest := range manifests()[old:] {
+		check(os.Remove(manifest))
+	}
+	c.restore(2, "")
+	c.restore(2, "only an old backup", "--reindex")
+	c.restore(0, "creates a new cluster", "--reindex", "--keep", c.Admin().OrdersFile())
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sort"
 )
 
 // TailFor returns the newest segment, for a restore from a copy of the table. It fails if a copy of either kind shows that the log went further,
@@ -74,4 +75,24 @@ func (c Copy) checkEnd(s Segment, first, last bool) error {
 		}
 	}
 	return nil
+}
+
+// EarlierTail returns the last segment of the attachment before tail's, or ErrEmpty if none is left.
+func (a Archive) EarlierTail(ctx context.Context, tail Segment) (Segment, error) {
+	var earlier Segment
+	var failure error
+	before := sort.Search(int(tail.Number)-1, func(i int) bool {
+		s, err := a.segment(ctx, uint64(i)+1)
+		if !isMissing(err) { // or it has expired
+			failure = cmp.Or(failure, err)
+		}
+		if s.GetAttachment() != tail.Attachment {
+			earlier = s
+		}
+		return s.GetAttachment() == tail.Attachment
+	})
+	if before == 0 || earlier.Number == 0 {
+		return Segment{}, cmp.Or(failure, ErrEmpty)
+	}
+	return earlier, failure
 }

@@ -54,9 +54,15 @@ func (r ArchiveRestore) Run(ctx context.Context, fs vfs.FS, dir string) (archive
 	if err != nil {
 		return tail, err
 	}
+	end, err := r.earlierEnd(ctx, tail)
+	if err != nil {
+		return tail, err
+	} else if end.Number != 0 {
+		tail = end
+	}
 	var damage error
 	for from, err := range r.Archive.Copies(ctx, archive.TableCopy, tail.Attachment) {
-		attempt := restoreAttempt{ArchiveRestore: r, ctx: ctx}
+		attempt := restoreAttempt{ArchiveRestore: r, ctx: ctx, end: end}
 		if err == nil {
 			err = attempt.run(fs, dir, from)
 		}
@@ -71,6 +77,24 @@ func (r ArchiveRestore) Run(ctx context.Context, fs vfs.FS, dir string) (archive
 	}
 	_, err = r.Archive.NewestCopy(ctx, archive.TableCopy, tail.Attachment)
 	return tail, cmp.Or(damage, err, archive.ErrNoCopy)
+}
+
+// earlierEnd is for a reindex from an archive that was attached anew, and has no copy of the table since.
+// It returns the end of the last attachment that has one, or else zero.
+func (r ArchiveRestore) earlierEnd(ctx context.Context, tail archive.Segment) (end archive.Segment, _ error) {
+	for r.Reindex {
+		if _, err := r.Archive.NewestCopy(ctx, archive.TableCopy, tail.Attachment); !errors.Is(err, archive.ErrNoCopy) { // Run meets any other error again.
+			return end, nil
+		}
+		earlier, err := r.Archive.EarlierTail(ctx, tail)
+		if errors.Is(err, archive.ErrEmpty) {
+			break
+		} else if err != nil {
+			return end, err
+		}
+		tail, end = earlier, earlier
+	}
+	return archive.Segment{}, nil
 }
 
 // unlock returns the archive's newest segment.
@@ -122,6 +146,8 @@ type restoreAttempt struct {
 	ArchiveRestore
 	ctx       context.Context
 	rehearsal bool
+	// end, unless it is zero, is the last segment of an earlier attachment, at which the restore stops.
+	end archive.Segment
 
 	known     knownOrders
 	tableRead bool
@@ -168,6 +194,9 @@ func (r *restoreAttempt) catchUp(draft raftlog.Draft, from archive.Copy) error {
 	if r.known, err = readKnownOrders(r.OrdersFile, replication.ClusterID(tail.Cluster)); err != nil {
 		return err
 	}
+	if r.end.Number != 0 {
+		tail = r.end
+	}
 	return r.take(draft, r.Archive.LogOf(r.ctx, from, tail))
 }
 
@@ -191,10 +220,12 @@ func (r *restoreAttempt) take(draft raftlog.Draft, segments iter.Seq2[archive.Se
 	return nil
 }
 
+func (r *restoreAttempt) detached() bool { return r.tail.Detached() || r.end.Number != 0 }
+
 // takeOver fences the old catalog, and replays all that it wrote before.
 func (r *restoreAttempt) takeOver(draft raftlog.Draft) error {
 	for deadline := time.Now().Add(takeOverFor); time.Now().Before(deadline); {
-		if r.tail.Detached() { // Its catalog has left the archive by itself.
+		if r.detached() { // Its catalog has left the archive by itself.
 			return nil
 		}
 		err := r.Archive.TakeOver(r.ctx, r.tail, r.writer)
@@ -218,6 +249,9 @@ func (r *restoreAttempt) edit(t table.Writer) error {
 		return err
 	}
 	left := r.known.describeLeft(r.tail, restored)
+	if r.detached() {
+		left = cmp.Or(left, "the archive was attached anew, and has no copy of the table since")
+	}
 	// After a reindex no old node reports, so none could tell of a panel that the archive has lost.
 	nodes := panel.Restore{Exact: left == "" && !r.Reindex, NewCluster: r.Reindex, NodesStopped: r.NodesStopped}
 	if r.wait = panel.RestoreWait; nodes.Exact && r.known.laterThan(restored) == nil {
