@@ -8,6 +8,6 @@ Found by a model that did not write the code.
 
 **Fix.** [Packs of format 2](publisher-folder-damage.md) say how far they were confirmed. A missing pack or `head` is an error. Indexes have checksums, and are rebuilt from their packs. Block files are checked against their CIDs, and the key against its public half. `indexes.json` has checksums.
 
-**Cost.** A write takes two syncs. Release 949f21bb cannot read packs once this one has added to them. Each of its indexes is rebuilt once, at the first search for a block that no pack has.
+**Cost.** A write takes two syncs. Release 949f21bb cannot read packs of format 2. At first any write started one, so one run of the new command stopped an older service, as another model showed (`publish/new-command-breaks-old-service`). Now only a service or a full pack does. Each of its indexes is rebuilt once, at the first search for a block that no pack has.
 
 **Tests.** `TestDamageToAConfirmedRecordIsAnErrorAndCutsNothing`, `TestAMissingPackIsAnError`, `TestADamagedIndexIsRebuilt`, `TestDamageInFormat1IsFound`, `TestDamageToAnyFileIsAnErrorThatNamesIt`, `TestWhatAKilledWriterLeftUnsyncedIsWrittenAgainBeforeItIsUsed`. `TestPacksOfFormat1OpenWholeAndGrow` reads what 949f21bb wrote.

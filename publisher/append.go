@@ -136,25 +136,3 @@ func decide(change *Change) (err error) {
 	}
 	return err
 }
-
-// commit appends some drafts that were worked out from the chain at basis. It returns
-// errOvertaken if any of their contexts has changed since or, if it is given addresses, if those have.
-func (c *chain) commit(ctx context.Context, basis cid.Cid, drafts []draft, addrs []string) error {
-	families := map[string]bool{}
-	for _, d := range drafts {
-		families[familyOf(d.ContextID)] = true
-	}
-	return c.submit(ctx, &write{
-		basis: basis,
-		see: func(ad *fetch.Advertisement) error {
-			if families[familyOf(ad.ContextID)] || len(addrs) > 0 && len(ad.Addrs) > 0 {
-				return errOvertaken
-			}
-			return nil
-		},
-		sign: func(e *extension) error {
-			_, err := c.extend(e, drafts, addrs)
-			return err
-		},
-	})
-}

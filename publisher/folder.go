@@ -47,8 +47,8 @@ func (e *UnknownOutcomeError) Unwrap() error { return e.Err }
 type folder struct {
 	dir   string
 	packs *pack.Store
-	// unpacked counts the advertisements that this process has saved as files.
-	unpacked   atomic.Int64
+	// saved counts the advertisements that this process has saved.
+	saved      atomic.Int64
 	turnSynced atomic.Bool
 }
 
@@ -219,7 +219,9 @@ func (f *folder) advance(chunks, ads []block, quiet bool) (packed bool, _ error)
 	if err != nil {
 		return false, err
 	}
-	if !packed && f.unpacked.Add(int64(len(ads))) <= packAfter {
+	if f.saved.Add(int64(len(ads))) > packAfter {
+		f.packs.Upgrade()
+	} else if !packed {
 		return false, f.advanceInFiles(before.head, chunks, ads)
 	}
 	if err := f.turnToPacks(before, packed); err != nil {

@@ -13,6 +13,7 @@ import (
 // process has begun, until ctx ends. It announces again if the index has not heard, or has deleted the provider.
 // It rides out failures, and logs them. Calls of it must not overlap.
 func (p *Publisher) Run(ctx context.Context) {
+	p.chain.packs.Upgrade() // this is the folder's service, so none of an earlier release needs to read it
 	a, f := announcer{Publisher: p}, finisher{Publisher: p}
 	var finishing sync.WaitGroup
 	defer finishing.Wait()

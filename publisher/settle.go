@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -105,7 +104,15 @@ func (s *settling) run(ctx context.Context) (Settled, error) {
 			time.Sleep(pollInterval)
 			continue
 		}
-		next, strays, appended, err := s.appendStages(ctx, temporaries, err == nil)
+		appended, err := s.appendStages(ctx, t, temporaries, err == nil)
+		if err != nil {
+			return Settled{}, err
+		}
+		next, err := s.readTail(ctx)
+		var strays [][]byte
+		if err == nil && !appended && s.families == nil {
+			strays, appended, err = s.clearStrays(ctx, next, temporaries)
+		}
 		if err != nil {
 			return Settled{}, err
 		}
@@ -240,19 +247,18 @@ func (s *settling) failure(t, next *tail) (failure error, overtaken bool) {
 	return failure, overtaken
 }
 
-// appendStages appends each stage that is due. Temporaries were listed after the verdicts came, if the index lists any.
-// It returns the chain as it found it.
-func (s *settling) appendStages(ctx context.Context, temporaries []Context, listed bool) (t *tail, strays [][]byte, appended bool, err error) {
-	if t, err = s.readTail(ctx); err != nil {
-		return nil, nil, false, err
-	}
+// appendStages appends each stage that is due, by the verdicts on t. Temporaries were listed after those came, if the index lists any.
+// It reports whether the chain has moved on, by that or by a change that came first.
+func (s *settling) appendStages(ctx context.Context, t *tail, temporaries []Context, listed bool) (moved bool, err error) {
 	var ads []draft
-	lapsed, resent := s.lapsed, maps.Clone(s.resent)
+	var staged []replacement
+	lapsed := s.lapsed
 	for _, r := range t.replacements {
 		if !t.isNewest(r) {
 			continue
 		}
 		sent := t.live[string(r.Temporary)]
+		staged = append(staged, r)
 		switch {
 		case s.withdrawn[string(r.Temporary)], s.outrun[string(r.Temporary)], listed && s.inForce(sent) && !lists(temporaries, r.Temporary):
 			// A lost branch has ended the replacement, and may have changed the target since.
@@ -261,25 +267,13 @@ func (s *settling) appendStages(ctx context.Context, temporaries []Context, list
 			ads = append(ads, t.nextStage(r)...)
 		}
 	}
-	for _, stray := range temporaries {
-		if live := t.live[string(stray.ContextID)]; s.families != nil || len(live) > 0 && !refilled(live) {
-			continue
-		}
-		more, err := s.clear(ctx, t, stray)
-		if err != nil {
-			return nil, nil, false, err
-		}
-		if ads = append(ads, more...); len(more) == 0 {
-			strays = append(strays, stray.ContextID)
-		}
-	}
 	if len(ads) == 0 {
-		return t, strays, false, nil
+		return false, nil
 	}
-	if err = s.commit(ctx, t.head, ads, s.missedAddrs(ctx, t)); errors.Is(err, errOvertaken) { // the caller reads the chain again
-		s.lapsed, s.resent, err = lapsed, resent, nil
+	if err = s.commit(ctx, t.head, ads, s.missedAddrs(ctx, t), staged...); errors.Is(err, errOvertaken) {
+		s.lapsed, err = lapsed, nil
 	}
-	return t, strays, true, err
+	return true, err
 }
 
 // recheck asks again after the first stages of t. A lost branch may have removed a temporary context that an addition on this

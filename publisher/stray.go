@@ -2,11 +2,38 @@ package publisher
 
 import (
 	"context"
+	"errors"
+	"maps"
 
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
+
+// clearStrays takes the next step for each of the index's temporary contexts that t lacks, and returns those that must stay. Moved is as in appendStages.
+func (s *settling) clearStrays(ctx context.Context, t *tail, temporaries []Context) (strays [][]byte, moved bool, err error) {
+	var ads []draft
+	resent := maps.Clone(s.resent)
+	for _, stray := range temporaries {
+		if live := t.live[string(stray.ContextID)]; len(live) > 0 && !refilled(live) {
+			continue
+		}
+		more, err := s.clear(ctx, t, stray)
+		if err != nil {
+			return nil, false, err
+		}
+		if ads = append(ads, more...); len(more) == 0 {
+			strays = append(strays, stray.ContextID)
+		}
+	}
+	if len(ads) == 0 {
+		return strays, false, nil
+	}
+	if err = s.commit(ctx, t.head, ads, s.missedAddrs(ctx, t)); errors.Is(err, errOvertaken) {
+		s.resent, err = resent, nil
+	}
+	return strays, true, err
+}
 
 // clear returns the next step in removing a temporary context that a lost branch has left. That branch may have emptied
 // the target. So it goes only once this run has removed or replaced the target, or given it again all that it held before.

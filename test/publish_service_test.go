@@ -76,6 +76,27 @@ func TestWaitConfirmsAReplacementByItsContent(t *testing.T) {
 	}
 }
 
+func TestAReplacementEndsWhileItsContextIsAddedTo(t *testing.T) {
+	x, dir := startSite(t)
+	s := x.service(publisher.Config{Dir: dir})
+	uploads := ""
+	x.with(func() {
+		x.refuse = func(r *http.Request) int {
+			if strings.HasSuffix(r.URL.Path, "/contexts") && len(x.contexts) > 1 { // which comes between each verdict and the next stage
+				letter := string(rune('d' + len(uploads)%20))
+				if _, err := s.Publish(s.ctx, siteGets(letter, false)); err == nil {
+					uploads += letter
+				}
+			}
+			return 0
+		}
+	})
+	check(s.apply(siteGets("ac", true)))
+	var want string
+	x.with(func() { want = "site:ac" + uploads })
+	x.expect(want)
+}
+
 func TestRunFinishesWhatIsOwed(t *testing.T) {
 	x, dir := startSite(t)
 	x.publish(0, "", dir, "--addr "+firstAddr, "")

@@ -209,6 +209,13 @@ func TestAHeaderHoldsForEveryRow(t *testing.T) {
 		"\npiece_cid size payload_cid\n$C 12 $A\n",
 		aligned("piece,size,cid", "$C,12,$A", "$C,12,"),
 		aligned("cid,root", "$A,$C", ",$C"),
+		aligned("cid,root,  size", "$A,$C,123456", ",$C,123456"),
+		aligned("name,root,cid,note", "a,$C,$A,x") + fmt.Sprintf("%-56s%-62s$B\n", "ログイン 画面", fill("$C")),
+		"\nname root cid note\nmy file $C $A\n",
+		"cid root size\n$A $C 1\n $C 1\n",
+		"cid\troot\n$A\t$C\n$B    $C\n",
+		"name\tcid\troot\na\t$A\t$C\nb    $B\t$C\n",
+		"| cid | root |\n| $A | $C |\n$B | $C |\n",
 	} {
 		if list, err := Read(strings.NewReader(fill(text))); !strings.HasPrefix(fmt.Sprint(err), "line 3: ") {
 			t.Errorf("%q gave %v, %v", text, list.Items, err)

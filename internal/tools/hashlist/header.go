@@ -77,39 +77,93 @@ func nameColumn(header Line, names []string) *namedColumn {
 }
 
 func (c *namedColumn) parse(line Line) ([]Item, error) {
-	cells, exact := c.split(line.Text), c.exact
-	// A row may leave out its last cells. Any other difference may have moved every cell but the first.
-	if short := len(cells) < len(c.names) && c.delimiter != 0 && c.extra == 0; !short && len(cells) != len(c.names)+c.extra {
-		if exact = false; c.column > 0 {
-			return nil, line.fail(fmt.Errorf("it has %d cells, and the header in line %d has %d, so column %.100q cannot be told: save the table as CSV, or put \"# \" before a title",
-				len(cells), c.header.Number, len(c.names), c.names[c.column]))
-		}
+	split := c.splitAtSpaces
+	if c.delimiter != 0 {
+		split = c.splitAtDelimiter
+	}
+	cells, fit := split(line.Text)
+	if fit == misfit {
+		return nil, line.fail(fmt.Errorf("its cells do not line up with the header in line %d, so column %.100q cannot be told: save the table as CSV, or put \"# \" before a title",
+			c.header.Number, c.names[c.column]))
 	}
 	if c.column >= len(cells) || cells[c.column] == "" {
 		return nil, noHash(line)
 	}
-	return parseCells(line, cells, c.delimiter, c.column, exact)
+	items, err := parseCells(line, cells, c.delimiter, c.column, c.exact && fit == sureFit)
+	if len(items) > 1 && fit != sureFit {
+		return nil, line.fail(errSeveral)
+	}
+	return items, err
 }
 
-func (c *namedColumn) split(text string) []string {
-	if c.delimiter != 0 {
-		if cells := splitCells(text, c.delimiter); cells != nil {
-			return cells
-		}
-		return strings.Split(text, string(c.delimiter)) // its quotation marks are only text
+// A rowFit says how surely a row's cells are under their names.
+type rowFit int
+
+const (
+	misfit rowFit = iota
+	// likelyFit will do only for a row with one hash.
+	likelyFit
+	sureFit
+)
+
+func (c *namedColumn) splitAtDelimiter(text string) ([]string, rowFit) {
+	cells := splitCells(text, c.delimiter)
+	if cells == nil {
+		cells = strings.Split(text, string(c.delimiter)) // its quotation marks are only text
 	}
-	if c.starts == nil {
-		return strings.Fields(text)
+	// Such a cell may be several, whose delimiter was lost.
+	joined := func(cell string) bool { return len(words(cell)) > 1 && mentionsHash(cell) }
+	switch short := len(cells) < len(c.names) && c.extra == 0; {
+	case c.delimiter == '|' && c.names[0] == "" && cells[0] != "": // it lacks the bar that starts the header
+		return nil, misfit
+	case len(cells) == len(c.names)+c.extra, short && !slices.ContainsFunc(cells, joined): // a row may leave out its last cells
+		return cells, sureFit
+	case short, c.column == 0:
+		return cells, likelyFit
 	}
-	runes, cells := []rune(text), make([]string, len(c.starts))
+	return nil, misfit
+}
+
+func (c *namedColumn) splitAtSpaces(text string) ([]string, rowFit) {
+	if cells := c.splitAligned(text); cells != nil {
+		return cells, sureFit
+	}
+	// An empty cell, or one of several words, moves those after it.
+	cells := strings.Fields(text)
+	switch even := len(cells) == len(c.names); {
+	case c.column == 0 && indentOf(text) > indentOf(c.header.Text):
+		return nil, misfit
+	case even && (c.column == 0 || c.column == len(cells)-1):
+		return cells, sureFit
+	case even, c.column == 0:
+		return cells, likelyFit
+	}
+	return nil, misfit
+}
+
+func indentOf(text string) int { return len(text) - len(strings.TrimLeftFunc(text, unicode.IsSpace)) }
+
+// splitAligned returns nil unless the row's cell lies between its name and the next.
+func (c *namedColumn) splitAligned(text string) []string {
+	runes := []rune(text)
+	// From the combining marks on, a rune need not be one column wide.
+	if c.starts == nil || slices.ContainsFunc(runes[:min(c.starts[c.column], len(runes))], func(r rune) bool { return r >= '\u0300' || r == '\t' }) {
+		return nil
+	}
+	cells := make([]string, len(c.starts))
 	for i, start := range slices.Backward(c.starts) {
 		if start = min(start, len(runes)); i == 0 {
 			start = 0
 		}
-		if start > 0 && start < len(runes) && !unicode.IsSpace(runes[start-1]) && !unicode.IsSpace(runes[start]) {
-			return strings.Fields(text) // the row is not aligned with the header
+		// A cell that is aligned right may start before its name. No hash may, since that could be either column's.
+		crossed := start
+		for start > 0 && start < len(runes) && !unicode.IsSpace(runes[start-1]) && !unicode.IsSpace(runes[start]) {
+			start--
 		}
 		runes, cells[i] = runes[:start], strings.TrimFunc(string(runes[start:]), isPadding)
+		if start != crossed && mentionsHash(cells[i]) {
+			return nil
+		}
 	}
 	return cells
 }

@@ -16,7 +16,7 @@ import (
 // confirmed records end, as 8 big-endian bytes and their CRC-32C. It is written once those are synced, so a bad record before
 // it is damage, and one after it is an interrupted write. It comes first so that a copy reads it before the records.
 //
-// A pack of format 1 has no marks. It is read, and closed before the first new record.
+// A pack of format 1 has no marks, and does not end in zeros.
 const (
 	magic, format1Magic = "hushdex pack 2\n", "hushdex pack 1\n"
 
@@ -215,7 +215,10 @@ func (p *packFile) append(record []byte) error {
 	}
 	defer file.Close()
 	end := p.end + int64(len(record))
-	padded := slices.Concat(record, padding(end))
+	padded := record
+	if !p.format1 {
+		padded = slices.Concat(record, padding(end))
+	}
 	if err := file.Truncate(p.end + int64(len(padded))); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
@@ -47,7 +48,8 @@ type Block struct {
 // A Store is the packs in one folder, and the state that was saved with the last blocks. It is safe for concurrent use.
 type Store struct {
 	config
-	full fullPacks
+	full      fullPacks
+	upgrading atomic.Bool
 
 	mu sync.Mutex
 	// last is the pack that grows. Its number is 0 if there is none.
@@ -76,6 +78,10 @@ func New(dir string, fullSize int64, log *slog.Logger) *Store {
 	c := config{dir, fullSize, log}
 	return &Store{config: c, full: fullPacks{config: c, failures: map[int64]failedRebuild{}}}
 }
+
+// Upgrade ends a last pack of format 1 at the next Append. Otherwise that grows in its own format until it is full,
+// since a process of release 949f21bb may share the folder, and cannot read a later one.
+func (s *Store) Upgrade() { s.upgrading.Store(true) }
 
 // State returns what the last Append of any process saved, or nothing.
 func (s *Store) State() ([]byte, error) {
@@ -220,6 +226,8 @@ func (s *Store) Append(state []byte, blocks []Block) error {
 func (s *Store) makeRoom() error {
 	switch last := &s.last; {
 	case last.number == 0, last.closed:
+	case last.format1 && !s.upgrading.Load() && last.end < s.fullSize:
+		return wal.SyncDir(vfs.Default, s.dir) // whoever started it may have been killed before that
 	case last.format1, last.records > 1 && last.end >= s.fullSize:
 		// This also stops a process of release 949f21bb, which would go on in a pack that is not full.
 		if err := last.append(closingRecord); err != nil {

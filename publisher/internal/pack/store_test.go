@@ -210,6 +210,14 @@ func TestPacksOfFormat1OpenWholeAndGrow(t *testing.T) {
 		}
 		must(0, s.Append([]byte("7"), []Block{numbered(7)}))
 		must(0, holds(s, 8))
+		if data := must(os.ReadFile(path)); !bytes.HasSuffix(data, encodeRecord([]byte("7"), []Block{numbered(7)})) {
+			t.Error("the pack did not grow in its own format")
+		}
+		s.Upgrade()
+		must(0, s.Append([]byte("8"), []Block{numbered(8)}))
+		if err := holds(s, 9); err != nil || s.last.format1 {
+			t.Errorf("after the upgrade, the format is 1: %t, %v", s.last.format1, err)
+		}
 	}
 }
 
