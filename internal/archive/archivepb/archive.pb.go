@@ -818,8 +818,8 @@ type Attachment struct {
 	Fenced bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// Ahead is where it has seen the archive end, if that has entries which its log lacks.
 	Ahead uint64 `protobuf:"varint,7,opt,name=ahead,proto3" json:"ahead,omitempty"`
-	// Overruled is set by a detach that was ordered in spite of either.
-	Overruled     bool `protobuf:"varint,8,opt,name=overruled,proto3" json:"overruled,omitempty"`
+	// Heeded is set by a detach that was not ordered in spite of either. Releases up to 949f21bb never heeded a detached archive.
+	Heeded        bool `protobuf:"varint,8,opt,name=heeded,proto3" json:"heeded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -903,9 +903,9 @@ func (x *Attachment) GetAhead() uint64 {
 	return 0
 }
 
-func (x *Attachment) GetOverruled() bool {
+func (x *Attachment) GetHeeded() bool {
 	if x != nil {
-		return x.Overruled
+		return x.Heeded
 	}
 	return false
 }
@@ -1677,7 +1677,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x05pages\x18\x01 \x03(\v2\x1b.hushdex.archive.Pages.PageR\x05pages\x1a6\n" +
 	"\x04Page\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x14\n" +
-	"\x05reply\x18\x02 \x01(\fR\x05reply\"\xd0\x01\n" +
+	"\x05reply\x18\x02 \x01(\fR\x05reply\"\xca\x01\n" +
 	"\n" +
 	"Attachment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
@@ -1686,8 +1686,8 @@ const file_archive_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x1a\n" +
 	"\bdetached\x18\x04 \x01(\bR\bdetached\x12\x16\n" +
 	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x12\x14\n" +
-	"\x05ahead\x18\a \x01(\x04R\x05ahead\x12\x1c\n" +
-	"\toverruled\x18\b \x01(\bR\toverruled\"\x8a\x02\n" +
+	"\x05ahead\x18\a \x01(\x04R\x05ahead\x12\x16\n" +
+	"\x06heeded\x18\b \x01(\bR\x06heeded\"\x8a\x02\n" +
 	"\aMessage\x12+\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.hushdex.archive.TaskH\x00R\x04task\x12>\n" +
 	"\vtask_report\x18\x02 \x01(\v2\x1b.hushdex.archive.TaskReportH\x00R\n" +

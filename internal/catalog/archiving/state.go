@@ -40,7 +40,7 @@ func (a Attachment) Attached() bool { return a.ID != 0 && !a.Detached }
 func (a Attachment) append(dst []byte) []byte {
 	dst, err := proto.MarshalOptions{}.MarshalAppend(dst, &archivepb.Attachment{
 		Id: a.ID, Writer: a.Writer, Ancestors: []byte(a.Ancestors), After: uint64(a.After),
-		Detached: a.Detached, Fenced: a.Fenced, Ahead: uint64(a.Ahead), Overruled: a.Overruled,
+		Detached: a.Detached, Fenced: a.Fenced, Ahead: uint64(a.Ahead), Heeded: a.Detached && !a.Overruled,
 	})
 	if err != nil {
 		panic(err) // It has no text that could be invalid.
@@ -55,7 +55,7 @@ func readAttachment(r *codec.Reader) Attachment {
 	}
 	return Attachment{
 		Attachment: archive.Attachment{ID: m.Id, Writer: m.Writer, Ancestors: archive.Ancestors(m.Ancestors)}, After: index.Position(m.After),
-		Detached: m.Detached, Fenced: m.Fenced, Ahead: index.Position(m.Ahead), Overruled: m.Overruled,
+		Detached: m.Detached, Fenced: m.Fenced, Ahead: index.Position(m.Ahead), Overruled: m.Detached && !m.Heeded,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
+	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
 func TestAnArchiveThatIsAheadStopsTheCatalogUntilItIsOverruled(t *testing.T) {
@@ -34,5 +35,17 @@ func TestAnArchiveThatIsAheadStopsTheCatalogUntilItIsOverruled(t *testing.T) {
 	r.until("marked as detached", func() bool { return r.member.Detached && !r.Status().Unmarked })
 	if r.Superseded() {
 		t.Fatal(r.DescribeSuperseded())
+	}
+}
+
+func TestADetachOfAnEarlierReleaseOverrulesTheArchive(t *testing.T) {
+	const detachedOnly = "\x20\x01"
+	if !readAttachment(codec.NewReader([]byte(detachedOnly))).Overruled {
+		t.Error("the catalog could be fenced again")
+	}
+	for _, a := range []Attachment{{}, {Detached: true}, {Detached: true, Overruled: true}} {
+		if got := readAttachment(codec.NewReader(a.append(nil))); got != a {
+			t.Errorf("%+v is read as %+v", a, got)
+		}
 	}
 }
