@@ -100,8 +100,12 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 }
 
 func (l *leader) onStep(from caller, body []byte) {
-	if l.archiveState.Paused && from.role == auth.Ingest {
+	if (l.archiveState.Paused || l.otherIndex != "") && from.role == auth.Ingest {
 		l.reply(from, control.Busy, nil)
+		return
+	}
+	if l.otherIndex != "" { // After a change the index would no longer be new.
+		l.refuse(from, l.otherIndex)
 		return
 	}
 	if from.role == auth.Admin && l.stamps.onStep(from, body) {

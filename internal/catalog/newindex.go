@@ -23,7 +23,7 @@ func (l *leader) isNew() bool {
 
 // describeOtherIndex names a process whose data suggests that a new index was founded by mistake, or returns "".
 func (l *leader) describeOtherIndex() string {
-	if !l.isNew() {
+	if !l.isNew() && l.otherIndex == "" { // A change may have been under way.
 		return ""
 	}
 	for _, s := range l.nodes.All() {

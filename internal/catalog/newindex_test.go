@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
@@ -59,4 +60,18 @@ func TestAnotherIndexsNodeStopsOnlyAnIndexThatHasHadNoChange(t *testing.T) {
 		s.w.Run(time.Second)
 		s.expectDecision(s.nodes[0], want)
 	}
+}
+
+func TestANewIndexTakesNoChangeWhileItIsStopped(t *testing.T) {
+	s := newStage(t)
+	s.startStranger()
+	s.w.Run(time.Second)
+	for _, role := range []auth.Role{auth.Ingest, auth.Admin} {
+		client := s.startClient(loop.Addr(role), role, s.members...)
+		client.Commit(control.Step{}, func(control.Receipt, error) {})
+	}
+	s.w.Run(time.Second)
+	s.replaceLeader()
+	s.w.Run(5 * time.Second)
+	s.expectDecision(s.nodes[0], replication.Disputed)
 }
