@@ -189,6 +189,7 @@ func (l *leader) tick() {
 	l.shareTrust()
 	l.fronts.Tick()
 	l.workers.Tick()
+	l.orders.Tick()
 	l.agreement.ProposeRules()
 	l.archive.Tick()
 	if l.planner.TakeBack(l.rounds.Proposed()) {

@@ -1,6 +1,7 @@
 package lineage
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/platform/codec"
@@ -37,10 +38,17 @@ func decodeKept[T any](data []byte, read func(*codec.Reader) T) []T {
 // ReviewMemo returns what a worker should keep, given what it does.
 // A note that the log lacks is kept, at least until answering reports that the nodes agree with the log.
 func (o *Orders) ReviewMemo(kept control.Memo, answering func() bool) control.Memo {
-	return control.Memo{
-		Orders: codec.AppendList(nil, o.reviewNotes(decodeKept(kept.Orders, readNote), answering), Note.append),
-		Panels: codec.AppendList(nil, o.reviewPanels(decodeKept(kept.Panels, readKeptPanel)), keptPanel.append),
+	heard := decodeKept(kept.Acceptances, readAcceptance)
+	accepted := o.state.accepted && !slices.Contains(heard, o.state.acceptance)
+	next := control.Memo{
+		Orders:      codec.AppendList(nil, o.reviewNotes(decodeKept(kept.Orders, readNote), accepted, answering), Note.append),
+		Panels:      codec.AppendList(nil, o.reviewPanels(decodeKept(kept.Panels, readKeptPanel)), keptPanel.append),
+		Acceptances: kept.Acceptances,
 	}
+	if accepted && !o.state.awaitsID() && bytes.Equal(next.Orders, kept.Orders) {
+		next.Acceptances = codec.AppendList(nil, slices.Insert(heard[:min(len(heard), memoNotes)], 0, o.state.acceptance), acceptance.append)
+	}
+	return next
 }
 
 func (o *Orders) reviewPanels(panels []keptPanel) []keptPanel {

@@ -16,7 +16,7 @@ import (
 
 var (
 	lastNoteKey = []byte{table.CatalogSpace, 'N'}
-	// acceptedKey is there if the operator has accepted that the restore undoes orders.
+	// acceptedKey is there if the operator has accepted that the restore undoes orders. It holds that acceptance.
 	acceptedKey  = []byte{table.CatalogSpace, 'R'}
 	lostOrderKey = []byte{table.CatalogSpace, 'U'}
 )
@@ -66,11 +66,27 @@ func (o lostOrder) Apply(t table.Writer) error {
 	return nil
 }
 
-// An acceptance is a record of the operator's word that the restore may undo orders.
-type acceptance struct{}
+// An acceptance is a record of the operator's word that the restore may undo orders. It is a random ID, which each worker notes
+// once it has dropped the notes that this covers. A restore leaves it out for the first leader to choose, as did releases up to 949f21bb.
+type acceptance uint64
 
-func (acceptance) Apply(t table.Writer) error {
-	t.Set(acceptedKey, nil)
+func (a acceptance) append(dst []byte) []byte {
+	if a == 0 {
+		return dst
+	}
+	return codec.AppendUint(dst, a)
+}
+
+func readAcceptance(r *codec.Reader) acceptance {
+	if r.Len() == 0 {
+		return 0
+	}
+	return codec.Uint[acceptance](r)
+}
+
+func (a acceptance) Apply(t table.Writer) error {
+	t.Set(acceptedKey, a.append(nil))
+	t.Delete(lostOrderKey)
 	return nil
 }
 
@@ -78,7 +94,7 @@ func (acceptance) Apply(t table.Writer) error {
 var Readers = logstate.Readers{
 	logstate.KindOrderNote:  func(r *codec.Reader) logstate.RowRecord { return readNote(r) },
 	logstate.KindLostOrder:  func(r *codec.Reader) logstate.RowRecord { return lostOrder{readNote(r)} },
-	logstate.KindAcceptance: func(*codec.Reader) logstate.RowRecord { return acceptance{} },
+	logstate.KindAcceptance: func(r *codec.Reader) logstate.RowRecord { return readAcceptance(r) },
 }
 
 // Refound writes the lineage of a cluster that takes over from v, and whether the operator accepts that later orders are undone.
@@ -100,10 +116,10 @@ func (v Lineage) Branch(t table.Writer, acceptLoss bool) {
 
 // Resume writes whether the operator accepts that a restore which keeps the cluster's ID undoes orders. An earlier acceptance does not cover it.
 func Resume(t table.Writer, acceptLoss bool) {
-	if LossAccepted(t) {
-		t.Delete(acceptedKey)
+	if id, accepted := t.Get(acceptedKey); accepted && len(id) == 0 {
 		t.Delete(lostOrderKey)
 	}
+	t.Delete(acceptedKey)
 	if acceptLoss {
 		t.Set(acceptedKey, nil)
 	}
@@ -121,6 +137,7 @@ type State struct {
 	restored Lineage
 	// accepted is set if the operator accepted that the restore undid orders.
 	accepted   bool
+	acceptance acceptance
 	last, lost Note
 }
 
@@ -128,7 +145,8 @@ type State struct {
 func (s *State) Load(t table.Reader) (err error) {
 	s.restored, err = Read(t)
 	s.accepted = LossAccepted(t)
-	return cmp.Or(err, logstate.LoadRow(t, lastNoteKey, &s.last, readNote), logstate.LoadRow(t, lostOrderKey, &s.lost, readNote))
+	return cmp.Or(err, logstate.LoadRow(t, acceptedKey, &s.acceptance, readAcceptance),
+		logstate.LoadRow(t, lastNoteKey, &s.last, readNote), logstate.LoadRow(t, lostOrderKey, &s.lost, readNote))
 }
 
 // Commit takes the next record of any kind.
@@ -139,6 +157,9 @@ func (s *State) Commit(record any) {
 	case lostOrder:
 		s.lost = record.Note
 	case acceptance:
-		s.accepted = true
+		s.accepted, s.acceptance, s.lost = true, record, Note{}
 	}
 }
+
+// awaitsID reports whether there is an acceptance without an ID. It covers all that is known to be lost.
+func (s *State) awaitsID() bool { return s.accepted && s.acceptance == 0 }

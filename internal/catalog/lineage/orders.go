@@ -23,9 +23,12 @@ type Orders struct {
 	// unarchived reports whether an attached archive lacks a position. The last note is no later than notedAt.
 	unarchived func(index.Position) bool
 	notedAt    index.Position
-	// lost is the newest note that a worker has shown to this leader, of an order that the catalog lacks.
-	lost  Note
-	noted uint64
+	// lost is the newest note that a worker has shown to this leader, of an order that the catalog lacks. Any acceptance after lostAfter covers it.
+	lost      Note
+	lostAfter acceptance
+	// acceptedAt is the position of the last acceptance that this leader has proposed.
+	acceptedAt index.Position
+	noted      uint64
 }
 
 // NewOrders starts with what the log says.
@@ -52,22 +55,31 @@ func (o *Orders) OnNote() { o.notedAt = o.log.Committed }
 
 // ProposeAcceptance logs the operator's word that the restore may undo orders.
 func (o *Orders) ProposeAcceptance() (index.Position, bool) {
-	return o.log.Propose(logstate.Header(logstate.KindAcceptance))
+	at, ok := o.log.Propose(acceptance(o.log.Random() | 1).append(logstate.Header(logstate.KindAcceptance)))
+	o.acceptedAt = max(o.acceptedAt, at)
+	return at, ok
+}
+
+// Tick gives a restore's acceptance its ID.
+func (o *Orders) Tick() {
+	if o.state.awaitsID() && o.log.Cluster != 0 && o.acceptedAt <= o.log.Committed {
+		o.ProposeAcceptance()
+	}
 }
 
 // reviewNotes returns the notes that a worker should keep, given those that it does. It has up to two for an index: that of
 // the last order and, while the archive lacks it, that of the last confirmed one. An exact restore may undo the first, and never the second.
-func (o *Orders) reviewNotes(notes []Note, answering func() bool) []Note {
+func (o *Orders) reviewNotes(notes []Note, accepted bool, answering func() bool) []Note {
 	own, last := o.Lineage(), o.state.last
 	kept := slices.DeleteFunc(slices.Clone(notes), func(n Note) bool { return n.Origin != own.Origin })
 	lacked := func(n Note) bool { return own.Succeeds(n.Lineage) != nil }
 	for i, n := range kept {
-		if lacked(n) && !o.state.accepted && (i == len(kept)-1 || o.log.Closed || n.Cluster != own.Cluster) {
+		if lacked(n) && !accepted && (i == len(kept)-1 || o.log.Closed || n.Cluster != own.Cluster) {
 			o.noteLost(n)
 			return notes
 		}
 	}
-	if slices.ContainsFunc(kept, lacked) && !o.state.accepted && !answering() {
+	if slices.ContainsFunc(kept, lacked) && !accepted && !answering() {
 		return notes
 	}
 	if kept = slices.DeleteFunc(kept, lacked); last.Origin != 0 {
@@ -91,7 +103,7 @@ func (o *Orders) noteLost(n Note) {
 		matters = o.descendsFrom(n)
 	}
 	if known.Origin == 0 || matters {
-		o.lost = n
+		o.lost, o.lostAfter = n, o.state.acceptance
 		o.log.Propose(n.append(logstate.Header(logstate.KindLostOrder))) // If that fails, the worker shows it to the next leader.
 	}
 }
@@ -102,7 +114,10 @@ func (o *Orders) descendsFrom(n Note) bool {
 }
 
 func (o *Orders) newestLost() Note {
-	if o.lost.Origin != 0 {
+	if o.state.awaitsID() {
+		return Note{}
+	}
+	if o.lost.Origin != 0 && o.lostAfter == o.state.acceptance {
 		return o.lost
 	}
 	return o.state.lost
@@ -111,13 +126,13 @@ func (o *Orders) newestLost() Note {
 // OpenedWithoutOne reports whether the index is open without an order that was given to it, or to a cluster that it descends from,
 // as a worker has shown. Nothing is answered then. A note of a drill is only reported.
 func (o *Orders) OpenedWithoutOne() bool {
-	return !o.log.Closed && !o.state.accepted && o.descendsFrom(o.newestLost())
+	return !o.log.Closed && o.descendsFrom(o.newestLost())
 }
 
 // DescribeLost tells the operator of orders that a restored index is without, or returns "". It may be open: the worker may have come late.
 func (o *Orders) DescribeLost() string {
 	note := o.newestLost()
-	if o.state.accepted || note.Origin == 0 {
+	if note.Origin == 0 {
 		return ""
 	}
 	effect := ""

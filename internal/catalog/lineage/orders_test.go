@@ -73,3 +73,39 @@ func TestALostOrderStopsAnIndexWithTheSameIDOnlyIfItWasConfirmed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAcceptanceCoversOnlyTheOrdersBeforeIt(t *testing.T) {
+	var memo control.Memo
+	heartbeats := func(log *logtest.Log, o *Orders) {
+		for range 3 {
+			o.Tick()
+			log.CommitAll()
+			memo = o.ReviewMemo(memo, func() bool { return true })
+		}
+	}
+	log, original := start(t, logtest.Rows{Rows: table.Rows{}}, 1)
+	original.ProposeNote("an earlier takedown")
+	heartbeats(log, original)
+	late := memo
+
+	rows := logtest.Rows{Rows: table.Rows{}}
+	Resume(rows, true)
+	log, restored := start(t, rows, 1)
+	log.Epoch++
+	heartbeats(log, restored)
+	if restored.ReviewMemo(late, nil); restored.OpenedWithoutOne() {
+		t.Fatal(restored.DescribeLost())
+	}
+
+	snapshot := *restored.state
+	restored.ProposeNote("a later takedown")
+	heartbeats(log, restored)
+	*restored.state = snapshot
+	if heartbeats(log, restored); !strings.Contains(restored.DescribeLost(), "a later takedown") {
+		t.Fatal("the rollback goes unnoticed")
+	}
+	restored.ProposeAcceptance()
+	if heartbeats(log, restored); restored.OpenedWithoutOne() {
+		t.Fatal("a second acceptance does not count")
+	}
+}

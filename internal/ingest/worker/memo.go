@@ -18,14 +18,19 @@ import (
 // that cannot read that file would undo takedowns without a warning, if the operator went back to it.
 func (w *Worker) panelsFile() string { return w.FS.PathJoin(w.FS.PathDir(w.MemoFile), "last-panel") }
 
+func (w *Worker) acceptancesFile() string {
+	return w.FS.PathJoin(w.FS.PathDir(w.MemoFile), "accepted-rollbacks")
+}
+
 // readMemo returns what the catalog has last asked this worker to keep.
 func (w *Worker) readMemo() control.Memo {
 	orders, ordersErr := w.readFile(w.MemoFile)
 	panels, panelsErr := w.readChecked(w.panelsFile())
-	if err := errors.Join(ordersErr, panelsErr); err != nil {
+	acceptances, acceptancesErr := w.readChecked(w.acceptancesFile())
+	if err := errors.Join(ordersErr, panelsErr, acceptancesErr); err != nil {
 		w.Log.Warn("cannot read the notes that a restore needs", "error", err)
 	}
-	return control.Memo{Orders: orders, Panels: panels}
+	return control.Memo{Orders: orders, Panels: panels, Acceptances: acceptances}
 }
 
 // readFile returns nil if there is none, or with an error.
@@ -47,7 +52,8 @@ func (w *Worker) readFile(name string) ([]byte, error) {
 func (w *Worker) keepMemo(memo, next control.Memo) (control.Memo, error) {
 	orders, ordersErr := keepNote(w.MemoFile, memo.Orders, next.Orders, w.readFile, w.replaceFile)
 	panels, panelsErr := keepNote(w.panelsFile(), memo.Panels, next.Panels, w.readChecked, w.replaceChecked)
-	return control.Memo{Orders: orders, Panels: panels}, errors.Join(ordersErr, panelsErr)
+	acceptances, acceptancesErr := keepNote(w.acceptancesFile(), memo.Acceptances, next.Acceptances, w.readChecked, w.replaceChecked)
+	return control.Memo{Orders: orders, Panels: panels, Acceptances: acceptances}, errors.Join(ordersErr, panelsErr, acceptancesErr)
 }
 
 // keepNote is keepMemo for one file.

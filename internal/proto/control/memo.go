@@ -4,11 +4,11 @@ import "bytes"
 
 // A Memo is what a worker keeps for the catalog, so that it outlasts a restore. Only the catalog can read it.
 type Memo struct {
-	// Orders tells of the last operator command, and Panels of the latest panel.
-	Orders, Panels []byte `json:",omitempty"`
+	// Orders tells of the last operator command, Panels of the latest panel, and Acceptances of the losses that operators have accepted.
+	Orders, Panels, Acceptances []byte `json:",omitempty"`
 }
 
 // Equal reports whether both have the same contents.
 func (m Memo) Equal(other Memo) bool {
-	return bytes.Equal(m.Orders, other.Orders) && bytes.Equal(m.Panels, other.Panels)
+	return bytes.Equal(m.Orders, other.Orders) && bytes.Equal(m.Panels, other.Panels) && bytes.Equal(m.Acceptances, other.Acceptances)
 }
