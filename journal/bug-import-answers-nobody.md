@@ -6,6 +6,6 @@ Found by a model that did not write the code.
 
 **Cause.** Only the manual kept readers away, and the exit status looked only at the listed heads.
 
-**Fix.** An import into an index with no provider logs a record that stops lookups. A run that finds the index ready opens it, and only such a run exits with 0. So a script must now give `--earlier`. `catalog open` gives the import up. An index that already has content stays open, since it has readers of its own.
+**Fix.** An import into an index with no provider logs a record that stops lookups. A run that finds the index ready opens it, and only such a run exits with 0. The record names the other indexer, since in a first version one import opened the index for all (`operator/second-import-opens-first`). A script must now give `--earlier`. `catalog open` gives the import up. An index that already has content stays open, since it has readers of its own.
 
-**Tests.** `TestAnotherIndexersProvidersAreImported`, `TestAnImportIsNotReadyWithoutEarlierPublishers`, `operator/import-answers-nobody`.
+**Tests.** `TestAnotherIndexersProvidersAreImported`, `TestAnEmptyIndexOpensOnlyOnceEveryImportIsComplete`, `TestAnImportIsNotReadyWithoutEarlierPublishers`, `operator/import-answers-nobody`.

@@ -181,3 +181,17 @@ func TestAnImportIsNotReadyWithoutEarlierPublishers(t *testing.T) {
 	}
 	imports(2, "bring back what it removed", fmt.Sprintf("%s=%s", left.id, service.id))
 }
+
+func TestAnEmptyIndexOpensOnlyOnceEveryImportIsComplete(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	indexerOf := func(name string) string {
+		p := newProvider(t, name, c.URLs(auth.Ingest)[0])
+		p.add("c", "m", p.hashes(1))
+		return startIndexer(t, []model.ProviderInfo{listing(p, p)}).URL
+	}
+	first, second := indexerOf("first"), indexerOf("second")
+	ends(t, 1, "not ready for readers", "provider", "import", first, "--dir", c.Dir)
+	ends(t, 1, "another import", "provider", "import", second, "--earlier", "none", "--dir", c.Dir)
+	ends(t, 0, "Ready for readers", "provider", "import", first+"/providers", "--earlier", "none", "--dir", c.Dir)
+}

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,6 +33,8 @@ type importFlags struct {
 	dryRun, inactive bool
 	enough           float64
 	stuckAfter       time.Duration
+	// source is the same for every way to write the other indexer's URL.
+	source string
 }
 
 func importCommand(cluster *process.AdminFlags) *cobra.Command {
@@ -59,6 +63,7 @@ Ingestion goes on if the command is stopped, and it can be run again at any time
 			if f.enough <= 0 || f.enough > 100 {
 				return errors.New("--enough is a percentage above 0")
 			}
+			f.source = source.Host + strings.TrimSuffix(strings.TrimSuffix(source.EscapedPath(), "/"), "/providers")
 			return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *control.Client) error {
 				list, err := importer.List(ctx, source)
 				if err != nil {
@@ -118,7 +123,7 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 	guardOrders(catalog)
 	err = admin.Operator{Catalog: catalog, Wait: denialWait}.SetStanding(ctx, plan.Denials, ledger.Denied, true)
 	if err == nil {
-		err = closeIfEmpty(ctx, catalog, out)
+		err = f.closeIfUnused(ctx, catalog, out)
 	}
 	if err == nil {
 		err = plan.Start(ctx, c)
@@ -145,7 +150,7 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 		fmt.Fprintf(out, "Caught up with the listed publishers, for %d of %d providers, but not ready for readers. %s\n", progress.Done, progress.Total(), earlierCaveat)
 		return exitCode(1)
 	}
-	if err := openAfterImport(ctx, catalog); err != nil {
+	if err := f.open(ctx, catalog, out); err != nil {
 		return err
 	}
 	switch {
@@ -160,23 +165,32 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 	return nil
 }
 
-// closeIfEmpty keeps an index that has no content yet from saying that nobody has what is still to be imported.
-func closeIfEmpty(ctx context.Context, catalog *control.Client, out io.Writer) error {
+// closeIfUnused keeps an index that has had no readers yet from saying that nobody has what is still to be imported.
+func (f *importFlags) closeIfUnused(ctx context.Context, catalog *control.Client, out io.Writer) error {
 	providers, err := ledger.Client{Catalog: ledger.Blocking(catalog)}.Providers(ctx)
-	if err != nil || len(providers) > 0 {
+	status, statusErr := ledger.Promise(catalog.Status)(ctx)
+	if err = cmp.Or(err, statusErr); err != nil || len(providers) > 0 && len(status.Importing) == 0 {
 		return err
 	}
-	return insist(ctx, catalog, control.Order{CloseForImport: true}, out)
+	fmt.Fprintln(out, "Lookups are refused until the import is complete, since the index was empty")
+	return insist(ctx, catalog, control.Order{Import: &control.Import{Source: f.source}}, io.Discard)
 }
 
-// openAfterImport undoes that, also for an earlier run.
-func openAfterImport(ctx context.Context, catalog *control.Client) error {
+// open undoes that, also for an earlier run. It fails while an import from another indexer is unfinished.
+func (f *importFlags) open(ctx context.Context, catalog *control.Client, out io.Writer) error {
 	status, err := ledger.Promise(catalog.Status)(ctx)
-	if err != nil || !status.Importing {
+	if err != nil || len(status.Importing) == 0 {
 		return err
 	}
-	if err := insist(ctx, catalog, control.Order{Open: true}, io.Discard); err != nil {
+	if err := insist(ctx, catalog, control.Order{Import: &control.Import{Source: f.source, Done: true}}, io.Discard); err != nil {
 		return err
+	}
+	switch status, err = ledger.Promise(catalog.Status)(ctx); {
+	case err != nil:
+		return err
+	case len(status.Importing) > 0 || status.Closed:
+		fmt.Fprintln(out, "Not ready for readers: this import is complete, but another import or a restore is not. `hushdex status` names it.")
+		return exitCode(1)
 	}
 	return awaitOpen(ctx, catalog, io.Discard)
 }

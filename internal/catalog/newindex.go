@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
-	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -47,13 +46,4 @@ func (l *leader) firstGroupsWait() string {
 		return "this index is new, and waits for its first worker: start `hushdex ingest`. If it should not be new, check that the members' --dir is right and mounted"
 	}
 	return reason
-}
-
-// closeForImport stops lookups until the next opening. The caller has checked that the index is empty.
-func (l *leader) closeForImport(from caller) {
-	if l.state.Closed { // The import must not open it.
-		l.replyJSON(from, "Lookups are refused until `hushdex catalog open`, since the index was restored")
-		return
-	}
-	l.proposeOrder(from, logstate.Header(logstate.KindImport), "Lookups are refused until the import is complete, since the index is empty")
 }

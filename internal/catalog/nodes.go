@@ -42,7 +42,7 @@ func (l *leader) onFrontReport(from loop.Addr, report replication.FrontReport) {
 
 // answering reports whether this leader may grant leases and give out the published position.
 func (l *leader) answering() bool {
-	return !l.state.Closed && !l.state.Importing && l.state.Published >= l.resumedHead && l.trusted()
+	return !l.state.Closed && l.state.Imports == "" && l.state.Published >= l.resumedHead && l.trusted()
 }
 
 // decideLease decides on a session's newest report.
@@ -50,7 +50,7 @@ func (l *leader) decideLease(s *session.Session) replication.LeaseDecision {
 	switch {
 	case s.Contradicted:
 		return replication.Contradicted
-	case l.outOfDate(), l.state.Importing:
+	case l.outOfDate(), l.state.Imports != "":
 		return replication.Disputed
 	case !l.answering() || s.LeaseRequest != replication.RequestLease || l.rounds.Behind(s):
 		return replication.NoDecision

@@ -31,8 +31,8 @@ func (l *leader) onOrder(from caller, order control.Order) {
 		l.onTrust(from)
 	case order.Open:
 		l.onOpen(from, order.AcceptRollback)
-	case order.CloseForImport:
-		l.closeForImport(from)
+	case order.Import != nil:
+		l.proposeOrder(from, logstate.Import(*order.Import).Encode(), "the import is noted")
 	case order.NoteOrder != "":
 		l.noteOrder(from, order.NoteOrder)
 	case order.AttachArchive:
@@ -202,7 +202,7 @@ func (l *leader) onOpen(from caller, acceptRollback bool) {
 	switch wait, lost := l.workers.UntilComplete(), l.orders.DescribeLost(); {
 	case !l.current():
 		l.reply(from, control.Unavailable, nil)
-	case !l.state.Closed && !l.state.Importing && l.orders.Lineage().Refoundings == 0 && lost == "":
+	case !l.state.Closed && l.state.Imports == "" && l.orders.Lineage().Refoundings == 0 && lost == "":
 		l.refuse(from, "this index was never restored with --reindex, so there is nothing to open. If you did restore it so, "+
 			"the members have not found that folder, and have created an empty index: stop everything, check --dir, and restore again")
 	case wait > 0: // for the workers' notes

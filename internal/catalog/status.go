@@ -31,7 +31,7 @@ func (c *Catalog) State() *logstate.View { return &c.state }
 func (c *Catalog) localStatus() control.Status {
 	s := &c.state
 	status := control.Status{
-		Format: s.Sealing.Format, Committed: s.Head, Published: s.Published, Closed: s.Closed, Importing: s.Importing, Rules: s.Rules,
+		Format: s.Sealing.Format, Committed: s.Head, Published: s.Published, Closed: s.Closed, Importing: s.Imports.Sources(), Rules: s.Rules,
 		Map: s.Shards, Moving: s.Shards != nil && (placement.Moving(s.Shards) || s.MapAt > s.Published), Archive: c.archiveState.LocalStatus(),
 		Panel: control.PanelStatus{Outlast: c.panelState.Outlast()}, Acknowledged: s.Acknowledged(), Degraded: c.degradedStatus(),
 	}

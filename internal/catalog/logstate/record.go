@@ -79,9 +79,6 @@ type Publication struct {
 // An Opening lets nodes answer again after a restore or an Import.
 type Opening struct{}
 
-// An Import keeps nodes from answering while an empty index is filled with another indexer's providers.
-type Import struct{}
-
 func (f Founding) append(dst []byte) []byte {
 	return append(codec.AppendBytes(codec.AppendUint(dst, f.Cluster), f.Sealing.Format), f.Sealing.Secret[:]...)
 }
@@ -167,7 +164,7 @@ func Decode(data []byte, others ...Readers) (record any, err error) {
 	case KindOpening:
 		record = Opening{}
 	case KindImport:
-		record = Import{}
+		record = Import{r.Text(), r.Bool()}
 	case KindDegraded:
 		record = readDegraded(r)
 	case KindIntent:

@@ -74,7 +74,7 @@ func TestRecordsOfARaceBetweenLeadersDoNotCount(t *testing.T) {
 			t.Errorf("record %d counts: %v", i+1, got)
 		}
 	}
-	want := State{someFounding, Publication{3, 2, 5}, 3, 1, 3, [RecentEpochs]replication.Mark{{Position: 3, Epoch: 9}}, false, false, 2, nil}
+	want := State{someFounding, Publication{3, 2, 5}, 3, 1, 3, [RecentEpochs]replication.Mark{{Position: 3, Epoch: 9}}, false, "", 2, nil}
 	if got, err := decodeState(s.Encode()); err != nil || got != want {
 		t.Errorf("got %+v, %v, want %+v", got, err, want)
 	}

@@ -38,8 +38,8 @@ type State struct {
 	Epochs [RecentEpochs]replication.Mark
 	// Closed keeps nodes from answering, from a restore that emptied the index until an opening.
 	Closed bool
-	// Importing does so from an Import until an opening.
-	Importing bool
+	// Imports do so until each is done, or until an opening.
+	Imports Imports
 	// Rules is the version in force. While it is 0, steps follow the rules of release 92966d8 and have no digest.
 	Rules uint64
 	// earlier continues Epochs. It is not in the row, so a state that is read from there has only what it has gained since.
@@ -73,9 +73,9 @@ func (s *State) Advance(at index.Position, record any) bool {
 		}
 		s.Rules = record.Version
 	case Opening:
-		s.Closed, s.Importing = false, false
+		s.Closed, s.Imports = false, ""
 	case Import:
-		s.Importing = true
+		s.Imports = s.Imports.after(record)
 	case RowRecord:
 	default:
 		return false
@@ -90,8 +90,8 @@ func (s *State) Encode() []byte {
 		dst = last.Append(dst)
 	}
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendBool(dst, s.Closed), s.Rules), s.Digest)
-	if s.Importing {
-		return codec.AppendBool(dst, true)
+	if s.Imports != "" {
+		return codec.AppendBytes(dst, s.Imports)
 	}
 	return dst
 }
@@ -113,7 +113,9 @@ func decodeState(data []byte) (State, error) {
 	if version > 1 {
 		s.Rules, s.Digest = r.Uint64(), codec.Uint[replication.Digest](r)
 	}
-	s.Importing = r.Len() > 0 && r.Bool()
+	if r.Len() > 0 {
+		s.Imports = Imports(r.Text())
+	}
 	return s, r.Close()
 }
 

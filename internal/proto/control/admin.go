@@ -27,8 +27,8 @@ type Status struct {
 	Stalled string `json:"stalled,omitempty"`
 	// Closed is set while lookups are refused, because the index is being rebuilt after a restore.
 	Closed bool `json:"closed,omitempty"`
-	// Importing is set while they are refused because an import is filling it.
-	Importing bool `json:"importing,omitempty"`
+	// Importing has the sources of the imports for which they are refused.
+	Importing []string `json:"importing,omitempty"`
 	// Undone tells of the operator's orders that a closed index is without, or is empty.
 	Undone  string        `json:"undone,omitempty"`
 	Archive ArchiveStatus `json:"archive"`
@@ -193,9 +193,8 @@ type Order struct {
 	// ForgetWorker does the same for a worker.
 	ForgetWorker string `json:"forget_worker,omitempty"`
 	// Open lets a closed index answer. It can be repeated.
-	Open bool `json:"open,omitempty"`
-	// CloseForImport stops lookups until Open.
-	CloseForImport bool `json:",omitempty"`
+	Open   bool    `json:"open,omitempty"`
+	Import *Import `json:",omitempty"`
 	// AcceptRollback goes with Open, and opens an index whose restore has undone orders.
 	AcceptRollback bool `json:"accept_rollback,omitempty"`
 	// NoteOrder says when and where the keys or the policy have just been changed. It can be repeated.
@@ -216,4 +215,11 @@ type Order struct {
 	// RemoveMember and AddMember change the catalog's members. Such an order can be repeated.
 	RemoveMember loop.Addr `json:"remove_member,omitempty"`
 	AddMember    loop.Addr `json:"add_member,omitempty"`
+}
+
+// An Import is an order that stops lookups while an empty index is filled from another indexer, or says that this is Done.
+type Import struct {
+	// Source names that indexer, and has no white space.
+	Source string
+	Done   bool
 }

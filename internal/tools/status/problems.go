@@ -46,8 +46,8 @@ func problems(s control.Status) []string {
 	if s.Closed {
 		found.add("lookups are refused while the index is rebuilt after a restore; `hushdex catalog open` ends that once every chain is back")
 	}
-	if s.Importing {
-		found.add("lookups are refused until `hushdex provider import` finds the index ready for readers; to give that import up, run `hushdex catalog open`")
+	if len(s.Importing) > 0 {
+		found.add("lookups are refused until `hushdex provider import` from %q finds the index ready for readers; to give that up, run `hushdex catalog open`", s.Importing)
 	}
 	if s.Undone != "" {
 		found.add("%s", s.Undone)
@@ -166,7 +166,7 @@ func (l *problemList) addGroups(s control.Status) {
 		case count.complete == 0:
 			lost.add("no node of group %d is serving with all its shards, so its lookups are refused: start one with the folder that it had. "+
 				"If all three are lost, %s", g.ID, restoreGroup(s))
-		case count.serving == 0 && !s.Closed && !s.Importing:
+		case count.serving == 0 && !s.Closed && len(s.Importing) == 0:
 			refusing.add("no node of group %d is serving, so its lookups may be refused until one has caught up", g.ID)
 		case count.up < g.Majority():
 			short.add("group %d has one node up, which may have the only copy of its older entries: start another, or run `hushdex group replace NODE`", g.ID)
@@ -213,7 +213,7 @@ func (l *problemList) addNodes(s control.Status) {
 		case !n.Up:
 			downIn[n.Zone] = true
 			down.add("node %s is down: start it, or give its place to a spare with `hushdex group replace %[1]s`", n.Name)
-		case (!n.Leased || !n.Complete) && !s.Closed && !s.Importing && s.Map.Owns(n.Group):
+		case (!n.Leased || !n.Complete) && !s.Closed && len(s.Importing) == 0 && s.Map.Owns(n.Group):
 			behind.add("node %s is catching up; if that lasts, its /ready says why", n.Name)
 		case n.Vitals.Warming:
 			behind.add("node %s "+warming, n.Name)
