@@ -257,6 +257,8 @@ func (n *testNode) Down(index.Slot) bool { return n.hearsOfDown.Load() }
 
 func (n *testNode) ReachesAllGroups() bool { return !n.hearsOfDown.Load() }
 
+func (n *testNode) AwaitAllGroups(done func(bool)) { done(n.ReachesAllGroups()) }
+
 func (n *testNode) WorkerUp() bool { return !n.noWorker.Load() }
 
 func (n *testNode) AwaitWorker(done func(bool)) {

@@ -41,6 +41,7 @@ type Replica interface {
 	Suspect(index.Slot)
 	Down(index.Slot) bool
 	ReachesAllGroups() bool
+	AwaitAllGroups(done func(reached bool))
 	WorkerUp() bool
 	AwaitWorker(done func(up bool))
 }

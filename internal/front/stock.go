@@ -185,10 +185,8 @@ func (l *stockLookup) add(_ *admission.Pass, sc *serve.Scratch, x *exchange, r r
 		return err
 	}
 	switch sendsOn := len(entries) > 0 && !entries[0].IsDenied() && !l.query.ByAlias; {
-	case sendsOn && !x.server.replica.ReachesAllGroups(): // Only the reader can tell which groups have the metadata.
-		l.refuseToSendOn(x, r.room, nodesUnavailable, noGroup)
-	case sendsOn && !x.server.replica.WorkerUp():
-		l.sendOnceWorkerUp(x, r.room, l.answer(nil, entries))
+	case sendsOn && (!x.server.replica.ReachesAllGroups() || !x.server.replica.WorkerUp()):
+		l.sendOnceFollowable(x, r.room, l.answer(nil, entries))
 	default:
 		sendBuilt(l.response, func(dst []byte) response { return l.answer(dst, entries) })
 		l.end(x, r.Status, r.room)
@@ -234,31 +232,38 @@ func (l *stockLookup) answer(dst []byte, entries []lookup.Entry) response {
 	return response{l.head, dst}
 }
 
-// sendOnceWorkerUp holds back an answer that sends its reader on to an ingest URL. If that
-// failed, the reader would leave out the provider without an error, and go on doing so for minutes.
-func (l *stockLookup) sendOnceWorkerUp(x *exchange, room int, answer response) {
-	up := make(chan bool, 1)
+// sendOnceFollowable holds back an answer that sends its reader on to /metadata, which may need any group, and to an
+// ingest URL. If either failed, the reader would leave out the provider without an error.
+func (l *stockLookup) sendOnceFollowable(x *exchange, room int, answer response) {
+	groups, worker := make(chan bool, 1), make(chan bool, 1)
 	x.conn.Hold(len(answer.body))
-	x.server.replica.AwaitWorker(func(is bool) { up <- is })
+	x.server.replica.AwaitAllGroups(func(reached bool) { groups <- reached })
+	x.server.replica.AwaitWorker(func(up bool) { worker <- up })
 	x.conn.Go(func(server context.Context) {
-		isUp := false
-		select {
-		case isUp = <-up:
-		case <-server.Done():
+		await := func(outcome <-chan bool) (good bool) {
+			select {
+			case good = <-outcome:
+			case <-server.Done():
+			}
+			return good
 		}
-		if x.conn.Hold(-len(answer.body)); !isUp {
+		up, reached := await(worker), await(groups)
+		switch x.conn.Hold(-len(answer.body)); {
+		case !up:
 			l.refuseToSendOn(x, room, workersDown, noWorker)
-			return
+		case !reached:
+			l.refuseToSendOn(x, room, nodesUnavailable, noGroup)
+		default:
+			answer.send(l.response)
+			l.end(x, lookup.OK, room)
 		}
-		answer.send(l.response)
-		l.end(x, lookup.OK, room)
 	})
 }
 
 func (l *stockLookup) refuse(p *admission.Pass, x *exchange, r result) {
 	switch s := x.server; {
 	case r.Status == lookup.Later:
-	case l.query.ByAlias && p.Now.Sub(l.arrived) < metadataTimeout && !x.conn.Closed() && s.mayPass(r.Status):
+	case l.query.ByAlias && p.Now.Sub(l.arrived) < metadataTimeout && !x.conn.Closed() && s.mayPass(r.Status) && !s.allDown(x.Queries):
 		x.conn.Release(r.room)
 		time.AfterFunc(metadataPause, func() {
 			s.queue.Add(admission.CPU, l.job(s.newExchange(x.conn, x.Reader, time.Now(), 1)), nil)
@@ -271,7 +276,7 @@ func (l *stockLookup) refuse(p *admission.Pass, x *exchange, r result) {
 
 // mayPass reports whether a refusal is worth waiting out here. Otherwise a balancer should get it, and try another server.
 func (s *Server) mayPass(status lookup.Status) bool {
-	return status == lookup.Overloaded || status == lookup.Unavailable && s.replica.Ready() == nil && s.replica.ReachesAllGroups()
+	return status == lookup.Overloaded || status == lookup.Unavailable && s.replica.Ready() == nil
 }
 
 func (l *stockLookup) refusal(status lookup.Status, everywhere bool) response {

@@ -34,10 +34,11 @@ func (r *Replica) Down(slot index.Slot) bool {
 	return at.Map != nil && r.env.Now() < at.heardUntil && slices.Contains(r.fronts.list.Load().Down, ownerOf(at.Map, slot))
 }
 
-// ReachesAllGroups reports false if the catalog last said that a group is down, or this front has failed to reach one.
-func (r *Replica) ReachesAllGroups() bool {
-	return len(r.fronts.list.Load().Down)+len(r.prober.Groups.Unreached()) == 0
-}
+// ReachesAllGroups reports whether a ready node of every group that owns shards has just answered this server.
+func (r *Replica) ReachesAllGroups() bool { return r.coverage.Complete() }
+
+// AwaitAllGroups probes them until that is so, or gives up. done runs on the loop.
+func (r *Replica) AwaitAllGroups(done func(reached bool)) { r.coverage.Await(done) }
 
 // WorkerUp reports whether the catalog has just said that a worker is up.
 func (r *Replica) WorkerUp() bool { return r.workers.Up() }

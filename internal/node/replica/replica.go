@@ -68,6 +68,7 @@ type Replica struct {
 	readIndex *readindex.Queue
 	workers   *contact.Workers
 	prober    *probe.Prober
+	coverage  *probe.Coverage
 	// front is nil in a node.
 	front  *frontRole
 	fronts knownFronts
@@ -91,6 +92,7 @@ type Replica struct {
 // Open loads a node's data and starts to follow the catalog.
 func Open(env loop.Env, cfg Config) (*Replica, error) {
 	r := &Replica{env: env, metrics: newMetrics(cfg.Metrics), catalog: contact.New(env, cfg.Catalog, cfg.Log), prober: probe.New(env)}
+	r.coverage = &probe.Coverage{Env: env, Cluster: r.catalog.Cluster, Shards: r.Map}
 	if cfg.Front {
 		r.front = &frontRole{env: env, catalog: r.catalog, prober: r.prober, fronts: &r.fronts, self: cfg.Node}
 		cfg.Node.Name = manifest.FrontPrefix + cfg.Node.Name

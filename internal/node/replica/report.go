@@ -113,6 +113,7 @@ func (r *Replica) onReadyProbe(from loop.Addr, m replication.ReadyProbe) {
 	switch own := r.disk.Manifest().Map; {
 	case m.Cluster != r.catalog.Cluster() || own == nil:
 	case m.Reply:
+		r.coverage.OnReply(from, m)
 		if first := r.prober.OnReply(from, m, own); first && r.front != nil {
 			r.report(replication.RequestNotice)
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path"
 	"path/filepath"
@@ -52,8 +53,10 @@ func claimFolder(dir string, role auth.Role) error {
 		if statErr != nil {
 			return statErr
 		}
-		if own := info.Sys().(*syscall.Stat_t).Uid == uint32(os.Geteuid()); own && info.Mode()&others != 0 {
-			err = errors.Join(err, os.Chmod(filepath.Join(dir, entry.Name()), info.Mode()&^others))
+		if own := info.Sys().(*syscall.Stat_t).Uid == uint32(os.Geteuid()); own && info.Mode()&others != 0 && entry.Type() != fs.ModeSymlink {
+			if err := os.Chmod(filepath.Join(dir, entry.Name()), info.Mode()&^others); err != nil { // The disk is full, or its mount fixes the modes.
+				slog.Warn("other users of this machine may be able to read the folder: restrict its volume", "error", err)
+			}
 		}
 	}
 	return err

@@ -92,3 +92,23 @@ func TestKeysAreStaleUnlessTheyWereLatelyConfirmed(t *testing.T) {
 	env.Run(replication.RenewPeriod)
 	expect("a lease after the last word", &index.Map{Version: 5}, true)
 }
+
+func TestCoverageNeedsAFreshReplyFromEveryGroupThatOwnsShards(t *testing.T) {
+	env, grown := scripted.New(t), *shards
+	grown.Groups = append(slices.Clone(shards.Groups), index.Group{ID: 5, Nodes: []index.Node{{Mesh: "5a"}}})
+	c := &Coverage{Env: env, Cluster: func() replication.ClusterID { return 7 }, Shards: func() *index.Map { return &grown }}
+	first := reply(env)
+	for _, answering := range [][]loop.Addr{{"1a", "2b", "3c", "4a"}, {"1a", "2b", "3c"}, {"1b", "2a", "3a", "4c"}} {
+		var outcomes []bool
+		c.Await(func(complete bool) { outcomes = append(outcomes, complete) })
+		env.Run(coverageRetry)
+		c.OnReply("4b", first)
+		for _, from := range answering {
+			c.OnReply(from, reply(env))
+		}
+		want, atOnce := len(answering) == 4, c.Complete()
+		if env.Run(replication.Lease); atOnce != want || !slices.Equal(outcomes, []bool{want}) || c.Complete() {
+			t.Fatalf("with %v, it is complete at once: %v, in the end: %v, and a lease later: %v", answering, atOnce, outcomes, c.Complete())
+		}
+	}
+}
