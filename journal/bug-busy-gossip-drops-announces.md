@@ -8,4 +8,4 @@
 
 **Fix.** A worker queues the newest announce of each publisher and set of addresses, up to 4,096 of them, and tries each again until the catalog takes or refuses it. The queue is in memory, so a worker that stops still loses it.
 
-**Tests.** `TestABurstOfGossipKeepsNoOtherAnnounceOut`.
+**Tests.** `TestABurstOfGossipKeepsNoOtherAnnounceOut`, `TestAGossipedAnnounceOutlastsAnOutageButNotARefusal`.

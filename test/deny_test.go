@@ -139,6 +139,13 @@ func TestResetDoesNotBringRemovedContentBack(t *testing.T) {
 	r.expect(hashes[:1])
 	r.expect(hashes[599:], p.record("599", "m"))
 
+	t.Log("nor does a rebuild, until the operator accepts that head")
+	hushdex(t, "provider", "reset", p.id.String(), "--forget", "--wait", "1s", "--dir", c.Dir)
+	localtest.Eventually(t, func() error {
+		return hushdex(t, "provider", "status", p.id.String(), "--dir", c.Dir).differs(0, "provider accept")
+	})
+	r.expect(hashes[:1])
+	succeed(t, "provider", "accept", p.id.String(), "--ad", p.head.String(), "--dir", c.Dir)
 	succeed(t, "provider", "reset", p.id.String(), "--forget", "--dir", c.Dir)
 	r.expect(hashes[:1], p.record("0", "m"))
 	r.expect(hashes[599:])

@@ -291,12 +291,3 @@ func (w *Worker) Announce(ctx context.Context, a fetch.Announce) error {
 	}
 	return nil
 }
-
-// Gossip takes announces from a gossipsub topic until ctx ends.
-func (w *Worker) Gossip(ctx context.Context, peers []peer.AddrInfo, topic string) error {
-	return w.Publishers.Gossip(ctx, w.Log, peers, topic, func(a fetch.Announce) {
-		if err := w.Announce(ctx, a); err != nil {
-			w.Log.Debug("a gossiped announce was not taken", "publisher", a.Publisher, "error", err)
-		}
-	})
-}
