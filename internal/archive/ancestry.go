@@ -40,6 +40,17 @@ func (s Segment) Successor(writer uint64) Attachment {
 	return Attachment{ID: s.GetAttachment(), Writer: writer, Ancestors: Ancestors(slices.Concat(s.GetAncestors(), parent))}
 }
 
+// Inherit fills in the ancestors that an earlier release left out, from the segment before, which may be zero.
+func (s Segment) Inherit(previous Segment) {
+	switch {
+	case len(s.Ancestors) > 0 || previous.Number == 0:
+	case s.Writer == previous.Writer:
+		s.Ancestors = previous.Ancestors
+	default:
+		s.Ancestors = []byte(previous.Successor(s.Writer).Ancestors)
+	}
+}
+
 // ThroughOf returns how much of a writer's log is in the one that ends at this segment. The writer is the segment's or an ancestor.
 func (s Segment) ThroughOf(writer uint64) uint64 {
 	if writer == s.GetWriter() {

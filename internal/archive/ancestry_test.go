@@ -1,6 +1,10 @@
 package archive
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/archive/archivepb"
+)
 
 // restore takes the archive over as a new writer.
 func (f *fixture) restore(writer uint64) Attachment {
@@ -44,4 +48,16 @@ func TestAnAncestorNeverFencesAndTheTailDecidesBetweenRivals(t *testing.T) {
 	restored.ID++
 	must(f.Start(f.ctx, restored, 1, nil))
 	want(t, "the ancestor's Resume after an attach", errorOf(f.Resume(f.ctx, attached)), ErrFenced)
+}
+
+func TestAnEarlierReleasesTakeoverIsLearnedFromTheLog(t *testing.T) {
+	var tail Segment
+	for i, writer := range []uint64{1, 1, 2, 2} {
+		s := Segment{Segment: &archivepb.Segment{Writer: writer, After: uint64(10 * i)}, Number: uint64(i + 1)}
+		s.Inherit(tail)
+		tail = s
+	}
+	if relation := (Attachment{Writer: 1}).RelationTo(tail.WrittenBy()); relation != Ancestor || tail.ThroughOf(1) != 10 {
+		t.Errorf("the first writer's relation is %d, up to position %d", relation, tail.ThroughOf(1))
+	}
 }

@@ -57,7 +57,7 @@ type ChangeReader struct {
 
 // ReadChanges returns a reader of the changes past a position, which must not be before c.ReadFrom.
 func (a Archive) ReadChanges(ctx context.Context, c Copy, contents *Contents, after index.Position) (*ChangeReader, error) {
-	s, err := a.segment(ctx, c.Folder.FirstSegment())
+	s, err := a.Segment(ctx, c.Folder.FirstSegment())
 	if err == nil {
 		err = c.checkEnd(s, true, false)
 	}
@@ -65,7 +65,7 @@ func (a Archive) ReadChanges(ctx context.Context, c Copy, contents *Contents, af
 		return nil, err
 	}
 	for end := contents.LastSegment; s.Number < end && s.Through() < uint64(after); {
-		middle, err := a.segment(ctx, (s.Number+end+1)/2)
+		middle, err := a.Segment(ctx, (s.Number+end+1)/2)
 		if err != nil {
 			return nil, err
 		}

@@ -123,7 +123,7 @@ const emptyFolder = Folder(IndexCopy + "1-empty/")
 
 // emptyIndex returns the Empty copy, or ErrNoCopy unless the log still starts with the cluster.
 func (a Archive) emptyIndex(ctx context.Context, attachment uint64) (Copy, error) {
-	first, err := a.segment(ctx, 1)
+	first, err := a.Segment(ctx, 1)
 	if isMissing(err) || err == nil && (!slices.ContainsFunc(first.Entries, (*Entry).GetFounds) || first.Attachment != attachment) {
 		err = a.explainNoCopy(ctx, IndexCopy)
 	}

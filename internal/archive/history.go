@@ -46,7 +46,7 @@ func (a Archive) Earliest(ctx context.Context, tail Segment) (Segment, error) {
 		}
 		number = max(number, whole[len(whole)-1].LastSegment)
 	}
-	return a.segment(ctx, number)
+	return a.Segment(ctx, number)
 }
 
 // wholeCopies returns those of Copies whose manifests are sound.

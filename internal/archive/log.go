@@ -73,7 +73,8 @@ func segmentIn(o object) (Segment, error) {
 	return s, nil
 }
 
-func (a Archive) segment(ctx context.Context, number uint64) (Segment, error) {
+// Segment reads one.
+func (a Archive) Segment(ctx context.Context, number uint64) (Segment, error) {
 	o, err := a.get(ctx, segmentName(number))
 	if err != nil {
 		return Segment{}, err
@@ -89,7 +90,7 @@ func (a Archive) Tail(ctx context.Context) (Segment, error) {
 	case number == 0:
 		return Segment{}, ErrEmpty
 	default:
-		return a.segment(ctx, number)
+		return a.Segment(ctx, number)
 	}
 }
 
@@ -184,9 +185,9 @@ func (a Archive) newestWhere(ctx context.Context, tail Segment, floor uint64, ol
 	found, failure := Segment{}, errBeforeLog
 	for older, newer, step := max(floor, 1)-1, tail.Number, uint64(1); newer-older > 1; step = min(2*step, tail.Number) {
 		number := newer - min(step, (newer-older)/2)
-		s, err := a.segment(ctx, number)
+		s, err := a.Segment(ctx, number)
 		for before := number - 1; IsDamage(err) && floor != 0 && before > max(floor, older); before-- {
-			if sound, beforeErr := a.segment(ctx, before); beforeErr == nil && oldEnough(sound) {
+			if sound, beforeErr := a.Segment(ctx, before); beforeErr == nil && oldEnough(sound) {
 				break
 			} else if !IsDamage(beforeErr) {
 				number, s, err = before, sound, beforeErr

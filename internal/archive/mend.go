@@ -25,7 +25,7 @@ func (a Archive) FindGap(ctx context.Context, at Attachment, found error) (gap G
 		if number > tail.Number {
 			return gap, found
 		}
-		if gap.After, err = a.segment(ctx, number); err != nil && !IsDamage(err) {
+		if gap.After, err = a.Segment(ctx, number); err != nil && !IsDamage(err) {
 			return gap, err
 		}
 	}
@@ -35,7 +35,7 @@ func (a Archive) FindGap(ctx context.Context, at Attachment, found error) (gap G
 		} else if number == 0 {
 			return gap, found
 		}
-		if gap.Before, err = a.segment(ctx, number); err != nil && !IsDamage(err) {
+		if gap.Before, err = a.Segment(ctx, number); err != nil && !IsDamage(err) {
 			return gap, err
 		}
 	}

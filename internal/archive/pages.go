@@ -24,7 +24,7 @@ type Page = archivepb.Pages_Page
 
 // CheckLog returns an error unless the store has the log that a copy will need. A node that was given another place must write nothing there.
 func (a Archive) CheckLog(ctx context.Context, folder Folder) error {
-	_, err := a.segment(ctx, folder.FirstSegment())
+	_, err := a.Segment(ctx, folder.FirstSegment())
 	if IsDamage(err) || errors.Is(err, objects.ErrUnmarked) {
 		return fmt.Errorf("%w, so its --archive may not be the catalog's", err)
 	}

@@ -42,7 +42,7 @@ func (a Archive) CheckFit(ctx context.Context, c Copy, tail Segment) error {
 	if tail.Number < max(first, c.LastSegment) {
 		return tail.NextIsMissing()
 	}
-	s, err := a.segment(ctx, first)
+	s, err := a.Segment(ctx, first)
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func (a Archive) EarlierTail(ctx context.Context, tail Segment) (Segment, error)
 	var earlier Segment
 	var failure error
 	before := sort.Search(int(tail.Number)-1, func(i int) bool {
-		s, err := a.segment(ctx, uint64(i)+1)
+		s, err := a.Segment(ctx, uint64(i)+1)
 		if !isMissing(err) { // or it has expired
 			failure = cmp.Or(failure, err)
 		}

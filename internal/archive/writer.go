@@ -50,7 +50,7 @@ func (a Archive) Resume(ctx context.Context, at Attachment) (*Writer, error) {
 
 // checkJoined returns Damage if the tail was written after segments that the store had lost. A damaged one before it stops no writer.
 func (a Archive) checkJoined(ctx context.Context, tail Segment) error {
-	switch before, err := a.segment(ctx, tail.Number-1); {
+	switch before, err := a.Segment(ctx, tail.Number-1); {
 	case err == nil:
 		return tail.follows(before)
 	case IsDamage(err) && !isMissing(err):

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/hushdex/hushdex/internal/archive/archivepb"
 )
 
 func TestAStaleCatalogLearnsThatTheArchiveIsAhead(t *testing.T) {
@@ -15,6 +17,7 @@ func TestAStaleCatalogLearnsThatTheArchiveIsAhead(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
+			r.catalog.change = &archivepb.Change{Epoch: 1}
 			a, stop := r.start()
 			r.publish(a, 5)
 			stop()
@@ -28,5 +31,18 @@ func TestAStaleCatalogLearnsThatTheArchiveIsAhead(t *testing.T) {
 				t.Fatalf("its progress is %+v", p)
 			}
 		})
+	}
+}
+
+func TestAnArchiveThatIsAheadByNoChangeOnlyHoldsUpChanges(t *testing.T) {
+	r := newRig(t)
+	a, stop := r.start()
+	r.publish(a, 8)
+	stop()
+	r.catalog.applied.Store(2)
+	r.catalog.published.Store(2)
+	restored, _ := r.start()
+	if r.awaitTrouble(restored, errParted.Error()); !restored.Progress().Compared {
+		t.Fatal("the archive does not vouch for the log")
 	}
 }

@@ -72,7 +72,7 @@ type Config struct {
 type Progress struct {
 	// Tail is the last segment that it has written, or zero before the first.
 	Tail archive.Segment
-	// Compared is set once it has read the end of the archive's log, and can go on from there.
+	// Compared is set once it has read the end of the archive's log, and found no change that the catalog lacks.
 	Compared bool
 	// LogTrouble is why it last failed to write or check the log, unless it has succeeded since.
 	LogTrouble error

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/archive/archivepb"
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
@@ -44,6 +45,8 @@ func (r *rig) verify(a *Archiver) (v archive.Verified, err error) {
 
 // A fakeCatalog has a log whose entries are their own positions, all in one term, and publishes only when told to.
 type fakeCatalog struct {
+	// change is that of every entry.
+	change             *archivepb.Change
 	term, joined       uint64
 	applied, published atomic.Uint64
 }
@@ -55,7 +58,7 @@ func (c *fakeCatalog) position() Position {
 
 func (c *fakeCatalog) Read(first, last uint64, _ int) (entries []*archive.Entry, _ error) {
 	for at := first; at <= min(last, first+2); at++ {
-		entries = append(entries, &archive.Entry{Term: c.term, Data: fmt.Append(nil, at)})
+		entries = append(entries, &archive.Entry{Term: c.term, Data: fmt.Append(nil, at), Change: c.change})
 	}
 	return entries, nil
 }

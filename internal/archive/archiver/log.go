@@ -1,7 +1,6 @@
 package archiver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,13 +30,6 @@ const (
 
 // ErrStillRunning reports that another catalog has answered a claim.
 var ErrStillRunning = errors.New("another catalog with the same log is writing there: if these members run on copies of its folders, stop them")
-
-// An AheadError reports that the archive has entries which the catalog's log lacks. It is the position of the newest.
-type AheadError uint64
-
-func (e AheadError) Error() string {
-	return fmt.Sprintf("the archive has changes up to position %d that this catalog lacks", uint64(e))
-}
 
 var errClaiming = errors.New("another catalog with the same log may be writing there: if these members run on copies of its folders, stop them")
 
@@ -109,6 +101,7 @@ func (a *Archiver) workOnLog(job func(context.Context) error, succeeded func()) 
 		if errors.Is(err, archive.ErrOvertaken) && l.claimed && l.unproven {
 			err = ErrStillRunning
 		}
+		a.progress.Compared = a.progress.Compared || errors.Is(err, errParted)
 		if errors.Is(err, errClaiming) {
 			l.retry = claimWait
 		}
@@ -183,19 +176,6 @@ func (c Config) resumeOrStart(ctx context.Context, at Position, mayStart bool, l
 	return w, c.checkResumed(ctx, w, err, at)
 }
 
-// checkResumed takes the results of Resume. It notices that the archive is ahead, even under another attachment or past a gap.
-func (c Config) checkResumed(ctx context.Context, w *archive.Writer, err error, at Position) error {
-	if err == nil {
-		return c.checkHistory(w.Tail(), at)
-	}
-	if errors.Is(err, archive.ErrNotStarted) || archive.IsDamage(err) {
-		if tail, tailErr := c.Archive.Tail(ctx); tailErr == nil && tail.Writer == c.Attachment.Writer {
-			return cmp.Or(c.checkHistory(tail, at), err)
-		}
-	}
-	return err
-}
-
 // checkAbandoned comes before a log is ended, by a mark or by a new attachment. Unless the log is known to be this catalog's, it
 // makes a claim, and returns errClaiming. Called again after claimWait, it returns nil if no running catalog has answered that.
 func (c Config) checkAbandoned(ctx context.Context, at Position, lastClaim *uint64) error {
@@ -220,18 +200,6 @@ func (c Config) checkAbandoned(ctx context.Context, at Position, lastClaim *uint
 		return err
 	}
 	return errClaiming
-}
-
-// checkHistory returns an error unless the catalog's log has the archive's last entry, and so all before it.
-// It has not if the members were rolled back.
-func (c Config) checkHistory(tail archive.Segment, at Position) error {
-	if tail.Through() <= at.Applied {
-		term, err := c.Source.TermAt(tail.Through())
-		if err != nil || term == tail.LastTerm || term == 0 || tail.LastTerm == 0 {
-			return err
-		}
-	}
-	return AheadError(tail.Through())
 }
 
 func (c Config) read(after, through uint64) ([]*archive.Entry, error) {
@@ -277,7 +245,9 @@ func (a *Archiver) markDetached() {
 	at := a.position
 	a.Work(logQueue, func(ctx context.Context, store archive.Archive) (err error) {
 		if w, err = store.Resume(ctx, a.cfg.Attachment); !a.cfg.Overruled {
-			err = a.cfg.checkResumed(ctx, w, err, at)
+			if ahead := a.cfg.checkResumed(ctx, w, err, at); !errors.Is(ahead, errParted) {
+				err = ahead
+			}
 		}
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/archive/archivepb"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
@@ -18,7 +19,7 @@ func TestAnArchiveThatIsAheadStopsTheCatalogUntilItIsOverruled(t *testing.T) {
 	r.lead("m2", "m3")
 	w, err := r.member.location.Archive.OfCatalog(uint64(logtest.Cluster), r.Sealing.Secret).Resume(t.Context(), r.member.Attachment.Attachment)
 	for err == nil && w.Tail().Through() < uint64(r.Committed)+10 {
-		err = w.Append(t.Context(), []*archive.Entry{{}})
+		err = w.Append(t.Context(), []*archive.Entry{{Change: &archivepb.Change{Epoch: 1}}})
 	}
 	if err != nil || r.Heard() {
 		t.Fatalf("the archive was heard before it was read: %v, error %v", r.Heard(), err)

@@ -215,6 +215,7 @@ func (r *restoreAttempt) take(draft raftlog.Draft, segments iter.Seq2[archive.Se
 		if err := r.replay.Take(draft, entries); err != nil {
 			return fmt.Errorf("replay %s: %w", s.Name(), err)
 		}
+		s.Inherit(r.tail)
 		r.tail = s
 	}
 	return nil
