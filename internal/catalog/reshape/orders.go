@@ -37,7 +37,10 @@ func (p *Planner) Plan(order control.Order, proposed index.Position) (next *inde
 		keys, err := p.log.Shards.OHTTP.Retire()
 		return placement.WithKeys(p.log.Shards, keys), "retiring the older Oblivious HTTP keys", err
 	case order.AddGroups != 0:
-		next, err = placement.Grow(p.log.Shards, p.nodes.Spares(), order.AddGroups, zoning)
+		next, err = placement.Grow(p.log.Shards, p.successors(), order.AddGroups, zoning)
+		if unfit := len(p.nodes.Spares()) - len(p.successors()); err != nil && unfit > 0 {
+			err = fmt.Errorf("%w; %d spares do not count, since they cannot write to their disks", err, unfit)
+		}
 		return next, fmt.Sprintf("growing to %d groups", len(p.log.Shards.Groups)+order.AddGroups), err
 	case order.CancelMoves:
 		return p.planCancel(p.log.MapFor(proposed))

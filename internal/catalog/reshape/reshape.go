@@ -226,9 +226,12 @@ func (p *Planner) replaceSilent() {
 	}
 }
 
-// successors returns the spares that may take a node's place.
+// successors returns the spares that may be given a place: those that can write.
 func (p *Planner) successors() []index.Node {
-	return slices.DeleteFunc(p.nodes.Spares(), func(n index.Node) bool { return p.nodes.Latest(n.Name).WritesFail })
+	return slices.DeleteFunc(p.nodes.Spares(), func(n index.Node) bool {
+		s := p.nodes.Latest(n.Name)
+		return s.WritesFail || s.NoRoom
+	})
 }
 
 // relieved reports whether a node that is leaving g may delete its shards.

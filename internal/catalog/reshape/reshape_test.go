@@ -134,3 +134,15 @@ func TestAMoveWhoseTargetHasTheOnlyCopyIsNotEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestASpareThatCannotWriteGetsNoPlace(t *testing.T) {
+	f := newFixture(1)
+	f.hear("a2", func(r *replication.Report) { r.NoRoom = true })
+	f.hear("a3", func(r *replication.Report) { r.WritesFail = true })
+	f.run(time.Second, "a1", "b1", "c1", "a9", "b9", "c9")
+	for _, order := range []control.Order{{ReplaceNode: "a1"}, {AddGroups: 1}} {
+		if next, _, err := f.Plan(order, f.Published); err != nil || next.GroupOf("a9") == 0 {
+			t.Errorf("%+v gives %+v, %v", order, next, err)
+		}
+	}
+}
