@@ -17,7 +17,7 @@ A slot that a map takes away becomes *kept* (`Assignment.Kept`). The node goes o
 | Copied pages of another log | `entriesCopy.take` | The same |
 | Damaged slots | `TakeDrop` | Another node has read them. **It could prove slots that it had copied and not flushed,** and no longer does. |
 | The folder, if it is damaged or behind the log | `proveStore` | Other nodes have read the records and every whole slot. **The whole log counted for every slot,** and now counts for those of the first map. **A proof never expired,** and now does after a minute without a page. |
-| The folder, if it does not open | `proveStore` | The same for the slots of its group, **now also for a group that it is leaving.** For all other slots, one node of their group has said that it has them. |
+| The folder, if it does not open | `proveStore` | The same for the slots of its group, **now also for a group that it is leaving.** For all other slots that `data/slots` lists, or all if that cannot be read, one node of their group has said that it has them. |
 | The folder, for a refill from the archive | `planRefill` | The archive's pages and log for every whole slot have been read and checked. |
 | The folder, after its deletion failed | `Replica.loadDisk` | **It was tried again for ever, on the old proof.** The folder is now opened as it is. |
 | The folder, with records that are partly copied or of another log | `loadFiles`, `CheckWrite` | None is needed: no slot is copied before the records are exact. |
@@ -25,7 +25,7 @@ A slot that a map takes away becomes *kept* (`Assignment.Kept`). The node goes o
 | Old segments of that log | `Follower.Trim` | This process has flushed the store past them, or opened it there. Segments past a gap can never be applied. |
 | A damaged end of that log | `wal.Open` | It cannot be read. The node reports the lower position, and fetches the rest again. |
 | The store's files | `filestore` | A saved manifest does not list them. |
-| The reserve, and older `panel-*` files | `health`, `panel` | They hold no entries. |
+| The reserve, `data/slots`, and older `panel-*` files | `health`, `panel` | They hold no entries. |
 
 ## Options that lost
 

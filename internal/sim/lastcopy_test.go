@@ -181,9 +181,10 @@ func (c *cluster) restartWithReadErrors(nodes ...*world.Process) {
 func TestANodeThatCannotWriteHoldsUpNoMoveAndIsReplaced(t *testing.T) {
 	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
 		c := clusterWithSpares(t, w, 3, 3)
-		sick := c.nodes[3]
-		sick.Disk.ReadOnly = true
+		sick, mend := c.nodes[3], w.Split(c.nodes[:3], c.nodes[3:])
 		c.give(control.Order{AddGroups: 1})
+		sick.Disk.ReadOnly = true
+		mend()
 		c.await("the move to end", func() bool { return !c.status.Moving })
 		c.startSpares()
 		c.await("its replacement", func() bool { return c.status.Map.GroupOf(string(sick.Addr)) == 0 })
@@ -212,5 +213,38 @@ func TestAHandOverToAGroupThatIsLostIsTakenBack(t *testing.T) {
 		if c.awaitRecovery(); !c.status.Map.Owns(2) {
 			t.Fatalf("the map is %+v", c.status.Map)
 		}
+	})
+}
+
+func TestADamagedStoreIsReplacedWhileAnotherGroupIsDown(t *testing.T) {
+	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
+		c := clusterWithSpares(t, w, 9, 0)
+		c.give(control.Order{RotateKey: true})
+		c.awaitRecovery()
+		w.Run(6 * time.Second)
+		damaged, down := c.nodesOf(1)[0], c.nodesOf(2)
+		crash(append(down, damaged)...)
+		damaged.Disk.Flip(storeDir+"/MANIFEST", func(int) int { return 9 })
+		start(damaged)
+		c.await("the node to mend itself", func() bool { return ready(damaged) == nil })
+	})
+}
+
+// The node with the last copy is a spare by the newest map, and its store does not open.
+func TestKeptSlotsOutlastReadErrors(t *testing.T) {
+	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
+		c := trimmedGroups(t, w, 3)
+		old, mend := c.stalledReplacement()
+		c.awaitAcknowledged()
+		successor := slices.DeleteFunc(c.nodesOf(1), func(p *world.Process) bool { return slices.Contains(old, p) })
+		mendOld := w.Split(old[:1], slices.Concat(old[1:], successor))
+		mend()
+		c.await("the replaced node to be a spare", func() bool { return c.nodeStatus(old[0]).Leaving == 0 && !c.status.Moving })
+		lost := c.nodesOf(1)
+		crash(lost...)
+		c.restartWithReadErrors(old[0])
+		mendOld()
+		startEmpty(lost...)
+		c.awaitRecovery()
 	})
 }

@@ -57,9 +57,14 @@ func Load(cfg Config, how Replacement) (*Disk, error) {
 	d.follower = follow.NewFollower(f.log, follow.Config{
 		Env: cfg.Env, Catalog: cfg.Catalog, Logger: cfg.Logger, Job: d.jobs.on(logQueue), Dedup: d.jobs.withoutRepeats, Extended: d.onExtended,
 	})
+	var unopenedSlots index.Spans
+	if f.unopened != nil && cfg.Reserve { // A front has none.
+		unopenedSlots = readSlotList(cfg)
+	}
 	d.repairer = repair.New(repair.Config{
 		Env: cfg.Env, Catalog: cfg.Catalog, Sources: cfg.Sources, Archive: cfg.Archive, Logger: cfg.Logger, Pacer: cfg.Pacer, Copied: cfg.Metrics.copied,
-		Stored: &f.manifest, Log: d.follower, Damage: d.damage, Placeholder: f.unopened != nil, Import: d.importPages, Wake: cfg.Node.Advance,
+		Stored: &f.manifest, Log: d.follower, Damage: d.damage, Placeholder: f.unopened != nil, UnopenedSlots: unopenedSlots,
+		Import: d.importPages, Wake: cfg.Node.Advance,
 	})
 	d.server = &repair.Server{
 		Env: cfg.Env, Catalog: cfg.Catalog, Pacer: cfg.Pacer, Damage: d.damage, Job: d.jobs.on(sourceQueue),

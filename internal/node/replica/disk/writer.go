@@ -32,6 +32,7 @@ type writer struct {
 	follower *follow.Follower
 	repairer *repair.Repairer
 	reserve  *health.Reserve
+	slotList slotList
 
 	// recent, removed and swapped keep what lookups need of the last writes.
 	recent  changeset.Recent
@@ -166,8 +167,11 @@ func (w *writer) apply(write repair.Write) {
 	// A slice was deduped before those ahead of it were stored. A flush drops the twins
 	// that this leaves in memory, so only a slice that a flush came before is deduped again.
 	stale := w.log.DedupedBefore(w.flushed)
+	slotsBefore, slots := w.manifest.Maintained(), next.Maintained()
 	w.jobs.run(storeQueue, func(view store.View) error {
-		slots := next.Maintained()
+		if err := w.slotList.beforeWrite(w.cfg, slotsBefore, slots); err != nil {
+			return err
+		}
 		for i, c := range u.Changes { // Its slice may have been fetched before some slots were dropped.
 			u.Changes[i] = c.Within(slots)
 		}
@@ -238,7 +242,14 @@ func storedSize(c *index.Change) int {
 
 func (w *writer) flush() {
 	w.busy = true
-	w.jobs.run(storeQueue, func(store.View) error { return w.store.Flush() }, func(err error) {
+	assignment := w.manifest.Assignment
+	w.jobs.run(storeQueue, func(store.View) error {
+		err := w.store.Flush()
+		if err == nil {
+			w.slotList.afterFlush(w.cfg, assignment)
+		}
+		return err
+	}, func(err error) {
 		defer w.follower.Resume()
 		w.busy = false
 		if w.onSaved(err); err != nil {

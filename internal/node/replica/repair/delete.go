@@ -23,12 +23,11 @@ func (r *Repairer) wholeSlots() index.Spans {
 	if !r.cfg.Placeholder {
 		return r.cfg.Stored.Whole().With(r.cfg.Log.Ahead().Whole()...)
 	}
-	// Data that does not open may have any slot that any map has given the node.
-	if s := r.survey; s != nil && s.shards != nil && s.shards.Version == 1 {
+	if s := r.survey; s != nil && s.shards != nil && s.shards.Version == 1 { // No other map can have given it any.
 		_, wanted := s.shards.DutiesOf(r.cfg.Stored.Name)
-		return wanted
+		return wanted.Within(r.cfg.UnopenedSlots)
 	}
-	return index.Spans{index.Everything}
+	return r.cfg.UnopenedSlots
 }
 
 // renewProofs forgets what other nodes said too long ago, and asks the owners of the kept slots whether they have them.
@@ -70,10 +69,10 @@ func (r *Repairer) proveStore(s *survey, reason error) *Restart {
 	p, cluster, name := r.proof, r.cfg.Catalog.Cluster(), r.cfg.Stored.Name
 	p.atLeast = max(s.oldest, s.after+1)
 	needed := r.wholeSlots()
-	if r.cfg.Placeholder { // It is unlikely to have other groups' slots, so one node's word will do for those.
+	if r.cfg.Placeholder { // It will not copy other groups' slots back, so one node's word will do for those.
 		_, wanted := s.shards.DutiesOf(name)
 		r.takeCensus(s.shards, needed.Without(wanted), p.atLeast, func(index.Group) int { return 1 })
-		needed = wanted
+		needed = needed.Within(wanted)
 	}
 	switch needed = needed.Without(s.fills(name)); {
 	case !p.slots.Includes(needed):

@@ -61,7 +61,9 @@ type Config struct {
 	Damage *health.Damage
 	// Placeholder is set if the store is an empty one in memory, in place of data that does not open.
 	Placeholder bool
-	Import      Importer
+	// UnopenedSlots are all that such data may have.
+	UnopenedSlots index.Spans
+	Import        Importer
 	// Wake is called when a request that had to wait has become due.
 	Wake func()
 }
