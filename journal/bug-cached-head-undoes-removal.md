@@ -17,3 +17,5 @@ A cache can also ignore the query, and nginx then leaves no trace. So a rebuild 
 **Tests.** `TestAHeadSaysWhetherItPassedCaches`, and those in `chain/head_test.go`.
 
 **The fix had a bug**, found by a model that did not write the code (`chains/rate-limit-blocks-open`). The second request was sent only once, right after the first, so a rate limit always refused it. It is now tried again where something waits for it (`TestAHeadPassesCachesBehindARateLimit`).
+
+**It also missed a case** (`chains/moved-cache-undoes-removal`). Only the first address's head was doubted, although a publisher that has moved is followed at another (`TestAMovedChainCatchesUpOnlyPastCachesToo`, `TestASlowServerBehindAQuickCacheIsHeard`).

@@ -34,11 +34,16 @@ func (f *Follower) expectedHead(chain *ledger.Publisher) cid.Cid {
 	return head
 }
 
-// doubtHead returns why the round's head cannot show yet that a restored chain has caught up, or nil.
+// doubtHead returns why the round's heads cannot show yet that a restored chain has caught up, or nil.
 // A server that refuses the request which passes caches will never show more.
 func (r *round) doubtHead() error {
-	if err := r.Source.Uncached(r.head); r.chain.CatchUp.UnderWay() && errors.Is(err, fetch.ErrUnreachable) {
-		return blockedByCache(err)
+	if !r.chain.CatchUp.UnderWay() {
+		return nil
+	}
+	for _, head := range append([]cid.Cid{r.head}, r.otherHeads...) {
+		if err := r.Source.Uncached(head); errors.Is(err, fetch.ErrUnreachable) && (head == r.head || r.isCurrent(head)) {
+			return blockedByCache(err)
+		}
 	}
 	return nil
 }

@@ -103,3 +103,18 @@ func TestAPauseThatThePublisherAskedForIsNoSilence(t *testing.T) {
 	_ = p.settle()
 	w.wantShown()
 }
+
+func TestAMovedChainCatchesUpOnlyPastCachesToo(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	old, cached := p.add("a", "m", 1), p.add("b", "m", 2)
+	p.sync()
+	w.Reindex()
+	p.restart()
+	p.head, p.otherHeads = old, []cid.Cid{cached}
+	for _, p.othersCached = range []error{fetch.ErrUnreachable, nil} {
+		if _ = p.settle(); p.chain().CatchUp.Behind != (p.othersCached != nil) {
+			t.Fatalf("wrong after a request past caches gave %v", p.othersCached)
+		}
+	}
+}

@@ -55,6 +55,8 @@ type round struct {
 	head         cid.Cid
 	headErr      error
 	headDeclined bool
+	// otherHeads are what the other addresses served, if they were asked.
+	otherHeads []cid.Cid
 	// token and progress are as they will be once all steps sent are committed.
 	token    ledger.Token
 	progress ledger.Progress

@@ -98,15 +98,15 @@ func (r *round) discover(head cid.Cid) error {
 	if news, err := r.resumeAside(); news || err != nil {
 		return err
 	}
-	others := r.Source.OtherHeads(r.ctx, r.expectedHead(&r.chain))
-	if (unfollowed != nil || r.unfollowed != "") && slices.ContainsFunc(others, r.isCurrent) {
+	r.otherHeads = r.Source.OtherHeads(r.ctx, r.expectedHead(&r.chain))
+	if (unfollowed != nil || r.unfollowed != "") && slices.ContainsFunc(r.otherHeads, r.isCurrent) {
 		// The publisher has moved, and left an old head behind. One that it announces is a repeat.
 		unfollowed = nil
 		if r.unfollowed != "" && !r.progress.Repeat.Undone {
 			r.unfollowed, r.headDeclined = "", true
 		}
 	}
-	others, err := r.untriedHeads(others)
+	others, err := r.untriedHeads(r.otherHeads)
 	if err != nil {
 		return err
 	}

@@ -184,6 +184,8 @@ type source struct {
 	othersInUse bool
 	// paused is whether it has asked for no request.
 	paused bool
+	// othersCached is what Uncached says of otherHeads.
+	othersCached error
 	// lacks is a block that only other publishers serve.
 	lacks cid.Cid
 	// blame is what the other workers say, and reach what they were last told.
@@ -312,7 +314,13 @@ func (s *source) MayFork(_ context.Context, head cid.Cid, announced bool) bool {
 func (s *source) FromStranger(cid.Cid) bool { return !s.othersInUse }
 func (s *source) AllHeard() bool            { return !s.otherDown }
 func (*source) ManyAddrs() bool             { return false }
-func (s *source) Uncached(cid.Cid) error    { return s.cached }
+
+func (s *source) Uncached(head cid.Cid) error {
+	if slices.Contains(s.otherHeads, head) {
+		return s.othersCached
+	}
+	return s.cached
+}
 
 func (s *source) OtherHeads(context.Context, cid.Cid) []cid.Cid { return s.otherHeads }
 

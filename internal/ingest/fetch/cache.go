@@ -13,14 +13,18 @@ import (
 var errNotAskedAgain = fmt.Errorf("%w: it has yet to be asked", ErrUnreachable)
 
 // headPastCaches repeats a request for the head with a URL that no cache has seen. If that fails, it returns the first outcome: some servers take no query.
-func (c *Client) headPastCaches(ctx context.Context, from *candidate, r request, first cid.Cid, firstErr error) (cid.Cid, error) {
+// It tries only once, unless the answer is needed.
+func (c *Client) headPastCaches(ctx context.Context, from *candidate, r request, needed bool, first cid.Cid, firstErr error) (cid.Cid, error) {
+	if !needed {
+		r.effort = Once
+	}
 	head, err := c.getHead(ctx, from, r.uncached())
 	if status, ok := errors.AsType[*statusError](err); ok && status.code >= http.StatusInternalServerError {
 		err = failure(ErrUnreachable, err)
 	}
 	switch empty := errors.Is(firstErr, errEmptyChain); {
-	case err == nil:
-		return head, nil
+	case err == nil, needed && hurried(ctx, r.effort, err):
+		return head, err
 	case empty && errors.Is(err, errEmptyChain):
 		c.noteCache(from, nil)
 	case empty || firstErr == nil:

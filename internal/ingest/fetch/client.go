@@ -259,10 +259,9 @@ func (c *Client) headFetcher(expected cid.Cid, effort Effort) fetcher[cid.Cid] {
 		case id.Defined() && id == expected:
 			c.noteCache(from, errNotAskedAgain)
 			return id, err
-		case expected.Defined() || err != nil && !errors.Is(err, errEmptyChain): // nothing waits for the second answer
-			r.effort = Once
 		}
-		return c.headPastCaches(ctx, from, r, id, err)
+		needed := !expected.Defined() && (err == nil || errors.Is(err, errEmptyChain))
+		return c.headPastCaches(ctx, from, r, needed, id, err)
 	}
 }
 
@@ -275,7 +274,9 @@ func (c *Client) getHead(ctx context.Context, from *candidate, r request) (cid.C
 	}
 	from.adBatches.note(body.header.Get(batch.Header) == batch.Version)
 	from.entryBatches.note(body.header.Get(batch.Header) == batch.Version)
-	c.noteCache(from, checkAge(body.header))
+	if r.pastCaches {
+		c.noteCache(from, checkAge(body.header))
+	}
 	id, key, err := verifyHead(body.data, c.id)
 	if err == nil && isHTTP(from.addr) && c.network.vouches(body.header, key, id, from.addr) {
 		c.mu.Lock()

@@ -36,6 +36,8 @@ type request struct {
 	mayDetach bool
 	// toStranger is set for a block that is asked of an address which anyone may have announced.
 	toStranger bool
+	// pastCaches is set by uncached.
+	pastCaches bool
 	// newConn asks for a connection of its own.
 	newConn bool
 	effort  Effort
@@ -44,7 +46,7 @@ type request struct {
 // uncached returns r with a URL that no cache has seen. Caches in front of a
 // server, such as nginx's and most CDNs, ignore a client's Cache-Control.
 func (r request) uncached() request {
-	r.url += "?fresh=" + rand.Text()
+	r.url, r.pastCaches = r.url+"?fresh="+rand.Text(), true
 	return r
 }
 

@@ -545,3 +545,21 @@ func TestSlowCopiesAreHeard(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowServerBehindAQuickCacheIsHeard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(cid.DagJSON)
+		c.extend()
+		s, cache := newSites(t, c, 2), c.frozen()
+		s.set(0, cache)
+		s.set(1, func(w http.ResponseWriter, r *http.Request) {
+			map[bool]http.HandlerFunc{true: cache, false: after(3*time.Second, c.at(adPath))}[r.URL.RawQuery == ""](w, r)
+		})
+		c.extend()
+		s.poll()
+		time.Sleep(time.Minute)
+		if heads := s.OtherHeads(t.Context(), cid.Undef); !slices.Contains(heads, c.head) || s.Uncached(c.head) != nil {
+			t.Fatalf("the other heads are %v", heads)
+		}
+	})
+}
