@@ -17,6 +17,7 @@ const stuckInterval = time.Minute
 type finisher struct {
 	*Publisher
 	addressed bool
+	sweep     sweep
 	// stuck were under way when the index was last found to have passed over one, at stuckAt.
 	stuck   []replacement
 	stuckAt time.Time
@@ -27,7 +28,7 @@ func (f *finisher) finish(ctx context.Context) (err error) {
 		err = f.publishAddrs(ctx)
 		f.addressed = err == nil
 	}
-	return errors.Join(err, f.finishReplacements(ctx))
+	return errors.Join(err, f.sweep.step(ctx, f.Publisher), f.finishReplacements(ctx))
 }
 
 // publishAddrs publishes the configured addresses, if the chain had others when it was opened, and has got none since.
@@ -57,7 +58,7 @@ func (f *finisher) publishAddrs(ctx context.Context) error {
 }
 
 func (f *finisher) finishReplacements(ctx context.Context) error {
-	open, err := f.chain.unfinished(ctx)
+	open, err := f.chain.unfinishedFor(ctx, f.index)
 	unchanged := slices.EqualFunc(open, f.stuck, func(a, b replacement) bool { return bytes.Equal(a.Temporary, b.Temporary) })
 	if err != nil || len(open) == 0 || unchanged && time.Since(f.stuckAt) < stuckInterval {
 		return err
@@ -67,7 +68,9 @@ func (f *finisher) finishReplacements(ctx context.Context) error {
 		return err
 	}
 	s.confineTo(open)
-	_, err = s.run(ctx)
+	if _, err = s.run(ctx); errors.Is(err, errOvertaken) { // by a replacement for another index
+		err = nil
+	}
 	for _, target := range s.lapsed {
 		f.cfg.Log.Warn("the folder is an older copy, from during a replacement that has since ended; the context stays as the index has it", "context", target)
 	}
@@ -75,6 +78,32 @@ func (f *finisher) finishReplacements(ctx context.Context) error {
 		f.stuck, f.stuckAt = open, time.Now()
 	}
 	return err
+}
+
+func (c *chain) unfinishedFor(ctx context.Context, index Index) ([]replacement, error) {
+	open, err := c.unfinished(ctx)
+	if err != nil || len(open) == 0 {
+		return nil, err
+	}
+	return c.owedTo(index, open)
+}
+
+// owedTo returns the replacements that Run may finish on one index's word. Another that one was begun for may yet pass over its first stage.
+// A context's newest replacement decides. If that does not say which index it was begun for, it may be any.
+func (c *chain) owedTo(index Index, open []replacement) ([]replacement, error) {
+	known, err := c.readAudience()
+	u, own := underWay{replacements: open}, known[index.name()].Name
+	return slices.DeleteFunc(slices.Clone(open), func(r replacement) (others bool) {
+		all := u.replacing(r.Target)
+		for url, m := range known {
+			other := url != index.name() && (own == "" || m.Name != own)
+			if all[len(all)-1].wasBegunFor(url) {
+				return other
+			}
+			others = others || other
+		}
+		return others
+	}), err
 }
 
 // confineTo leaves out all that has no part in some replacements, which are oldest first.

@@ -45,6 +45,8 @@ func (to *recipient) noteObsolete(temporaries []Context) {
 
 // holdings are what an index has said before a context is replaced or removed. If it has not, less is withdrawn and less is repeated.
 type holdings struct {
+	// index is its name.
+	index       string
 	temporaries []Context
 	// unforked is whether it has read no other branch than the folder's.
 	unforked bool
@@ -59,7 +61,7 @@ func (c *chain) survey(ctx context.Context, index Index) holdings {
 	defer cancel()
 	temporaries, _ := index.temporaries(ctx, c.ID)
 	seen, err := index.reading(ctx, c.ID)
-	return holdings{temporaries, err == nil && c.isOnlyBranch(seen)}
+	return holdings{index.name(), temporaries, err == nil && c.isOnlyBranch(seen)}
 }
 
 // enrol lets a change follow head, from what the folder and the user say. The caller holds

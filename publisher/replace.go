@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/base32"
 	"encoding/hex"
 	"regexp"
 	"slices"
@@ -43,8 +44,22 @@ func tag(data []byte) string {
 	return hex.EncodeToString(sum[:8])
 }
 
-func newTemporaryID(target []byte, last cid.Cid) []byte {
-	return append(fetch.Replacement(target), tag(last.Bytes())+rand.Text()[:16]...)
+// saltSize counts the random characters near the end of a temporary context's ID. As many follow, which mark the index that it was begun for.
+const saltSize = 8
+
+func newTemporaryID(target []byte, last cid.Cid, index string) []byte {
+	return append(fetch.Replacement(target), tag(last.Bytes())+markedFor(rand.Text()[:saltSize], index)...)
+}
+
+func markedFor(salt, index string) string {
+	sum := sha256.Sum256([]byte(salt + index))
+	return salt + base32.StdEncoding.EncodeToString(sum[:])[:saltSize]
+}
+
+// wasBegunFor takes the name of an index. It is false for any replacement of release 949f21bb or earlier.
+func (r replacement) wasBegunFor(index string) bool {
+	end := string(r.Temporary[len(r.Temporary)-2*saltSize:])
+	return end == markedFor(end[:saltSize], index)
 }
 
 // A draft is an advertisement before it is linked and signed. Target is set if it adds to a temporary context.
@@ -163,7 +178,7 @@ func (u *underWay) drafts(change Change, entries cid.Cid, last *fetch.Advertisem
 	if last != nil && held.unforked {
 		replaced = last.CID
 	}
-	return slices.Concat(ads, []draft{addition(newTemporaryID(id, replaced), entries, change.Metadata, id)}, notices)
+	return slices.Concat(ads, []draft{addition(newTemporaryID(id, replaced, held.index), entries, change.Metadata, id)}, notices)
 }
 
 // temporariesOf returns those of some temporary contexts that are for a target.

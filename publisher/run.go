@@ -10,7 +10,7 @@ import (
 )
 
 // Run announces each new head, asks after the advertisements that Wait is called for, and finishes the replacements that any
-// process has begun, until ctx ends. It announces again if the index has not heard, or has deleted the provider.
+// process has begun for its index, until ctx ends. It announces again if the index has not heard, or has deleted the provider.
 // It rides out failures, and logs them. Calls of it must not overlap.
 func (p *Publisher) Run(ctx context.Context) {
 	p.chain.packs.Upgrade() // this is the folder's service, so none of an earlier release needs to read it

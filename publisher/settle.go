@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,7 +69,14 @@ func (p *Publisher) newSettling(ctx context.Context, report func(Status)) (*sett
 }
 
 func (s *settling) readTail(ctx context.Context) (*tail, error) {
-	return s.partOfTail(ctx, s.mark, s.families)
+	t, err := s.partOfTail(ctx, s.mark, s.families)
+	if err != nil || s.families == nil {
+		return t, err
+	}
+	if own, err := s.owedTo(s.index, t.replacements); err != nil || len(own) < len(t.replacements) {
+		return nil, cmp.Or(err, errOvertaken)
+	}
+	return t, nil
 }
 
 func (s *settling) run(ctx context.Context) (Settled, error) {

@@ -192,6 +192,7 @@ func TestAHeaderHoldsForEveryRow(t *testing.T) {
 		aligned("Name,Piece CID,CID,Note", "é b.txt,$C,$A,x y", ",$C,$B"),
 		"List of CIDs\n$A $B\n",
 		"My CIDs\n$A a.txt\n$B b.txt\n",
+		"Pinned hash list\n$A recursive\n$B recursive\n",
 		"Export by CID\n$A\n$B\n",
 	} {
 		list, err := Read(strings.NewReader(fill(text)))

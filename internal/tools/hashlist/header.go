@@ -61,7 +61,8 @@ func findNamedColumn(header Line, first string, delimited bool) *namedColumn {
 		return nil
 	}
 	fits := len(cells) == len(c.names) && isHash(cells[c.column])
-	if !fits && !c.exact {
+	// The rows of `ipfs add` and `pin ls` have no header, and are known by their words.
+	if kubo := kuboRow.FindStringSubmatch(first); !fits && (!c.exact || kubo != nil && kubo[3] == "") {
 		return nil
 	}
 	c.exact = c.exact && fits && !onlyHashes(first)

@@ -149,6 +149,9 @@ func TestAMissingPackIsAnError(t *testing.T) {
 		if _, starting := open(s.dir, 1).State(); !names(running, path) || !names(starting, path) {
 			t.Errorf("without %s: %v, and %v", path, running, starting)
 		}
+		if n == 0 {
+			must(s.Get(numbered(2).Digest))
+		}
 	}
 }
 

@@ -1,0 +1,70 @@
+package publisher
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+// openAcknowledged returns a publisher whose index has a name, acknowledges everything, and lists each context that the chain has not removed.
+func openAcknowledged(t *testing.T, dir, name string) (p *Publisher) {
+	index := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(fetch.IndexHeader, name)
+		var answer any = Status{Indexed: true, State: "acknowledged"}
+		if strings.HasSuffix(r.URL.Path, "/contexts") {
+			var page ContextPage
+			for id, ads := range must(p.chain.tailAfter(cid.Undef)).live {
+				if temporaryID.MatchString(id) && !ads[len(ads)-1].Remove {
+					page.Contexts = append(page.Contexts, Context{ContextID: []byte(id)})
+				}
+			}
+			answer = page
+		}
+		_ = json.NewEncoder(w).Encode(answer)
+	}))
+	p = must(Open(Config{Dir: dir, Ingest: "http://" + index.Listener.Addr().String(), URL: "http://provider.example", ShareChain: true}))
+	index.Start()
+	t.Cleanup(index.Close)
+	return p
+}
+
+func replacingUpload() Change {
+	change := uploading(0)
+	change.Replace = true
+	return change
+}
+
+func TestRunLeavesAReplacementToTheIndexThatItWasBegunFor(t *testing.T) {
+	dir := t.TempDir()
+	own, sameIndex, other := openAcknowledged(t, dir, "a"), openAcknowledged(t, dir, "a"), openAcknowledged(t, dir, "b")
+	for _, p := range []*Publisher{own, sameIndex, other} {
+		must(p.Publish(t.Context(), uploading(0)))
+		must(p.Settle(t.Context(), false, nil))
+	}
+	must(own.Publish(t.Context(), replacingUpload()))
+	for i, p := range []*Publisher{other, sameIndex} {
+		must(0, (&finisher{Publisher: p}).finish(t.Context()))
+		if open := must(p.chain.unfinished(t.Context())); len(open) != 1-i {
+			t.Fatalf("after publisher %d, %d replacements are under way", i, len(open))
+		}
+	}
+}
+
+func TestRunRemovesATemporaryContextThatAnEarlierReleaseRefilled(t *testing.T) {
+	dir := t.TempDir()
+	p := openAcknowledged(t, dir, "a")
+	first := must(p.chain.advertisement(must(p.Publish(t.Context(), replacingUpload()))[0].Ad()))
+	target := targetOf(first)
+	overwrite := []draft{removal(first.ContextID), removal(target), addition(first.ContextID, first.Entries, first.Metadata, target), addition(target, first.Entries, first.Metadata, nil)}
+	must(0, p.chain.commit(t.Context(), must(p.Head()), overwrite, nil))
+	must(0, (&finisher{Publisher: must(Open(p.cfg))}).finish(t.Context()))
+	if last := must(p.chain.advertisement(must(p.Head()))); !last.Remove || string(last.ContextID) != string(first.ContextID) {
+		t.Errorf("the chain ends in context %q", last.ContextID)
+	}
+}
