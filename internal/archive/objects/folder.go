@@ -7,7 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -42,7 +44,7 @@ func (f folder) open() (*os.Root, error) {
 		return root, err
 	}
 	if err == nil {
-		if _, err = root.Stat(f.mark); err != nil {
+		if _, err = root.Lstat(path.Clean(f.mark)); err != nil {
 			root.Close()
 		}
 	}
@@ -52,17 +54,28 @@ func (f folder) open() (*os.Root, error) {
 	return root, err
 }
 
-// use runs one call, unless ctx has ended while the folder hung.
-func (f folder) use(ctx context.Context, call func(*os.Root) error) error {
+// use runs one call, unless ctx has ended while the folder hung. The call is given a root, and the name within that.
+func (f folder) use(ctx context.Context, name string, call func(*os.Root, string) error) error {
 	root, err := f.open()
 	if err != nil {
 		return err
 	}
 	defer root.Close()
+	// A top-level folder may be a link to another volume, which a Root does not follow.
+	top, rest, _ := strings.Cut(name, "/")
+	if _, err := root.Readlink(top); err == nil {
+		if root, err = os.OpenRoot(filepath.Join(f.dir, top)); errors.Is(err, fs.ErrNotExist) {
+			return ErrUnmarked
+		} else if err != nil {
+			return err
+		}
+		defer root.Close()
+		name = rest
+	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return call(root)
+	return call(root, name)
 }
 
 // Create links a synced draft to its name, since a link fails if the name is taken. A crash may leave the draft, which is listed.
@@ -75,7 +88,7 @@ func (f folder) Create(ctx context.Context, name string, data []byte) error {
 			return err
 		}
 	}
-	return f.use(ctx, func(root *os.Root) error {
+	return f.use(ctx, name, func(root *os.Root, name string) error {
 		if err := makeDir(root, path.Dir(name)); err != nil {
 			return err
 		}
@@ -121,7 +134,7 @@ func syncDir(root *os.Root, dir string) error {
 }
 
 func (f folder) Get(ctx context.Context, name string) (data []byte, _ error) {
-	err := f.use(ctx, func(root *os.Root) error {
+	err := f.use(ctx, name, func(root *os.Root, name string) error {
 		info, err := root.Stat(name)
 		if err != nil {
 			return err
@@ -139,7 +152,7 @@ func (f folder) Get(ctx context.Context, name string) (data []byte, _ error) {
 }
 
 func (f folder) Exists(ctx context.Context, name string) (bool, error) {
-	err := f.use(ctx, func(root *os.Root) error {
+	err := f.use(ctx, name, func(root *os.Root, name string) error {
 		_, err := root.Stat(name)
 		return err
 	})
@@ -147,8 +160,8 @@ func (f folder) Exists(ctx context.Context, name string) (bool, error) {
 }
 
 func (f folder) List(ctx context.Context, folder string) (names []string, _ error) {
-	err := f.use(ctx, func(root *os.Root) error {
-		entries, err := fs.ReadDir(root.FS(), path.Clean(folder))
+	err := f.use(ctx, folder, func(root *os.Root, dir string) error {
+		entries, err := fs.ReadDir(root.FS(), path.Clean(dir))
 		for _, entry := range entries {
 			name := folder + entry.Name()
 			if entry.IsDir() {
@@ -167,7 +180,7 @@ func (f folder) List(ctx context.Context, folder string) (names []string, _ erro
 
 // Delete also removes the folders that it leaves empty.
 func (f folder) Delete(ctx context.Context, name string) error {
-	return unlessAbsent(f.use(ctx, func(root *os.Root) error {
+	return unlessAbsent(f.use(ctx, name, func(root *os.Root, name string) error {
 		if err := unlessAbsent(root.Remove(name)); err != nil {
 			return err
 		}

@@ -220,3 +220,22 @@ func TestACallToAFolderThatHangsCanBeCancelled(t *testing.T) {
 		t.Fatalf("the call was waited for, and returned %v", err)
 	}
 }
+
+func TestASubfolderMayBeALinkToAnotherVolume(t *testing.T) {
+	t.Parallel()
+	root, volume := t.TempDir(), t.TempDir()
+	check(t, os.Symlink(volume, filepath.Join(root, "a")))
+	store := objects.Marked(open(t, "file://"+root), "a/")
+	for range 2 {
+		check(t, store.Create(t.Context(), "a/b/c", []byte("data")))
+		wantList(t, store, "a/", "a/b/")
+		if data, err := store.Get(t.Context(), "a/b/c"); err != nil || string(data) != "data" {
+			t.Fatalf("%q, %v", data, err)
+		}
+		check(t, store.Delete(t.Context(), "a/b/c"))
+	}
+	check(t, os.Remove(volume))
+	if _, err := store.List(t.Context(), "a/"); err == nil {
+		t.Fatal("a link that leads nowhere counts as empty")
+	}
+}
