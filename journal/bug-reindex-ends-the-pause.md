@@ -6,6 +6,6 @@ Found by a model that did not write the code.
 
 **Cause.** The reindex dropped the row that marks the pause.
 
-**Fix.** It keeps the row. Such an index fetches nothing, and so stays closed, until `ingest resume`. Status says so.
+**Fix.** It keeps the row, if the newest file has it (`operator/reindex-revives-ended-pause`). Such an index fetches nothing, and so stays closed, until `ingest resume`. Status says so.
 
 **Tests.** `TestAReindexKeepsTheKnownURLsAndThePause`, `operator/reindex-ends-the-pause`.

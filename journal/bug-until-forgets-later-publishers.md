@@ -6,6 +6,8 @@ Found by a model that did not write the code.
 
 **Cause.** The restore took only operators' commands from the later log.
 
-**Fix.** It also takes the address at which each chain was last read, announces those that the new index lacks, and lists them. That may include a thief's address, so the operator must shut a stolen key out before resuming, as before. The restore now decodes every later step.
+**Fix.** It also takes the address at which each chain was last read, and lists those that the new index lacks. It follows one by itself only if its providers are new, and have no other later publisher. The others must announce again. The restore now decodes every later step.
 
-**Tests.** `TestGoingBackUndoesRemovalsAndKeepsTakedowns`, `operator/until-forgets-later-publishers`.
+A first version followed them all. That fetched a thief's removal again from the thief's server (`operator/going-back-follows-the-thief`), and read two chains of one provider in the wrong order (`operator/going-back-reorders-publishers`).
+
+**Tests.** `TestGoingBackUndoesRemovalsAndKeepsTakedowns`, `TestLaterChainsThatShareAProviderAreOnlyListed`, `operator/until-forgets-later-publishers`.

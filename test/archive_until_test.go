@@ -46,6 +46,10 @@ func TestGoingBackUndoesRemovalsAndKeepsTakedowns(t *testing.T) {
 	first := newcomer.hashes(10)
 	newcomer.add("first", "m", first)
 	newcomer.publish()
+	thief := newProvider(t, "thief", c.p.ingest)
+	c.order(0, "", "provider", "allow-publisher", banned.id.String(), thief.id.String())
+	thief.addFor(banned, thief, "stolen", thief.hashes(1))
+	thief.publish()
 	c.order(0, "whole new copy", "archive", "snapshot")
 	c.order(0, "Denied: 2", "content", "deny", cidOf(copied[1]), cidOf(copied[2]), "--reason", "a court")
 	c.order(0, "", "content", "allow", cidOf(copied[0]), cidOf(copied[2]))
@@ -75,6 +79,7 @@ func TestGoingBackUndoesRemovalsAndKeepsTakedowns(t *testing.T) {
 	goBack(2, must(filepath.Rel(c.folder, hidden))+" is missing. So a later takedown may be undone", point, past.url)
 	c.offline(0, "commands may be missing", "catalog", "restore", "--dir", t.TempDir(), "--until", point, "--into", past.url+"-other", "--accept-rollback")
 	check(os.Rename(hidden+".hidden", hidden))
+	c.offline(0, "could repeat the mistake", "catalog", "restore", "--dir", t.TempDir(), "--until", point, "--into", past.url+"-third")
 	goBack(0, "kept      provider deny "+banned.id.String(), point, past.url)
 
 	startAll(t, past.Processes...)

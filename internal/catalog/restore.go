@@ -52,6 +52,9 @@ func Refound(t table.Writer, newest table.Reader) error {
 			}
 		}
 	}
+	if _, paused := newest.Get(archiving.PausedKey); !paused {
+		delete(kept, string(archiving.PausedKey))
+	}
 	space := []byte{table.CatalogSpace}
 	t.DeleteRange(space, table.PrefixEnd(space))
 	for key, row := range kept {

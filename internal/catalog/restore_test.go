@@ -33,10 +33,10 @@ func TestKnownIssueARestoreForgetsThatAGroupHadJustComeBack(t *testing.T) {
 
 func TestAReindexKeepsTheKnownURLsAndThePause(t *testing.T) {
 	urls, pause := string(fronts.KnownURLsKey), string(archiving.PausedKey)
-	for want, newest := range map[string]table.Reader{"the backup's": nil, "newer": table.Rows{urls: []byte("newer")}} {
+	for want, newest := range map[string]table.Reader{"the backup's": nil, "newer": table.Rows{urls: []byte("newer"), pause: nil}, "resumed": table.Rows{urls: []byte("resumed")}} {
 		rows := logtest.Rows{Rows: table.Rows{urls: []byte("the backup's"), pause: nil}}
 		err := Refound(rows, newest)
-		if _, paused := rows.Rows[pause]; err != nil || !paused || string(rows.Rows[urls]) != want {
+		if _, paused := rows.Rows[pause]; err != nil || paused == (want == "resumed") || string(rows.Rows[urls]) != want {
 			t.Errorf("it is paused: %v, and its URLs are %q, want %q; error %v", paused, rows.Rows[urls], want, err)
 		}
 	}

@@ -348,7 +348,8 @@ func (r *rig) copyOfMembers() *rig {
 
 func TestACopyOfTheMembersCannotEndARunningCatalogsArchive(t *testing.T) {
 	for name, order := range map[string]func(*Config){
-		"detach":            func(c *Config) { c.Detached, c.Overruled = true, true },
+		"detach":            func(c *Config) { c.Detached = true },
+		"overrule":          func(c *Config) { c.Detached, c.Overruled = true, true },
 		"detach and attach": func(c *Config) { c.Attachment.ID, c.AttachedAfter = 9, 4 },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -139,3 +139,9 @@ func Follows(t table.Reader, publisher peer.ID, addrs []string) bool {
 	s := newState(t)
 	return s.followed(publisher) && !slices.ContainsFunc(addrs, func(addr string) bool { return !slices.Contains(s.chain(publisher).Addrs, addr) })
 }
+
+// Stores reports whether a table has a peer as a provider, or has read its chain.
+func Stores(t table.Reader, id peer.ID) bool {
+	s := newState(t)
+	return s.provider(id).Number != 0 || s.chain(id).known()
+}

@@ -46,7 +46,7 @@ func (r ArchiveRestore) RunUntil(ctx context.Context, fs vfs.FS, dir string, unt
 	random := r.Archive.Random
 	b := &branching{
 		restoreAttempt: restoreAttempt{ArchiveRestore: r, ctx: ctx, replay: catalog.Replay{Ledger: ledger.New()}},
-		past:           past, attachment: archive.Attachment{ID: random() | 1, Writer: random() | 1}, result: Branch{Position: past.Position}, chains: laterChains{},
+		past:           past, attachment: archive.Attachment{ID: random() | 1, Writer: random() | 1}, result: Branch{Position: past.Position}, chains: newLaterChains(),
 		branch: catalog.Branch{Ledger: ledger.New(), Cluster: replication.ClusterID(random() | 1), Epoch: replication.NewEpoch(random())},
 	}
 	backup := r.Archive.ReadPiece(ctx, past.Table.Folder, past.Table.Pieces[0])
@@ -128,6 +128,9 @@ func (b *branching) repeatLater(draft raftlog.Draft) error {
 		}
 	}
 	for i, chain := range b.result.Chains {
+		if chain.Refusal != nil {
+			continue
+		}
 		err := b.branch.Announce(draft, ledger.EncodeLogged(ledger.Logged{Time: b.Archive.Now(), Command: &chain.Announce}))
 		if b.result.Chains[i].Refusal = err; err != nil && !errors.Is(err, catalog.ErrRefused) {
 			return err

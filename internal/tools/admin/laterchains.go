@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -17,26 +18,56 @@ type LaterChain struct {
 	Refusal error
 }
 
-// laterChains has where each publisher was last read in the original's later log.
-type laterChains map[peer.ID]ledger.Announce
+var errMayRepeat = errors.New("that chain could repeat the mistake, or undo another publisher's advertisements")
+
+// laterChains is what the original's later log says of the chains.
+type laterChains struct {
+	// last has where each publisher was last read, and speakers has those that advertised for each provider.
+	last     map[peer.ID]ledger.Announce
+	speakers map[peer.ID][]peer.ID
+}
+
+func newLaterChains() laterChains {
+	return laterChains{map[peer.ID]ledger.Announce{}, map[peer.ID][]peer.ID{}}
+}
 
 func (l laterChains) take(logged ledger.Logged) {
 	step, advances := logged.Command.(*ledger.Advance)
+	if !advances {
+		return
+	}
+	for _, op := range step.Ops {
+		if id := op.Ad.Provider; id != "" && !slices.Contains(l.speakers[id], step.Publisher) {
+			l.speakers[id] = append(l.speakers[id], step.Publisher)
+		}
+	}
 	switch {
-	case !advances || logged.Scope != (ledger.Scope{}):
+	case logged.Scope != (ledger.Scope{}):
 	case step.Forget:
-		delete(l, step.Publisher)
+		delete(l.last, step.Publisher)
 	case step.Progress.Head.Defined() && len(step.Progress.Addrs) > 0:
 		// It is open, so that a chain which the original allowed later waits until this index allows it too.
-		l[step.Publisher] = ledger.Announce{Publisher: step.Publisher, Ad: step.Progress.Head, Addrs: step.Progress.Addrs, Open: true}
+		l.last[step.Publisher] = ledger.Announce{Publisher: step.Publisher, Ad: step.Progress.Head, Addrs: step.Progress.Addrs, Open: true}
 	}
 }
 
-// unknownTo returns those that a table would not look for there.
+// unknownTo returns those that a table would not look for there. It refuses each that could change what the table has,
+// since the address may be a thief's, and each that shares a provider with another, since their order would be lost.
 func (l laterChains) unknownTo(t table.Reader) (unknown []LaterChain) {
-	for _, id := range slices.Sorted(maps.Keys(l)) {
-		if !ledger.Follows(t, id, l[id].Addrs) {
-			unknown = append(unknown, LaterChain{Announce: l[id]})
+	refusals := map[peer.ID]error{}
+	for provider, publishers := range l.speakers {
+		if len(publishers) > 1 || ledger.Stores(t, provider) {
+			for _, id := range publishers {
+				refusals[id] = errMayRepeat
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(l.last)) {
+		if ledger.Stores(t, id) {
+			refusals[id] = errMayRepeat
+		}
+		if !ledger.Follows(t, id, l.last[id].Addrs) {
+			unknown = append(unknown, LaterChain{l.last[id], refusals[id]})
 		}
 	}
 	return unknown

@@ -39,7 +39,7 @@ type Orders struct {
 }
 
 func orderPrefixes() [][]byte {
-	return slices.Concat(lineage.KeyPrefixes(), ledger.PolicyPrefixes(), [][]byte{archiving.Key, panel.Key, fronts.KnownURLsKey})
+	return slices.Concat(lineage.KeyPrefixes(), ledger.PolicyPrefixes(), [][]byte{archiving.Key, archiving.PausedKey, panel.Key, fronts.KnownURLsKey})
 }
 
 // SaveOrders writes those of the running catalog to a file, and returns its name. If the file at path holds

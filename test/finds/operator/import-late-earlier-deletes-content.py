@@ -20,7 +20,9 @@ def test():
     indexer.answer = lambda path: (200, json.dumps([info] if path == "/providers" else info).encode())
     command = ["provider", "import", "http://127.0.0.1:%d" % indexer.port]
     named = ["--earlier", "%s=%s/p2p/%s" % (present.id, earlier.multiaddr(), earlier.id)]
-    c.admin(*command, *(named if CONTROL else ["--earlier", "none"]))
+    c.admin(*command, *(named if CONTROL else []), must=CONTROL)
+    if not CONTROL:
+        c.admin("catalog", "open")
     if c.count(content, present) != {"found": 100}:
         raise SetupFailed("the first run did not bring the content")
     second = c.admin(*command, *named, must=False)
