@@ -80,7 +80,8 @@ func (w *world) syncAll() {
 // skipStuck gives the order of `hushdex provider skip`.
 func (s *source) skipStuck() {
 	s.t.Helper()
-	if err := admin.Skip(context.Background(), s.Client(auth.Admin), io.Discard, s.id, cid.Undef, true); err != nil {
+	_, stuck := new(s.chain()).Stuck(cid.Undef)
+	if err := admin.Skip(context.Background(), s.Client(auth.Admin), io.Discard, s.id, cid.Undef, stuck.Walking); err != nil {
 		s.t.Fatal(err)
 	}
 }

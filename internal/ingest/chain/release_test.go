@@ -130,3 +130,20 @@ func TestAContextWhoseExtendedProvidersJSONCannotNameIsMarked(t *testing.T) {
 		}
 	}
 }
+
+// In the recording, a provisional branch has sent the removal of a context that another publisher had just added.
+func TestAProvisionalStepThatTheFifthRulesRefusedStaysRefused(t *testing.T) {
+	w, _ := replayed(t, "949f21bb-refused-removal")
+	w.Adopt(ledger.NewestRules())
+	p := w.publisher("p")
+	p.add("x", "m", 2)
+	removal := p.remove("site")
+	p.fallBack(false)
+	wantText(t, fmt.Sprint(p.try()), "provider accept")
+	w.wantFound(3, "site=m@")
+
+	p.fallBack(true)
+	p.sync()
+	w.wantState(ledger.Acknowledged, removal)
+	w.wantFound(3)
+}

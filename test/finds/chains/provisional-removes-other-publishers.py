@@ -24,6 +24,7 @@ def test():
     if CONTROL:
         add()
     until(lambda: c.announce(stranger) or until(lambda: c.state(earlier.head) == "acknowledged", 2, 0.2), 60)
+    need(lambda: "provider accept" in c.chain_status(own).get("Reason", ""), 20, "the fork to be judged")
     if not CONTROL:
         add()
     need(lambda: c.found(hs, own.id) == 50, 5, "the new publisher's content")

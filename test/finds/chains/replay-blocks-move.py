@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A provider follows providers.md: it stops its old server, and announces a new chain at a new HTTP address. A stranger (or a stale mirror) has
 announced an address that replays the last signed head. That one stands in for home, and the new chain is never followed,
-although the operator accepts it if status asks for that.
+although it lists its host, which by its name is not the stranger's.
 CONTROL=1: the stranger's address is announced, but dead."""
 
 from ipni import *
@@ -18,11 +18,10 @@ def test():
     c.announce(t)
     time.sleep(4)
     new = Chain(old.key)
-    ad, home, began = new.ad(b"n", hs), c.serve(new), time.time()
+    ad, home, began = new.ad(b"n", hs, addrs=["/dns4/localhost/tcp/4001"]), c.serve(new), time.time()
+    home.multiaddr = lambda: with_peer(b"\x36\x09localhost" + http_addr(home.port)[5:], old.key)  # /dns4/localhost in place of /ip4
     for _ in range(9):
         c.announce(home)
-        if "provider accept" in c.chain_status(new).get("Reason", ""):
-            c.admin("provider", "accept", old.id, "--ad", str(ad))
         if until(lambda: c.state(ad) == "acknowledged", 10, 0.2):
             break
     got = c.found(hs, old.id)
