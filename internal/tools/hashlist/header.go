@@ -6,7 +6,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-	"unicode/utf8"
+
+	"golang.org/x/text/width"
 )
 
 // delimiters may separate a table's cells.
@@ -26,8 +27,10 @@ type namedColumn struct {
 	delimiter rune
 	// extra counts the empty cells that end every row, and that the header lacks.
 	extra int
-	// starts has the position of each name, in runes, if the header is aligned with spaces.
+	// starts has the position of each name, in columns, if the header is aligned with spaces.
 	starts []int
+	// first has the cells of the first row, unless they are only words.
+	first []string
 }
 
 // findNamedColumn returns nil if the header has one name, names no column, or is a title.
@@ -41,7 +44,8 @@ func findNamedColumn(header Line, first string, delimited bool) *namedColumn {
 		}
 	}
 	if best != nil {
-		if cells := splitCells(first, best.delimiter); len(cells) > len(best.names) && strings.Join(cells[len(best.names):], "") == "" {
+		best.first = splitCells(first, best.delimiter)
+		if cells := best.first; len(cells) > len(best.names) && strings.Join(cells[len(best.names):], "") == "" {
 			best.extra = len(cells) - len(best.names)
 		}
 		return best
@@ -51,8 +55,9 @@ func findNamedColumn(header Line, first string, delimited bool) *namedColumn {
 	}
 	if c := nameColumn(header, alignedName.FindAllString(header.Text, -1)); c != nil {
 		for _, at := range alignedName.FindAllStringIndex(header.Text, -1) {
-			c.starts = append(c.starts, utf8.RuneCountInString(header.Text[:at[0]]))
+			c.starts = append(c.starts, len(columnsOf(header.Text[:at[0]])))
 		}
+		c.first = c.splitAligned(first)
 		return c
 	}
 	// Words with single spaces between may as well be a title, such as "CID export".
@@ -117,12 +122,20 @@ func (c *namedColumn) splitAtDelimiter(text string) ([]string, rowFit) {
 	switch short := len(cells) < len(c.names) && c.extra == 0; {
 	case c.delimiter == '|' && c.names[0] == "" && cells[0] != "": // it lacks the bar that starts the header
 		return nil, misfit
+	case c.isShifted(cells):
+		return nil, misfit
 	case len(cells) == len(c.names)+c.extra, short && !slices.ContainsFunc(cells, joined): // a row may leave out its last cells
 		return cells, sureFit
 	case short, c.column == 0:
 		return cells, likelyFit
 	}
 	return nil, misfit
+}
+
+// isShifted reports whether the hashes in and before the column are one cell further on than in the first row, as after an unquoted delimiter.
+func (c *namedColumn) isShifted(cells []string) bool {
+	has := func(row []string, i int) bool { return i >= 0 && i < len(row) && isHash(row[i]) }
+	return has(cells, c.column+1) && !has(c.first, c.column+1) && has(c.first, c.column-1) && !has(cells, c.column-1)
 }
 
 func (c *namedColumn) splitAtSpaces(text string) ([]string, rowFit) {
@@ -132,7 +145,7 @@ func (c *namedColumn) splitAtSpaces(text string) ([]string, rowFit) {
 	// An empty cell, or one of several words, moves those after it.
 	cells := strings.Fields(text)
 	switch even := len(cells) == len(c.names); {
-	case c.column == 0 && indentOf(text) > indentOf(c.header.Text):
+	case c.first != nil, c.column == 0 && indentOf(text) > indentOf(c.header.Text):
 		return nil, misfit
 	case even && (c.column == 0 || c.column == len(cells)-1):
 		return cells, sureFit
@@ -146,9 +159,8 @@ func indentOf(text string) int { return len(text) - len(strings.TrimLeftFunc(tex
 
 // splitAligned returns nil unless the row's cell lies between its name and the next.
 func (c *namedColumn) splitAligned(text string) []string {
-	runes := []rune(text)
-	// From the combining marks on, a rune need not be one column wide.
-	if c.starts == nil || slices.ContainsFunc(runes[:min(c.starts[c.column], len(runes))], func(r rune) bool { return r >= '\u0300' || r == '\t' }) {
+	runes := columnsOf(text)
+	if c.starts == nil || slices.Contains(runes[:min(c.starts[c.column], len(runes))], '\t') {
 		return nil
 	}
 	cells := make([]string, len(c.starts))
@@ -161,10 +173,24 @@ func (c *namedColumn) splitAligned(text string) []string {
 		for start > 0 && start < len(runes) && !unicode.IsSpace(runes[start-1]) && !unicode.IsSpace(runes[start]) {
 			start--
 		}
-		runes, cells[i] = runes[:start], strings.TrimFunc(string(runes[start:]), isPadding)
+		runes, cells[i] = runes[:start], strings.TrimFunc(strings.ReplaceAll(string(runes[start:]), "\x00", ""), isPadding)
 		if start != crossed && mentionsHash(cells[i]) {
 			return nil
 		}
 	}
 	return cells
+}
+
+// columnsOf returns a rune for each column that text takes on a terminal. A wide one is followed by 0.
+func columnsOf(text string) (columns []rune) {
+	for _, r := range text {
+		switch kind := width.LookupRune(r).Kind(); {
+		case unicode.In(r, unicode.Mn, unicode.Me, unicode.Cf):
+		case kind == width.EastAsianWide || kind == width.EastAsianFullwidth:
+			columns = append(columns, r, 0)
+		default:
+			columns = append(columns, r)
+		}
+	}
+	return columns
 }
