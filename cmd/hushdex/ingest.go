@@ -42,7 +42,8 @@ func init() {
 		Use:   "ingest",
 		Short: "Run a worker, which takes announces and ingests providers' chains",
 		Long: `Run a worker. Workers share the publishers among themselves, and each takes any
-announce and gives any status. Nothing in a worker's folder needs a backup.`,
+announce and gives any status. Keep a worker's folder: its notes show what a
+restored catalog lacks.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd.Context()) },
 	}
