@@ -53,6 +53,9 @@ func (c Config) checkEntry(position, term uint64, at Position) error {
 
 // checkAhead is checkHistory, but returns an AheadError unless the log lacks only entries that change no answer, such as an election's.
 func (c Config) checkAhead(ctx context.Context, tail archive.Segment, at Position) error {
+	if tail.Detached() && tail.Attachment == c.Attachment.ID && !c.Detached { // The log lacks that detach, and all that came after it.
+		return AheadError(tail.Through())
+	}
 	if err := c.checkHistory(tail, at); !errors.Is(err, errParted) {
 		return err
 	}

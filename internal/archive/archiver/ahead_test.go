@@ -46,3 +46,15 @@ func TestAnArchiveThatIsAheadByNoChangeOnlyHoldsUpChanges(t *testing.T) {
 		t.Fatal("the archive does not vouch for the log")
 	}
 }
+
+func TestADetachThatTheLogLacksShowsThatItIsStale(t *testing.T) {
+	r := newRig(t)
+	a, stop := r.start()
+	r.publish(a, 5)
+	stop()
+	if err := must(r.Archive.Resume(t.Context(), r.Attachment)).MarkDetached(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	stale, _ := r.start()
+	r.awaitTrouble(stale, AheadError(5).Error())
+}

@@ -67,7 +67,7 @@ func (s *state) chainShortfall(publisher peer.ID) *Shortfall {
 	case !s.showsAny(publisher):
 	case s.behind(publisher):
 		f.Reason = "its chain has not been read to its head"
-	case s.unreached(publisher).Defined():
+	case s.unreached(publisher).Defined() && (ch.Presence < Silent || !s.passed(u.Expected, publisher)):
 		f.Reason = fmt.Sprintf("its chain had reached %s, and has not again", s.unreached(publisher))
 	default:
 		f.Reason = u.Doubted()

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
 
@@ -57,4 +59,28 @@ func TestAPublisherThatHadReturnedSinceTheBackupIsFollowedAgain(t *testing.T) {
 	_ = r.p.settle()
 	r.wantWhole()
 	r.wantShown(1, 2)
+}
+
+func TestOnlyAnAdvertisementThatWasAppliedIsNoted(t *testing.T) {
+	w, notes := newWorld(t), &fakeNotes{}
+	p := w.publisher("p")
+	p.follower.Notes = notes
+	applied := p.add("a", "m", 1)
+	p.add("broken", "m", 2)
+	w.failing[w.link([]int{2})] = fetch.ErrUnreachable
+	if _ = p.try(); notes.head != applied {
+		t.Fatalf("%s is noted, want %s", notes.head, applied)
+	}
+}
+
+func TestANoteOfASilentPublisherKeepsNoIndexClosed(t *testing.T) {
+	r := afterBackupOf(t, func(p, _ *source) { p.add("a", "m", 1); p.sync() })
+	r.p.down = true
+	r.restore()
+	r.p.recall(r.p.add("last", "m", 2))
+	r.p.follower.Timing.Hide = time.Hour
+	for began := r.now; r.now.Sub(began) < 3*time.Hour; r.now = r.now.Add(DefaultTiming.Poll) {
+		_ = r.p.round()
+	}
+	r.wantWhole()
 }

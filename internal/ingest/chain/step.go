@@ -201,12 +201,21 @@ func (r *round) send(s *step) error {
 	return nil
 }
 
+// reached returns the step's progress, with its last advertisement as the head. The chain may never come to a later one.
+func (s *step) reached() ledger.Progress {
+	p := s.Progress
+	if n := len(s.Ops); n > 0 {
+		p.Head = s.Ops[n-1].Ad.CID
+	}
+	return p
+}
+
 // requireNote makes the chain wait, or go to another worker, unless a restore could find the publisher again.
 func (r *round) requireNote(s *step) error {
 	if r.Notes == nil || len(s.Ops) == 0 || s.refills() {
 		return nil
 	}
-	failed := r.Notes.Require(s.Progress)
+	failed := r.Notes.Require(s.reached())
 	if failed == nil {
 		return nil
 	}
@@ -235,8 +244,8 @@ func (r *round) awaitSteps(keep int) error {
 			r.progressed = true
 			r.setReach(Reaches)
 		}
-		if r.Notes != nil && (len(f.Ops) > 0 || f.AtHead) {
-			r.Notes.Note(f.Progress, at)
+		if r.Notes != nil && (len(f.Ops) > 0 && !f.refills() || f.AtHead) {
+			r.Notes.Note(f.reached(), at)
 		}
 		if r.Committed != nil {
 			r.Committed(&f.Advance)

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -24,6 +25,8 @@ type chainNote struct {
 	// at is the position of the step, in the cluster that came after so many earlier ones of the index.
 	cluster uint
 	at      index.Position
+	// later is what a closed index has applied since, or nil. It is only in memory.
+	later *chainNote
 }
 
 func (n chainNote) has(addrs []string) bool {
@@ -33,6 +36,14 @@ func (n chainNote) has(addrs []string) bool {
 // lostBy reports whether the note may be of a step that a restore has undone. It takes control.Roster.Inherited.
 func (n chainNote) lostBy(inherited []index.Position) bool {
 	return n.head.Defined() && (n.cluster >= uint(len(inherited)) || n.at > inherited[n.cluster])
+}
+
+// opened returns the note to keep once a reindexed cluster has opened. Its later backups know all that the note has told it.
+func (n chainNote) opened(r control.Roster) chainNote {
+	if !n.lostBy(r.Inherited) {
+		return n
+	}
+	return chainNote{head: cmp.Or(n.later, &n).head, addrs: n.addrs, cluster: uint(len(r.Inherited)), at: r.Published}
 }
 
 // encodeChainNotes writes a line for each publisher: its ID and then, which releases up to 949f21bb left out, the fields of its note.
@@ -106,9 +117,10 @@ func (c chainNotes) Note(p ledger.Progress, at index.Position) {
 	if in.origin != c.of.Origin || !p.Head.Defined() || p.Presence >= ledger.Silent {
 		return
 	}
-	next := chainNote{p.Head, p.Addrs, uint(len(c.of.Inherited)), at}
+	next := chainNote{head: p.Head, addrs: p.Addrs, cluster: uint(len(c.of.Inherited)), at: at}
 	if old := in.notes[name]; in.closed && old.lostBy(c.of.Inherited) { // The chain may not have caught up with it yet.
 		others := slices.DeleteFunc(slices.Clone(old.addrs), func(addr string) bool { return slices.Contains(p.Addrs, addr) })
+		old.later = new(next)
 		next = old
 		next.addrs = slices.Concat(others[:min(len(others), ledger.MaxCandidates)], p.Addrs)
 	}

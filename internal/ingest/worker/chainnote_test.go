@@ -81,3 +81,15 @@ func TestANoteThatTheRestoredFilesCoverIsNotRecalled(t *testing.T) {
 		t.Errorf("the note is %+v", n)
 	}
 }
+
+func TestAnOpeningBringsANoteUpToDate(t *testing.T) {
+	restored := control.Roster{Origin: 1, Closed: true, Inherited: []index.Position{5}, Published: 30}
+	c := startNotes(t, vfs.NewMem(), restored)
+	c.w.ingested.notes[c.id.String()], c.w.chains = chainNote{head: oldHead, at: 10}, map[peer.ID]*followed{c.id: nil}
+	c.Note(ledger.Progress{Head: newHead}, 20)
+	restored.Closed = false
+	err := c.w.keepIngested(restored)
+	if n := c.w.ingested.notes[c.id.String()]; err != nil || n.head != newHead || !n.lostBy([]index.Position{5}) || n.lostBy([]index.Position{5, 30}) {
+		t.Errorf("the note is %+v, with error %v", n, err)
+	}
+}

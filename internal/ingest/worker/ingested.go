@@ -88,7 +88,7 @@ func (in *ingested) origins() []uint64 {
 func (w *Worker) keepIngested(r control.Roster) error {
 	in := &w.ingested
 	if r.Origin == in.origin && in.closed && !r.Closed {
-		w.forgetGivenUp()
+		w.noteOpened(r)
 	}
 	err := w.saveIngested(func() bool {
 		return in.unsaved || in.stale && (r.Origin != in.origin || time.Since(in.savedAt) >= headsSavedEvery)
@@ -148,8 +148,8 @@ func (w *Worker) saveIngested(due func() bool) error {
 	return err
 }
 
-// forgetGivenUp drops the publishers that the index has been opened without.
-func (w *Worker) forgetGivenUp() {
+// noteOpened drops the publishers that the index has been opened without, and brings the other notes up to date.
+func (w *Worker) noteOpened(r control.Roster) {
 	listed := map[string]bool{}
 	w.mu.Lock()
 	for id := range w.chains {
@@ -160,5 +160,8 @@ func (w *Worker) forgetGivenUp() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	maps.DeleteFunc(in.notes, func(name string, _ chainNote) bool { return !listed[name] })
+	for name, n := range in.notes {
+		in.notes[name] = n.opened(r)
+	}
 	in.unsaved = true
 }

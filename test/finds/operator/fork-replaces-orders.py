@@ -2,8 +2,8 @@
 """A drill WITHOUT --reindex still replaces production's admin/orders, and the real restore then serves what was taken down.
 
 Such a restore keeps the cluster's ID, and files are compared by position alone. Once the drill has ingested past the position of production's
-last order, its `catalog backup` overwrites admin/orders in silence, and the workers' note counts as covered. ROLLBACK=1 has no drill: members and
-nodes go back to copies of their folders, ingest on, and `catalog backup FILE` replaces both FILE and admin/orders, which alone had the takedown.
+last order, its `catalog backup` overwrites admin/orders in silence, and the workers' note counts as covered. ROLLBACK=1 has no drill: all
+processes go back to copies of their folders, ingest on, and `catalog backup FILE` replaces both FILE and admin/orders, which alone had the takedown.
 CONTROL=1 leaves out that backup."""
 from rig import *
 
@@ -17,7 +17,7 @@ def test():
     c.stop(c.workers)
     c.admin("catalog", "backup", backup)
     c.stop(c.procs)
-    for x in c.members + c.nodes:
+    for x in c.procs:
         shutil.copytree(x.dir, x.dir + ".copy")
     c.start().healthy()
     c.admin("content", "deny", *cids(banned))
@@ -25,7 +25,7 @@ def test():
         c.admin("catalog", "backup", backup)
         fork, target = c, backup
         c.stop(c.procs)
-        for x in c.members + c.nodes:
+        for x in c.procs:
             x.wipe()
             os.rename(x.dir + ".copy", x.dir)
     else:

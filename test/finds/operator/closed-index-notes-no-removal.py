@@ -1,0 +1,54 @@
+#!/usr/bin/env python3
+"""A plain `catalog open` brings back content whose removal was acknowledged while an earlier reindex was closed. Belongs in operator/.
+
+Trigger: a provider adds after the backup. During a reindex, which can take hours, it removes content. The index is opened without that content, and is
+lost again. The operator reindexes from the same backup, while the provider's server gives the head from before the removal.
+Promise (B4, O14, O15; catalog.md): each chain must pass again what the workers have followed it to.
+Cause: while the index is closed, chainNotes.Note keeps the old note, even once the chain has passed it. Nothing notes the head at the opening.
+CONTROL=1: the removal comes just after the opening.
+"""
+
+from ipni import *
+
+
+def stop(c: Cluster) -> None:
+    for name, p in c.procs.items():
+        c.kill(name)
+        if p["role"] != "ingest":
+            shutil.rmtree(p["dir"])
+
+
+def reindex(c: Cluster) -> None:
+    c.run("catalog", "restore", c.tmp + "/backup", "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
+    for name in c.procs:
+        c.start(name)
+
+
+def test() -> tuple[bool, str]:
+    c, chain, removed = Cluster(), Chain(), hashes("removed", 5)
+    server = c.serve(chain)
+    chain.ad(b"removed", removed)
+    c.publish(server)
+    c.admin("catalog", "backup", c.tmp + "/backup")
+    before = chain.ad(b"more", hashes("more", 5))
+    c.publish(server)
+    time.sleep(3)
+    stop(c)
+    reindex(c)
+    if CONTROL:
+        c.open()
+    chain.ad(b"removed", remove=True)
+    c.publish(server)
+    if not CONTROL:
+        c.open()
+    time.sleep(3)
+    stop(c)
+    chain.head = before
+    reindex(c)
+    if not until(lambda: c.admin("catalog", "open", check=False).returncode == 0, 45, 1):
+        return False, "refused: " + c.admin("catalog", "open", check=False).stderr
+    back = c.found(removed, chain.id)
+    return back > 0, "a plain `catalog open` succeeds, and %d of 5 removed hashes are listed" % back
+
+
+main(test)
