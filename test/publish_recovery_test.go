@@ -260,3 +260,18 @@ func TestARestoredFolderDoesNotWaitForAHeadThatWasUndone(t *testing.T) {
 		})
 	}
 }
+
+// A change is saved while the index is down, so an older copy then gives its own protocol. This test fails once that is no longer so.
+func TestKnownIssueARestoredFolderRevertsAProtocolWhileTheIndexIsDown(t *testing.T) {
+	x, dir := startSite(t)
+	x.publish(0, "", copyOf(t, dir), "--context site --protocol http", "c")
+	x.with(func() { x.refuse = func(*http.Request) int { return http.StatusServiceUnavailable } })
+	x.publish(2, "is saved", dir, "--context site", "d")
+	x.with(func() { x.refuse = nil })
+	x.publish(0, "", dir, "", "")
+	x.with(func() {
+		if !slices.Equal(x.metadata["site"], overBitswap) {
+			t.Errorf("the context no longer goes back to its old protocol: it has %x", x.metadata["site"])
+		}
+	})
+}

@@ -306,3 +306,12 @@ func TestAnAppendThatFailsToSyncSavesNothingOrSaysThatItMayHave(t *testing.T) {
 		must(0, holds(s, 3))
 	}
 }
+
+// That loss looks like a copy which was listed before the newest pack was made. This test fails once it is an error.
+func TestKnownIssueLosingTheNewestPackAndTheIndexBeforeItIsNoError(t *testing.T) {
+	s := filled(t, 1, 3)
+	must(0, errors.Join(os.Remove(s.path(indexName, 2)), os.Remove(s.path(packName, 3))))
+	if err := holds(s, 2); err != nil {
+		t.Errorf("the store no longer opens without its last change: %v", err)
+	}
+}
