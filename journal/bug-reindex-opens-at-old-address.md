@@ -14,7 +14,7 @@ Another model found four faults in the first version:
 |---|---|---|
 | `reindex-awaits-unapplied-head` | The note had a head that the chain never came to. | It has the last advertisement applied. |
 | `closed-index-notes-no-removal` | What a closed index applied was never noted. | It is noted at the opening. |
-| `second-reindex-recalls-accepted-loss` | An old note counted as lost in every later reindex. | The opening dates it anew. |
+| `second-reindex-recalls-accepted-loss` | An old note counted as lost in every later reindex. | The opening dates it anew, and `accept-rollback` withdraws its announce. |
 | `note-of-silent-publisher-blocks-open` | A publisher that was hidden for silence kept the index closed. | Its note holds only its provider, if that returns. |
 
-**Tests.** `TestOnlyAnAdvertisementThatWasAppliedIsNoted`, `TestAnOpeningBringsANoteUpToDate`, `TestANoteOfASilentPublisherKeepsNoIndexClosed`, `TestANoteOutlastsARestartAndACatchUpAtTheOldAddress`, `TestAProviderWhoseChainIsShortStaysOutOfAForcedIndex`, `TestAListOfRelease949f21bbIsRead`, `operator/reindex-opens-at-old-address`.
+**Tests.** `TestOnlyAnAdvertisementThatWasAppliedIsNoted`, `TestAnAcceptedLossKeepsNoLaterReindexClosed`, `TestAnOpeningBringsANoteUpToDate`, `TestANoteOfASilentPublisherKeepsNoIndexClosed`, `TestANoteOutlastsARestartAndACatchUpAtTheOldAddress`, `TestAProviderWhoseChainIsShortStaysOutOfAForcedIndex`, `TestAListOfRelease949f21bbIsRead`, `operator/reindex-opens-at-old-address`.

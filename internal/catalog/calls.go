@@ -88,6 +88,8 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 		c.replyJSON(from, c.lead.status())
 	case (request.Kind == control.Administer || request.Kind == control.AskTicket || request.Kind == control.Backup) && m.Role != auth.Admin:
 		c.refuse(from, "this needs the admin credential")
+	case request.Kind == control.Administer && c.lead.otherIndex != "":
+		c.refuse(from, c.lead.otherIndex)
 	case request.Kind == control.Backup:
 		c.lead.onBackup(from, request.Body)
 	case request.Kind == control.Administer && json.Unmarshal(request.Body, &order) == nil:
@@ -100,6 +102,10 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 }
 
 func (l *leader) onStep(from caller, body []byte) {
+	if l.awaitsReports() {
+		l.once(from, func() bool { return !l.awaitsReports() }, func() { l.onStep(from, body) })
+		return
+	}
 	if (l.archiveState.Paused || l.otherIndex != "") && from.role == auth.Ingest {
 		l.reply(from, control.Busy, nil)
 		return

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
+	"github.com/hushdex/hushdex/internal/catalog/rollback"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -37,6 +38,12 @@ func (l *leader) describeOtherIndex() string {
 		return fmt.Sprintf(otherIndexProblem, "worker", strangers[0])
 	}
 	return ""
+}
+
+// awaitsReports reports whether a new index's first change must wait until every running process has reported to this leader.
+func (l *leader) awaitsReports() bool {
+	formedEarlier := l.state.Shards != nil && l.planner.ChangedAt() == 0
+	return l.cfg.AwaitWorker && formedEarlier && l.isNew() && l.log.Age() < rollback.ReportWait
 }
 
 // firstGroupsWait says why a new index forms no groups yet, whatever nodes it has, or returns "".

@@ -64,14 +64,20 @@ func TestAnotherIndexsNodeStopsOnlyAnIndexThatHasHadNoChange(t *testing.T) {
 
 func TestANewIndexTakesNoChangeWhileItIsStopped(t *testing.T) {
 	s := newStage(t)
-	s.startStranger()
+	stranger := s.startStranger()
 	s.w.Run(time.Second)
 	for _, role := range []auth.Role{auth.Ingest, auth.Admin} {
 		client := s.startClient(loop.Addr(role), role, s.members...)
 		client.Commit(control.Step{}, func(control.Receipt, error) {})
 	}
 	s.w.Run(time.Second)
+	stranger.Crash(false)
 	s.replaceLeader()
+	_, l := s.leader()
+	l.cfg.AwaitWorker = true
+	s.startClient("early", auth.Ingest, s.members...).Commit(control.Step{}, func(control.Receipt, error) {})
+	s.w.Run(2 * time.Second)
+	s.startStranger()
 	s.w.Run(5 * time.Second)
 	s.expectDecision(s.nodes[0], replication.Disputed)
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -51,6 +52,8 @@ type Announce struct {
 	Open bool
 	// Followed is a worker's word that the chain had been followed to Ad before the index was restored.
 	Followed bool
+	// Forked goes with it, and is the chain's Progress.Forked of that time.
+	Forked time.Time
 }
 
 func (*Announce) kind() uint8 { return announceKind }
@@ -61,7 +64,9 @@ func (a *Announce) code(c *coder) {
 	list(c, &a.Addrs, text)
 	c.flag(&a.Open)
 	if c.has(sixthEncoding) {
-		c.flag(&a.Followed)
+		if c.flag(&a.Followed); a.Followed {
+			c.time(&a.Forked)
+		}
 	}
 }
 
@@ -150,6 +155,14 @@ func (x *tx) dropSpentAnnounces(publisher peer.ID) {
 	if contact, found := x.contact(publisher); found {
 		contact = x.unspent(publisher, contact)
 		x.set(key(contactSpace, string(publisher)), &contact)
+	}
+}
+
+func (x *tx) withdrawAnnounces(publisher peer.ID, ads []cid.Cid) {
+	if contact, found := x.contact(publisher); found && len(ads) > 0 {
+		contact.Announced = slices.DeleteFunc(contact.Announced, func(ad cid.Cid) bool { return slices.Contains(ads, ad) })
+		x.unmarkAnnounced(publisher, ads)
+		x.notice(publisher, contact)
 	}
 }
 

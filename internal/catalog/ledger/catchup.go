@@ -99,6 +99,9 @@ func (x *tx) expect(publisher peer.ID, ads ...cid.Cid) {
 
 // recall takes a worker's note. The chain must come that far again, even if it may not be followed now.
 func (a *Announce) recall(x *tx) *Refusal {
+	if !a.Forked.IsZero() && !a.Forked.Equal(x.chain(a.Publisher).Forked) {
+		x.editChain(a.Publisher).CatchUp.Doubt = forkedSinceBackup
+	}
 	if contact, followed := x.contact(a.Publisher); followed && x.passed(a.Ad, a.Publisher) { // An announce would say that the head has gone back.
 		contact.Candidates, _ = newestFirst(a.Addrs, contact.Candidates, x.rules().Candidates)
 		x.notice(a.Publisher, x.unspent(a.Publisher, contact))

@@ -157,6 +157,7 @@ func (x *tx) acceptRollback(id peer.ID) *Refusal {
 			continue
 		}
 		if u := x.chain(publisher).CatchUp; u.Doubted() != "" || u.Expected.Defined() || len(u.Recalled) > 0 || u.Awaited {
+			x.withdrawAnnounces(publisher, u.Recalled)
 			u.Doubt, u.Rejected, u.Lost, u.Expected, u.Recalled, u.Awaited = "", "", "", cid.Undef, nil, false
 			x.editChain(publisher).CatchUp = u
 		}

@@ -76,6 +76,8 @@ func ForgetIngested(t table.Writer) error {
 	return nil
 }
 
+const forkedSinceBackup = "its chain has forked since the backup, and its head does not lead to all that was applied"
+
 const undoesRebuild = "the restore undoes a rebuild of its provider: repeat that `provider reset --forget`"
 
 // noteRebuiltAgain ends that doubt on a provider's chains, also on those that its rebuild leaves out.
@@ -103,7 +105,7 @@ func (x *tx) keepChains(newer *state) {
 		ch := x.editChain(publisher)
 		ch.CatchUp.Behind, ch.CatchUp.Doubt = true, cmp.Or(later.CatchUp.Doubt, ch.CatchUp.Doubt)
 		if !later.Forked.Equal(ch.Forked) && !later.Forked.IsZero() {
-			ch.CatchUp.Doubt = "its chain has forked since the backup, and its head does not lead to all that was applied"
+			ch.CatchUp.Doubt = forkedSinceBackup
 		} else if ch.known() && (later.Epoch != ch.Epoch || later.Forgets > ch.Forgets) {
 			ch.CatchUp.Doubt = undoesRebuild
 		}

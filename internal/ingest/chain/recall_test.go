@@ -84,3 +84,26 @@ func TestANoteOfASilentPublisherKeepsNoIndexClosed(t *testing.T) {
 	}
 	r.wantWhole()
 }
+
+func TestAForkThatOnlyAWorkerKnowsOfIsADoubt(t *testing.T) {
+	r := withGone(t)
+	r.restore()
+	note := &ledger.Announce{Publisher: r.p.id, Ad: r.p.head, Open: true, Followed: true, Forked: r.now}
+	if _, err := r.Client(auth.Ingest).Send(r.now, note)(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	wantText(t, r.shortfalls(), "forked since the backup")
+}
+
+func TestAnAcceptedLossKeepsNoLaterReindexClosed(t *testing.T) {
+	r := afterBackupOf(t, func(p, _ *source) { p.add("a", "m", 1); p.sync() })
+	kept := r.p.head
+	r.restore()
+	r.p.recall(r.p.add("lost", "m", 2))
+	r.p.head = kept
+	_ = r.p.settle()
+	r.order(ledger.Order{Verb: ledger.AcceptRollback, Peer: r.p.id})
+	r.Reindex()
+	_ = r.p.settle()
+	r.wantWhole()
+}

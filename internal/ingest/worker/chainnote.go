@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -22,6 +23,8 @@ import (
 type chainNote struct {
 	head  cid.Cid
 	addrs []string
+	// forked is ledger.Progress.Forked.
+	forked time.Time
 	// at is the position of the step, in the cluster that came after so many earlier ones of the index.
 	cluster uint
 	at      index.Position
@@ -43,7 +46,7 @@ func (n chainNote) opened(r control.Roster) chainNote {
 	if !n.lostBy(r.Inherited) {
 		return n
 	}
-	return chainNote{head: cmp.Or(n.later, &n).head, addrs: n.addrs, cluster: uint(len(r.Inherited)), at: r.Published}
+	return chainNote{head: cmp.Or(n.later, &n).head, addrs: n.addrs, forked: n.forked, cluster: uint(len(r.Inherited)), at: r.Published}
 }
 
 // encodeChainNotes writes a line for each publisher: its ID and then, which releases up to 949f21bb left out, the fields of its note.
@@ -51,7 +54,7 @@ func encodeChainNotes(notes map[string]chainNote) (file []byte) {
 	for _, name := range slices.Sorted(maps.Keys(notes)) {
 		file = append(file, name...)
 		if n := notes[name]; n.head.Defined() {
-			file = fmt.Appendf(file, "\t%s %d %d", n.head, n.cluster, n.at)
+			file = fmt.Appendf(file, "\t%s %d %d %s", n.head, n.cluster, n.at, n.forked.Format(time.RFC3339Nano))
 			for _, addr := range n.addrs {
 				file = strconv.AppendQuote(append(file, '\t'), addr)
 			}
@@ -76,9 +79,10 @@ func decodeChainNote(fields []string) (n chainNote) {
 	if len(fields) == 0 {
 		return n
 	}
-	var head string
-	if _, err := fmt.Sscan(fields[0], &head, &n.cluster, &n.at); err == nil {
-		n.head, _ = cid.Decode(head) // which is then undefined
+	var head, forked string
+	if _, err := fmt.Sscan(fields[0], &head, &n.cluster, &n.at, &forked); err == nil {
+		n.head, _ = cid.Decode(head)                       // which is then undefined
+		n.forked, _ = time.Parse(time.RFC3339Nano, forked) // or zero
 	}
 	for _, field := range fields[1:] {
 		if addr, err := strconv.Unquote(field); err == nil {
@@ -117,7 +121,7 @@ func (c chainNotes) Note(p ledger.Progress, at index.Position) {
 	if in.origin != c.of.Origin || !p.Head.Defined() || p.Presence >= ledger.Silent {
 		return
 	}
-	next := chainNote{head: p.Head, addrs: p.Addrs, cluster: uint(len(c.of.Inherited)), at: at}
+	next := chainNote{head: p.Head, addrs: p.Addrs, forked: p.Forked, cluster: uint(len(c.of.Inherited)), at: at}
 	if old := in.notes[name]; in.closed && old.lostBy(c.of.Inherited) { // The chain may not have caught up with it yet.
 		others := slices.DeleteFunc(slices.Clone(old.addrs), func(addr string) bool { return slices.Contains(p.Addrs, addr) })
 		old.later = new(next)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -31,14 +32,14 @@ func startNotes(t *testing.T, fs vfs.FS, r control.Roster) chainNotes {
 
 func TestANoteOutlastsARestartAndACatchUpAtTheOldAddress(t *testing.T) {
 	fs, restored := vfs.NewMem(), control.Roster{Origin: 1, Closed: true, Inherited: []index.Position{5}}
-	moved := startNotes(t, fs, control.Roster{Origin: 1}).Require(ledger.Progress{Head: newHead, Addrs: []string{"/new\taddress"}})
+	moved := startNotes(t, fs, control.Roster{Origin: 1}).Require(ledger.Progress{Head: newHead, Addrs: []string{"/new\taddress"}, Forked: time.Unix(7, 0)})
 	again := startNotes(t, fs, restored).Require(ledger.Progress{Head: oldHead, Addrs: []string{"/old"}})
 	if err := errors.Join(moved, again); err != nil {
 		t.Fatal(err)
 	}
 	c := startNotes(t, fs, restored)
 	n := c.w.ingested.notes[c.id.String()]
-	if n.head != newHead || !n.has([]string{"/new\taddress", "/old"}) || !n.lostBy(restored.Inherited) {
+	if n.head != newHead || n.forked.Unix() != 7 || !n.has([]string{"/new\taddress", "/old"}) || !n.lostBy(restored.Inherited) {
 		t.Errorf("the note is %+v", n)
 	}
 	if origins := c.w.ingested.origins(); !slices.Equal(origins, []uint64{1}) {

@@ -52,7 +52,7 @@ func (c *recaller) tell(ctx context.Context, notes map[string]chainNote) error {
 				return ctx.Err()
 			}
 			// A chain whose permission the restore has undone waits until that is given again.
-			_, err = c.w.ledger.Send(time.Now(), &ledger.Announce{Publisher: id, Ad: n.head, Addrs: n.addrs, Open: true, Followed: true})(ctx)
+			_, err = c.w.ledger.Send(time.Now(), &ledger.Announce{Publisher: id, Ad: n.head, Addrs: n.addrs, Open: true, Followed: true, Forked: n.forked})(ctx)
 			if refusal, refused := errors.AsType[*ledger.Refusal](err); refused && refusal.Cause == ledger.Invalid {
 				c.w.Log.Warn("a damaged note is ignored", "publisher", id, "error", err)
 				return nil

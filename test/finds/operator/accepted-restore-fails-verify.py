@@ -4,11 +4,14 @@
 Trigger: the store has lost its newest objects, with a takedown. The operator restores with --accept-rollback, and repeats the takedown.
 MODE=upgrade: under 949f21bb, a takedown fails while the store is away, and an exact restore drops it. Nothing confirmed is lost. The operator
 repeats it, and later upgrades. CONTROL=1: nothing is lost, or with MODE=upgrade, this release makes the first restore.
+RECOPY=1 then has the table copied again, as happens daily, so that a restore no longer replays the takeover.
 Promises O3, O7, O29: verify exits with 0 if the newest state can be restored, and a restore from a whole archive needs no --accept-rollback.
 Cause: admin/orders keeps the lost command, and checkNothingLost (internal/tools/admin/knownorders.go) excuses that only by LossAccepted, or for
 an Ancestor. lineage.Resume puts the acceptance in the member's table and not in the log, so a replay from the archive's copy lacks it.
 A takeover by 949f21bb has no ancestors, so its predecessor is Unknown.
 """
+
+import glob
 
 from rig import *
 
@@ -51,6 +54,13 @@ def test() -> tuple[bool, str]:
     c.stop(c.procs)
     c.bin = HUSHDEX
     c.start().healthy()
+    if os.environ.get("RECOPY"):
+        (part,) = glob.glob(folder + "/table/*/table-*/000000")
+        os.rename(part, c.path("part"))
+        c.admin("archive", "verify", must=False)
+        wait("a new copy of the table", lambda: len(glob.glob(folder + "/table/*/manifest")) > 1)
+        os.rename(c.path("part"), part)
+        c.healthy()
     verify = c.plain("archive", "verify", *archive, "--credentials", c.credentials)
     second = restore()
     seen = "the cluster was Healthy; verify exits with %d, and a restore with %d: %s" % (verify.returncode, second.returncode, second.stderr)

@@ -4,6 +4,7 @@
 Trigger: members, nodes and one of two workers restart on empty folders. The other worker comes up a few seconds later, with its data. Lookups
 stop, and status says "nothing is being acknowledged". Only then does a provider announce.
 MODE=command: the workers are not --open, and a scheduled `content deny` runs instead. CONTROL=1 has neither.
+MODE=election: a scheduled `key rotate` runs, and later the leader restarts.
 Promise B6. docs/catalog.md: a new index does not answer "while any node or worker has another index's data". The journal excepts only
 processes that "report only after the new index has taken an announce".
 Cause: the leader takes steps while leader.otherIndex is set. Any step moves Head, and so ends isNew (internal/catalog/newindex.go).
@@ -26,7 +27,12 @@ def test() -> tuple[bool, str]:
     c.start(emptied).healthy().start()
     wait("the mistake to be noticed", lambda: "is new and empty" in str(c.status().get("problems")), 20)
     wait("lookups to stop", lambda: "absent" not in c.count(content, p, flags=["--timeout", "1s"]))
-    if not CONTROL and COMMAND:
+    if not CONTROL and os.environ.get("MODE") == "election":
+        c.admin("key", "rotate", must=False, timeout=8)
+        leader = next(m for m in c.members if m.mesh == c.status()["leader"])
+        leader.stop()
+        leader.start()
+    elif not CONTROL and COMMAND:
         c.admin("content", "deny", *cids(hashes("notice", 1)), must=False)
     elif not CONTROL:
         other = Publisher(c, "other")
