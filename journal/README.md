@@ -257,6 +257,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [counting-copies](counting-copies.md) | The simulation requires two disks from which the log can rebuild each slot. It catches publishing on one node's word. | |
 | [bug-rollback-goes-unnoticed](bug-rollback-goes-unnoticed.md) | Nodes that were down agreed with a rolled-back catalog, and a rollback or an old backup forgot a panel. Both now reach disks that a later leader must hear. | |
 | [degraded-groups](degraded-groups.md) | Rounds go on without a group's majority. The log is kept for it, and acknowledgements wait only while no node serves it. | |
+| [six-seeds](six-seeds.md) | In six seeds of the simulation, a fault caught a round that had put all 24 keys in doubt. No answer was wrong, and nothing was changed. | |
 
 ## Bugs
 
@@ -273,6 +274,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [another-index](bug-another-index.md) | Readers took answers from another index. |
 | [archive-log-omits-deletions](bug-archive-log-omits-deletions.md) | `archive log` had no line for a provider that was deleted or hidden for silence. |
 | [archive-restore-erases-worker-note](bug-archive-restore-erases-worker-note.md) | A restore from the archive erased a worker's note of a lost takedown. |
+| [attach-hides-the-old-backup](bug-attach-hides-the-old-backup.md) | Attaching an archive again hid its old backup before there was a new one. |
 | [backlog-eats-reserve](bug-backlog-eats-reserve.md) | Advertisements that waited used up a full group's reserve before `group add` could relieve it. |
 | [backup-drops-error](bug-backup-drops-error.md) | A backup could take a refusal for its last page. |
 | [backup-replaced](bug-backup-replaced.md) | A backup of another or an older catalog replaced the only good one. |
@@ -281,6 +283,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [blocked-log](bug-blocked-log.md) | A log that was not read stopped a worker, a node or an election. |
 | [branch-cannot-be-restored](bug-branch-cannot-be-restored.md) | An index made by `--until` could not always be restored itself. |
 | [busy-chain-outruns-list](bug-busy-chain-outruns-list.md) | After a late permission, a busy provider never started. |
+| [busy-context-starves-replacement](bug-busy-context-starves-replacement.md) | A replacement never ended while its context was being added to. |
 | [busy-gossip-drops-announces](bug-busy-gossip-drops-announces.md) | One publisher's gossip made workers drop the announces of others. |
 | [busy-mirror-starves-rebuild](bug-busy-mirror-starves-rebuild.md) | A rebuild never ended while two publishers kept advertising. |
 | [busy-reader-downs-haproxy](bug-busy-reader-downs-haproxy.md) | One busy reader made the supplied HAProxy refuse everyone. |
@@ -298,17 +301,21 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [client-forgets-members](bug-client-forgets-members.md) | Workers never learnt of new members. |
 | [clients-stay-on-dead-fronts](bug-clients-stay-on-dead-fronts.md) | Clients spent all their tries on dead fronts, again and again. |
 | [copy-lacks-parts](bug-copy-lacks-parts.md) | A copy that lacked parts replaced the only sound one. |
+| [copy-of-records-fails-lookups](bug-copy-of-records-fails-lookups.md) | A gateway's copy of the records failed where having none worked. |
 | [crowding-counts-removed](bug-crowding-counts-removed.md) | The crowding quota counted removed entries, and stopped honest providers. |
+| [crowding-counts-repeats](bug-crowding-counts-repeats.md) | Repeats used up the crowding quota. |
 | [damaged-copy-has-no-fallback](bug-damaged-copy-has-no-fallback.md) | One damaged part blocked a restore, although an older copy was sound. |
 | [damaged-log-stays](bug-damaged-log-stays.md) | While a group was degraded, a damaged segment could not be mended. |
 | [damaged-pack-drops-changes](bug-damaged-pack-drops-changes.md) | Damage to a publisher's folder silently dropped confirmed changes. |
 | [dead-group-empties-stock-answers](bug-dead-group-empties-stock-answers.md) | With one group down, go-libipni's reader said "nobody" for other groups' content. |
+| [dead-group-keeps-others-damaged](bug-dead-group-keeps-others-damaged.md) | While one group was down, no front or other node replaced a store that did not open. |
 | [dead-group-storms-nginx](bug-dead-group-storms-nginx.md) | Behind the supplied nginx, one dead group slows the lookups of the others. |
 | [deaf-leader](bug-deaf-leader.md) | A leader that could not hear put off the election for up to 2 s. |
 | [declined-beside-backlog](bug-declined-beside-backlog.md) | A head that extends the chain was never followed after a mirror had applied the backlog. |
 | [deleted-provider-cannot-return](bug-deleted-provider-cannot-return.md) | `publish` took an index that had deleted it for another index. |
 | [deny-during-reindex](bug-deny-during-reindex.md) | A provider that was denied during a reindex came back with removed content. |
 | [denylist-wrong-content](bug-denylist-wrong-content.md) | Denylists took down the wrong content. |
+| [detached-archive-vouches-for-survivor](bug-detached-archive-vouches-for-survivor.md) | An archive that was marked as detached vouched for a stale catalog. |
 | [diluted-sample](bug-diluted-sample.md) | A run of repeats was judged new by a sample that read nothing. |
 | [drain-ends-pair](bug-drain-ends-pair.md) | A drain ended its group's pair. |
 | [drill-blocks-real-restore](bug-drill-blocks-real-restore.md) | After a drill, a sound archive was refused. |
@@ -323,6 +330,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [failed-add-is-published](bug-failed-add-is-published.md) | An `Add` that failed was published all the same. |
 | [failed-rename](bug-failed-rename.md) | Each failed rename left a whole flush on the disk. |
 | [failed-sync-outlives-restart](bug-failed-sync-outlives-restart.md) | After a failed sync and a restart, a power cut took all that was confirmed since. |
+| [fallback-success-becomes-502](bug-fallback-success-becomes-502.md) | The gateway reported a published IPNS record as a failure. |
 | [false-success](bug-false-success.md) | Five commands exited with 0 without doing what they said. |
 | [fetch-budget](bug-fetch-budget.md) | One chain could take gigabytes of a worker's memory. |
 | [firewall-silence](bug-firewall-silence.md) | The workers' own firewall got healthy providers hidden and deleted. |
@@ -330,6 +338,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [first-key-unsalted](bug-first-key-unsalted.md) | The first key of Oblivious HTTP could never be forgotten. |
 | [first-release-reset-blocks-open](bug-first-release-reset-blocks-open.md) | A reset by release 92966d8 made every later `catalog open` refuse. |
 | [flood-through-front](bug-flood-through-front.md) | One address that flooded a front got others' lookups refused. |
+| [forced-open-trusts-lagging-mirror](bug-forced-open-trusts-lagging-mirror.md) | A lagging mirror let a forced opening show removed content. |
 | [foreign-blocks](bug-foreign-blocks.md) | Blocks of another node's file passed their checksums, and read as absence. |
 | [foreign-member](bug-foreign-member.md) | A member of another catalog could be added, win an election and overwrite the others' tables. |
 | [fork-in-long-outage](bug-fork-in-long-outage.md) | In a provider's outage, a stranger could remove its content by replaying an earlier chain. |
@@ -342,8 +351,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [full-disk-hides-acknowledged](bug-full-disk-hides-acknowledged.md) | Nodes that could not flush acknowledged what they never stored, and lookups failed. |
 | [full-group-has-no-cure](bug-full-group-has-no-cure.md) | A group with full disks could not log the very orders that would relieve it. |
 | [full-group-outruns-reserve](bug-full-group-outruns-reserve.md) | With several groups, a full one could not be relieved. |
+| [full-spare-takes-the-place](bug-full-spare-takes-the-place.md) | A spare with a full disk was chosen over a sound one. |
+| [full-worker-forgets-publishers](bug-full-worker-forgets-publishers.md) | A worker with a full disk acknowledged publishers that it could not note. |
 | [gaps-with-a-partial-mirror](bug-gaps-with-a-partial-mirror.md) | Where a mirror spoke for only some providers, a chain waited for good at a removal, or hid content for a while. |
 | [gateway-cut-looks-whole](bug-gateway-cut-looks-whole.md) | A gateway's cut answer looked whole in HTTP/1.0. |
+| [going-back-drops-unlist](bug-going-back-drops-unlist.md) | Going back in time dropped the command that had stopped a thief. |
 | [gossip-back-off](bug-gossip-back-off.md) | Workers came back to a gossip peer up to five minutes after it did. |
 | [hamt-rate-limit](bug-hamt-rate-limit.md) | A HAMT never got through a publisher's rate limit. |
 | [hamt-restarts-at-each-refusal](bug-hamt-restarts-at-each-refusal.md) | A HAMT never got past a rate limit that answers 403. |
@@ -362,6 +374,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [inlined-entries](bug-inlined-entries.md) | Content hashes that were inlined in a link reached the catalog in the clear. |
 | [interrupted-restore](bug-interrupted-restore.md) | An interrupted restore ended in an empty index that was open. |
 | [ipni-readers](bug-ipni-readers.md) | Readers listed an extended provider without addresses, and lost a protocol behind a bare HTTP one. |
+| [kept-log-outlasts-its-group](bug-kept-log-outlasts-its-group.md) | The log kept for a degraded group stayed after its recovery, and so ingestion stayed stopped. |
 | [lab-relay-takes-node-port](bug-lab-relay-takes-node-port.md) | The lab's relay had the port of the first node that a scenario added. |
 | [large-lookups-outlive-reader](bug-large-lookups-outlive-reader.md) | Large lookups that waited took memory without bound, and outlived their reader. |
 | [large-slot-deadlock](bug-large-slot-deadlock.md) | Nodes waited for each other's slots for large lookups. |
@@ -373,6 +386,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [leader-cut-from-archive](bug-leader-cut-from-archive.md) | A leader that alone could not write to the archive stopped all changes. |
 | [leader-cut-from-one-node](bug-leader-cut-from-one-node.md) | A leader that one needed node could not reach kept the lead. |
 | [leader-without-progress](bug-leader-without-progress.md) | A leader that could make no progress kept the lead. |
+| [leaver-keeps-old-address](bug-leaver-keeps-old-address.md) | A replaced node with its group's last copy was of no use at a new address. |
 | [libp2p-move](bug-libp2p-move.md) | A libp2p publisher that moved was not followed while its old process ran. |
 | [list-forgets-gap](bug-list-forgets-gap.md) | Moving content vanished while a list was applied. |
 | [lists-read-wrong-part](bug-lists-read-wrong-part.md) | A title, a column named `piece_cid` or a defanged URL made a list mean other content. |
@@ -380,6 +394,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [long-bucket-read-by-each](bug-long-bucket-read-by-each.md) | Each lookup of a long bucket that kept changing read it all, and waited for a round, in its slot. |
 | [long-chain-never-checked](bug-long-chain-never-checked.md) | `publish` never finished checking a long chain at a distant index. |
 | [long-ids](bug-long-ids.md) | A long CID, peer ID or address from outside took a worker's cores or memory, or stopped a chain unseen. |
+| [lost-relay-overruns-timeout](bug-lost-relay-overruns-timeout.md) | A lost relay made a lookup overrun its timeout. |
 | [lost-takeover-stops-lookups](bug-lost-takeover-stops-lookups.md) | A restored catalog took its predecessor for its successor, and stopped all lookups. |
 | [malformed-block-starts-chain](bug-malformed-block-starts-chain.md) | A malformed block was taken for the start of its chain. |
 | [many-removals-drop-metadata](bug-many-removals-drop-metadata.md) | Past 1,024 removals in a round, `/metadata` forgot them at once. |
@@ -392,12 +407,15 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [missing-log-file](bug-missing-log-file.md) | A missing log file stopped all trimming. |
 | [narrow-uplink](bug-narrow-uplink.md) | A publisher on a narrow link never got through. |
 | [new-leader-misses-spares](bug-new-leader-misses-spares.md) | A new leader refused `group add` with "0 are up", while spares ran. |
+| [new-worker-excuses-missing-one](bug-new-worker-excuses-missing-one.md) | A new worker let a reindexed index open without an old worker's notes. |
 | [newer-disk-cure-fails](bug-newer-disk-cure-fails.md) | The cure that status named for rolled-back members did not work. |
 | [no-hash-reads-as-nobody](bug-no-hash-reads-as-nobody.md) | Input that was no hash read as "nobody has it". |
 | [object-store-habits](bug-object-store-habits.md) | Slow links and ordinary habits of object stores stopped the archive. |
+| [old-acceptance-hides-rollback](bug-old-acceptance-hides-rollback.md) | One accepted rollback turned the workers' notes off for good. |
 | [old-announce-counts-again](bug-old-announce-counts-again.md) | An announce from long ago counted again, and kept the index closed. |
 | [old-epoch-accepts-rollback](bug-old-epoch-accepts-rollback.md) | After 16 leaders, every node accepted a catalog that was rolled back. |
 | [old-head-cuts-reading-short](bug-old-head-cuts-reading-short.md) | An old head cut short the reading of a shared chain after `reset --forget`. |
+| [old-pin-splits-the-padding](bug-old-pin-splits-the-padding.md) | With an outgrown pin, the relay saw two sizes of response. |
 | [old-site-answers-after-reattach](bug-old-site-answers-after-reattach.md) | An old site answered again once its successor had detached and attached. |
 | [older-copy-waits-out-timeout](bug-older-copy-waits-out-timeout.md) | `publish` from an older copy waited out its timeout. |
 | [one-key-estimate](bug-one-key-estimate.md) | A node that had begun to copy said that the index had one key. |
@@ -409,6 +427,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [open-proves-nothing](bug-open-proves-nothing.md) | `catalog open` and `provider allow` succeeded after a reindex although content was not back. |
 | [opening-past-timeout](bug-opening-past-timeout.md) | Both clients went far past their timeout while they opened answers. |
 | [orders-late-lost-or-twice](bug-orders-late-lost-or-twice.md) | An order could arrive late, be given twice, or go unnoted. |
+| [other-index-finishes-replacement](bug-other-index-finishes-replacement.md) | A service finished a replacement that another index was waiting at. |
 | [other-index-gets-chain](bug-other-index-gets-chain.md) | One index could get the chain that was meant for another. |
 | [outage-evicts-nodes](bug-outage-evicts-nodes.md) | The end of a long outage cost sound nodes their places. |
 | [outvoted-witnesses](bug-outvoted-witnesses.md) | Two rolled-back nodes outvoted four that contradicted the catalog. |
@@ -427,14 +446,22 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [publish-copy-lacks-head](bug-publish-copy-lacks-head.md) | A copy of a `publish` folder made during a run was unusable. |
 | [publish-half-a-list](bug-publish-half-a-list.md) | Ctrl-C could make `publish` commit half a list, and was ignored during a wait for input. |
 | [quota-keeps-group-full](bug-quota-keeps-group-full.md) | A group that was full by a disk quota could not be replaced. |
+| [random-metadata-stops-chain](bug-random-metadata-stops-chain.md) | Digests as metadata stopped a chain for good. |
 | [read-errors-empty-moved-group](bug-read-errors-empty-moved-group.md) | Passing read errors made nodes delete the only copies of shards that had moved. |
+| [reader-keeps-relay-without-fronts](bug-reader-keeps-relay-without-fronts.md) | Readers kept using a relay that had no working front. |
 | [ready-before-cache](bug-ready-before-cache.md) | A restarted process was ready while it still had a fifth of its capacity. |
+| [ready-without-a-relay](bug-ready-without-a-relay.md) | A gateway whose relay was frozen said that it was ready. |
 | [rebuild-from-stale-head](bug-rebuild-from-stale-head.md) | A rebuild went back to a stale head while the present server hung. |
 | [records-copy-never-ends](bug-records-copy-never-ends.md) | A node whose records took longer to copy than the log was retained started again without end. |
 | [refill-reorders-contexts](bug-refill-reorders-contexts.md) | After a reset, a shortened answer keeps older contexts in place of the newest. |
 | [refilled-nodes-accept-rollback](bug-refilled-nodes-accept-rollback.md) | Nodes whose mark had no epoch accepted a catalog that was rolled back. |
 | [refusing-front-keeps-readers](bug-refusing-front-keeps-readers.md) | A front that could not serve kept its readers. |
 | [reindex-changes-format](bug-reindex-changes-format.md) | A reindex changed the index's format. |
+| [reindex-ends-the-pause](bug-reindex-ends-the-pause.md) | A reindex ended the pause of an index that had gone back in time. |
+| [reindex-forgets-retired-urls](bug-reindex-forgets-retired-urls.md) | After a reindex, readers with URLs of replaced nodes got an error for every miss. |
+| [reindex-forgets-returned-provider](bug-reindex-forgets-returned-provider.md) | A reindex forgot a provider that had returned from silence since the backup. |
+| [reindex-opens-at-old-address](bug-reindex-opens-at-old-address.md) | A reindex opened with removed content, because a publisher's old server still answered. |
+| [reindex-passes-denied-publisher](bug-reindex-passes-denied-publisher.md) | A reindex undid what a publisher had advertised before it was denied. |
 | [relay-mixes-indexes](bug-relay-mixes-indexes.md) | A relay with the URLs of two indexes made readers say "nobody has it". |
 | [removal-held-behind-addition](bug-removal-held-behind-addition.md) | An addition showed before the removal that preceded it. |
 | [repair-adopts-killed-run](bug-repair-adopts-killed-run.md) | A copy of a `publish` folder could adopt the advertisement of a killed run. |
@@ -474,11 +501,13 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [room-shrinks-slowly](bug-room-shrinks-slowly.md) | After the loss of a zone, the nodes that were left took 200 ms to ask for larger requests. |
 | [scrub-never-wraps](bug-scrub-never-wraps.md) | Under steady ingestion the scrub never came back to older files. |
 | [second-denial-ends-wait](bug-second-denial-ends-wait.md) | A denial succeeded early if another followed it closely. |
+| [second-reindex-forgets-doubts](bug-second-reindex-forgets-doubts.md) | Repeating a reindex lost the doubts that had kept the first one closed. |
 | [second-restore-revives-old-content](bug-second-restore-revives-old-content.md) | A folder that was restored twice advertised withdrawn content again. |
 | [second-restore-undoes-takedown](bug-second-restore-undoes-takedown.md) | A second restore undid takedowns that admin/orders knew of. |
 | [segment-outgrows-object](bug-segment-outgrows-object.md) | With millions of denials, `content allow` stopped all changes. |
 | [serve-gives-up](bug-serve-gives-up.md) | `publish --serve` ended by itself. |
 | [sick-node-stalls-move](bug-sick-node-stalls-move.md) | One node that could not write kept a move from ending. |
+| [silent-worker-empties-stock-answers](bug-silent-worker-empties-stock-answers.md) | While one worker hung, IPNI's own reader said nobody. |
 | [skip-drops-unseen-removals](bug-skip-drops-unseen-removals.md) | `provider skip` silently dropped earlier removals. |
 | [skip-loses-its-reason](bug-skip-loses-its-reason.md) | Skipped entries had no reason in their status. |
 | [skip-missing-without-grace](bug-skip-missing-without-grace.md) | `skip-missing` dropped entries that were half a second late. |
@@ -514,9 +543,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [unbounded-handlers](bug-unbounded-handlers.md) | One address could keep a worker busy outside its queue, and fill the log with refused announces. |
 | [unfinished-replace-stalls-service](bug-unfinished-replace-stalls-service.md) | An unfinished replacement slowed every later `Add`. |
 | [unit-cannot-bind-443](bug-unit-cannot-bind-443.md) | The systemd unit could not run the manual's front. |
+| [unlist-releases-held-provider](bug-unlist-releases-held-provider.md) | Taking a right away brought a held provider's removed content back. |
 | [unlisted-provider-returns](bug-unlisted-provider-returns.md) | An extended provider that was taken off a list returned when a forked chain was read anew. |
 | [unreadable-log-stops-start](bug-unreadable-log-stops-start.md) | A node or member whose log had one unreadable block never started again. |
 | [unsynced-folder](bug-unsynced-folder.md) | A power cut could take a whole new folder. |
+| [until-forgets-later-publishers](bug-until-forgets-later-publishers.md) | An index that went back in time never caught up with later publishers. |
 | [upgrade-splits-members](bug-upgrade-splits-members.md) | After an upgrade, members held different ledgers. |
 | [upkeep-passes-backup](bug-upkeep-passes-backup.md) | The leader's sweep moved the nodes past a backup. |
 | [verify-passes-damaged-history](bug-verify-passes-damaged-history.md) | Damage to the archive's history passed `verify`, and an election forgot any damage. |
