@@ -50,10 +50,10 @@ func (rc *relayClusters) ask(s *sighting) (ended func(cluster string, err error)
 }
 
 // compare returns the relays that are known to lead to one index, or ErrMixedIndexes. One that has stopped
-// answering keeps its cluster, until over half of all now give another, as after a reindex. It needs mu.
+// answering keeps its cluster, until at least half of all now give another, as after a reindex. It needs mu.
 func (rc *relayClusters) compare() (agreeing []*sighting, _ error) {
 	agreeing = slices.DeleteFunc(slices.Clone(rc.all), func(s *sighting) bool { return !s.current })
-	if 2*len(agreeing) <= len(rc.all) {
+	if 2*len(agreeing) < len(rc.all) {
 		agreeing = slices.DeleteFunc(slices.Clone(rc.all), func(s *sighting) bool { return !s.known })
 	}
 	var first sighting

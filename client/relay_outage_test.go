@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -93,6 +94,43 @@ func TestAnUpdateMovesOnFromARelayThatIsCutOff(t *testing.T) {
 				}
 			}
 		})
+	})
+}
+
+// A cutConn brings nothing more after the first full read at which cut was set.
+type cutConn struct {
+	net.Conn
+	cut  *atomic.Bool
+	dead bool
+}
+
+func (c *cutConn) Read(p []byte) (int, error) {
+	if c.dead {
+		_, _ = io.Copy(io.Discard, c.Conn) // until it is closed
+		return 0, io.EOF
+	}
+	const full = 1 << 10
+	n, err := c.Conn.Read(p[:min(len(p), full)])
+	c.dead = n == full && c.cut.Swap(false)
+	return n, err
+}
+
+func TestAnUpdateThatStopsHalfWayIsAskedForAgain(t *testing.T) {
+	page, _ := records.Respond(nil, paddedRecords{each: 1000}, records.NewCopy(1<<20).Request())
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		g.update.Store(&page)
+		var cut atomic.Bool
+		cut.Store(true)
+		dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := g.network.Dial(ctx, network, addr)
+			return &cutConn{Conn: conn, cut: &cut}, err
+		}
+		c := g.client(0, Options{Relay: g.relay, Pin: g.pin(3, 8).String(), RecordsBytes: 1 << 20, Transport: &http.Transport{DialContext: dial}})
+		time.Sleep(8 * time.Second)
+		if size, _ := c.RecordsHeld(); size == 0 || cut.Load() {
+			t.Errorf("the copy has %d bytes, and an update was cut: %t", size, !cut.Load())
+		}
 	})
 }
 

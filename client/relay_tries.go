@@ -186,7 +186,7 @@ type streamTry struct {
 	asked    time.Time
 	status   int
 	body     []byte
-	// downloading is set once an update of the records has begun to arrive. A second try would then only share its link.
+	// downloading is set once an update of the records has begun to arrive. A short silence then starts no second try, which would share its link.
 	downloading atomic.Bool
 }
 
@@ -201,17 +201,21 @@ func (t *tries) send(s *stream.Sealed, r *relay) {
 }
 
 func (s *streamTry) Take(response ohttp.StreamResponse, body io.Reader) stream.Flusher {
-	if s.request.Path == records.Path {
-		s.downloading.Store(true)
-		s.next.Stop()
-	}
+	s.putOffNextUpdate()
 	s.status, s.body = response.Status, make([]byte, response.Size)
-	if _, err := io.ReadFull(watchedBody{io.NopCloser(body), func(int) { s.arriving(s.relay, s.asked) }}, s.body); err != nil {
+	if _, err := io.ReadFull(watchedBody{io.NopCloser(body), func(int) { s.putOffNextUpdate(); s.arriving(s.relay, s.asked) }}, s.body); err != nil {
 		s.Ended()
 	} else {
 		s.results <- tried{relay: s.relay, streamed: s}
 	}
 	return nil
+}
+
+func (s *streamTry) putOffNextUpdate() {
+	if s.request.Path == records.Path {
+		s.downloading.Store(true)
+		s.next.Reset(2 * moveUpdateAfter) // TCP may take seconds to mend a loss on a narrow link
+	}
 }
 
 func (s *streamTry) Silent() {

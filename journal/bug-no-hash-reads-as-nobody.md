@@ -6,6 +6,6 @@ Found by a model that did not write the code.
 
 **Cause.** Each reader had rules of its own.
 
-**Fix.** All follow the cases in `client/testdata/names.json`. Bytes must have the form of a multihash, and a known function if they are as long as a usual digest. About one digest in 4,000 is a valid multihash of a known function, and nothing can tell it from one. Each lookup decodes two more numbers.
+**Fix.** All follow the cases in `client/testdata/names.json`. Bytes must have the form of a multihash, and a known function if they are as long as a usual digest. Codes for private use count as known, which they did not at first (`clients/acknowledged-hash-is-refused`). About one digest in 4,000 is a valid multihash of a known function, and nothing can tell it from one. Each lookup decodes two more numbers.
 
 **Tests.** `TestWhatIsNoHashIsAnError`, `js/test/names.test.ts`.

@@ -15,13 +15,14 @@ var ErrNotMultihash = errors.New("the bytes are not a multihash")
 // checksumSizes are those of the usual digests. About one in 400 has the form of a multihash by chance.
 var checksumSizes = []int{16, 20, 32, 48, 64}
 
-// CheckMultihash takes a multihash of any function, as a CID may hold, unless the function is unknown and the bytes may as well be a bare digest.
+// CheckMultihash takes a multihash of any function, as a CID may hold, unless the function is neither listed nor private, and the bytes may as well be a bare digest.
 func CheckMultihash(hash []byte) error {
 	decoded, err := multihash.Decode(hash)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNotMultihash, err)
 	}
-	if slices.Contains(checksumSizes, len(hash)) && !IsHashFunction(decoded.Code) {
+	private := decoded.Code >= multicodec.ReservedStart && decoded.Code <= multicodec.ReservedEnd
+	if slices.Contains(checksumSizes, len(hash)) && !IsHashFunction(decoded.Code) && !private {
 		return fmt.Errorf("%w: they look like a bare digest", ErrNotMultihash)
 	}
 	return nil

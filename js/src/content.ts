@@ -22,6 +22,7 @@ const hashFunctions = [
   [0xb201, 0xb260], [0xb301, 0xb3e0], [0xb401, 0xb402], [0xb502, 0xb502], [0xb510, 0xb510], [0xb702, 0xb702], [0xd00d, 0xd00d], [0xed20, 0xed20],
 ] as const
 
+const isPrivateCode = (code: number): boolean => code >= 0x300000 && code <= 0x3fffff
 const isHashFunction = (code: number): boolean => hashFunctions.some(([first, last]) => code >= first && code <= last)
 
 /** Takes a CID of version 1 with any multihash, or a multihash by itself that is plausible. A CID of version 0 is such a one. */
@@ -33,7 +34,7 @@ function decode(bytes: Uint8Array, isPlausible: (code: number, size: number) => 
 }
 
 function fromBinary(bytes: Uint8Array): Uint8Array {
-  return decode(bytes, (code) => isHashFunction(code) || !checksumSizes.includes(bytes.length))
+  return decode(bytes, (code) => isHashFunction(code) || isPrivateCode(code) || !checksumSizes.includes(bytes.length))
 }
 
 function fromText(content: string): Uint8Array {

@@ -57,10 +57,10 @@ export class RelayClusters<Relay extends { readonly url: string }> {
     }
   }
 
-  /** Returns nothing for a mix. A relay that has stopped answering keeps its cluster, until over half of all now give another, as after a reindex. */
+  /** Returns nothing for a mix. A relay that has stopped answering keeps its cluster, until at least half of all now give another, as after a reindex. */
   #compare(): Relay[] | undefined {
     const current = [...this.#seen.values()].filter((seen) => seen.current)
-    const deciding = 2 * current.length > this.all.length ? current : [...this.#seen.values()]
+    const deciding = 2 * current.length >= this.all.length ? current : [...this.#seen.values()]
     const clusters = new Set<Sighting['cluster']>(deciding.flatMap(({ cluster }) => cluster ?? []))
     if (clusters.size > 1) return undefined
     return this.all.filter((relay) => clusters.add(null).has(this.#seen.get(relay)?.cluster))
