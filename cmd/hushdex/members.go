@@ -54,11 +54,7 @@ func memberCommand(use, short string, count int, help string, order func(addrs [
 			}
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			err := insist(ctx, client, listed(cmd, order(addrs)), cmd.OutOrStdout())
-			if errors.Is(err, control.ErrUnavailable) {
-				return fmt.Errorf("%w, or a new member is still catching up: see `hushdex status`, and run this command again", err)
-			}
-			return err
+			return insist(ctx, client, listed(cmd, order(addrs)), cmd.OutOrStdout())
 		})
 	}
 	addReasonFlag(cmd)

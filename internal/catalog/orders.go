@@ -187,7 +187,7 @@ func (l *leader) changeMembers(from caller, order control.Order, asked time.Dura
 func (l *leader) replaceMember(from caller, order control.Order) {
 	l.member.Replace(order.RemoveMember, order.AddMember, func(err error) {
 		switch {
-		case errors.Is(err, raftlog.ErrNotLeader), errors.Is(err, raftlog.ErrCatchingUp):
+		case errors.Is(err, raftlog.ErrNotLeader):
 			l.reply(from, control.Unavailable, nil)
 		case err != nil:
 			l.refuse(from, err.Error())

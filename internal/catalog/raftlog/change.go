@@ -16,9 +16,6 @@ import (
 // short by an election. Asking the leader again is safe.
 var ErrNotLeader = errors.New("this member does not lead")
 
-// ErrCatchingUp reports a replacement whose new member has been added, and cannot yet take the old one's place. Asking again is safe.
-var ErrCatchingUp = errors.New("the new member is still catching up")
-
 // changeTicks is how long a change waits for enough members to show that they are fit.
 const changeTicks = 4 * secondTicks
 
@@ -35,7 +32,7 @@ type change struct {
 }
 
 // Replace removes one member and adds another; either may be "". A member that works
-// stays until the new one has caught up, and any other is removed first. The new
+// is removed last, and any other first. The new
 // one must already run, with an empty disk and the new list of members. done
 // runs later. Whatever is already so is skipped, so the call can be repeated.
 func (m *Member) Replace(remove, add loop.Addr, done func(error)) {
@@ -122,7 +119,8 @@ func (m *Member) stepChange(c *change) (ended bool, err error) {
 	return err != nil, err
 }
 
-// nextStep orders the steps so that the catalog never has fewer working members than before.
+// nextStep adds before it removes a member that works, so that no death between the two leaves a list that cannot regain a majority.
+// The removal follows at once, since the longer list needs one more vote, and the new member has none until it has caught up.
 func (m *Member) nextStep(c *change, steps []changeStep) (changeStep, error) {
 	err := m.checkSteps(c, steps)
 	if c.add == "" || !m.members.has(c.remove) {
@@ -133,8 +131,6 @@ func (m *Member) nextStep(c *change, steps []changeStep) (changeStep, error) {
 	switch {
 	case !works && m.responsive(old) && m.ticks-c.began < changeTicks/2:
 		return changeStep{}, fmt.Errorf("%s has yet to show whether it works", c.remove)
-	case works && added && !m.fit(c, m.peer(c.add)):
-		return changeStep{}, ErrCatchingUp
 	case works && !added:
 		return changeStep{pb.ConfChangeAddNode, c.add, membership{addrs: append(slices.Clone(m.members.addrs), c.add)}}, err
 	}

@@ -1,0 +1,50 @@
+#!/usr/bin/env python3
+"""One death while a new member catches up still stops the catalog, and now so does the death of the member that is being replaced (C9, C22, O19).
+
+Trigger: three sound members, 600,000 hashes in the log, and `catalog replace OLD NEW`. NEW receives 1 MB/s, which stands for a longer log on a faster link.
+One second after it was added, OLD is killed. Nothing is acknowledged until NEW has it all. MODE=stop: OLD gets SIGTERM.
+MODE=leader: the leader is killed instead. The others then depose each other every few seconds, NEW does not catch up, and all lookups fail.
+CONTROL=1: the same member is stopped as soon as the command has returned.
+
+Promise: lookups and acknowledgements go on while a majority of the catalog works. That is so both by the old list and by the new.
+
+Cause: nextStep (catalog/raftlog/change.go) adds the empty member as a voter, so the majority is three of four, and only three can write.
+A new leader that cannot commit does not serve the nodes, whose complaints then make another member ask to lead.
+Belongs in test/finds/catalog.
+"""
+
+from hx import *
+
+private_namespaces()
+MODE = os.environ.get("MODE", "old")
+
+
+def scenario(c: Cluster) -> tuple[bool, str]:
+    c.plan().start()
+    content = cids("content", 200)
+    c.must_publish("content", content + cids("more", 600_000), timeout=60)
+    leader = c.leader()
+    old = next(m for m in c.members if m is not leader)
+    new = c.members[c.members.index(old)] = c.member()
+    rule = "tcp dport %d meta length > 1000 limit rate over 1000 kbytes/second drop" % new.mesh_port
+    c.nft("table inet slow { chain out { type filter hook output priority 0; %s; }; }" % rule)
+    new.start()
+    time.sleep(2)
+    changes = leader.logged("members have changed")
+    order = ["catalog", "replace", old.mesh, new.mesh]
+    c.others.append(command := spawn([HUSHDEX, *order, "--catalog", c.catalog(), "--credentials", c.credentials], c.root + "/command.log"))
+    wait("a change of members", lambda: leader.logged("members have changed") > changes)
+    time.sleep(1)
+    if CONTROL and command.wait():
+        raise SetupFailed("the replacement failed")
+    say("the new member says:", new.why())
+    victim = leader if MODE == "leader" else old
+    (victim.stop if MODE == "stop" else victim.kill)()
+    began = time.time()
+    acknowledged = c.publish("later", cids("later", 5), timeout=5) or until(lambda: c.publish("", timeout=5), 80)
+    waited = time.time() - began
+    say("found, absent, failed:", c.count(content), "; status:", c.problems())
+    return waited > 10, "with one member dead and three running, an advertisement was %sacknowledged after %.0f s" % ("" if acknowledged else "not ", waited)
+
+
+main(scenario)
