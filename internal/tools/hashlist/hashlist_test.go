@@ -192,6 +192,7 @@ func TestAHeaderHoldsForEveryRow(t *testing.T) {
 		aligned("Name,Piece CID,CID,Note", "é b.txt,$C,$A,x y", ",$C,$B"),
 		aligned("name,root,cid,note", "a,$C,$A,x") + fmt.Sprintf("%-56s%-62s$B\n", "ログイン 画面", fill("$C")),
 		aligned("имя,cid,note", "страница,$A,two words", "Bob’s page,$B,x"),
+		"name    cid\na.txt   $A\nlonger-name.txt $B\n",
 		"List of CIDs\n$A $B\n",
 		"My CIDs\n$A a.txt\n$B b.txt\n",
 		"Pinned hash list\n$A recursive\n$B recursive\n",

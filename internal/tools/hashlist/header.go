@@ -145,6 +145,8 @@ func (c *namedColumn) splitAtSpaces(text string) ([]string, rowFit) {
 	// An empty cell, or one of several words, moves those after it.
 	cells := strings.Fields(text)
 	switch even := len(cells) == len(c.names); {
+	case c.first != nil && even && c.startsUnderName(text, cells[c.column]): // a long cell has pushed it along
+		return cells, likelyFit
 	case c.first != nil, c.column == 0 && indentOf(text) > indentOf(c.header.Text):
 		return nil, misfit
 	case even && (c.column == 0 || c.column == len(cells)-1):
@@ -153,6 +155,13 @@ func (c *namedColumn) splitAtSpaces(text string) ([]string, rowFit) {
 		return cells, likelyFit
 	}
 	return nil, misfit
+}
+
+// startsUnderName reports whether a word of a row starts between the column's name and the next.
+func (c *namedColumn) startsUnderName(text, word string) bool {
+	before, _, _ := strings.Cut(text, word)
+	start := len(columnsOf(before))
+	return start >= c.starts[c.column] && (c.column+1 == len(c.starts) || start < c.starts[c.column+1])
 }
 
 func indentOf(text string) int { return len(text) - len(strings.TrimLeftFunc(text, unicode.IsSpace)) }
