@@ -9,3 +9,5 @@
 **Fix.** Under rules 6, such metadata shares a class once that room is used up, if its provider has ever sent opaque metadata. A quarter of the classes stays free for known transports. The cost is that a default answer may leave out a real but unknown protocol of such a provider, with `more` set.
 
 **Tests.** `TestRandomMetadataNeverRunsOutOfClasses`.
+
+**The fix missed a case**, found by a model that did not write the code (`ingest/upgrade-keeps-noise-in-all-classes`). Classes that 949f21bb had filled stayed full. A refresh after the upgrade now classes such a provider's contexts again (`TestAnUpgradeFreesClassesThatNoiseHasFilled`).

@@ -10,6 +10,8 @@
 
 **Cost.** A batch of up to 256 advertisements with missing entries takes 2 s, where a whole round did. Meanwhile the worker asks for the rest of the batch, so that their times run together. Blocks that are there may be fetched twice.
 
-**Tests.** `TestABlockIsSkippedOnlyAfterAnUnbrokenAbsence`, `TestEachBlockHasAGraceOfItsOwn`, `TestGracesRunAtTheSameTime`, `TestABlockThatHasJustFailedOtherwiseIsNewlyMissing`.
+**Tests.** `TestABlockIsSkippedOnlyAfterAnUnbrokenAbsence`, `TestEachBlockHasAGraceOfItsOwn`, `TestGracesRunAtTheSameTime`, `TestABlockThatHasJustFailedOtherwiseSaysSo`.
 
 **The fix had a bug**, found by a model that did not write the code (`chains/restart-counts-as-missing`). While the head failed, nobody asked for the block, and that time counted. Such a failure now ends every count (`TestAnOutageOfTheWholeServerBreaksAnAbsence`).
+
+**It had another** (`chains/rate-limit-blocks-skip`). A rate limit that answers 503 refused each round's first try, which restarted the count for ever. A failure that a request's own retries get past now only stops the clock (`TestFailuresThatRetriesGetPastOnlyStopTheClock`).

@@ -128,7 +128,7 @@ func (d *description) opaque() bool {
 func (x *tx) classify(p *provider, c *contextRecord) bool {
 	r, opaque := x.rules(), c.opaque()
 	p.Opaque = p.Opaque || opaque
-	if p.inOwnClass(c) {
+	if x.keepsClass(p, c) {
 		return true
 	}
 	p.declass(c)
@@ -139,7 +139,7 @@ func (x *tx) classify(p *provider, c *contextRecord) bool {
 	}
 	limit, size := r.Classes, uint64(len(encode(&c.description)))+recordOverhead
 	varies := len(c.Extension.Providers) > 0 || p.Opaque && mayBeNoise(offeredProtocols(c.Metadata))
-	noisy := p.Opaque && x.under(sixthVersion) && !onlyTransports(c.Metadata)
+	noisy := x.noisy(p, c)
 	spare := (varies || noisy) && p.UnclassedBytes+size <= r.UnclassedBytes
 	if spare || noisy {
 		limit = limit * 3 / 4
@@ -151,6 +151,16 @@ func (x *tx) classify(p *provider, c *contextRecord) bool {
 		c.Class = p.Classes.joinShared(&c.description, r.Classes)
 	}
 	return c.Class != index.Unclassed || spare
+}
+
+// noisy reports whether a context's protocols may be noise, and so must leave a quarter of the classes to others.
+func (x *tx) noisy(p *provider, c *contextRecord) bool {
+	return p.Opaque && x.under(sixthVersion) && !onlyTransports(c.Metadata)
+}
+
+// keepsClass reports whether a context is in its own class, and may stay there. Earlier rules let noise fill all classes.
+func (x *tx) keepsClass(p *provider, c *contextRecord) bool {
+	return p.inOwnClass(c) && (p.Classes[c.Class-1].Contexts > 1 || p.Classes.live() <= x.rules().Classes*3/4 || !x.noisy(p, c))
 }
 
 func knownTransports(metadata []byte) []multicodec.Code {

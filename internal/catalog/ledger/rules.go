@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"unicode/utf8"
 
+	"github.com/libp2p/go-libp2p/core/peer"
+
 	"github.com/hushdex/hushdex/internal/catalog/ledger/legacy"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
@@ -173,19 +175,25 @@ func (Ledger) Adopt(t table.Writer, next control.Rules) error {
 			return err
 		}
 	}
-	marks := next.Version >= sixthVersion && !newState(t).under(sixthVersion)
-	if t.Set(key(rulesSpace), next.Limits); marks {
-		refreshExtendedContexts(t)
+	refreshes := next.Version >= sixthVersion && !newState(t).under(sixthVersion)
+	if t.Set(key(rulesSpace), next.Limits); refreshes {
+		refreshForSixthRules(t)
 	}
 	return nil
 }
 
-// refreshExtendedContexts has a refresh mark those that mislead IPNI's own reader, if any may.
-func refreshExtendedContexts(t table.Writer) {
+// refreshForSixthRules has a refresh mark the contexts that mislead IPNI's own reader, and free the classes that noise has filled, if there may be any.
+func refreshForSixthRules(t table.Writer) {
 	x, found := restoring(t), false
 	x.scan(key(extensionSpace), "", func(rest string, _ []byte) bool {
 		found = !utf8.ValidString(rest[orderedSize:])
 		return !found
+	})
+	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
+		if p := x.provider(peer.ID(id)); p.Opaque && p.Classes.live() > x.rules().Classes*3/4 {
+			x.editProvider(peer.ID(id)).Merged, found = true, true
+		}
+		return true
 	})
 	if !found {
 		return

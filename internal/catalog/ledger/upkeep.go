@@ -145,7 +145,7 @@ func (x *tx) refreshProvider(r *refresh, left *allowance) (finished bool) {
 			x.editProvider(r.Provider).touch(x.at, x.now)
 		}
 		unmarked := c.MisleadsStock != x.misleadsStock([]byte(id), &c.description)
-		if relisted || c.Generation != 0 && (unmarked || p.Merged && !p.inOwnClass(c) || r.Classing && c.Class == index.Unclassed) {
+		if relisted || c.Generation != 0 && (unmarked || p.Merged && !x.keepsClass(p, c) || r.Classing && c.Class == index.Unclassed) {
 			// A provider that already has too many classes keeps the rest of its contexts unclassed, and so in every answer.
 			x.classify(x.editProvider(r.Provider), x.editContext(r.Provider, []byte(id)))
 			r.ChangedAt, left.bytes = x.at, left.bytes-len(encode(&c.description))

@@ -24,6 +24,9 @@ func (m *absences) note(ad cid.Cid, at fetch.Cursor, try attempt) (lasted bool) 
 	known, missing := (*m)[ad], errors.Is(try.err, fetch.ErrMissing)
 	switch same := known.is(ad, at); {
 	case missing && same && !fetch.NewlyMissing(try.err):
+		if retried, ok := errors.AsType[*fetch.RetriedError](try.err); ok { // A rate limit may do that to every request.
+			(*m)[ad] = failure{ad, known.at, known.since.Add(retried.For)}
+		}
 		return try.asked.Sub(known.since) >= failureGrace
 	case missing && *m == nil:
 		*m = absences{ad: {ad, string(at), try.answered}}

@@ -147,3 +147,16 @@ func TestAProvisionalStepThatTheFifthRulesRefusedStaysRefused(t *testing.T) {
 	w.wantState(ledger.Acknowledged, removal)
 	w.wantFound(3)
 }
+
+// In the recording, p has filled all its classes with these contexts.
+func TestAnUpgradeFreesClassesThatNoiseHasFilled(t *testing.T) {
+	w, _ := replayed(t, "949f21bb-noisy-classes")
+	w.Adopt(ledger.NewestRules())
+	p := w.publisher("p")
+	for n := range index.MaxClasses {
+		p.add(fmt.Sprint(n), string([]byte{0x80 + byte(n), 0x80, 0xc0, 1, 0, byte(n), 9}), n)
+	}
+	bitswap := p.add("plain", "\x80\x12", 20)
+	p.sync()
+	w.wantState(ledger.Acknowledged, bitswap)
+}

@@ -110,7 +110,7 @@ var (
 
 var errAfterFailure = errors.New("just after another failure")
 
-// NewlyMissing reports whether err is an ErrMissing that directly follows another kind of failure, or one at another node of a HAMT.
+// NewlyMissing reports whether err is an ErrMissing at a later node of a HAMT than the one that failed last.
 func NewlyMissing(err error) bool { return errors.Is(err, errAfterFailure) }
 
 // MayCome reports whether err is from a publisher that keeps its caller waiting: by a rate limit, or with an answer that is slow or still awaited.

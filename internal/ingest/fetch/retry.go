@@ -32,6 +32,15 @@ const (
 	maxDetached = 4
 )
 
+// A RetriedError is an ErrMissing that came only after the request had failed in other ways for some time.
+type RetriedError struct {
+	Err error
+	For time.Duration
+}
+
+func (e *RetriedError) Error() string { return e.Err.Error() }
+func (e *RetriedError) Unwrap() error { return e.Err }
+
 // get returns the body of a 200 from a.
 func (a *candidate) get(ctx context.Context, r request) (body, error) {
 	n, place, proven := a.client.network, a.pacer.ticket(), a.proven()
@@ -65,7 +74,7 @@ func (a *candidate) get(ctx context.Context, r request) (body, error) {
 			a.pacer.release()
 		}
 		if broken && errors.Is(err, ErrMissing) {
-			return got, fmt.Errorf("%w, %w", err, errAfterFailure)
+			return got, &RetriedError{err, time.Since(firstFailure)}
 		} else if !passing {
 			return got, err
 		}

@@ -453,7 +453,7 @@ func TestAHeadSaysWhetherItPassedCaches(t *testing.T) {
 	}
 }
 
-func TestABlockThatHasJustFailedOtherwiseIsNewlyMissing(t *testing.T) {
+func TestABlockThatHasJustFailedOtherwiseSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newChain(cid.DagJSON)
 		c.extend()
@@ -463,7 +463,7 @@ func TestABlockThatHasJustFailedOtherwiseIsNewlyMissing(t *testing.T) {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		})
 		for _, want := range []bool{true, false} {
-			if _, err := s.Advertisement(t.Context(), linkFor(false)); !errors.Is(err, ErrMissing) || NewlyMissing(err) != want {
+			if _, err := s.Advertisement(t.Context(), linkFor(false)); !errors.Is(err, ErrMissing) || errors.As(err, new(*RetriedError)) != want {
 				t.Fatal(err)
 			}
 		}
