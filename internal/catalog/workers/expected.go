@@ -62,9 +62,9 @@ func (r *Roster) Tick() {
 	for _, w := range r.workers {
 		switch i, vacant := slices.Index(next, w.Name), slices.IndexFunc(next, r.down); {
 		case w.Stopping && i >= 0 && !r.log.Closed:
-			next = slices.Delete(next, i, i+1)
+			next, r.stopped[w.Name] = slices.Delete(next, i, i+1), true
 		case w.Stopping || i >= 0 || r.down(w.Name):
-		case vacant >= 0 && !r.log.Closed:
+		case vacant >= 0 && !r.log.Closed && !r.stopped[w.Name]:
 			next[vacant] = w.Name
 		default:
 			next = append(next, w.Name)

@@ -32,6 +32,8 @@ type Roster struct {
 	// expectedAt is the position of the last list of expected workers proposed. No other is proposed until it is committed.
 	expectedAt index.Position
 	remembered rememberedPublishers
+	// stopped names those that have stopped in good order. One that returns replaces no other.
+	stopped map[string]bool
 }
 
 type joined struct {
@@ -43,7 +45,9 @@ type joined struct {
 }
 
 // NewRoster returns an empty roster.
-func NewRoster(log *logstate.Leader, state *State) *Roster { return &Roster{log: log, state: state} }
+func NewRoster(log *logstate.Leader, state *State) *Roster {
+	return &Roster{log: log, state: state, stopped: map[string]bool{}}
+}
 
 // UntilComplete returns how much is left of the JoinWindow.
 func (r *Roster) UntilComplete() time.Duration { return max(JoinWindow-r.log.Age(), 0) }

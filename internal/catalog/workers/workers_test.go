@@ -116,3 +116,13 @@ func TestAWorkerThatHangsStopsReadersUntilItReturnsOrIsForgotten(t *testing.T) {
 	}
 	want("once it is forgotten", true, witness)
 }
+
+func TestARestartedWorkerReplacesNoOther(t *testing.T) {
+	f, stopping := newFixture(), named("restarted")
+	stopping.Stopping = true
+	f.after(named("hung"), named("restarted"))
+	f.after(stopping)
+	if down := f.after(named("restarted")).WorkersDown; !slices.Equal(down, []string{"hung"}) {
+		t.Errorf("%v are down", down)
+	}
+}

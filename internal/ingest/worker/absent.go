@@ -37,7 +37,7 @@ func (w *Worker) watchAbsent(ctx context.Context) {
 }
 
 func hangs(ctx context.Context, client *http.Client, url string) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/ready", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/providers", nil)
 	if err != nil {
 		return false
 	}
