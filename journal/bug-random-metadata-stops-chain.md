@@ -6,7 +6,7 @@
 
 **Cause.** Some digests parse as an unknown protocol, and each of those needed a class or room without one.
 
-**Fix.** Under rules 6, such metadata shares a class once that room is used up, if its provider has ever sent opaque metadata. A quarter of the classes stays free for known transports. The cost is that a default answer may leave out a real but unknown protocol of such a provider, with `more` set.
+**Fix.** Under rules 6, such metadata shares a class once that room is used up, if its provider has ever sent opaque metadata. Half of the classes stay free for known transports, which no class hides. A first version let one share the class of no protocol as a last resort (`ingest/shared-class-hides-transport`). The cost is that a default answer may leave out a real but unknown protocol of such a provider, with `more` set.
 
 **Tests.** `TestRandomMetadataNeverRunsOutOfClasses`.
 

@@ -104,7 +104,7 @@ func init() {
 			}
 			return o.Reset(ctx, ids[0])
 		}))
-	reset.Flags().BoolVar(&forget, "forget", false, "read the current chains from their start, even from an older head that brings back removed content, and then drop all that was there before")
+	reset.Flags().BoolVar(&forget, "forget", false, "read the current chains from their start, even from an older head that is announced again or accepted, which brings back removed content, and then drop all that was there before")
 	reset.Flags().BoolVar(&accept, "accept", false, "with --forget: go ahead even if publishers that alternated now give other answers")
 	reset.Flags().BoolVar(&cancel, "cancel", false, "discard the rebuild that --forget has begun")
 

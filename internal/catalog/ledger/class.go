@@ -141,26 +141,28 @@ func (x *tx) classify(p *provider, c *contextRecord) bool {
 	varies := len(c.Extension.Providers) > 0 || p.Opaque && mayBeNoise(offeredProtocols(c.Metadata))
 	noisy := x.noisy(p, c)
 	spare := (varies || noisy) && p.UnclassedBytes+size <= r.UnclassedBytes
-	if spare || noisy {
+	if noisy && len(c.Extension.Providers) == 0 {
+		limit /= 2
+	} else if spare {
 		limit = limit * 3 / 4
 	}
 	if c.Class = p.Classes.join(offerOf(&c.description, offeredProtocols), limit); c.Class == index.Unclassed && spare {
 		c.UnclassedBytes, p.UnclassedBytes = size, p.UnclassedBytes+size
 	}
 	if c.Class == index.Unclassed && !spare && noisy {
-		c.Class = p.Classes.joinShared(&c.description, r.Classes)
+		c.Class = p.Classes.join(offerOf(&c.description, knownTransports), r.Classes)
 	}
 	return c.Class != index.Unclassed || spare
 }
 
-// noisy reports whether a context's protocols may be noise, and so must leave a quarter of the classes to others.
+// noisy reports whether a context's protocols may be noise, and so must leave half of the classes to others.
 func (x *tx) noisy(p *provider, c *contextRecord) bool {
 	return p.Opaque && x.under(sixthVersion) && !onlyTransports(c.Metadata)
 }
 
 // keepsClass reports whether a context is in its own class, and may stay there. Earlier rules let noise fill all classes.
 func (x *tx) keepsClass(p *provider, c *contextRecord) bool {
-	return p.inOwnClass(c) && (p.Classes[c.Class-1].Contexts > 1 || p.Classes.live() <= x.rules().Classes*3/4 || !x.noisy(p, c))
+	return p.inOwnClass(c) && (p.Classes[c.Class-1].Contexts > 1 || p.Classes.live() <= x.rules().Classes/2 || len(c.Extension.Providers) > 0 || !x.noisy(p, c))
 }
 
 func knownTransports(metadata []byte) []multicodec.Code {
@@ -171,14 +173,6 @@ func knownTransports(metadata []byte) []multicodec.Code {
 func onlyTransports(metadata []byte) bool {
 	codes, whole := seal.Protocols(metadata)
 	return whole && len(codes) == len(knownTransports(metadata))
-}
-
-// joinShared is join for metadata that may be noise, and has no room of its own. It goes by the known transports or, failing that, by no protocol.
-func (cs *classes) joinShared(d *description, limit uint64) index.Class {
-	if class := cs.join(offerOf(d, knownTransports), limit*3/4); class != index.Unclassed {
-		return class
-	}
-	return cs.join(offerOf(d, func([]byte) []multicodec.Code { return nil }), limit)
 }
 
 // recordOverhead is about what a context's ID, its seal and an entry add to its description in an answer.

@@ -190,7 +190,7 @@ func refreshForSixthRules(t table.Writer) {
 		return !found
 	})
 	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
-		if p := x.provider(peer.ID(id)); p.Opaque && p.Classes.live() > x.rules().Classes*3/4 {
+		if p := x.provider(peer.ID(id)); p.Opaque && p.Classes.live() > x.rules().Classes/2 {
 			x.editProvider(peer.ID(id)).Merged, found = true, true
 		}
 		return true

@@ -425,11 +425,11 @@ func TestRandomMetadataNeverRunsOutOfClasses(t *testing.T) {
 			}
 		}
 		hash := name("content").Hash()
-		for _, metadata := range []string{bitswap, gateway, graphsync("a")} {
+		for _, metadata := range []string{bitswap + "\xd0\x12\x00", gateway, graphsync("a"), "noise"} {
 			if err := c.apply(ledger.Ad{ContextID: []byte(metadata), Metadata: []byte(metadata)}, hash); err != nil {
 				t.Fatal(err)
 			}
 		}
-		c.wantOwnClasses(t, hash, 3)
+		c.wantOwnClasses(t, hash, 4)
 	}
 }
