@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After a reindex, a provider whose server answers a query string with 500 blocks `catalog open`, and `--force` hides it. Belongs in operator/.
+"""After a reindex, a provider whose server answers a query string with 500 blocks `catalog open`, and `--force` hides it.
 
 Trigger: the server gives 500 for `head?fresh=...`, and serves all else with no cache. It is ingested as usual. After the restore it announces its head,
 and then adds an advertisement.
