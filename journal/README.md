@@ -341,6 +341,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [forced-open-trusts-lagging-mirror](bug-forced-open-trusts-lagging-mirror.md) | A lagging mirror let a forced opening show removed content. |
 | [foreign-blocks](bug-foreign-blocks.md) | Blocks of another node's file passed their checksums, and read as absence. |
 | [foreign-member](bug-foreign-member.md) | A member of another catalog could be added, win an election and overwrite the others' tables. |
+| [fork-erases-the-noted-removal](bug-fork-erases-the-noted-removal.md) | A fork after the backup hid a removal from a reindex. |
 | [fork-in-long-outage](bug-fork-in-long-outage.md) | In a provider's outage, a stranger could remove its content by replaying an earlier chain. |
 | [fork-in-short-outage](bug-fork-in-short-outage.md) | A short outage of home let another address replace the chain. |
 | [former-members-renew-terms](bug-former-members-renew-terms.md) | A majority of a former list of members renewed cut-off nodes' terms without end. |

@@ -77,3 +77,23 @@ These are suspicions that no test shows yet, and ideas for speed. None is of a l
 - `lookup-cold --copying` kept 97% of its rate in quick runs on an idle machine, but almost none on an overloaded one. [The journal](archive.md#the-speed-of-a-refill) has a suspect.
 - `--replace-after` is no shorter for a degraded group.
 - Announces and progress steps share the last quarter of the log's budget with removals, which could have it to themselves.
+
+## Since 949f21bb
+
+Seen, and not traced:
+
+- `TestAFloodThatIsForwardedFailsOnlyItself` sometimes has one to five of the other readers' requests refused on three busy cores, also at 949f21bb. It passed 80 runs of 80 on 32 cores.
+- A node that was catching up served a layout with no keys. With its group down, new clients of an index of 7,000 hashes then failed every lookup, in 10 runs of 40.
+- A leader with an uplink of 100 kB/s, or reads of 0.5 s, was not replaced within 12 s. A node whose syncs took 1.95 s stayed unready for 30 s.
+- `credentials retire` succeeded beside a hung spare, and `archive attach` exited with 2 while its copy was being made. `catalog remove` of a mistyped member, and `provider unlist` of an unknown ID, exit with 0.
+- `restore --until` dropped a `quota --reset` that had lowered a limit.
+
+From reading:
+
+- A new leader may start the archive's log again in a bare mount point, if nothing has become visible since the attach.
+- Each election restarts the leader's reading of a copy in the archive, so frequent elections could keep a large copy from ever being finished.
+- A removal that is acknowledged while a reindexed catalog is closed may return, if that catalog never opens and is reindexed again.
+- A copy of a publisher's folder from the middle of an open replacement may drop what the lost branch added to that context.
+- `/metadata` may wait out an overload for longer than the 10 s for which it remembers a removal.
+- A dead server that sends `Retry-After: 3600` may take 60 times as long to be hidden.
+- The panel is spread over zones and groups, and not over hosts.

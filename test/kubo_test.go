@@ -82,7 +82,7 @@ func TestKuboDownloadsAFileThatItFoundThroughHushdex(t *testing.T) {
 func startRelayedGateway(t *testing.T, c *local.Cluster) string {
 	succeed(t, "catalog", "small-contexts", "0", "--dir", c.Dir) // since only large ones are held
 	relay := startRelay(t, c.PublicURLs()...)
-	gateway := startGatewayWith(t, "--relay", relay, "--pin", pinOf(t, c))
+	gateway := startGatewayWith(t, "--relay", relay, "--pin", pinOf(t, c), "--records-mib", "64")
 	awaitNamedAnswers(t, c, func() { must(get(gateway + "/cid/" + exampleCID)) })
 	return gateway
 }
