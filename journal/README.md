@@ -395,6 +395,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [long-bucket-read-by-each](bug-long-bucket-read-by-each.md) | Each lookup of a long bucket that kept changing read it all, and waited for a round, in its slot. |
 | [long-chain-never-checked](bug-long-chain-never-checked.md) | `publish` never finished checking a long chain at a distant index. |
 | [long-ids](bug-long-ids.md) | A long CID, peer ID or address from outside took a worker's cores or memory, or stopped a chain unseen. |
+| [lost-newest-pack-goes-unnoticed](bug-lost-newest-pack-goes-unnoticed.md) | A publisher's folder went on without its newest pack. |
 | [lost-relay-overruns-timeout](bug-lost-relay-overruns-timeout.md) | A lost relay made a lookup overrun its timeout. |
 | [lost-takeover-stops-lookups](bug-lost-takeover-stops-lookups.md) | A restored catalog took its predecessor for its successor, and stopped all lookups. |
 | [malformed-block-starts-chain](bug-malformed-block-starts-chain.md) | A malformed block was taken for the start of its chain. |
@@ -449,6 +450,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [quota-keeps-group-full](bug-quota-keeps-group-full.md) | A group that was full by a disk quota could not be replaced. |
 | [random-metadata-stops-chain](bug-random-metadata-stops-chain.md) | Digests as metadata stopped a chain for good. |
 | [read-errors-empty-moved-group](bug-read-errors-empty-moved-group.md) | Passing read errors made nodes delete the only copies of shards that had moved. |
+| [read-only-folder-does-not-open](bug-read-only-folder-does-not-open.md) | A publisher's folder of 949f21bb did not open on a read-only mount. |
 | [reader-keeps-relay-without-fronts](bug-reader-keeps-relay-without-fronts.md) | Readers kept using a relay that had no working front. |
 | [ready-before-cache](bug-ready-before-cache.md) | A restarted process was ready while it still had a fifth of its capacity. |
 | [ready-without-a-relay](bug-ready-without-a-relay.md) | A gateway whose relay was frozen said that it was ready. |

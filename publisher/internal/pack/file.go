@@ -7,9 +7,15 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 )
 
 // A pack is magic, two copies of a mark, and then records, of which the first holds only the state. The mark is where the
@@ -33,11 +39,13 @@ type packFile struct {
 	path   string
 	number int64
 	// end is where its sound records end, and durable how far this process knows them to be on the disk.
-	end, durable    int64
-	records         int
-	format1, closed bool
-	places          map[Digest]place
-	state           []byte
+	end, durable int64
+	records      int
+	format1      bool
+	// A pack gets one closing record before the next pack is made, and another before that takes a change.
+	closed, followed bool
+	places           map[Digest]place
+	state            []byte
 }
 
 func encodeMark(end int64) []byte {
@@ -146,6 +154,7 @@ func (p *packFile) readOn() (mark int64, _ error) {
 
 // take notes the record at the pack's end.
 func (p *packFile) take(record []byte) error {
+	p.followed = p.closed
 	if p.closed = len(record) == recordHeaderSize; !p.closed {
 		state, err := decodeRecord(record[recordHeaderSize:], p.end+recordHeaderSize, func(d Digest, at place) { p.places[d] = at })
 		if err != nil {
@@ -180,8 +189,10 @@ func (p *packFile) catchUp(log *slog.Logger) error {
 // rewrite confirms the records from an offset on. Their writer may have failed to sync them, after which the kernel
 // keeps them in memory as if they were on the disk, and another sync does nothing.
 func (p *packFile) rewrite(from int64) error {
-	file, err := os.OpenFile(p.path, os.O_RDWR, 0)
-	if err != nil {
+	file, err := openFile(p.path, os.O_RDWR, 0)
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission) {
+		return diskio.Settle(vfs.Default, p.path) // which only reads, if the disk has it all
+	} else if err != nil {
 		return err
 	}
 	defer file.Close()
@@ -209,7 +220,7 @@ func (p *packFile) writeMark(file *os.File, end int64) error {
 
 // append replaces whatever follows the sound records, such as a torn one. The caller holds the lock, and has caught up.
 func (p *packFile) append(record []byte) error {
-	file, err := os.OpenFile(p.path, os.O_WRONLY, 0)
+	file, err := openFile(p.path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
@@ -237,6 +248,21 @@ func (p *packFile) append(record []byte) error {
 		return fmt.Errorf("%w: %w", ErrMaybeSaved, err)
 	}
 	return err
+}
+
+func (p *packFile) close() error {
+	if err := p.append(closingRecord); err != nil {
+		return fmt.Errorf("closing %s: %s", p.path, err.Error()) // not ErrMaybeSaved, since that record holds nothing
+	}
+	return nil
+}
+
+// noteFollowed records in a closed pack that the next one exists.
+func (p *packFile) noteFollowed(log *slog.Logger) error {
+	if err := p.catchUp(log); err != nil || p.followed {
+		return err
+	}
+	return p.close()
 }
 
 func writeSynced(file *os.File, data []byte, offset int64) error {

@@ -28,10 +28,12 @@ const (
 	MaxAppend = 1 << 30
 
 	packName, indexName = "%06d.pack", "%06d.index"
+	// lostName is a file that the folder's owner makes, to go on without the newest pack.
+	lostName = "%06d.lost"
 )
 
-// These are variables so that a test can tell what a power cut would leave.
-var writeFile, syncFile = (*os.File).WriteAt, (*os.File).Sync
+// These are variables so that a test can make them fail, and tell what a power cut would leave.
+var openFile, writeFile, syncFile = os.OpenFile, (*os.File).WriteAt, (*os.File).Sync
 
 // ErrMaybeSaved is wrapped by the error of an Append that could neither be finished nor taken back.
 var ErrMaybeSaved = errors.New("the write could not be taken back")
@@ -156,19 +158,18 @@ func (s *Store) catchUp() error {
 			return err
 		}
 		s.last = s.unread(newest)
-		if err := s.last.catchUp(s.log); err != nil {
-			return err
-		} else if s.last.closed {
-			s.log.Warn("the folder lacks its newest pack, like a copy made during a run, and goes on from the one before", "file", s.path(packName, newest+1))
-		}
 	}
 }
 
-// newest returns the number of the last pack, or 0. It fails if any is missing. An index shows that a pack followed its own.
+// newest returns the number of the last pack, or 0. It fails if any is missing.
+// Either an index or a second closing record shows that another pack followed.
 func (s *Store) newest() (newest int64, _ error) {
 	files, err := os.ReadDir(s.dir)
 	if err != nil {
 		return 0, err
+	}
+	if s.last.followed {
+		newest = s.last.number + 1
 	}
 	present := map[string]bool{}
 	for _, file := range files {
@@ -187,8 +188,10 @@ func (s *Store) newest() (newest int64, _ error) {
 		case present[fmt.Sprintf(packName, number)]:
 		case number < newest:
 			return 0, damaged(s.path(packName, number), fs.ErrNotExist)
+		case present[fmt.Sprintf(lostName, number)]:
+			return number - 1, nil
 		default:
-			return 0, fmt.Errorf("restore %s, which is missing. To go on without what it held, delete %s", s.path(packName, number), s.path(indexName, number-1))
+			return 0, fmt.Errorf("restore %s, which is missing. To go on without what it held, make the empty file %s", s.path(packName, number), s.path(lostName, number))
 		}
 	}
 	return newest, nil
@@ -230,8 +233,8 @@ func (s *Store) makeRoom() error {
 		return wal.SyncDir(vfs.Default, s.dir) // whoever started it may have been killed before that
 	case last.format1, last.records > 1 && last.end >= s.fullSize:
 		// This also stops a process of release 949f21bb, which would go on in a pack that is not full.
-		if err := last.append(closingRecord); err != nil {
-			return fmt.Errorf("closing %s: %s", last.path, err.Error()) // not ErrMaybeSaved, since that record holds nothing
+		if err := last.close(); err != nil {
+			return err
 		}
 	case last.records == 1: // whoever started it may have failed to sync its name, or to write the index
 		return s.startPack(last.number)
@@ -241,13 +244,23 @@ func (s *Store) makeRoom() error {
 	return s.startPack(s.last.number + 1)
 }
 
-// startPack writes a pack that holds only the state, and then the index of the one before.
+// startPack writes a pack that holds only the state, and then the proofs that it exists.
 func (s *Store) startPack(number int64) error {
 	if err := wal.WriteFile(s.path(packName, number), encodePack(s.last.state)); err != nil {
 		return err
 	}
+	if err := os.RemoveAll(s.path(lostName, number)); err != nil {
+		return err
+	}
 	if number > 1 {
 		if err := s.full.writeIndex(number - 1); err != nil {
+			return err
+		}
+		before := s.last
+		if before.number == number {
+			before = s.unread(number - 1)
+		}
+		if err := before.noteFollowed(s.log); err != nil {
 			return err
 		}
 	}

@@ -185,13 +185,23 @@ func TestACopyThatTookAPacksSizeEarlierGoesOnAndSaysSo(t *testing.T) {
 	}
 }
 
-func TestACopyListedBeforeANewPackGoesOnAndSaysSo(t *testing.T) {
-	s := filled(t, 1, 2)
-	must(0, errors.Join(os.Remove(s.path(indexName, 1)), os.Remove(s.last.path)))
-	var log strings.Builder
-	must(0, New(s.dir, 1, slog.New(slog.NewTextHandler(&log, nil))).Append([]byte("1"), []Block{numbered(1)}))
-	if err := holds(s, 2); err != nil || !strings.Contains(log.String(), s.last.path) {
-		t.Errorf("it logged %q: %v", &log, err)
+func TestAWriterThatDiesWhileItStartsAPackLosesNothing(t *testing.T) {
+	for steps := range 3 {
+		s := filled(t, 1, 1)
+		must(0, s.last.append(closingRecord))
+		if steps > 0 {
+			must(0, os.WriteFile(s.path(packName, 2), encodePack(s.last.state), 0o600))
+		}
+		if steps > 1 {
+			must(0, s.full.writeIndex(1))
+		}
+		must(0, holds(s, 1))
+		must(0, open(s.dir, 1).Append([]byte("1"), []Block{numbered(1)}))
+		must(0, holds(s, 2))
+		must(0, errors.Join(os.Remove(s.path(indexName, 1)), os.Remove(s.path(packName, 2))))
+		if err := holds(s, 1); !names(err, s.path(packName, 2)) {
+			t.Errorf("after %d steps, losing the new pack gives: %v", steps, err)
+		}
 	}
 }
 
@@ -307,11 +317,35 @@ func TestAnAppendThatFailsToSyncSavesNothingOrSaysThatItMayHave(t *testing.T) {
 	}
 }
 
-// That loss looks like a copy which was listed before the newest pack was made. This test fails once it is an error.
-func TestKnownIssueLosingTheNewestPackAndTheIndexBeforeItIsNoError(t *testing.T) {
-	s := filled(t, 1, 3)
-	must(0, errors.Join(os.Remove(s.path(indexName, 2)), os.Remove(s.path(packName, 3))))
-	if err := holds(s, 2); err != nil {
-		t.Errorf("the store no longer opens without its last change: %v", err)
+func TestLosingTheNewestPacksWithTheirIndexesIsAnErrorUntilTheyAreGivenUp(t *testing.T) {
+	for kept := int64(1); kept < 3; kept++ {
+		s := filled(t, 1, 3)
+		lose := func() {
+			for n := kept; n < 3; n++ {
+				must(0, errors.Join(os.RemoveAll(s.path(indexName, n)), os.RemoveAll(s.path(packName, n+1))))
+			}
+			if err := open(s.dir, 1).Append([]byte("more"), nil); !names(err, s.path(packName, kept+1)) || !names(err, s.path(lostName, kept+1)) {
+				t.Fatalf("with %d packs left: %v", kept, err)
+			}
+		}
+		lose()
+		must(0, os.WriteFile(s.path(lostName, kept+1), nil, 0o600))
+		must(0, open(s.dir, 1).Append(fmt.Append(nil, kept), []Block{numbered(int(kept))}))
+		must(0, holds(s, int(kept)+1))
+		lose() // giving one pack up does not cover the next of that name
+	}
+}
+
+func TestAFolderOpensOnAReadOnlyMount(t *testing.T) {
+	unconfirmed, data, _ := twoRecords(t)
+	must(0, os.WriteFile(unconfirmed.last.path, data, 0o600))
+	old := released(t)
+	t.Cleanup(func() { openFile = os.OpenFile })
+	openFile = func(string, int, os.FileMode) (*os.File, error) { return nil, syscall.EROFS }
+	if err := holds(old, 7); err != nil {
+		t.Error(err)
+	}
+	if _, err := open(unconfirmed.dir, DefaultSize).Get(numbered(2).Digest); err != nil {
+		t.Error(err)
 	}
 }
