@@ -116,6 +116,9 @@ func (c *chain) signChanges(ctx context.Context, e *extension, r *request, chang
 			entries = receipt.Chunks[len(receipt.Chunks)-1]
 		}
 		drafts := e.drafts(change, entries, last, r.held)
+		for j := range drafts {
+			drafts[j].inherited = change.Inherited && !drafts[j].IsRm
+		}
 		if receipt.Ads, err = c.extend(e, drafts, change.Addrs); err != nil {
 			return err
 		}

@@ -172,6 +172,9 @@ func (p *Publisher) Settle(ctx context.Context, whole bool, report func(Status))
 	if err != nil {
 		return Settled{}, err
 	}
+	if err := s.correctInherited(ctx); err != nil {
+		return Settled{}, err
+	}
 	if whole {
 		s.mark = cid.Undef
 	}

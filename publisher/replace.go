@@ -65,14 +65,15 @@ func (r replacement) wasBegunFor(index string) bool {
 // A draft is an advertisement before it is linked and signed. Target is set if it adds to a temporary context.
 type draft struct {
 	schema.Advertisement
-	target []byte
+	target    []byte
+	inherited bool
 }
 
 func addition(contextID []byte, entries cid.Cid, metadata, target []byte) draft {
 	if !entries.Defined() {
 		entries = schema.NoEntries.Cid
 	}
-	return draft{schema.Advertisement{ContextID: contextID, Entries: cidlink.Link{Cid: entries}, Metadata: metadata}, target}
+	return draft{Advertisement: schema.Advertisement{ContextID: contextID, Entries: cidlink.Link{Cid: entries}, Metadata: metadata}, target: target}
 }
 
 func addressesOnly() draft { return addition(nil, cid.Undef, nil, nil) }

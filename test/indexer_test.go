@@ -190,6 +190,8 @@ func (x *indexer) apply(ad *fetch.Advertisement) error {
 			x.contexts[id] = append(x.contexts[id], string(must(multihash.Decode(hash)).Digest[:1]))
 		}
 		x.metadata[id] = ad.Metadata
+	} else if len(x.contexts[id]) > 0 {
+		x.metadata[id] = ad.Metadata
 	}
 	if x.last = ad.CID; len(ad.Addrs) > 0 {
 		x.addr = ad.Addrs[0].String()

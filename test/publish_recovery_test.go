@@ -261,17 +261,55 @@ func TestARestoredFolderDoesNotWaitForAHeadThatWasUndone(t *testing.T) {
 	}
 }
 
-// A change is saved while the index is down, so an older copy then gives its own protocol. This test fails once that is no longer so.
-func TestKnownIssueARestoredFolderRevertsAProtocolWhileTheIndexIsDown(t *testing.T) {
+func TestARestoredFolderKeepsALaterProtocolThoughTheIndexWasDown(t *testing.T) {
+	for _, c := range []struct {
+		context string
+		runs    []string
+		bitswap bool
+	}{
+		{"site", []string{""}, false},
+		{"site", []string{"", ""}, false},
+		{"site", []string{"--replace"}, false},
+		{"unheard-of", []string{""}, false},
+		{"site", []string{"--protocol bitswap"}, true},
+		{"site", []string{"--protocol bitswap", ""}, true},
+		{"site", []string{"", "--protocol bitswap"}, true},
+	} {
+		t.Run(c.context+strings.Join(c.runs, ","), func(t *testing.T) {
+			x, dir := startSite(t)
+			x.publish(0, "", copyOf(t, dir), "--protocol http --context "+c.context, "c")
+			x.with(func() { x.refuse = func(*http.Request) int { return http.StatusServiceUnavailable } })
+			for _, flags := range c.runs {
+				x.publish(2, "is saved", dir, "--context "+c.context+" "+flags, "ad")
+			}
+			x.with(func() { x.refuse = nil })
+			x.publish(0, "", dir, "", "")
+			x.with(func() {
+				if held := x.metadata[c.context]; len(held) == 0 || slices.Equal(held, overBitswap) != c.bitswap {
+					t.Errorf("the context has the metadata %x", held)
+				}
+			})
+		})
+	}
+}
+
+// The index applies the saved change before its correction. This test fails once lookups cannot see that.
+func TestKnownIssueARestoredFoldersProtocolShowsUntilItsCorrection(t *testing.T) {
 	x, dir := startSite(t)
 	x.publish(0, "", copyOf(t, dir), "--context site --protocol http", "c")
 	x.with(func() { x.refuse = func(*http.Request) int { return http.StatusServiceUnavailable } })
 	x.publish(2, "is saved", dir, "--context site", "d")
-	x.with(func() { x.refuse = nil })
+	shown := false
+	x.with(func() {
+		x.refuse, x.judge = nil, func(*fetch.Advertisement) string {
+			shown = shown || slices.Equal(x.metadata["site"], overBitswap)
+			return ""
+		}
+	})
 	x.publish(0, "", dir, "", "")
 	x.with(func() {
-		if !slices.Equal(x.metadata["site"], overBitswap) {
-			t.Errorf("the context no longer goes back to its old protocol: it has %x", x.metadata["site"])
+		if !shown {
+			t.Error("the context never had its old protocol")
 		}
 	})
 }

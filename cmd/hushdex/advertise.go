@@ -55,6 +55,7 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publisher.Publisher,
 	if cmd.Flags().Changed("protocol") && !f.remove {
 		change.Metadata = protocols
 	} else if f.context != "" {
+		change.Inherited = true
 		change.Prepare = func(change *publisher.Change) (err error) {
 			change.Metadata, err = f.metadata(cmd, chain, index)
 			return err

@@ -1,0 +1,70 @@
+package publisher
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+// correctInherited gives contexts their metadata back, where an older copy of the folder has repeated its own while the
+// index could not be asked. It must come before the announce, since the index keeps only a context's last metadata.
+func (s *settling) correctInherited(ctx context.Context) error {
+	// An index that cannot say this fails the announce too.
+	if seen, _ := s.index.reading(ctx, s.ID); s.isOnlyBranch(seen) {
+		return nil
+	}
+	ads, err := s.after(ctx, s.mark, nil)
+	if err != nil {
+		return err
+	}
+	newest, chosen := map[string]*fetch.Advertisement{}, map[string]*fetch.Advertisement{}
+	for _, ad := range ads {
+		id := string(ad.ContextID)
+		if target := targetOf(ad); target != nil {
+			id = string(target)
+		}
+		if newest[id] = ad; ad.EnvelopeField(fetch.InheritedField) == nil {
+			chosen[id] = ad
+		}
+	}
+	for id, ad := range newest {
+		if ad == chosen[id] {
+			continue
+		}
+		if err := s.correct(ctx, []byte(id), ad, chosen[id]); err != nil && !errors.Is(err, ErrNotSupported) {
+			return fmt.Errorf("checking the metadata of context %q: %w", id, err)
+		}
+	}
+	return nil
+}
+
+// correct takes a context's newest advertisement, and the last before it that inherited nothing, which may be nil.
+func (s *settling) correct(ctx context.Context, id []byte, newest, chosen *fetch.Advertisement) error {
+	if status, err := s.index.status(ctx, newest.CID); err != nil || status.verdict() {
+		return err
+	}
+	if chosen != nil { // which counts until the index has read it
+		if status, err := s.index.status(ctx, chosen.CID); err != nil || !status.verdict() {
+			return err
+		}
+	}
+	held, err := s.index.Metadata(ctx, s.ID, id)
+	if err != nil || len(held) == 0 || bytes.Equal(held, newest.Metadata) {
+		return err
+	}
+	errChanged := errors.New("another run has changed the context")
+	_, err = s.Append(ctx, s.to, Change{ContextID: id, Metadata: held, Inherited: true, Prepare: func(*Change) error {
+		last, _, err := s.last(ctx, id, true)
+		if err == nil && (last == nil || last.CID != newest.CID) {
+			return errChanged
+		}
+		return err
+	}})
+	if errors.Is(err, errChanged) {
+		return nil
+	}
+	return err
+}
