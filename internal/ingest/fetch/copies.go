@@ -7,7 +7,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 )
 
-// A copy is an address that has served the chain's head, and is not among Addrs. It may be a stranger's, or
+// A copy is an address that has served a head, and is not among Addrs. It may be a stranger's, or
 // the one that the publisher has moved to. So it earns no trust, but is stored, and no announce displaces it.
 const maxCopies = 8
 
@@ -44,7 +44,8 @@ func (c *Client) keepCopies(head cid.Cid) {
 	stored := withoutEchoes(c.inUse)
 	c.copies = slices.DeleteFunc(c.copies, func(a *candidate) bool { return slices.Contains(stored, a) })
 	for _, a := range c.bySeniority() {
-		if !a.serves(head) || slices.Contains(stored, a) || slices.Contains(c.copies, a) {
+		worthKeeping := a.serves(head) || len(a.heads) > 0 && a.answers() && len(c.copies) < maxCopies
+		if !worthKeeping || slices.Contains(stored, a) || slices.Contains(c.copies, a) {
 			continue
 		}
 		if len(c.copies) == maxCopies {
@@ -63,5 +64,14 @@ func (c *Client) keepCopies(head cid.Cid) {
 			c.copies = slices.Delete(c.copies, drop, drop+1)
 		}
 		c.copies = append(c.copies, a)
+	}
+}
+
+// retireSilent needs c.mu. It is for a new head, which shows that the publisher does not need the addresses that have long been silent.
+func (c *Client) retireSilent() {
+	for _, a := range c.candidates {
+		if a.silentFor >= timeoutsToSettle*c.network.timeout {
+			a.heads, c.copies = nil, slices.DeleteFunc(c.copies, func(b *candidate) bool { return b == a })
+		}
 	}
 }

@@ -42,8 +42,7 @@ func (c *Client) mustBeSilent(head cid.Cid, announced bool) (rivals []*candidate
 
 // rivals needs c.mu. It reports whether b has as good a claim as a, whose machine is vouched for: it is in use, or has served a head on that machine.
 func (c *Client) rivals(b, a *candidate) bool {
-	hasServed := len(b.heads) > 0 || slices.Contains(c.copies, b)
-	return !b.echoes && slices.Contains(c.inUse, b) || hasServed && sameHost(b.addr, a.addr)
+	return !b.echoes && slices.Contains(c.inUse, b) || c.hasServed(b) && sameHost(b.addr, a.addr)
 }
 
 // heardLately needs c.mu.

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 
@@ -9,21 +8,6 @@ import (
 )
 
 const issueIsGone = "the bug is gone: take it out of the README's known issues"
-
-// Under skip-missing, the chain then skips entries that the provider has.
-func TestKnownIssueARelayThatCameFirstCallsEntriesMissing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newChain(cid.DagJSON)
-		c.extend()
-		s := newSites(t, c, 2)
-		s.set(1, c.at(adPath))
-		s.follow(c.head)
-		s.set(1, down)
-		if _, err := s.Entries(linkFor(false), Retry).Read(t.Context(), nil); !errors.Is(err, ErrMissing) {
-			t.Fatal(issueIsGone)
-		}
-	})
-}
 
 // A restored chain then counts as caught up at the cache's head.
 func TestKnownIssueACacheThatIgnoresQueriesGoesUnnoticed(t *testing.T) {

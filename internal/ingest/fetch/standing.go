@@ -15,7 +15,8 @@ import (
 //   - home, which is the first address that served a head, and
 //   - one that the publisher's key vouches for: by libp2p's handshake, by naming it in the head's advertisement, or with VouchHeader.
 //
-// Home may be a stranger's relay, so it may replace the chain on its own only while no other address has ever served a head.
+// Home may be a stranger's relay, so it may replace the chain on its own only while no other address has ever served a head,
+// and a block is missing only if the others lack it too.
 // Home passes at once to a vouched address that has the chain's head when home has not, or is not named as that is. It passes to any other slowly.
 const (
 	// timeoutsToFork is how long its rivals must have served no head before an address on the publisher's machine may replace the chain: 30 s.
@@ -32,6 +33,8 @@ type standing struct {
 	heads []cid.Cid
 	// silentSince is when it began to fail to serve one. It is zero if it did not fail last time.
 	silentSince time.Time
+	// silentFor is how long after that it last failed.
+	silentFor time.Duration
 	// cached is why its last head may have come from a cache, or nil.
 	cached error
 	// named is whether the publisher has signed for the address, and hostNamed whether for any on the same machine.
@@ -130,10 +133,11 @@ func (c *Client) noteHead(a *candidate, head cid.Cid) {
 		if a.silentSince.IsZero() {
 			a.silentSince = time.Now()
 		}
+		a.silentFor = time.Since(a.silentSince)
 		return
 	}
 	kept := slices.DeleteFunc(a.heads, func(h cid.Cid) bool { return h == head || h != c.walked && h != c.followed })
-	a.heads, a.silentSince = append(kept, head), time.Time{}
+	a.heads, a.silentSince, a.silentFor = append(kept, head), time.Time{}, 0
 	c.listing.apply(a)
 	if len(c.inUse) == 0 {
 		c.inUse = []*candidate{a}
@@ -172,6 +176,9 @@ func (c *Client) Follow(head cid.Cid, isNew bool) {
 	defer c.mu.Unlock()
 	defer c.askNewAddrs()
 	defer c.keepCopies(head)
+	if isNew {
+		c.retireSilent()
+	}
 	a := c.source(head)
 	if i := slices.IndexFunc(c.candidates, func(b *candidate) bool { return b.named && b.serves(head) }); i >= 0 && !a.vouched() {
 		a = c.candidates[i] // the first address to serve a head may have been a stranger's relay
@@ -216,8 +223,27 @@ func (c *Client) FromStranger(head cid.Cid) bool {
 }
 
 // speaks reports whether a's word counts for the blocks being asked for. A copy that was left behind lacks those under a newer head.
-func (c *Client) speaks(a *candidate) bool {
+// It takes all the addresses that say that they lack a block.
+func (c *Client) speaks(a *candidate, lacking []*candidate) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return (a == c.home() || a.vouched()) && (!c.pursued.Defined() || a.served(c.pursued))
+	return (a.vouched() || a == c.home() && c.othersAgree(a, lacking)) && (!c.pursued.Defined() || a.served(c.pursued))
+}
+
+// othersAgree needs c.mu. It reports whether each address that may be the publisher's, if home is a relay, is up and among those lacking a block.
+func (c *Client) othersAgree(home *candidate, lacking []*candidate) bool {
+	agree := true
+	for _, b := range c.candidates {
+		mayBeOwn := b != home && c.hasServed(b) && (!home.hostNamed || sameHost(b.addr, home.addr))
+		if mayBeOwn && (!b.answers() || !slices.Contains(lacking, b)) {
+			agree = false
+			c.awaitHead(b) // A chain that waits may have no other reason to ask it.
+		}
+	}
+	return agree
+}
+
+// hasServed needs c.mu. It reports whether a has served a head, to this worker or another, and has not been retired since.
+func (c *Client) hasServed(a *candidate) bool {
+	return len(a.heads) > 0 || slices.Contains(c.copies, a) || slices.Contains(c.inUse, a)
 }

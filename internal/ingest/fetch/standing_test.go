@@ -563,3 +563,47 @@ func TestASlowServerBehindAQuickCacheIsHeard(t *testing.T) {
 		}
 	})
 }
+
+// relayedFirst returns sites whose home is a relay of the second.
+func relayedFirst(t *testing.T) (*chain, *sites) {
+	c := newChain(cid.DagJSON)
+	c.extend()
+	s := newSites(t, c, 2)
+	s.set(1, c.at(adPath))
+	s.follow(c.head)
+	return c, s
+}
+
+func TestARelayThatCameFirstCannotCallABlockMissingAlone(t *testing.T) {
+	for name, outage := range map[string]http.HandlerFunc{"down": down, "behind a proxy": status(http.StatusNotFound)} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, s := relayedFirst(t)
+				s.wantAbsence(ErrMissing)
+				s.set(1, outage)
+				c.extend()
+				for range 2 {
+					s.follow(c.head)
+					s.wantAbsence(ErrRefused)
+					time.Sleep(24 * time.Hour)
+				}
+				next := &sites{t: t, Client: s.network.Client(c.id)}
+				next.Recall(s.Addrs()...)
+				next.RecallCopies(s.Copies()...)
+				next.follow(c.head)
+				next.wantAbsence(ErrRefused)
+			})
+		})
+	}
+}
+
+func TestAnAddressThatIsGoneKeepsNoBlockFromBeingMissingForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, s := relayedFirst(t)
+		s.set(1, down)
+		s.poll()
+		time.Sleep(time.Hour)
+		s.follow(c.extend())
+		s.wantAbsence(ErrMissing)
+	})
+}

@@ -1,0 +1,32 @@
+#!/usr/bin/env python3
+"""Under `skip-missing`, a stranger who relayed a chain first has new entries skipped while the provider is down.
+CONTROL=1: the provider stays up."""
+
+from ipni import *
+
+
+def test() -> tuple[bool, str]:
+    c, chain, content = Cluster(), Chain(), hashes("new", 5)
+    c.admin("provider", "skip-missing", "--all")
+    relay, own = c.serve(chain), c.serve(chain)
+    chain.ad(b"first", hashes("first", 5))
+    c.publish(relay)
+    chain.ad(b"second", hashes("second", 5))
+    c.publish(own)
+    need(lambda: own.requests > 1, 10, "the provider's own address to be asked")
+    if not CONTROL:
+        own.stop()
+    relay.missing.add(str(chain.chunks(content)))
+    ad = chain.ad(b"new", content)
+    c.announce(relay)
+    until(lambda: c.state(ad) in ("skipped", "acknowledged"), 8)
+    print(c.chain_status(chain))
+    if not CONTROL:
+        own.start()
+    c.announce(own)
+    until(lambda: c.state(ad) in ("skipped", "acknowledged"), 30)
+    found = c.found(content, chain.id)
+    return found != 5, "the advertisement is %s, and %d of 5 hashes are found" % (c.state(ad), found)
+
+
+main(test)
