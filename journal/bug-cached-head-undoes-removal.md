@@ -12,7 +12,7 @@ A cache can also ignore the query, and nginx then leaves no trace. So a rebuild 
 
 **Cost.** One more request for each new head that was not announced. A denied provider cannot announce, so rebuilding it from an old head takes `provider accept`.
 
-**What is left.** A restored index that knows of no later head cannot notice a cache that ignores the query.
+**What is left.** See [caches that ignore the query](bug-cache-ignores-queries.md).
 
 **Tests.** `TestAHeadSaysWhetherItPassedCaches`, and those in `chain/head_test.go`.
 

@@ -90,7 +90,7 @@ func errOversize(r request) error {
 
 // decompress makes an answer's body yield what was compressed, if it is. Nothing is read until that is.
 func decompress(resp *http.Response) {
-	if compressed := resp.Body; strings.EqualFold(resp.Header.Get("Content-Encoding"), "gzip") {
+	if compressed, coding := resp.Body, strings.ToLower(resp.Header.Get("Content-Encoding")); coding == "gzip" || coding == "x-gzip" {
 		resp.Body = gzipBody{compressed, sync.OnceValues(func() (*gzip.Reader, error) { return gzip.NewReader(compressed) })}
 		resp.ContentLength = -1
 	}

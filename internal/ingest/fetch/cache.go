@@ -1,26 +1,48 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multihash"
 )
 
 var errNotAskedAgain = fmt.Errorf("%w: it has yet to be asked", ErrUnreachable)
 
 // headPastCaches repeats a request for the head with a URL that no cache has seen. If that fails, it returns the first outcome: some servers take no query.
 // It tries only once, unless the answer is needed.
-func (c *Client) headPastCaches(ctx context.Context, from *candidate, r request, needed bool, first cid.Cid, firstErr error) (cid.Cid, error) {
+func (c *Client) headPastCaches(ctx context.Context, from *candidate, base string, r request, needed bool, first cid.Cid, firstErr error) (cid.Cid, error) {
 	if !needed {
 		r.effort = Once
 	}
 	head, err := c.getHead(ctx, from, r.uncached())
-	if status, ok := errors.AsType[*statusError](err); ok && status.code >= http.StatusInternalServerError {
-		err = failure(ErrUnreachable, err)
+	if code := statusOf(err); err == nil {
+		from.queryFailsSince.Store(nil)
+	} else if code >= http.StatusInternalServerError {
+		kind, since := ErrUnreachable, cmp.Or(from.queryFailsSince.Load(), new(time.Now()))
+		from.queryFailsSince.Store(since)
+		if needed && time.Since(*since) >= c.network.timeout && from.failsQueries(ctx, r.client, base, code) {
+			kind = ErrRefused
+		}
+		err = failure(kind, err)
+	}
+	if needed && first.Defined() && (head == first || errors.Is(err, ErrRefused)) {
+		post := r
+		if err == nil {
+			post = r.uncached()
+		}
+		// The same head shows nothing, since a cache can be set to keep these answers too.
+		if posted := c.postForHead(ctx, from, post); posted.Defined() && posted != first {
+			c.noteCache(from, nil)
+			return posted, nil
+		}
 	}
 	switch empty := errors.Is(firstErr, errEmptyChain); {
 	case err == nil, needed && hurried(ctx, r.effort, err):
@@ -31,6 +53,53 @@ func (c *Client) headPastCaches(ctx context.Context, from *candidate, r request,
 		c.noteCache(from, err)
 	}
 	return first, firstErr
+}
+
+// timeoutsBetweenPosts spares a server that takes no POST: a minute.
+const timeoutsBetweenPosts = 6
+
+// postForHead returns the head that a POST gives, or cid.Undef. A cache may ignore a query, but must pass a POST on (RFC 9111, section 4),
+// and go-libipni's publisher answers it like a GET. Others need not, so a failure means nothing.
+func (c *Client) postForHead(ctx context.Context, from *candidate, r request) cid.Cid {
+	if at := from.postFailedAt.Load(); !isHTTP(from.addr) || at != nil && time.Since(*at) < timeoutsBetweenPosts*c.network.timeout {
+		return cid.Undef
+	}
+	r.client = &http.Client{Transport: r.client.Transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	r.method, r.pastCaches = http.MethodPost, false
+	once := r
+	once.effort = Once
+	head, err := c.getHead(ctx, from, once)
+	if errors.Is(err, ErrUnreachable) && r.effort == Retry {
+		head, err = c.getHead(ctx, from, r)
+	}
+	if err != nil && !hurried(ctx, r.effort, err) {
+		from.postFailedAt.Store(new(time.Now()))
+	}
+	return head
+}
+
+// failsQueries reports whether a query is what makes an address answer with a status. A cache whose server is down does so for any URL that it has not seen.
+// So this asks for a block that does not exist: with a query, without, and with one again.
+func (a *candidate) failsQueries(ctx context.Context, client *http.Client, base string, code int) bool {
+	nothing, _ := multihash.Sum([]byte(rand.Text()), multihash.SHA2_256, -1) // which fails only for an unknown function
+	plain := request{client: client, url: base + "/" + cid.NewCidV1(cid.DagJSON, nothing).String(), limit: maxHeadSize, effort: Once}
+	ask := func(r request) error {
+		_, err := a.get(ctx, r)
+		return err
+	}
+	if statusOf(ask(plain.uncached())) != code {
+		return false
+	}
+	err := ask(plain)
+	return errors.Is(err, ErrRefused) && statusOf(err) < http.StatusInternalServerError && statusOf(ask(plain.uncached())) == code
+}
+
+// statusOf returns the HTTP status that err reports, or 0.
+func statusOf(err error) int {
+	if status, ok := errors.AsType[*statusError](err); ok {
+		return status.code
+	}
+	return 0
 }
 
 // checkAge returns an error if a cache says that it has kept an answer. One that only passes it on may count a second.

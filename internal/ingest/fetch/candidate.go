@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/maurl"
@@ -41,6 +42,9 @@ type candidate struct {
 	// awaited is set while the address is asked for its head with no caller waiting. lateHead is the outcome, until there is a newer one.
 	awaited  atomic.Bool
 	lateHead atomic.Pointer[cid.Cid]
+
+	// postFailedAt is when a POST last gave no head, and queryFailsSince when a query began to give 5xx in place of one. Either may be nil.
+	postFailedAt, queryFailsSince atomic.Pointer[time.Time]
 
 	adBatches, entryBatches batchOffer
 

@@ -261,7 +261,7 @@ func (c *Client) headFetcher(expected cid.Cid, effort Effort) fetcher[cid.Cid] {
 			return id, err
 		}
 		needed := !expected.Defined() && (err == nil || errors.Is(err, errEmptyChain))
-		return c.headPastCaches(ctx, from, r, needed, id, err)
+		return c.headPastCaches(ctx, from, base, r, needed, id, err)
 	}
 }
 

@@ -118,6 +118,16 @@ func gzipped(w http.ResponseWriter, body []byte) {
 	_ = z.Close()
 }
 
+func TestGzipIsKnownByItsOlderNameToo(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	wantHead(t, localNetwork(t).Client(c.id, listen(t, func(w http.ResponseWriter, _ *http.Request) {
+		answer := httptest.NewRecorder()
+		gzipped(answer, c.signedHead())
+		w.Header().Set("Content-Encoding", "x-gzip")
+		_, _ = answer.Body.WriteTo(w)
+	})), c.extend())
+}
+
 func TestNewHeadWithTheSameETagIsSeen(t *testing.T) {
 	c := newChain(cid.DagJSON)
 	client := localNetwork(t).Client(c.id, listen(t, func(w http.ResponseWriter, r *http.Request) {

@@ -22,7 +22,7 @@ const (
 	maxRetryAfter = time.Hour
 )
 
-// A request is one GET.
+// A request has no body.
 type request struct {
 	by     *Client
 	client *http.Client
@@ -38,6 +38,8 @@ type request struct {
 	toStranger bool
 	// pastCaches is set by uncached.
 	pastCaches bool
+	// method is empty for a GET.
+	method string
 	// newConn asks for a connection of its own.
 	newConn bool
 	effort  Effort
@@ -145,7 +147,7 @@ func (n *Network) send(ctx context.Context, r request, wait time.Duration, progr
 	defer cancel(nil)
 	timer := time.AfterFunc(wait, func() { cancel(errNoAnswer) })
 	defer timer.Stop()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, r.url, nil)
+	req, err := http.NewRequestWithContext(ctx, r.method, r.url, nil)
 	if err != nil {
 		return body{}, failure(ErrUnreachable, err)
 	}

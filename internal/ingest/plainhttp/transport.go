@@ -1,4 +1,4 @@
-// Package plainhttp sends GET requests over HTTP/1.1 without TLS, on the caller's goroutine.
+// Package plainhttp sends requests with no body over HTTP/1.1 without TLS, on the caller's goroutine.
 //
 // net/http passes each request through two more goroutines, and keeps those and their buffers for every idle
 // connection. For a small block, that costs more than the system calls. It still writes and parses the messages here.
@@ -30,14 +30,14 @@ func (t *Transport) CloseIdleConnections() {
 	t.idle.closeAll()
 }
 
-// RoundTrip implements http.RoundTripper. A request with Close gets a new connection.
+// RoundTrip implements http.RoundTripper. A request with Close gets a new connection. A POST with no body must be as safe to repeat as a GET.
 func (t *Transport) RoundTrip(req *http.Request) (*http.Response, error) {
 	if req.Close {
 		once := t.Usual.Clone()
 		once.DisableKeepAlives = true
 		return once.RoundTrip(req)
 	}
-	if req.URL.Scheme != "http" || req.Method != http.MethodGet || req.Body != nil || !isASCII(req.URL.Hostname()) {
+	if req.URL.Scheme != "http" || req.Method != http.MethodGet && req.Method != http.MethodPost || req.Body != nil || !isASCII(req.URL.Hostname()) {
 		return t.Usual.RoundTrip(req)
 	}
 	for ctx := req.Context(); ctx.Err() == nil; {

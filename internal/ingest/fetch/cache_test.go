@@ -1,0 +1,75 @@
+package fetch
+
+import (
+	"errors"
+	"net/http"
+	"path"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ipfs/go-cid"
+)
+
+// behindBlindCache serves c's present head to every GET, whatever its query, and passes other requests on.
+func (c *chain) behindBlindCache(origin http.HandlerFunc) http.HandlerFunc {
+	cache := c.frozen()
+	return func(w http.ResponseWriter, r *http.Request) {
+		map[bool]http.HandlerFunc{true: cache, false: origin}[r.Method == http.MethodGet](w, r)
+	}
+}
+
+func TestAHeadPassesACacheThatIgnoresQueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(cid.DagJSON)
+		c.extend()
+		s := newSites(t, c, 1)
+		s.set(0, c.behindBlindCache(c.at(adPath)))
+		wantHead(t, s.Client, c.extend())
+	})
+}
+
+func TestAPOSTFollowsNoRedirect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(cid.DagJSON)
+		c.extend()
+		s := newSites(t, c, 1)
+		s.set(0, c.behindBlindCache(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/elsewhere" {
+				t.Error("it has followed one")
+			}
+			http.Redirect(w, r, "/elsewhere", http.StatusTemporaryRedirect)
+		}))
+		wantHead(t, s.Client, c.head)
+	})
+}
+
+func TestAServerThatFailsQueriesIsToldFromACacheWhoseServerIsDown(t *testing.T) {
+	isHead := func(r *http.Request) bool { return path.Base(r.URL.Path) == "head" }
+	for name, tc := range map[string]struct {
+		fails  func(*http.Request) bool
+		cached error
+	}{
+		"fails queries":        {func(r *http.Request) bool { return r.URL.RawQuery != "" }, ErrRefused},
+		"is down":              {func(r *http.Request) bool { return r.URL.RawQuery != "" || !isHead(r) }, ErrUnreachable},
+		"cannot read its head": {func(r *http.Request) bool { return r.URL.RawQuery != "" && isHead(r) }, ErrUnreachable},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newChain(cid.DagJSON)
+			c.extend()
+			s := newSites(t, c, 1)
+			s.set(0, func(w http.ResponseWriter, r *http.Request) {
+				if tc.fails(r) || r.Method != http.MethodGet {
+					w.WriteHeader(http.StatusInternalServerError)
+				} else {
+					c.at(adPath)(w, r)
+				}
+			})
+			s.poll()
+			time.Sleep(defaultTimeout)
+			if wantHead(t, s.Client, c.head); !errors.Is(s.Uncached(c.head), tc.cached) {
+				t.Errorf("a server that %s gives %v, want %v", name, s.Uncached(c.head), tc.cached)
+			}
+		})
+	}
+}
