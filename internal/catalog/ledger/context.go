@@ -212,7 +212,7 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op, whole bool) *Refu
 		x.owners[i], x.generations[i], x.filled[c.Generation] = c, c.Generation, true
 		x.countEntries(c, x.runs[i])
 		x.countCopies(p, c, ad.ContextID, x.runs[i])
-		p.spread(x.runs[i], c, x.rules(), x.sampler(sampleSpace, c, 0))
+		p.spread(x.runs[i], c, x.rules(), x.sampler(sampleSpace, &contextRecord{}, 0)) // one secret for all contexts
 		if r := x.rules(); op.Action != Refill && p.Recent.crowdedBy(x.runs[i], r) {
 			return refuse(OverLimit, "its hashes were chosen to crowd a bucket: %d second hashes lie over %d times closer together than the rest", r.DenseKeys, r.DenseFactor)
 		}

@@ -49,13 +49,13 @@ func (x *tx) countCopies(p *provider, c *contextRecord, contextID []byte, run in
 			c.WithinLimit, c.Crowds = false, true
 			return
 		}
-		if !s.picks(run.Entry(i)) || !x.keepSample(copySampleSpace, p, c, contextID, place) {
+		if !s.picks(run.Entry(i)) || !x.keepSample(copySampleSpace, p, c, contextID, run.Entry(i)) {
 			continue
 		}
 		c.CopySamples++
 		u.Samples++
 		x.newCopySamples[p.Number] = append(x.newCopySamples[p.Number], place)
-		if countNear(x.newCopySamples[p.Number], place, reach)+x.samplesNear(copySampleSpace, p, place, reach) >= r.DenseKeys {
+		if countNear(x.newCopySamples[p.Number], place, reach)+uint64(len(x.samplesNear(copySampleSpace, p, place, reach))) >= r.DenseKeys {
 			u.Crowded = append(u.Crowded[max(len(u.Crowded)+1-crowdedPlaces, 0):], place)
 		}
 	}
@@ -72,10 +72,7 @@ func (x *tx) countAlias(p *provider, c *contextRecord, ad *Ad) {
 // crowdedRegions returns those in which a provider may have more entries in one bucket than it gets copies.
 // That is all there is to go by for a conversion, since large contexts are not in the finer sample.
 func (s *state) crowdedRegions(p *provider) (crowded []uint8) {
-	total := p.Levelled
-	for _, n := range p.Spread {
-		total += uint64(n)
-	}
+	total := p.total()
 	for region, n := range p.Spread {
 		if uint64(n) > 2*total/regions+s.rules().DenseKeys<<s.rules().CopySampleBits {
 			crowded = append(crowded, uint8(region))

@@ -16,10 +16,10 @@ import (
 type recentKeys []uint64
 
 // leadingBits is how much of a key places it. Honest keys rarely share so many, and no bucket is narrower.
-const leadingBits = 48
+const leadingBits, tailBits = 48, 64 - leadingBits
 
 func leading(run index.Run, i int) uint64 {
-	return binary.BigEndian.Uint64(run.Entry(i)) >> (64 - leadingBits)
+	return binary.BigEndian.Uint64(run.Entry(i)) >> tailBits
 }
 
 // crowdedBy reports whether run has keys that lie too close together, alone or with the keys before it.

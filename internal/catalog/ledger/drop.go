@@ -32,6 +32,7 @@ func (x *tx) forgetCrowding(p *provider) {
 	x.deleteAll(key(sampleSpace, ordered(p.Number)))
 	x.deleteAll(key(copySampleSpace, ordered(p.Number)))
 	p.Spread, p.Levelled, p.Crowding, p.Recent, p.Sampled.Densest, p.Copies.Crowded = nil, 0, 0, nil, 0, nil
+	p.Shared = nil
 }
 
 // recount takes a context's entries out of its provider's use. They count again as they are sent.

@@ -25,7 +25,7 @@ type Quota struct {
 // mostly repeats, in 100,000 advertisements. It
 // reaches none of these in 18 years. One that advertises each upload may have 100 million
 // contexts, renew each nine times, and remove and add others without end. Honest second hashes never crowd, except for
-// one popular block in many contexts: the 26,000 seen in public fit with room to spare.
+// popular blocks in many contexts, which count for less: see RuleSet.SharedFrom.
 var DefaultQuota = Quota{Hashes: 10_000_000_000_000, Contexts: 200_000_000, Crowding: 40_000, Ads: 1_000_000_000}
 
 func (q *Quota) code(c *coder) {
@@ -55,8 +55,10 @@ type usage struct {
 	Crowding uint64
 	// Spread counts recent entries by region, or is empty.
 	Spread []uint32
-	// Levelled counts the entries that removals have taken off Spread. They still count toward the even share.
+	// Levelled counts the entries that removals have taken off Spread, or that Shared has kept out of it. They still count toward the even share.
 	Levelled uint64
+	// Shared is by region.
+	Shared []sharedKeys
 }
 
 func (u *usage) code(c *coder) {
@@ -67,6 +69,9 @@ func (u *usage) code(c *coder) {
 	list(c, &u.Spread, number)
 	if c.has(fourthEncoding) {
 		number(c, &u.Levelled)
+	}
+	if c.has(sixthEncoding) {
+		list(c, &u.Shared, record)
 	}
 }
 

@@ -78,6 +78,9 @@ type RuleSet struct {
 	CopySampleBits uint64
 	// QueuedMarks bounds the advertisements that a chain marks as queued before it next reaches its head. It may then have as many waypoints more.
 	QueuedMarks uint64
+	// SharedFrom is how far a region must be past twice the even share before a key that several contexts share counts once there.
+	// In the sample, SharedWeight entries of such a key count as one. If either is 0, every entry counts.
+	SharedFrom, SharedWeight uint64
 }
 
 // NewestRules are what this program proposes when it leads. They decide nothing until they are in the log.
@@ -99,6 +102,8 @@ func NewestRules() RuleSet {
 		// DenseKeys samples stand for 2,048 copies. Those take at most what the entries of twice the default crowding quota do.
 		CopySampleBits: 7,
 		QueuedMarks:    1 << 20,
+		// The default crowding quota then admits one block in 2 million contexts. A node reads all entries of a key at once.
+		SharedFrom: 20_000, SharedWeight: 32,
 	}
 }
 
@@ -125,6 +130,10 @@ func (r *RuleSet) code(c *coder) {
 		number(c, &r.SmallRecord)
 		number(c, &r.CopySampleBits)
 		number(c, &r.QueuedMarks)
+	}
+	if c.has(sixthEncoding) {
+		number(c, &r.SharedFrom)
+		number(c, &r.SharedWeight)
 	}
 }
 
@@ -177,6 +186,7 @@ func (Ledger) Adopt(t table.Writer, next control.Rules) error {
 	}
 	refreshes := next.Version >= sixthVersion && !newState(t).under(sixthVersion)
 	if t.Set(key(rulesSpace), next.Limits); refreshes {
+		forgetDensest(t)
 		refreshForSixthRules(t)
 	}
 	return nil

@@ -29,14 +29,24 @@ func (u *sampleUsage) check(q Quota) *Refusal {
 	if u.Densest/2 <= q.Crowding {
 		return nil
 	}
-	return refuse(OverLimit, "the provider has put about %d entries in one bucket, over twice its crowding quota of %d; "+
+	return refuse(OverLimit, "the provider has put about %d entries in one bucket, over twice its crowding quota of %d "+
+		"(most entries of a block that many contexts share are not counted); "+
 		"it can add hashes again once the operator raises that quota or resets it", u.Densest, q.Crowding)
 }
 
 // A sampleRow names the context of a sampled entry.
-type sampleRow struct{ ContextID []byte }
+type sampleRow struct {
+	ContextID []byte
+	// Tail is the bits of its key that follow the leading ones.
+	Tail uint16
+}
 
-func (r *sampleRow) code(c *coder) { c.bytes(&r.ContextID) }
+func (r *sampleRow) code(c *coder) {
+	c.bytes(&r.ContextID)
+	if c.has(sixthEncoding) {
+		number(c, &r.Tail)
+	}
+}
 
 // A sampler picks one in 2^bits of a generation's entries.
 type sampler struct{ factor, offset, bits uint64 }
@@ -59,11 +69,12 @@ func (s sampler) scramble(entry []byte) uint64 {
 func (s sampler) picks(entry []byte) bool { return s.bits > 0 && s.scramble(entry)>>(64-s.bits) == 0 }
 
 // keepSample writes one, and reports whether it is new.
-func (x *tx) keepSample(space byte, p *provider, c *contextRecord, contextID []byte, place uint64) bool {
-	k := key(space, ordered(p.Number), ordered(place), ordered(c.Generation))
+func (x *tx) keepSample(space byte, p *provider, c *contextRecord, contextID, entry []byte) bool {
+	head := binary.BigEndian.Uint64(entry)
+	k := key(space, ordered(p.Number), ordered(head>>tailBits), ordered(c.Generation))
 	_, repeat := x.t.Get(k)
 	if !repeat {
-		x.set(k, &sampleRow{contextID})
+		x.set(k, &sampleRow{contextID, uint16(head)})
 	}
 	return !repeat
 }
@@ -72,13 +83,14 @@ func (x *tx) keepSample(space byte, p *provider, c *contextRecord, contextID []b
 func (x *tx) sample(p *provider, c *contextRecord, contextID []byte, run index.Run) {
 	s := x.sampler(sampleSpace, c, x.rules().SampleBits)
 	for i := range run.Len() {
-		if !s.picks(run.Entry(i)) || !x.keepSample(sampleSpace, p, c, contextID, leading(run, i)) {
+		if !s.picks(run.Entry(i)) || !x.keepSample(sampleSpace, p, c, contextID, run.Entry(i)) {
 			continue
 		}
 		c.Samples++
 		p.Sampled.Samples++
-		if near := 1 + x.samplesNear(sampleSpace, p, leading(run, i), x.rules().reach(p.Sampled.Samples)); near >= x.rules().DenseKeys {
-			p.Sampled.Densest = max(p.Sampled.Densest, near<<s.bits)
+		near := append(x.samplesNear(sampleSpace, p, leading(run, i), x.rules().reach(p.Sampled.Samples)), binary.BigEndian.Uint64(run.Entry(i)))
+		if weight := x.rules().weigh(near); weight >= x.rules().DenseKeys {
+			p.Sampled.Densest = max(p.Sampled.Densest, weight<<s.bits)
 		}
 	}
 }
@@ -88,8 +100,8 @@ func (r *RuleSet) reach(samples uint64) uint64 {
 	return 1 << leadingBits / max(samples, r.DenseKeys) * r.DenseKeys / r.DenseFactor / 2
 }
 
-// samplesNear counts a provider's samples within reach of a place. It drops those of removed contexts on the way.
-func (x *tx) samplesNear(space byte, p *provider, place, reach uint64) (live uint64) {
+// samplesNear returns the first 64 bits of the keys of a provider's samples within reach of a place. It drops those of removed contexts on the way.
+func (x *tx) samplesNear(space byte, p *provider, place, reach uint64) (live []uint64) {
 	owner, dropped := ordered(p.Number), uint64(0)
 	x.scanFrom(key(space, owner), ordered(place-min(place, reach)), func(rest string, value []byte) bool {
 		if rest[:orderedSize] > ordered(place+reach) {
@@ -98,7 +110,9 @@ func (x *tx) samplesNear(space byte, p *provider, place, reach uint64) (live uin
 		if x.sweepSample(space, owner+rest, value) {
 			dropped++
 		} else {
-			live++
+			var row sampleRow
+			mustDecode(value, &row)
+			live = append(live, binary.BigEndian.Uint64([]byte(rest))<<tailBits|uint64(row.Tail))
 		}
 		return dropped < x.rules().SweepRows
 	})

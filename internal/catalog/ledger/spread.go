@@ -50,7 +50,7 @@ func (u *usage) spread(run index.Run, c *contextRecord, r *RuleSet, secret sampl
 		if end += int(n); n > share {
 			p := c.peakIn(uint8(region))
 			if r.Version >= sixthVersion {
-				n -= p.countRepeats(run, end-int(n), end, secret)
+				n = u.countUnshared(p.Region, p.newKeys(run, end-int(n), end, secret), r)
 			}
 			p.Entries += n - min(n, share)
 		}
@@ -73,20 +73,18 @@ func (r *contextRecord) peakIn(region uint8) *peak {
 	return &r.Peaks[i]
 }
 
-// countRepeats returns how many of some entries of a run the peak has counted before, and remembers the others.
-func (p *peak) countRepeats(run index.Run, first, end int, secret sampler) (repeats uint64) {
+// newKeys returns those of some entries of a run that the peak has not counted before, in the form of Keys, and remembers them.
+func (p *peak) newKeys(run index.Run, first, end int, secret sampler) []byte {
 	known := []byte(p.Keys)
 	before := slices.Collect(slices.Chunk(known, 2))
 	for i := first; i < end; i++ {
 		short := binary.BigEndian.AppendUint16(nil, uint16(secret.scramble(run.Entry(i))>>48))
-		if slices.ContainsFunc(before, func(k []byte) bool { return bytes.Equal(k, short) }) {
-			repeats++
-		} else {
+		if !slices.ContainsFunc(before, func(k []byte) bool { return bytes.Equal(k, short) }) {
 			known = append(known, short...)
 		}
 	}
 	p.Keys = string(known[max(len(known)-2*peakKeys, 0):])
-	return repeats
+	return known[2*len(before):]
 }
 
 // level takes off the peaks of a context that is removed.
@@ -103,12 +101,16 @@ func (u *usage) level(c *contextRecord) {
 }
 
 func (u *usage) measureCrowding() (total uint64) {
-	var fullest uint64
-	total = u.Levelled
+	total, fullest := u.total(), uint64(slices.Max(u.Spread))
+	u.Crowding = fullest - min(fullest, 2*total/regions)
+	return total
+}
+
+// total counts the entries that make up the even share.
+func (u *usage) total() uint64 {
+	total := u.Levelled
 	for _, n := range u.Spread {
 		total += uint64(n)
-		fullest = max(fullest, uint64(n))
 	}
-	u.Crowding = fullest - min(fullest, 2*total/regions)
 	return total
 }

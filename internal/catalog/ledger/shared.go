@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
+)
+
+// An honest provider may have one block, such as an empty file, in a million contexts. That adds only one key to
+// a bucket, and a default answer keeps few of its entries. So both measures of crowding count such entries for less.
+
+// sharedKeys are the last keys of a crowded region, oldest first and in the form of peak.Keys.
+type sharedKeys struct {
+	Region uint8
+	Keys   []uint16
+}
+
+// sharedPerRegion is enough, since more popular blocks than that fill the regions evenly.
+const sharedPerRegion = 64
+
+func (s *sharedKeys) code(c *coder) {
+	number(c, &s.Region)
+	list(c, &s.Keys, number)
+}
+
+// countUnshared returns by how much some keys raise their region's count. In a crowded region, a key counts only
+// when it drops out of the last ones, which a popular block never does. So one passes even if the quota is used up.
+func (u *usage) countUnshared(region uint8, keys []byte, r *RuleSet) (counted uint64) {
+	all, inRegion := uint64(len(keys)/2), uint64(u.Spread[region])
+	i, found := slices.BinarySearchFunc(u.Shared, region, func(s sharedKeys, region uint8) int { return cmp.Compare(s.Region, region) })
+	if r.SharedFrom == 0 || inRegion < r.SharedFrom || inRegion < r.SharedFrom+2*u.total()/regions {
+		return all
+	} else if !found {
+		u.Shared = slices.Insert(u.Shared, i, sharedKeys{Region: region})
+	}
+	s := &u.Shared[i]
+	for short := range slices.Chunk(keys, 2) {
+		k := binary.BigEndian.Uint16(short)
+		if s.Keys = append(slices.DeleteFunc(s.Keys, func(other uint16) bool { return other == k }), k); len(s.Keys) > sharedPerRegion {
+			s.Keys = s.Keys[1:]
+			counted++
+		}
+	}
+	u.Levelled += all - counted
+	return counted
+}
+
+// wholeSamples of each key count in full, so that a provider cannot search for many keys and make them all popular.
+const wholeSamples = 3
+
+// weigh returns what the samples of some keys count for.
+func (r *RuleSet) weigh(keys []uint64) uint64 {
+	var whole uint64
+	samples := map[uint64]int{}
+	for _, k := range keys {
+		if samples[k]++; samples[k] <= wholeSamples {
+			whole++
+		}
+	}
+	return whole + (uint64(len(keys))-whole)/max(r.SharedWeight, 1)
+}
+
+// forgetDensest frees the providers that the fifth rules have stopped for a shared block. The next sample of a crowded bucket finds it again.
+func forgetDensest(t table.Writer) {
+	x := restoring(t)
+	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
+		if x.provider(peer.ID(id)).Sampled.Densest > 0 {
+			x.editProvider(peer.ID(id)).Sampled.Densest = 0
+		}
+		return true
+	})
+	if len(x.oldProviders) > 0 {
+		x.commit()
+	}
+}

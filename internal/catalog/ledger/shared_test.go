@@ -1,0 +1,61 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// sharingRules are the default ones scaled down by 2^8.
+func sharingRules() ledger.RuleSet {
+	r := ledger.NewestRules()
+	r.SampleBits, r.Quota.Crowding, r.SharedFrom = r.SampleBits-8, r.Quota.Crowding>>8, r.SharedFrom>>8
+	return r
+}
+
+// upload adds contexts that each have a block of their own, and so many that all share.
+func (c *chain) upload(contexts, shared int) (err error) {
+	for ; contexts > 0 && err == nil; contexts-- {
+		hashes := [][]byte{name(c.steps).Hash()}
+		for i := range shared {
+			hashes = append(hashes, name(fmt.Sprint("shared ", i)).Hash())
+		}
+		err = c.apply(ledger.Ad{ContextID: fmt.Append(nil, c.steps), Metadata: []byte(bitswap)}, hashes...)
+	}
+	return err
+}
+
+func TestAMillionUploadsMayShareBlocks(t *testing.T) {
+	t.Parallel()
+	for shared, contexts := range map[int]int{1: 1_000_000 >> 8, 40: 100_000 >> 8} {
+		c := &chain{Catalog: ledgertest.New(t, index.Compact)}
+		c.Adopt(sharingRules())
+		if err := c.upload(contexts, shared); err != nil {
+			t.Errorf("%d uploads that share %d blocks give %v", c.steps, shared, err)
+		}
+	}
+}
+
+func TestAProviderThatWasStoppedForASharedBlockGoesOn(t *testing.T) {
+	c, strict := &chain{Catalog: ledgertest.New(t, index.Compact)}, sharingRules()
+	strict.SharedFrom, strict.SharedWeight = 0, 0
+	if c.Adopt(strict); c.upload(200, 1) == nil {
+		t.Fatal("it is not stopped")
+	}
+	c.Adopt(sharingRules())
+	if err := c.upload(200, 1); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A node reads all entries of a key at once, so their number must have some bound.
+func TestKnownIssueABlockInMillionsOfContextsStopsItsProvider(t *testing.T) {
+	c, rules := &chain{Catalog: ledgertest.New(t, index.Compact)}, sharingRules()
+	rules.SampleBits, rules.Quota.Crowding, rules.SharedFrom = rules.SampleBits-3, rules.Quota.Crowding>>3, rules.SharedFrom>>3
+	if c.Adopt(rules); !stopped(c.upload(3_000_000>>11, 1)) {
+		t.Error("the bug is gone: take it out of the README's known issues")
+	}
+}
