@@ -36,13 +36,17 @@ func countNear(places []uint64, place, reach uint64) (n uint64) {
 	return n
 }
 
-// countCopies is for a run that a context gets.
+// countCopies is for a run that a context gets. A large one counts too if a conversion could make it small, since that sees no keys.
 func (x *tx) countCopies(p *provider, c *contextRecord, contextID []byte, run index.Run) {
 	r, u := x.rules(), &p.Copies
-	if !c.WithinLimit || r.DenseKeys == 0 {
+	convertible := x.under(sixthVersion) && !c.Crowds && c.Distinct.Count <= MaxSmallLimit
+	if !c.WithinLimit && !convertible || r.DenseKeys == 0 {
 		return
 	}
 	s, reach := x.sampler(copySampleSpace, c, r.CopySampleBits), r.reach(u.Samples)
+	if !c.WithinLimit && c.Distinct.Count > 1<<r.CopySampleBits { // Its samples would take over a row, so only the coarser sample has it.
+		s.bits, reach = 0, r.reach(max(u.Samples, p.Sampled.Samples))
+	}
 	for i := range run.Len() {
 		place := leading(run, i)
 		if countNear(u.Crowded, place, reach) > 0 {
@@ -56,8 +60,26 @@ func (x *tx) countCopies(p *provider, c *contextRecord, contextID []byte, run in
 		u.Samples++
 		x.newCopySamples[p.Number] = append(x.newCopySamples[p.Number], place)
 		if countNear(x.newCopySamples[p.Number], place, reach)+uint64(len(x.samplesNear(copySampleSpace, p, place, reach))) >= r.DenseKeys {
-			u.Crowded = append(u.Crowded[max(len(u.Crowded)+1-crowdedPlaces, 0):], place)
+			u.noteCrowded(place)
 		}
+	}
+}
+
+func (u *copyUsage) noteCrowded(place uint64) {
+	u.Crowded = append(u.Crowded[max(len(u.Crowded)+1-crowdedPlaces, 0):], place)
+}
+
+// closeSamples of the coarser sample lie DenseFactor times closer than its reach by chance only once in 100 million.
+const closeSamples = 4
+
+// noteSample takes a new sample of sample.go, and the keys of all those within reach of it.
+func (u *copyUsage) noteSample(place uint64, near []uint64, reach uint64, r *RuleSet) {
+	places := make([]uint64, len(near))
+	for i, k := range near {
+		places[i] = k >> tailBits
+	}
+	if reach /= r.DenseFactor; countNear(places, place, reach) >= closeSamples && countNear(u.Crowded, place, reach) == 0 {
+		u.noteCrowded(place)
 	}
 }
 
@@ -70,7 +92,7 @@ func (x *tx) countAlias(p *provider, c *contextRecord, ad *Ad) {
 }
 
 // crowdedRegions returns those in which a provider may have more entries in one bucket than it gets copies.
-// That is all there is to go by for a conversion, since large contexts are not in the finer sample.
+// That also covers the contexts which came before a sample had found the bucket.
 func (s *state) crowdedRegions(p *provider) (crowded []uint8) {
 	total := p.total()
 	for region, n := range p.Spread {

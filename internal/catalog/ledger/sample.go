@@ -88,7 +88,11 @@ func (x *tx) sample(p *provider, c *contextRecord, contextID []byte, run index.R
 		}
 		c.Samples++
 		p.Sampled.Samples++
-		near := append(x.samplesNear(sampleSpace, p, leading(run, i), x.rules().reach(p.Sampled.Samples)), binary.BigEndian.Uint64(run.Entry(i)))
+		place, reach := leading(run, i), x.rules().reach(p.Sampled.Samples)
+		near := append(x.samplesNear(sampleSpace, p, place, reach), binary.BigEndian.Uint64(run.Entry(i)))
+		if x.under(sixthVersion) {
+			p.Copies.noteSample(place, near, reach, x.rules())
+		}
 		if weight := x.rules().weigh(near); weight >= x.rules().DenseKeys {
 			p.Sampled.Densest = max(p.Sampled.Densest, weight<<s.bits)
 		}
