@@ -4,7 +4,7 @@
 
 ## A machine that is paused with its clocks
 
-A node that wakes with its clock where it stopped believes its lease. That lasts until the catalog's next notice, or 2.5 s at most.
+A node that wakes with its clock where it stopped believes its lease. That lasts until [the catalog's next notice](bug-woken-node-ignores-the-catalog.md), or 2.5 s at most.
 
 **No rule at the node can mend it.** Its memory, disk and clocks are the same after a pause of an hour as after none, and so is the lookup that arrives. It must hear from another machine between the lookup's arrival and its answer.
 

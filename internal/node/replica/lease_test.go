@@ -36,6 +36,17 @@ func TestAGrantToAnEarlierIncarnationIsVoid(t *testing.T) {
 	}
 }
 
+// Only a clock that has stood still lets that happen.
+func TestALeaseEndsAtTheFirstWordOfAPublicationThatPassedItOver(t *testing.T) {
+	s := newStage(t)
+	asked := s.report()
+	s.expect(s.atOnce(stableKey), found)
+	s.broadcast(replication.Notice{Published: 9, Prepared: 9, Target: 9})
+	s.expect(s.atOnce(stableKey), refused)
+	s.grant(asked, 2) // It was on its way during the pause.
+	s.expect(s.atOnce(stableKey), refused)
+}
+
 func TestAChangeIsInDoubtFromItsPrepareUntilItIsStored(t *testing.T) {
 	s := newStage(t)
 	s.expect(s.atOnce(changingKey), absent)

@@ -102,6 +102,9 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 	if reaction.Release {
 		r.cfg.Log.Warn("giving up the lease, so as not to delay ingestion", "trouble", r.disk.Trouble())
 		r.release()
+	} else if reaction.Outlived {
+		r.cfg.Log.Error("changes became visible during this node's lease, so it may have given stale answers; was its machine paused, or is its clock slow?")
+		r.release()
 	}
 	r.show() // lookups must know of the doubt before the catalog knows of the prepare
 	if reaction.Report || awaited {

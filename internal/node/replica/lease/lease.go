@@ -114,6 +114,8 @@ func (h *Holder) NextReport(request replication.LeaseRequest, holdsSlots bool) r
 type Reaction struct {
 	// Release is set if the node alone holds up publication.
 	Release bool
+	// Outlived is set if the lease has ended although the clock says otherwise, as after a pause of the machine. It must be released too.
+	Outlived bool
 	// Report is set if the leader is to get a report now, which asks for Request.
 	Report  bool
 	Request replication.LeaseRequest
@@ -121,6 +123,7 @@ type Reaction struct {
 
 // OnNotice takes a notice to the present incarnation, from a leader whose log agrees with the node's.
 func (h *Holder) OnNotice(m replication.Notice) (r Reaction) {
+	r.Outlived = h.Granted() && m.Published > h.log.Durable().Position
 	r.Request, r.Report = h.prepared.onNotice(m, h.serial)
 	switch m.LeaseDecision {
 	case replication.Disputed:
