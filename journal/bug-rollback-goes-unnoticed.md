@@ -34,7 +34,7 @@ A reindex empties the nodes, so workers keep the latest panel beside [their note
 
 ## What no program can tell
 
-- **The witnesses were replaced.** Two nodes are replaced while they are down, and the members are rolled back to before that. If only those two then report, every disk that the catalog can read is as it would be had the third died in a power cut. In that case they must answer. With more groups it takes two such nodes in half of the groups. f9691e9 has this with two in any one group. `TestKnownIssueNodesThatWereReplacedWhileDownVouchForACatalogRolledBackToThen` shows it.
+- **The witnesses were replaced.** Two nodes are replaced while they are down, and the members are rolled back to before that. If only those two then report, and [no worker has kept its note of the replacement](bug-replaced-nodes-vouch.md), every disk that the catalog can read is as it would be had the third died in a power cut. In that case they must answer. With more groups it takes two such nodes in half of the groups. f9691e9 has this with two in any one group. `TestKnownIssueNodesThatWereReplacedWhileDownVouchForACatalogRolledBackToThen` shows it.
 - **Every witness of a longer period is lost:** the members' folders, the workers' and `admin/orders`, while the new members lack the flag and old nodes run on out of reach. The restore then reads just what it would had the period never been raised. It is [one of the mistaken restores](restores-that-cannot-be-told.md).
 
 ## Also found

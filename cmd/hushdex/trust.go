@@ -15,8 +15,10 @@ func trustCommand() *cobra.Command {
 		Short: "Let the nodes answer although too few can show that the catalog has lost nothing",
 		Long: `In a cluster of two groups, either can go on without the other. So once most members
 have restarted, it takes both groups to show that the catalog has lost nothing. Nor can
-nodes that were refilled since show that. With this command you confirm that the members'
-disks have every change: that they were not rolled back, restored or left behind.
+nodes that were refilled since show that, and if nodes are missing it can take a worker too.
+With this command you confirm that the members' disks have every change: that they were not
+rolled back, restored or left behind. It also overrules a worker or a stopped node that
+has told of a shard map which the catalog lacks.
 
 If they were, nodes can give stale answers until one that has later changes reports.`,
 		Args: cobra.NoArgs,

@@ -139,6 +139,7 @@ func (l *leader) onJoin(from caller, worker control.Joining) {
 		roster.ArchiveWriter, roster.Inherited = l.archiveState.Writer, l.orders.Lineage().Inherited()
 	}
 	if from.role == auth.Ingest && worker.Name != "" {
+		roster.Memo.Maps = l.rollback.NoteWorker(worker.Name, worker.Memo.Maps, l.trusted)
 		l.workers.Join(worker, roster.Origin)
 	}
 	l.env.After(l.workers.UntilComplete(), func() {

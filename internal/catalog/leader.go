@@ -73,6 +73,7 @@ func newLeader(c *Catalog) *leader {
 	l.stamps = newStamps(l)
 	l.rollback = rollback.NewDetector(log, l.nodes, c.findings, rollback.Witnesses{
 		Intact: l.logIsIntact, ArchiveHeard: func() bool { return l.archive.Heard() }, ArchiveAgrees: func() bool { return l.archive.Vouches() },
+		WorkerExpected: c.workerState.AnyExpected,
 	})
 	l.leases = lease.NewManager(log, l.nodes, &c.leaseState)
 	l.steps = admission.New(log, l.nodes, c.member, c.cfg.LogBudget, admission.Metrics{

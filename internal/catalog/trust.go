@@ -68,8 +68,9 @@ func (l *leader) logIsIntact() bool {
 // onTrust takes the operator's word, and replies once the nodes have had the time to report.
 func (l *leader) onTrust(from caller) {
 	l.operatorTrusts = true
+	l.rollback.Overrule()
 	deadline := l.env.Now() + 2*rollback.ReportWait
-	l.once(from, func() bool { return l.rollback.Verified() || l.env.Now() >= deadline }, func() {
+	l.once(from, func() bool { return l.rollback.Verified() && l.rollback.Logged() || l.env.Now() >= deadline }, func() {
 		if l.rollback.Verified() && !l.rollback.Disputed() {
 			l.replyJSON(from, "the catalog's log is trusted")
 		} else {

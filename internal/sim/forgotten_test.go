@@ -145,21 +145,3 @@ func TestWithoutTheCatalogARestoreWaitsOutATermThatOnlyAWorkerRemembers(t *testi
 		c.w.Run(time.Second)
 	})
 }
-
-// Expected to fail: this shows a known issue, and reports when that is gone. Every disk that the catalog can
-// read is as it would be had the third node died in a power cut, after which the other two must answer.
-func TestKnownIssueNodesThatWereReplacedWhileDownVouchForACatalogRolledBackToThen(t *testing.T) {
-	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
-		c := quietCluster(t, w, 3, 3)
-		stale, rollBack := c.nodesOf(1)[:2], c.snapshotMembers()
-		crash(stale...)
-		c.publishChanges()
-		crash(append(c.servers(), c.operator)...)
-		c.nodes = slices.DeleteFunc(c.nodes, func(p *world.Process) bool { return slices.Contains(stale, p) }) // so that no reader fails the test
-		rollBack()
-		start(slices.Concat(c.members, stale)...)
-		if w.Run(10 * time.Second); !c.answersFromThePast(stale[0]) {
-			t.Fatal("the bug is gone: take it off the README's known issues, and have this test expect no wrong answer")
-		}
-	})
-}

@@ -44,6 +44,7 @@ func (o *Orders) ReviewMemo(kept control.Memo, answering func() bool) control.Me
 		Orders:      codec.AppendList(nil, o.reviewNotes(decodeKept(kept.Orders, readNote), accepted, answering), Note.append),
 		Panels:      codec.AppendList(nil, o.reviewPanels(decodeKept(kept.Panels, readKeptPanel)), keptPanel.append),
 		Acceptances: kept.Acceptances,
+		Maps:        kept.Maps,
 	}
 	if accepted && !o.state.awaitsID() && bytes.Equal(next.Orders, kept.Orders) {
 		next.Acceptances = codec.AppendList(nil, slices.Insert(heard[:min(len(heard), memoNotes)], 0, o.state.acceptance), acceptance.append)

@@ -21,20 +21,24 @@ func (d *Detector) noteDispute(s *session.Session) {
 	}
 }
 
-// Disputed reports whether some node of the newest map disputes the log.
+// Disputed reports whether some node of the newest map, or an outsider, disputes the log.
 func (d *Detector) Disputed() bool {
 	maps.DeleteFunc(d.disputers, func(name string, _ *session.Session) bool { return !d.log.InMap(name) })
-	return len(d.disputers) > 0
+	return len(d.disputers)+len(d.outsiders) > 0
 }
 
 // Disputers returns their names in order.
 func (d *Detector) Disputers() []string { return slices.Sorted(maps.Keys(d.disputers)) }
 
+const recoveryAdvice = "either stop all members, empty their folders and put back a member's newer disk, or run `hushdex catalog restore --reindex`"
+
 // DescribeDispute tells operators what to do. The log must be disputed.
 func (d *Detector) DescribeDispute() string {
+	if len(d.disputers) == 0 {
+		return d.describeOutsider()
+	}
 	return fmt.Sprintf("%d of the nodes, such as %q, hold changes that the catalog lacks, so no node answers. If members were rolled back or restored, "+
-		"acknowledged changes are lost: keep those nodes' folders, and either stop all members, empty their folders and put back a member's newer disk, "+
-		"or run `hushdex catalog restore --reindex`. "+
+		"acknowledged changes are lost: keep those nodes' folders, and "+recoveryAdvice+". "+
 		"Only if it is a node's folder that is wrong, start that node with an empty one or run `hushdex group replace NODE`",
 		len(d.disputers), d.Disputers()[0])
 }

@@ -4,6 +4,7 @@ package rollback
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/lease"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
@@ -21,6 +22,8 @@ type Witnesses struct {
 	Intact func() bool
 	// ArchiveHeard reports whether any archive has had its chance to contradict the log, and ArchiveAgrees whether it has no entry that the log lacks.
 	ArchiveHeard, ArchiveAgrees func() bool
+	// WorkerExpected reports whether the log lists a worker that ought to be running.
+	WorkerExpected func() bool
 }
 
 // A Detector checks the log of one leader.
@@ -36,6 +39,11 @@ type Detector struct {
 	emptied map[string]bool
 	// disputers holds the session that last contradicted the log under each name.
 	disputers map[string]*session.Session
+	// outsiders describes the processes that have shown a later shard map. A node has the time until which it counts as running.
+	outsiders map[string]time.Duration
+	// overruled holds those that the operator has spoken against.
+	overruled   map[string]bool
+	workerHeard bool
 	// logged is what was last put in the log, at loggedAt if by this leader.
 	logged   Findings
 	loggedAt index.Position
@@ -56,6 +64,10 @@ func NewDetector(log *logstate.Leader, nodes *session.Table, found Findings, oth
 	d := &Detector{log: log, nodes: nodes, others: others, disputers: map[string]*session.Session{}, possiblyPublished: log.Head, prepared: map[string]index.Position{}}
 	d.continuous, d.agreeing, d.emptied, d.logged = map[loop.Addr]bool{}, map[string]bool{}, map[string]bool{}, found
 	d.intended = log.MayBePublished()
+	d.outsiders, d.overruled = map[string]time.Duration{}, map[string]bool{}
+	for _, who := range found.Outsiders {
+		d.outsiders[who] = log.Since
+	}
 	for _, name := range found.Emptied {
 		d.emptied[name] = true
 	}
@@ -68,6 +80,7 @@ func NewDetector(log *logstate.Leader, nodes *session.Table, found Findings, oth
 // NoteReport takes a session's newest report.
 func (d *Detector) NoteReport(s *session.Session) {
 	d.noteDispute(s)
+	d.noteOutsider(s)
 	if s.Contradicted {
 		delete(d.agreeing, s.Node.Name)
 		return
@@ -99,7 +112,8 @@ func (d *Detector) verifies(s *session.Session) bool {
 	published := cmp.Or(d.log.PublishedMap(), d.log.Shards)
 	slots := d.log.SlotsOf(published.GroupOf(s.Node.Name))
 	d.agreeing[s.Node.Name] = len(slots) > 0 && d.nodes.Holds(s, d.log.Shards, slots)
-	return s.Leased || d.allHeard() && (enoughToVerify(published, d.witnesses) && d.others.ArchiveHeard() || EnoughToPublish(published, d.agrees) && d.others.Intact())
+	return s.Leased || d.allHeard() && (enoughToVerify(published, d.witnesses) && d.others.ArchiveHeard() && d.replacementsHeard(published) ||
+		EnoughToPublish(published, d.agrees) && d.others.Intact())
 }
 
 // witnesses reports whether a node agrees with the log by its own data, or the archive does so in its place.
@@ -111,13 +125,18 @@ func (d *Detector) agrees(node string) bool { return d.agreeing[node] }
 
 // DescribeWait tells operators why the log is not verified.
 func (d *Detector) DescribeWait() string {
-	if !EnoughToPublish(cmp.Or(d.log.PublishedMap(), d.log.Shards), d.agrees) {
+	published := cmp.Or(d.log.PublishedMap(), d.log.Shards)
+	if !EnoughToPublish(published, d.agrees) {
 		return "waiting for a majority in half of the groups to agree with the catalog's log; until then no node answers: start the nodes that are down, or replace them"
 	}
 	if !d.others.ArchiveHeard() {
 		return "waiting for the archive to show that the catalog has lost nothing, since most members have restarted; until then no node answers"
 	}
-	if enoughToVerify(cmp.Or(d.log.PublishedMap(), d.log.Shards), d.agrees) {
+	if enoughToVerify(published, d.witnesses) && !d.replacementsHeard(published) {
+		return "waiting for a worker or the missing nodes to show that the catalog has lost nothing, since most members have restarted; until then no node answers: " +
+			"start them or, if the members' disks were not rolled back or restored, run `hushdex catalog trust`"
+	}
+	if enoughToVerify(published, d.agrees) {
 		return "too few nodes have kept their data to show that the catalog has lost nothing, so no node answers: start the nodes that are down, " +
 			"make any archive reachable or, if the members' disks have every change, run `hushdex catalog trust`"
 	}

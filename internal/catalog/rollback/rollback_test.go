@@ -22,7 +22,7 @@ func newFixture() fixture {
 	log := logtest.New(2)
 	log.AppendStep()
 	log.AppendStep()
-	return fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{yes, yes, no})}
+	return fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{yes, yes, no, no})}
 }
 
 func yes() bool { return true }
@@ -146,9 +146,9 @@ func TestANodeThatWasRefilledIsNoWitness(t *testing.T) {
 		others   Witnesses
 		verified bool
 	}{
-		"alone":                {Witnesses{no, yes, no}, false},
-		"the archive agrees":   {Witnesses{no, yes, yes}, true},
-		"the operator says so": {Witnesses{yes, no, no}, true},
+		"alone":                {Witnesses{no, yes, no, no}, false},
+		"the archive agrees":   {Witnesses{no, yes, yes, no}, true},
+		"the operator says so": {Witnesses{yes, no, no, no}, true},
 	} {
 		var found Findings
 		log := logtest.New(1, Readers)
@@ -172,13 +172,34 @@ func TestANodeThatWasRefilledIsNoWitness(t *testing.T) {
 
 func TestNodesVerifyTheLogOnlyOnceTheArchiveCouldHaveSpoken(t *testing.T) {
 	log, heard := logtest.New(1), false
-	f := fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{no, func() bool { return heard }, no})}
+	f := fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{no, func() bool { return heard }, no, no})}
 	for _, heard = range []bool{false, true} {
 		for _, node := range []string{"a1", "b1", "c1"} {
 			f.hear(node, nil)
 		}
 		if f.Verified() != heard {
 			t.Errorf("the archive was heard: %v, and the log is verified: %v", heard, f.Verified())
+		}
+	}
+}
+
+func TestAWorkerIsAwaitedOnlyIfMissingNodesCouldHaveRenewedEnoughGroups(t *testing.T) {
+	for groups, awaited := range map[int]bool{1: true, 2: true, 3: false} {
+		log := logtest.New(groups)
+		f := fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{no, yes, no, yes})}
+		f.Clock += ReportWait
+		for _, g := range f.Groups() {
+			for _, node := range g.Nodes {
+				if node.Name != "a1" {
+					f.hear(node.Name, nil)
+				}
+			}
+		}
+		if f.Trusted() == awaited {
+			t.Errorf("with %d groups and one node missing, trust is %v", groups, f.Trusted())
+		}
+		if f.hear("a1", nil); !f.Trusted() {
+			t.Errorf("%d whole groups wait for a worker", groups)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -17,6 +18,8 @@ type Findings struct {
 	Disputers []string
 	// Emptied have had an empty folder since the log was last verified. They know only what they were refilled with, and so are no witnesses.
 	Emptied []string
+	// Outsiders describes the workers, and the nodes outside the shard map, that know of a later one.
+	Outsiders []string
 }
 
 var findingsKey = []byte{table.CatalogSpace, 'D'}
@@ -25,12 +28,12 @@ var findingsKey = []byte{table.CatalogSpace, 'D'}
 var Readers = logstate.Readers{logstate.KindDisputers: func(r *codec.Reader) logstate.RowRecord { return readFindings(r) }}
 
 func (f Findings) append(dst []byte) []byte {
-	return codec.AppendProto(dst, &rollbackpb.Findings{Disputers: convert[[]byte](f.Disputers), Emptied: convert[[]byte](f.Emptied)})
+	return codec.AppendProto(dst, &rollbackpb.Findings{Disputers: convert[[]byte](f.Disputers), Emptied: convert[[]byte](f.Emptied), Outsiders: convert[[]byte](f.Outsiders)})
 }
 
 func readFindings(r *codec.Reader) Findings {
 	m := codec.Proto(r, new(rollbackpb.Findings))
-	return Findings{convert[string](m.Disputers), convert[string](m.Emptied)}
+	return Findings{convert[string](m.Disputers), convert[string](m.Emptied), convert[string](m.Outsiders)}
 }
 
 func convert[To, From string | []byte](names []From) (converted []To) {
@@ -66,12 +69,21 @@ func (f *Findings) Commit(record any) {
 	}
 }
 
+func (d *Detector) findings() Findings {
+	return Findings{d.Disputers(), slices.Sorted(maps.Keys(d.emptied)), slices.Sorted(maps.Keys(d.outsiders))}
+}
+
+// Logged reports whether a later leader would start with this one's findings.
+func (d *Detector) Logged() bool {
+	return d.loggedAt <= d.log.Committed && bytes.Equal(d.findings().append(nil), d.logged.append(nil))
+}
+
 // Tick logs the findings if they have changed, for later leaders.
 func (d *Detector) Tick() {
-	next := Findings{d.Disputers(), slices.Sorted(maps.Keys(d.emptied))}
-	if d.loggedAt > d.log.Committed || slices.Equal(next.Disputers, d.logged.Disputers) && slices.Equal(next.Emptied, d.logged.Emptied) {
+	if d.loggedAt > d.log.Committed || d.Logged() {
 		return
 	}
+	next := d.findings()
 	if at, ok := d.log.Propose(next.append(logstate.Header(logstate.KindDisputers))); ok {
 		d.logged, d.loggedAt = next, at
 	}

@@ -22,15 +22,18 @@ func (w *Worker) acceptancesFile() string {
 	return w.FS.PathJoin(w.FS.PathDir(w.MemoFile), "accepted-rollbacks")
 }
 
+func (w *Worker) mapsFile() string { return w.FS.PathJoin(w.FS.PathDir(w.MemoFile), "last-shard-map") }
+
 // readMemo returns what the catalog has last asked this worker to keep.
 func (w *Worker) readMemo() control.Memo {
 	orders, ordersErr := w.readFile(w.MemoFile)
 	panels, panelsErr := w.readChecked(w.panelsFile())
 	acceptances, acceptancesErr := w.readChecked(w.acceptancesFile())
-	if err := errors.Join(ordersErr, panelsErr, acceptancesErr); err != nil {
+	maps, mapsErr := w.readChecked(w.mapsFile())
+	if err := errors.Join(ordersErr, panelsErr, acceptancesErr, mapsErr); err != nil {
 		w.Log.Warn("cannot read the notes that a restore needs", "error", err)
 	}
-	return control.Memo{Orders: orders, Panels: panels, Acceptances: acceptances}
+	return control.Memo{Orders: orders, Panels: panels, Acceptances: acceptances, Maps: maps}
 }
 
 // readFile returns nil if there is none, or with an error.
@@ -53,7 +56,8 @@ func (w *Worker) keepMemo(memo, next control.Memo) (control.Memo, error) {
 	orders, ordersErr := keepNote(w.MemoFile, memo.Orders, next.Orders, w.readFile, w.replaceFile)
 	panels, panelsErr := keepNote(w.panelsFile(), memo.Panels, next.Panels, w.readChecked, w.replaceChecked)
 	acceptances, acceptancesErr := keepNote(w.acceptancesFile(), memo.Acceptances, next.Acceptances, w.readChecked, w.replaceChecked)
-	return control.Memo{Orders: orders, Panels: panels, Acceptances: acceptances}, errors.Join(ordersErr, panelsErr, acceptancesErr)
+	maps, mapsErr := keepNote(w.mapsFile(), memo.Maps, next.Maps, w.readChecked, w.replaceChecked)
+	return control.Memo{Orders: orders, Panels: panels, Acceptances: acceptances, Maps: maps}, errors.Join(ordersErr, panelsErr, acceptancesErr, mapsErr)
 }
 
 // keepNote is keepMemo for one file.

@@ -6,9 +6,11 @@ import "bytes"
 type Memo struct {
 	// Orders tells of the last operator command, Panels of the latest panel, and Acceptances of the losses that operators have accepted.
 	Orders, Panels, Acceptances []byte `json:",omitempty"`
+	// Maps tells of the latest published shard map.
+	Maps []byte `json:",omitempty"`
 }
 
 // Equal reports whether both have the same contents.
 func (m Memo) Equal(other Memo) bool {
-	return bytes.Equal(m.Orders, other.Orders) && bytes.Equal(m.Panels, other.Panels) && bytes.Equal(m.Acceptances, other.Acceptances)
+	return bytes.Equal(m.Orders, other.Orders) && bytes.Equal(m.Panels, other.Panels) && bytes.Equal(m.Acceptances, other.Acceptances) && bytes.Equal(m.Maps, other.Maps)
 }

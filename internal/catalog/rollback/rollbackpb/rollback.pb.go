@@ -26,6 +26,7 @@ type Findings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Disputers     [][]byte               `protobuf:"bytes,1,rep,name=disputers,proto3" json:"disputers,omitempty"`
 	Emptied       [][]byte               `protobuf:"bytes,2,rep,name=emptied,proto3" json:"emptied,omitempty"`
+	Outsiders     [][]byte               `protobuf:"bytes,3,rep,name=outsiders,proto3" json:"outsiders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,6 +71,13 @@ func (x *Findings) GetDisputers() [][]byte {
 func (x *Findings) GetEmptied() [][]byte {
 	if x != nil {
 		return x.Emptied
+	}
+	return nil
+}
+
+func (x *Findings) GetOutsiders() [][]byte {
+	if x != nil {
+		return x.Outsiders
 	}
 	return nil
 }
@@ -139,10 +147,11 @@ var File_rollback_proto protoreflect.FileDescriptor
 
 const file_rollback_proto_rawDesc = "" +
 	"\n" +
-	"\x0erollback.proto\x12\x10hushdex.rollback\"B\n" +
+	"\x0erollback.proto\x12\x10hushdex.rollback\"`\n" +
 	"\bFindings\x12\x1c\n" +
 	"\tdisputers\x18\x01 \x03(\fR\tdisputers\x12\x18\n" +
-	"\aemptied\x18\x02 \x03(\fR\aemptied\"V\n" +
+	"\aemptied\x18\x02 \x03(\fR\aemptied\x12\x1c\n" +
+	"\toutsiders\x18\x03 \x03(\fR\toutsiders\"V\n" +
 	"\x05Trust\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05given\x18\x02 \x01(\bR\x05given\x12\x1d\n" +

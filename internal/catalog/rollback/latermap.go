@@ -1,0 +1,92 @@
+package rollback
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/session"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+// A log that was rolled back may lack a shard map which replaced the very nodes that agree with it. Only processes outside its own map
+// can show that: the nodes that took their places, and the workers, which note the latest published map. Here those are called outsiders.
+
+// keptMapNotes bounds a worker's notes, which are one for a cluster. A cluster that is founded by mistake must not displace the real one's.
+const keptMapNotes = 8
+
+// A mapNote says where a cluster's log has a published shard map.
+type mapNote struct {
+	cluster replication.ClusterID
+	mark    replication.Mark
+}
+
+func (n mapNote) append(dst []byte) []byte { return n.mark.Append(codec.AppendUint(dst, n.cluster)) }
+
+func readMapNote(r *codec.Reader) mapNote {
+	return mapNote{codec.Uint[replication.ClusterID](r), replication.ReadMark(r)}
+}
+
+// NoteWorker takes the notes that a worker has stored, and returns those that it should. They change only if the log is trusted.
+func (d *Detector) NoteWorker(name string, stored []byte, trusted func() bool) []byte {
+	d.workerHeard = true
+	r, who := codec.NewReader(stored), fmt.Sprintf("worker %q", name)
+	notes := codec.List(r, readMapNote)
+	if r.Close() != nil {
+		notes = nil
+	}
+	own := func(n mapNote) bool { return n.cluster == d.log.Cluster }
+	if i := slices.IndexFunc(notes, own); i >= 0 && d.log.Contradicts(d.log.Cluster, notes[i].mark) && !d.overruled[who] {
+		d.outsiders[who] = d.log.Now()
+		return stored
+	}
+	delete(d.outsiders, who)
+	if !trusted() || d.log.MapAt > d.log.Published {
+		return stored
+	}
+	notes = slices.Insert(slices.DeleteFunc(notes, own), 0, mapNote{d.log.Cluster, d.log.Mark(d.log.MapAt)})
+	return codec.AppendList(nil, notes[:min(len(notes), keptMapNotes)], mapNote.append)
+}
+
+// noteOutsider takes a node's report. One that the operator has replaced for its wrong folder has no later map, and so stops nothing.
+func (d *Detector) noteOutsider(s *session.Session) {
+	later := s.Contradicted && s.Cluster == d.log.Cluster && s.MapVersion > d.log.MapVersion && !d.log.InMap(s.Node.Name)
+	if !later && len(d.outsiders) == 0 {
+		return
+	}
+	if who := fmt.Sprintf("node %q", s.Node.Name); later {
+		d.outsiders[who] = s.HeardAt + session.SilentAfter
+	} else {
+		delete(d.outsiders, who)
+	}
+}
+
+// Overrule takes the operator's word against the outsiders so far, except nodes that still run, which would dispute every later leader.
+func (d *Detector) Overrule() {
+	maps.DeleteFunc(d.outsiders, func(who string, runsUntil time.Duration) bool {
+		d.overruled[who] = true
+		return d.log.Now() >= runsUntil
+	})
+}
+
+// replacementsHeard reports whether any lost replacement of nodes has had its chance to show. A replacement copies from a node
+// of the group, whose data then contradicts the log. So none has happened in a group whose nodes all agree by their own data.
+func (d *Detector) replacementsHeard(m *index.Map) bool {
+	if d.workerHeard || !d.others.WorkerExpected() || d.others.ArchiveAgrees() {
+		return true
+	}
+	unheard := func(n index.Node) bool {
+		_, reported := d.agreeing[n.Name]
+		return !reported || d.emptied[n.Name]
+	}
+	return !EnoughToPublish(m, func(node string) bool { return slices.ContainsFunc(m.Group(m.GroupOf(node)).Nodes, unheard) })
+}
+
+func (d *Detector) describeOutsider() string {
+	return slices.Min(slices.Collect(maps.Keys(d.outsiders))) + " knows of a shard map that the catalog lacks, so no node answers. " +
+		"If members were rolled back or restored, acknowledged changes may be lost: " + recoveryAdvice + ". " +
+		"Only to go on without those changes, stop any such node, and run `hushdex catalog trust`"
+}
