@@ -3,9 +3,7 @@ package publisher
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"encoding/json"
-	"hash/crc32"
 	"maps"
 	"os"
 	"path/filepath"
@@ -14,6 +12,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
 // A replacement is one whose temporary context the chain has not removed.
@@ -76,13 +75,13 @@ type checkpoint struct {
 
 func (c *chain) saveCheckpoint(point checkpoint) {
 	if data, err := json.Marshal(point); err == nil {
-		_ = os.WriteFile(filepath.Join(c.dir, checkpointFile), append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...), 0o600)
+		_ = os.WriteFile(filepath.Join(c.dir, checkpointFile), codec.WithChecksum(data), 0o600)
 	}
 }
 
 func (c *chain) readCheckpoint() (point checkpoint) {
-	data, err := os.ReadFile(filepath.Join(c.dir, checkpointFile))
-	if err != nil || len(data) < crc32.Size || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[crc32.Size:]) || json.Unmarshal(data[crc32.Size:], &point) != nil {
+	stored, err := os.ReadFile(filepath.Join(c.dir, checkpointFile))
+	if data, sound := codec.CutChecksum(stored); err != nil || !sound || json.Unmarshal(data, &point) != nil {
 		return checkpoint{}
 	}
 	return point

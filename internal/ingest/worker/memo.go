@@ -2,14 +2,13 @@ package worker
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"io"
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/platform/wal"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -90,13 +89,9 @@ func (w *Worker) replaceFile(name string, data []byte) error {
 	return errors.Join(w.FS.Rename(draft, name), wal.SyncDir(w.FS, w.FS.PathDir(name)))
 }
 
-func withChecksum(data []byte) []byte {
-	return binary.BigEndian.AppendUint32(bytes.Clone(data), crc32.ChecksumIEEE(data))
-}
-
 // replaceChecked is replaceFile for a file that ends in a checksum.
 func (w *Worker) replaceChecked(name string, data []byte) error {
-	return w.replaceFile(name, withChecksum(data))
+	return w.replaceFile(name, codec.WithChecksum(data))
 }
 
 // readChecked is readFile for such a file, and takes a damaged one for missing.
@@ -106,7 +101,7 @@ func (w *Worker) readChecked(name string) ([]byte, error) {
 	if len(stored) == 0 {
 		return nil, err
 	}
-	if data := stored[:max(len(stored)-crc32.Size, 0)]; bytes.Equal(withChecksum(data), stored) {
+	if data, sound := codec.CutChecksum(stored); sound {
 		return data, nil
 	}
 	w.Log.Warn("a damaged note is ignored", "file", name)

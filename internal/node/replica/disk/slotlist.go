@@ -1,9 +1,7 @@
 package disk
 
 import (
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"slices"
@@ -16,7 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
-// slotListFile says which slots the store may have, for when that does not open. It has a checksum and then the slots.
+// slotListFile says which slots the store may have, for when that does not open. It ends in a checksum.
 // It is removed before the store gains a slot, so it may be missing or list too many, but never lists too few.
 // The functions of this file wait for the disk.
 const slotListFile = "slots"
@@ -31,11 +29,12 @@ func readSlotList(cfg Config) index.Spans {
 		return all
 	}
 	defer file.Close()
-	data, err := io.ReadAll(file)
-	if err != nil || len(data) < crc32.Size || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[crc32.Size:]) {
+	stored, err := io.ReadAll(file)
+	data, sound := codec.CutChecksum(stored)
+	if err != nil || !sound {
 		return all
 	}
-	r := codec.NewReader(data[crc32.Size:])
+	r := codec.NewReader(data)
 	if slots := index.ReadSpans(r); r.Close() == nil {
 		return slots
 	}
@@ -47,8 +46,7 @@ func writeSlotList(cfg Config, slots index.Spans) error {
 	if err != nil {
 		return err
 	}
-	list := slots.Append(nil)
-	_, err = file.Write(append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(list)), list...))
+	_, err = file.Write(codec.WithChecksum(slots.Append(nil)))
 	return errors.Join(err, file.Sync(), file.Close(), wal.SyncDir(cfg.FS, cfg.FS.PathJoin(cfg.Dir, dataDir)))
 }
 
