@@ -288,6 +288,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [busy-mirror-starves-rebuild](bug-busy-mirror-starves-rebuild.md) | A rebuild never ended while two publishers kept advertising. |
 | [busy-reader-downs-haproxy](bug-busy-reader-downs-haproxy.md) | One busy reader made the supplied HAProxy refuse everyone. |
 | [busy-service-gives-other-index-the-chain](bug-busy-service-gives-other-index-the-chain.md) | A busy service gave its chain to another index at the same URL. |
+| [cache-ignores-queries](bug-cache-ignores-queries.md) | A cache that ignores queries let a reindex open at an old head. |
 | [cached-head-undoes-removal](bug-cached-head-undoes-removal.md) | A cached head made a reindex or a rebuild undo changes. |
 | [cancel-deletes-moved-copy](bug-cancel-deletes-moved-copy.md) | A cancel had a move's target delete the only copies. |
 | [cancelled-mend-deletes-last-copy](bug-cancelled-mend-deletes-last-copy.md) | A node deleted its group's last copy by a map that had been cancelled. |
@@ -300,6 +301,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [class-hides-protocol](bug-class-hides-protocol.md) | A default answer lost a protocol or a host that only an old context had. |
 | [client-forgets-members](bug-client-forgets-members.md) | Workers never learnt of new members. |
 | [clients-stay-on-dead-fronts](bug-clients-stay-on-dead-fronts.md) | Clients spent all their tries on dead fronts, again and again. |
+| [conversion-misses-crowded-bucket](bug-conversion-misses-crowded-bucket.md) | A conversion to small contexts could grow a crowded bucket to 80 MB. |
 | [copy-lacks-parts](bug-copy-lacks-parts.md) | A copy that lacked parts replaced the only sound one. |
 | [copy-of-records-fails-lookups](bug-copy-of-records-fails-lookups.md) | A gateway's copy of the records failed where having none worked. |
 | [crowding-counts-removed](bug-crowding-counts-removed.md) | The crowding quota counted removed entries, and stopped honest providers. |
@@ -330,12 +332,14 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [failed-add-is-published](bug-failed-add-is-published.md) | An `Add` that failed was published all the same. |
 | [failed-rename](bug-failed-rename.md) | Each failed rename left a whole flush on the disk. |
 | [failed-sync-outlives-restart](bug-failed-sync-outlives-restart.md) | After a failed sync and a restart, a power cut took all that was confirmed since. |
+| [failing-query-blocks-open](bug-failing-query-blocks-open.md) | A server that fails every query kept a reindexed cluster closed. |
 | [fallback-success-becomes-502](bug-fallback-success-becomes-502.md) | The gateway reported a published IPNS record as a failure. |
 | [false-success](bug-false-success.md) | Five commands exited with 0 without doing what they said. |
 | [fetch-budget](bug-fetch-budget.md) | One chain could take gigabytes of a worker's memory. |
 | [firewall-silence](bug-firewall-silence.md) | The workers' own firewall got healthy providers hidden and deleted. |
 | [first-backup-undoes-removal](bug-first-backup-undoes-removal.md) | Restoring a publisher's first backup undid a removal. |
 | [first-key-unsalted](bug-first-key-unsalted.md) | The first key of Oblivious HTTP could never be forgotten. |
+| [first-relay-calls-entries-missing](bug-first-relay-calls-entries-missing.md) | A relay that came first could have a provider's entries skipped. |
 | [first-release-reset-blocks-open](bug-first-release-reset-blocks-open.md) | A reset by release 92966d8 made every later `catalog open` refuse. |
 | [flood-through-front](bug-flood-through-front.md) | One address that flooded a front got others' lookups refused. |
 | [forced-open-trusts-lagging-mirror](bug-forced-open-trusts-lagging-mirror.md) | A lagging mirror let a forced opening show removed content. |
@@ -478,6 +482,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [replace-leaves-two-members](bug-replace-leaves-two-members.md) | One death during `catalog replace` stopped the catalog. |
 | [replace-receipt-hides-skip](bug-replace-receipt-hides-skip.md) | `Wait` confirmed a replacement that the index had skipped. |
 | [replace-withdraws](bug-replace-withdraws.md) | `publish --replace` withdrew content that was to stay. |
+| [replaced-nodes-vouch](bug-replaced-nodes-vouch.md) | Nodes that had been replaced vouched for a catalog that was rolled back. |
 | [replacement-blocks-takedowns](bug-replacement-blocks-takedowns.md) | A spare in a dead group stopped takedowns in every group. |
 | [rereading-decides-anew](bug-rereading-decides-anew.md) | A reset or a reindex decided a provider's history anew. |
 | [rerun-success](bug-rerun-success.md) | `publish` exited 0 although earlier content of its folder was not in force. |
@@ -490,6 +495,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [restore-shows-unpublished-past](bug-restore-shows-unpublished-past.md) | A restore without a reindex answered for a few seconds from before the last acknowledgements. |
 | [restore-undoes-forget](bug-restore-undoes-forget.md) | A restore undid `provider reset --forget` in silence. |
 | [restore-undoes-orders](bug-restore-undoes-orders.md) | A restore undid orders from a second machine in silence. |
+| [restored-folder-drops-additions](bug-restored-folder-drops-additions.md) | A restored folder finished a replacement, and dropped what had been added meanwhile. |
 | [restored-folder-guesses](bug-restored-folder-guesses.md) | A restored `publish` folder started its chain again, or repeated a replacement at other indexers. |
 | [restored-folder-removes-last-copy](bug-restored-folder-removes-last-copy.md) | A restored `publish` folder removed the only copy of acknowledged content. |
 | [restored-folder-replays-replace](bug-restored-folder-replays-replace.md) | A folder that was copied during a replacement did it again. |
@@ -509,6 +515,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [second-restore-undoes-takedown](bug-second-restore-undoes-takedown.md) | A second restore undid takedowns that admin/orders knew of. |
 | [segment-outgrows-object](bug-segment-outgrows-object.md) | With millions of denials, `content allow` stopped all changes. |
 | [serve-gives-up](bug-serve-gives-up.md) | `publish --serve` ended by itself. |
+| [shared-block-stops-chain](bug-shared-block-stops-chain.md) | One block in 40,000 contexts stopped an honest provider. |
 | [sick-node-stalls-move](bug-sick-node-stalls-move.md) | One node that could not write kept a move from ending. |
 | [silent-worker-empties-stock-answers](bug-silent-worker-empties-stock-answers.md) | While one worker hung, IPNI's own reader said nobody. |
 | [skip-drops-unseen-removals](bug-skip-drops-unseen-removals.md) | `provider skip` silently dropped earlier removals. |
@@ -557,7 +564,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [wait-for-silent-node](bug-wait-for-silent-node.md) | `--wait` ended when the new node was silent for a moment. |
 | [way-back-undoes-takedowns](bug-way-back-undoes-takedowns.md) | Going back to an earlier release undid takedowns in silence. |
 | [window-widens-slowly](bug-window-widens-slowly.md) | A lookup behind 255 that wait was held up for 42 ms, and its test had been loosened. |
+| [woken-node-ignores-the-catalog](bug-woken-node-ignores-the-catalog.md) | A node that woke from a pause kept its lease after hearing that it had ended. |
 | [workers-lose-large-packets](bug-workers-lose-large-packets.md) | Nothing was acknowledged while large packets were lost between a worker and the leader. |
 | [workers-undo-walks](bug-workers-undo-walks.md) | Two workers undid each other's walks at a publisher that was often down. |
 | [wrong-folder](bug-wrong-folder.md) | A wrong --dir deleted other programs' files. |
+| [x-gzip-stops-chain](bug-x-gzip-stops-chain.md) | An answer compressed as `x-gzip` stopped its chain. |
 | [zero-prefix-cap](bug-zero-prefix-cap.md) | `--max-prefix-bits 0` sent 32 bits. |

@@ -258,6 +258,9 @@ func (s *settling) failure(t, next *tail) (failure error, overtaken bool) {
 // appendStages appends each stage that is due, by the verdicts on t. Temporaries were listed after those came, if the index lists any.
 // It reports whether the chain has moved on, by that or by a change that came first.
 func (s *settling) appendStages(ctx context.Context, t *tail, temporaries []Context, listed bool) (moved bool, err error) {
+	if err := s.stopLacking(ctx, t, temporaries); err != nil {
+		return false, err
+	}
 	var ads []draft
 	var staged []replacement
 	lapsed := s.lapsed

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/announce/message"
@@ -42,6 +43,8 @@ type indexer struct {
 	refilling string
 	// name is given with a chain's status.
 	name string
+	// forked is given with it too.
+	forked time.Time
 	// backlog is what it has yet to apply.
 	backlog   []*fetch.Advertisement
 	addr      string
@@ -112,12 +115,12 @@ func (x *indexer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		var page publisher.ContextPage
 		for _, id := range slices.Sorted(maps.Keys(x.contexts)) {
 			if hex.EncodeToString([]byte(id)) >= r.FormValue("from") {
-				page.Contexts = append(page.Contexts, publisher.Context{ContextID: []byte(id), Metadata: x.metadata[id]})
+				page.Contexts = append(page.Contexts, publisher.Context{ContextID: []byte(id), Metadata: x.metadata[id], Hashes: uint64(len(x.contexts[id]))})
 			}
 		}
 		answer = page
 	case x.head.Defined():
-		answer = map[string]any{"Head": x.head}
+		answer = map[string]any{"Head": x.head, "Forked": x.forked}
 	}
 	w.Header().Set(fetch.IndexHeader, x.name)
 	if answer == nil {

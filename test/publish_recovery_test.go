@@ -1,12 +1,14 @@
 package test
 
 import (
+	"encoding/hex"
 	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
@@ -312,4 +314,24 @@ func TestKnownIssueARestoredFoldersProtocolShowsUntilItsCorrection(t *testing.T)
 			t.Error("the context never had its old protocol")
 		}
 	})
+}
+
+func TestARestoredFolderKeepsWhatALostBranchAddedDuringAReplacement(t *testing.T) {
+	x, dir := startSite(t)
+	x.cutReplacement(dir, "replacing-")
+	x.with(func() { // so that the lost branch gets no further than its addition
+		x.refuse = func(r *http.Request) int {
+			return map[bool]int{true: http.StatusServiceUnavailable}[r.FormValue("from") == hex.EncodeToString([]byte("replacing-"))]
+		}
+	})
+	lost := startDaemon(t, append([]string{localtest.Binary(t)}, x.argv(copyOf(t, dir), "--context site", "d")...)...)
+	lost.await("(?m)^no status")
+	_ = lost.stop(syscall.SIGKILL)
+	x.expect("replacing:acd site:abd")
+	x.with(func() { x.refuse, x.forked = nil, time.Now() })
+	x.publish(2, `older copy.*"site" is not as published`, dir, "", "")
+	x.publish(2, `older copy.*"site" is not as published`, dir, "--context docs", "e")
+	x.expect("docs:e replacing:acd site:abd")
+	x.publish(0, "", dir, "--context site --replace", "acd")
+	x.expect("docs:e site:acd")
 }

@@ -1,0 +1,11 @@
+# A restored folder finished a replacement, and dropped what had been added meanwhile
+
+Suspected from reading by a model that did not write the code, and shown by another.
+
+**How it showed.** A folder was copied during the first stage of a replacement. Content was then added to the context and acknowledged, while the replacement stayed open. A run from the copy exited with 0, and that content was gone (`publish/restored-folder-drops-additions`).
+
+**Cause.** The second stage removes the context, and adds again only what the folder has.
+
+**Fix.** An addition goes to the temporary context too. So if the index has read another branch, the run first compares that context's count of hashes with what the folder sent. If the index has more, the replacement stops, and each run names the context until it is replaced or removed.
+
+**Test.** `TestARestoredFolderKeepsWhatALostBranchAddedDuringAReplacement`.
