@@ -68,12 +68,18 @@ type administrator interface {
 
 // insist gives an order that is safe to repeat, and prints its effect.
 func insist(ctx context.Context, client administrator, order control.Order, out io.Writer) error {
+	told := false
 	for deadline := time.Now().Add(insistFor); ; time.Sleep(insistPause) {
 		effect, err := ledger.Promise(func(done func(string, error)) { client.Administer(order, done) })(ctx)
 		if err == nil {
 			fmt.Fprintln(out, effect)
 		}
-		if !errors.Is(err, control.ErrUnavailable) || time.Now().After(deadline) {
+		if errors.Is(err, control.ErrCatchingUp) {
+			if !told {
+				fmt.Fprintln(out, "waiting for the new member to catch up; if this command is interrupted, run it again")
+			}
+			told, deadline = true, time.Now().Add(insistFor)
+		} else if !errors.Is(err, control.ErrUnavailable) || time.Now().After(deadline) {
 			return err
 		}
 	}

@@ -189,10 +189,15 @@ func (l *leader) replaceMember(from caller, order control.Order) {
 		switch {
 		case errors.Is(err, raftlog.ErrNotLeader):
 			l.reply(from, control.Unavailable, nil)
+		case errors.Is(err, raftlog.ErrCatchingUp):
+			l.reply(from, control.CatchingUp, nil)
 		case err != nil:
 			l.refuse(from, err.Error())
-		default:
-			l.replyJSON(from, fmt.Sprint("the catalog's members are ", l.members()))
+		default: // The operator may stop a former member next, which an older panel needs to renew its outlast period.
+			deadline := l.env.Now() + session.SilentAfter
+			l.once(from, func() bool { return l.panels.ListsMembers() || l.env.Now() >= deadline }, func() {
+				l.replyJSON(from, fmt.Sprint("the catalog's members are ", l.members()))
+			})
 		}
 	})
 }

@@ -43,7 +43,7 @@ func (w *worker) inspect(status control.Status, err error) {
 	for _, order := range c.orders {
 		w.client.Administer(order, func(effect string, err error) {
 			w.log.Info("ordered", "effect", effect, "error", err)
-			if errors.Is(err, control.ErrUnavailable) && order.AddMember+order.RemoveMember != "" {
+			if (errors.Is(err, control.ErrUnavailable) || errors.Is(err, control.ErrCatchingUp)) && order.AddMember+order.RemoveMember != "" {
 				c.orders = append(c.orders, order) // as the command does
 			}
 		})

@@ -211,6 +211,25 @@ func TestAMemberRolledBackPastAChangeOfMembersRenewsNoTerm(t *testing.T) {
 	})
 }
 
+func TestLookupsOutlastALeaderThatIsLostAsAChangeOfMembersReturns(t *testing.T) {
+	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		leader := c.leader()
+		followers := slices.DeleteFunc(slices.Clone(c.members), func(p *world.Process) bool { return p == leader })
+		old, added, done := followers[0], c.addMember("new"), false
+		c.catalog = append(slices.DeleteFunc(slices.Clone(c.catalog), func(a loop.Addr) bool { return a == old.Addr }), added.Addr)
+		added.Start()
+		c.operator.Program().(*worker).client.Administer(control.Order{RemoveMember: old.Addr, AddMember: added.Addr}, func(_ string, err error) { done = err == nil })
+		if !w.RunUntil(control.CallTimeout, func() bool { return done }) {
+			t.Fatal("the members did not change")
+		}
+		crash(append(followers, leader)...)
+		start(followers[len(followers)/2:]...) // They cannot vote until they hear from the rest.
+		w.Run(panel.DefaultOutlast * 12 / 10)
+		c.expectAnswering(c.nodes...)
+	})
+}
+
 // addMember adds a process for a member, without starting it.
 func (c *cluster) addMember(addr loop.Addr) *world.Process {
 	p := c.w.Add(addr, auth.Catalog, c.bootMember(len(c.members), addr))

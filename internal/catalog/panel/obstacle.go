@@ -93,6 +93,11 @@ func (k *Keeper) Unreached(since time.Duration) string {
 	return ""
 }
 
+// ListsMembers reports whether the present members can renew every open panel.
+func (k *Keeper) ListsMembers() bool {
+	return !slices.ContainsFunc(k.state.roster.at(open), func(l *listing) bool { return l.membersAt != k.cfg.MembersAt() })
+}
+
 // End takes the operator's word that the silent processes of some nodes have ended, or of all if names is empty.
 // It returns a test of whether the log has that. The leader must have had the time to hear from every node.
 func (k *Keeper) End(names []string) (logged func() bool, err error) {

@@ -16,6 +16,9 @@ import (
 // short by an election. Asking the leader again is safe.
 var ErrNotLeader = errors.New("this member does not lead")
 
+// ErrCatchingUp reports that the new member is still taking the log. It goes on only if the call is repeated.
+var ErrCatchingUp = errors.New("the new member is catching up")
+
 // changeTicks is how long a change waits for enough members to show that they are fit.
 const changeTicks = 4 * secondTicks
 
@@ -31,10 +34,9 @@ type change struct {
 	done         func(error)
 }
 
-// Replace removes one member and adds another; either may be "". A member that works
-// is removed last, and any other first. The new
-// one must already run, with an empty disk and the new list of members. done
-// runs later. Whatever is already so is skipped, so the call can be repeated.
+// Replace removes one member and adds another; either may be "". Neither happens until the new one has caught up.
+// It must already run, with an empty disk and the new list of members. A member that works is removed last, and any
+// other first. done runs later. Whatever is already so is skipped, so the call can be repeated.
 func (m *Member) Replace(remove, add loop.Addr, done func(error)) {
 	var err error
 	switch {
@@ -100,27 +102,55 @@ func (m *Member) advanceChange() {
 // stepChange proposes the next step once all that are left are known to be safe.
 func (m *Member) stepChange(c *change) (ended bool, err error) {
 	steps := m.stepsLeft(c)
-	if len(steps) == 0 {
+	if len(steps) == 0 && (c.add == "" || c.index == 0) {
 		return true, nil
 	}
-	step, err := m.nextStep(c, steps)
+	var step changeStep
+	if len(steps) > 0 {
+		step, err = m.nextStep(c, steps)
+	}
+	if err == nil && c.add != "" {
+		err = m.catchUp(c, m.peer(c.add))
+	}
 	if err != nil {
 		if c.asked < m.ticks {
 			c.asked = m.ticks
 			m.askAll()
-			if c.add != "" {
+			if errors.Is(err, ErrCatchingUp) && !m.members.has(c.add) {
+				m.invite(m.peer(c.add))
+			} else if c.add != "" {
 				m.ask(m.peer(c.add))
 			}
 		}
 		return m.ticks-c.began >= changeTicks, err
+	}
+	if len(steps) == 0 {
+		return true, nil
 	}
 	err = m.proposeMembers(step.kind, step.addr, step.next)
 	c.index, c.began = m.log.last().index, m.ticks
 	return err != nil, err
 }
 
+// catchUp returns an error until the new member has the log and, once it is listed, votes.
+func (m *Member) catchUp(c *change, p *peer) error {
+	listed := m.members.has(p.addr)
+	switch a := p.answer; {
+	case listed && m.fit(c, p):
+		return nil
+	case a == nil || a.after <= c.after:
+		return fmt.Errorf("%s was added, but does not answer", p.addr)
+	case !a.writing:
+		return fmt.Errorf("%s was added, but cannot write: its /ready says why", p.addr)
+	case !listed && a.learning:
+		if m.feed(p); m.progress(p).Match >= c.trial && m.responsive(p) {
+			return nil
+		}
+	}
+	return ErrCatchingUp
+}
+
 // nextStep adds before it removes a member that works, so that no death between the two leaves a list that cannot regain a majority.
-// The removal follows at once, since the longer list needs one more vote, and the new member has none until it has caught up.
 func (m *Member) nextStep(c *change, steps []changeStep) (changeStep, error) {
 	err := m.checkSteps(c, steps)
 	if c.add == "" || !m.members.has(c.remove) {

@@ -135,6 +135,50 @@ func TestRetiredMembersDoNotMakeASecondCatalog(t *testing.T) {
 	}
 }
 
+// replaceSlowly begins a replacement by x, to which no entry passes.
+func (c *cluster) replaceSlowly() (leader, old, kept, added *world.Process) {
+	leader, followers := c.roles()
+	old, kept = followers[0], followers[1]
+	added = c.add("x", []loop.Addr{leader.Addr, kept.Addr, "x"})
+	c.w.Run(time.Second)
+	m := machineOf(leader)
+	m.env = faultyEnv{Env: m.env, losesBulk: true, deaf: "x"}
+	m.Replace(old.Addr, "x", func(error) {})
+	c.w.Run(time.Second)
+	return leader, old, kept, added
+}
+
+func TestLeaderMayDieWhileANewMemberCatchesUp(t *testing.T) {
+	c := runningCluster(t, 3)
+	leader, old, kept, added := c.replaceSlowly()
+	mend := c.w.Split(one(added), c.processes)
+	leader.Crash(true)
+	c.awaitProgress(old, kept)
+	mend()
+	leader.Start()
+	c.awaitProgress(leader)
+	if err := c.replace(old.Addr, "x"); err != nil {
+		t.Fatal(err)
+	}
+	old.Crash(true)
+	leader.Crash(true)
+	c.awaitProgress(kept, added)
+}
+
+func TestLearnerThatRestartsIsNoMember(t *testing.T) {
+	c := runningCluster(t, 3)
+	leader, _, _, added := c.replaceSlowly()
+	m := machineOf(leader)
+	c.await("the call to end", func() bool { return m.change == nil })
+	m.env, c.idle = m.env.(faultyEnv).Env, true
+	c.await("the learner to catch up", func() bool { return machineOf(added).log.durable == m.log.last().index })
+	added.Crash(true)
+	added.Start()
+	if c.w.Run(10 * time.Second); !machineOf(added).Status().Abstaining {
+		t.Fatal("it votes by a list that the log does not have")
+	}
+}
+
 func TestReplacingAWorkingMemberOutlastsADeathAtEachStep(t *testing.T) {
 	for steps := 1; steps <= 2; steps++ {
 		c := runningCluster(t, 3)

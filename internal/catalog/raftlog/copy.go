@@ -72,6 +72,9 @@ func (m *Member) admitSnapshot(p *peer, msg *pb.Message) bool {
 		return false
 	}
 	metadata.ConfState = m.members.confState()
+	if m.learning() {
+		metadata.ConfState.Learners = []uint64{m.id}
+	}
 	start := entryID{metadata.GetTerm(), metadata.GetIndex()}
 	if term, _ := m.log.term(start.index); term == start.term || start.index <= max(m.log.commit, m.applier.flushed) {
 		return true

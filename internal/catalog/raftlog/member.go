@@ -118,6 +118,7 @@ type Member struct {
 	repair           repair
 	scrub            scrub
 	change           *change
+	learner          learner
 	copying          *tableCopy
 	snapshotSessions map[loop.Addr]*snapshotSession
 }
@@ -220,6 +221,7 @@ func (m *Member) tick() {
 // that neither runs inside a call that the machine made.
 func (m *Member) finishEvent() {
 	m.pump()
+	m.endLearning()
 	m.noteJoined()
 	m.deliver()
 	m.advanceChange()

@@ -92,6 +92,9 @@ func (m *Member) adopt(next membership) {
 	for _, addr := range next.addrs {
 		m.peer(addr)
 	}
+	if m.learner.peer != nil && next.has(m.learner.addr) {
+		m.learner = learner{}
+	}
 	if m.node == nil {
 		return
 	}

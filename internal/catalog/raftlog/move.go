@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -24,6 +25,9 @@ type seating struct {
 // sizeDoubt is an error while the configured list is of another size than the disk knows, and no
 // member has shown that the log changed it. Majorities of two such lists need not meet.
 func (m *Member) sizeDoubt() error {
+	if m.members.index == 0 && m.seating.size == unseated {
+		return errors.New("`hushdex catalog add` or `replace` has yet to add it to the members")
+	}
 	if size := m.seating.size; m.members.index == 0 && size != 0 && size != uint64(len(m.members.addrs)) {
 		return fmt.Errorf("it belongs to a catalog of %d members, but %d are listed", size, len(m.members.addrs))
 	}

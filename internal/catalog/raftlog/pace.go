@@ -23,7 +23,7 @@ type pace struct {
 func (m *Member) mostSlack() int64 { return max(m.cfg.Slack, slackSegments*m.cfg.SegmentSize) }
 
 func (m *Member) tickPaces() {
-	for p := range m.others() {
+	for p := range m.followers() {
 		if !m.leading() || m.progress(p).Match < max(m.log.base.index, 1) {
 			p.pace = pace{}
 			continue
@@ -60,7 +60,7 @@ func (m *Member) overrun(p *peer) int64 {
 
 // Overrun returns by how many bytes a steady member is too far behind. A leader should propose no bulk data until it is 0.
 func (m *Member) Overrun() (most int64) {
-	for p := range m.others() {
+	for p := range m.followers() {
 		most = max(most, m.overrun(p))
 	}
 	return most

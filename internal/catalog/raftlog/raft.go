@@ -44,7 +44,7 @@ func (m *Member) startRaft() {
 }
 
 func (m *Member) receiveRaft(p *peer, msg *pb.Message) {
-	if m.node == nil || !m.admit(p, msg) {
+	if m.node == nil || m.learning() && !m.mayLearn(p, msg) || !m.admit(p, msg) {
 		return
 	}
 	if msg.GetTerm() == m.term && (msg.GetType() == pb.MsgAppResp || msg.GetType() == pb.MsgHeartbeatResp) {
@@ -122,6 +122,9 @@ func (m *Member) step(msg *pb.Message) {
 // Raft then takes p for active, which yieldIfUnfollowed makes up for, and drops a hand-over to p.
 func (m *Member) forgetProgress(p *peer) {
 	p.lapsed = true
+	if p == m.learner.peer {
+		m.dropLearner()
+	}
 	if m.role != raft.StateLeader || !m.members.has(p.addr) {
 		return
 	}

@@ -294,7 +294,7 @@ func (c *cluster) replace(remove, add loop.Addr) error {
 		var result *error
 		machineOf(leader).Replace(remove, add, func(err error) { result = &err })
 		c.await("the change", func() bool { return result != nil })
-		if !errors.Is(*result, ErrNotLeader) {
+		if !errors.Is(*result, ErrNotLeader) && !errors.Is(*result, ErrCatchingUp) {
 			return *result
 		}
 		c.w.Run(tickPeriod)

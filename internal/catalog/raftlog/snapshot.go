@@ -61,7 +61,7 @@ func (m *Member) ReadSnapshot(client loop.Addr, copyID uint64, first []byte, rew
 }
 
 func (m *Member) serveFetch(p *peer, f fetch) {
-	if m.applier.applied.index < f.atLeast || !m.members.has(p.addr) {
+	if m.applier.applied.index < f.atLeast || !m.members.has(p.addr) && p != m.learner.peer {
 		return
 	}
 	f.atLeast = m.applier.applied.index
@@ -128,7 +128,7 @@ func (m *Member) expireSnapshots() {
 
 func (m *Member) oldestSnapshot() uint64 {
 	oldest := uint64(math.MaxUint64)
-	for p := range m.others() {
+	for p := range m.followers() {
 		if l := m.snapshotSessions[p.addr]; l != nil {
 			oldest = min(oldest, l.index)
 		}

@@ -38,6 +38,8 @@ type incarnation struct {
 	abstaining bool
 	floor      entryID
 	joinedAt   uint64
+	// invitation is set in a learner.
+	invitation invitation
 }
 
 // An answer tells a surveying member this member's term, log and table.
@@ -48,6 +50,8 @@ type answer struct {
 	surveyed   bool
 	blank      bool
 	abstaining bool
+	// learning is true if it is the asker's learner.
+	learning bool
 	// writing is true unless the disk is known to be full, slow or damaged.
 	writing bool
 	// bulkFromOthers and bulkFromAsker say from whom large messages reach it.
@@ -62,7 +66,7 @@ type answer struct {
 
 func (a answer) append(dst []byte) []byte {
 	dst = a.applied.append(a.last.append(codec.AppendUint(dst, a.term)))
-	for _, flag := range []bool{a.surveyed, a.blank, a.abstaining, a.writing, a.bulkFromOthers, a.bulkFromAsker} {
+	for _, flag := range []bool{a.surveyed, a.blank, a.abstaining, a.learning, a.writing, a.bulkFromOthers, a.bulkFromAsker} {
 		dst = codec.AppendBool(dst, flag)
 	}
 	return codec.AppendUint(loop.AppendAddrs(a.members.append(dst), a.listed), a.seat)
@@ -71,7 +75,7 @@ func (a answer) append(dst []byte) []byte {
 func readAnswer(r *codec.Reader) answer {
 	return answer{
 		term: r.Uint64(), last: readEntryID(r), applied: readEntryID(r),
-		surveyed: r.Bool(), blank: r.Bool(), abstaining: r.Bool(), writing: r.Bool(), bulkFromOthers: r.Bool(), bulkFromAsker: r.Bool(),
+		surveyed: r.Bool(), blank: r.Bool(), abstaining: r.Bool(), learning: r.Bool(), writing: r.Bool(), bulkFromOthers: r.Bool(), bulkFromAsker: r.Bool(),
 		members: readMembership(r), listed: loop.ReadAddrs(r), seat: r.Uint64(),
 	}
 }
@@ -102,7 +106,7 @@ func (m *Member) ask(p *peer) {
 }
 
 func (m *Member) askAll() {
-	for p := range m.others() {
+	for p := range m.followers() {
 		m.ask(p)
 	}
 }
@@ -121,8 +125,8 @@ func (m *Member) sendAnswer(p *peer) {
 		return
 	}
 	a := answer{
-		term: m.term, last: m.log.last(), applied: m.applier.applied,
-		surveyed: m.node != nil, blank: m.incarnation.blank && m.incarnation.abstaining, members: m.members,
+		term: m.term, last: m.log.last(), applied: m.applier.applied, learning: m.incarnation.invitation.leader == p.id,
+		surveyed: m.node != nil && !m.learning(), blank: m.incarnation.blank && m.incarnation.abstaining, members: m.members,
 		abstaining: m.incarnation.abstaining, writing: !m.stalled() && !m.tableHung() && !m.tables.disk.full() && m.damage() == nil, listed: m.seating.listed, seat: m.seating.seat,
 	}
 	a.bulkFromOthers, a.bulkFromAsker = m.bulkSources(p)
@@ -184,7 +188,7 @@ func (m *Member) couldSurvey() bool {
 
 // conclude ends the survey, and later the abstention, as soon as each can end.
 func (m *Member) conclude() {
-	if !m.incarnation.abstaining || !m.members.has(m.cfg.Self) || m.sizeDoubt() != nil {
+	if !m.incarnation.abstaining || m.learning() || !m.members.has(m.cfg.Self) || m.sizeDoubt() != nil {
 		return
 	}
 	if m.surveyEnough() && !m.answersConflict() && !m.mayHoldOnlyTable() {

@@ -12,7 +12,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
-const wireVersion = 4
+const wireVersion = 5
 
 type kind byte
 
@@ -23,6 +23,7 @@ const (
 	fetchKind                  // asks for a page of the table
 	pageKind                   // a page of the table
 	probeKind                  // padding, to show that large messages pass
+	inviteKind                 // asks a process to be a learner
 )
 
 // An envelope starts every message between members.
@@ -177,6 +178,10 @@ func (m *Member) dispatch(e envelope, r *codec.Reader) error {
 		if a := readAnswer(r); r.Close() == nil {
 			a.after = e.echo
 			m.receiveAnswer(p, a)
+		}
+	case inviteKind:
+		if term, members := r.Uint64(), readMembership(r); r.Close() == nil {
+			m.acceptInvitation(p, term, members)
 		}
 	case fetchKind:
 		if f := readFetch(r); r.Close() == nil {

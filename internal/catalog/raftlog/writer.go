@@ -156,7 +156,7 @@ func (l *entryLog) write(b batch, state hardState, fromReserve bool) ([]wal.Loca
 // the slack. One that follows gets more: had it to copy the table from the next leader, that one might commit nothing meanwhile.
 func (m *Member) wantedByMembers() uint64 {
 	wanted := m.log.durable
-	for p := range m.others() {
+	for p := range m.followers() {
 		match := m.progress(p).Match
 		switch {
 		case p.mostLag != 0: // which bounds what it lacks

@@ -325,6 +325,8 @@ func (f Frame) failure() error {
 		return ErrBusy
 	case Outdated:
 		return errOutdated
+	case CatchingUp:
+		return ErrCatchingUp
 	case Refused:
 		return fmt.Errorf("%w: %s", ErrRefused, f.Body)
 	default:

@@ -18,6 +18,9 @@ const (
 
 var errOutdated = errors.New("other operator commands keep coming first")
 
+// ErrCatchingUp means that a change of members waits for the new one, and goes on only if it is repeated.
+var ErrCatchingUp = errors.New("the new member is catching up")
+
 // A Ticket is the leader's leave to give one order. It is void after CallTimeout, or once an order has come with a later ticket.
 type Ticket struct {
 	// Epoch is the leader's. Number counts its tickets, and IssuedAt is by its clock.

@@ -35,6 +35,8 @@ const (
 	Refused
 	// Outdated is for an order whose Ticket is void. It had no effect.
 	Outdated
+	// CatchingUp stands for ErrCatchingUp.
+	CatchingUp
 )
 
 // A Frame is a request or the reply with the same ID.

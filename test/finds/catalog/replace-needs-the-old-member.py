@@ -33,7 +33,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
     changes = leader.logged("members have changed")
     order = ["catalog", "replace", old.mesh, new.mesh]
     c.others.append(command := spawn([HUSHDEX, *order, "--catalog", c.catalog(), "--credentials", c.credentials], c.root + "/command.log"))
-    wait("a change of members", lambda: leader.logged("members have changed") > changes)
+    wait("the change to begin", lambda: leader.logged("members have changed") > changes or leader.logged("sending the log to a new member"))
     time.sleep(1)
     if CONTROL and command.wait():
         raise SetupFailed("the replacement failed")
