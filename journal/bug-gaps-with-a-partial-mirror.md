@@ -19,10 +19,10 @@ A gap is the stretch between a superseded advertisement and the removal of its c
 
 **Fix.** A gap is a place in the chain. A chain joins it at any advertisement that it goes past, and leaves it where its removal stands, whoever applies that. A removal that nobody may apply ends nothing (`TestAForgedRemovalEndsNoGap`). If a fork abandons the removal, only a chain that was seen in the gap can show that it is over. A worker remembers which chain that was, so after a restart it may wait for `provider accept`. A chain that is in two gaps, and sees the end of neither, waits too.
 
-**What is left.** A fork that starts at a mirror's row inside a gap takes that gap from the row, and its next removal waits for the operator. It did before as well.
+**What is left.** A fork that starts at a mirror's row inside a gap takes that gap from the row, and its next removal waits for the operator. It did before as well. [That was fixed later](bug-old-gap-needs-the-operator.md).
 
 **A random test.** `TestPartialMirrorsLetNothingVanishAndNeedNoOperator` plays two providers and three publishers. The old rules failed on 25 of 300 seeds, and the fix for the first five rows on none of 3,600. None of the 25 was vanished content, so only the tests in the table are known to catch that.
 
-The fix for the last row costs a wait, on 1 of 3,500 seeds. A stale head led through one mirror's row in a gap that was long over. The rows after it were a second mirror's, which may no longer end that gap. We kept the wait, which `provider accept` ends, in place of the wrong answer. It is a known issue.
+The fix for the last row costs a wait, on 1 of 3,500 seeds. A stale head led through one mirror's row in a gap that was long over. The rows after it were a second mirror's, which may no longer end that gap. We kept the wait, which `provider accept` ends, in place of the wrong answer. The same later fix removed it.
 
 **What lost.** Closing the gap as soon as any chain has applied its end cures the first wait with less code, but is the third row's bug. A gap for each provider would also spare one provider's removals from waiting for another's gap, but a chain and each of its rows store only one.

@@ -305,7 +305,7 @@ func (x *tx) effect(publisher peer.ID, op *Op, sequence uint64) (*provider, *Ref
 	p := x.editProvider(ad.Provider)
 	if p.Number == 0 {
 		x.global.LastProvider++
-		p.Number, p.Draft = x.global.LastProvider, x.rebuild != nil
+		p.Number, p.Draft, p.Lacking = x.global.LastProvider, x.rebuild != nil, lackingContexts{Known: true}
 		x.holdBack(ad.Provider)
 	}
 	x.noteRetraction(publisher, p, ad, sequence)

@@ -76,6 +76,7 @@ type provider struct {
 	Erased, StillShown bool
 	// Guessed are its publishers whose cursors an upgrade had to guess, until it is rebuilt.
 	Guessed []peer.ID
+	Lacking lackingContexts
 
 	// old is set if the row was an earlier release's. It is not stored.
 	old *oldProvider
@@ -124,6 +125,9 @@ func (p *provider) code(c *coder) {
 	c.flag(&p.Erased)
 	c.flag(&p.StillShown)
 	list(c, &p.Guessed, text)
+	if c.has(sixthEncoding) {
+		p.Lacking.code(c)
+	}
 }
 
 // A milestone becomes a provider's last advertisement once its position is acknowledged.

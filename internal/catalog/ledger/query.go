@@ -40,6 +40,7 @@ const (
 	rebuildsQuery
 	smallQuery
 	announcesQuery
+	gapsQuery
 )
 
 // A query holds the arguments of every kind of query.
@@ -151,6 +152,8 @@ func (Ledger) Query(t table.Reader, published, acknowledged index.Position, data
 		for _, ad := range q.Ads {
 			p.add(new(yesOrNo(s.skipsMissing(q.Peer, ad.Provider))))
 		}
+	case gapsQuery:
+		p.add(new(yesOrNo(s.gapsAreOver(q.Peer))))
 	case silentQuery:
 		p.fill(s, key(providerSpace), q.After, func(id string) {
 			if s.silent(peer.ID(id)) {

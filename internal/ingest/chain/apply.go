@@ -82,6 +82,8 @@ type applier struct {
 	// placed is the place of the last advertisement that was planned. outlook is nil until needed.
 	placed  uint32
 	outlook *outlook
+	// askedOfGap is the end of the last gap of which the ledger was asked whether it is over.
+	askedOfGap uint64
 	// span is set while the draft may not be sent.
 	span *span
 }

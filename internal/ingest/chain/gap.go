@@ -335,7 +335,13 @@ func (a *applier) leaveOutOfGap(j *job) error {
 	o := a.outlook
 	end, open := o.gapEnd(gap.End, j.place-1)
 	removal, removes := o.storedAt(j.context.short(), j.place)
-	gap.EndUnseen = gap.EndUnseen && !open
+	if gap.EndUnseen = gap.EndUnseen && !open; gap.EndUnseen && a.span == nil && (removes || a.askedOfGap != gap.End) {
+		over, err := a.gapsAreOver()
+		if err != nil {
+			return err
+		}
+		gap.EndUnseen, a.askedOfGap = !over, gap.End
+	}
 	switch {
 	case gap.EndUnseen && removes:
 		return a.blockedBy(&span{first: j.op.Ad.CID, why: errExposes}, errEndUnseen)
@@ -358,6 +364,14 @@ func (a *applier) leaveOutOfGap(j *job) error {
 		j.op = ledger.Op{Action: ledger.Supersede, Ad: j.op.Ad, Reason: "its context is removed no later than that of an earlier advertisement, which was superseded"}
 	}
 	return nil
+}
+
+// gapsAreOver reports whether some chain has applied the end of every gap, be it past this one's head or on an abandoned branch.
+func (a *applier) gapsAreOver() (bool, error) {
+	if err := cmp.Or(a.flushOps(), a.awaitSteps(0)); err != nil {
+		return false, err
+	}
+	return a.Ledger.GapsAreOver(a.ctx, a.Publisher)
 }
 
 // errTooWide means that a span does not fit in a step.

@@ -220,9 +220,11 @@ func TestAMirrorLeavesAGapThatAForkHasEnded(t *testing.T) {
 	}
 }
 
-// The publisher takes the gap back from the mirror's row, and cannot tell that its end has been applied.
-func TestKnownIssueAForkAtAMirrorsHeadInsideAGapNeedsTheOperator(t *testing.T) {
-	wantText(t, fmt.Sprint(forkInGap(t, true)), "hushdex provider accept")
+// The publisher takes the gap back from the mirror's row, although its end has been applied.
+func TestAForkAtAMirrorsHeadInsideAGapNeedsNoOperator(t *testing.T) {
+	if err := forkInGap(t, true); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // Two providers share a chain, whose mirrors each speak for one or both. Any head may be served at any time.
@@ -239,8 +241,11 @@ func TestPartialMirrorsLetNothingVanishAndNeedNoOperator(t *testing.T) {
 }
 
 // A stale head leads through one mirror's row inside a gap that is long over, and then only through another mirror's rows.
-func TestKnownIssueAStaleHeadInsideAMirrorsOldGapNeedsTheOperator(t *testing.T) {
-	wantText(t, fmt.Sprint(playPartialMirrors(t, 1586).try()), "hushdex provider accept")
+func TestAStaleHeadInsideAMirrorsOldGapNeedsNoOperator(t *testing.T) {
+	p := playPartialMirrors(t, 1586)
+	p.sync()
+	p.wantFound(0)
+	p.wantFound(1)
 }
 
 var gapSeeds = flag.Int("gap-seeds", 60, "how many chains to play with partial mirrors")
