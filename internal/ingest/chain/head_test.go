@@ -118,3 +118,17 @@ func TestAMovedChainCatchesUpOnlyPastCachesToo(t *testing.T) {
 		}
 	}
 }
+
+func TestAPauseBetweenTwoFailuresIsSilence(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.follower.Timing.Hide = 30 * time.Minute
+	p.add("a", "m", 1)
+	p.sync()
+	for minute := range 61 {
+		w.wantShown(1)
+		p.down, p.paused, w.now = minute%60 == 0, minute%60 != 0, w.now.Add(time.Minute)
+		_ = p.round()
+	}
+	w.wantShown()
+}

@@ -167,7 +167,7 @@ func (r *round) catchUp() error {
 	case head.Defined():
 		r.heard()
 	case errors.Is(err, fetch.ErrPaused):
-		r.unheard(BlameOpen)
+		r.unasked(blame)
 	default:
 		r.unheard(blame)
 	}

@@ -28,6 +28,9 @@ type silence struct {
 	counted time.Time
 	// untold is what the ledger has yet to be told of.
 	untold time.Duration
+	// failed is whether a request that was really sent has failed. paused is how long the publisher has since asked for none.
+	failed bool
+	paused time.Duration
 }
 
 func (r *round) blame() Blame {
@@ -49,9 +52,9 @@ func (r *round) heard() {
 func (r *round) unheard(blame Blame) {
 	now, s, p := r.Runtime.Now(), &r.silence, &r.progress
 	if blame == BlamePublisher {
-		// Only time spent asking counts, so neither a paused worker nor a stepped clock expires anyone.
-		s.untold += min(max(now.Sub(s.counted), 0), 2*r.Timing.Poll)
+		s.untold += s.paused + r.uncounted(now)
 	}
+	s.failed, s.paused = true, 0
 	if blame == BlameOpen || blame == BlamePublisher {
 		s.counted = now
 	}
@@ -66,6 +69,20 @@ func (r *round) unheard(blame Blame) {
 	if blame == BlamePublisher && p.Presence != ledger.Unheard {
 		p.Presence = r.Timing.presence(p.Silence)
 	}
+}
+
+// unasked notes that the publisher has asked for a pause. That counts only if the requests before and after it both fail.
+func (r *round) unasked(blame Blame) {
+	now, s := r.Runtime.Now(), &r.silence
+	if s.failed && blame == BlamePublisher {
+		s.paused += r.uncounted(now)
+	}
+	s.counted = now
+}
+
+// uncounted leaves out time without rounds, so that neither a paused worker nor a stepped clock expires anyone.
+func (r *round) uncounted(now time.Time) time.Duration {
+	return min(max(now.Sub(r.silence.counted), 0), 2*r.Timing.Poll)
 }
 
 // presence returns what the operator has ordered for so long a silence.
