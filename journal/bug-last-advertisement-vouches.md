@@ -17,4 +17,8 @@
 
 So only `Indexed: true` acknowledges. The script's variants `rejected` and `skipped` test the other meaning, and still fail.
 
-**Test.** `TestTheLastAdvertisementIsNeverOneWhoseEntriesWereGivenUp`, `TestContentThatMovesThroughASupersededContextIsAlwaysFound`.
+A second model tried to refute this, allowing for waits. The field can stay behind in only two ways. If the chain waits there, an invalid advertisement stops it for good, removals too, and `skip` does nothing. If the chain goes on, the field is no longer the newest acknowledged, and a publisher that waits for it as documented hangs. Either breaks a released promise.
+
+What could be fixed is that the answer gave no sign. `/providers` now has `PassedOver` whenever the provider's chains have rejected or skipped anything. Without it, `LastAdvertisement` vouches for every earlier advertisement that was not withdrawn.
+
+**Test.** `TestAProviderSaysThatItsLastAdvertisementHasPassedOthers`, `TestTheLastAdvertisementIsNeverOneWhoseEntriesWereGivenUp`, `TestContentThatMovesThroughASupersededContextIsAlwaysFound`.

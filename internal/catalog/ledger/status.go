@@ -224,6 +224,8 @@ type ProviderStatus struct {
 	Recounting bool
 	// Held is set while it is out of answers because a restore has left its chains short of where they had been.
 	Held bool
+	// PassedOver counts the advertisements that its publishers' chains have rejected or skipped, whoever they were for.
+	PassedOver uint64
 }
 
 func (p *ProviderStatus) code(c *coder) {
@@ -250,6 +252,7 @@ func (p *ProviderStatus) code(c *coder) {
 	number(c, &p.Resends)
 	c.flag(&p.Recounting)
 	c.flag(&p.Held)
+	number(c, &p.PassedOver)
 }
 
 func (s *state) providerStatus(id peer.ID, published, acknowledged index.Position) *ProviderStatus {
@@ -275,7 +278,13 @@ func (s *state) providerStatus(id peer.ID, published, acknowledged index.Positio
 			}
 		}
 	}
+	for _, publisher := range slices.Compact(slices.Sorted(slices.Values(s.everSpeakers(id)))) {
+		status.PassedOver += s.chain(publisher).Rejections.Count + s.chain(publisher).Skips
+	}
 	r := &p.Refill
+	if r.GivenUp {
+		status.PassedOver += r.Owed
+	}
 	status.Refilling, status.Restored, status.Owed = p.Erased || r.pending() || r.WholeAt > acknowledged, r.Restored, r.Owed
 	status.Resends, status.Recounting = r.Resends, r.Stage == recounting
 	status.Held = r.held() && !p.Hidden

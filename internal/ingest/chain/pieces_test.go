@@ -84,3 +84,23 @@ func TestAnUnfinishedAdvertisementThatChangesAddressesMovesTheProvidersTime(t *t
 		}
 	}
 }
+
+func TestAProviderSaysThatItsLastAdvertisementHasPassedOthers(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	want := func(passed uint64) {
+		t.Helper()
+		last := p.add("sound", "m", 1)
+		if p.sync(); w.provider(p.id).LastAd != last || w.provider(p.id).PassedOver != passed {
+			t.Fatalf("want %d passed over, got %+v", passed, w.provider(p.id))
+		}
+	}
+	want(0)
+	p.publishFor(p.id, ledger.Ad{Invalid: "it is not signed"})
+	want(1)
+	lost := p.add("lost", "m", 2)
+	w.failing[w.link([]int{2})] = fetch.ErrMissing
+	_ = p.try()
+	w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: lost})
+	want(2)
+}

@@ -54,10 +54,12 @@ type ProviderStatus struct {
 	Head     cid.Cid
 	Forked   time.Time `json:",omitzero"`
 	Contexts uint64
+	// PassedOver is 0 only if LastAdvertisement has passed none that was rejected or skipped.
+	PassedOver uint64 `json:",omitempty"`
 }
 
 func describeProvider(p ledger.ProviderStatus) ProviderStatus {
-	s := ProviderStatus{State: p.State(), Head: p.Progress.Head, Forked: p.Progress.Forked, Contexts: p.Contexts}
+	s := ProviderStatus{State: p.State(), Head: p.Progress.Head, Forked: p.Progress.Forked, Contexts: p.Contexts, PassedOver: p.PassedOver}
 	s.ProviderInfo = model.ProviderInfo{
 		AddrInfo:              addrInfo(p.ID, p.Addrs),
 		LastAdvertisement:     p.LastAd,

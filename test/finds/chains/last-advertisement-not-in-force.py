@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """promises.md calls an advertisement acknowledged once LastAdvertisement has reached it. It names or passes ones whose hashes no lookup finds.
 MODE=superseded (default): it names one with Indexed false. MODE=rejected, MODE=skipped: it passes one.
+TOLD=1 lets it pass one if the same answer says so, with PassedOver.
 CONTROL=1: the advertisement is sound and served."""
 
 from ipni import *
@@ -28,6 +29,9 @@ def test():
     want = ad if MODE == "superseded" else after
     reached = until(lambda: c.get("/providers/" + ch.id).get("LastAdvertisement") == {"/": str(want)}, 20)
     n = c.found(hs, ch.id)
+    if os.environ.get("TOLD"):
+        passed = c.get("/providers/" + ch.id).get("PassedOver", 0)
+        return not reached or passed != (n < 50), "PassedOver is %d, and %d of 50 are found" % (passed, n)
     return reached and n < 50, "LastAdvertisement %s; it is %s, and %d of 50 are found" % (
         "has not reached it" if not reached else "names it" if want == ad else "has passed it",
         c.state(ad),
