@@ -1,9 +1,12 @@
 #!/usr/bin/env python3
 """A provider stops its server, and starts a new chain of two advertisements at a new HTTP address, whose host it lists. The announce of the first arrives after that of the
 second. The head adds to the one last announced, which ingestion.md says is enough after 30 s. It is never followed.
+MODE=unlisted: it lists no host, so it must wait until the operator accepts it.
 CONTROL=1: only the first is announced."""
 
 from ipni import *
+
+UNLISTED = os.environ.get("MODE") == "unlisted"
 
 
 def test():
@@ -16,11 +19,13 @@ def test():
     c.publish(s)
     s.stop()
     new = Chain(old.key)
-    first, second, t = new.ad(b"m", hs[:25]), new.ad(b"n", hs[25:], addrs=["/ip4/127.0.0.1/tcp/4001"]), c.serve(new)
+    first, second, t = new.ad(b"m", hs[:25]), new.ad(b"n", hs[25:], addrs=[] if UNLISTED else ["/ip4/127.0.0.1/tcp/4001"]), c.serve(new)
     if not CONTROL:
         c.announce(t, second)
         time.sleep(4)
     c.announce(t, first)
+    if UNLISTED and not c.accept_when_asked(new, lambda: c.found(hs, old.id) == 0):
+        return True, "it does not wait for `provider accept`: %s" % c.chain_status(new)
     until(lambda: c.state(second) == "acknowledged", 55, 0.5)
     print(c.chain_status(new))
     got = c.found(hs, old.id)

@@ -231,6 +231,13 @@ class Cluster:
         self.announce(server)
         self.wait(server.chain.head)
 
+    def accept_when_asked(self, chain: Chain, unchanged: Callable[[], bool], seconds: float = 40) -> bool:
+        """Says whether a new chain has no effect for longer than any other proof takes, and whether its status names the cure, which it then runs."""
+        cure = ["provider", "accept", chain.id, "--ad", str(chain.head)]
+        if until(lambda: not unchanged(), seconds, 0.5) or " ".join(cure) not in self.chain_status(chain).get("Reason", ""):
+            return False
+        return self.admin(*cure, check=False).returncode == 0
+
     def run(self, *args, check=True):
         r = subprocess.run([self.program(), *args], capture_output=True, text=True, timeout=90)
         if check and r.returncode:
@@ -302,8 +309,14 @@ class Cluster:
 
     def restore_reindex(self, *flags):
         """The manual's recipe (docs/catalog.md), up to but without `catalog open`."""
+        self.back_up()
+        self.restore_backup(*flags)
+
+    def back_up(self, check: bool = True) -> bool:
+        return self.admin("catalog", "backup", self.tmp + "/backup", check=check).returncode == 0
+
+    def restore_backup(self, *flags: str) -> None:
         backup = self.tmp + "/backup"
-        self.admin("catalog", "backup", backup)
         for name, p in self.procs.items():
             self.kill(name)
             shutil.rmtree(p["dir"])

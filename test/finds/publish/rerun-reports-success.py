@@ -15,6 +15,7 @@ def scenario(w):
     provider = hx.provider_of(index.must_publish("chain", "--context", "site", "--addr", hx.ADDR, *old))
     hx.need(index.admin("provider", "quota", provider, "--hashes", "150").returncode == 0, "no quota")
     hx.need(index.publish("chain", "--context", "site", "--replace", "--timeout", "5s", *new).returncode == 2, "the run was not cut short")
+    hx.need(hx.until(lambda: "would pass its quota" in index.admin("provider", "list").stdout, 60, 0.2), "the chain does not wait at the quota")
     order = index.admin("provider", "quota", provider, "--hashes", "1000") if hx.CONTROL else index.admin("provider", "skip", provider)
     hx.need(order.returncode == 0, order.stderr)
     r, lost = index.publish("chain", "--timeout", "20s"), index.absent(new)
