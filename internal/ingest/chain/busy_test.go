@@ -102,3 +102,23 @@ func TestANarrowLinkGetsOneBlockAtATime(t *testing.T) {
 	}
 	w.wantShown(0, 1, 2, 3, 4, 5)
 }
+
+func TestARebuildEndsThoughWalkingWhatIsNewTakesAWholeTurn(t *testing.T) {
+	w := newWorld(t)
+	p, n := w.publisher("p"), 0
+	publish := func(ads int) {
+		for range ads {
+			n++
+			p.add(fmt.Sprint(n), "m", n)
+		}
+		_ = p.announce()
+		_ = p.round()
+	}
+	publish(100)
+	w.forget(p.id)
+	w.slowBy(100 * time.Millisecond)
+	for range 80 {
+		publish(20)
+	}
+	w.wantNoRebuild()
+}

@@ -38,7 +38,9 @@ func (r *round) readForRebuild(live *round) error {
 	if goal.Replaces {
 		r.Source.Walk(goal.Head)
 	}
-	if r.unfinished == nil && !r.known(goal.Head) {
+	// What is found comes first, or walking a busy chain could take every turn. But a later removal may free a backlog that is stuck.
+	hasWork := r.backlog.ads > 0 && r.chain.Waiting == "" && !goal.Replaces
+	if r.unfinished == nil && !r.known(goal.Head) && !hasWork {
 		r.unfinished = r.newWalk(goal.Head)
 	}
 	if w := r.unfinished; w != nil {
