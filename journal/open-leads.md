@@ -59,7 +59,6 @@ These are suspicions that no test shows yet, and ideas for speed. None is of a l
 - A plain `provider reset` of many small contexts still [delays other providers' acknowledgements](bug-after-the-conversion.md#pacing-a-reset) by 3 to 4 s on busy cores, since nodes read the disk for each context in turn.
 - Lists of rejected advertisements (`fetchListed`) use no batches.
 - What is published while no worker is up (or in the 2 s before a takeover) is one serial stretch: 24 s of walk for each second at 300/s and 80 ms. So `far-uploads --kill-workers` probably cannot meet 10 s.
-- On a cluster that is very short of CPU, a rebuild of a chain that keeps growing can crawl: 600 advertisements took over 150 s. From reading, `readForRebuild` spends each 2 s turn walking to the newest goal before it applies its backlog.
 - Looking for a repeat still reads all of its key's entries in a file without inline records.
 - `providers` fills 6 cores for its first second (p99 74 ms in that second at best). Pacing announces or new chains needs a quiet machine to judge.
 - `hushdex status`, `provider list` and `provider allow/deny` still list all chains on the leader's query queues, which workers share.
@@ -94,5 +93,4 @@ From reading:
 - Each election restarts the leader's reading of a copy in the archive, so frequent elections could keep a large copy from ever being finished.
 - A removal that is acknowledged while a reindexed catalog is closed may return, if that catalog never opens and is reindexed again.
 - `/metadata` may wait out an overload for longer than the 10 s for which it remembers a removal.
-- A dead server that sends `Retry-After: 3600` may take 60 times as long to be hidden.
 - The panel is spread over zones and groups, and not over hosts.
