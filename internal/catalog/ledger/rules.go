@@ -142,6 +142,7 @@ func (s *state) rules() *RuleSet {
 	if s.inForce == nil {
 		s.inForce = new(NewestRules())
 		s.inForce.Version = 1
+		s.inForce.SharedFrom, s.inForce.SharedWeight = 0, 0 // which earlier rules do not store
 		s.load(key(rulesSpace), s.inForce)
 	}
 	return s.inForce
