@@ -24,6 +24,8 @@ type catchUp struct {
 	Expected cid.Cid
 	// Recalled are more of those, from the workers' notes.
 	Recalled []cid.Cid
+	// Passed has the furthest advertisement that it has gone past of those that each other chain has applied.
+	Passed []lastAd
 	// Narrowed means that the policy for one of its providers has become stricter since the backup.
 	Narrowed bool
 	// Doubt says why catching up may have ended otherwise than it did before, or is empty.
@@ -48,6 +50,7 @@ func (u *catchUp) code(c *coder) {
 	}
 	if c.has(sixthEncoding) {
 		list(c, &u.Recalled, (*coder).cid)
+		list(c, &u.Passed, record)
 	}
 }
 
@@ -139,6 +142,9 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 		u.Expected = cid.Undef
 	}
 	u.Recalled = slices.DeleteFunc(u.Recalled, ad.CID.Equals)
+	if u.UnderWay() && x.under(sixthVersion) && x.listOf == "" {
+		x.notePassed(publisher, ad.Previous)
+	}
 	if !u.UnderWay() || op.Action == Pass || op.Action == Defer || ad.Invalid != "" {
 		return
 	}
@@ -151,9 +157,34 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 		u.noteSkip(ad.CID, ad.Provider != "" && x.alteration(publisher, ad) == AltersNothing)
 	default:
 		p := x.editProvider(ad.Provider)
-		if previous, _ := x.row(ad.Previous); p.CaughtUpBy != "" && p.CaughtUpBy != publisher && previous.Publisher != p.CaughtUpBy {
+		if p.CaughtUpBy != "" && p.CaughtUpBy != publisher && !x.followsLast(publisher, ad) {
 			u.Doubt = "it and " + p.CaughtUpBy.String() + " have both advertised for provider " + ad.Provider.String() + " since the backup, and their order is not known"
 		}
-		p.CaughtUpBy = publisher
+		p.CaughtUpBy, p.CaughtUpWith = publisher, ad.CID
 	}
+}
+
+// notePassed is for the advertisement that a chain goes on from.
+func (x *tx) notePassed(publisher peer.ID, ad cid.Cid) {
+	u := &x.chain(publisher).CatchUp
+	if ad != x.chain(publisher).Cursor { // It may be on another branch.
+		u.Passed = nil
+	}
+	if row, found := x.applied(ad); found && row.Publisher != publisher {
+		u.Passed = append(slices.DeleteFunc(u.Passed, func(l lastAd) bool { return l.Publisher == row.Publisher }), lastAd{row.Publisher, ad, row.Sequence, row.Position})
+	}
+}
+
+// followsLast reports whether an advertisement on a publisher's chain is known to be no older than the last with which another has caught its provider up.
+func (s *state) followsLast(publisher peer.ID, ad *Ad) bool {
+	p := s.provider(ad.Provider)
+	if previous, _ := s.row(ad.Previous); previous.Publisher == p.CaughtUpBy {
+		return true
+	} else if !s.under(sixthVersion) || s.listOf != "" {
+		return false
+	}
+	last, begun := p.furthestOn(p.CaughtUpBy), s.markFor(p.CaughtUpWith, p.CaughtUpBy).Position // An unfinished one has only a mark.
+	return ad.CID == p.CaughtUpWith || s.settled(p.CaughtUpWith, publisher) || slices.ContainsFunc(s.chain(publisher).CatchUp.Passed, func(l lastAd) bool {
+		return l.Publisher == p.CaughtUpBy && l.Sequence >= last.Sequence && l.At >= last.At && (last.Ad == p.CaughtUpWith || begun != 0 && l.At >= begun)
+	})
 }

@@ -57,8 +57,9 @@ type provider struct {
 	TookTurns bool
 	// AddrsBy and ExtendedBy are the advertisements that gave Addrs and Extended.
 	AddrsBy, ExtendedBy cid.Cid
-	// CaughtUpBy is the last publisher that advertised for it while catching up after a restore.
-	CaughtUpBy peer.ID
+	// CaughtUpBy is the last publisher that advertised for it while catching up after a restore, and CaughtUpWith that advertisement.
+	CaughtUpBy   peer.ID
+	CaughtUpWith cid.Cid
 	// Opaque is set once a context of it has had metadata that cannot be read to its end.
 	Opaque bool
 	// Merged is set until a refresh has classed again the contexts that may share a class under earlier rules only.
@@ -127,6 +128,7 @@ func (p *provider) code(c *coder) {
 	list(c, &p.Guessed, text)
 	if c.has(sixthEncoding) {
 		p.Lacking.code(c)
+		c.cid(&p.CaughtUpWith)
 	}
 }
 

@@ -87,7 +87,7 @@ func (x *tx) swapProvider(id peer.ID, d draft) {
 	}
 	// The draft has come only as far as the live chains, so what a restore holds back stays so.
 	p.Refill = refill{Restored: old.Refill.Restored, Judged: old.Refill.Judged && p.Number != 0, Behind: old.Refill.Behind, GivenUp: old.Refill.Behind && old.Refill.GivenUp}
-	if p.CaughtUpBy = old.CaughtUpBy; old.Erased || old.Refill.pending() {
+	if p.CaughtUpBy, p.CaughtUpWith = old.CaughtUpBy, old.CaughtUpWith; old.Erased || old.Refill.pending() {
 		p.Refill.WholeAt = x.at
 	}
 	if old.Number == 0 && p.Number != 0 {

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ipfs/go-cid"
@@ -243,4 +244,44 @@ func TestAStaleHomeKeepsNoIndexClosedIfAMirrorHasAppliedTheNewAddressesHead(t *t
 	p.otherHeads = []cid.Cid{older, newest}
 	_ = p.settle()
 	w.wantWhole()
+}
+
+// restoredWithMirror returns a restore after which neither a publisher nor its mirror has caught up.
+func restoredWithMirror(t *testing.T) *restoral {
+	r := afterBackupOf(t, func(p, other *source) {
+		p.allowPublisher(p.id, other.id)
+		other.head = p.add("a", "m", 1)
+		p.sync()
+		other.sync()
+	})
+	r.p.down, r.other.down = true, true
+	r.restore()
+	r.p.down, r.other.down = false, false
+	return r
+}
+
+func TestAMirrorAndItsPublisherCatchUpInAKnownOrder(t *testing.T) {
+	r := restoredWithMirror(t)
+	r.other.head = r.p.add("b", "m", 2)
+	r.other.sync()
+	r.p.publishFor(peerID("stranger"), r.p.adding("rejected", "m", 3))
+	r.p.remove("a")
+	r.p.sync()
+	r.wantWhole()
+	r.wantShown(2)
+}
+
+func TestTwoChainsThatBeginOneAdvertisementCatchUpInAKnownOrder(t *testing.T) {
+	r := restoredWithMirror(t)
+	r.cutEveryStep()
+	cut := r.p.publish(ledger.Ad{ContextID: []byte("cut"), Metadata: []byte("m"), Entries: r.link([]int{2}, []int{3})})
+	r.other.head, r.failing[name(r.ads[cut].Entries, byte(1))] = cut, fetch.ErrMissing
+	for _, s := range []*source{r.p, r.other} {
+		_ = s.try()
+	}
+	r.order(ledger.Order{Verb: ledger.Skip, Peer: r.p.id, Ad: cut})
+	r.p.remove("a")
+	if r.p.sync(); strings.Contains(r.shortfalls(), "order is not known") {
+		t.Fatal(r.shortfalls())
+	}
 }
