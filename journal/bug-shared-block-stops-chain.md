@@ -10,6 +10,7 @@
 
 - A region that is 20,000 past twice its share remembers its last 64 keys. A key counts only when it drops out of those. Counting it on the way in would have left a stopped provider stopped, since a refused step stores nothing.
 - In the sample, the first three samples of a key count in full, and later ones for 1/32. Seven popular keys in one bucket still stop a provider.
+- Entries count in full again once all providers together have 2 million around a key. So the allowance does not multiply by the number of providers, and none is stopped sooner than before.
 
 An upgrade clears the sample's finding, which the next sample of a crowded bucket brings back.
 
@@ -25,4 +26,4 @@ An upgrade clears the sample's finding, which the next sample of a crowded bucke
 
 It needs a store that finds each provider's newest entries of a key without reading the rest.
 
-**Tests.** `TestAMillionUploadsMayShareBlocks`, `TestAProviderThatWasStoppedForASharedBlockGoesOn`.
+**Tests.** `TestAMillionUploadsMayShareBlocks`, `TestAProviderThatWasStoppedForASharedBlockGoesOn`, `TestProvidersShareTheAllowanceForOneBlock`, `ingest/shared-blocks-fail-their-bucket`.

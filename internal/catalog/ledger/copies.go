@@ -59,7 +59,7 @@ func (x *tx) countCopies(p *provider, c *contextRecord, contextID []byte, run in
 		c.CopySamples++
 		u.Samples++
 		x.newCopySamples[p.Number] = append(x.newCopySamples[p.Number], place)
-		if countNear(x.newCopySamples[p.Number], place, reach)+uint64(len(x.samplesNear(copySampleSpace, p, place, reach))) >= r.DenseKeys {
+		if countNear(x.newCopySamples[p.Number], place, reach)+uint64(len(x.samplesNear(copySampleSpace, p.Number, place, reach))) >= r.DenseKeys {
 			u.noteCrowded(place)
 		}
 	}

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -44,6 +45,8 @@ func TestLimitsComeFromTheLog(t *testing.T) {
 type chain struct {
 	*ledgertest.Catalog
 	steps uint64
+	// speaksFor is the provider of its advertisements, unless that is its publisher.
+	speaksFor peer.ID
 }
 
 func (c *chain) apply(ad ledger.Ad, hashes ...[]byte) error {
@@ -64,7 +67,7 @@ func (c *chain) apply(ad ledger.Ad, hashes ...[]byte) error {
 }
 
 func (c *chain) commit(op ledger.Op, runs ...index.Run) error {
-	op.Ad.CID, op.Ad.Previous, op.Ad.Provider, op.Ad.Signer = name(c.steps+1), name(c.steps), provider, provider
+	op.Ad.CID, op.Ad.Previous, op.Ad.Provider, op.Ad.Signer = name(c.steps+1), name(c.steps), cmp.Or(c.speaksFor, provider), provider
 	worker := c.Client(auth.Ingest)
 	publisher, err := worker.Publisher(context.Background(), provider, true)
 	if err != nil {

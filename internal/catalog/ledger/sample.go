@@ -30,7 +30,7 @@ func (u *sampleUsage) check(q Quota) *Refusal {
 		return nil
 	}
 	return refuse(OverLimit, "the provider has put about %d entries in one bucket, over twice its crowding quota of %d "+
-		"(most entries of a block that many contexts share are not counted); "+
+		"(a block that many contexts share counts for less, until the bucket is full); "+
 		"it can add hashes again once the operator raises that quota or resets it", u.Densest, q.Crowding)
 }
 
@@ -89,11 +89,15 @@ func (x *tx) sample(p *provider, c *contextRecord, contextID []byte, run index.R
 		c.Samples++
 		p.Sampled.Samples++
 		place, reach := leading(run, i), x.rules().reach(p.Sampled.Samples)
-		near := append(x.samplesNear(sampleSpace, p, place, reach), binary.BigEndian.Uint64(run.Entry(i)))
+		near := append(x.samplesNear(sampleSpace, p.Number, place, reach), binary.BigEndian.Uint64(run.Entry(i)))
 		if x.under(sixthVersion) {
 			p.Copies.noteSample(place, near, reach, x.rules())
 		}
-		if weight := x.rules().weigh(near); weight >= x.rules().DenseKeys {
+		weight := x.rules().weigh(near)
+		if all := uint64(len(near)); all > max(weight, x.rules().DenseKeys) && p.Sampled.Samples%fullCheckEvery == 0 && x.bucketIsFull(place) {
+			weight = all
+		}
+		if weight >= x.rules().DenseKeys {
 			p.Sampled.Densest = max(p.Sampled.Densest, weight<<s.bits)
 		}
 	}
@@ -105,8 +109,8 @@ func (r *RuleSet) reach(samples uint64) uint64 {
 }
 
 // samplesNear returns the first 64 bits of the keys of a provider's samples within reach of a place. It drops those of removed contexts on the way.
-func (x *tx) samplesNear(space byte, p *provider, place, reach uint64) (live []uint64) {
-	owner, dropped := ordered(p.Number), uint64(0)
+func (x *tx) samplesNear(space byte, number index.ProviderNumber, place, reach uint64) (live []uint64) {
+	owner, dropped := ordered(number), uint64(0)
 	x.scanFrom(key(space, owner), ordered(place-min(place, reach)), func(rest string, value []byte) bool {
 		if rest[:orderedSize] > ordered(place+reach) {
 			return false

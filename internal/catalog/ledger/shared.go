@@ -64,6 +64,19 @@ func (r *RuleSet) weigh(keys []uint64) uint64 {
 	return whole + (uint64(len(keys))-whole)/max(r.SharedWeight, 1)
 }
 
+// fullCheckEvery spaces the calls of bucketIsFull among a provider's samples, since each reads every provider's.
+const fullCheckEvery = 16
+
+// bucketIsFull reports whether all providers together have as many entries around a place as weigh lets one have. A node must read them all.
+func (x *tx) bucketIsFull(place uint64) bool {
+	const reach = 1 << (leadingBits - 20)
+	left := int(x.rules().DenseKeys * x.rules().SharedWeight)
+	for number := x.global.LastProvider; number > 0 && left >= 0; number-- {
+		left -= len(x.samplesNear(sampleSpace, number, place, reach))
+	}
+	return left < 0
+}
+
 // forgetDensest frees the providers that the fifth rules have stopped for a shared block. The next sample of a crowded bucket finds it again.
 func forgetDensest(t table.Writer) {
 	x := restoring(t)

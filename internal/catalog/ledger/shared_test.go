@@ -7,6 +7,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
 )
 
 // sharingRules are the default ones scaled down by 2^8.
@@ -53,9 +54,29 @@ func TestAProviderThatWasStoppedForASharedBlockGoesOn(t *testing.T) {
 
 // A node reads all entries of a key at once, so their number must have some bound.
 func TestKnownIssueABlockInMillionsOfContextsStopsItsProvider(t *testing.T) {
-	c, rules := &chain{Catalog: ledgertest.New(t, index.Compact)}, sharingRules()
-	rules.SampleBits, rules.Quota.Crowding, rules.SharedFrom = rules.SampleBits-3, rules.Quota.Crowding>>3, rules.SharedFrom>>3
-	if c.Adopt(rules); !stopped(c.upload(3_000_000>>11, 1)) {
+	if !stopped(sharingByMillions(t).upload(3_000_000>>11, 1)) {
 		t.Error("the bug is gone: take it out of the README's known issues")
 	}
+}
+
+func TestProvidersShareTheAllowanceForOneBlock(t *testing.T) {
+	c := sharingByMillions(t)
+	if err := send(c.Catalog, auth.Admin, &ledger.Order{Verb: ledger.AllowPublisher, Peer: stranger, Publisher: provider}); err != nil {
+		t.Fatal(err)
+	}
+	if err := c.upload(1_500_000>>11, 1); err != nil {
+		t.Fatal(err)
+	}
+	c.speaksFor = stranger
+	if err := c.upload(1_500_000>>11, 1); !stopped(err) {
+		t.Errorf("the second provider gets %v", err)
+	}
+}
+
+// sharingByMillions returns a chain under the default rules scaled down by 2^11.
+func sharingByMillions(t *testing.T) *chain {
+	c, rules := &chain{Catalog: ledgertest.New(t, index.Compact)}, sharingRules()
+	rules.SampleBits, rules.Quota.Crowding, rules.SharedFrom = rules.SampleBits-3, rules.Quota.Crowding>>3, rules.SharedFrom>>3
+	c.Adopt(rules)
+	return c
 }
