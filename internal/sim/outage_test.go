@@ -193,13 +193,13 @@ func (n node) position() index.Position {
 	return records.Position()
 }
 
-// changedSince returns the keys whose answers differ between any two positions from at on, or that have a context which turns small or large.
+// changedSince returns the keys whose answers differ between any two positions from at on.
 func (h *history) changedSince(at index.Position) map[index.Key]bool {
 	changed, states := map[index.Key]bool{}, h.between(at, h.newest)
 	for _, a := range states {
 		for _, b := range states {
 			for _, r := range a.rows {
-				if !slices.Contains(b.rows, r) || h.transitions.turnedAt[r.generation] > at {
+				if !slices.Contains(b.rows, r) {
 					changed[r.key] = true
 				}
 			}

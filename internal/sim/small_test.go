@@ -24,13 +24,11 @@ type transitions struct {
 	// small has every generation so far, and whether it is small now.
 	small                                       map[index.Generation]bool
 	born, overridden, grown, converted, removed int
-	// turnedAt is when a generation last went from one to the other.
-	turnedAt map[index.Generation]index.Position
 }
 
-func (ts *transitions) note(at index.Position, change *index.Change) {
+func (ts *transitions) note(change *index.Change) {
 	if ts.small == nil {
-		ts.small, ts.turnedAt = map[index.Generation]bool{}, map[index.Generation]index.Position{}
+		ts.small = map[index.Generation]bool{}
 	}
 	for g := range change.Small.All() {
 		switch small, known := ts.small[g]; {
@@ -40,14 +38,12 @@ func (ts *transitions) note(at index.Position, change *index.Change) {
 			ts.overridden++
 		default:
 			ts.converted++
-			ts.turnedAt[g] = at
 		}
 		ts.small[g] = true
 	}
 	for _, c := range change.Contexts {
 		if ts.small[c.Generation] && !change.Small.Has(c.Generation) {
 			ts.grown++
-			ts.turnedAt[c.Generation] = at
 		}
 		ts.small[c.Generation] = change.Small.Has(c.Generation)
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -144,10 +145,33 @@ func (v *Reading) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (mor
 	}
 	for _, d := range v.at.Doubted {
 		if d.TouchesAnswer(r, buf.Matches) || d.TouchesProviders(buf.Hidden) {
-			return false, v.doubt
+			if err := v.checkKept(d, r, buf); err != nil {
+				return false, err
+			}
 		}
 	}
 	return more, nil
+}
+
+// maxCompared bounds the bytes of records that a scan reads to end a doubt.
+const maxCompared = 1 << 20
+
+// checkKept returns nil if all that some changes do to the result of a scan is to write records again as they are.
+func (v *Reading) checkKept(changes *changeset.Set, r index.Range, buf *store.Buffer) error {
+	if !changes.MayKeep(r, buf) {
+		return v.doubt
+	}
+	matches := slices.Clone(buf.Matches) // The records that are read last only until the caller reads its own.
+	size, err := v.Records().Read(matches, changes.Rewrites, maxCompared, buf)
+	if err == nil && (size > maxCompared || !changes.Keeps(matches)) {
+		return v.doubt
+	}
+	for i := range buf.Matches {
+		if m := &buf.Matches[i]; changes.Rewrites(m) { // An asker that has the changes may have dropped the record.
+			m.ContextChanged = store.NeverHeld
+		}
+	}
+	return err
 }
 
 // Prefetch hints that these ranges are about to be passed to Scan.

@@ -19,6 +19,8 @@ type Set struct {
 	// Generations and Providers have had their record replaced or removed. Both are sorted.
 	Generations []index.Generation
 	Providers   []index.ProviderNumber
+	// rewrites has an item for each of Generations.
+	rewrites []rewrite
 	// maybeGenerations and maybeProviders spare most entries a search of those lists.
 	maybeGenerations, maybeProviders residues
 	aliases                          map[string]bool
@@ -34,7 +36,7 @@ func New(changes []index.Change) *Set {
 	for _, c := range changes {
 		runs = append(runs, c.Runs...)
 		for _, context := range c.Contexts {
-			s.Generations = append(s.Generations, context.Generation)
+			s.rewrites = append(s.rewrites, rewriteOf(context))
 			if len(context.Alias) > 0 {
 				s.aliases[string(context.Alias)] = true
 			}
@@ -48,11 +50,13 @@ func New(changes []index.Change) *Set {
 		for _, p := range c.Providers {
 			s.Providers = append(s.Providers, p.Number)
 		}
-		s.Generations = append(s.Generations, c.Removed...)
+		for _, g := range c.Removed {
+			s.rewrites = append(s.rewrites, rewrite{generation: g})
+		}
 		s.Providers = append(s.Providers, c.RemovedProviders...)
 	}
 	s.added = newHeadSet(runs)
-	slices.Sort(s.Generations)
+	s.sortRewrites()
 	slices.Sort(s.Providers)
 	for _, g := range s.Generations {
 		s.maybeGenerations.add(uint64(g))
