@@ -109,16 +109,18 @@ func (m *Member) stepChange(c *change) (ended bool, err error) {
 	if len(steps) > 0 {
 		step, err = m.nextStep(c, steps)
 	}
-	if err == nil && c.add != "" {
+	wanted := err == nil && c.add != ""
+	if wanted {
 		err = m.catchUp(c, m.peer(c.add))
 	}
 	if err != nil {
 		if c.asked < m.ticks {
 			c.asked = m.ticks
 			m.askAll()
-			if errors.Is(err, ErrCatchingUp) && !m.members.has(c.add) {
+			if wanted && !m.members.has(c.add) {
 				m.invite(m.peer(c.add))
-			} else if c.add != "" {
+			}
+			if c.add != "" {
 				m.ask(m.peer(c.add))
 			}
 		}
@@ -142,10 +144,13 @@ func (m *Member) catchUp(c *change, p *peer) error {
 		return fmt.Errorf("%s was added, but does not answer", p.addr)
 	case !a.writing:
 		return fmt.Errorf("%s was added, but cannot write: its /ready says why", p.addr)
-	case !listed && a.learning:
-		if m.feed(p); m.progress(p).Match >= c.trial && m.responsive(p) {
-			return nil
-		}
+	case listed:
+	case !a.learning:
+		return fmt.Errorf("%s does not accept this catalog's log: start it with an empty folder", p.addr)
+	case !m.feed(p):
+		return fmt.Errorf("%s answers, but takes in nothing of the log: check its /ready, and its network for a loss of large packets", p.addr)
+	case m.progress(p).Match >= c.trial && m.responsive(p):
+		return nil
 	}
 	return ErrCatchingUp
 }

@@ -165,6 +165,15 @@ func TestLeaderMayDieWhileANewMemberCatchesUp(t *testing.T) {
 	c.awaitProgress(kept, added)
 }
 
+func TestChangeFailsIfTheNewMemberGetsNoFurther(t *testing.T) {
+	c := runningCluster(t, 3)
+	leader, old, _, _ := c.replaceSlowly()
+	c.await("the call to end", func() bool { return machineOf(leader).change == nil })
+	if err := c.replace(old.Addr, "x"); err == nil || !strings.Contains(err.Error(), "takes in nothing") {
+		t.Fatal(err)
+	}
+}
+
 func TestLearnerThatRestartsIsNoMember(t *testing.T) {
 	c := runningCluster(t, 3)
 	leader, _, _, added := c.replaceSlowly()

@@ -13,6 +13,8 @@ const (
 	// slowWrite is how long a write of the log may take before it counts as trouble.
 	slowWrite       = time.Second
 	lastResortTicks = 6 * electionTicks
+	// turnTicks separates the followers' first campaigns.
+	turnTicks = 3
 
 	// electionReserve is disk space that only elections may use. A vote is written after the entries before
 	// it, which may be maxInflightBytes and a step. See journal/election-reserve.md.
@@ -37,9 +39,29 @@ type election struct {
 	countedFrom int
 }
 
+// heardLeader gives the followers turns to campaign, in the order of the list from the leader on. That is quicker than chance, and splits no votes.
 func (m *Member) heardLeader() {
-	m.election.attempts = 0
-	m.restartTimer()
+	addrs := m.members.addrs
+	turn := (slices.Index(addrs, m.cfg.Self) - slices.Index(addrs, m.Leader()) - 1 + 2*len(addrs)) % len(addrs)
+	e := &m.election
+	e.attempts, e.silence, e.timeout = 0, 0, electionTicks+turn*turnTicks
+}
+
+// noteRestart does not wait out the silence of a leader that has come back as another incarnation.
+func (m *Member) noteRestart(p *peer) {
+	if p.id == m.leader {
+		m.election.silence = max(m.election.silence, electionTicks-1)
+	}
+}
+
+// noteCampaign takes the end of a campaigner's log. A member that misses the leader too, though its timer lags, may back it, or else goes next.
+func (m *Member) noteCampaign(last entryID) {
+	if e := &m.election; m.role != raft.StateLeader && e.silence >= electionTicks-turnTicks {
+		_ = m.node.ForgetLeader()
+		if last.before(m.log.last()) {
+			e.timeout = 0
+		}
+	}
 }
 
 // restartTimer waits longer after failed elections, so that slow disks get to sync their votes.

@@ -15,7 +15,7 @@ import (
 // is between one leader and one incarnation. Once the log lists it, it begins another incarnation, as if it had restarted.
 
 const (
-	// learnerTicks is how long a leader goes on feeding a learner while no call of Replace wants it.
+	// learnerTicks is how long a leader goes on feeding a learner while no call of Replace wants it, and how long it waits for one that gets no further.
 	learnerTicks = 30 * secondTicks
 	// unseated is the seating.size of a learner's disk. After a restart, its configured list would otherwise let it vote.
 	unseated = math.MaxUint32
@@ -26,6 +26,9 @@ type learner struct {
 	*peer
 	term     uint64
 	wantedAt int
+	// match is how much of the log it had at the tick movedAt, when it last got further.
+	match   uint64
+	movedAt int
 }
 
 // An invitation asks a process to be a learner. The zero value is none.
@@ -49,15 +52,21 @@ func (m *Member) invite(p *peer) {
 	m.env.Send(p.addr, loop.Control, m.members.append(codec.AppendUint(m.head(p, inviteKind), m.term)))
 }
 
-// feed makes p the learner, or keeps it so. It must have taken an invitation.
-func (m *Member) feed(p *peer) {
-	if m.learner.peer != p {
+// feed makes p the learner, or keeps it so, and reports whether it has lately got further. It must have taken an invitation.
+func (m *Member) feed(p *peer) (moving bool) {
+	l := &m.learner
+	if l.peer != p {
 		m.dropLearner()
 		m.cfg.Log.Info("sending the log to a new member, which is added once it has caught up", "member", p.addr)
 		m.changeVoter(pb.ConfChangeAddLearnerNode, p.id)
+		*l = learner{peer: p, term: m.term, movedAt: m.ticks}
+		m.pump()
 	}
-	m.learner = learner{p, m.term, m.ticks}
-	m.pump()
+	if match := m.progress(p).Match; match > l.match || m.snapshotSessions[p.addr] != nil && m.snapshotSessions[p.addr].pastFirstPage {
+		l.match, l.movedAt = match, m.ticks
+	}
+	l.wantedAt = m.ticks
+	return m.ticks-l.movedAt <= learnerTicks
 }
 
 func (m *Member) dropLearner() {

@@ -15,7 +15,7 @@ import (
 // A manifestFS makes a manifest durable before Pebble reads it, since the page cache may hold an edit whose sync failed.
 // It also remembers what each manifest should hold. The file alone cannot say: a bad record may be a write that a crash tore.
 type manifestFS struct {
-	vfs.FS
+	*spaceWaitingFS
 	// durable has, by name, the digest of what Pebble has read from each manifest, or has written and synced.
 	durable sync.Map
 }
@@ -37,12 +37,12 @@ func (d *manifestFS) isManifest(name string) bool {
 
 func (d *manifestFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if !d.isManifest(name) {
-		return d.FS.Open(name, options...)
+		return d.spaceWaitingFS.Open(name, options...)
 	}
-	if err := diskio.Settle(d.FS, name); err != nil {
+	if err := d.awaitRoom(func() error { return diskio.Settle(d.spaceWaitingFS, name) }); err != nil {
 		return nil, err
 	}
-	file, err := d.FS.Open(name, options...)
+	file, err := d.spaceWaitingFS.Open(name, options...)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ func (d *manifestFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 }
 
 func (d *manifestFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := d.FS.Create(name, category)
+	file, err := d.spaceWaitingFS.Create(name, category)
 	if err != nil || !d.isManifest(name) {
 		return file, err
 	}
@@ -59,7 +59,7 @@ func (d *manifestFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 
 func (d *manifestFS) Remove(name string) error {
 	d.durable.Delete(name)
-	return d.FS.Remove(name)
+	return d.spaceWaitingFS.Remove(name)
 }
 
 // verify fails unless the disk still holds what was durable of a manifest. It returns the bytes that it read.
@@ -68,7 +68,7 @@ func (d *manifestFS) verify(name string) (int64, error) {
 	if !known {
 		return 0, fmt.Errorf("the table's marker names %q, which is not its manifest", name)
 	}
-	disk, err := diskio.OpenReader(d.FS, name)
+	disk, err := diskio.OpenReader(d.spaceWaitingFS, name)
 	if err != nil {
 		return 0, err
 	}

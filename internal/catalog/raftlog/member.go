@@ -32,7 +32,7 @@ const (
 	tickPeriod = 50 * time.Millisecond
 	// heartbeatTicks is also how often a member repeats a request.
 	heartbeatTicks = 2
-	// electionTicks is the least silence after which a follower campaigns. The most is twice that.
+	// electionTicks is the least silence after which a follower campaigns.
 	electionTicks = 10
 	secondTicks   = int(time.Second / tickPeriod)
 	// keepAliveTicks keeps the connections between followers open, so that an election does not start with handshakes.
@@ -117,6 +117,7 @@ type Member struct {
 	confirms         confirms
 	repair           repair
 	scrub            scrub
+	slowReads        slowReads
 	change           *change
 	learner          learner
 	copying          *tableCopy
@@ -208,6 +209,7 @@ func (m *Member) tick() {
 	m.fillFilter()
 	if m.ticks%secondTicks == 0 {
 		m.probeAll()
+		m.yieldIfSlow()
 		m.logMove()
 		m.flushTable()
 		m.trim()

@@ -75,6 +75,17 @@ func (d *spaceWaitingFS) retry(try func() error) error {
 	return err
 }
 
+// awaitRoom is retry for work that also reads. It waits only for space.
+func (d *spaceWaitingFS) awaitRoom(try func() error) (err error) {
+	_ = d.retry(func() error {
+		if err = try(); diskio.NoRoom(err) {
+			return err
+		}
+		return nil
+	})
+	return err
+}
+
 func (d *spaceWaitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	var file vfs.File
 	err := d.retry(func() error {

@@ -50,6 +50,9 @@ func (m *Member) receiveRaft(p *peer, msg *pb.Message) {
 	if msg.GetTerm() == m.term && (msg.GetType() == pb.MsgAppResp || msg.GetType() == pb.MsgHeartbeatResp) {
 		p.followedAt = m.ticks
 	}
+	if msg.GetType() == pb.MsgPreVote {
+		m.noteCampaign(entryID{msg.GetLogTerm(), msg.GetIndex()})
+	}
 	commit, replies := m.log.commit, len(m.writer.next.replies)
 	m.step(msg)
 	if msg.GetType() == pb.MsgAppResp && !msg.GetReject() {
@@ -231,12 +234,27 @@ func (m *Member) sendAppend(p *peer, msg *pb.Message) {
 		m.env.Send(p.addr, loop.Bulk, appendRaft(head, msg))
 	}
 	switch {
-	case p.loading == 0 && !slices.ContainsFunc(entries, func(s logEntry) bool { return !s.loaded() }):
+	case len(p.loading) == 0 && !slices.ContainsFunc(entries, func(s logEntry) bool { return !s.loaded() }):
 		send()
-	case p.loading < maxLoading:
-		p.loading++
-		m.env.Work("consensus-send-"+loop.Queue(p.addr), send, func() { p.loading-- })
+	case len(p.loading) < maxLoading:
+		if p.loading = append(p.loading, send); len(p.loading) == 1 {
+			m.sendLoading(p)
+		}
 	}
+}
+
+// sendLoading sends all that waits in one job, since most of it waits only to keep the order.
+func (m *Member) sendLoading(p *peer) {
+	sends := slices.Clone(p.loading)
+	m.env.Work("consensus-send-"+loop.Queue(p.addr), func() {
+		for _, send := range sends {
+			send()
+		}
+	}, func() {
+		if p.loading = slices.Delete(p.loading, 0, len(sends)); len(p.loading) > 0 {
+			m.sendLoading(p)
+		}
+	})
 }
 
 // progress returns what a leader knows of p's log.

@@ -24,6 +24,8 @@ type snapshotSession struct {
 	// began is when the copy did or, once its last page has been read, when that was.
 	began, used time.Duration
 	reading     bool
+	// pastFirstPage shows that pages reach the client.
+	pastFirstPage bool
 }
 
 // A Rewrite returns the value that a backup has for a row.
@@ -47,7 +49,7 @@ func (m *Member) ReadSnapshot(client loop.Addr, copyID uint64, first []byte, rew
 		l = &snapshotSession{copyID: copyID, index: m.applier.applied.index, began: m.env.Now()}
 		m.snapshotSessions[client] = l
 	}
-	l.reading, l.used = true, m.env.Now()
+	l.reading, l.used, l.pastFirstPage = true, m.env.Now(), first != nil
 	var last bool
 	m.env.Work(snapshotQueue, func() {
 		pairs, next, err := m.tables.readSnapshot(client, fresh, first, int(min(m.cfg.SegmentSize, maxPageSize)), rewriter)

@@ -54,6 +54,8 @@ type answer struct {
 	learning bool
 	// writing is true unless the disk is known to be full, slow or damaged.
 	writing bool
+	// slowReads is true if reads of its table have lately been slow.
+	slowReads bool
 	// bulkFromOthers and bulkFromAsker say from whom large messages reach it.
 	bulkFromOthers, bulkFromAsker bool
 	members                       membership
@@ -66,7 +68,7 @@ type answer struct {
 
 func (a answer) append(dst []byte) []byte {
 	dst = a.applied.append(a.last.append(codec.AppendUint(dst, a.term)))
-	for _, flag := range []bool{a.surveyed, a.blank, a.abstaining, a.learning, a.writing, a.bulkFromOthers, a.bulkFromAsker} {
+	for _, flag := range []bool{a.surveyed, a.blank, a.abstaining, a.learning, a.writing, a.slowReads, a.bulkFromOthers, a.bulkFromAsker} {
 		dst = codec.AppendBool(dst, flag)
 	}
 	return codec.AppendUint(loop.AppendAddrs(a.members.append(dst), a.listed), a.seat)
@@ -75,7 +77,8 @@ func (a answer) append(dst []byte) []byte {
 func readAnswer(r *codec.Reader) answer {
 	return answer{
 		term: r.Uint64(), last: readEntryID(r), applied: readEntryID(r),
-		surveyed: r.Bool(), blank: r.Bool(), abstaining: r.Bool(), learning: r.Bool(), writing: r.Bool(), bulkFromOthers: r.Bool(), bulkFromAsker: r.Bool(),
+		surveyed: r.Bool(), blank: r.Bool(), abstaining: r.Bool(), learning: r.Bool(), writing: r.Bool(),
+		slowReads: r.Bool(), bulkFromOthers: r.Bool(), bulkFromAsker: r.Bool(),
 		members: readMembership(r), listed: loop.ReadAddrs(r), seat: r.Uint64(),
 	}
 }
@@ -125,7 +128,7 @@ func (m *Member) sendAnswer(p *peer) {
 		return
 	}
 	a := answer{
-		term: m.term, last: m.log.last(), applied: m.applier.applied, learning: m.incarnation.invitation.leader == p.id,
+		term: m.term, last: m.log.last(), applied: m.applier.applied, learning: m.incarnation.invitation.leader == p.id, slowReads: m.ticks < m.slowReads.untilTick,
 		surveyed: m.node != nil && !m.learning(), blank: m.incarnation.blank && m.incarnation.abstaining, members: m.members,
 		abstaining: m.incarnation.abstaining, writing: !m.stalled() && !m.tableHung() && !m.tables.disk.full() && m.damage() == nil, listed: m.seating.listed, seat: m.seating.seat,
 	}

@@ -84,7 +84,7 @@ func newTables(cfg Config) *tables {
 	pace := newPacingFS(cfg.FS)
 	reads := &readTimingFS{FS: pace, began: map[*time.Time]struct{}{}}
 	t := &tables{cfg: cfg, disk: &spaceWaitingFS{FS: reads, log: cfg.Log, pause: writeRetry, makeRoom: func() {}}, reads: reads, pace: pace}
-	t.manifests = &manifestFS{FS: t.disk}
+	t.manifests = &manifestFS{spaceWaitingFS: t.disk}
 	t.current.Store(&tableDB{})
 	return t
 }

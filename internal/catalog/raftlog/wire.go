@@ -66,8 +66,8 @@ func readEnvelope(r *codec.Reader) envelope {
 type peer struct {
 	id   uint64
 	addr loop.Addr
-	// loading counts the messages to it that wait for the disk.
-	loading int
+	// loading sends the messages to it that wait for the disk.
+	loading []func()
 	// identity is that of its last message, and heard this member's age then. foreign is set if it holds another log than this member.
 	identity identity
 	heard    time.Duration
@@ -89,6 +89,8 @@ type contact struct {
 	answer      *answer
 	// bulkAt is the tick at which a probe or an append last came, or at which this incarnation was first heard.
 	bulkAt int
+	// lateBytes is the size of those that have come late since.
+	lateBytes int
 	// wroteAt is this member's age when it last acknowledged an append.
 	wroteAt time.Duration
 	// awaitedSince is this member's age at its first question since the last answer, or 0. took is how long that answer took.
@@ -144,6 +146,7 @@ func (m *Member) dispatch(e envelope, r *codec.Reader) error {
 	}
 	if p.incarnation != e.fromIncarnation {
 		p.contact = contact{incarnation: e.fromIncarnation, bulkAt: m.ticks}
+		m.noteRestart(p)
 		m.forgetProgress(p)
 	}
 	p.sent = max(p.sent, e.sent)
@@ -161,17 +164,17 @@ func (m *Member) dispatch(e envelope, r *codec.Reader) error {
 		if m.node == nil && !m.members.has(p.addr) {
 			m.ask(p) // It may lead members that this disk has not heard of.
 		}
+		size := r.Len()
 		msg, err := readRaft(r)
 		if msg.GetType() == pb.MsgApp {
-			p.bulkAt = m.ticks
+			m.noteBulk(p, e.sent, size)
 		}
 		if err == nil && msg.GetFrom() == p.id {
 			m.receiveRaft(p, msg)
 		}
 		return err
 	case probeKind:
-		p.bulkAt = m.ticks
-		r.Rest()
+		m.noteBulk(p, e.sent, len(r.Rest()))
 	case askKind:
 		m.sendAnswer(p)
 	case answerKind:

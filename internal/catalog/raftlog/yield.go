@@ -1,10 +1,8 @@
 package raftlog
 
 import (
-	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -18,6 +16,8 @@ const (
 	probeSize = 10_000
 	// blockedTicks is how long that lane may bring nothing. The largest step takes almost that long at 1 MB/s.
 	blockedTicks = 5 * secondTicks
+	// A message on it that is lateBulk behind the other lane counts only once such messages add up to busyBulk. Less than that in blockedTicks is a crawl, and no overload.
+	lateBulk, busyBulk = 2 * time.Second, 1 << 20
 	// shunFor keeps such a leader from winning again at once, as it would with its longer log.
 	shunFor = 30 * time.Second
 )
@@ -58,6 +58,13 @@ func (m *Member) probeAll() {
 	}
 	if m.role == raft.StateLeader {
 		m.askAll()
+	}
+}
+
+// noteBulk takes a probe or an append.
+func (m *Member) noteBulk(p *peer, sent time.Duration, size int) {
+	if p.lateBytes += size; p.sent-sent < lateBulk || p.lateBytes >= busyBulk {
+		p.bulkAt, p.lateBytes = m.ticks, 0
 	}
 }
 
@@ -129,46 +136,4 @@ func (m *Member) yieldIfDeaf() {
 	if e.deaf == heartbeatTicks && m.role == raft.StateLeader {
 		m.sendRaft(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: &m.id, To: &successor.id, Term: new(m.term)})
 	}
-}
-
-// A readTimingFS knows how long the reads under way have taken. A disk can hang where the loop does not look, as in a query.
-type readTimingFS struct {
-	vfs.FS
-	mu    sync.Mutex
-	began map[*time.Time]struct{}
-}
-
-func (d *readTimingFS) longest() (longest time.Duration) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for began := range d.began {
-		longest = max(longest, time.Since(*began))
-	}
-	return longest
-}
-
-func (d *readTimingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := d.FS.Open(name, options...)
-	if err != nil {
-		return nil, err
-	}
-	return readTimingFile{file, d}, nil
-}
-
-type readTimingFile struct {
-	vfs.File
-	disk *readTimingFS
-}
-
-func (f readTimingFile) ReadAt(p []byte, offset int64) (int, error) {
-	began := new(time.Now())
-	f.disk.mu.Lock()
-	f.disk.began[began] = struct{}{}
-	f.disk.mu.Unlock()
-	defer func() {
-		f.disk.mu.Lock()
-		defer f.disk.mu.Unlock()
-		delete(f.disk.began, began)
-	}()
-	return f.File.ReadAt(p, offset)
 }

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -22,10 +23,14 @@ type faultyEnv struct {
 	// deaf, if set, is the only one whose bulk lane it loses.
 	deaf loop.Addr
 	hung loop.Queue
+	// bulkDelay is how long that lane takes.
+	bulkDelay time.Duration
 }
 
 func (e faultyEnv) Send(to loop.Addr, lane loop.Lane, payload []byte) {
-	if !e.losesBulk || lane != loop.Bulk || e.deaf != "" && to != e.deaf {
+	if lane == loop.Bulk && e.bulkDelay > 0 {
+		e.After(e.bulkDelay, func() { e.Env.Send(to, lane, payload) })
+	} else if !e.losesBulk || lane != loop.Bulk || e.deaf != "" && to != e.deaf {
 		e.Env.Send(to, lane, payload)
 	}
 }
@@ -37,7 +42,7 @@ func (e faultyEnv) Work(q loop.Queue, work, done func()) {
 }
 
 func TestLeaderThatCannotMakeProgressGivesWay(t *testing.T) {
-	for name, fault := range map[string]faultyEnv{"entries are lost": {losesBulk: true}, "the table hangs": {hung: applyQueue}} {
+	for name, fault := range map[string]faultyEnv{"entries are lost": {losesBulk: true}, "entries crawl": {bulkDelay: 3 * time.Second}, "the table hangs": {hung: applyQueue}} {
 		t.Run(name, func(t *testing.T) {
 			world.ForSeeds(t, 5, func(t *testing.T, w *world.World) {
 				c := newCluster(t, w, 3)
@@ -111,11 +116,17 @@ func TestHungReadOfTheTableIsNoticed(t *testing.T) {
 }
 
 func TestTableOpensInTheReserveOfAFullDisk(t *testing.T) {
+	openOnFullDisk(t, syscall.ENOSPC, errorfs.OpFileWrite, errorfs.OpFileWriteAt)
+	openOnFullDisk(t, syscall.EFBIG, errorfs.OpFileWrite, errorfs.OpFileWriteAt)
+	openOnFullDisk(t, syscall.ENOSPC, errorfs.OpFileSync, errorfs.OpFileSyncData)
+}
+
+func openOnFullDisk(t *testing.T, refusal error, refused ...errorfs.OpKind) {
 	synctest.Test(t, func(t *testing.T) {
 		full := false
 		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if full && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
-				return syscall.ENOSPC
+			if full && slices.Contains(refused, op.Kind) {
+				return refusal
 			}
 			return nil
 		}))
@@ -138,5 +149,44 @@ func TestDeafLeaderIsReplacedWithinASecond(t *testing.T) {
 	c.w.Cut(followers, one(deaf))
 	if !c.w.RunUntil(time.Second, func() bool { leader, _ := c.roles(); return leader != nil && leader != deaf }) {
 		t.Fatal("its heartbeats still put off the election")
+	}
+}
+
+func TestLostLeaderIsReplacedPromptly(t *testing.T) {
+	world.ForSeeds(t, 6, func(t *testing.T, w *world.World) {
+		c := newCluster(t, w, 3)
+		for _, restarts := range []bool{true, false} {
+			c.awaitProgress(c.processes...)
+			old, _ := c.roles()
+			limit := 700 * time.Millisecond
+			if old.Crash(false); restarts {
+				limit = 300 * time.Millisecond
+				old.Start()
+			}
+			if !w.RunUntil(limit, func() bool { leader, _ := c.roles(); return leader != nil }) {
+				t.Fatalf("no member leads after %v", limit)
+			}
+		}
+	})
+}
+
+func TestLeaderWhoseReadsAreSlowGivesWayOnlyToAQuickerMember(t *testing.T) {
+	c := runningCluster(t, 3)
+	slow := func(d time.Duration, members ...*world.Process) (leader *world.Process) {
+		for range d / time.Second {
+			for _, p := range members {
+				machineOf(p).tables.reads.slow.Add(int64(time.Second))
+			}
+			c.w.Run(time.Second)
+		}
+		leader, _ = c.roles()
+		return leader
+	}
+	old, followers := c.roles()
+	if slow(10*time.Second, old, followers[0]) != followers[1] {
+		t.Fatal("the quick member does not lead")
+	}
+	if term := machineOf(old).term; slow(20*time.Second, followers[1]) != followers[1] || machineOf(old).term != term {
+		t.Fatal("the lead moved, to no purpose")
 	}
 }

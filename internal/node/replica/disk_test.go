@@ -48,7 +48,7 @@ func (s *stage) reserve() int64 {
 }
 
 func TestAFullNodeSpendsItsReserveOnlyToReachANewMap(t *testing.T) {
-	for _, noRoom := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT} {
+	for _, noRoom := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG} {
 		t.Run(noRoom.Error(), func(t *testing.T) { testAFullNodeSpendsItsReserve(t, noRoom) })
 	}
 }

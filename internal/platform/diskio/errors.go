@@ -16,8 +16,10 @@ func Unreadable(err error) bool {
 // errUnclean is Linux's EUCLEAN, which package syscall lacks on other systems.
 const errUnclean = syscall.Errno(117)
 
-// NoRoom reports whether err says that the disk is full, or this user's share of it.
-func NoRoom(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+// NoRoom reports whether err says that the disk is full, or this user's share of it, or that a file has reached a limit on its size.
+func NoRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
+}
 
 // Damaged reports whether the error of reading a file that should be whole shows that it is not:
 // it is missing or short, or its bytes are wrong. Any other failed system call shows nothing about the file.
