@@ -19,3 +19,14 @@ The file is replaced only by a state that has all of its orders. Production's ne
 Empty members and empty nodes are a new index, which rightly answers that nobody has anything. Only the workers' folders may know of an earlier one. But no lookup waits for a worker, and to start afresh with the old workers is allowed.
 
 The nodes do know until they are emptied, and refuse a catalog that is not theirs. So the manual has the operator see the restored catalog in `status` before emptying them. `catalog open` also fails on such an index, and says why (`operator/interrupted-restore-opens-empty` with `HOW=wrong-dir`).
+
+## A second look
+
+Another model tried to refute these, and the two in [the archive's manual](../docs/archive.md#restoring-the-catalog).
+
+| Mistake | Outcome |
+|---|---|
+| The wrong `--dir` | Refuted in part, and fixed: [a new index waits for a worker](../docs/catalog.md#a-start-on-empty-folders), whose folder stops it. |
+| Lost commands, or an archive's lost end, with every witness gone | It stands. No byte that is left depends on them. If a worker is left, [its note of the shard map](bug-replaced-nodes-vouch.md) now shows a lost change of groups too. |
+| A drill on copies while the real catalog is down | It stands. That is how a cluster moves. |
+| An old catalog that runs on, cut off from the store | It could be stopped by a lease from the store, which a restore would wait out. But every outage of the store would then stop all lookups, to guard against a step that was left out. Not built. |

@@ -229,6 +229,7 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 			c.noteUnreachable(report.Node.Name)
 			c.renewSeat(m.From, &report)
 		}
+		c.passOnFromNode(m, decoded)
 		c.tell(m.From, replication.Redirect{Leader: c.member.Leader()})
 		return
 	}
@@ -238,7 +239,7 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 	case replication.FrontReport:
 		c.lead.onFrontReport(m.From, request)
 	case replication.ReadIndexRequest:
-		c.lead.onReadIndexRequest(m.From, request)
+		c.lead.onReadIndexRequest(detour{node: m.From}, request)
 	case replication.ArchiveMessage:
 		c.lead.archive.Receive(m.From, request)
 	default:

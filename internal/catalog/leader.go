@@ -54,6 +54,10 @@ type leader struct {
 	replies     []func()
 	readIndexes []readIndexRequest
 	watchers    watchers
+	// detours has, by their own addresses, the nodes whose newest reports came through a follower.
+	detours map[loop.Addr]detour
+	// doubted is what earlier leaders had possibly published, as of the last review.
+	doubted index.Position
 	// reviewAt is when the next review is set to run, if one is.
 	reviewAt  time.Duration
 	reviewing bool
@@ -64,7 +68,7 @@ type leader struct {
 }
 
 func newLeader(c *Catalog) *leader {
-	l := &leader{Catalog: c, committingAt: c.env.Now(), trusting: map[loop.Addr]trust{}}
+	l := &leader{Catalog: c, committingAt: c.env.Now(), trusting: map[loop.Addr]trust{}, detours: map[loop.Addr]detour{}}
 	log := &logstate.Leader{
 		View: &c.state, Epoch: replication.NewEpoch(c.env.Rand().Uint64()), Since: c.env.Now(), StartedAt: c.startedAt,
 		Now: c.env.Now, Random: c.env.Rand().Uint64, Propose: l.propose, Members: c.members, BytesSince: c.bytesSince, Log: c.cfg.Log,
@@ -88,8 +92,8 @@ func newLeader(c *Catalog) *leader {
 		MembersAt: func() index.Position { return index.Position(c.member.MembersChangedAt()) },
 	})
 	l.rounds = publish.New(log, l.nodes, publish.Config{
-		Leases: l.leases, Panels: l.panels, Rollback: l.rollback, Backlog: l.steps, Answering: l.answering, Followers: l.followers, Send: c.tell, Wake: l.reviewIn,
-		MajorityIsFar: c.distances.MajorityIsFar, Retention: c.cfg.Retention, RestoredHead: c.resumedHead, RoundTime: c.metrics.roundTime, Withdrawn: c.metrics.withdrawn,
+		Leases: l.leases, Panels: l.panels, Rollback: l.rollback, Backlog: l.steps, Answering: l.answering, Followers: l.followers, Send: l.tellNode, Wake: l.reviewIn,
+		Confirm: l.confirm, MajorityIsFar: c.distances.MajorityIsFar, Retention: c.cfg.Retention, RestoredHead: c.resumedHead, RoundTime: c.metrics.roundTime, Withdrawn: c.metrics.withdrawn,
 	})
 	l.planner = reshape.New(log, l.nodes, reshape.Config{
 		Credentials: c.cfg.Credentials,
@@ -119,6 +123,7 @@ func (l *leader) start() {
 	} else if l.resuming {
 		l.propose(logstate.Resumption(l.log.Random() | 1).Encode())
 	}
+	l.greetNodes()
 	l.review()
 }
 
@@ -224,6 +229,7 @@ func (l *leader) reviewIn(wait time.Duration) {
 		if l.current() && l.reviewing && l.reviewAt == at {
 			l.reviewing = false
 			l.sendReplies()
+			l.announceLessDoubt()
 			l.retryReadIndexes()
 			l.advanceRounds()
 		}

@@ -15,16 +15,46 @@ import (
 // readIndexWait is how long a read index request is kept. Its node repeats it sooner.
 const readIndexWait = time.Second
 
+// greetNodes spares the nodes their search for a new leader, for which lookups in doubt wait.
+func (l *leader) greetNodes() {
+	for _, group := range l.state.Groups() {
+		for _, node := range group.Nodes {
+			l.tell(loop.Addr(node.Mesh), replication.Redirect{Leader: l.cfg.Self})
+		}
+	}
+}
+
+// announceLessDoubt tells the nodes as soon as the doubt about earlier leaders' publications shrinks. Until they hear, a later leader would inherit it from them.
+func (l *leader) announceLessDoubt() {
+	before := l.doubted
+	if l.doubted = l.rollback.PossiblyPublished(); l.doubted < before {
+		l.rounds.Broadcast()
+	}
+}
+
 func (l *leader) onReport(from loop.Addr, report replication.Report) {
 	s := l.nodes.Record(from, report)
-	if s == nil {
-		return
+	addr := loop.Addr(report.Node.Mesh)
+	if _, indirect := l.detours[addr]; indirect {
+		delete(l.detours, addr)
+		if known := l.nodes.ByIncarnation(report.Incarnation); known.Serial == report.Serial { // A follower's copy may have come first.
+			s, known.From = known, from
+		}
 	}
+	if s != nil {
+		l.onNewestReport(s)
+	}
+}
+
+func (l *leader) onNewestReport(s *session.Session) {
 	l.rollback.NoteReport(s)
 	l.rounds.NoteReport(s)
 	l.leases.NoteReport(s)
 	l.panels.NoteReport(s)
-	if report.LeaseRequest == replication.RequestLease || report.LeaseRequest == replication.RequestNotice {
+	if l.rollback.PossiblyPublished() > l.state.Published {
+		l.rollback.NoteBound(l.panels.Bound())
+	}
+	if s.LeaseRequest == replication.RequestLease || s.LeaseRequest == replication.RequestNotice {
 		l.answerReport(s, l.decideLease(s))
 	}
 	l.review()
@@ -80,7 +110,7 @@ func (l *leader) answerReport(s *session.Session, decision replication.LeaseDeci
 		}
 		notice.Incarnation, notice.Serial, notice.Sent = incarnation, serial, sent
 		notice.LeaseDecision, notice.ShortGrace, notice.Members = decision, shortGrace, l.members()
-		l.tell(from, notice)
+		l.tellNode(from, notice)
 		l.tellFronts(s)
 	})
 }
@@ -100,21 +130,21 @@ func (l *leader) sendReplies() {
 
 type readIndexRequest struct {
 	replication.ReadIndexRequest
-	from loop.Addr
+	from detour
 	at   time.Duration
 }
 
-func (l *leader) onReadIndexRequest(from loop.Addr, q replication.ReadIndexRequest) {
+func (l *leader) onReadIndexRequest(from detour, q replication.ReadIndexRequest) {
 	switch {
 	case !l.answering():
 	case q.WorkerOnly:
 		l.confirm(func() {
-			l.tell(from, replication.ReadIndexReply{ID: q.ID, Cluster: l.state.Cluster, WorkerUp: l.workers.DescribeProviders()})
+			l.tellBy(from, replication.ReadIndexReply{ID: q.ID, Cluster: l.state.Cluster, WorkerUp: l.workers.DescribeProviders()})
 		})
 	case l.state.Published >= l.rollback.PossiblyPublished():
 		l.confirm(func() {
 			published, digest := l.rounds.Visible()
-			l.tell(from, replication.ReadIndexReply{ID: q.ID, Cluster: l.state.Cluster, Published: published, Digest: digest})
+			l.tellBy(from, replication.ReadIndexReply{ID: q.ID, Cluster: l.state.Cluster, Published: published, Digest: digest})
 		})
 	case len(l.readIndexes) < maxQueries:
 		l.readIndexes = append(l.readIndexes, readIndexRequest{q, from, l.env.Now()})
@@ -157,6 +187,6 @@ func (l *leader) announceFronts() {
 
 func (l *leader) tellFronts(s *session.Session) {
 	if l.fronts.Outdated(s) {
-		l.tell(s.From, *l.fronts.List())
+		l.tellNode(s.From, *l.fronts.List())
 	}
 }

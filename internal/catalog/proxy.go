@@ -21,7 +21,7 @@ const (
 )
 
 // proxy holds the workers and operators that reach this follower but not its leader. Nodes make the
-// lead move instead, since a lease cannot afford the detour. If both did, they could pull it back and forth.
+// lead move instead, since a detour slows every round. If both did, they could pull it back and forth.
 type proxy struct {
 	leader  loop.Addr
 	clients map[loop.Addr]reportSpan
@@ -82,6 +82,10 @@ func (c *Catalog) receiveProxied(m loop.Message, kind byte, body []byte) {
 		c.drop(m, err)
 	case kind == proxiedReply:
 		c.env.Send(p.client, loop.Control, p.payload)
+	case p.role == auth.Node:
+		if c.leading() {
+			c.lead.receiveByDetour(detour{m.From, p.client}, p.payload)
+		}
 	case p.role == auth.Ingest || p.role == auth.Admin:
 		c.receiveCall(loop.Message{From: p.client, Role: p.role, Payload: p.payload}, m.From)
 	default:

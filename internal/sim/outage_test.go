@@ -187,6 +187,33 @@ func TestWithoutTheCatalogOnlyLookupsInDoubtAreRefused(t *testing.T) {
 	})
 }
 
+func TestWithoutTheCatalogsMajorityItsLeaderPutsNothingInDoubt(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		leader, thaw := c.leader(), c.nodes[0].Freeze() // which keeps the round from its prepare
+		c.change()
+		w.Run(500 * time.Millisecond)
+		crash(slices.DeleteFunc(slices.Clone(c.members), func(p *world.Process) bool { return p == leader })...)
+		w.Run(10 * time.Millisecond)
+		thaw()
+		w.Run(pastLease)
+		crash(leader)
+		w.Run(pastLease)
+		c.expectAnswering(c.nodes...)
+	})
+}
+
+func TestANodeThatReachesOnlyFollowersKeepsAnswering(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		w.Split(c.nodes[:1], []*world.Process{c.leader()})
+		w.Run(pastLease)
+		c.publishChanges()
+		w.Run(time.Second)
+		c.expectAnswering(c.nodes...)
+	})
+}
+
 func (n node) position() index.Position {
 	records := n.Records()
 	defer records.Release()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -75,10 +76,8 @@ func (c *cluster) rollBackCatalogBehind(behind []*world.Process) {
 
 // The members go back to when a round was waiting for half of the groups, which then stay down. No node remembers the publication.
 func TestRollbackOfAPublicationThatEveryNodeHasForgottenShowsNoPast(t *testing.T) {
-	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
-		c := quietCluster(t, w, 12, 0)
-		first, second := c.halves()
-		mend := w.Split(second, c.members)
+	forHalves(t, 3, func(t *testing.T, w *world.World, c *cluster, first, second []*world.Process) {
+		mend, release := w.Split(second, c.members), c.holdRounds(first)
 		for range 6 {
 			c.change()
 		}
@@ -91,6 +90,7 @@ func TestRollbackOfAPublicationThatEveryNodeHasForgottenShowsNoPast(t *testing.T
 			older = append(older, p.Disk.Image())
 		}
 		mend()
+		release()
 		if !w.RunUntil(time.Minute, func() bool { return c.published() == c.status.Committed }) {
 			t.Fatal("nothing was published")
 		}
@@ -99,6 +99,7 @@ func TestRollbackOfAPublicationThatEveryNodeHasForgottenShowsNoPast(t *testing.T
 			p.Disk.Restore(older[i])
 		}
 		start(slices.Concat(c.members, first)...)
+		c.trustOneGroupOfTwo(first)
 		for range 2 { // The second leader finds nodes that have leases.
 			w.Run(10 * time.Second)
 			for _, p := range c.groupNodes(0) {
@@ -117,10 +118,8 @@ func TestRollbackOfAPublicationThatEveryNodeHasForgottenShowsNoPast(t *testing.T
 
 // One member is cut off and misses a publication, which the others then lose in a rollback. Removing those brings nothing back.
 func TestRemovingTheMembersThatWereRolledBackEndsNoDoubt(t *testing.T) {
-	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
-		c := quietCluster(t, w, 12, 0)
-		first, second := c.halves()
-		mend := w.Split(second, c.members)
+	forHalves(t, 3, func(t *testing.T, w *world.World, c *cluster, first, second []*world.Process) {
+		mend, release := w.Split(second, c.members), c.holdRounds(first)
 		for range 6 {
 			c.change()
 		}
@@ -134,6 +133,7 @@ func TestRemovingTheMembersThatWereRolledBackEndsNoDoubt(t *testing.T) {
 		}
 		rejoin, before := w.Split([]*world.Process{leader}, slices.Concat(rest, c.nodes)), c.published()
 		mend()
+		release()
 		if !w.RunUntil(time.Minute, func() bool { return c.published() > before }) {
 			t.Fatal("nothing was published")
 		}
@@ -143,6 +143,7 @@ func TestRemovingTheMembersThatWereRolledBackEndsNoDoubt(t *testing.T) {
 		}
 		rejoin()
 		start(slices.Concat(rest, first)...)
+		c.trustOneGroupOfTwo(first)
 		w.Run(10 * time.Second)
 		for _, p := range rest {
 			c.await("a member's removal", func() bool {
@@ -159,9 +160,7 @@ func TestRemovingTheMembersThatWereRolledBackEndsNoDoubt(t *testing.T) {
 
 // Nodes that kept running know that they never prepared for the round, so nothing is in doubt.
 func TestRestartOfEveryMemberWhileARoundWaitsPutsNothingInDoubt(t *testing.T) {
-	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
-		c := quietCluster(t, w, 12, 0)
-		first, second := c.halves()
+	forHalves(t, 2, func(t *testing.T, w *world.World, c *cluster, first, second []*world.Process) {
 		crash(second...)
 		w.Run(pastLease)
 		for range 6 {
@@ -176,9 +175,56 @@ func TestRestartOfEveryMemberWhileARoundWaitsPutsNothingInDoubt(t *testing.T) {
 	})
 }
 
-// halves divides the nodes of four groups. Either half is enough to answer, and too few to publish.
-func (c *cluster) halves() (first, second []*world.Process) {
-	return slices.Concat(c.groupNodes(0), c.groupNodes(1)), slices.Concat(c.groupNodes(2), c.groupNodes(3))
+// The group that is down could have published alone, but not without the panel.
+func TestAPanelThatOutlastsTheCatalogShowsThatAWaitingRoundWasNotPublished(t *testing.T) {
+	forSizes(t, []int{6}, func(_ *testing.T, c *cluster) {
+		first := c.groupNodes(0)
+		crash(c.groupNodes(1)...)
+		c.holdRounds(first)
+		for range 6 {
+			c.change()
+		}
+		c.w.Run(time.Second)
+		crash(c.members...)
+		c.w.Run(2 * pastLease)
+		start(c.members...)
+		c.w.Run(2 * pastLease)
+		c.expectAnswering(first[0])
+	})
+}
+
+// forHalves runs a test on two groups and on four, and divides their nodes. Either half is enough to answer.
+func forHalves(t *testing.T, seeds uint64, test func(t *testing.T, w *world.World, c *cluster, first, second []*world.Process)) {
+	for _, groups := range []int{2, 4} {
+		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
+			world.ForSeeds(t, seeds, func(t *testing.T, w *world.World) {
+				c := quietCluster(t, w, 3*groups, 0)
+				var nodes []*world.Process
+				for i := range groups {
+					nodes = append(nodes, c.groupNodes(i)...)
+				}
+				test(t, w, c, nodes[:len(nodes)/2], nodes[len(nodes)/2:])
+			})
+		})
+	}
+}
+
+// holdRounds keeps half of the groups from publishing alone, as one of two could, by filling most of that one's disks.
+func (c *cluster) holdRounds(half []*world.Process) (release func()) {
+	if len(half) == 3 {
+		c.w.Run(2 * pastLease) // for a panel of that group
+		half[1].Disk.Full, half[2].Disk.Full = true, true
+	}
+	return func() { half[1].Disk.Full, half[2].Disk.Full = false, false }
+}
+
+// trustOneGroupOfTwo gives the operator's word, without which such a half must not answer after a power cut.
+func (c *cluster) trustOneGroupOfTwo(half []*world.Process) {
+	if len(half) == 3 {
+		c.w.Run(10 * time.Second)
+		c.expectRefusing(half...)
+		c.orders = []control.Order{{Trust: true}}
+	}
 }
 
 func (c *cluster) groupNodes(i int) []*world.Process {
@@ -188,16 +234,16 @@ func (c *cluster) groupNodes(i int) []*world.Process {
 
 // go-libipni's reader gets no answer unless the leader says that a worker is up. That has nothing to do with what is published.
 func TestDoubtAboutAPublicationDoesNotHideThatAWorkerIsUp(t *testing.T) {
-	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
-		c := quietCluster(t, w, 12, 0)
-		first, second := c.halves()
+	forHalves(t, 2, func(t *testing.T, w *world.World, c *cluster, first, second []*world.Process) {
 		crash(second...)
+		c.holdRounds(first)
 		for range 6 {
 			c.change()
 		}
 		w.Run(5 * time.Second)
 		crash(slices.Concat(c.members, first)...)
 		start(slices.Concat(c.members, first)...)
+		c.trustOneGroupOfTwo(first)
 		for range 40 {
 			c.workers[0].Program().(*worker).client.Join(control.Joining{Worker: control.Worker{Name: "w"}}, func(control.Roster, error) {})
 			w.Run(250 * time.Millisecond)

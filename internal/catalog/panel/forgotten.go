@@ -2,10 +2,12 @@ package panel
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/catalog/rollback"
 	"github.com/hushdex/hushdex/internal/catalog/session"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
@@ -87,4 +89,16 @@ func (k *Keeper) latestIsRemembered() bool {
 // Seated reports whether a quorum of some panel has kept its seats, and agrees with the log. Nothing can have been published without those.
 func (k *Keeper) Seated() bool {
 	return slices.ContainsFunc(k.state.roster.at(open, closed), func(l *listing) bool { return len(k.seated(l)) >= l.Quorum })
+}
+
+// Bound returns the furthest that anything can have been published, by the word of such a quorum. Without one it is the highest position.
+func (k *Keeper) Bound() index.Position {
+	bound := index.Position(math.MaxUint64)
+	for _, l := range k.state.roster.at(open, closed) {
+		if seats := k.seatedSessions(l); l.Quorum > 0 && len(seats) >= l.Quorum {
+			slices.SortFunc(seats, func(a, b *session.Session) int { return cmp.Compare(a.Panel.Bound.Position, b.Panel.Bound.Position) })
+			bound = min(bound, seats[l.Quorum-1].Panel.Bound.Position)
+		}
+	}
+	return bound
 }

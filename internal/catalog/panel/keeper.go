@@ -204,15 +204,22 @@ func knownTo(s *session.Session, l *listing) *replication.KnownPanel {
 
 // seated returns the names of the fit seats of a panel whose periods run.
 func (k *Keeper) seated(l *listing) (names []string) {
+	for _, s := range k.seatedSessions(l) {
+		names = append(names, s.Node.Name)
+	}
+	return names
+}
+
+func (k *Keeper) seatedSessions(l *listing) (sessions []*session.Session) {
 	for _, seat := range l.Seats {
 		if !k.seats.fit(seat.Process) {
 			continue
 		}
 		if p := knownTo(k.seats.session(seat.Process), l); p != nil && p.Seated {
-			names = append(names, seat.Name)
+			sessions = append(sessions, k.seats.session(seat.Process))
 		}
 	}
-	return names
+	return sessions
 }
 
 // withSuccessor names the best panel, if that is not the open one, and opens it once no later catalog could overlook it.

@@ -30,7 +30,7 @@ func (r *Rounds) Visible() (index.Position, replication.Digest) {
 // Announce tells every node and front the published position, if that has moved.
 func (r *Rounds) Announce() {
 	if published, _ := r.Visible(); published > r.announced {
-		r.announced = published
+		r.announced, r.restUntil = published, r.log.Now()+min(r.log.Now()-r.doubtedAt, minRoundGap)
 		r.Broadcast()
 	}
 }

@@ -32,6 +32,8 @@ type prepare struct {
 	// A probe asks the nodes to prepare for nothing new, to see that they are alive. A round that has waited makes
 	// one first, since a node that has died meanwhile would keep the others in doubt until the prepare is withdrawn.
 	probe bool
+	// confirming is set once the members have been asked whether this one still leads, and confirmed once a majority has said so.
+	confirming, confirmed bool
 	// first holds the names of the nodes that were asked ahead of the rest.
 	first map[string]bool
 	// everyone is set once all nodes have been asked, which is withdrawn at withdrawAt.
@@ -111,6 +113,9 @@ func (r *Rounds) advancePrepare() bool {
 		*p = prepare{id: replication.PrepareID(r.log.Random() | 1), probe: due, first: map[string]bool{}}
 	}
 	if !p.probe {
+		if !r.mayCauseDoubt() {
+			return false
+		}
 		r.proposeIntent()
 	}
 	median := r.medianPrepareTime()
@@ -129,6 +134,24 @@ func (r *Rounds) advancePrepare() bool {
 		}
 	}
 	return false
+}
+
+// mayCauseDoubt reports whether the nodes may be asked to prepare. They first get a rest from the last round's doubt. And a majority
+// of the members must answer, since a leader that has just lost it could neither finish the round nor withdraw it from the panel.
+func (r *Rounds) mayCauseDoubt() bool {
+	p := &r.prepare
+	if wait := r.restUntil - r.log.Now(); wait > 0 && !p.confirming && !r.cfg.Backlog.Backlogged() {
+		r.cfg.Wake(wait)
+	} else if id := p.id; !p.confirming {
+		p.confirming = true
+		r.cfg.Confirm(func() {
+			if p.id == id {
+				p.confirmed, r.doubtedAt = true, r.log.Now()
+				r.cfg.Wake(0)
+			}
+		})
+	}
+	return p.confirmed
 }
 
 func (r *Rounds) askSlowNodes(median time.Duration) {

@@ -63,6 +63,8 @@ type Config struct {
 	Backlog  Backlog
 	// Answering reports whether the leader grants leases at all.
 	Answering func() bool
+	// Confirm calls a function once a majority of the members has shown that it follows this leader, or never.
+	Confirm func(func())
 	// MajorityIsFar reports whether a commit has to reach another region.
 	MajorityIsFar func() bool
 	// Followers returns the sessions of the nodes and of the fronts.
@@ -99,6 +101,8 @@ type Rounds struct {
 	timings     map[*session.Session]prepareTiming
 	sizing      sizing
 	catchUp     catchUp
+	// doubtedAt is when the nodes were last asked to prepare. Until restUntil, they are not asked again.
+	doubtedAt, restUntil time.Duration
 	// Until pausedUntil, no round takes a step.
 	pausedUntil time.Duration
 	// degraded is the newest such record in the log, committed or not. It is at degradedAt, if this leader proposed it.

@@ -45,7 +45,8 @@ func newFixture() *fixture {
 	f := &fixture{Log: logtest.New(1), leasedUntil: map[string]time.Duration{}, notices: map[string]replication.Notice{}}
 	nodes := session.NewTable(f.Leader)
 	f.Rounds = New(f.Leader, nodes, Config{
-		Leases: f, Panels: f, Rollback: f, Backlog: f, MajorityIsFar: func() bool { return false }, Answering: func() bool { return false }, Followers: nodes.All, Wake: func(time.Duration) {}, Retention: 64 << 10,
+		Confirm: func(then func()) { then() },
+		Leases:  f, Panels: f, Rollback: f, Backlog: f, MajorityIsFar: func() bool { return false }, Answering: func() bool { return false }, Followers: nodes.All, Wake: func(time.Duration) {}, Retention: 64 << 10,
 		Send:      func(to loop.Addr, m replication.Message) { f.notices[string(to)] = m.(replication.Notice) },
 		RoundTime: prometheus.ObserverFunc(func(float64) {}), Withdrawn: prometheus.NewCounter(prometheus.CounterOpts{Name: "c"}),
 	})

@@ -29,6 +29,11 @@ func (d *Detector) NoteMember(member loop.Addr, joinedAt index.Position) {
 	}
 }
 
+// NoteBound takes a position past which a panel shows that nothing was published.
+func (d *Detector) NoteBound(at index.Position) {
+	d.possiblyPublished = min(d.possiblyPublished, max(at, d.log.Published))
+}
+
 func (d *Detector) narrowDoubt(s *session.Session) {
 	if d.possiblyPublished <= d.log.Published {
 		return

@@ -35,6 +35,8 @@ type Detector struct {
 	others   Witnesses
 	// agreeing holds, until then, the nodes whose last reports agree with the log and have all their groups' slots.
 	agreeing map[string]bool
+	// hasAgreed holds those that have ever been among them. What they lose afterwards has been heard.
+	hasAgreed map[string]bool
 	// emptied holds, until then, Findings.Emptied.
 	emptied map[string]bool
 	// disputers holds the session that last contradicted the log under each name.
@@ -64,7 +66,7 @@ func NewDetector(log *logstate.Leader, nodes *session.Table, found Findings, oth
 	d := &Detector{log: log, nodes: nodes, others: others, disputers: map[string]*session.Session{}, possiblyPublished: log.Head, prepared: map[string]index.Position{}}
 	d.continuous, d.agreeing, d.emptied, d.logged = map[loop.Addr]bool{}, map[string]bool{}, map[string]bool{}, found
 	d.intended = log.MayBePublished()
-	d.outsiders, d.overruled = map[string]time.Duration{}, map[string]bool{}
+	d.outsiders, d.overruled, d.hasAgreed = map[string]time.Duration{}, map[string]bool{}, map[string]bool{}
 	for _, who := range found.Outsiders {
 		d.outsiders[who] = log.Since
 	}
@@ -79,15 +81,17 @@ func NewDetector(log *logstate.Leader, nodes *session.Table, found Findings, oth
 
 // NoteReport takes a session's newest report.
 func (d *Detector) NoteReport(s *session.Session) {
-	d.noteDispute(s)
-	d.noteOutsider(s)
-	if s.Contradicted {
+	if !s.Unopened { // which says nothing about its data
+		d.noteDispute(s)
+		d.noteOutsider(s)
+	}
+	if s.Contradicted || s.Unopened {
 		delete(d.agreeing, s.Node.Name)
 		return
 	}
 	d.reportedPublished = max(d.reportedPublished, min(s.Published, d.log.Head))
 	d.narrowDoubt(s)
-	if !d.verified && s.Durable.Position == 0 && d.log.PublishedMap() != nil && d.log.InMap(s.Node.Name) {
+	if !d.verified && s.Durable.Position == 0 && !s.Unopened && !d.hasAgreed[s.Node.Name] && d.log.PublishedMap() != nil && d.log.InMap(s.Node.Name) {
 		d.emptied[s.Node.Name] = true
 	}
 	if d.verified = d.verified || d.verifies(s); d.verified {
@@ -112,6 +116,9 @@ func (d *Detector) verifies(s *session.Session) bool {
 	published := cmp.Or(d.log.PublishedMap(), d.log.Shards)
 	slots := d.log.SlotsOf(published.GroupOf(s.Node.Name))
 	d.agreeing[s.Node.Name] = len(slots) > 0 && d.nodes.Holds(s, d.log.Shards, slots)
+	if d.agreeing[s.Node.Name] {
+		d.hasAgreed[s.Node.Name] = true
+	}
 	return s.Leased || d.allHeard() && (enoughToVerify(published, d.witnesses) && d.others.ArchiveHeard() && d.replacementsHeard(published) ||
 		EnoughToPublish(published, d.agrees) && d.others.Intact())
 }

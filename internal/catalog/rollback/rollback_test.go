@@ -203,3 +203,19 @@ func TestAWorkerIsAwaitedOnlyIfMissingNodesCouldHaveRenewedEnoughGroups(t *testi
 		}
 	}
 }
+
+func TestANodeIsAWitnessIfItsOwnDataWasHeard(t *testing.T) {
+	empty := func(r *replication.Report) { r.Durable, r.HoldsOwned = replication.Mark{}, false }
+	unopened := func(r *replication.Report) { empty(r); r.Unopened = true }
+	for name, reports := range map[string][]func(*replication.Report){"it opens late": {unopened, nil}, "it starts over later": {nil, empty, nil}} {
+		log := logtest.New(1)
+		f := fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{no, yes, no, no})}
+		f.Clock += ReportWait
+		for _, report := range reports {
+			f.hear("a1", report)
+		}
+		if f.hear("b1", nil); !f.Verified() {
+			t.Errorf("%s: %s", name, f.DescribeWait())
+		}
+	}
+}

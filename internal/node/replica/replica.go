@@ -300,5 +300,6 @@ func (r *Replica) loadDisk(old *disk.Disk, how disk.Replacement) {
 			return
 		}
 		r.adopt(next)
+		r.report(replication.RequestNothing) // The leader must hear of an empty store before it is refilled.
 	})
 }

@@ -78,6 +78,8 @@ type Report struct {
 	NoRoom, WritesFail bool
 	// LogFull is set while lack of space keeps the node from following the log, even if it still has its reserve.
 	LogFull bool
+	// Unopened is set while the node's data does not open. The rest then describes an empty store.
+	Unopened bool
 }
 
 func (m Report) append(dst []byte) []byte { return m.appendFields(append(dst, kindReport)) }
@@ -95,7 +97,8 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendBool(m.Vitals.append(dst), m.Full), m.Backlog)
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Spare), m.Overrides)
 	dst = m.Panel.append(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Prepared))
-	return codec.AppendBool(codec.AppendBool(codec.AppendBool(m.Whole.Append(dst), m.NoRoom), m.WritesFail), m.LogFull)
+	dst = codec.AppendBool(codec.AppendBool(m.Whole.Append(dst), m.NoRoom), m.WritesFail)
+	return codec.AppendBool(codec.AppendBool(dst, m.LogFull), m.Unopened)
 }
 
 func readReport(r *codec.Reader) Message {
@@ -105,7 +108,7 @@ func readReport(r *codec.Reader) Message {
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
 		r.Uint64(), r.Uint64(), ReadHostLocks(r), readVitals(r),
 		r.Bool(), r.Uint64(), r.Uint64(), r.Uint64(), codec.Uint[index.Position](r), codec.Uint[index.Position](r), readPanelReport(r),
-		index.ReadSpans(r), r.Bool(), r.Bool(), r.Bool(),
+		index.ReadSpans(r), r.Bool(), r.Bool(), r.Bool(), r.Bool(),
 	}
 }
 
@@ -160,6 +163,8 @@ type Notice struct {
 	Degraded bool
 	// OutsideCopies are further sources for a node that lacks slots of a degraded group.
 	OutsideCopies []OutsideCopy
+	// Indirect is set in any notice that comes through a follower.
+	Indirect bool
 }
 
 // Grace returns how long after Sent a grant lets the node go by Prepared.
@@ -177,7 +182,7 @@ func (m Notice) append(dst []byte) []byte {
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, m.Prepared), m.Prepare), m.Authoritative)
 	dst = codec.AppendList(m.Panel.append(codec.AppendBool(dst, m.ShortGrace)), m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
 	dst = codec.AppendBool(codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs), m.Degraded)
-	return codec.AppendList(dst, m.OutsideCopies, OutsideCopy.append)
+	return codec.AppendBool(codec.AppendList(dst, m.OutsideCopies, OutsideCopy.append), m.Indirect)
 }
 
 func readNotice(r *codec.Reader) Message {
@@ -186,11 +191,11 @@ func readNotice(r *codec.Reader) Message {
 		codec.Uint[index.Position](r), codec.Uint[index.Position](r), codec.Uint[Digest](r),
 		codec.Uint[index.Position](r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(), readPanelNotice(r),
 		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }), r.Uint64(), r.Text(), r.Bool(),
-		codec.List(r, readOutsideCopy),
+		codec.List(r, readOutsideCopy), r.Bool(),
 	}
 }
 
-// A Redirect is a follower's reply to what only the leader can answer. Leader is empty if it knows of none.
+// A Redirect is a follower's reply to what only the leader can answer. Leader is empty if it knows of none. A new leader sends one too.
 type Redirect struct{ Leader loop.Addr }
 
 func (m Redirect) append(dst []byte) []byte {

@@ -116,7 +116,7 @@ func (c *Catalog) Learn(published, target index.Position, targetDigest replicati
 // OnNotice takes a notice to the node's present incarnation, and reports whether the leader's log agrees with the node's.
 func (c *Catalog) OnNotice(from loop.Addr, m replication.Notice) (agrees bool) {
 	now, isReply := c.env.Now(), len(m.Members) > 0
-	if isReply {
+	if isReply && !m.Indirect {
 		if c.leader == "" {
 			c.reportAt = now + replication.RenewPeriod
 		}
@@ -150,9 +150,9 @@ func (c *Catalog) OnReadIndex(m replication.ReadIndexReply) bool {
 	return true
 }
 
-// OnRedirect takes a member's word that it does not lead. If it was taken for the leader, askAgain is called.
+// OnRedirect takes a member's word on who leads. If it was taken for the leader, or has just become that, askAgain is called.
 func (c *Catalog) OnRedirect(from loop.Addr, m replication.Redirect, askAgain func()) {
-	if from == c.leader {
+	if from == c.leader || from == m.Leader {
 		c.leader = ""
 		askAgain()
 	}
@@ -194,7 +194,7 @@ func (c *Catalog) KeepAlive() (due bool) {
 	c.keepAliveAt = c.env.Now() + keepAlivePeriod
 	for _, member := range c.members {
 		if member != c.leader {
-			replication.Send(c.env, member, loop.Control, replication.ReadIndexRequest{ID: c.env.Rand().Uint64()})
+			replication.Send(c.env, member, loop.Control, replication.ReadIndexRequest{}) // Without an ID, it is not passed on.
 		}
 	}
 	return true

@@ -127,7 +127,7 @@ func (q *Queue) Tick() {
 	}
 	if len(q.asked) > 0 && (!q.catalog.HasLeader() || now-q.askedAt >= repeatAfter) {
 		q.askedAt = now
-		q.catalog.SendToLeader(q.request)
+		q.catalog.SendToAll(q.request)
 	}
 	q.ask()
 }
