@@ -413,6 +413,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [missing-log-file](bug-missing-log-file.md) | A missing log file stopped all trimming. |
 | [narrow-uplink](bug-narrow-uplink.md) | A publisher on a narrow link never got through. |
 | [new-leader-misses-spares](bug-new-leader-misses-spares.md) | A new leader refused `group add` with "0 are up", while spares ran. |
+| [new-member-counts-before-it-has-the-log](bug-new-member-counts-before-it-has-the-log.md) | One death stopped the catalog while a new member was catching up. |
+| [new-url-strands-replacement](bug-new-url-strands-replacement.md) | A service with a new ingest URL never finished a replacement. |
 | [new-worker-excuses-missing-one](bug-new-worker-excuses-missing-one.md) | A new worker let a reindexed index open without an old worker's notes. |
 | [newer-disk-cure-fails](bug-newer-disk-cure-fails.md) | The cure that status named for rolled-back members did not work. |
 | [no-hash-reads-as-nobody](bug-no-hash-reads-as-nobody.md) | Input that was no hash read as "nobody has it". |
@@ -420,6 +422,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [old-acceptance-hides-rollback](bug-old-acceptance-hides-rollback.md) | One accepted rollback turned the workers' notes off for good. |
 | [old-announce-counts-again](bug-old-announce-counts-again.md) | An announce from long ago counted again, and kept the index closed. |
 | [old-epoch-accepts-rollback](bug-old-epoch-accepts-rollback.md) | After 16 leaders, every node accepted a catalog that was rolled back. |
+| [old-gap-needs-the-operator](bug-old-gap-needs-the-operator.md) | A removal waited for a gap that was long over. |
 | [old-head-cuts-reading-short](bug-old-head-cuts-reading-short.md) | An old head cut short the reading of a shared chain after `reset --forget`. |
 | [old-pin-splits-the-padding](bug-old-pin-splits-the-padding.md) | With an outgrown pin, the relay saw two sizes of response. |
 | [old-site-answers-after-reattach](bug-old-site-answers-after-reattach.md) | An old site answered again once its successor had detached and attached. |
@@ -435,6 +438,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [orders-late-lost-or-twice](bug-orders-late-lost-or-twice.md) | An order could arrive late, be given twice, or go unnoted. |
 | [other-index-finishes-replacement](bug-other-index-finishes-replacement.md) | A service finished a replacement that another index was waiting at. |
 | [other-index-gets-chain](bug-other-index-gets-chain.md) | One index could get the chain that was meant for another. |
+| [other-worker-counts-as-other-index](bug-other-worker-counts-as-other-index.md) | Another worker of the same index was taken for another index. |
 | [outage-evicts-nodes](bug-outage-evicts-nodes.md) | The end of a long outage cost sound nodes their places. |
 | [outvoted-witnesses](bug-outvoted-witnesses.md) | Two rolled-back nodes outvoted four that contradicted the catalog. |
 | [overload-empties-stock-answers](bug-overload-empties-stock-answers.md) | Under heavy overload, go-libipni's reader said "nobody". |
@@ -458,17 +462,20 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [reader-keeps-relay-without-fronts](bug-reader-keeps-relay-without-fronts.md) | Readers kept using a relay that had no working front. |
 | [ready-before-cache](bug-ready-before-cache.md) | A restarted process was ready while it still had a fifth of its capacity. |
 | [ready-without-a-relay](bug-ready-without-a-relay.md) | A gateway whose relay was frozen said that it was ready. |
+| [rebuild-crawls](bug-rebuild-crawls.md) | A rebuild of a busy chain could crawl. |
 | [rebuild-from-stale-head](bug-rebuild-from-stale-head.md) | A rebuild went back to a stale head while the present server hung. |
 | [records-copy-never-ends](bug-records-copy-never-ends.md) | A node whose records took longer to copy than the log was retained started again without end. |
 | [refill-reorders-contexts](bug-refill-reorders-contexts.md) | After a reset, a shortened answer keeps older contexts in place of the newest. |
 | [refilled-nodes-accept-rollback](bug-refilled-nodes-accept-rollback.md) | Nodes whose mark had no epoch accepted a catalog that was rolled back. |
 | [refusing-front-keeps-readers](bug-refusing-front-keeps-readers.md) | A front that could not serve kept its readers. |
+| [reindex-cancels-replacement](bug-reindex-cancels-replacement.md) | A reindex made a publisher withdraw its own replacement. |
 | [reindex-changes-format](bug-reindex-changes-format.md) | A reindex changed the index's format. |
 | [reindex-ends-the-pause](bug-reindex-ends-the-pause.md) | A reindex ended the pause of an index that had gone back in time. |
 | [reindex-forgets-retired-urls](bug-reindex-forgets-retired-urls.md) | After a reindex, readers with URLs of replaced nodes got an error for every miss. |
 | [reindex-forgets-returned-provider](bug-reindex-forgets-returned-provider.md) | A reindex forgot a provider that had returned from silence since the backup. |
 | [reindex-opens-at-old-address](bug-reindex-opens-at-old-address.md) | A reindex opened with removed content, because a publisher's old server still answered. |
 | [reindex-passes-denied-publisher](bug-reindex-passes-denied-publisher.md) | A reindex undid what a publisher had advertised before it was denied. |
+| [reindex-reverts-protocol](bug-reindex-reverts-protocol.md) | After a reindex, a run took a context's protocol from the operator's backup. |
 | [relay-mixes-indexes](bug-relay-mixes-indexes.md) | A relay with the URLs of two indexes made readers say "nobody has it". |
 | [removal-held-behind-addition](bug-removal-held-behind-addition.md) | An addition showed before the removal that preceded it. |
 | [repair-adopts-killed-run](bug-repair-adopts-killed-run.md) | A copy of a `publish` folder could adopt the advertisement of a killed run. |
@@ -504,6 +511,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [restored-table-opens-empty](bug-restored-table-opens-empty.md) | A restored table with a damaged manifest was deleted, and a new index said "nobody". |
 | [retries-link-lookups](bug-retries-link-lookups.md) | By holding back answers, the index could sort relayed lookups by reader. |
 | [retry-after-counts-as-silence](bug-retry-after-counts-as-silence.md) | A publisher that asked for a pause was hidden as silent. |
+| [retry-after-delays-hiding](bug-retry-after-delays-hiding.md) | A dead server that sent `Retry-After` took 60 times as long to be hidden. |
 | [revoked-mirror-catches-up](bug-revoked-mirror-catches-up.md) | A revoked mirror counted as caught up for its provider. |
 | [rollback-before-publication](bug-rollback-before-publication.md) | After a rollback of every member to just before a publication, nodes answered from the past. |
 | [rolling-moves-stall](bug-rolling-moves-stall.md) | One death stopped acknowledgements for 36 s after the node's peers had been moved. |

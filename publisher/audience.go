@@ -34,6 +34,8 @@ type member struct {
 	// OwnPath is set if the index is sent to a path of its own, so that it never takes the chain of another folder
 	// that is served at the same URL. In folders of earlier releases it is unset, since their indexes know the bare URL.
 	OwnPath bool `json:"own_path,omitzero"`
+	// Unreached is set until something answers at the URL. No announce can have got there.
+	Unreached bool `json:"unreached,omitzero"`
 }
 
 const audienceFile = "indexes.json"

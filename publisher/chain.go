@@ -44,7 +44,11 @@ func openChain(dir string, key crypto.PrivKey, log *slog.Logger) (*chain, error)
 func (c *chain) Metadata(ctx context.Context, index Index, contextID []byte) (metadata []byte, known bool, err error) {
 	members, _ := c.readAudience() // without it, less is known to have been read
 	seen, _ := index.reading(ctx, c.ID)
-	last, read, err := c.last(ctx, contextID, true, seen.Head, members[index.name()].Settled)
+	reached := seen.Head
+	if c.lacks(seen) {
+		reached = members[index.name()].Settled
+	}
+	last, read, err := c.last(ctx, contextID, true, reached)
 	if err != nil {
 		return nil, true, err
 	}
@@ -69,8 +73,11 @@ func (c *chain) Metadata(ctx context.Context, index Index, contextID []byte) (me
 
 // isOnlyBranch reports whether an index has read nothing but this chain. If not, it may hold what the folder knows nothing of.
 func (c *chain) isOnlyBranch(seen reading) bool {
-	return seen.Forked.IsZero() && (!seen.Head.Defined() || c.Has(seen.Head))
+	return seen.Forked.IsZero() && !c.lacks(seen)
 }
+
+// lacks reports whether an index's head is on another branch. Otherwise that head says how far it has read, which a restore takes back.
+func (c *chain) lacks(seen reading) bool { return seen.Head.Defined() && !c.Has(seen.Head) }
 
 // last returns the newest advertisement of a context or, with replacing, of a replacement of it that is under way. It may be nil.
 // Marked is whether it is one of marks, or comes before one.

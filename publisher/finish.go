@@ -21,6 +21,8 @@ type finisher struct {
 	// stuck were under way when the index was last found to have passed over one, at stuckAt.
 	stuck   []replacement
 	stuckAt time.Time
+	// left is when each replacement that Run may not finish was first seen, or zero once that has been logged.
+	left map[string]time.Time
 }
 
 func (f *finisher) finish(ctx context.Context) (err error) {
@@ -58,7 +60,8 @@ func (f *finisher) publishAddrs(ctx context.Context) error {
 }
 
 func (f *finisher) finishReplacements(ctx context.Context) error {
-	open, err := f.chain.unfinishedFor(ctx, f.index)
+	open, others, err := f.chain.unfinishedFor(ctx, f.index)
+	f.noteLeft(others, time.Now())
 	unchanged := slices.EqualFunc(open, f.stuck, func(a, b replacement) bool { return bytes.Equal(a.Temporary, b.Temporary) })
 	if err != nil || len(open) == 0 || unchanged && time.Since(f.stuckAt) < stuckInterval {
 		return err
@@ -80,12 +83,33 @@ func (f *finisher) finishReplacements(ctx context.Context) error {
 	return err
 }
 
-func (c *chain) unfinishedFor(ctx context.Context, index Index) ([]replacement, error) {
+// noteLeft logs each of some replacements once, if their own index's service does not seem to finish them.
+func (f *finisher) noteLeft(others []replacement, now time.Time) {
+	left := map[string]time.Time{}
+	for _, r := range others {
+		since, seen := f.left[string(r.Temporary)]
+		if !seen {
+			since = now
+		} else if !since.IsZero() && now.Sub(since) >= stuckInterval/2 {
+			since = time.Time{}
+			f.cfg.Log.Warn("a replacement waits for another index of the folder; if that is gone, call Settle or run `hushdex publish` to finish it", "context", r.Target)
+		}
+		left[string(r.Temporary)] = since
+	}
+	f.left = left
+}
+
+func (c *chain) unfinishedFor(ctx context.Context, index Index) (own, others []replacement, _ error) {
 	open, err := c.unfinished(ctx)
 	if err != nil || len(open) == 0 {
-		return nil, err
+		return nil, nil, err
 	}
-	return c.owedTo(index, open)
+	own, err = c.owedTo(index, open)
+	owned := map[string]bool{}
+	for _, r := range own {
+		owned[string(r.Temporary)] = true
+	}
+	return own, slices.DeleteFunc(slices.Clone(open), func(r replacement) bool { return owned[string(r.Temporary)] }), err
 }
 
 // owedTo returns the replacements that Run may finish on one index's word. Another that one was begun for may yet pass over its first stage.
@@ -96,7 +120,7 @@ func (c *chain) owedTo(index Index, open []replacement) ([]replacement, error) {
 	return slices.DeleteFunc(slices.Clone(open), func(r replacement) (others bool) {
 		all := u.replacing(r.Target)
 		for url, m := range known {
-			other := url != index.name() && (own == "" || m.Name != own)
+			other := url != index.name() && !m.Unreached && (own == "" || m.Name != own)
 			if all[len(all)-1].wasBegunFor(url) {
 				return other
 			}

@@ -2,10 +2,12 @@ package publisher
 
 import (
 	"encoding/json"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ipfs/go-cid"
 
@@ -52,6 +54,34 @@ func TestRunLeavesAReplacementToTheIndexThatItWasBegunFor(t *testing.T) {
 		must(0, (&finisher{Publisher: p}).finish(t.Context()))
 		if open := must(p.chain.unfinished(t.Context())); len(open) != 1-i {
 			t.Fatalf("after publisher %d, %d replacements are under way", i, len(open))
+		}
+	}
+}
+
+func TestRunFinishesAReplacementThatWasBegunForAURLThatNeverAnswered(t *testing.T) {
+	p := openAcknowledged(t, t.TempDir(), "a")
+	dead := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer dead.Close()
+	cfg := p.cfg
+	cfg.Ingest = dead.URL
+	earlier := must(Open(cfg))
+	must(earlier.Publish(t.Context(), replacingUpload()))
+	if err := (&announcer{Publisher: earlier}).announce(t.Context()); err == nil {
+		t.Fatal("the announce succeeded")
+	}
+	must(0, (&finisher{Publisher: p}).finish(t.Context()))
+	if len(must(p.chain.unfinished(t.Context()))) > 0 {
+		t.Error("the replacement is still under way")
+	}
+}
+
+func TestRunLogsOnceAReplacementThatItLeaves(t *testing.T) {
+	var log strings.Builder
+	f := finisher{Publisher: &Publisher{cfg: Config{Log: slog.New(slog.NewTextHandler(&log, nil))}}}
+	for minute, want := range []int{0, 1, 1} {
+		f.noteLeft([]replacement{{Temporary: []byte("t"), Target: []byte("site")}}, time.Unix(int64(60*minute), 0))
+		if got := strings.Count(log.String(), "site"); got != want {
+			t.Fatalf("after %d minutes, the log is %q", minute, &log)
 		}
 	}
 }

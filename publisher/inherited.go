@@ -2,9 +2,12 @@ package publisher
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
@@ -13,26 +16,29 @@ import (
 // index could not be asked. It must come before the announce, since the index keeps only a context's last metadata.
 func (s *settling) correctInherited(ctx context.Context) error {
 	// An index that cannot say this fails the announce too.
-	if seen, _ := s.index.reading(ctx, s.ID); s.isOnlyBranch(seen) {
+	seen, _ := s.index.reading(ctx, s.ID)
+	if s.isOnlyBranch(seen) {
 		return nil
 	}
 	ads, err := s.after(ctx, s.mark, nil)
 	if err != nil {
 		return err
 	}
-	newest, chosen := map[string]*fetch.Advertisement{}, map[string]*fetch.Advertisement{}
+	newest, chosen := map[string]*fetch.Advertisement{}, map[string]cid.Cid{}
 	for _, ad := range ads {
 		id := string(ad.ContextID)
 		if target := targetOf(ad); target != nil {
 			id = string(target)
 		}
 		if newest[id] = ad; ad.EnvelopeField(fetch.InheritedField) == nil {
-			chosen[id] = ad
+			chosen[id] = ad.CID
 		}
 	}
 	for id, ad := range newest {
-		if ad == chosen[id] {
+		if ad.CID == chosen[id] {
 			continue
+		} else if !s.lacks(seen) {
+			chosen[id] = cmp.Or(chosen[id], s.mark)
 		}
 		if err := s.correct(ctx, []byte(id), ad, chosen[id]); err != nil && !errors.Is(err, ErrNotSupported) {
 			return fmt.Errorf("checking the metadata of context %q: %w", id, err)
@@ -41,13 +47,13 @@ func (s *settling) correctInherited(ctx context.Context) error {
 	return nil
 }
 
-// correct takes a context's newest advertisement, and the last before it that inherited nothing, which may be nil.
-func (s *settling) correct(ctx context.Context, id []byte, newest, chosen *fetch.Advertisement) error {
+// correct takes a context's newest advertisement, and the last that may have chosen its metadata, or cid.Undef.
+func (s *settling) correct(ctx context.Context, id []byte, newest *fetch.Advertisement, chosen cid.Cid) error {
 	if status, err := s.index.status(ctx, newest.CID); err != nil || status.verdict() {
 		return err
 	}
-	if chosen != nil { // which counts until the index has read it
-		if status, err := s.index.status(ctx, chosen.CID); err != nil || !status.verdict() {
+	if chosen.Defined() { // which counts until the index has read it
+		if status, err := s.index.status(ctx, chosen); err != nil || !status.verdict() {
 			return err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 // beforeFirstAnnounce asks what outrun needs to know, for the replacements that Run will finish.
 func (s *settling) beforeFirstAnnounce(ctx context.Context) error {
-	open, err := s.unfinishedFor(ctx, s.index)
+	open, _, err := s.unfinishedFor(ctx, s.index)
 	if err != nil || len(open) == 0 {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -77,13 +78,13 @@ func (c *chain) enrol(to *recipient, head cid.Cid) error {
 	defer lock.Close()
 	switch _, listed := known[to.index.name()]; {
 	case !head.Defined(): // runs that failed have made no audience
-		return c.saveAudience(audience{to.index.name(): {OwnPath: true}})
+		return c.saveAudience(audience{to.index.name(): {OwnPath: true, Unreached: true}})
 	case listed:
 		saved, err := c.Head() // head may be that of a write which is yet to fail
 		to.listed.Store(saved.Defined())
 		return err
 	case to.agreed:
-		known[to.index.name()] = member{OwnPath: !known.bare()}
+		known[to.index.name()] = member{OwnPath: !known.bare(), Unreached: true}
 		return c.saveAudience(known)
 	}
 	return errUnlisted
@@ -105,7 +106,8 @@ func (c *chain) Address(ctx context.Context, to *recipient) error {
 	before, listed := known[index.name()]
 	replaced, doubt := before.replaced(ctx, index, chain, unasked)
 	stranger := !listed || replaced
-	if stranger && !to.agreed && chain.Head != head && !index.acknowledged(ctx, head) {
+	namesake := chain.name != "" && known.includes(chain.name) // such as another worker of the same index
+	if stranger && !namesake && !to.agreed && chain.Head != head && !index.acknowledged(ctx, head) {
 		d := &Disclosure{Others: slices.Sorted(maps.Keys(known)), Doubtful: listed && errors.Is(unasked, ErrNotSupported)}
 		if !errors.Is(unasked, ErrNotSupported) {
 			d.Unasked = unasked
@@ -163,8 +165,11 @@ func (c *chain) recognise(ctx context.Context, index Index) (member, error) {
 	if replaced {
 		err = &Disclosure{Doubtful: errors.Is(unasked, ErrNotSupported)}
 	}
-	if err == nil && (m.Name == "" && chain.name != "" || !m.Confirmed && chain.Head.Defined()) {
-		learn := func(m *member) { m.Name, m.Confirmed = cmp.Or(m.Name, chain.name), m.Confirmed || chain.Head.Defined() }
+	_, silent := errors.AsType[*url.Error](unasked)
+	if err == nil && (m.Unreached && !silent || m.Name == "" && chain.name != "" || !m.Confirmed && chain.Head.Defined()) {
+		learn := func(m *member) {
+			m.Name, m.Confirmed, m.Unreached = cmp.Or(m.Name, chain.name), m.Confirmed || chain.Head.Defined(), false
+		}
 		if c.note(index, learn) == nil { // or else the next call tries again
 			learn(&m)
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -289,14 +290,18 @@ func (s *settling) appendStages(ctx context.Context, t *tail, temporaries []Cont
 
 // recheck asks again after the first stages of t. A lost branch may have removed a temporary context that an addition on this
 // branch has brought back. The index tells that only once it has seen the fork, which may be after its first verdict.
+// And an index that has been restored since that verdict may have yet to read the stage again.
 func (s *settling) recheck(ctx context.Context, t *tail) error {
 	for _, r := range t.replacements {
-		first := t.live[string(r.Temporary)][0].CID
-		status, err := s.index.status(ctx, first)
+		first := t.live[string(r.Temporary)][0]
+		status, err := s.index.status(ctx, first.CID)
 		if err != nil {
 			return err
 		}
 		s.withdrawn[string(r.Temporary)] = status.State == "superseded"
+		if !status.verdict() && first.Entries.Defined() && s.verdicts[first.CID] == nil {
+			maps.DeleteFunc(s.verdicts, func(_ cid.Cid, verdict error) bool { return verdict == nil })
+		}
 	}
 	return nil
 }

@@ -58,8 +58,10 @@ func (p *Publisher) waitForReplacement(ctx context.Context, first *fetch.Adverti
 			case !ad.Remove:
 			case bytes.Equal(ad.ContextID, target):
 				emptied = true
-			case emptied || i+1 == len(stages):
+			case emptied:
 				return nil
+			case i+1 == len(stages):
+				return &NotAppliedError{Status{State: "superseded", Reason: "advertisements that the folder lacks have ended the replacement"}, first.CID}
 			default: // a later change has overridden the replacement, and withdraws the old content in its place
 				return p.Wait(ctx, stages[i+1].CID)
 			}

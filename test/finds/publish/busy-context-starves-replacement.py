@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A replacement never withdraws the old content while a service keeps adding to the same context. Belongs in publish/.
+"""A replacement never withdraws the old content while a service keeps adding to the same context.
 
 Trigger: a service replaces a context, and goes on adding uploads to it, RATE (100) a second. Each is acknowledged within a second.
 Promise (P5, P10; providers.md, "From a Go service"): "For a Change with Replace, Run adds the later stages. Wait returns once the new content is listed and the old is gone."

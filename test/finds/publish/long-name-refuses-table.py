@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`content deny` refuses a list with one hash in each row, because one name outgrows its column. Belongs in publish/.
+"""`content deny` refuses a list with one hash in each row, because one name outgrows its column.
 
 Trigger: `printf "%-20s %s"` prints `name` and `cid`. One name has 26 characters.
 Promise (R2, O25; client.md): "A header that names the column holds for every row."

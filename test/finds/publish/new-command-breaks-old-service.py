@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One run of the new `hushdex publish` stops a service that was built with 949f21bb's package, for good. Belongs in publish/.
+"""One run of the new `hushdex publish` stops a service that was built with 949f21bb's package, for good.
 
 Trigger: a service has saved over 64 advertisements. Its owner installs the new program, and publishes one CID into the service's folder, at the same --url.
 Promise (O29, P9; providers.md): released clients keep working, and "`hushdex publish --dir` may use the same folder at the same time".

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`content deny` takes down another column's CID, and exits 0, in a perfectly aligned table with a curly apostrophe or a Cyrillic name. Belongs in publish/.
+"""`content deny` takes down another column's CID, and exits 0, in a perfectly aligned table with a curly apostrophe or a Cyrillic name.
 
 Trigger: the columns are `name  site_root  cid`, as `column -t` prints them. One row has no `cid`, and its name is "Bob's page" with U+2019.
 MODE=middle: `name  cid  site_root  note`, with a Cyrillic name of one word, no `cid`, and a note of two words.

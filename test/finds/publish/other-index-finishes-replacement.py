@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A service that publishes to one index finishes a replacement that another index is still waiting at. Content then vanishes there. Belongs in publish/.
+"""A service that publishes to one index finishes a replacement that another index is still waiting at. Content then vanishes there.
 
 Trigger: one folder is shared with two indexes, by a Publisher for each. A context of 5 hashes is replaced by those and 95 more. The second index has a quota of 50.
 Its operator skips the advertisement that exceeds that.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`content deny` still takes down the CID of another column, and exits 0, if a row of an aligned table is not aligned rune for rune. Belongs in publish/.
+"""`content deny` still takes down the CID of another column, and exits 0, if a row of an aligned table is not aligned rune for rune.
 
 Trigger: a table with the columns `name  site_root  cid  note`, as `column -t` prints it. One name is Japanese and has a space, and that row has no note.
 MODE=right: `cid  site_root  size`, with the sizes aligned right. One row has no `cid`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""In a folder that 949f21bb wrote, the new package confirms a removal, and the content stays listed. Belongs in publish/.
+"""In a folder that 949f21bb wrote, the new package confirms a removal, and the content stays listed.
 
 Trigger: under 949f21bb, a service starts a replacement, and then removes and refills that context in one call, as in overwrite-outlives-removal.
 It is rebuilt with the new package, removes the context, and waits for that.
