@@ -75,8 +75,13 @@ func newLeader(c *Catalog) *leader {
 	}
 	l.log, l.nodes = log, session.NewTable(log)
 	l.stamps = newStamps(l)
-	l.rollback = rollback.NewDetector(log, l.nodes, c.findings, rollback.Witnesses{
-		Intact: l.logIsIntact, ArchiveHeard: func() bool { return l.archive.Heard() }, ArchiveAgrees: func() bool { return l.archive.Vouches() },
+	found := c.findings
+	if c.resuming { // An archive may end before the record that the log was verified.
+		found.UnverifiedSince = 0
+	}
+	l.rollback = rollback.NewDetector(log, l.nodes, found, rollback.Witnesses{
+		Intact: l.logIsIntact, ArchiveHeard: func() bool { return l.archive.Heard() },
+		ArchiveAgrees:  func() bool { return l.archive.Vouches() && l.rollback.VerifiedAfter(c.archiveState.After) },
 		WorkerExpected: c.workerState.AnyExpected,
 	})
 	l.leases = lease.NewManager(log, l.nodes, &c.leaseState)

@@ -79,8 +79,8 @@ func (d *Detector) replacementsHeard(m *index.Map) bool {
 		return true
 	}
 	unheard := func(n index.Node) bool {
-		_, reported := d.agreeing[n.Name]
-		return !reported || d.emptied[n.Name]
+		s := d.nodes.Latest(n.Name)
+		return s == nil || d.emptied[storeOf(s)]
 	}
 	return !EnoughToPublish(m, func(node string) bool { return slices.ContainsFunc(m.Group(m.GroupOf(node)).Nodes, unheard) })
 }

@@ -35,10 +35,12 @@ type Detector struct {
 	others   Witnesses
 	// agreeing holds, until then, the nodes whose last reports agree with the log and have all their groups' slots.
 	agreeing map[string]bool
-	// hasAgreed holds those that have ever been among them. What they lose afterwards has been heard.
+	// hasAgreed holds those that have ever been among them by their own data. What they lose afterwards has been heard.
 	hasAgreed map[string]bool
 	// emptied holds, until then, Findings.Emptied.
 	emptied map[string]bool
+	// unverifiedSince is that of Findings.
+	unverifiedSince index.Position
 	// disputers holds the session that last contradicted the log under each name.
 	disputers map[string]*session.Session
 	// outsiders describes the processes that have shown a later shard map. A node has the time until which it counts as running.
@@ -65,6 +67,9 @@ type Detector struct {
 func NewDetector(log *logstate.Leader, nodes *session.Table, found Findings, others Witnesses) *Detector {
 	d := &Detector{log: log, nodes: nodes, others: others, disputers: map[string]*session.Session{}, possiblyPublished: log.Head, prepared: map[string]index.Position{}}
 	d.continuous, d.agreeing, d.emptied, d.logged = map[loop.Addr]bool{}, map[string]bool{}, map[string]bool{}, found
+	if log.Published > 0 {
+		d.unverifiedSince = cmp.Or(found.UnverifiedSince, log.Committed)
+	}
 	d.intended = log.MayBePublished()
 	d.outsiders, d.overruled, d.hasAgreed = map[string]time.Duration{}, map[string]bool{}, map[string]bool{}
 	for _, who := range found.Outsiders {
@@ -81,21 +86,21 @@ func NewDetector(log *logstate.Leader, nodes *session.Table, found Findings, oth
 
 // NoteReport takes a session's newest report.
 func (d *Detector) NoteReport(s *session.Session) {
-	if !s.Unopened { // which says nothing about its data
-		d.noteDispute(s)
-		d.noteOutsider(s)
-	}
-	if s.Contradicted || s.Unopened {
+	d.noteDispute(s)
+	d.noteOutsider(s)
+	if s.Contradicted {
 		delete(d.agreeing, s.Node.Name)
 		return
 	}
 	d.reportedPublished = max(d.reportedPublished, min(s.Published, d.log.Head))
 	d.narrowDoubt(s)
-	if !d.verified && s.Durable.Position == 0 && !s.Unopened && !d.hasAgreed[s.Node.Name] && d.log.PublishedMap() != nil && d.log.InMap(s.Node.Name) {
-		d.emptied[s.Node.Name] = true
+	if d.verified {
+		return
 	}
-	if d.verified = d.verified || d.verifies(s); d.verified {
+	d.noteEmptied(s)
+	if d.verified = d.verifies(s); d.verified {
 		clear(d.emptied)
+		d.unverifiedSince = 0
 	}
 }
 
@@ -116,16 +121,11 @@ func (d *Detector) verifies(s *session.Session) bool {
 	published := cmp.Or(d.log.PublishedMap(), d.log.Shards)
 	slots := d.log.SlotsOf(published.GroupOf(s.Node.Name))
 	d.agreeing[s.Node.Name] = len(slots) > 0 && d.nodes.Holds(s, d.log.Shards, slots)
-	if d.agreeing[s.Node.Name] {
+	if d.agreeing[s.Node.Name] && !d.emptied[storeOf(s)] {
 		d.hasAgreed[s.Node.Name] = true
 	}
 	return s.Leased || d.allHeard() && (enoughToVerify(published, d.witnesses) && d.others.ArchiveHeard() && d.replacementsHeard(published) ||
 		EnoughToPublish(published, d.agrees) && d.others.Intact())
-}
-
-// witnesses reports whether a node agrees with the log by its own data, or the archive does so in its place.
-func (d *Detector) witnesses(node string) bool {
-	return d.agreeing[node] && (!d.emptied[node] || d.others.ArchiveAgrees())
 }
 
 func (d *Detector) agrees(node string) bool { return d.agreeing[node] }

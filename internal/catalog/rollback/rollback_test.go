@@ -206,7 +206,7 @@ func TestAWorkerIsAwaitedOnlyIfMissingNodesCouldHaveRenewedEnoughGroups(t *testi
 
 func TestANodeIsAWitnessIfItsOwnDataWasHeard(t *testing.T) {
 	empty := func(r *replication.Report) { r.Durable, r.HoldsOwned = replication.Mark{}, false }
-	unopened := func(r *replication.Report) { empty(r); r.Unopened = true }
+	unopened := func(r *replication.Report) { empty(r); r.StoreID = 1 }
 	for name, reports := range map[string][]func(*replication.Report){"it opens late": {unopened, nil}, "it starts over later": {nil, empty, nil}} {
 		log := logtest.New(1)
 		f := fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{no, yes, no, no})}
@@ -217,5 +217,33 @@ func TestANodeIsAWitnessIfItsOwnDataWasHeard(t *testing.T) {
 		if f.hear("b1", nil); !f.Verified() {
 			t.Errorf("%s: %s", name, f.DescribeWait())
 		}
+	}
+}
+
+func TestNothingThatAnUnverifiedLogHasFilledVouchesForIt(t *testing.T) {
+	var found Findings
+	log := logtest.New(1, Readers)
+	log.OnCommit = found.Commit
+	f := fixture{Log: log}
+	elect := func() {
+		f.Detector = NewDetector(log.Leader, session.NewTable(log.Leader), found, Witnesses{no, yes, no, no})
+	}
+	elect()
+	f.Clock += ReportWait
+	attachedAfter := f.Committed
+	f.hear("a9", func(r *replication.Report) { r.Whole = nil })
+	f.Tick()
+	f.CommitAll()
+	f.Shards.Groups[0].Nodes[0].Name = "a9" // as if its place had been published
+	elect()
+	f.hear("a9", nil)
+	if f.hear("b1", nil); f.Verified() {
+		t.Error("a spare has verified the log")
+	}
+	if f.VerifiedAfter(attachedAfter) || !f.VerifiedAfter(attachedAfter-1) {
+		t.Error("it is not just an older archive that may vouch")
+	}
+	if f.hear("c1", nil); !f.Verified() {
+		t.Error("two nodes with their own data have not")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/rollback/rollbackpb"
 	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
@@ -16,10 +17,12 @@ import (
 type Findings struct {
 	// Disputers contradict the log.
 	Disputers []string
-	// Emptied have had an empty folder since the log was last verified. They know only what they were refilled with, and so are no witnesses.
+	// Emptied names the stores that have held no shard at some time since the log was last verified.
 	Emptied []string
 	// Outsiders describes the workers, and the nodes outside the shard map, that know of a later one.
 	Outsiders []string
+	// UnverifiedSince is where the log stood when the first leader began that has not verified it, or 0.
+	UnverifiedSince index.Position
 }
 
 var findingsKey = []byte{table.CatalogSpace, 'D'}
@@ -28,12 +31,14 @@ var findingsKey = []byte{table.CatalogSpace, 'D'}
 var Readers = logstate.Readers{logstate.KindDisputers: func(r *codec.Reader) logstate.RowRecord { return readFindings(r) }}
 
 func (f Findings) append(dst []byte) []byte {
-	return codec.AppendProto(dst, &rollbackpb.Findings{Disputers: convert[[]byte](f.Disputers), Emptied: convert[[]byte](f.Emptied), Outsiders: convert[[]byte](f.Outsiders)})
+	return codec.AppendProto(dst, &rollbackpb.Findings{
+		Disputers: convert[[]byte](f.Disputers), Emptied: convert[[]byte](f.Emptied), Outsiders: convert[[]byte](f.Outsiders), UnverifiedSince: uint64(f.UnverifiedSince),
+	})
 }
 
 func readFindings(r *codec.Reader) Findings {
 	m := codec.Proto(r, new(rollbackpb.Findings))
-	return Findings{convert[string](m.Disputers), convert[string](m.Emptied), convert[string](m.Outsiders)}
+	return Findings{convert[string](m.Disputers), convert[string](m.Emptied), convert[string](m.Outsiders), index.Position(m.UnverifiedSince)}
 }
 
 func convert[To, From string | []byte](names []From) (converted []To) {
@@ -70,7 +75,7 @@ func (f *Findings) Commit(record any) {
 }
 
 func (d *Detector) findings() Findings {
-	return Findings{d.Disputers(), slices.Sorted(maps.Keys(d.emptied)), slices.Sorted(maps.Keys(d.outsiders))}
+	return Findings{d.Disputers(), slices.Sorted(maps.Keys(d.emptied)), slices.Sorted(maps.Keys(d.outsiders)), d.unverifiedSince}
 }
 
 // Logged reports whether a later leader would start with this one's findings.

@@ -105,7 +105,7 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 	r.lookups.env, r.lookups.estimator = env, disk.NewEstimator(uint64(r.lease.Incarnation()))
 	exportActivity(cfg.Metrics, &r.lookups)
 	r.diskConfig = disk.Config{
-		Name: cfg.Node.Name, FS: cfg.FS, Dir: cfg.Dir, OpenStore: cfg.OpenStore, Reserve: !cfg.Front,
+		NewID: uint64(r.lease.Incarnation()), Name: cfg.Node.Name, FS: cfg.FS, Dir: cfg.Dir, OpenStore: cfg.OpenStore, Reserve: !cfg.Front,
 		Env: env, Logger: cfg.Log, Metrics: disk.NewMetrics(cfg.Metrics), Catalog: r.catalog,
 		Sources: repair.Peers{Network: env, Self: cfg.Node.Name, Outside: r.catalog.OutsideCopies},
 		Archive: &archival.Reader{Env: env, Location: cfg.Archive, Catalog: r.catalog, Logger: cfg.Log, Name: cfg.Node.Name},
@@ -277,6 +277,7 @@ func (r *Replica) retireDisk() *disk.Disk {
 
 func (r *Replica) replaceDisk(how disk.Replacement) {
 	r.release()
+	r.diskConfig.NewID = uint64(r.lease.Incarnation())
 	r.loadDisk(r.retireDisk(), how)
 }
 

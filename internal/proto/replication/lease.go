@@ -78,8 +78,8 @@ type Report struct {
 	NoRoom, WritesFail bool
 	// LogFull is set while lack of space keeps the node from following the log, even if it still has its reserve.
 	LogFull bool
-	// Unopened is set while the node's data does not open. The rest then describes an empty store.
-	Unopened bool
+	// StoreID is drawn whenever the node starts with empty data.
+	StoreID uint64
 }
 
 func (m Report) append(dst []byte) []byte { return m.appendFields(append(dst, kindReport)) }
@@ -98,7 +98,7 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Spare), m.Overrides)
 	dst = m.Panel.append(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Prepared))
 	dst = codec.AppendBool(codec.AppendBool(m.Whole.Append(dst), m.NoRoom), m.WritesFail)
-	return codec.AppendBool(codec.AppendBool(dst, m.LogFull), m.Unopened)
+	return codec.AppendUint(codec.AppendBool(dst, m.LogFull), m.StoreID)
 }
 
 func readReport(r *codec.Reader) Message {
@@ -108,7 +108,7 @@ func readReport(r *codec.Reader) Message {
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
 		r.Uint64(), r.Uint64(), ReadHostLocks(r), readVitals(r),
 		r.Bool(), r.Uint64(), r.Uint64(), r.Uint64(), codec.Uint[index.Position](r), codec.Uint[index.Position](r), readPanelReport(r),
-		index.ReadSpans(r), r.Bool(), r.Bool(), r.Bool(), r.Bool(),
+		index.ReadSpans(r), r.Bool(), r.Bool(), r.Bool(), r.Uint64(),
 	}
 }
 

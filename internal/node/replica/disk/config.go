@@ -22,6 +22,8 @@ import (
 
 // Config is what a node's disks have in common.
 type Config struct {
+	// NewID is random, and new for each call of Load.
+	NewID uint64
 	// Name is the node's, as its files have it.
 	Name      string
 	FS        vfs.FS

@@ -32,6 +32,8 @@ type files struct {
 	// view is the store after the last write, and manifest is what was saved with it.
 	view     store.View
 	manifest manifest.Manifest
+	// id is that of Report.StoreID.
+	id uint64
 	// openedAt is the store's position when it was opened.
 	openedAt index.Position
 	// unopened, unless it is nil, is why the node's own data does not open. These
@@ -105,6 +107,9 @@ func openFiles(cfg Config) (_ *files, err error) {
 	}
 	if f.log.Truncated() {
 		cfg.Logger.Warn("cut a damaged end off the write-ahead log; it will be fetched again")
+	}
+	if err := f.identify(cfg); err != nil {
+		return nil, err
 	}
 	return f, nil
 }

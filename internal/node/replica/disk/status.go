@@ -92,7 +92,7 @@ func (d *Disk) Describe(m *replication.Report) {
 	m.Full, m.Backlog = d.reserve.Spent, d.reserve.BacklogLimit()
 	m.Spare, m.Overrides = d.reserve.Spare(m.DiskBytes), uint64(stats.Overrides)
 	safe := d.writer.flushedOf(ahead.Whole()).Without(d.damage.Slots())
-	m.Whole, m.NoRoom, m.Unopened = safe, d.reserve.Spent, d.unopened != nil
+	m.Whole, m.NoRoom, m.StoreID = safe, d.reserve.Spent, d.id
 	for _, err := range [...]error{d.jobs.failed[logQueue], d.writer.saveErr, d.jobs.failed[importQueue]} {
 		if diskio.NoRoom(err) {
 			m.NoRoom = true
