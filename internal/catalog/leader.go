@@ -203,7 +203,7 @@ func (l *leader) tick() {
 	l.orders.Tick()
 	l.agreement.ProposeRules()
 	l.archive.Tick()
-	if l.planner.TakeBack(l.rounds.Proposed()) {
+	if l.planner.TakeBack(l.rounds.Proposed(), l.rounds.Target()) {
 		l.rounds.NoteCancel(l.planner.ChangedAt())
 	}
 	l.planner.Tick()

@@ -272,26 +272,3 @@ func TestEmptyNodesCopyFromTheLastOneAtItsNewAddress(t *testing.T) {
 		c.awaitProgress()
 	})
 }
-
-// Two of the three serving groups are sound, and could go on if the hand-over were taken back. This test fails once they do.
-func TestKnownIssueAHandOverHoldsUpAllChangesIfBothItsGroupsLoseTheirMajorities(t *testing.T) {
-	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
-		c := clusterWithSpares(t, w, 9, 3)
-		former, targets := c.nodesOf(1)[:2], c.nodesOf(0)
-		mendCopy := w.Split(targets, c.nodes[:9])
-		c.give(control.Order{AddGroups: 1})
-		c.awaitProgress()
-		mend := w.Split(slices.Concat(former, c.nodesOf(2)[:2]), c.members) // so that the hand-over cannot be published
-		w.Run(time.Second)
-		mendCopy()
-		c.await("the hand-over", func() bool { return slices.Contains(c.status.TakingOver, 4) })
-		crash(slices.Concat(former, targets)...)
-		mend()
-		before := c.published()
-		if w.Run(20 * time.Second); c.published() > before {
-			t.Fatal("changes no longer wait")
-		}
-		start(former...)
-		c.awaitProgress()
-	})
-}

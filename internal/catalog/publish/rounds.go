@@ -145,6 +145,9 @@ func (r *Rounds) open() bool { return r.target > r.proposed }
 // Proposed returns the newest position whose publication is in the log, committed or not.
 func (r *Rounds) Proposed() index.Position { return r.proposed }
 
+// Target returns that of the open round, or else of the last.
+func (r *Rounds) Target() index.Position { return r.target }
+
 // ShortGrace reports whether leases should be granted with a short grace.
 func (r *Rounds) ShortGrace() bool { return r.shortGrace }
 

@@ -40,6 +40,8 @@ type Planner struct {
 	cfg   Config
 
 	changedAt index.Position
+	// takenBackAt is the position of the last map from TakeBack. Until that is published, the nodes that failed may still have leases, and seem ready.
+	takenBackAt index.Position
 	// nextCheck is when to look next for changes that the map needs.
 	nextCheck time.Duration
 	// outageAt is when each group was last seen with no sound copy.
@@ -85,7 +87,7 @@ func (p *Planner) Tick() {
 		p.Propose(next, "former owners may delete the shards that have passed")
 	} else if next := placement.Relieve(p.log.Shards, p.relieved); next != nil && p.log.MapAt <= p.log.Published {
 		p.Propose(next, "replaced nodes may delete their shards")
-	} else if next := placement.HandOver(p.log.Shards, p.readyToOwn); next != nil {
+	} else if next := placement.HandOver(p.log.Shards, p.readyToOwn); next != nil && p.takenBackAt <= p.log.Published {
 		p.Propose(next, "shards passed to their move targets")
 	} else if p.log.Shards.OHTTP.Staged && p.log.MapAt <= p.log.Published {
 		p.Propose(placement.WithKeys(p.log.Shards, p.log.Shards.OHTTP.Offer()), "the nodes have the new Oblivious HTTP key")
