@@ -299,7 +299,7 @@ func (h *heldStep) waitsFor(overrun int64) bool {
 }
 
 // reviewDisks finds a group that needs its full nodes. Each addition would be more for their reserves to take, on the way to the map that relieves them.
-// Until they begin to spend those, a group may go on with one complete node that has room to spare.
+// A group goes on with one complete node that has room to spare, except while the others are spending theirs on a move that they can follow.
 func (q *Queue) reviewDisks() {
 	q.fullGroup, q.diskRoom = 0, 0
 	for _, g := range q.log.Groups() {
@@ -310,7 +310,7 @@ func (q *Queue) reviewDisks() {
 				continue
 			}
 			if s.Full || s.LogFull {
-				full, spending = full+1, spending || s.Full
+				full, spending = full+1, spending || s.Full && q.awaitsRelief(s, g.ID)
 			} else {
 				able, roomy = able+1, roomy || s.Spare > 0 && q.nodes.Complete(s, q.log.Shards)
 			}
@@ -322,6 +322,14 @@ func (q *Queue) reviewDisks() {
 			q.fullGroup = g.ID
 		}
 	}
+}
+
+// awaitsRelief reports whether shards are leaving a group by the published map, and its node s has logged that map.
+func (q *Queue) awaitsRelief(s *session.Session, group index.GroupID) bool {
+	m := q.log.PublishedMap()
+	return m != nil && s.MapVersion >= m.Version && slices.ContainsFunc(m.Shards, func(shard index.Shard) bool {
+		return shard.Owner == group && shard.MoveTarget != 0 || shard.FormerOwner == group
+	})
 }
 
 func (q *Queue) takeHeld(s *source) heldStep {

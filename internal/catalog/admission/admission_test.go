@@ -11,6 +11,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
+	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -234,5 +235,30 @@ func TestProvidersCannotFillTheMembersDisks(t *testing.T) {
 	}
 	if leave(mostKept, "x", "y"); f.held != 0 || f.ShortFor() != 0 {
 		t.Fatal("steps still wait once there is room")
+	}
+}
+
+func TestAdditionsWaitForSpentReservesOnlyWhileAMoveCanRelieveThem(t *testing.T) {
+	f := newFixture(2)
+	spend := func(mapVersion uint64) {
+		f.hear("c1", func(r *replication.Report) { r.Spare = 1 << 30 })
+		for _, name := range []string{"a1", "b1"} {
+			f.hear(name, func(r *replication.Report) { r.Full, r.LogFull, r.MapVersion = true, true, mapVersion })
+		}
+	}
+	if spend(1); f.FullGroup() != 0 {
+		t.Error("additions wait though no shard moves, and one node has room")
+	}
+	draining, err := placement.Drain(f.Shards, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.Append(logstate.Remap{Epoch: logtest.Epoch, Map: draining}.Encode())
+	f.Publish()
+	if spend(1); f.FullGroup() != 0 {
+		t.Error("additions wait for nodes that could not reach the move")
+	}
+	if spend(2); f.FullGroup() != 1 {
+		t.Error("additions outrun the reserves of nodes that the move is about to relieve")
 	}
 }
