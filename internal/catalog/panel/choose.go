@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/replication"
@@ -24,18 +25,21 @@ type candidate struct {
 	group index.GroupID
 }
 
+// zone returns the node's host if it has no zone.
+func (c candidate) zone() string { return placement.DomainOf(c.Node) }
+
 // choose returns seats that are spread over the zones, and then over the groups. The same candidates give the same seats.
 func choose(candidates []candidate) (seats []replication.Seat) {
 	candidates = slices.SortedFunc(slices.Values(candidates), func(a, b candidate) int { return cmp.Compare(a.Panel.Process, b.Panel.Process) })
 	var chosen []candidate
 	inZone, inGroup := map[string]int{}, map[index.GroupID]int{}
 	crowding := func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(inZone[a.Node.Zone], inZone[b.Node.Zone]), cmp.Compare(inGroup[a.group], inGroup[b.group]))
+		return cmp.Or(cmp.Compare(inZone[a.zone()], inZone[b.zone()]), cmp.Compare(inGroup[a.group], inGroup[b.group]))
 	}
 	for len(chosen) < maxSeats && len(candidates) > 0 {
 		next := slices.MinFunc(candidates, crowding)
 		chosen, candidates = append(chosen, next), slices.DeleteFunc(candidates, func(c candidate) bool { return c == next })
-		inZone[next.Node.Zone]++
+		inZone[next.zone()]++
 		inGroup[next.group]++
 	}
 	// If a group or a zone has a bare quorum, its loss would make changes wait for the outlast period. With one seat less it has only half.
@@ -44,7 +48,7 @@ func choose(candidates []candidate) (seats []replication.Seat) {
 			if inGroup[c.group] == quorum {
 				score += 2
 			}
-			if inZone[c.Node.Zone] == quorum {
+			if inZone[c.zone()] == quorum {
 				score++
 			}
 			return score

@@ -61,7 +61,7 @@ type mending struct {
 }
 
 func newMending(free []index.Group, spares []index.Node) *mending {
-	return &mending{free, partition(spares, domainOf), map[string]index.Node{}}
+	return &mending{free, partition(spares, DomainOf), map[string]index.Node{}}
 }
 
 func (m *mending) plan() map[string]index.Node {

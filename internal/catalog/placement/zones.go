@@ -75,8 +75,8 @@ func lastSharing(g index.Group, together func(a, b index.Node) bool) int {
 	return -1
 }
 
-// domainOf names what fails with a node: its zone or, without one, its host. It is "" if neither is known.
-func domainOf(n index.Node) string {
+// DomainOf names what fails with a node: its zone or, without one, its host. It is "" if neither is known.
+func DomainOf(n index.Node) string {
 	if zoneOf(n) == "" && hostOf(n) != "" {
 		return " " + hostOf(n) // No zone starts with a space.
 	}
@@ -138,7 +138,7 @@ func formGroups(nodes []index.Node, count int, firstID index.GroupID, zoning Zon
 		return nil, fmt.Errorf("a group needs %d zones, so the spares (%s) make %d groups and not %d: start nodes in other zones, "+
 			"or accept with --share-zones that the loss of one zone stops all acknowledgements", GroupSize, DescribeZones(nodes), capacity, count)
 	}
-	domains, groups := partition(nodes, domainOf), make([]index.Group, count)
+	domains, groups := partition(nodes, DomainOf), make([]index.Group, count)
 	for i := range groups {
 		slices.SortStableFunc(domains, func(a, b []index.Node) int { return len(b) - len(a) })
 		g := index.Group{ID: firstID + index.GroupID(i)}
@@ -153,7 +153,7 @@ func formGroups(nodes []index.Node, count int, firstID index.GroupID, zoning Zon
 
 // bestDomain returns the index of the first zone or host that has a node left, and none in g. Failing that, a host gives a second node before a zone does.
 func bestDomain(g index.Group, domains [][]index.Node) (best int) {
-	sameDomain := func(a, b index.Node) bool { return domainOf(a) != "" && domainOf(a) == domainOf(b) }
+	sameDomain := func(a, b index.Node) bool { return DomainOf(a) != "" && DomainOf(a) == DomainOf(b) }
 	least := math.MaxInt
 	for d := 0; d < len(domains) && least > 0; d++ {
 		if len(domains[d]) == 0 {
