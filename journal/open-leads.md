@@ -40,7 +40,6 @@ These are suspicions that no test shows yet, and ideas for speed. None is of a l
 ### Lookups
 
 - `lookup-cold` still loses runs to [bursts of ingestion](priority-in-bursts.md).
-- A cold one-core node at its limit [can fall behind the log](saturated-nodes.md) and give up its lease, which overloads the others. The catalog then blames its disk.
 - At twice its held rate, the cold mix had [only 8% answered in time](read-path-rooflines.md#overload-and-neighbours), on a busy machine.
 - A node that may not raise its priority still has ingestion's bursts in its tail. A late node spends 1% of its CPU on reading its threads' times.
 - With 16 cold lookups in a request, one core on a memory disk took 12.9 µs a lookup against f9691e9's 8.5, in one noisy run each. That was before buckets with a small context stayed on the scan's fast path, and has not been measured since.
@@ -93,4 +92,3 @@ From reading:
 - Each election restarts the leader's reading of a copy in the archive, so frequent elections could keep a large copy from ever being finished.
 - A removal that is acknowledged while a reindexed catalog is closed may return, if that catalog never opens and is reindexed again.
 - `/metadata` may wait out an overload for longer than the 10 s for which it remembers a removal.
-- The panel is spread over zones and groups, and not over hosts.

@@ -1,6 +1,6 @@
 # A saturated node falls behind the log
 
-**Open. One cure was tried and dropped.**
+**[Fixed later](bug-overload-stalls-ingestion.md). The cure below was tried and dropped.**
 
 ## The problem
 

@@ -144,6 +144,7 @@ func (f *nodeFlags) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.Queue.GiveWayTo(shards.Behind)
 	local := serve.New(serve.ReplicaOf(shards), p.Queue, p.Metrics)
 	server := front.New(front.Config{
 		Name: p.Name, URL: p.URL, OwnZone: f.ownZone(), Replica: shards, Local: local, Queue: p.Queue, OHTTPSecrets: ohttpSecrets,

@@ -34,6 +34,7 @@ func (s *Scheduler) Read(p *Pass, jobs ...*Job) {
 // Fetched frees Disk slots that were taken at some times. Read must follow in the same pass, since jobs may be waiting.
 // Until then other cores may take the slots, so one that is short of time does not keep them all.
 func (s *Scheduler) Fetched(p *Pass, began ...time.Time) {
+	s.pauses.wait(p.Now)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, at := range began {

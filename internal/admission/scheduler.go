@@ -36,6 +36,7 @@ type Scheduler struct {
 	metrics metrics
 	// requests and refusedAt, in Unix nanoseconds, can be read without mu.
 	requests, refusedAt atomic.Int64
+	pauses              pauses
 
 	mu       sync.Mutex
 	queue    State
@@ -97,6 +98,7 @@ func (s *Scheduler) SubmitRound(p *Pass, found time.Time, jobs []*Job) {
 	if len(jobs) == 0 {
 		return
 	}
+	s.pauses.wait(p.Now)
 	if jobs = s.runPassing(p, found, jobs); len(jobs) > 0 && s.addAll(jobs) && s.stint(p, yield.LoopStint(s.queue.Cores)) {
 		s.wake <- struct{}{} // a worker takes the slot over
 	}
@@ -266,10 +268,12 @@ func (s *Scheduler) work() {
 	var rounds Rounds
 	for s.sleep(&rounds) {
 		for awake := true; awake; {
+			s.pauses.wait(time.Now())
 			yielded := time.Now()
 			yield.ToNetwork() // so that all that has arrived is in the queue, and none of it behind this goroutine
 			waiting, _, _ := s.use(CPU)
 			p := rounds.Begin(time.Now(), waiting >= fewJobs)
+			s.noteTurn(p.Now.Sub(yielded), p.Now)
 			awake = s.stint(p, min(max(p.Now.Sub(yielded), Stint), maxStint))
 			p.End()
 		}

@@ -87,6 +87,8 @@ type Replica struct {
 	// published is at or past the position of every view that lookups have been shown.
 	published atomic.Uint64
 	vitals    atomic.Pointer[replication.Vitals]
+	// behindAt is when the work that the node has to do on the log becomes overdue, or 0 if it has none.
+	behindAt atomic.Int64
 }
 
 // Open loads a node's data and starts to follow the catalog.
@@ -235,6 +237,7 @@ func (r *Replica) advance() {
 	if r.disk != nil {
 		r.disk.Advance() // which may give it up
 	}
+	r.noteBacklog()
 	if r.disk != nil && r.front != nil && r.front.justCaughtUp(r.disk) {
 		r.report(replication.RequestNotice)
 	}

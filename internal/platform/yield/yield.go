@@ -85,13 +85,35 @@ func takeBell() (b *bell) {
 const stride = 2048
 
 // A Counter makes a loop over an answer's entries call ToNetwork now and then. The zero value is ready.
-type Counter struct{ entries int }
+type Counter struct {
+	// Budget may be nil.
+	Budget  *Budget
+	entries int
+}
 
 // Add counts entries that have been worked on.
 func (c *Counter) Add(entries int) {
 	c.entries += entries
 	if c.entries > stride {
 		c.entries = 0
+		c.Budget.ToNetwork()
+	}
+}
+
+// budget is a twentieth of the time for which a round waits for a node.
+const budget = 100 * time.Millisecond
+
+// A Budget limits the yields of work that the log waits for. On a full core each takes a turn of
+// every busy goroutine, which is a hundred times the work between two. The zero value is ready, and nil limits nothing.
+type Budget struct{ spent time.Duration }
+
+// ToNetwork yields, unless earlier calls have used up the budget.
+func (b *Budget) ToNetwork() {
+	if b == nil {
 		ToNetwork()
+	} else if b.spent < budget {
+		began := time.Now()
+		ToNetwork()
+		b.spent += time.Since(began)
 	}
 }

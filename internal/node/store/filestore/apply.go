@@ -165,11 +165,12 @@ func (s *fileStore) saveTree(from *snapshot, l *layout, i int) (err error) {
 	parts, whole := slices.Clone(l.fileSets[i].parts), t.mem.span()
 	entrySize := index.KeySize + t.mem.fileBytes/t.mem.rows
 	n := min(1+t.mem.rows*entrySize/s.piece, whole.Len())
+	var yields yield.Budget // rounds wait for a flush
 	for j := 0; j < n && err == nil; j++ {
 		span := index.Span{First: whole.First + index.Slot(j*whole.Len()/n), Last: whole.First + index.Slot((j+1)*whole.Len()/n-1)}
 		var written []part
 		expected := forecast{rangeOf(span), float64(t.mem.count(span) * entrySize), l.fileSets[i].depth(span) > 0, true, origin{overridesSeen: from.overridesPut}}
-		written, err = s.writeEntries(t, s.rewriterFor(from, i), expected)
+		written, err = s.writeEntries(t, s.rewriterFor(from, i), expected, &yields)
 		parts = append(parts, written...)
 	}
 	l.fileSets[i] = newFileSet(parts)
@@ -185,11 +186,11 @@ func (s *fileStore) rewriterFor(at *snapshot, tree int) rewriteFunc {
 }
 
 // writeEntries writes what rewrite makes of t's entries to one part, or none.
-func (s *fileStore) writeEntries(t *tree, rewrite rewriteFunc, expected forecast) ([]part, error) {
+func (s *fileStore) writeEntries(t *tree, rewrite rewriteFunc, expected forecast, yields *yield.Budget) ([]part, error) {
 	w := s.createEntries(expected)
 	var b batch
 	err := t.walk(&b, allOf(expected.keys), min(chunkBytes, s.piece), func() (bool, error) {
-		yield.ToNetwork()
+		yields.ToNetwork()
 		return true, rewrite(&b, w.write)
 	})
 	if err == nil && w.entries == 0 {

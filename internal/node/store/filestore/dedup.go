@@ -26,7 +26,7 @@ func (v *view) Dedup(run index.Run) (index.Run, error) {
 	}
 	// What memory cannot decide takes the place of suspects that are done with.
 	undecided := suspects[:0]
-	var done yield.Counter
+	done := yield.Counter{Budget: new(yield.Budget)}
 	for some := range slices.Chunk(suspects, window) {
 		done.Add(4 * len(some))
 		s.searchSegments(some)
