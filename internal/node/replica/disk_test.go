@@ -218,3 +218,44 @@ func TestANodeWithNoRoomToMakeItsStoreStartsAndWaits(t *testing.T) {
 	s.grant(s.report(), 2)
 	s.expect(s.atOnce(stableKey), found)
 }
+
+func TestANodeWhoseDataDoesNotOpenSaysThatItCannotWrite(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		s := newStage(t)
+		s.node.Crash(false)
+		if s.node.Disk.Full = full; full {
+			s.node.Disk.Restore(world.Image{})
+		} else {
+			s.node.Disk.Unreadable = ".wal"
+		}
+		s.node.Start()
+		s.w.Run(time.Second)
+		if m := s.report(); m.NoRoom != full || m.WritesFail == full {
+			t.Errorf("its disk is full: %v, and it reports %+v", full, m)
+		}
+	}
+}
+
+func TestANodeWhoseWriteHangsSaysThatItCannotWrite(t *testing.T) {
+	s := newStage(t)
+	s.node.Slowness = 1000 * time.Hour
+	s.broadcast(replication.Notice{Published: 3, Prepared: 3, Target: 3})
+	if s.w.Run(10 * time.Second); s.report().WritesFail {
+		t.Fatal("a slow write counts as a failed one")
+	}
+	if s.w.Run(10 * time.Second); !s.report().WritesFail || !strings.Contains(s.report().Trouble, "a write") {
+		t.Fatalf("it reports %+v", s.report())
+	}
+}
+
+func TestANodeIsBehindWhileItsWorkOnTheLogDrags(t *testing.T) {
+	s := newStage(t)
+	if s.w.Run(time.Second); s.replica().Behind() {
+		t.Fatal("a node that waits for the others is behind")
+	}
+	s.node.Slowness = 1000 * time.Hour
+	s.broadcast(replication.Notice{Published: 3, Prepared: 3, Target: 3})
+	if s.w.Run(time.Second); !s.replica().Behind() {
+		t.Fatal("a node that has not stored what is published is not behind")
+	}
+}

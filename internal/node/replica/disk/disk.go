@@ -53,7 +53,7 @@ func Load(cfg Config, how Replacement) (*Disk, error) {
 		return nil, err
 	}
 	d := &Disk{files: f, cfg: cfg, loadedAs: how, damage: health.NewDamage(cfg.Logger, cfg.Metrics.corruptions)}
-	d.jobs = &jobs{cfg: cfg, store: f.store, damage: d.damage, failed: map[loop.Queue]error{}}
+	d.jobs = &jobs{cfg: cfg, store: f.store, damage: d.damage, failed: map[loop.Queue]error{}, awaited: map[loop.Queue]backlog{}}
 	d.follower = follow.NewFollower(f.log, follow.Config{
 		Env: cfg.Env, Catalog: cfg.Catalog, Logger: cfg.Logger, Job: d.jobs.on(logQueue), Dedup: d.jobs.withoutRepeats, Extended: d.onExtended,
 	})

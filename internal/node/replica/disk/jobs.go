@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica/health"
@@ -25,6 +26,9 @@ const (
 	reserveQueue  loop.Queue = "reserve"
 )
 
+// hungWrite is longer than any round waits for a node.
+const hungWrite = 15 * time.Second
+
 // jobs runs the work that uses a disk's files, and keeps track of what fails.
 type jobs struct {
 	cfg    Config
@@ -36,8 +40,15 @@ type jobs struct {
 	retired bool
 	// failed is the last failure of each queue's work, until that work succeeds.
 	failed map[loop.Queue]error
+	// awaited has, for each queue with work, how many jobs it has and since when none of them has ended.
+	awaited map[loop.Queue]backlog
 	// alarmed is set while another goroutine's report of damage is on its way to the loop.
 	alarmed atomic.Bool
+}
+
+type backlog struct {
+	jobs  int
+	since time.Duration
 }
 
 // run runs work off the loop, on the present view, and then done. Damage that the work finds is suspected.
@@ -46,6 +57,7 @@ func (j *jobs) run(q loop.Queue, work func(store.View) error, done func(error)) 
 		return
 	}
 	j.running++
+	j.count(q, 1)
 	var err error
 	// The view is taken when the work starts, so that work dropped by a stopping loop holds none.
 	j.cfg.Env.Work(q, func() {
@@ -53,6 +65,7 @@ func (j *jobs) run(q loop.Queue, work func(store.View) error, done func(error)) 
 		defer view.Release()
 		err = work(view)
 	}, func() {
+		j.count(q, -1)
 		if j.running--; j.retired {
 			return
 		}
@@ -62,6 +75,23 @@ func (j *jobs) run(q loop.Queue, work func(store.View) error, done func(error)) 
 		j.failed[q] = err
 		done(err)
 		j.suspect(err)
+	})
+}
+
+// count notes that a job has been added to a queue, or has ended.
+func (j *jobs) count(q loop.Queue, change int) {
+	b := j.awaited[q]
+	if b.jobs == 0 || change < 0 {
+		b.since = j.cfg.Env.Now()
+	}
+	b.jobs += change
+	j.awaited[q] = b
+}
+
+// writeHangs reports whether a write to the log or the store has been under way for hungWrite.
+func (j *jobs) writeHangs() bool {
+	return slices.ContainsFunc([]loop.Queue{logQueue, storeQueue}, func(q loop.Queue) bool {
+		return j.awaited[q].jobs > 0 && j.cfg.Env.Now()-j.awaited[q].since >= hungWrite
 	})
 }
 

@@ -72,6 +72,8 @@ func (d *Disk) Trouble() string {
 	switch failure := d.jobs.describe(); {
 	case d.readWatch.Hung():
 		return "its disk is slow: it has finished no read for seconds; replace the node if that lasts"
+	case d.jobs.writeHangs():
+		return "its disk is slow: a write has not finished in " + hungWrite.String() + "; replace the node if that lasts"
 	case d.damage.Any():
 		return d.damage.Describe()
 	case d.reserve.Spent:
@@ -92,8 +94,9 @@ func (d *Disk) Describe(m *replication.Report) {
 	m.Full, m.Backlog = d.reserve.Spent, d.reserve.BacklogLimit()
 	m.Spare, m.Overrides = d.reserve.Spare(m.DiskBytes), uint64(stats.Overrides)
 	safe := d.writer.flushedOf(ahead.Whole()).Without(d.damage.Slots())
-	m.Whole, m.NoRoom, m.StoreID = safe, d.reserve.Spent, d.id
-	for _, err := range [...]error{d.jobs.failed[logQueue], d.writer.saveErr, d.jobs.failed[importQueue]} {
+	m.Whole, m.NoRoom = safe, d.reserve.Spent
+	m.StoreID, m.WritesFail = d.id, d.jobs.writeHangs()
+	for _, err := range [...]error{d.unopened, d.jobs.failed[logQueue], d.writer.saveErr, d.jobs.failed[importQueue]} {
 		if diskio.NoRoom(err) {
 			m.NoRoom = true
 		} else if err != nil {
