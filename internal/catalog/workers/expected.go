@@ -2,6 +2,7 @@ package workers
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
@@ -10,37 +11,74 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
-// expected names the workers that ought to be running, since providers announce to their URLs.
-// It is a record, which replaces the list, and the row that keeps it.
-type expected []string
+// A workerList is a record, which replaces the list, and the row that keeps it.
+type workerList struct {
+	// expected names the workers that ought to be running, since providers announce to their URLs.
+	expected []string
+	// urls has theirs by name, and those of workers that have stopped in good order. Readers may still ask at any.
+	urls map[string]string
+}
 
 // ExpectedKey names that row. A restore keeps it, since the index opens only with those workers' lists of publishers.
 var ExpectedKey = []byte{table.CatalogSpace, 'w'}
 
-func readExpected(r *codec.Reader) expected { return codec.List(r, (*codec.Reader).Text) }
+func readWorkerList(r *codec.Reader) workerList {
+	l := workerList{codec.List(r, (*codec.Reader).Text), map[string]string{}}
+	for r.Len() > 0 {
+		name := r.Text()
+		l.urls[name] = r.Text()
+	}
+	return l
+}
 
-func (e expected) Apply(t table.Writer) error {
-	t.Set(ExpectedKey, codec.AppendTexts(nil, e))
+func (l workerList) append(dst []byte) []byte {
+	dst = codec.AppendTexts(dst, l.expected)
+	for _, name := range slices.Sorted(maps.Keys(l.urls)) {
+		dst = codec.AppendBytes(codec.AppendBytes(dst, name), l.urls[name])
+	}
+	return dst
+}
+
+func (l workerList) Apply(t table.Writer) error {
+	t.Set(ExpectedKey, l.append(nil))
 	return nil
+}
+
+func (l workerList) clone() workerList {
+	return workerList{slices.Clone(l.expected), maps.Collect(maps.All(l.urls))}
+}
+
+func (l workerList) stopped() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.urls)), func(name string) bool { return slices.Contains(l.expected, name) })
+}
+
+// all names the expected workers, and then those that have stopped.
+func (l workerList) all() []string { return slices.Concat(l.expected, l.stopped()) }
+
+func (l workerList) without(name string) workerList {
+	l = l.clone()
+	l.expected = slices.DeleteFunc(l.expected, func(n string) bool { return n == name })
+	delete(l.urls, name)
+	return l
 }
 
 // Readers decodes this package's records.
 var Readers = logstate.Readers{
-	logstate.KindExpectedWorkers: func(r *codec.Reader) logstate.RowRecord { return readExpected(r) },
+	logstate.KindExpectedWorkers: func(r *codec.Reader) logstate.RowRecord { return readWorkerList(r) },
 }
 
 // State is what the log says of the workers. Every member keeps it.
-type State struct{ expected expected }
+type State struct{ workerList }
 
 // Load starts again from a table.
 func (s *State) Load(t table.Reader) error {
-	return logstate.LoadRow(t, ExpectedKey, &s.expected, readExpected)
+	return logstate.LoadRow(t, ExpectedKey, &s.workerList, readWorkerList)
 }
 
 // Commit takes the next record of any kind.
 func (s *State) Commit(record any) {
-	if list, isList := record.(expected); isList {
-		s.expected = list
+	if list, isList := record.(workerList); isList {
+		s.workerList = list
 	}
 }
 
@@ -55,31 +93,41 @@ func (r *Roster) allDown() []string {
 	return slices.DeleteFunc(slices.Clone(r.state.expected), func(name string) bool { return !r.down(name) })
 }
 
-// Tick expects each new worker, in the place of one that is down if there is one, and drops those that stop in good order.
+// absent names the workers that are down or have stopped, and have been neither replaced nor forgotten.
+func (r *Roster) absent() []string {
+	return slices.DeleteFunc(r.state.all(), func(name string) bool { return !r.down(name) })
+}
+
+// Tick expects each new worker, in the place of one that is absent if there is one, and no longer expects those that stop in good order.
 // A closed index drops none, since it needs their lists of publishers.
 func (r *Roster) Tick() {
 	if r.UntilComplete() > 0 || r.expectedAt > r.log.Committed {
 		return
 	}
-	next := slices.Clone(r.state.expected)
+	next := r.state.clone()
 	for _, w := range r.workers {
-		switch i, vacant := slices.Index(next, w.Name), slices.IndexFunc(next, r.down); {
+		switch i := slices.Index(next.expected, w.Name); {
 		case w.Stopping && i >= 0 && !r.log.Closed:
-			next, r.stopped[w.Name] = slices.Delete(next, i, i+1), true
-		case w.Stopping || i >= 0 || r.down(w.Name):
-		case vacant >= 0 && !r.log.Closed && !r.stopped[w.Name]:
-			next[vacant] = w.Name
+			next.expected = slices.Delete(next.expected, i, i+1)
+		case w.Stopping || r.down(w.Name):
+		case i < 0:
+			known := next.all()
+			if vacant := slices.IndexFunc(known, r.down); vacant >= 0 && !r.log.Closed && !slices.Contains(known, w.Name) {
+				next = next.without(known[vacant])
+			}
+			next.expected = append(next.expected, w.Name)
+			fallthrough
 		default:
-			next = append(next, w.Name)
+			next.urls[w.Name] = w.URL
 		}
 	}
-	if !slices.Equal(next, r.state.expected) {
+	if !slices.Equal(next.expected, r.state.expected) || !maps.Equal(next.urls, r.state.urls) {
 		r.proposeExpected(next)
 	}
 }
 
-func (r *Roster) proposeExpected(next expected) bool {
-	at, ok := r.log.Propose(codec.AppendTexts(logstate.Header(logstate.KindExpectedWorkers), next))
+func (r *Roster) proposeExpected(next workerList) bool {
+	at, ok := r.log.Propose(next.append(logstate.Header(logstate.KindExpectedWorkers)))
 	r.expectedAt = max(r.expectedAt, at)
 	return ok
 }
@@ -87,12 +135,12 @@ func (r *Roster) proposeExpected(next expected) bool {
 // ChangedAt returns the position of the last change to the expected workers.
 func (r *Roster) ChangedAt() index.Position { return r.expectedAt }
 
-// Forget proposes that a worker which is down be no longer expected. ChangedAt must be committed.
+// Forget proposes that a worker which is absent be no longer expected, nor its URL watched. ChangedAt must be committed.
 func (r *Roster) Forget(name string) error {
-	if !slices.Contains(r.allDown(), name) {
+	if !slices.Contains(r.absent(), name) {
 		return fmt.Errorf("no worker named %q is expected and down", name)
 	}
-	if !r.proposeExpected(slices.DeleteFunc(slices.Clone(r.state.expected), func(n string) bool { return n == name })) {
+	if !r.proposeExpected(r.state.without(name)) {
 		return logstate.ErrNotProposed
 	}
 	return nil

@@ -32,8 +32,6 @@ type Roster struct {
 	// expectedAt is the position of the last list of expected workers proposed. No other is proposed until it is committed.
 	expectedAt index.Position
 	remembered rememberedPublishers
-	// stopped names those that have stopped in good order. One that returns replaces no other.
-	stopped map[string]bool
 }
 
 type joined struct {
@@ -46,7 +44,7 @@ type joined struct {
 
 // NewRoster returns an empty roster.
 func NewRoster(log *logstate.Leader, state *State) *Roster {
-	return &Roster{log: log, state: state, stopped: map[string]bool{}}
+	return &Roster{log: log, state: state}
 }
 
 // UntilComplete returns how much is left of the JoinWindow.
@@ -73,7 +71,10 @@ func (r *Roster) Join(worker control.Joining, origin uint64) {
 
 // FillRoster adds the workers to the reply to a worker or an operator.
 func (r *Roster) FillRoster(roster *control.Roster, asker control.Joining, role auth.Role) {
-	roster.Workers, roster.Absent, roster.StepsLost = r.live(), r.allDown(), asker.StepsLost
+	roster.Workers, roster.Absent, roster.StepsLost = r.live(), map[string]string{}, asker.StepsLost
+	for _, name := range r.absent() {
+		roster.Absent[name] = r.state.urls[name]
+	}
 	if stuck := r.stuck(); len(stuck) < len(roster.Workers) {
 		roster.Workers = slices.DeleteFunc(roster.Workers, func(w control.Worker) bool { return slices.Contains(stuck, w.Name) })
 	}
@@ -93,6 +94,7 @@ func (r *Roster) FillRoster(roster *control.Roster, asker control.Joining, role 
 func (r *Roster) FillStatus(status *control.Status, clash func(name, first, second string)) {
 	status.Workers, status.WorkersDown, status.WorkersStuck = r.live(), r.allDown(), r.stuck()
 	status.WorkersHung = r.NamesWhere(func(w control.Joining) bool { return w.DiskHangs })
+	status.WorkerURLsHung = r.hanging()
 	status.Unfetched = map[string]int{}
 	for _, w := range r.workers {
 		for name, chains := range w.StandsInFor {
@@ -132,8 +134,15 @@ func (r *Roster) NamesWhere(test func(control.Joining) bool) (names []string) {
 
 // DescribeProviders reports whether a reader that asks the workers in turn gets an answer in time.
 func (r *Roster) DescribeProviders() bool {
-	absent := func(name string) bool { return slices.Contains(r.state.expected, name) && r.down(name) }
-	return r.AnyUp() && r.NamesWhere(func(w control.Joining) bool { return slices.ContainsFunc(w.Hanging, absent) }) == nil
+	informed := r.NamesWhere(func(w control.Joining) bool { return !w.Probing }) != nil || len(r.absent()) == 0
+	return r.AnyUp() && informed && len(r.hanging()) == 0
+}
+
+// hanging names the absent workers whose URLs hang.
+func (r *Roster) hanging() []string {
+	return slices.DeleteFunc(r.absent(), func(name string) bool {
+		return r.NamesWhere(func(w control.Joining) bool { return slices.Contains(w.Hanging, name) }) == nil
+	})
 }
 
 // AnyUp reports whether any worker is running, and not stopping.

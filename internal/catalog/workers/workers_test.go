@@ -6,6 +6,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -124,5 +125,38 @@ func TestARestartedWorkerReplacesNoOther(t *testing.T) {
 	f.after(stopping)
 	if down := f.after(named("restarted")).WorkersDown; !slices.Equal(down, []string{"hung"}) {
 		t.Errorf("%v are down", down)
+	}
+}
+
+func TestAnAbsentWorkersURLIsWatchedAfterEveryProcessHasRestarted(t *testing.T) {
+	for _, orderly := range []bool{false, true} {
+		f, gone, witness := newFixture(), named("gone"), named("witness")
+		gone.URL = "http://gone.example"
+		f.after(gone, witness)
+		gone.Stopping = orderly
+		f.after(gone, witness)
+		f.Roster = NewRoster(f.Leader, f.state)
+
+		witness.Probing = true
+		f.after(witness)
+		var roster control.Roster
+		if f.FillRoster(&roster, witness, auth.Ingest); roster.Absent["gone"] != gone.URL || f.DescribeProviders() {
+			t.Errorf("orderly %t: the witness is to try %v, and readers are sent on before it has: %t", orderly, roster.Absent, f.DescribeProviders())
+		}
+		witness.Probing, witness.Hanging = false, []string{"gone"}
+		if hung := f.after(witness).WorkerURLsHung; !slices.Equal(hung, witness.Hanging) || f.DescribeProviders() {
+			t.Errorf("orderly %t: status names %v, and readers are sent on: %t", orderly, hung, f.DescribeProviders())
+		}
+		err := f.Forget("gone")
+		if f.after(witness); err != nil || !f.DescribeProviders() {
+			t.Errorf("orderly %t: forgetting it does not help: %v", orderly, err)
+		}
+	}
+}
+
+func TestAListWithoutURLsIsStillRead(t *testing.T) {
+	r := codec.NewReader([]byte("\x02\x01a\x01b")) // as release 949f21bb wrote it
+	if l := readWorkerList(r); r.Close() != nil || !slices.Equal(l.all(), []string{"a", "b"}) {
+		t.Errorf("got %v, %v", l, r.Err())
 	}
 }

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"os"
 	"slices"
@@ -19,7 +20,6 @@ const hangsAfter = time.Second
 // watchAbsent keeps Worker.hanging up to date.
 func (w *Worker) watchAbsent(ctx context.Context) {
 	client := &http.Client{Timeout: hangsAfter, Transport: &http.Transport{DisableKeepAlives: true}}
-	urls := map[string]string{}
 	for tick := time.Tick(heartbeat); ; {
 		select {
 		case <-ctx.Done():
@@ -27,11 +27,11 @@ func (w *Worker) watchAbsent(ctx context.Context) {
 		case <-tick:
 		}
 		r := w.roster.Load()
-		for _, other := range r.Workers {
-			urls[other.Name] = other.URL
+		if r.Sealing.Format == "" { // the catalog has yet to answer
+			continue
 		}
-		w.hanging.Store(new(slices.DeleteFunc(slices.Clone(r.Absent), func(name string) bool {
-			return r.Sealing.Format != index.IPNI || !hangs(ctx, client, urls[name])
+		w.hanging.Store(new(slices.DeleteFunc(slices.Sorted(maps.Keys(r.Absent)), func(name string) bool {
+			return r.Sealing.Format != index.IPNI || !hangs(ctx, client, r.Absent[name])
 		})))
 	}
 }

@@ -23,8 +23,8 @@ func TestOnlyAnAbsentWorkerWhoseURLHangsIsReported(t *testing.T) {
 	killed.Close()
 	w := &Worker{}
 	w.roster.Store(&roster{Roster: control.Roster{
-		Sealing: control.Sealing{Format: index.IPNI}, Absent: []string{"cut off", "killed", "never seen", "paused"},
-		Workers: []control.Worker{{Name: "cut off", URL: cutOff.URL}, {Name: "killed", URL: killed.URL}, {Name: "paused", URL: "http://" + paused.Listener.Addr().String()}},
+		Sealing: control.Sealing{Format: index.IPNI},
+		Absent:  map[string]string{"cut off": cutOff.URL, "killed": killed.URL, "never seen": "", "paused": "http://" + paused.Listener.Addr().String()},
 	}})
 	ctx, stop := context.WithCancel(t.Context())
 	w.running.Go(func() { w.watchAbsent(ctx) })

@@ -111,7 +111,10 @@ func (r ranking) failing() (names []string) {
 
 // joining returns this worker's heartbeat.
 func (w *Worker) joining() control.Joining {
-	j := control.Joining{Worker: w.Self, FailuresVersion: w.roster.Load().FailuresVersion, StandsInFor: map[string]int{}, Hanging: *w.hanging.Load()}
+	j := control.Joining{Worker: w.Self, FailuresVersion: w.roster.Load().FailuresVersion, StandsInFor: map[string]int{}, Probing: true}
+	if hanging := w.hanging.Load(); hanging != nil {
+		j.Hanging, j.Probing = *hanging, false
+	}
 	var records [][]byte
 	w.mu.Lock()
 	defer w.mu.Unlock()

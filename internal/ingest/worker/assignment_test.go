@@ -18,7 +18,6 @@ func TestAnOutageLeavesAChainWithTheWorkerThatWalksIt(t *testing.T) {
 				c.tag = tagOf(id)
 				w := &Worker{chains: map[peer.ID]*followed{id: c}}
 				w.roster.Store(&roster{})
-				w.hanging.Store(new([]string))
 				received.Failures[name] = w.joining().Failures
 			}
 			if ranked := new(roster).next(received).rank(id); !ranked.owns(want) {

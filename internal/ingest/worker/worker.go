@@ -76,7 +76,7 @@ type Worker struct {
 	// roster is the last one received, and joinErr is why the last heartbeat failed, if it did.
 	roster  atomic.Pointer[roster]
 	joinErr atomic.Pointer[error]
-	// hanging is Joining.Hanging.
+	// hanging is Joining.Hanging, or nil until that is known.
 	hanging atomic.Pointer[[]string]
 	// heardAt is when any publisher last served a head.
 	heardAt atomic.Pointer[time.Time]
@@ -114,7 +114,6 @@ func New(cfg Config) *Worker {
 	w.ingested.notes = map[string]chainNote{}
 	w.roster.Store(&roster{})
 	w.heardAt.Store(&time.Time{})
-	w.hanging.Store(new([]string))
 	w.joinErr.Store(new(errors.New("the catalog has not answered yet")))
 	w.keys = w.newKeyFiles()
 	w.metrics = newMetrics(w)

@@ -46,6 +46,8 @@ type Status struct {
 	WorkersDown []string `json:"workers_down,omitempty"`
 	// WorkersHung names those whose disks hang.
 	WorkersHung []string `json:"workers_hung,omitempty"`
+	// WorkerURLsHung names those that are down or have stopped, and whose URLs neither answer nor refuse connections.
+	WorkerURLsHung []string `json:"worker_urls_hung,omitempty"`
 	// WorkersStuck names those whose large messages reach no member.
 	WorkersStuck []string `json:"workers_stuck,omitempty"`
 	// Unfetched counts, for each worker, the chains that another fetches while it cannot.

@@ -73,6 +73,8 @@ type Joining struct {
 	StandsInFor map[string]int `json:",omitempty"`
 	// Hanging names those of Roster.Absent whose URLs neither answer nor refuse it, in format ipni.
 	Hanging []string `json:",omitempty"`
+	// Probing is set until it has tried those URLs once.
+	Probing bool `json:",omitempty"`
 	// DiskHangs is set while a call of its file system is overdue.
 	DiskHangs bool `json:",omitempty"`
 	// StepsLost is set by the Client while large messages reach no member.
@@ -101,8 +103,8 @@ type Roster struct {
 	ArchiveWriter uint64 `json:",omitempty"`
 	// Workers are those heard from lately, by name. One whose steps are lost is left out, unless that is so of all.
 	Workers []Worker
-	// Absent names the workers that are expected, and down.
-	Absent []string `json:",omitempty"`
+	// Absent has the URLs of the workers that are down or have stopped, by name.
+	Absent map[string]string `json:",omitempty"`
 	// StepsLost echoes the Joining.
 	StepsLost bool `json:",omitempty"`
 	// Failures has each worker's, by name. It is left out if the worker that asks has had this FailuresVersion.
