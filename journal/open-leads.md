@@ -91,4 +91,3 @@ From reading:
 - A new leader may start the archive's log again in a bare mount point, if nothing has become visible since the attach.
 - Each election restarts the leader's reading of a copy in the archive, so frequent elections could keep a large copy from ever being finished.
 - A removal that is acknowledged while a reindexed catalog is closed may return, if that catalog never opens and is reindexed again.
-- `/metadata` may wait out an overload for longer than the 10 s for which it remembers a removal.

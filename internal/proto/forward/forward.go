@@ -31,6 +31,9 @@ type Query struct {
 	Published index.Position
 }
 
+// AliasTimeout is how long a query ByAlias may wait for its answer. A node remembers removed contexts for that much longer.
+const AliasTimeout = time.Minute
+
 // ExpectedKeys returns how many keys q probably finds in an index of so many.
 func (q *Query) ExpectedKeys(keys uint64) uint64 { return keys >> q.Bits }
 

@@ -8,11 +8,13 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/proto/forward"
 )
 
 const (
-	// keepRemovedFor outlasts a lookup by IPNI's own reader.
-	keepRemovedFor = 10 * time.Second
+	// usualLookup outlasts a lookup by IPNI's own reader, and keepRemovedFor one that has waited out an overload.
+	usualLookup    = 10 * time.Second
+	keepRemovedFor = usualLookup + forward.AliasTimeout
 	// maxRemovedBytes bounds the contexts that are kept, each of which counts removedOverhead more.
 	maxRemovedBytes, removedOverhead = 32 << 20, 256
 	// maxRemovedReads bounds what one write reads from the store for this, since lookups in doubt wait for it.
