@@ -45,6 +45,10 @@ type Conn struct {
 	// requests counts those that are not yet answered. The times are in Unix nanoseconds: when the last request ended,
 	// when the one that is being read began if there is one, and when the client last took a piece of what is unsent.
 	requests, used, begun, progress atomic.Int64
+	// reads and writes time begun and progress, and belong to connections.watch.
+	reads, writes waitClock
+	// served is set once a request has ended.
+	served atomic.Bool
 	// held is all the memory that the connection accounts for. Of that, unsent is answers.
 	// written counts all that was ever given to the socket, and taken all that has left unsent.
 	held, unsent, written, taken atomic.Int64
@@ -133,32 +137,9 @@ func (c *Conn) stop() {
 	c.closeIfUnused(quietAfter)
 }
 
-func (c *Conn) closeIfUnused(quiet time.Duration) {
-	if c.requests.Load() > 0 || time.Since(time.Unix(0, c.used.Load())) <= quiet {
-		return
-	}
-	if f, ok := c.farewell.Load().(farewell); ok && !c.toldOfClose.Swap(true) {
-		f.closingUnused()
-	}
-	if c.requests.Load() == 0 { // one may have begun before the client was told
-		c.socket.CloseWhenSent()
-	}
-}
-
-// stalled returns how long the server has been waiting for the client, to take an answer or to complete a request.
-func (c *Conn) stalled(now time.Time) time.Duration {
-	since := c.begun.Load()
-	if c.unsent.Load() > 0 {
-		since = c.progress.Load()
-	}
-	if since == 0 {
-		return 0
-	}
-	return now.Sub(time.Unix(0, since))
-}
-
 func (c *Conn) endRequest() {
 	c.used.Store(time.Now().UnixNano())
+	c.served.Store(true)
 	c.requests.Add(-1)
 }
 

@@ -26,8 +26,8 @@ type http1Conn struct {
 	answered atomic.Pointer[signal]
 	// These describe that request. Without chunks, the end of the connection ends a body of unknown length.
 	bodiless, chunks, closes bool
-	// served is set once a request has been read, and upgraded once the connection no longer speaks HTTP.
-	served, upgraded bool
+	// upgraded is set once the connection no longer speaks HTTP.
+	upgraded bool
 }
 
 // An http1Request is the memory for reading requests.
@@ -48,9 +48,9 @@ func (c *http1Conn) serve() (open bool) {
 	r := http1Requests.Get().(*http1Request)
 	r.conn = c
 	r.in.Reset((*input)(c.Conn))
-	for open = c.serveRequest(r); open && r.pipelined(); {
+	for open = c.serveNext(r); open && r.in.Buffered() > 0; {
 		c.step()
-		open = c.serveRequest(r)
+		open = c.serveNext(r)
 	}
 	r.in.Reset(nil)
 	r.conn, r.Request = nil, Request{}
@@ -64,10 +64,15 @@ func (c *http1Conn) hangUp(why error) {
 	}
 }
 
-// pipelined reports whether another request has begun. Some clients put an empty line after a body.
-func (r *http1Request) pipelined() bool {
-	rest, _ := r.in.Peek(r.in.Buffered())
-	return len(rest) > 0 && string(rest) != "\r\n"
+// serveNext takes a request, or an empty line, which some clients put after a body (RFC 9112, section 2.2).
+func (c *http1Conn) serveNext(r *http1Request) (open bool) {
+	if first, _ := r.in.Peek(1); string(first) == "\r" {
+		if line, _ := r.in.Peek(2); string(line) == "\r\n" {
+			_, err := r.in.Discard(len(line))
+			return err == nil
+		}
+	}
+	return c.serveRequest(r)
 }
 
 // awaitAnswer waits until the last request is answered, and the client has taken enough to be sent more.
@@ -102,14 +107,14 @@ func (c *http1Conn) serveRequest(r *http1Request) bool {
 	err := r.read()
 	c.begun.Store(0)
 	// What a request waited behind its connection's last one is not the queue's. It would pass for an overload.
-	if ready := max(c.used.Load(), c.progress.Load()); c.served && ready > c.arrived.UnixNano() {
+	if ready := max(c.used.Load(), c.progress.Load()); c.served.Load() && ready > c.arrived.UnixNano() {
 		c.arrived = now.Add(min(time.Duration(ready-now.UnixNano()), 0))
 	}
 	h := &r.parsed.Header
 	r.Request = Request{Method: reuse(&r.method, h.Method()), Body: r.parsed.Body(), Response: c, header: r}
 	wellFormed := err == nil && r.setTarget(reuse(&r.target, h.RequestURI()))
 	closes := !wellFormed || h.ConnectionClose() || !h.IsHTTP11()
-	c.bodiless, c.chunks, c.closes, c.served = h.IsHead(), h.IsHTTP11(), closes, true
+	c.bodiless, c.chunks, c.closes = h.IsHead(), h.IsHTTP11(), closes
 	if wellFormed {
 		c.handle(&r.Request)
 	} else if !c.refuse(err) {
@@ -184,7 +189,7 @@ func (r *http1Request) read() (err error) {
 }
 
 // awaitLines waits until in holds a whole header or trailer, and refuses a line that does not end in CRLF. fasthttp would take
-// a bare line feed, where a proxy might see no end of a line. Empty lines may come before a request line.
+// a bare line feed, where a proxy might see no end of a line.
 func awaitLines(in *bufio.Reader, requestLine bool) error {
 	for start, seen := 0, 0; ; {
 		if _, err := in.Peek(seen + 1); err != nil {

@@ -23,7 +23,7 @@ const (
 	streamMemory = 1 << 10
 	// maxDecodedHeader is how much of a header is read. The framer can refuse more only by ending the connection.
 	maxDecodedHeader = 64 << 10
-	// continuedMemory is what the framer may take, and keep, for a header of more than one frame.
+	// continuedMemory is what the framer may take for a header of more than one frame.
 	continuedMemory = 4 * maxDecodedHeader
 	// These are the protocol's initial values (RFC 9113, section 6.5.2), which the server keeps.
 	maxFrame, initialWindow, headerTable = 16 << 10, 1<<16 - 1, 4 << 10
@@ -41,10 +41,10 @@ type http2Conn struct {
 	received, reading int
 	// lastRefused is the highest stream that the server has reset. Frames up to it may have been on their way.
 	lastRefused uint32
-	// greeted is set once the preface has been read, and continued once continuedMemory is held.
-	greeted, continued bool
-	// headerBegun is when the last header began, in Unix nanoseconds.
-	headerBegun int64
+	// greeted is set once the preface has been read.
+	greeted bool
+	// frameBegun is when the last frame or header began, in Unix nanoseconds.
+	frameBegun int64
 
 	// The rest needs writing.
 	lastID uint32
@@ -110,9 +110,7 @@ func (c *http2Conn) serve() (open bool) {
 }
 
 func (c *http2Conn) hangUp(err error) {
-	if c.dropAll(); c.continued {
-		c.Hold(-continuedMemory)
-	}
+	c.dropAll()
 	if errors.Is(err, http2.ErrFrameTooLarge) {
 		err = http2.ConnectionError(http2.ErrCodeFrameSize)
 	}
@@ -205,39 +203,41 @@ func (c *http2Conn) takeNext(in *framer) error {
 	if !c.greeted {
 		return c.takePreface(in)
 	}
-	h, err := in.ReadFrameHeader()
+	h, header, frame, err := c.readNext(in)
 	if err != nil {
 		return err
 	}
-	if h.Type == http2.FrameHeaders {
-		header, err := c.readHeader(in, h)
-		if err != nil {
-			return err
-		}
+	if header != nil {
 		return c.takeHeaders(h.StreamID, header, h.Flags.Has(http2.FlagHeadersEndStream))
-	}
-	frame, err := in.ReadFrameForHeader(h)
-	if err != nil {
-		return err
 	}
 	return c.take(frame)
 }
 
-// readHeader keeps the clock running, and the memory counted, while a header is not whole.
-func (c *http2Conn) readHeader(in *framer, h http2.FrameHeader) (*http2Header, error) {
-	if !c.continued && !h.Flags.Has(http2.FlagHeadersEndHeaders) {
-		c.continued = true
-		c.Hold(continuedMemory)
-	}
-	if c.headerBegun = time.Now().UnixNano(); c.reading == 0 {
-		c.begun.Store(c.headerBegun)
+// readNext returns a header or another frame. It keeps the clock running, and the memory counted, until that is whole.
+func (c *http2Conn) readNext(in *framer) (h http2.FrameHeader, header *http2Header, frame http2.Frame, err error) {
+	if c.frameBegun = time.Now().UnixNano(); c.reading == 0 {
+		c.begun.Store(c.frameBegun)
 		defer c.begun.Store(0)
 	}
-	return c.in.readHeader(in, h)
+	switch h, err = in.ReadFrameHeader(); {
+	case err != nil:
+	case h.Type != http2.FrameHeaders:
+		frame, err = in.ReadFrameForHeader(h)
+	case h.Flags.Has(http2.FlagHeadersEndHeaders):
+		header, err = c.in.readHeader(in, h)
+	default:
+		c.Hold(continuedMemory)
+		defer c.Hold(-continuedMemory)
+		header, err = c.in.readContinued(in, h)
+	}
+	return h, header, frame, err
 }
 
 func (c *http2Conn) take(frame http2.Frame) error {
 	h := frame.Header()
+	if h.Type == http2.FrameData { // even one that is dropped has used the connection's window
+		c.giveBack(0, &c.received, h.Length)
+	}
 	idle := h.StreamID > c.lastID || h.StreamID%2 == 0 && h.StreamID != 0
 	if idle && (h.Type == http2.FrameData || h.Type == http2.FrameRSTStream || h.Type == http2.FrameWindowUpdate) {
 		if h.StreamID <= c.lastRefused {
@@ -326,7 +326,7 @@ func (c *http2Conn) open(id uint32, h *http2Header) *http2Stream {
 	if c.findLocked(s.id) == s {
 		s = new(http2Stream)
 	}
-	*s = http2Stream{conn: c, id: id, header: h, begun: c.headerBegun, bodiless: h.method == http.MethodHead, flow: c.streamFlow}
+	*s = http2Stream{conn: c, id: id, header: h, begun: c.frameBegun, bodiless: h.method == http.MethodHead, flow: c.streamFlow}
 	c.streams = append(c.streams, s)
 	c.requests.Add(1)
 	return s
@@ -396,7 +396,7 @@ func (c *http2Conn) refuse(s *http2Stream, fail func(Response)) {
 func (c *http2Conn) beginReading() {
 	c.Hold(streamMemory + maxHeader)
 	if c.reading++; c.reading == 1 {
-		c.begun.Store(c.headerBegun)
+		c.begun.Store(c.frameBegun)
 	}
 }
 
@@ -409,7 +409,7 @@ func (c *http2Conn) endReading(s *http2Stream) {
 	}
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	oldest := c.headerBegun
+	oldest := c.frameBegun
 	for _, other := range c.streams {
 		if other.header != nil {
 			oldest = min(oldest, other.begun)
@@ -419,7 +419,6 @@ func (c *http2Conn) endReading(s *http2Stream) {
 }
 
 func (c *http2Conn) takeData(f *http2.DataFrame) error {
-	c.giveBack(0, &c.received, f.Length)
 	s := c.find(f.StreamID)
 	if s == nil || s.header == nil {
 		return c.unexpected(f.StreamID)

@@ -3,6 +3,7 @@ package web
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -111,33 +112,73 @@ func (r *headerReader) unpack() (err error) {
 
 // readHeader reads the rest of a HEADERS frame, and what continues it.
 func (r *headerReader) readHeader(framer *framer, h http2.FrameHeader) (*http2Header, error) {
-	var payload []byte
-	if h.Length <= maxRepeated && h.Flags.Has(http2.FlagHeadersEndHeaders) && !h.Flags.Has(http2.FlagHeadersPadded) {
-		payload = framer.room[:h.Length]
-		if _, err := io.ReadFull(framer, payload); err != nil {
-			return nil, err
-		}
-		if r.last != nil && h.Flags == r.flags && bytes.Equal(payload, r.payload[:r.size]) {
-			r.unpacked = max(r.unpacked-1, 0)
-			return r.last, nil
-		}
+	payload := framer.room[:min(h.Length, maxRepeated)]
+	if _, err := io.ReadFull(framer, payload); err != nil {
+		return nil, err
+	}
+	repeatable := h.Length <= maxRepeated && h.Flags.Has(http2.FlagHeadersEndHeaders) && !h.Flags.Has(http2.FlagHeadersPadded)
+	if repeatable && r.last != nil && h.Flags == r.flags && bytes.Equal(payload, r.payload[:r.size]) {
+		r.unpacked = max(r.unpacked-1, 0)
+		return r.last, nil
 	}
 	if err := r.unpack(); err != nil {
 		return nil, err
+	}
+	start := min(blockStart(h.Flags), len(payload))
+	if n := firstOfTwoUpdates(payload[start:]); n > 0 { // the decoder takes only one in a block
+		if _, err := r.decoder.Write(payload[start:][:n]); err != nil || r.decoder.Close() != nil {
+			return nil, http2.ConnectionError(http2.ErrCodeCompression)
+		}
+		payload, h.Length, repeatable = slices.Delete(payload, start, start+n), h.Length-uint32(n), false
 	}
 	framer.unread, framer.ReadMetaHeaders, r.last = payload, r.decoder, nil
 	frame, err := framer.ReadFrameForHeader(h)
 	if err != nil {
 		return nil, err
 	}
-	header, block := newHTTP2Header(frame.(*http2.MetaHeadersFrame)), payload
-	if len(block) > 0 && h.Flags.Has(http2.FlagHeadersPriority) {
-		block = block[5:]
-	}
-	if len(block) > 0 && leavesTable(block) {
+	header := newHTTP2Header(frame.(*http2.MetaHeadersFrame))
+	if repeatable && len(payload) > start && leavesTable(payload[start:]) {
 		r.last, r.flags, r.size = header, h.Flags, uint8(copy(r.payload[:], payload))
 	}
 	return header, nil
+}
+
+// readContinued is readHeader for a header of several frames. It drops the decoder, which would keep the buffer that joined them.
+func (r *headerReader) readContinued(framer *framer, h http2.FrameHeader) (*http2Header, error) {
+	header, err := r.readHeader(framer, h)
+	if _, ofStream := errors.AsType[http2.StreamError](err); err == nil || ofStream {
+		r.unpacked = 0
+		r.pack()
+	}
+	return header, err
+}
+
+// blockStart returns where the fields begin in a HEADERS frame's payload (RFC 9113, section 6.2).
+func blockStart(flags http2.Flags) (start int) {
+	if flags.Has(http2.FlagHeadersPadded) {
+		start++
+	}
+	if flags.Has(http2.FlagHeadersPriority) {
+		start += 5
+	}
+	return start
+}
+
+// firstOfTwoUpdates returns its length if a block starts with two updates of the table's size (RFC 7541, section 4.2), or else 0.
+func firstOfTwoUpdates(block []byte) int {
+	isUpdate := func(i int) bool { return i < len(block) && block[i]&0xe0 == 0x20 }
+	if !isUpdate(0) {
+		return 0
+	}
+	length := 1
+	if block[0] == 0x3f {
+		_, more := binary.Uvarint(block[1:])
+		length += max(more, 0)
+	}
+	if !isUpdate(length) {
+		return 0
+	}
+	return length
 }
 
 // leavesTable reports whether a block that has been decoded has only indexed fields, and literals

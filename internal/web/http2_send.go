@@ -62,6 +62,26 @@ func (c *http2Conn) sendBlocked() (sent int) {
 	return sent
 }
 
+// cancelBlocked resets the streams whose own windows are shut, and reports whether there were any.
+func (c *http2Conn) cancelBlocked() bool {
+	dropped := 0
+	c.control(func(out *framer) (err error) {
+		c.blocked = slices.DeleteFunc(c.blocked, func(s *http2Stream) bool {
+			if s.flow > 0 || s.discarding {
+				return false
+			}
+			dropped += s.unsent.Len()
+			s.gone, s.unsent = true, nil
+			err = out.WriteRSTStream(s.id, http2.ErrCodeCancel)
+			s.endIfDone()
+			return true
+		})
+		return err
+	})
+	c.dropped(dropped)
+	return dropped > 0
+}
+
 // Send implements Response. The header and the body leave in one write.
 func (s *http2Stream) Send(head *Head, body []byte, last bool) {
 	c := s.conn

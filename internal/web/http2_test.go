@@ -206,6 +206,8 @@ func TestNoUnfinishedRequestOutlastsItsTime(t *testing.T) {
 		"half a frame": func(c *frameClient) {
 			_, _ = c.conn.Write([]byte{0, 0, 9, byte(http2.FrameHeaders), 5, 0, 0, 0, 1, 0x82})
 		},
+		"half a frame's own header": func(c *frameClient) { _, _ = c.conn.Write([]byte{0, 0, 9}) },
+		"half a ping":               func(c *frameClient) { _, _ = c.conn.Write([]byte{0, 0, 8, byte(http2.FramePing), 0, 0, 0, 0, 0, 1}) },
 		"a body, beside whole requests": func(c *frameClient) {
 			c.ask(1, "/p", false)
 			time.Sleep(readTimeout - time.Second)

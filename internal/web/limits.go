@@ -23,6 +23,8 @@ const (
 	// buffer of TLS and HTTP takes connectionMemory, and all of those may have half of the memory.
 	maxConnections   = 1 << 15
 	connectionMemory = 64 << 10
+	// fewConnections is more than a browser opens to one server.
+	fewConnections = 8
 	// leastMemory is what a smaller container is taken to have, so that the largest answer still fits.
 	leastMemory = 512 << 20
 )
@@ -85,7 +87,7 @@ func (cs *connections) add(c *Conn) bool {
 	if closed {
 		c.Abort()
 	} else if full {
-		cs.closeIdlest()
+		cs.closeIdlest(candidate.dispensable)
 	}
 	return !closed
 }
@@ -121,64 +123,91 @@ func (cs *connections) close() {
 	cs.serving.Wait()
 }
 
-// watch closes the connections that have run out of time. It spares each request the setting of deadlines.
-func (cs *connections) watch(life context.Context) {
-	ticker := time.NewTicker(time.Second)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-life.Done():
-			return
-		case <-ticker.C:
-		}
-		now := time.Now().UnixNano()
-		past := func(since *atomic.Int64, limit time.Duration) bool {
-			t := since.Load()
-			return t != 0 && now-t > int64(limit)
-		}
-		for _, c := range cs.list() {
-			if past(&c.begun, readTimeout) || c.unsent.Load() > 0 && past(&c.progress, writeTimeout) {
-				c.Abort()
-			} else {
-				c.closeIfUnused(idleTimeout)
-			}
-		}
+// A loss says what closing a connection would cost its client.
+type loss int
+
+const (
+	// nothing is lost with a connection for whose client the server waits.
+	nothing loss = iota
+	// A laterRequest follows an answer. Clients expect such a connection to close at any time, and repeat a GET (RFC 9112, section 9.3.1).
+	laterRequest
+	// A connection that has just opened is likely to have its first request on the way.
+	likelyRequest
+	firstRequest
+)
+
+func (c *Conn) loss(now time.Time) loss {
+	switch waits, served := c.awaitsServer(), c.served.Load(); {
+	case waits && served:
+		return laterRequest
+	case waits:
+		return firstRequest
+	case !served && c.unused(now) < quietAfter:
+		return likelyRequest
 	}
+	return nothing
 }
 
-// closeIdlest closes a hundredth of the connections: those unused for longest, from the addresses that have the most.
-func (cs *connections) closeIdlest() {
-	type candidate struct {
-		*Conn
-		used int64
-		// newer is how many connections its address has used since, for each of its shares.
-		newer int
-	}
+// A candidate is a connection that may be closed to make room.
+type candidate struct {
+	*Conn
+	loss   loss
+	unused time.Duration
+	// dearer is how many connections its address would rather keep, for each of its shares.
+	dearer int
+}
+
+func (a candidate) compare(b candidate) int {
+	return cmp.Or(cmp.Compare(a.loss, b.loss), cmp.Compare(b.unused, a.unused))
+}
+
+// quiet lets a connection go that is not in use.
+func (a candidate) quiet() bool { return a.loss == nothing && a.unused >= quietAfter }
+
+// dispensable lets one go under a request only if its address has many, since that could otherwise shut all others out.
+func (a candidate) dispensable() bool { return a.loss == nothing || a.dearer >= fewConnections }
+
+// closeIdlest closes up to a hundredth of the connections: those that may go and are missed least, from the addresses that have the most.
+func (cs *connections) closeIdlest(mayGo func(candidate) bool) {
 	var all []candidate
+	now := time.Now()
 	for _, c := range cs.list() {
-		used := c.used.Load()
-		if c.requests.Load() > 0 && c.begun.Load() == 0 && c.unsent.Load() == 0 { // it waits for the server
-			used = math.MaxInt64
-		}
-		all = append(all, candidate{Conn: c, used: used})
+		all = append(all, candidate{Conn: c, loss: c.loss(now), unused: c.unused(now)})
 	}
-	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(b.used, a.used) })
+	slices.SortFunc(all, func(a, b candidate) int { return b.compare(a) })
 	counts := map[*admission.Network]int{}
 	for i, c := range all {
 		shares := max(c.network.Weight, 1)
 		if c.proxy {
 			shares = max(shares, peerWeight)
 		}
-		all[i].newer = counts[c.network] / shares
+		all[i].dearer = counts[c.network] / shares
 		counts[c.network]++
 	}
-	slices.SortFunc(all, func(a, b candidate) int { return cmp.Or(b.newer-a.newer, cmp.Compare(a.used, b.used)) })
-	for _, c := range all[:(len(all)+99)/100] {
+	most := (len(all) + 99) / 100
+	all = slices.DeleteFunc(all, func(c candidate) bool { return !mayGo(c) })
+	slices.SortFunc(all, func(a, b candidate) int { return cmp.Or(b.dearer-a.dearer, a.compare(b)) })
+	for _, c := range all[:min(most, len(all))] {
 		cs.evict(c.Conn)
 		cs.mu.Lock()
 		delete(cs.open, c.Conn) // or the next to be accepted would find the server full again
 		cs.mu.Unlock()
 	}
+}
+
+// awaitRoom returns once the connections are within their limit, or life ends.
+func (cs *connections) awaitRoom(life context.Context) {
+	for cs.overfull() && life.Err() == nil {
+		if time.Sleep(acceptPause); cs.overfull() {
+			cs.closeIdlest(candidate.dispensable)
+		}
+	}
+}
+
+func (cs *connections) overfull() bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return len(cs.open) > cs.limit
 }
 
 func (cs *connections) evict(c *Conn) {

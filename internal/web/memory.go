@@ -2,6 +2,7 @@ package web
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -25,7 +26,7 @@ func (cs *connections) hold(bytes int64) {
 	}
 }
 
-// HasMemory reports whether there is memory for a large answer, if need be by closing connections that have stalled.
+// HasMemory reports whether there is memory for a large answer, if need be by closing connections that have stalled, or whose address holds over half of it.
 func (c *Conn) HasMemory() bool { return c.TryHold(0) }
 
 // TryHold is Hold for a large answer, unless memory is short even without the connections that have stalled. Large answers may
@@ -56,7 +57,7 @@ func (c *Conn) makeRoom(free, wanted int64) bool {
 		if held[c.owner()] <= free {
 			return true
 		}
-		if h.stalled < stallAfter {
+		if h.stalled < stallAfter && (!h.excess || h.owner() == c.owner()) {
 			reading = append(reading, h)
 			continue
 		}
@@ -92,6 +93,9 @@ type holder struct {
 	*Conn
 	bytes   int64
 	stalled time.Duration
+	// share is what its owner holds with it, once the more harmful connections are closed. If that is over half of all memory, it is in excess.
+	share  int64
+	excess bool
 }
 
 // harm is bytes held times time stalled, so a client that takes its answer comes last however large that is.
@@ -99,14 +103,34 @@ func (h holder) harm() int64 {
 	return h.bytes * max(h.stalled-stallAfter, time.Millisecond).Milliseconds()
 }
 
-// holders returns the open connections that hold memory, the most harmful first, and what they hold together.
+// urgency puts what is in excess first, and then what has stalled. The rest go by their owners' shares.
+func (h holder) urgency() int64 {
+	switch {
+	case h.excess:
+		return math.MaxInt64
+	case h.stalled >= stallAfter:
+		return h.harm()
+	}
+	return 0
+}
+
+// holders returns the open connections that hold memory, in the order in which to close them, and what they hold together.
 func (cs *connections) holders() (holders []holder, held int64) {
 	now := time.Now()
 	for _, c := range cs.list() {
 		if bytes := c.held.Load(); bytes > 0 {
-			holders, held = append(holders, holder{c, bytes, c.stalled(now)}), held+bytes
+			holders, held = append(holders, holder{Conn: c, bytes: bytes, stalled: c.stalled(now)}), held+bytes
 		}
 	}
-	slices.SortFunc(holders, func(a, b holder) int { return cmp.Compare(b.harm(), a.harm()) })
+	slices.SortFunc(holders, func(a, b holder) int { return cmp.Compare(a.harm(), b.harm()) })
+	shares := map[any]int64{}
+	for i := range holders {
+		h := &holders[i]
+		h.share = shares[h.owner()] + h.bytes
+		shares[h.owner()], h.excess = h.share, h.share > cs.maxHeld/2
+	}
+	slices.SortFunc(holders, func(a, b holder) int {
+		return cmp.Or(cmp.Compare(b.urgency(), a.urgency()), cmp.Compare(b.share, a.share))
+	})
 	return holders, held
 }

@@ -51,3 +51,30 @@ func TestAPanicEndsOnlyItsConnection(t *testing.T) {
 		})
 	}
 }
+
+// holding keeps so many bytes for 5 s before it answers at /hold.
+func holding(r *Request) {
+	if c := r.Conn; r.Path == "/hold" {
+		n := must(strconv.Atoi(r.RawQuery))
+		c.Hold(n)
+		time.AfterFunc(5*time.Second, func() { c.Hold(-n) })
+		r.Path, r.RawQuery = "/after", "5000"
+	}
+	answer(r)
+}
+
+func TestTheAddressThatHoldsTheMostPaysFirstHoweverItIsSpread(t *testing.T) {
+	for _, connections := range []int{50, 80} { // past the room for large answers, and past all
+		synctest.Test(t, func(t *testing.T) {
+			s := start(t, Config{Handler: holding}, false)
+			other := s.dialAs("198.51.100.7").send(get("/hold?1000000"))
+			for range connections {
+				s.dial().send(get("/hold?250000"))
+			}
+			if s.conns.held.Load() < s.conns.maxHeld {
+				s.dialAs("198.51.100.8").send(get("/large?9")).want(200, string(noise[:9]))
+			}
+			other.want(200, "late")
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -183,13 +184,23 @@ func (c *Conn) handle(r *Request) bool {
 func (s *Server) origin(from netip.Addr, hops string) netip.Addr {
 	for hops != "" && s.trusts(from) {
 		cut := strings.LastIndexByte(hops, ',')
-		address, err := netip.ParseAddr(strings.TrimSpace(hops[cut+1:]))
-		if err != nil {
+		address := ParseHop(hops[cut+1:])
+		if !address.IsValid() {
 			break
 		}
-		from, hops = address.Unmap().WithZone(""), hops[:max(cut, 0)]
+		from, hops = address, hops[:max(cut, 0)]
 	}
 	return from
+}
+
+// ParseHop returns the address in one item of X-Forwarded-For, which may have a port or brackets, or else the zero address.
+func ParseHop(hop string) netip.Addr {
+	hop = strings.TrimSpace(hop)
+	if host, _, err := net.SplitHostPort(hop); err == nil {
+		hop = host
+	}
+	address, _ := netip.ParseAddr(strings.Trim(hop, "[]"))
+	return address.Unmap().WithZone("")
 }
 
 func (s *Server) trusts(a netip.Addr) bool {

@@ -30,6 +30,8 @@ const (
 	readTimeout  = 10 * time.Second
 	writeTimeout = 30 * time.Second
 	idleTimeout  = 2 * time.Minute
+	// acceptPause is the time between two tries to take a connection.
+	acceptPause = 10 * time.Millisecond
 	// maxHeader bounds a request's header.
 	maxHeader = 8 << 10
 
@@ -133,15 +135,16 @@ func (s *Server) Serve(l net.Listener) error {
 		switch {
 		case err == nil:
 			s.accept(raw)
+			s.conns.awaitRoom(s.life)
 		case errors.Is(err, net.ErrClosed):
 			return nil
 		case errors.Is(err, syscall.EINVAL): // it listens no more
 			return err
 		case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
-			s.conns.closeIdlest()
+			s.conns.closeIdlest(candidate.quiet)
 			fallthrough
 		default:
-			time.Sleep(10 * time.Millisecond)
+			time.Sleep(acceptPause)
 		}
 		if accepted%8 == 0 { // about a stint, with what their goroutines do before their turn
 			yield.ToNetwork()

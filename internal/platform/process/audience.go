@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 // An Audience is who may read metrics that show single lookups to anyone who reads them often enough.
@@ -35,7 +37,7 @@ func (a Audience) admits(r *http.Request) bool {
 	}
 	// A reader can put what it likes before its own address, so every one must be allowed.
 	for hop := range strings.SplitSeq(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",") {
-		if address, _ := netip.ParseAddr(strings.TrimSpace(hop)); !contains(a.Allowed, address) {
+		if !contains(a.Allowed, web.ParseHop(hop)) {
 			return false
 		}
 	}

@@ -89,6 +89,14 @@ func (s *polled) detach() {
 
 func (s *polled) hurry(hurried bool) { s.hurried = hurried }
 
+func (s *polled) awaitsPeer(reading bool) (awaits bool) {
+	s.control(func(fd int) {
+		unread, _ := unix.IoctlGetUint32(fd, unix.SIOCINQ)
+		awaits = unread == 0 && (reading || s.parked)
+	})
+	return awaits
+}
+
 func (s *polled) read(p []byte) (int, receipt, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

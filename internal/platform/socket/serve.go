@@ -28,6 +28,8 @@ type parker interface {
 	detach()
 	// hurry makes reads fail with errEmpty where they would wait, or ends that.
 	hurry(bool)
+	// awaitsPeer is told whether a read is under way.
+	awaitsPeer(reading bool) bool
 }
 
 // errEmpty is the one kind of error after which crypto/tls reads on.
@@ -72,4 +74,12 @@ func (c *Conn) Detach() {
 	if c.parker != nil {
 		c.parker.detach()
 	}
+}
+
+// AwaitsPeer reports whether the Handler has dealt with all that has arrived, and waits for more. Any goroutine may ask.
+func (c *Conn) AwaitsPeer() bool {
+	if c.parker == nil {
+		return c.reading.Load()
+	}
+	return c.parker.awaitsPeer(c.reading.Load())
 }

@@ -6,6 +6,7 @@ package socket
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/platform/race"
@@ -30,6 +31,8 @@ type Conn struct {
 	system transport
 	parker parker // nil unless a Poller has the connection
 	owner  Owner
+	// reading is set during a Read.
+	reading atomic.Bool
 
 	mu       sync.Mutex
 	gathered *[]byte
@@ -59,7 +62,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 	if c.owner == nil && race.Enabled { // the detector knows only of ordinary calls that a read follows a write
 		return c.Conn.Read(p)
 	}
+	c.reading.Store(true)
 	n, r, err := c.system.read(p)
+	c.reading.Store(false)
 	if n > 0 && c.owner != nil {
 		c.owner.Received(r.arrived, r.now, r.waited)
 	}
