@@ -284,8 +284,10 @@ func (c *Client) Gather() (flush func()) {
 }
 
 func (c *Client) begin(l *call) {
-	switch pending, invalid := c.pending.Add(1), seal.CheckMultihash(l.hash); {
-	case invalid != nil:
+	invalid := seal.CheckMultihash(l.hash)
+	l.mayBeDigest = errors.Is(invalid, seal.ErrBareDigest)
+	switch pending := c.pending.Add(1); {
+	case invalid != nil && !l.mayBeDigest:
 		l.finish(nil, invalid)
 	case c.life.Err() != nil:
 		l.finish(nil, ErrClosed)

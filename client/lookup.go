@@ -26,6 +26,8 @@ type call struct {
 	begun  time.Time
 	all    bool
 	room   [34]byte // holds the usual hash
+	// mayBeDigest is set if only a provider can show that hash is a multihash.
+	mayBeDigest bool
 
 	first   route.Call[lookup.Query]
 	asked   lookup.Query
@@ -127,6 +129,9 @@ func (l *call) Fail(err error) {
 }
 
 func (l *call) finish(records []Record, err error) {
+	if l.mayBeDigest && err == nil && len(records) == 0 {
+		err = seal.ErrBareDigest
+	}
 	l.done(records, err)
 	if c := l.client; c.pending.Add(-1) == 0 && c.life.Err() != nil {
 		c.signalDrained()

@@ -19,6 +19,7 @@ import (
 
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/platform/cli"
+	"github.com/hushdex/hushdex/internal/seal"
 	"github.com/hushdex/hushdex/internal/tools/hashlist"
 )
 
@@ -202,6 +203,9 @@ func find(cmd *cobra.Command, c *client.Client, items []hashlist.Item, asJSON bo
 		for i, item := range window {
 			lookups.Go(func() {
 				records, err := c.Find(cmd.Context(), item.Hash)
+				if errors.Is(err, seal.ErrBareDigest) { // a list has such a hash only inside a CID
+					err = nil
+				}
 				findings[i] = newFinding(item.Text, records, err)
 			})
 		}

@@ -12,6 +12,9 @@ import (
 // ErrNotMultihash reports bytes that name no content.
 var ErrNotMultihash = errors.New("the bytes are not a multihash")
 
+// ErrBareDigest is ErrNotMultihash for bytes that may also be the multihash of an unlisted function.
+var ErrBareDigest = fmt.Errorf("%w: they look like a bare digest", ErrNotMultihash)
+
 // checksumSizes are those of the usual digests. About one in 400 has the form of a multihash by chance.
 var checksumSizes = []int{16, 20, 32, 48, 64}
 
@@ -23,7 +26,7 @@ func CheckMultihash(hash []byte) error {
 	}
 	private := decoded.Code >= multicodec.ReservedStart && decoded.Code <= multicodec.ReservedEnd
 	if slices.Contains(checksumSizes, len(hash)) && !IsHashFunction(decoded.Code) && !private {
-		return fmt.Errorf("%w: they look like a bare digest", ErrNotMultihash)
+		return ErrBareDigest
 	}
 	return nil
 }

@@ -1,13 +1,15 @@
 package gateway
 
 import (
-	"encoding/hex"
 	"encoding/json"
-	"errors"
+	"net/http"
 	"os"
 	"testing"
 
+	"github.com/multiformats/go-multihash"
+
 	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/seal"
 )
 
 // The TypeScript client is tested with the same cases, and the commands read text as the gateway does.
@@ -22,14 +24,16 @@ func TestWhatIsNoHashIsAnError(t *testing.T) {
 			t.Errorf("%q gave %s, %v", text, hash, err)
 		}
 	}
-	closed := must(client.New([]string{"http://index.invalid"}, client.Options{}))
-	closed.Close()
 	for text, valid := range cases.Multihashes {
 		if _, err := parseHash("/multihash/", text); (err == nil) != valid {
 			t.Errorf("the gateway, for %s: %v", text, err)
 		}
-		if _, err := closed.Find(t.Context(), must(hex.DecodeString(text))); errors.Is(err, client.ErrClosed) != valid {
-			t.Errorf("the client, for %s: %v", text, err)
-		}
+	}
+}
+
+func TestACIDWhoseHashLooksLikeABareDigestMayBeAbsent(t *testing.T) {
+	url := start(t, Gateway{Contexts: func(_ multihash.Multihash, done func([]client.Record, error)) { done(nil, seal.ErrBareDigest) }})
+	if r := send(t, http.MethodGet, url+"/cid/"+absent.String(), ""); r.status != http.StatusNotFound {
+		t.Errorf("got %+v", r)
 	}
 }

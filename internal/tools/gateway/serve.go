@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/seal"
 	"github.com/hushdex/hushdex/internal/web"
 )
 
@@ -161,6 +163,9 @@ var bodies = sync.Pool{New: func() any { return new(encoder) }}
 
 // answer must not block, since other lookups wait for it.
 func (x *exchange) answer(records []client.Record, err error) {
+	if errors.Is(err, seal.ErrBareDigest) { // parseHash takes such a hash only from a CID
+		err = nil
+	}
 	m := &x.server.metrics
 	m.underWay.Dec()
 	m.seconds.Observe(time.Since(x.arrived).Seconds())
