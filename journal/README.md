@@ -266,6 +266,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | Entry | Bug |
 |---|---|
 | [acknowledged-reads-in-progress](bug-acknowledged-reads-in-progress.md) | Acknowledged advertisements read `in-progress` again. |
+| [add-stops-half-full-group](bug-add-stops-half-full-group.md) | `group add` stopped all additions if two nodes of a group were full. |
 | [add-waits-for-the-index](bug-add-waits-for-the-index.md) | `Add` waited for the index, and past its deadline. |
 | [addresses-end-search](bug-addresses-end-search.md) | Some addresses kept Helia or Kubo from a provider that had the content. |
 | [after-the-conversion](bug-after-the-conversion.md) | An upgrade left a denial unsent, and restores mishandled the rebuilds that it starts. |
@@ -309,6 +310,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [damaged-copy-has-no-fallback](bug-damaged-copy-has-no-fallback.md) | One damaged part blocked a restore, although an older copy was sound. |
 | [damaged-log-stays](bug-damaged-log-stays.md) | While a group was degraded, a damaged segment could not be mended. |
 | [damaged-pack-drops-changes](bug-damaged-pack-drops-changes.md) | Damage to a publisher's folder silently dropped confirmed changes. |
+| [dead-disk-never-replaced](bug-dead-disk-never-replaced.md) | A node with a dead or hung disk was never replaced, and a spare without a store took a place. |
 | [dead-group-empties-stock-answers](bug-dead-group-empties-stock-answers.md) | With one group down, go-libipni's reader said "nobody" for other groups' content. |
 | [dead-group-keeps-others-damaged](bug-dead-group-keeps-others-damaged.md) | While one group was down, no front or other node replaced a store that did not open. |
 | [dead-group-storms-nginx](bug-dead-group-storms-nginx.md) | Behind the supplied nginx, one dead group slows the lookups of the others. |
@@ -319,6 +321,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [denylist-wrong-content](bug-denylist-wrong-content.md) | Denylists took down the wrong content. |
 | [detached-archive-vouches-for-survivor](bug-detached-archive-vouches-for-survivor.md) | An archive that was marked as detached vouched for a stale catalog. |
 | [diluted-sample](bug-diluted-sample.md) | A run of repeats was judged new by a sample that read nothing. |
+| [doubt-outlasts-one-fault](bug-doubt-outlasts-one-fault.md) | One fault could keep changing answers in doubt for over a second. |
 | [drain-ends-pair](bug-drain-ends-pair.md) | A drain ended its group's pair. |
 | [drill-blocks-real-restore](bug-drill-blocks-real-restore.md) | After a drill, a sound archive was refused. |
 | [dropped-rows](bug-dropped-rows.md) | Lists lost rows without a word. |
@@ -364,6 +367,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [gossip-back-off](bug-gossip-back-off.md) | Workers came back to a gossip peer up to five minutes after it did. |
 | [hamt-rate-limit](bug-hamt-rate-limit.md) | A HAMT never got through a publisher's rate limit. |
 | [hamt-restarts-at-each-refusal](bug-hamt-restarts-at-each-refusal.md) | A HAMT never got past a rate limit that answers 403. |
+| [hand-over-holds-up-changes](bug-hand-over-holds-up-changes.md) | A hand-over whose groups had failed held up takedowns in every group. |
 | [healthy-with-dead-worker](bug-healthy-with-dead-worker.md) | Status said Healthy with a dead worker, or with one or two members. |
 | [helia-hides-errors](bug-helia-hides-errors.md) | Through Helia, a failed lookup looked like content that nobody has. |
 | [history-lacks-forget](bug-history-lacks-forget.md) | The history lacked `front forget`. |
@@ -406,9 +410,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [many-removals-drop-metadata](bug-many-removals-drop-metadata.md) | Past 1,024 removals in a round, `/metadata` forgot them at once. |
 | [member-cannot-find-members](bug-member-cannot-find-members.md) | A member whose disk knew other members than its list never joined. |
 | [member-cannot-start-full](bug-member-cannot-start-full.md) | A member could not start on a full disk. |
+| [member-exits-for-lack-of-room](bug-member-exits-for-lack-of-room.md) | A member exited if a sync at its start found no space, or under a limit on file sizes. |
 | [member-scrub-reads-its-cache](bug-member-scrub-reads-its-cache.md) | A member's scrub read its caches, so damage added up unseen. |
 | [member-table-is-world-readable](bug-member-table-is-world-readable.md) | Any local user could read a member's table. |
 | [merges-eat-reserve](bug-merges-eat-reserve.md) | Merges used up a full node's reserve, so `group add` never relieved it. |
+| [mirror-puts-order-in-doubt](bug-mirror-puts-order-in-doubt.md) | A reindex doubted the order of a publisher and its own mirror. |
 | [mirror-repeats-forgotten](bug-mirror-repeats-forgotten.md) | A mirror applied an old removal that the ledger had forgotten. |
 | [missing-log-file](bug-missing-log-file.md) | A missing log file stopped all trimming. |
 | [narrow-uplink](bug-narrow-uplink.md) | A publisher on a narrow link never got through. |
@@ -440,9 +446,13 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [other-index-gets-chain](bug-other-index-gets-chain.md) | One index could get the chain that was meant for another. |
 | [other-worker-counts-as-other-index](bug-other-worker-counts-as-other-index.md) | Another worker of the same index was taken for another index. |
 | [outage-evicts-nodes](bug-outage-evicts-nodes.md) | The end of a long outage cost sound nodes their places. |
+| [outage-leaves-a-round-in-doubt](bug-outage-leaves-a-round-in-doubt.md) | An outage of the catalog left most lookups refused. |
 | [outvoted-witnesses](bug-outvoted-witnesses.md) | Two rolled-back nodes outvoted four that contradicted the catalog. |
 | [overload-empties-stock-answers](bug-overload-empties-stock-answers.md) | Under heavy overload, go-libipni's reader said "nobody". |
+| [overload-stalls-ingestion](bug-overload-stalls-ingestion.md) | An overload of lookups made nodes give up their leases, and slowed ingestion. |
+| [overridden-wait-keeps-old-content](bug-overridden-wait-keeps-old-content.md) | Wait returned for a replacement while the old content was listed. |
 | [overwrite-outlives-removal](bug-overwrite-outlives-removal.md) | Content that was published during a replacement outlived its removal. |
+| [panel-on-one-host](bug-panel-on-one-host.md) | Without zones, one host could have the whole panel. |
 | [panic-ends-process](bug-panic-ends-process.md) | A panic on the lookup path ended the process. |
 | [parted-logs-mix](bug-parted-logs-mix.md) | Members whose disks were rolled back to different times mixed their logs. |
 | [passed-over-applied-later](bug-passed-over-applied-later.md) | What one chain had skipped was applied out of order, or ended another's walk. |
@@ -533,6 +543,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [skip-undone-after-handover](bug-skip-undone-after-handover.md) | A skipped advertisement came back after another of its provider's chains had gone on. |
 | [skipped-pieces-lost-at-reset](bug-skipped-pieces-lost-at-reset.md) | The committed pieces of a skipped advertisement were lost at a reset or a reindex. |
 | [slow-follower-copies](bug-slow-follower-copies.md) | A member whose link is slower than the log grows copied the table again and again. |
+| [slow-leader-stays](bug-slow-leader-stays.md) | A leader with a slow link or slow reads kept the lead. |
 | [slow-link-hedges](bug-slow-link-hedges.md) | On a slow link, clients crowded out their own answer. |
 | [slow-member-refuses-takedowns](bug-slow-member-refuses-takedowns.md) | While ingestion went at a slow member's pace, takedowns and announces were refused. |
 | [slow-new-address-never-followed](bug-slow-new-address-never-followed.md) | A slow new address was never followed while the old one answered. |
@@ -544,6 +555,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [sni-vouching](bug-sni-vouching.md) | A stranger's host passed for an address that the provider had listed. |
 | [stale-backup](bug-stale-backup.md) | A backup could lack confirmed orders, or be empty. |
 | [stale-heads-stall-rejudging](bug-stale-heads-stall-rejudging.md) | After `provider allow`, a chain went back and forth between two stale heads for good. |
+| [stale-log-makes-its-own-witnesses](bug-stale-log-makes-its-own-witnesses.md) | Spares or a new archive vouched for the stale catalog that had filled them. |
 | [stale-stand-in](bug-stale-stand-in.md) | A copy of the last head could stand in for a publisher for good. |
 | [stale-survivor-ignores-archive](bug-stale-survivor-ignores-archive.md) | A catalog answered although its archive showed that it had lost changes. |
 | [stall-alert-silent](bug-stall-alert-silent.md) | The alert for stalled acknowledgements stayed silent while the members could not write. |
@@ -564,6 +576,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [unlist-releases-held-provider](bug-unlist-releases-held-provider.md) | Taking a right away brought a held provider's removed content back. |
 | [unlisted-provider-returns](bug-unlisted-provider-returns.md) | An extended provider that was taken off a list returned when a forked chain was read anew. |
 | [unreadable-log-stops-start](bug-unreadable-log-stops-start.md) | A node or member whose log had one unreadable block never started again. |
+| [unreadable-node-counts-as-emptied](bug-unreadable-node-counts-as-emptied.md) | Nodes that could not read their data for a moment left the cluster waiting for an operator. |
 | [unsynced-folder](bug-unsynced-folder.md) | A power cut could take a whole new folder. |
 | [until-forgets-later-publishers](bug-until-forgets-later-publishers.md) | An index that went back in time never caught up with later publishers. |
 | [upgrade-splits-members](bug-upgrade-splits-members.md) | After an upgrade, members held different ledgers. |

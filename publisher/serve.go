@@ -32,11 +32,11 @@ func (c *chain) Handler(base url.URL) http.Handler {
 	report := func(err error) {
 		sometimes.Do(func() { c.log.Error("the chain cannot be served", "error", err) })
 	}
-	handle := func(name string, handler http.HandlerFunc) {
-		mux.Handle("GET "+ipnisync.IPNIPath+name, handler)
-		mux.Handle("GET /{index}"+ipnisync.IPNIPath+name, handler)
+	handle := func(method, name string, handler http.HandlerFunc) {
+		mux.Handle(method+" "+ipnisync.IPNIPath+name, handler)
+		mux.Handle(method+" /{index}"+ipnisync.IPNIPath+name, handler)
 	}
-	handle("/head", func(w http.ResponseWriter, r *http.Request) {
+	serveHead := func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-cache")
 		known, unread := c.readAudience()
 		switch signed, vouch, err := c.signedHead(base, r.PathValue("index"), known); {
@@ -51,8 +51,10 @@ func (c *chain) Handler(base url.URL) http.Handler {
 			w.Header().Set(fetch.VouchHeader, vouch)
 			w.Write(signed)
 		}
-	})
-	handle("/{cid}", func(w http.ResponseWriter, r *http.Request) {
+	}
+	handle(http.MethodGet, "/head", serveHead)
+	handle(http.MethodPost, "/head", serveHead) // which passes any cache
+	handle(http.MethodGet, "/{cid}", func(w http.ResponseWriter, r *http.Request) {
 		link, err := cid.Decode(r.PathValue("cid"))
 		if err != nil {
 			http.Error(w, "not a CID", http.StatusBadRequest)

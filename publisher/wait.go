@@ -41,7 +41,7 @@ func (p *Publisher) waitFor(ctx context.Context, ad cid.Cid) error {
 // waitForReplacement follows the entries of a first stage into the target, until their temporary context is removed.
 func (p *Publisher) waitForReplacement(ctx context.Context, first *fetch.Advertisement, target []byte) (err error) {
 	var stages []*fetch.Advertisement
-	for read, emptied := first.Previous, false; ; {
+	for read, emptied, moved := first.Previous, false, false; ; {
 		if stages, read, err = p.chain.stagesAfter(ctx, read, first, target); err != nil {
 			return err
 		}
@@ -56,9 +56,10 @@ func (p *Publisher) waitForReplacement(ctx context.Context, first *fetch.Adverti
 			}
 			switch {
 			case !ad.Remove:
+				moved = emptied
 			case bytes.Equal(ad.ContextID, target):
 				emptied = true
-			case emptied:
+			case moved:
 				return nil
 			case i+1 == len(stages):
 				return &NotAppliedError{Status{State: "superseded", Reason: "advertisements that the folder lacks have ended the replacement"}, first.CID}
