@@ -4,9 +4,6 @@ These are suspicions that no test shows yet, and ideas for speed. None is of a l
 
 ## Failures that were never traced
 
-- `TestOneFaultAtATimeLeavesEveryShardAnswered` fails on 5 of 200 seeds, all past its quick set, and failed on 4 at f9691e9. In seeds 7 and 60 the leader dies, the election takes 0.9 s, and a group then gives no answer for a second. Lookups in doubt are the likely cause.
-- `TestPromisesHoldUnderRandomFaults -seed 7018` once answered no lookup in doubt, which that test requires. It gave no wrong answer.
-- In `rollback/torn-power-cuts`, starts cut off 4 or 5 torn ends of logs, against none in one run of f9691e9. Nothing was lost, and the difference is unexplained.
 - The lab's `group-minority` once failed on cold nodes beside a busy disk, and `remove` at the standard size under nice 10. Neither has repeated.
 - Once, 3 of 120 nodes did not pass a 2 s probe of `/ready`, 15 s after their zone restarted without the catalog. Two later runs did not show it.
 - Once, after an overload in a prototype of the rounds, 7% of lookups (about one node's apps) were forwarded for over 10 s. Not reproduced in four tries. Suspect a request to the own disk that is never answered, which leaves `awaitedSince` set for good.
@@ -82,7 +79,7 @@ Seen, and not traced:
 
 - `TestAFloodThatIsForwardedFailsOnlyItself` sometimes has one to five of the other readers' requests refused on three busy cores, also at 949f21bb. It passed 80 runs of 80 on 32 cores.
 - A node that was catching up served a layout with no keys. With its group down, new clients of an index of 7,000 hashes then failed every lookup, in 10 runs of 40.
-- A leader with an uplink of 100 kB/s, or reads of 0.5 s, was not replaced within 12 s. A node whose syncs took 1.95 s stayed unready for 30 s.
+- A node whose syncs took 1.95 s stayed unready for 30 s.
 - `credentials retire` succeeded beside a hung spare, and `archive attach` exited with 2 while its copy was being made. `catalog remove` of a mistyped member, and `provider unlist` of an unknown ID, exit with 0.
 - `restore --until` dropped a `quota --reset` that had lowered a limit.
 

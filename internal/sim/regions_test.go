@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -98,6 +99,27 @@ func TestAcrossRegionsALeaderIsCutOffAsItPublishes(t *testing.T) {
 			mend()
 			c.awaitRecovery()
 		}
+	})
+}
+
+// Expected to fail: this shows a known issue, and reports when that is gone. The next leader must finish
+// the round, which waits for the lease of the node that was lost. That is longer than a lookup in doubt waits.
+func TestKnownIssueLosingTheLeadersRegionRefusesAnswersThatWereChanging(t *testing.T) {
+	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		c.spreadOverRegions()
+		w.Run(measuringTime)
+		leader := c.leader()
+		region := slices.Index(c.members, leader) % 3
+		left := c.nodes[(region+1)%3]
+		c.change()
+		c.awaitDoubt(left)
+		crash(leader, c.nodes[region])
+		if !slices.ContainsFunc(keys, func(key index.Key) bool { _, err := c.ask(left, key); return err != nil }) {
+			t.Fatal("the bug is gone: take it off the README's known issues, and have this test expect no refusal")
+		}
+		w.Run(2 * pastLease)
+		c.expectAnswering(left)
 	})
 }
 
