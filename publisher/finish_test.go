@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,6 +28,10 @@ func openAcknowledged(t *testing.T, dir, name string) (p *Publisher) {
 				}
 			}
 			answer = page
+		} else if r.Method == http.MethodPost {
+			var asked struct{ Ads []string }
+			_ = json.NewDecoder(r.Body).Decode(&asked)
+			answer = map[string]any{"Statuses": slices.Repeat([]any{answer}, len(asked.Ads))}
 		}
 		_ = json.NewEncoder(w).Encode(answer)
 	}))
