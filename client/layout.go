@@ -148,6 +148,7 @@ func (c *Client) refresh(sources []string) {
 				c.keys.Store(layout.Keys)
 				c.watermark.Reset()
 			}
+			c.keys.CompareAndSwap(0, layout.Keys)
 			c.identity.Store(found)
 			c.mapVersion.Store(layout.MapVersion)
 			c.router.SetTable(c.newTable(layout))

@@ -28,6 +28,9 @@ func (s *Server) layout() response {
 		return refusals[lookup.Unavailable]
 	}
 	layout := lookup.NewLayout(p.Map, s.keys())
+	if layout.Keys == 0 {
+		s.estimateOwed.Store(true)
+	}
 	layout.Cluster, layout.Protocol = p.identity.cluster, lookup.Protocol4
 	var servers []index.Node
 	for _, g := range p.Groups {

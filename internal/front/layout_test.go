@@ -169,3 +169,26 @@ func TestEverySpanHasFrontsInEveryZone(t *testing.T) {
 		t.Errorf("a reader of b4 keeps to %v", zone)
 	}
 }
+
+func TestAServerThatGaveALayoutWithoutAnEstimateAsksOtherGroups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		c.fill(1000)
+		for _, n := range c.nodes[:3] {
+			n.stop()
+		}
+		spares := make([]*testNode, 12) // each begins with a group that it draws
+		for i := range spares {
+			spares[i] = new(testNode)
+			spares[i].noLease.Store(true)
+			spares[i].noEstimate.Store(true)
+			c.start(spares[i], false).layout()
+		}
+		time.Sleep(time.Minute)
+		for _, spare := range spares {
+			if keys := spare.layout().Keys; keys != 1001 {
+				t.Fatalf("a layout has %d keys", keys)
+			}
+		}
+	})
+}

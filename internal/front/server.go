@@ -98,6 +98,8 @@ type Server struct {
 
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
+	// estimateOwed is set from when a layout lacks the key estimate until there is one.
+	estimateOwed atomic.Bool
 }
 
 // New returns a Server.
@@ -123,11 +125,15 @@ func New(c Config) *Server {
 // upkeepEvery is out of step with the 100 ms of a CPU quota, so that its ticks are a fair sample of the process's time.
 const upkeepEvery = 97 * time.Millisecond
 
+// ticksPerGroup lets each node of a group be asked for its estimate three times.
+const ticksPerGroup = 9
+
 // unfitAfter outlasts most elections, during which all readers would otherwise lose their streams at once.
 const unfitAfter = time.Second
 
 // upkeep moves the baseline on, and keeps the key estimate fresh in a process that cannot make its own, so that no reader
 // waits for one. It asks one group only: when many nodes are in trouble at once, they must not all connect to each other.
+// Only while a reader lacks the estimate does it draw another group, about once a second.
 func (s *Server) upkeep(life context.Context, vitals *vitals) {
 	ticker := time.NewTicker(upkeepEvery)
 	defer ticker.Stop()
@@ -151,6 +157,11 @@ func (s *Server) upkeep(life context.Context, vitals *vitals) {
 			own.Release()
 		}
 		s.catchingUp.Store(catchingUp)
+		if s.keys() > 0 {
+			s.estimateOwed.Store(false)
+		} else if s.estimateOwed.Load() && tick%ticksPerGroup == 0 {
+			slot = index.Slot(rand.IntN(index.Slots))
+		}
 		if s.place() != nil && s.replica.KeyEstimate() == 0 && !f.heard.Swap(false) {
 			if replicas := f.usual.router.Table().Replicas(slot); len(replicas) > 0 {
 				f.usual.streams.Ask(replicas[tick%len(replicas)])
