@@ -1,5 +1,7 @@
 # Keeping the priority through a burst
 
+**Undone later.** It had loosened a test's limit from 3 s to 7, and took the catalog's and the workers' CPU for that long. Lookups again have ingestion's bursts in their tail.
+
 ## The problem
 
 `lookup-cold` [lost runs](lookup-priority.md#the-result) at rates that left CPU to spare. At the standard size, we set each node's waits of over 15 ms beside `perf`'s timeline of both cores. At 38,000 a second, nearly every slow tenth of a second had a burst of ingestion in it. A worker took up to half a core, and the catalog up to 0.4, against 0.25 for both on average.

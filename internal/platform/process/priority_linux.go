@@ -17,15 +17,11 @@ const (
 	highestPriority = -20
 	// Cores that were idle for less than leastIdle of a period in all count as full. Linux counts in steps of 10 ms.
 	leastIdle = 5 * time.Millisecond
-	// A large advertisement fills the cores for up to longestBurst. For that long the priority falls only to burstPriority,
-	// which leaves an ordinary thread a tenth of a core. That is enough for heartbeats and leases.
-	longestBurst  = 5 * time.Second
-	burstPriority = -10
 )
 
 // RaisePriority lets this process run before others on its cores until ctx ends, while busy returns true and the cores have idle time.
-// Everything else then still gets all the CPU that it wants, only later. If the cores stay full, the priority is normal
-// again within 7 s, so nothing starves. A process that was started with another priority, or may not raise its own, is left alone.
+// Everything else then still gets all the CPU that it wants, only later. Once the cores are full, the priority is normal
+// again within 3 s, so nothing starves. A process that was started with another priority, or may not raise its own, is left alone.
 func RaisePriority(ctx context.Context, busy func() bool, log *slog.Logger) {
 	if inverted, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err != nil || inverted != 20 { // which is nice 0
 		return
@@ -53,8 +49,6 @@ type priority struct {
 	nice int
 	// idle is the last result of idleTime, or 0 if the process was not busy then.
 	idle time.Duration
-	// full is how much longer the cores have lately been full than not, up to longestBurst.
-	full time.Duration
 }
 
 // adjust is for the end of each period.
@@ -67,14 +61,8 @@ func (p *priority) adjust(busy bool) (err error) {
 	case before == 0 || p.idle == 0:
 	case p.idle-before >= leastIdle:
 		nice = max(p.nice-4, highestPriority)
-		if p.full = max(p.full-priorityPeriod, 0); p.full < longestBurst/2 { // or this is only a lull in an overload
-			nice = highestPriority
-		}
-	default:
-		nice = min(p.nice*7/8+1, 0) // quickly at first, since the catalog's heartbeats may be waiting
-		if p.full = min(p.full+priorityPeriod, longestBurst); p.full < longestBurst {
-			nice = min(nice, max(p.nice, burstPriority))
-		}
+	default: // quickly at first, since the catalog's heartbeats may be waiting
+		nice = min(p.nice*7/8+1, 0)
 	}
 	if nice != p.nice {
 		p.nice, err = nice, errors.Join(err, p.setNice(nice))

@@ -21,19 +21,10 @@ func TestPriorityLastsOnlyWhileTheCoresHaveIdleTime(t *testing.T) {
 		{"without lookups", time.Minute, priorityPeriod, false, 0},
 		{"on full cores", time.Minute, 0, true, 0},
 		{"with idle time", 2 * time.Second, 10 * time.Millisecond, true, highestPriority},
-		{"a second after the cores filled again", time.Second, 0, true, burstPriority},
-		{"after four, since the lull was short", 3 * time.Second, 0, true, 0},
-		{"after one idle moment in an overload", priorityPeriod, 10 * time.Millisecond, true, -4},
-		{"a second later", time.Second, 0, true, 0},
+		{"a second after the cores filled", time.Second, 0, true, -7},
+		{"after three", 2 * time.Second, 0, true, 0},
 		{"with idle time again", time.Minute, 10 * time.Millisecond, true, highestPriority},
-		{"at the end of a burst", 2 * time.Second, 0, true, burstPriority},
-		{"just after it", priorityPeriod, 10 * time.Millisecond, true, highestPriority},
-		{"long after it", time.Minute, 10 * time.Millisecond, true, highestPriority},
-		{"four seconds into an overload", 4 * time.Second, 0, true, burstPriority},
-		{"after seven", 3 * time.Second, 0, true, 0},
-		{"when that is over", time.Minute, 10 * time.Millisecond, true, highestPriority},
 		{"after the last lookup", priorityPeriod, priorityPeriod, false, 0},
-		{"once lookups are back", 2 * priorityPeriod, 10 * time.Millisecond, true, highestPriority},
 	} {
 		for range phase.length / priorityPeriod {
 			idle += phase.idle
