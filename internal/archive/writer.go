@@ -15,7 +15,7 @@ var (
 	// ErrOvertaken reports that the log has grown by another process's writing. Resume finds out whose.
 	ErrOvertaken = errors.New("another process has written to the archive")
 	// ErrNotStarted reports that the archive's log does not end in this attachment, and is not another catalog's.
-	ErrNotStarted = errors.New("this catalog's log is not in the archive")
+	ErrNotStarted = errors.New("this catalog's log is not in the archive, which may be the wrong one, or not mounted")
 )
 
 // A Writer extends the log. Several of one catalog may exist, as after an election, but only one can write each

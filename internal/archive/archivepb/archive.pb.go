@@ -819,7 +819,9 @@ type Attachment struct {
 	// Ahead is where it has seen the archive end, if that has entries which its log lacks.
 	Ahead uint64 `protobuf:"varint,7,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// Heeded is set by a detach that was not ordered in spite of either. Releases up to 949f21bb never heeded a detached archive.
-	Heeded        bool `protobuf:"varint,8,opt,name=heeded,proto3" json:"heeded,omitempty"`
+	Heeded bool `protobuf:"varint,8,opt,name=heeded,proto3" json:"heeded,omitempty"`
+	// Unwritten is set from an attach until a leader has written the first segment. Only then may an empty store be given a log.
+	Unwritten     bool `protobuf:"varint,9,opt,name=unwritten,proto3" json:"unwritten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +908,13 @@ func (x *Attachment) GetAhead() uint64 {
 func (x *Attachment) GetHeeded() bool {
 	if x != nil {
 		return x.Heeded
+	}
+	return false
+}
+
+func (x *Attachment) GetUnwritten() bool {
+	if x != nil {
+		return x.Unwritten
 	}
 	return false
 }
@@ -1677,7 +1686,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x05pages\x18\x01 \x03(\v2\x1b.hushdex.archive.Pages.PageR\x05pages\x1a6\n" +
 	"\x04Page\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x14\n" +
-	"\x05reply\x18\x02 \x01(\fR\x05reply\"\xca\x01\n" +
+	"\x05reply\x18\x02 \x01(\fR\x05reply\"\xe8\x01\n" +
 	"\n" +
 	"Attachment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
@@ -1687,7 +1696,8 @@ const file_archive_proto_rawDesc = "" +
 	"\bdetached\x18\x04 \x01(\bR\bdetached\x12\x16\n" +
 	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x12\x14\n" +
 	"\x05ahead\x18\a \x01(\x04R\x05ahead\x12\x16\n" +
-	"\x06heeded\x18\b \x01(\bR\x06heeded\"\x8a\x02\n" +
+	"\x06heeded\x18\b \x01(\bR\x06heeded\x12\x1c\n" +
+	"\tunwritten\x18\t \x01(\bR\tunwritten\"\x8a\x02\n" +
 	"\aMessage\x12+\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.hushdex.archive.TaskH\x00R\x04task\x12>\n" +
 	"\vtask_report\x18\x02 \x01(\v2\x1b.hushdex.archive.TaskReportH\x00R\n" +

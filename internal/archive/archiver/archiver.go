@@ -52,8 +52,10 @@ type Config struct {
 	// Credential is the key by which a restore is to unlock the archive.
 	Credential *archive.Key
 	Attachment archive.Attachment
-	// AttachedAfter is the newest position that could be published without the archive. Until a later one is, the log may be started anew.
+	// AttachedAfter is the newest position that could be published without the archive.
 	AttachedAfter uint64
+	// Written means that the attachment's log has been started, as does a publication past AttachedAfter. It is never started again.
+	Written bool
 	// Detached makes the archiver only mark the archive as such, and Overruled even if that is ahead of the catalog.
 	Detached, Overruled bool
 	Source              Source

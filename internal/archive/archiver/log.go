@@ -163,7 +163,7 @@ func (a *Archiver) claim() {
 // resumeOrStart runs off the loop, as all methods of Config do.
 func (c Config) resumeOrStart(ctx context.Context, at Position, mayStart bool, lastClaim *uint64) (*archive.Writer, error) {
 	w, err := c.Archive.Resume(ctx, c.Attachment)
-	if errors.Is(err, archive.ErrNotStarted) && mayStart && at.Published <= c.AttachedAfter {
+	if errors.Is(err, archive.ErrNotStarted) && mayStart && !c.Written && at.Published <= c.AttachedAfter {
 		if err := c.checkAbandoned(ctx, at, lastClaim); err != nil {
 			return nil, err
 		}

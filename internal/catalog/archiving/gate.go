@@ -125,7 +125,7 @@ func (g *Gate) Awaits(at index.Position) bool {
 
 // archived returns the position up to which this leader knows that the catalog can be restored from the archive, or 0.
 func (g *Gate) archived() index.Position {
-	if g.run == nil || !g.run.of.Attached() {
+	if g.run == nil || !g.run.of.Attached() || g.run.of.Unwritten {
 		return 0
 	}
 	progress := g.run.Progress()
@@ -142,8 +142,10 @@ func (g *Gate) drive() {
 		Base: g.cfg.Log.First() - 1, Joined: g.cfg.Log.JoinedAt(),
 	}
 	want := g.member.Attachment
-	if g.run != nil && g.run.of != want {
-		g.Close()
+	if g.run != nil {
+		if g.run.of.Unwritten = want.Unwritten; g.run.of != want { // The archiver knows by itself that it has written.
+			g.Close()
+		}
 	}
 	switch {
 	case g.run == nil && want.ID != 0 && !want.Superseded() && g.member.Located() && g.log.Applied >= g.inherited:
@@ -160,13 +162,13 @@ func (g *Gate) start(of Attachment, at archiver.Position) {
 	opened := location.Archive.OfCatalog(uint64(g.log.Cluster), g.log.Sealing.Secret)
 	g.run = &run{of: of, told: at, stop: stop, Archiver: archiver.Start(ctx, archiver.Config{
 		Env: g.cfg.Env, Archive: opened, Credential: location.Credential, History: location.History,
-		Attachment: of.Attachment, AttachedAfter: uint64(of.After), Detached: of.Detached, Overruled: of.Overruled,
+		Attachment: of.Attachment, AttachedAfter: uint64(of.After), Written: !of.Unwritten, Detached: of.Detached, Overruled: of.Overruled,
 		Source: source{g.cfg.Log}, Changed: g.cfg.Wake, Log: g.log.Log, AppendTime: g.member.appendTime,
 	}, at)}
 	g.run.index = &indexCopier{log: g.log, nodes: g.cfg.Nodes, network: g.cfg.Env, archiver: g.run.Archiver, archive: opened, attachment: of.Attachment, reported: map[string]bool{}}
 }
 
-// Tick attaches the archive the first time that every member has one, and logs that the catalog is out of date.
+// Tick attaches the archive the first time that every member has one, and logs what the archiver has found or begun.
 func (g *Gate) Tick() {
 	g.drive()
 	trouble := g.progress().LogTrouble
@@ -183,6 +185,10 @@ func (g *Gate) Tick() {
 		if g.propose(g.found()) == nil {
 			g.log.Log.Error(g.DescribeSuperseded(), "error", trouble)
 		}
+	case g.proposed.Unwritten && g.progress().Tail.Number != 0:
+		written := g.proposed
+		written.Unwritten = false
+		_ = g.propose(written) // The next tick tries again.
 	}
 }
 
@@ -258,7 +264,7 @@ func (g *Gate) Attach() error {
 	if addr := g.unlocated(); addr != "" {
 		return fmt.Errorf("catalog member %s is down, or was started without --archive", addr)
 	}
-	next := Attachment{Attachment: g.proposed.Attachment, After: g.log.Committed}
+	next := Attachment{Attachment: g.proposed.Attachment, After: g.log.Committed, Unwritten: true}
 	if next.ID = g.log.Random() | 1; next.Writer == 0 {
 		next.Writer = g.log.Random() | 1
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -44,6 +46,7 @@ type rig struct {
 	world   *world.World
 	env     loop.Env
 	member  *Member
+	dir     string
 	store   *refusingStore
 	applied atomic.Uint64
 	fetched index.Position
@@ -71,11 +74,12 @@ func (l rigLog) CopyTable(begin func(table.Reader, uint64) (io.Writer, error)) e
 
 func newRig(t *testing.T, groups int) *rig {
 	t.Parallel()
-	store, err := objects.Open(t.Context(), "file://"+t.TempDir())
+	dir := filepath.Join(t.TempDir(), "archive")
+	store, err := objects.Open(t.Context(), "file://"+dir)
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := &rig{T: t, Log: logtest.New(groups, Readers), store: &refusingStore{Store: store}}
+	r := &rig{T: t, Log: logtest.New(groups, Readers), dir: dir, store: &refusingStore{Store: store}}
 	r.world = world.New(1)
 	r.env = r.world.Env("m1")
 	r.member = NewMember(Location{URL: "file:///archive", Archive: archive.New(r.store), Credential: new(archive.Key), Context: t.Context()}, nil)
@@ -201,6 +205,18 @@ func TestANewLeaderEndsTheLastRoundWithoutTheStore(t *testing.T) {
 	r.wantLimit(r.Published)
 	r.fetched = target
 	r.wantLimit(target)
+}
+
+func TestANewLeaderStartsNoSecondLogInABareMountPoint(t *testing.T) {
+	r := newRig(t, 1)
+	r.until("the table is copied", func() bool { return !r.Status().TableCopied.IsZero() })
+	r.lead("m2", "m3")
+	r.check(errors.Join(os.Rename(r.dir, r.dir+"-away"), os.Mkdir(r.dir, 0o700)))
+	step := r.AppendStep()
+	r.until("it fails, or goes on", func() bool { return r.failing() || r.Limit(step) == step })
+	r.wantLimit(r.Published)
+	r.check(errors.Join(os.Remove(r.dir), os.Rename(r.dir+"-away", r.dir)))
+	r.publishStep()
 }
 
 func TestATakeoverIsLogged(t *testing.T) {
