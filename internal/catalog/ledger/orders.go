@@ -85,7 +85,8 @@ func KeepPolicy(t table.Writer, newer table.Reader) {
 }
 
 // Restricting returns as much of an order as gives nothing that a table's policy withholds, or nil.
-func Restricting(t table.Reader, o *Order) Command {
+// defaults is the sum of the orders that have changed the default quota since the table, or nil.
+func Restricting(t table.Reader, o, defaults *Order) Command {
 	s := newState(t)
 	switch {
 	case o.Verb == SetStanding && (o.Standing == Denied || o.Standing == Unlisted && s.policy(o.Peer).Standing != Denied),
@@ -93,6 +94,9 @@ func Restricting(t table.Reader, o *Order) Command {
 		return o
 	case o.Verb == SetQuota || o.Verb == AmendQuota:
 		old, next := s.quotaUnder(o.Peer, s.globals()), o.Quota
+		if o.Verb == SetQuota {
+			next = next.or(defaults.quotaAfter(s.globals().Quota)).or(s.rules().Quota)
+		}
 		ifLower := func(next, old uint64) uint64 {
 			if next < old {
 				return next
@@ -111,7 +115,18 @@ func Restricting(t table.Reader, o *Order) Command {
 func (o *Order) After(earlier *Order) *Order {
 	both := *o
 	if o.Verb == AmendQuota {
-		both.Quota = o.Quota.or(earlier.Quota)
+		both.Verb, both.Quota = earlier.Verb, o.quotaAfter(earlier.Quota)
 	}
 	return &both
+}
+
+// quotaAfter returns what an order, which may be nil, makes of a quota.
+func (o *Order) quotaAfter(old Quota) Quota {
+	switch {
+	case o == nil:
+		return old
+	case o.Verb == AmendQuota:
+		return o.Quota.or(old)
+	}
+	return o.Quota
 }

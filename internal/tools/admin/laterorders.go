@@ -59,9 +59,12 @@ func markPolicy(orders []*LaterOrder, restored table.Reader) {
 			continue
 		}
 		about := setting{cmp.Or(sameAs[effect.Verb], effect.Verb), effect.Peer, effect.Publisher}
-		if earlier := last[about]; earlier != nil {
-			earlier.kept, effect = nil, effect.After(effects[about])
+		if earlier := effects[about]; earlier != nil {
+			effect = effect.After(earlier)
 		}
-		last[about], effects[about], o.kept = o, effect, ledger.Restricting(restored, effect)
+		last[about], effects[about] = o, effect
+	}
+	for about, o := range last {
+		o.kept = ledger.Restricting(restored, effects[about], effects[setting{verb: ledger.SetQuota}])
 	}
 }

@@ -1,7 +1,11 @@
 package admin
 
 import (
+	"reflect"
+	"slices"
 	"testing"
+
+	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
@@ -39,16 +43,47 @@ func TestOnlyRestrictionsThatStillHoldAreKept(t *testing.T) {
 	for _, c := range cases {
 		orders = append(orders, &LaterOrder{Logged: ledger.Logged{Command: c.command}})
 	}
-	restored, rules := logtest.Rows{Rows: table.Rows{}}, ledger.New()
-	if err := rules.Adopt(restored, rules.Rules()); err != nil {
-		t.Fatal(err)
-	}
-	denial := ledger.Logged{Command: &ledger.Order{Verb: ledger.SetStanding, Peer: "denied before", Standing: ledger.Denied}}
-	rules.Apply(restored, control.Sealing{Format: index.Compact}, 2, auth.Admin, control.Step{Command: ledger.EncodeLogged(denial)})
-	markRestrictions(orders, restored)
+	markRestrictions(orders, tableAfter(t, &ledger.Order{Verb: ledger.SetStanding, Peer: "denied before", Standing: ledger.Denied}))
 	for i, c := range cases {
 		if orders[i].Kept() != c.kept {
 			t.Errorf("order %d, %v: kept is %v", i, c.command, !c.kept)
 		}
 	}
+}
+
+func TestAResetOfAQuotaIsKeptWhereItLowersALimit(t *testing.T) {
+	high := 2 * ledger.DefaultQuota.Hashes
+	reset := func(id peer.ID) *ledger.Order { return &ledger.Order{Verb: ledger.SetQuota, Peer: id} }
+	amend := func(id peer.ID, q ledger.Quota) *ledger.Order {
+		return &ledger.Order{Verb: ledger.AmendQuota, Peer: id, Quota: q}
+	}
+	for name, c := range map[string]struct {
+		raised peer.ID
+		later  []*ledger.Order
+		want   ledger.Quota
+	}{
+		"a provider's":              {"p", []*ledger.Order{reset("p")}, ledger.Quota{Hashes: ledger.DefaultQuota.Hashes}},
+		"the default":               {"", []*ledger.Order{reset("")}, ledger.Quota{Hashes: ledger.DefaultQuota.Hashes}},
+		"and another limit":         {"p", []*ledger.Order{reset("p"), amend("p", ledger.Quota{Ads: 5})}, ledger.Quota{Hashes: ledger.DefaultQuota.Hashes, Ads: 5}},
+		"and a rise of the default": {"p", []*ledger.Order{reset("p"), amend("", ledger.Quota{Hashes: high - 1})}, ledger.Quota{Hashes: high - 1}},
+	} {
+		var orders []*LaterOrder
+		for _, o := range c.later {
+			orders = append(orders, &LaterOrder{Logged: ledger.Logged{Command: o}})
+		}
+		markRestrictions(orders, tableAfter(t, amend(c.raised, ledger.Quota{Hashes: high})))
+		orders = slices.DeleteFunc(orders, func(o *LaterOrder) bool { return !o.Kept() })
+		if len(orders) != 1 || !reflect.DeepEqual(orders[0].kept, amend(c.raised, c.want)) {
+			t.Errorf("%s: %d orders are kept, or the wrong limits", name, len(orders))
+		}
+	}
+}
+
+func tableAfter(t *testing.T, o *ledger.Order) table.Reader {
+	restored, rules := logtest.Rows{Rows: table.Rows{}}, ledger.New()
+	if err := rules.Adopt(restored, rules.Rules()); err != nil {
+		t.Fatal(err)
+	}
+	rules.Apply(restored, control.Sealing{Format: index.Compact}, 2, auth.Admin, control.Step{Command: ledger.EncodeLogged(ledger.Logged{Command: o})})
+	return restored
 }
