@@ -170,12 +170,14 @@ func (a Archive) finishCopy(ctx context.Context, folder Folder, pieces []*Piece,
 	if err := c.checkCoverage(); err != nil {
 		return Copy{}, err
 	}
-	if _, err := a.verifyPieces(ctx, folder, pieces); err != nil {
+	b, err := a.readBack(ctx, c)
+	if err == nil {
+		err = b.readLog(ctx, c, tail)
+	}
+	if err != nil {
 		return Copy{}, err
 	}
-	if _, err := a.verifyLog(ctx, c, tail); err != nil {
-		return Copy{}, err
-	}
+	b.remove(ctx)
 	c.UnixMillis = a.Now().UnixMilli()
 	return c, a.putMessage(ctx, folder.manifestName(), c.Manifest)
 }

@@ -54,6 +54,7 @@ func (a Archive) Expire(ctx context.Context, attachment uint64, history time.Dur
 			return err
 		}
 	}
+	slices.Concat(ofIndex.read, ofTable.read).remove(ctx)
 	if err := a.carryOut(ctx, IndexCopy, attachment, ofIndex, old); err != nil {
 		return err
 	}
@@ -88,6 +89,8 @@ type expiry struct {
 	// proven are the copies that stay, and have just been found sound.
 	proven        []Copy
 	left, dropped []Folder
+	// read has the bookmarks of the proven copies, if those were read whole.
+	read bookmarks
 	shelf
 }
 
@@ -149,7 +152,7 @@ func (a Archive) planExpiry(ctx context.Context, s shelf, newest int, read bool,
 				}
 			}
 		}
-		failed, err := a.firstDamaged(ctx, e.proven, read)
+		failed, err := a.firstDamaged(ctx, e.proven, read, &e.read)
 		if !IsDamage(err) {
 			return e, err
 		}
@@ -158,15 +161,18 @@ func (a Archive) planExpiry(ctx context.Context, s shelf, newest int, read bool,
 	}
 }
 
-func (a Archive) firstDamaged(ctx context.Context, copies []Copy, read bool) (Copy, error) {
+func (a Archive) firstDamaged(ctx context.Context, copies []Copy, read bool, done *bookmarks) (Copy, error) {
 	for _, c := range copies {
-		err := a.LookAt(ctx, c)
-		if err == nil && read {
-			_, err = a.verifyPieces(ctx, c.Folder, c.Pieces)
+		if err := a.LookAt(ctx, c); err != nil {
+			return c, err
+		} else if !read {
+			continue
 		}
+		b, err := a.readBack(ctx, c)
 		if err != nil {
 			return c, err
 		}
+		*done = append(*done, b)
 	}
 	return Copy{}, nil
 }
@@ -179,7 +185,9 @@ func (a Archive) DropDamagedAfter(ctx context.Context, kind CopyKind, finished C
 			break
 		}
 		if err == nil {
-			_, err = a.firstDamaged(ctx, []Copy{c}, true)
+			var read bookmarks
+			_, err = a.firstDamaged(ctx, []Copy{c}, true, &read)
+			read.remove(ctx)
 		}
 		if IsDamage(err) {
 			err = a.Abandon(ctx, c.Folder)

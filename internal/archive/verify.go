@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sort"
 
@@ -102,21 +103,34 @@ func (a Archive) Expired(ctx context.Context, c Copy, err error) bool {
 }
 
 func (a Archive) verifyPieces(ctx context.Context, folder Folder, pieces []*Piece) (parts uint64, _ error) {
+	for _, err := range a.partsAfter(ctx, folder, pieces, 0) {
+		if err != nil {
+			return 0, err
+		}
+	}
+	return countParts(pieces), nil
+}
+
+func countParts(pieces []*Piece) (parts uint64) {
+	for _, piece := range pieces {
+		parts += piece.Parts
+	}
+	return parts
+}
+
+// partsAfter yields the parts of some pieces, less the first few.
+func (a Archive) partsAfter(ctx context.Context, folder Folder, pieces []*Piece, skipped uint64) iter.Seq2[object, error] {
+	var parts uint64
 	ends := make([]uint64, len(pieces))
 	for i, piece := range pieces {
 		parts += piece.Parts
 		ends[i] = parts
 	}
-	name := func(part uint64) string {
+	return a.getAll(ctx, parts-min(skipped, parts), func(part uint64) string {
+		part += skipped
 		i := sort.Search(len(ends), func(i int) bool { return ends[i] > part })
 		return partName(folder, pieces[i], part+pieces[i].Parts-ends[i])
-	}
-	for _, err := range a.getAll(ctx, parts, name) {
-		if err != nil {
-			return 0, err
-		}
-	}
-	return parts, nil
+	})
 }
 
 func (a Archive) verifyLog(ctx context.Context, c Copy, tail Segment) (segments uint64, _ error) {
