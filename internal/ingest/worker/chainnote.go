@@ -28,8 +28,8 @@ type chainNote struct {
 	// at is the position of the step, in the cluster that came after so many earlier ones of the index.
 	cluster uint
 	at      index.Position
-	// later is what a closed index has applied since, or nil. It is only in memory.
-	later *chainNote
+	// later has what each closed index has applied since, by its cluster's ID. The map is never changed.
+	later map[uint64]chainNote
 }
 
 func (n chainNote) has(addrs []string) bool {
@@ -41,27 +41,41 @@ func (n chainNote) lostBy(inherited []index.Position) bool {
 	return n.head.Defined() && (n.cluster >= uint(len(inherited)) || n.at > inherited[n.cluster])
 }
 
+// allLostBy returns the note and the later ones, as far as they are lostBy a restore.
+func (n chainNote) allLostBy(inherited []index.Position) []chainNote {
+	return slices.DeleteFunc(slices.AppendSeq([]chainNote{n}, maps.Values(n.later)), func(n chainNote) bool { return !n.lostBy(inherited) })
+}
+
 // opened returns the note to keep once a reindexed cluster has opened. Its later backups know all that the note has told it.
 func (n chainNote) opened(r control.Roster) chainNote {
-	if !n.lostBy(r.Inherited) {
+	if len(n.allLostBy(r.Inherited)) == 0 {
 		return n
 	}
-	return chainNote{head: cmp.Or(n.later, &n).head, addrs: n.addrs, forked: n.forked, cluster: uint(len(r.Inherited)), at: r.Published}
+	return chainNote{head: cmp.Or(n.later[r.Cluster].head, n.head), addrs: n.addrs, forked: n.forked, cluster: uint(len(r.Inherited)), at: r.Published}
 }
 
 // encodeChainNotes writes a line for each publisher: its ID and then, which releases up to 949f21bb left out, the fields of its note.
+// Each later note follows on a line of its own.
 func encodeChainNotes(notes map[string]chainNote) (file []byte) {
 	for _, name := range slices.Sorted(maps.Keys(notes)) {
-		file = append(file, name...)
-		if n := notes[name]; n.head.Defined() {
-			file = fmt.Appendf(file, "\t%s %d %d %s", n.head, n.cluster, n.at, n.forked.Format(time.RFC3339Nano))
-			for _, addr := range n.addrs {
-				file = strconv.AppendQuote(append(file, '\t'), addr)
-			}
+		n := notes[name]
+		file = n.appendLine(file, name, 0)
+		for _, closed := range slices.Sorted(maps.Keys(n.later)) {
+			file = n.later[closed].appendLine(file, name, closed)
 		}
-		file = append(file, '\n')
 	}
 	return file
+}
+
+func (n chainNote) appendLine(file []byte, name string, closed uint64) []byte {
+	file = append(file, name...)
+	if n.head.Defined() {
+		file = fmt.Appendf(file, "\t%s %d %d %s %d", n.head, n.cluster, n.at, n.forked.Format(time.RFC3339Nano), closed)
+		for _, addr := range n.addrs {
+			file = strconv.AppendQuote(append(file, '\t'), addr)
+		}
+	}
+	return append(file, '\n')
 }
 
 // decodeChainNotes keeps of a damaged line what it can read.
@@ -69,18 +83,28 @@ func decodeChainNotes(file []byte) map[string]chainNote {
 	notes := map[string]chainNote{}
 	for line := range strings.Lines(string(file)) {
 		if fields := strings.Split(strings.TrimSpace(line), "\t"); fields[0] != "" {
-			notes[fields[0]] = decodeChainNote(fields[1:])
+			n, closed := decodeChainNote(fields[1:])
+			if first, repeated := notes[fields[0]]; repeated {
+				n = first.withLater(closed, n)
+			}
+			notes[fields[0]] = n
 		}
 	}
 	return notes
 }
 
-func decodeChainNote(fields []string) (n chainNote) {
+func (n chainNote) withLater(closed uint64, later chainNote) chainNote {
+	n.later = maps.Collect(maps.All(n.later))
+	n.later[closed] = later
+	return n
+}
+
+func decodeChainNote(fields []string) (n chainNote, closed uint64) {
 	if len(fields) == 0 {
-		return n
+		return n, 0
 	}
 	var head, forked string
-	if _, err := fmt.Sscan(fields[0], &head, &n.cluster, &n.at, &forked); err == nil {
+	if read, _ := fmt.Sscan(fields[0], &head, &n.cluster, &n.at, &forked, &closed); read >= 4 {
 		n.head, _ = cid.Decode(head)                       // which is then undefined
 		n.forked, _ = time.Parse(time.RFC3339Nano, forked) // or zero
 	}
@@ -89,7 +113,7 @@ func decodeChainNote(fields []string) (n chainNote) {
 			n.addrs = append(n.addrs, addr)
 		}
 	}
-	return n
+	return n, closed
 }
 
 // chainNotes is the chain.Notes of one chain, in the cluster of a roster.
@@ -122,10 +146,9 @@ func (c chainNotes) Note(p ledger.Progress, at index.Position) {
 		return
 	}
 	next := chainNote{head: p.Head, addrs: p.Addrs, forked: p.Forked, cluster: uint(len(c.of.Inherited)), at: at}
-	if old := in.notes[name]; in.closed && old.lostBy(c.of.Inherited) { // The chain may not have caught up with it yet.
+	if old := in.notes[name]; in.closed && len(old.allLostBy(c.of.Inherited)) > 0 { // The chain may not have caught up with it yet.
 		others := slices.DeleteFunc(slices.Clone(old.addrs), func(addr string) bool { return slices.Contains(p.Addrs, addr) })
-		old.later = new(next)
-		next = old
+		next = old.withLater(c.of.Cluster, next)
 		next.addrs = slices.Concat(others[:min(len(others), ledger.MaxCandidates)], p.Addrs)
 	}
 	in.notes[name], in.stale = next, true

@@ -94,3 +94,19 @@ func TestAnOpeningBringsANoteUpToDate(t *testing.T) {
 		t.Errorf("the note is %+v, with error %v", n, err)
 	}
 }
+
+func TestWhatAClosedIndexHasAppliedOutlastsFurtherReindexes(t *testing.T) {
+	fs, served := vfs.NewMem(), []cid.Cid{oldHead, newHead, oldHead}
+	for i, head := range served {
+		r := control.Roster{Origin: 1, Cluster: uint64(i) + 1, Closed: i > 0, Inherited: make([]index.Position, min(i, 1))}
+		c := startNotes(t, fs, r)
+		c.Note(ledger.Progress{Head: head}, 10)
+		if err := c.w.keepIngested(r); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c := startNotes(t, fs, control.Roster{Origin: 1})
+	if file := encodeChainNotes(c.w.ingested.notes); !bytes.Contains(file, []byte(newHead.String())) {
+		t.Errorf("the notes are %q", file)
+	}
+}

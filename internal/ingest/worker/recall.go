@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -33,32 +34,37 @@ func (c *recaller) start(ctx context.Context, r control.Roster) {
 	c.w.ingested.mu.Lock()
 	notes := maps.Clone(c.w.ingested.notes)
 	c.w.ingested.mu.Unlock()
-	maps.DeleteFunc(notes, func(_ string, n chainNote) bool { return !n.lostBy(r.Inherited) })
 	c.w.running.Go(func() {
 		defer c.busy.Store(false)
-		if c.tell(ctx, notes) == nil {
+		if c.tell(ctx, notes, r.Inherited) == nil {
 			c.told.Store(r.Cluster)
 		}
 	})
 }
 
-func (c *recaller) tell(ctx context.Context, notes map[string]chainNote) error {
+func (c *recaller) tell(ctx context.Context, notes map[string]chainNote, inherited []index.Position) error {
 	telling, ctx := errgroup.WithContext(ctx)
 	telling.SetLimit(recallsInFlight)
 	for name, n := range notes {
-		telling.Go(func() error {
-			id, err := peer.Decode(name)
-			if err != nil || ctx.Err() != nil { // A damaged line names nobody.
-				return ctx.Err()
-			}
-			// A chain whose permission the restore has undone waits until that is given again.
-			_, err = c.w.ledger.Send(time.Now(), &ledger.Announce{Publisher: id, Ad: n.head, Addrs: n.addrs, Open: true, Followed: true, Forked: n.forked})(ctx)
-			if refusal, refused := errors.AsType[*ledger.Refusal](err); refused && refusal.Cause == ledger.Invalid {
-				c.w.Log.Warn("a damaged note is ignored", "publisher", id, "error", err)
-				return nil
-			}
-			return err
-		})
+		if id, err := peer.Decode(name); err == nil { // A damaged line names nobody.
+			telling.Go(func() error { return c.tellOf(ctx, id, n.allLostBy(inherited)) })
+		}
 	}
 	return telling.Wait()
+}
+
+func (c *recaller) tellOf(ctx context.Context, id peer.ID, notes []chainNote) error {
+	for _, n := range notes {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		// A chain whose permission the restore has undone waits until that is given again.
+		_, err := c.w.ledger.Send(time.Now(), &ledger.Announce{Publisher: id, Ad: n.head, Addrs: n.addrs, Open: true, Followed: true, Forked: n.forked})(ctx)
+		if refusal, refused := errors.AsType[*ledger.Refusal](err); refused && refusal.Cause == ledger.Invalid {
+			c.w.Log.Warn("a damaged note is ignored", "publisher", id, "error", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }

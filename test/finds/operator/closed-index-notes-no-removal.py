@@ -1,14 +1,17 @@
 #!/usr/bin/env python3
-"""A plain `catalog open` brings back content whose removal was acknowledged while an earlier reindex was closed. Belongs in operator/.
+"""A plain `catalog open` brings back content whose removal was acknowledged while an earlier reindex was closed.
 
 Trigger: a provider adds after the backup. During a reindex, which can take hours, it removes content. The index is opened without that content, and is
 lost again. The operator reindexes from the same backup, while the provider's server gives the head from before the removal.
 Promise (B4, O14, O15; catalog.md): each chain must pass again what the workers have followed it to.
 Cause: while the index is closed, chainNotes.Note keeps the old note, even once the chain has passed it. Nothing notes the head at the opening.
+MODE=unopened: the first reindex never opens. MODE=twice: nor does a second one, which sees only the older head.
 CONTROL=1: the removal comes just after the opening.
 """
 
 from ipni import *
+
+MODE = os.environ.get("MODE")
 
 
 def stop(c: Cluster) -> None:
@@ -39,12 +42,16 @@ def test() -> tuple[bool, str]:
         c.open()
     chain.ad(b"removed", remove=True)
     c.publish(server)
-    if not CONTROL:
+    if not CONTROL and not MODE:
         c.open()
     time.sleep(3)
     stop(c)
     chain.head = before
     reindex(c)
+    if MODE == "twice":
+        time.sleep(10)
+        stop(c)
+        reindex(c)
     if not until(lambda: c.admin("catalog", "open", check=False).returncode == 0, 45, 1):
         return False, "refused: " + c.admin("catalog", "open", check=False).stderr
     back = c.found(removed, chain.id)
