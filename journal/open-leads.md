@@ -80,10 +80,6 @@ Seen, and not traced:
 - `TestAFloodThatIsForwardedFailsOnlyItself` sometimes has one to five of the other readers' requests refused on three busy cores, also at 949f21bb. It passed 80 runs of 80 on 32 cores.
 - A node whose syncs took 1.95 s stayed unready for 30 s.
 - `credentials retire` succeeded beside a hung spare, and `archive attach` exited with 2 while its copy was being made. `catalog remove` of a mistyped member, and `provider unlist` of an unknown ID, exit with 0.
-- `restore --until` dropped a `quota --reset` that had lowered a limit.
 
 From reading:
 
-- A new leader may start the archive's log again in a bare mount point, if nothing has become visible since the attach.
-- Each election restarts the leader's reading of a copy in the archive, so frequent elections could keep a large copy from ever being finished.
-- A removal that is acknowledged while a reindexed catalog is closed may return, if that catalog never opens and is reindexed again.
