@@ -195,7 +195,7 @@ func (v *Reading) Alias(alias []byte, fetch *store.Fetch) (c index.Context, foun
 		return c, false, v.failed(err)
 	}
 	// Several hidden providers may have the alias, and any of them may be the one that is being shown.
-	hidden := found && !shows(v.at.View, c.Provider)
+	hidden := found && !disk.Shows(v.at.View, c.Provider)
 	if !found || hidden {
 		if c, found, err = v.formerAlias(alias, fetch); err != nil {
 			return c, false, v.failed(err)
@@ -209,30 +209,29 @@ func (v *Reading) Alias(alias []byte, fetch *store.Fetch) (c index.Context, foun
 	return c, found, nil
 }
 
-// formerAlias returns the context that had an alias until a recent removal or swap.
+// formerAlias returns the context that had an alias until a recent removal or swap. Only the last record
+// that was shown will do. If its provider has been hidden since, there is none.
 func (v *Reading) formerAlias(alias []byte, fetch *store.Fetch) (_ index.Context, found bool, _ error) {
 	removed, wasRemoved := v.disk.Removed(alias, v.from.env.Now())
-	if wasRemoved && shows(v.at.View, removed.Provider) {
+	if wasRemoved && disk.Shows(v.at.View, removed.Provider) {
 		return removed, true, nil
 	}
 	for _, view := range v.at.FormerViews {
-		swappedOut := func(n index.ProviderNumber) bool {
-			_, remains := v.at.View.Provider(n)
-			return !remains && shows(view, n)
-		}
-		if c, found, err := view.Alias(alias, fetch); err != nil || found && (swappedOut(c.Provider) || shows(view, c.Provider) && shows(v.at.View, c.Provider)) {
-			return c, found, err
-		}
-		if wasRemoved && swappedOut(removed.Provider) {
-			return removed, true, nil
+		c, found, err := view.Alias(alias, fetch)
+		switch {
+		case err != nil:
+			return c, false, err
+		case found && disk.Shows(view.View, c.Provider):
+			return c, v.shownOrSwappedOut(c.Provider), nil
+		case wasRemoved && disk.Shows(view.View, removed.Provider):
+			return removed, v.shownOrSwappedOut(removed.Provider), nil
 		}
 	}
 	return index.Context{}, false, nil
 }
 
-func shows(view store.View, n index.ProviderNumber) bool {
-	p, found := view.Provider(n)
-	return found && !p.Hidden
+func (v *Reading) shownOrSwappedOut(n index.ProviderNumber) bool {
+	return disk.Shows(v.at.View, n) || slices.ContainsFunc(v.at.FormerViews, func(f disk.FormerView) bool { return slices.Contains(f.SwappedOut, n) })
 }
 
 // failed has the node suspect whatever damage err reports.

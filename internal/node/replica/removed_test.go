@@ -255,3 +255,46 @@ func TestAnyNumberOfRemovedContextsAreStillFoundByTheirAliases(t *testing.T) {
 		}
 	}
 }
+
+// The view from before a swap has a record that the provider's new number has replaced since.
+func TestADenialBringsBackNoReplacedRecord(t *testing.T) {
+	write := func(p index.ProviderNumber, sealed string) index.Change {
+		return index.Change{Contexts: []index.Context{{Generation: index.Generation(p), Provider: p, Class: 1, Alias: []byte("a"), Sealed: []byte(sealed)}}}
+	}
+	provider := func(n index.ProviderNumber, hidden bool, replaces ...index.ProviderNumber) index.Change {
+		return index.Change{Providers: []index.Provider{{Number: n, Sealed: []byte("provider"), Hidden: hidden}}, RemovedProviders: replaces}
+	}
+	deny, allow, remove := provider(2, true), provider(2, false), index.Change{Removed: []index.Generation{2}}
+	for name, test := range map[string]struct {
+		then []index.Change
+		want string
+	}{
+		"denied":                    {[]index.Change{deny}, ""},
+		"removed and denied":        {[]index.Change{remove, deny}, ""},
+		"denied and removed":        {[]index.Change{deny, remove}, ""},
+		"denied and rebuilt":        {[]index.Change{deny, provider(3, true, 2)}, ""},
+		"removed while denied":      {[]index.Change{deny, remove, allow}, "updated"},
+		"dropped, and in a rebuild": {[]index.Change{provider(3, false, 2), provider(4, true), write(4, "draft")}, "updated"},
+		"dropped, another denied":   {[]index.Change{provider(3, false, 2), provider(4, false), provider(4, true)}, "updated"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			changes := append([]index.Change{provider(2, false, 1), write(2, "updated")}, test.then...)
+			for _, together := range []int{1, len(changes)} {
+				c := replicatest.New(t, index.IPNI)
+				n := c.Start(replicatest.Owner)
+				c.Publish(provider(1, false), provider(2, true), write(1, "replaced"), write(2, "replaced"))
+				for round := range slices.Chunk(changes, together) {
+					c.Publish(round...)
+				}
+				reading, err := n.Begin()
+				if err != nil {
+					t.Fatal(err)
+				}
+				if got, found, err := reading.Alias([]byte("a"), nil); err != nil || found != (test.want != "") || found && string(got.Sealed) != test.want {
+					t.Errorf("in rounds of %d, the alias leads to %q (%v, %v), want %q", together, got.Sealed, found, err, test.want)
+				}
+				reading.Release()
+			}
+		})
+	}
+}

@@ -113,8 +113,8 @@ func (d *Disk) Describe(m *replication.Report) {
 type Snapshot struct {
 	// View lasts until Node.Show has next returned, unless it is retained.
 	View store.View
-	// FormerViews are the views from just before recent swaps of providers and large removals, newest first. They last as View does.
-	FormerViews []store.View
+	// FormerViews are the views from just before recent swaps and denials of providers, and large removals, newest first. They last as View does.
+	FormerViews []FormerView
 	// Held, here, is only the slots that may be served.
 	manifest.Assignment
 	// Pending covers everything on disk past the view's position, through Durable.

@@ -144,11 +144,13 @@ func (l *Log) Remaps(through index.Position) bool {
 	return slices.ContainsFunc(l.TouchedThrough(through), func(s *changeset.Set) bool { return s.Remapped })
 }
 
-func comesFirst(c *index.Change) bool { return c.Map != nil || len(c.RemovedProviders) > 0 }
+func comesFirst(c *index.Change) bool {
+	return c.Map != nil || len(c.RemovedProviders) > 0 || slices.ContainsFunc(c.Providers, func(p index.Provider) bool { return p.Hidden })
+}
 
 // Next returns the pending changes for one write to the store, and the mark that they bring it to. A new
 // shard map goes by itself, so that no write has entries of the slots that it takes away. A change that
-// removes providers comes first, so that some view shows them as they last were. Stored must follow the write.
+// removes or hides providers comes first, so that some view shows them as they last were. Stored must follow the write.
 func (l *Log) Next(published index.Position) (changes []index.Change, reached replication.Mark) {
 	for _, s := range l.pending {
 		if len(changes) > 0 && len(s.Changes) > 0 && comesFirst(&s.Changes[0]) {
