@@ -13,8 +13,13 @@ const stockPause = time.Second
 // of a lookup's first request, and leaves out each provider for which a later one fails.
 type stockDrain struct {
 	stopping atomic.Bool
-	// lastAt is when the last request was admitted, in Unix nanoseconds.
-	lastAt atomic.Int64
+	// lastAt is when the last request was admitted, and answeredAt when the last was answered, in Unix nanoseconds.
+	lastAt, answeredAt atomic.Int64
+}
+
+// mayFollowAnswer reports whether a request that arrives now may be part of a lookup that began here.
+func (d *stockDrain) mayFollowAnswer(now time.Time) bool {
+	return now.UnixNano()-d.answeredAt.Load() < int64(5*stockPause)
 }
 
 func (d *stockDrain) admit(followsUp bool, now time.Time) bool {

@@ -114,6 +114,7 @@ func (s *Server) stock(r *web.Request) {
 		return
 	}
 	l.query, l.response, l.repeated, l.arrived = q, r.Response, r.Header(repeatsHeader) != "", r.Arrived
+	l.underWay = s.stockDrain.mayFollowAnswer(r.Arrived)
 	r.Conn.Submit(l.job(s.newExchange(r.Conn, r.Reader, r.Arrived, 1)))
 }
 
@@ -170,9 +171,9 @@ type stockLookup struct {
 	query    forward.Query
 	arrived  time.Time
 	response web.Response
-	// repeated is set if the request has repeatsHeader.
-	repeated bool
-	head     *web.Head
+	// repeated is set if the request has repeatsHeader, and underWay if it may be part of a lookup that began here.
+	repeated, underWay bool
+	head               *web.Head
 	// encode appends the body for the lookup's entries, each a value and the outside of its context's record.
 	encode func([]byte, iter.Seq2[[]byte, envelope.Context]) []byte
 }
@@ -263,7 +264,7 @@ func (l *stockLookup) sendOnceFollowable(x *exchange, room int, answer response)
 func (l *stockLookup) refuse(p *admission.Pass, x *exchange, r result) {
 	switch s := x.server; {
 	case r.Status == lookup.Later:
-	case l.query.ByAlias && p.Now.Sub(l.arrived) < metadataTimeout && !x.conn.Closed() && s.mayPass(r.Status) && !s.allDown(x.Queries):
+	case l.query.ByAlias && p.Now.Sub(l.arrived) < metadataTimeout && !x.conn.Closed() && l.waitsOut(x, r.Status):
 		x.conn.Release(r.room)
 		time.AfterFunc(metadataPause, func() {
 			s.queue.Add(admission.CPU, l.job(s.newExchange(x.conn, x.Reader, time.Now(), 1)), nil)
@@ -274,9 +275,13 @@ func (l *stockLookup) refuse(p *admission.Pass, x *exchange, r result) {
 	}
 }
 
-// mayPass reports whether a refusal is worth waiting out here. Otherwise a balancer should get it, and try another server.
-func (s *Server) mayPass(status lookup.Status) bool {
-	return status == lookup.Overloaded || status == lookup.Unavailable && s.replica.Ready() == nil
+// waitsOut reports whether to try again after a refusal. A server that has no prospect of answering refuses
+// at once only if no lookup is under way, or if a balancer will try another.
+func (l *stockLookup) waitsOut(x *exchange, status lookup.Status) bool {
+	if status != lookup.Unavailable {
+		return status == lookup.Overloaded
+	}
+	return l.underWay && !l.repeated || x.server.replica.Ready() == nil && !x.server.allDown(x.Queries)
 }
 
 func (l *stockLookup) refusal(status lookup.Status, everywhere bool) response {
@@ -287,6 +292,9 @@ func (l *stockLookup) refusal(status lookup.Status, everywhere bool) response {
 }
 
 func (l *stockLookup) end(x *exchange, status lookup.Status, room int) {
+	if status == lookup.OK {
+		x.server.stockDrain.answeredAt.Store(time.Now().UnixNano())
+	}
 	x.server.metrics.results[status].Inc()
 	x.conn.Release(room)
 }

@@ -60,3 +60,21 @@ func TestAStockLookupThatWouldMisleadFails(t *testing.T) {
 		c.nodes[0].wantStatus(encryptedPath+"multihash/5620"+strings.Repeat("07", 32), http.StatusNotImplemented)
 	})
 }
+
+func TestALookupThatIsUnderWayOutwaitsItsServersOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.IPNI)
+		c.add(match(index.Key(bytes.Repeat([]byte{7}, index.KeySize)), 1, 1))
+		refuse := func(refusing bool) {
+			for _, n := range c.nodes {
+				n.notReady.Store(refusing)
+				n.noLease.Store(refusing)
+			}
+		}
+		c.nodes[0].wantStatus(encryptedPath+"multihash/5620"+strings.Repeat("07", 32), http.StatusOK)
+		synctest.Wait()
+		refuse(true)
+		time.AfterFunc(20*time.Second, func() { refuse(false) })
+		c.nodes[0].wantStatus(storedMetadata, http.StatusOK)
+	})
+}
