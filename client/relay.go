@@ -115,7 +115,6 @@ func (r *relay) suspect() {
 		return
 	}
 	r.client.streams.Go(func() {
-		defer r.probing.Store(false)
 		for life := r.client.life; life.Err() == nil; r.down.Store(true) {
 			if r.down.Load() {
 				sleep(life, downFor)
@@ -125,6 +124,9 @@ func (r *relay) suspect() {
 					r.askForPin(time.Now().Add(probeWait), make(chan offeredPin, 1))
 				}
 				r.down.Store(false)
+				if r.probing.Store(false); r.down.Load() { // avoid has come in between, and left the probing to this goroutine
+					r.suspect()
+				}
 				return
 			}
 		}
