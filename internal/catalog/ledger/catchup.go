@@ -100,6 +100,21 @@ func (x *tx) expect(publisher peer.ID, ads ...cid.Cid) {
 	}
 }
 
+// stopExpecting is for the key of an advertisement that is applied, and whose row is dropped. A mirror may never have come to it.
+func (x *tx) stopExpecting(provider peer.ID, ad string) {
+	is := func(other cid.Cid) bool { return other.KeyString() == ad }
+	for _, publisher := range x.everSpeakers(provider) {
+		u := &x.chain(publisher).CatchUp
+		if !x.under(sixthVersion) || !is(u.Expected) && !slices.ContainsFunc(u.Recalled, is) {
+			continue
+		}
+		x.editChain(publisher)
+		if u.Recalled = slices.DeleteFunc(u.Recalled, is); is(u.Expected) {
+			u.Expected = cid.Undef
+		}
+	}
+}
+
 // recall takes a worker's note. The chain must come that far again, even if it may not be followed now.
 func (a *Announce) recall(x *tx) *Refusal {
 	if !a.Forked.IsZero() && !a.Forked.Equal(x.chain(a.Publisher).Forked) {

@@ -109,6 +109,7 @@ func (x *tx) noteCaughtUp(id peer.ID) {
 
 // noteOpened is for the opening of a restored index, which judges every provider that is not hidden.
 func (x *tx) noteOpened() {
+	x.global.Sweep.Paused = false
 	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
 		if p := x.provider(peer.ID(id)); p.Number != 0 && !p.Hidden {
 			x.editProvider(peer.ID(id)).Refill.Judged = true

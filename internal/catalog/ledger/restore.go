@@ -71,7 +71,7 @@ func ForgetIngested(t table.Writer) error {
 	}
 	classing := x.global.Refresh.Classing
 	x.forgetSentDenials()
-	x.global.Refresh.Classing = classing
+	x.global.Refresh.Classing, x.global.Sweep.Paused = classing, true
 	x.commit()
 	return nil
 }

@@ -19,6 +19,8 @@ type sweep struct {
 	// While the pass runs, it goes on at key From of the space that Stage counts from 1.
 	Stage uint8
 	From  string
+	// Paused is set from a reindex until the index opens. So long, a worker's note may ask whether any advertisement has been applied.
+	Paused bool
 }
 
 func (s *sweep) code(c *coder) {
@@ -27,10 +29,13 @@ func (s *sweep) code(c *coder) {
 	number(c, &s.DueAt)
 	number(c, &s.Stage)
 	text(c, &s.From)
+	if c.has(sixthEncoding) {
+		c.flag(&s.Paused)
+	}
 }
 
 func (s *sweep) due(settled index.Position) bool {
-	return s.Stage > 0 || s.DueAt != 0 && s.DueAt <= settled
+	return !s.Paused && (s.Stage > 0 || s.DueAt != 0 && s.DueAt <= settled)
 }
 
 // noteRows counts rows that a sweep may come to drop.
@@ -106,6 +111,7 @@ func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (drop
 		x.forgetBeforeSwap(row.Provider)
 		return true
 	}
+	x.stopExpecting(row.Provider, ad)
 	x.scan(key(markSpace, ad), "", func(publisher string, _ []byte) bool {
 		x.delete(key(markSpace, ad, publisher)) // a chain that had rejected it could otherwise apply it once more
 		return true

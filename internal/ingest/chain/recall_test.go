@@ -107,3 +107,31 @@ func TestAnAcceptedLossKeepsNoLaterReindexClosed(t *testing.T) {
 	_ = r.p.settle()
 	r.wantWhole()
 }
+
+func TestANotedHeadStaysReachedHoweverLongAgo(t *testing.T) {
+	r := restoredWithMirror(t)
+	r.forgetful(3)
+	churn := func() cid.Cid {
+		for range 10 {
+			r.p.add("passing", "m", 2)
+			r.p.sync()
+			r.p.remove("passing")
+			r.p.sync()
+		}
+		_ = r.other.mirrorAt(r.p.head)
+		r.sweep()
+		return r.p.head
+	}
+	ofMirror := r.p.add("passing", "m", 2)
+	r.other.recall(ofMirror)
+	late := churn()
+	churn()
+	r.p.recall(late)
+	churn()
+	r.wantWhole()
+
+	r.order(ledger.Order{Verb: ledger.Open})
+	churn()
+	r.wantState(ledger.Unknown, ofMirror)
+	r.wantWhole()
+}

@@ -1,0 +1,91 @@
+#!/usr/bin/env python3
+"""A worker that restarts late in a reindex blocks `catalog open` for ever, and `--force` then leaves an honest provider out. Belongs in operator/.
+
+Trigger: a busy provider adds and removes content while the reindex runs, for over 10,000 advertisements. Then the worker is restarted with SIGTERM.
+MODE=late: nothing is restarted. A second worker, which had the chain just after the backup and was down since, is started late (catalog.md, step 4).
+CONTROL=1: no restart, or with MODE=late, both workers start together.
+Promises O14, O15, C11, B2: a reindex ends with answers as before plus what came since, and the index opens once everything is back.
+Cause: a closed index's workers keep their old notes, and recaller.told is only in memory. Announce.recall asks state.passed, which is false once the
+sweep has dropped that advertisement's row, so the chain must "reach" an advertisement far behind its head.
+"""
+
+from ipni import *
+
+LATE, MIRROR = (os.environ.get("MODE") == mode for mode in ("late", "mirror"))
+
+
+def churn(chain: Chain, label: str, pairs: int) -> None:
+    for i in range(pairs):
+        name = "%s-%d" % (label, i)
+        chain.ad(name.encode(), hashes(name, 1))
+        chain.ad(name.encode(), remove=True)
+
+
+def test() -> tuple[bool, str]:
+    c, chain, kept = Cluster(), Chain(), hashes("kept", 50)
+    worker, *others = c.named("ingest")
+
+    def publish() -> None:
+        server.frozen_head = chain.signed_head()
+        c.announce(server)
+        c.wait(chain.head, seconds=120)
+        if MIRROR and not CONTROL:
+            mirror.head = chain.head
+            c.announce(mirror_server)
+
+    for name in others:
+        c.kill(name)
+    server, mirror = c.serve(chain), Chain()
+    mirror.blocks, mirror_server = chain.blocks, c.serve(mirror)
+    mirror_server.hook = lambda *_: time.sleep(1)  # It is further away.
+    if MIRROR and not CONTROL:
+        c.admin("provider", "allow-publisher", chain.id, mirror.id)
+    chain.ad(b"kept", kept)
+    churn(chain, "before", 600)
+    publish()
+    c.admin("catalog", "backup", c.tmp + "/backup")
+    churn(chain, "after", 5)
+    publish()
+    noted = chain.head
+    time.sleep(3)
+    if LATE:
+        c.kill(worker)
+        c.start(others[0])
+        churn(chain, "busy", 6000)
+        publish()
+        time.sleep(3)
+    for name, p in c.procs.items():
+        c.kill(name)
+        if p["role"] != "ingest":
+            shutil.rmtree(p["dir"])
+    c.run("catalog", "restore", c.tmp + "/backup", "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
+    for name in c.procs:
+        if name != worker or CONTROL or not LATE:
+            c.start(name)
+    if not LATE:
+        churn(chain, "busy", 6000)
+    publish()
+    say("the chain has caught up")
+    for i in range(20):  # A sweep is due a minute after an eighth of the rows have changed.
+        if c.state(noted) != "acknowledged":
+            break
+        time.sleep(8)
+        churn(chain, "more-%d" % i, 700)
+        publish()
+    say("the noted head is now", c.state(noted))
+    if not CONTROL and not MIRROR:
+        c.signal(worker, signal.SIGTERM)
+        need(lambda: not c.alive(worker), 20, "the worker to stop")
+        c.start(worker)
+    time.sleep(5)
+    churn(chain, "last", 1)
+    publish()
+    if until(lambda: c.admin("catalog", "open", check=False).returncode == 0, 30, 1):
+        return c.found(kept, chain.id) < 50, "`catalog open` succeeds, and %d of 50 hashes are found" % c.found(kept, chain.id)
+    refusal = c.admin("catalog", "open", check=False).stdout
+    say(c.admin("catalog", "open", "--force").stdout)
+    time.sleep(5)
+    return True, "`catalog open` refuses: %s After --force, %d of 50 hashes are found" % (refusal, c.found(kept, chain.id))
+
+
+main(test)
