@@ -24,12 +24,10 @@ func (l *lackingContexts) code(c *coder) {
 	list(c, &l.IDs, text)
 }
 
-// note is for an op that has had its whole effect, in a step that leaves its chain in a gap, or in none if that is 0.
-func (l *lackingContexts) note(op *Op, gap uint64) {
+// note is for an op that has had its whole effect.
+func (l *lackingContexts) note(op *Op) {
 	id := string(op.Ad.ContextID)
 	switch {
-	case gap == 0:
-		*l = lackingContexts{Known: true}
 	case op.Ad.Remove:
 		l.IDs = slices.DeleteFunc(l.IDs, func(other string) bool { return other == id })
 	case op.Action != Supersede || !l.Known || slices.Contains(l.IDs, id):
@@ -46,8 +44,10 @@ func (s *state) mayBeInGap(id peer.ID) bool {
 	if p.Lacking.Known || p.Number == 0 {
 		return len(p.Lacking.IDs) > 0
 	}
-	last, found := s.applied(p.furthestOn(p.Publisher).Ad)
-	return !found || last.Gap != 0
+	return slices.ContainsFunc(p.Furthest, func(l lastAd) bool {
+		last, found := s.applied(l.Ad)
+		return !found || last.Gap != 0
+	})
 }
 
 func (s *state) gapsAreOver(publisher peer.ID) bool {

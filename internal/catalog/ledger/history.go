@@ -291,7 +291,7 @@ func (x *tx) recordApplied(publisher peer.ID, p *provider, op *Op, sequence uint
 	x.tellOtherChains(publisher, ad)
 	x.noteTurn(publisher, p, ad)
 	p.noteFurthest(last)
-	p.Lacking.note(op, row.Gap)
+	p.Lacking.note(op)
 	x.noteRows(1)
 	x.set(key(appliedSpace, ad.CID.KeyString()), &row)
 	x.delete(markKey(ad.CID, publisher))

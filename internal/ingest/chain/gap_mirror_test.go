@@ -357,3 +357,31 @@ func TestAListGoesOnInItsChainsGap(t *testing.T) {
 	}
 	w.wantFound(1, "last=m@")
 }
+
+func TestAnotherChainOfTheProviderEndsNoGap(t *testing.T) {
+	for _, superseded := range []int{1, 40} {
+		w, id := newWorld(t), peerID("provider")
+		all := w.publishersOf(id, "p", "mirror", "second")
+		p, mirror, second := all[0], all[1], all[2]
+		p.publishFor(id, p.adding("first", "m", 9))
+		p.sync()
+		for n := range superseded {
+			p.publishFor(id, p.adding(fmt.Sprint(n), "m", 1))
+		}
+		p.publishFor(id, p.adding("slow", "m", 2))
+		p.publishFor(id, p.adding("middle", "m", 1, 3))
+		p.publishFor(id, removing("middle"))
+		short := p.head
+		p.publishFor(id, p.adding("last", "m", 1, 4))
+		for n := range superseded {
+			p.publishFor(id, removing(fmt.Sprint(n)))
+		}
+		w.failing[w.link([]int{1})], w.failing[w.link([]int{2})] = fetch.ErrMissing, fetch.ErrUnreachable
+		_ = p.try()
+		delete(w.failing, w.link([]int{2}))
+		second.publishFor(id, second.adding("own", "m", 5))
+		second.sync()
+		_ = mirror.mirrorAt(short)
+		w.wantFound(1, "middle=m@")
+	}
+}
