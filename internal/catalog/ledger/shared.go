@@ -8,6 +8,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
 )
 
 // An honest provider may have one block, such as an empty file, in a million contexts. That adds only one key to
@@ -68,13 +69,27 @@ func (r *RuleSet) weigh(keys []uint64) uint64 {
 const fullCheckEvery = 16
 
 // bucketIsFull reports whether all providers together have as many entries around a place as weigh lets one have. A node must read them all.
+// A step looks at only one bucket.
 func (x *tx) bucketIsFull(place uint64) bool {
 	const reach = 1 << (leadingBits - 20)
+	if x.checkedBucket {
+		return false
+	}
+	x.checkedBucket = true
 	left := int(x.rules().DenseKeys * x.rules().SharedWeight)
-	for number := x.global.LastProvider; number > 0 && left >= 0; number-- {
+	for number := x.nextSampled(0); number != 0 && left >= 0; number = x.nextSampled(number) {
 		left -= len(x.samplesNear(sampleSpace, number, place, reach))
 	}
 	return left < 0
+}
+
+// nextSampled returns the first provider after one that has any sample, or 0.
+func (s *state) nextSampled(after index.ProviderNumber) (next index.ProviderNumber) {
+	s.scanFrom(key(sampleSpace), ordered(after+1), func(rest string, _ []byte) bool {
+		next = index.ProviderNumber(binary.BigEndian.Uint64([]byte(rest)))
+		return false
+	})
+	return next
 }
 
 // forgetDensest frees the providers that the fifth rules have stopped for a shared block. The next sample of a crowded bucket finds it again.

@@ -46,6 +46,8 @@ type tx struct {
 	newLinks map[string]bool
 	// newCopySamples holds the places that it adds to copySampleSpace.
 	newCopySamples map[index.ProviderNumber][]uint64
+	// checkedBucket is whether it has called bucketIsFull.
+	checkedBucket bool
 	// debts holds what it writes to debtSpace, and nil for what it deletes.
 	debts map[string]*debt
 	// editedLists names the open lists that it has changed, and emptiedLists says of each list that it has checked whether it deletes the stored items.
