@@ -198,8 +198,11 @@ func (s *state) followsLast(publisher peer.ID, ad *Ad) bool {
 	} else if !s.under(sixthVersion) || s.listOf != "" {
 		return false
 	}
-	last, begun := p.furthestOn(p.CaughtUpBy), s.markFor(p.CaughtUpWith, p.CaughtUpBy).Position // An unfinished one has only a mark.
+	last, whole := s.applied(p.CaughtUpWith)
+	if m := s.markFor(p.CaughtUpWith, p.CaughtUpBy); !whole {
+		last.Position, last.Sequence = m.Position, m.Sequence+1
+	}
 	return ad.CID == p.CaughtUpWith || s.settled(p.CaughtUpWith, publisher) || slices.ContainsFunc(s.chain(publisher).CatchUp.Passed, func(l lastAd) bool {
-		return l.Publisher == p.CaughtUpBy && l.Sequence >= last.Sequence && l.At >= last.At && (last.Ad == p.CaughtUpWith || begun != 0 && l.At >= begun)
+		return l.Publisher == p.CaughtUpBy && l.Sequence >= last.Sequence && l.At >= last.Position && last.Position != 0
 	})
 }

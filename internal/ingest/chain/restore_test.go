@@ -285,3 +285,15 @@ func TestTwoChainsThatBeginOneAdvertisementCatchUpInAKnownOrder(t *testing.T) {
 		t.Fatal(r.shortfalls())
 	}
 }
+
+func TestAChainThatGoesOnAfterCatchingUpStaysInAKnownOrder(t *testing.T) {
+	r := restoredWithMirror(t)
+	for n := range 2 {
+		r.p.add("b", "m", 2+n)
+		r.p.sync()
+	}
+	r.p.publishFor(peerID("stranger"), r.p.adding("rejected", "m", 4))
+	r.other.head = r.p.remove("a")
+	r.other.sync()
+	r.wantWhole()
+}
