@@ -2,9 +2,11 @@ package fetch
 
 import (
 	"context"
-	"crypto/sha256"
-	"fmt"
+	"slices"
 	"sync"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
 )
 
 // maxQueuedAnnounces is about ten times the publishers of the public network.
@@ -12,29 +14,31 @@ const maxQueuedAnnounces = 4096
 
 // An announceQueue keeps only the newest announce of each publisher and set of addresses. So a busy publisher takes one place, and keeps no other out.
 type announceQueue struct {
-	order chan [sha256.Size]byte
+	// order has a publisher once for each of its announces.
+	order chan peer.ID
 
 	mu     sync.Mutex
-	newest map[[sha256.Size]byte]Announce
+	newest map[peer.ID][]Announce // oldest first
 }
 
 func newAnnounceQueue() *announceQueue {
-	return &announceQueue{order: make(chan [sha256.Size]byte, maxQueuedAnnounces), newest: map[[sha256.Size]byte]Announce{}}
+	return &announceQueue{order: make(chan peer.ID, maxQueuedAnnounces), newest: map[peer.ID][]Announce{}}
 }
 
 // add never waits, and reports whether there was room.
 func (q *announceQueue) add(a Announce) bool {
-	key := sha256.Sum256(fmt.Append(nil, a.Publisher, a.Addrs))
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if _, queued := q.newest[key]; !queued {
+	queued := q.newest[a.Publisher]
+	kept := slices.DeleteFunc(queued, func(old Announce) bool { return slices.EqualFunc(old.Addrs, a.Addrs, multiaddr.Multiaddr.Equal) })
+	if len(kept) == len(queued) {
 		select {
-		case q.order <- key:
+		case q.order <- a.Publisher:
 		default:
 			return false
 		}
 	}
-	q.newest[key] = a
+	q.newest[a.Publisher] = append(kept, a)
 	return true
 }
 
@@ -44,10 +48,12 @@ func (q *announceQueue) run(ctx context.Context, deliver func(Announce)) {
 		select {
 		case <-ctx.Done():
 			return
-		case key := <-q.order:
+		case id := <-q.order:
 			q.mu.Lock()
-			a := q.newest[key]
-			delete(q.newest, key)
+			a := q.newest[id][0]
+			if q.newest[id] = q.newest[id][1:]; len(q.newest[id]) == 0 {
+				delete(q.newest, id)
+			}
 			q.mu.Unlock()
 			deliver(a)
 		}
