@@ -5,6 +5,7 @@ package lineage
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
@@ -97,9 +98,13 @@ func (v Lineage) MayReplace(old Lineage) bool {
 }
 
 // Inherited returns control.Roster.Inherited, with 0 where an earlier release recorded nothing.
+// An index that has gone back in time has lost none of its original's steps: it has left them out on purpose.
 func (v Lineage) Inherited() []index.Position {
 	heads := make([]index.Position, v.Refoundings)
 	for _, k := range v.ancestors {
+		if slices.Contains(v.originals, k.Cluster) {
+			k.Head = math.MaxUint64
+		}
 		if k.Refoundings < v.Refoundings {
 			heads[k.Refoundings] = k.Head
 		}
