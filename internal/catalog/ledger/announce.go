@@ -111,6 +111,7 @@ func (a *Announce) take(x *tx) *Refusal {
 	x.keepOverflow(a.Publisher, &contact, dropped)
 	x.unmarkAnnounced(a.Publisher, dropped)
 	x.markOpen(a.Ad, a.Publisher, mark{Kind: markAnnounced})
+	x.endLeftOut(a.Publisher)
 	x.notice(a.Publisher, contact)
 	return nil
 }

@@ -193,7 +193,10 @@ func (o *Order) apply(x *tx) *Refusal {
 	case o.Verb == Accept:
 		return x.accept(o.Peer, o.Ad)
 	case o.Verb == AcceptRollback:
-		return x.acceptRollback(o.Peer)
+		if refusal := x.acceptRollback(o.Peer); !x.acceptLeftOut(o.Peer) {
+			return refusal
+		}
+		return nil
 	case o.Verb == Await:
 		x.await(o.Peer)
 		return nil

@@ -41,6 +41,7 @@ const (
 	smallQuery
 	announcesQuery
 	gapsQuery
+	leftOutQuery
 )
 
 // A query holds the arguments of every kind of query.
@@ -154,6 +155,8 @@ func (Ledger) Query(t table.Reader, published, acknowledged index.Position, data
 		}
 	case gapsQuery:
 		p.add(new(yesOrNo(s.gapsAreOver(q.Peer))))
+	case leftOutQuery:
+		p.listLeftOut(s, q.After)
 	case silentQuery:
 		p.fill(s, key(providerSpace), q.After, func(id string) {
 			if s.silent(peer.ID(id)) {

@@ -46,6 +46,7 @@ const (
 	openListSpace   = 'O' // publisher, provider: OpenList
 	abandonedSpace  = 'A' // publisher, its Sequence at a fork: the Sequence that it forked from
 	signerSpace     = 'S' // signer, extended provider, publisher, provider: nothing; that list has an item that lacks that right
+	leftOutSpace    = 'U' // publisher: LeftOut
 	rebuildSpace    = 'R' // RebuildID: rebuild
 	draftSpace      = 'D' // RebuildID, a key of another space: the rebuild's own row
 	// Only a draft has these.

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/ingest/ahead"
 	"github.com/hushdex/hushdex/internal/tools/admin"
 )
@@ -17,4 +18,15 @@ func fallingBehind(providers []admin.Summary) (few problemList) {
 	}
 	few.addAlike(found, "providers are falling behind: `hushdex provider list` names all")
 	return few
+}
+
+// leftOut names the providers whose later changes are missing, since the index has gone back in time.
+func leftOut(chains []ledger.LeftOut) (found problemList) {
+	for _, c := range chains {
+		for _, id := range c.Providers {
+			found.add("provider %s may lack additions and removals, since this index went back to before publisher %s was read at %q, which may be a thief's: "+
+				"ask that publisher to announce again, or run `hushdex provider accept-rollback %[1]s`", id, c.Publisher, c.Addrs)
+		}
+	}
+	return found
 }

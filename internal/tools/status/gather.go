@@ -47,7 +47,9 @@ func Gather(ctx context.Context, catalog *control.Client, nodes *Nodes) (Report,
 
 	providers, err := admin.Summaries(ctx, ledger.Client{Catalog: queries})
 	report := newReport(cluster, providers)
-	if err != nil {
+	chains, chainsErr := ledger.Client{Catalog: queries}.LeftOut(ctx)
+	report.Problems = append(report.Problems, leftOut(chains)...)
+	if err = cmp.Or(err, chainsErr); err != nil {
 		report.Problems = append(report.Problems, "the providers cannot be listed: "+err.Error())
 	}
 	if silent > 0 {

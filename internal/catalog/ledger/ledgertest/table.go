@@ -4,6 +4,8 @@ import (
 	"bytes"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
 )
 
 // memTable is a table.Writer on a Pebble that is in memory, and so cannot fail.
@@ -59,3 +61,10 @@ func (t *memTable) wrote(err error) {
 type quiet struct{ pebble.Logger }
 
 func (quiet) Infof(string, ...any) {}
+
+// Edit changes the table as a restore does.
+func (c *Catalog) Edit(edit func(table.Writer)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	edit(&c.table)
+}
