@@ -176,10 +176,10 @@ func (f *importFlags) closeIfUnused(ctx context.Context, catalog *control.Client
 	return insist(ctx, catalog, control.Order{Import: &control.Import{Source: f.source}}, io.Discard)
 }
 
-// open undoes that, also for an earlier run. It fails while an import from another indexer is unfinished.
+// open undoes that, also for an earlier run. It fails while a reindex, or an import from another indexer, is unfinished.
 func (f *importFlags) open(ctx context.Context, catalog *control.Client, out io.Writer) error {
 	status, err := ledger.Promise(catalog.Status)(ctx)
-	if err != nil || len(status.Importing) == 0 {
+	if err != nil || len(status.Importing) == 0 && !status.Closed {
 		return err
 	}
 	if err := insist(ctx, catalog, control.Order{Import: &control.Import{Source: f.source, Done: true}}, io.Discard); err != nil {

@@ -61,12 +61,18 @@ func Refound(t table.Writer, newest table.Reader) error {
 		t.Set([]byte(key), row)
 	}
 	v.Refound(t, rolledBack)
-	t.Set(logstate.StateKey, (&logstate.State{Founding: logstate.Founding{Sealing: control.Sealing{Format: old.Sealing.Format}}, Closed: true}).Encode())
+	t.Set(logstate.StateKey, (&logstate.State{Founding: logstate.Founding{Sealing: control.Sealing{Format: old.Sealing.Format}}, Closed: true, Imports: old.Imports}).Encode())
 	return err
 }
 
 // resumedHeadKey has the head of the backup. The old catalog may have gone on to publish all of it, so nothing is answered until this one has.
 var resumedHeadKey = []byte{table.CatalogSpace, 'H'}
+
+// ResumedHead returns the position from which a table last went on after a restore, or 0.
+func ResumedHead(t table.Reader) (head index.Position, err error) {
+	err = logstate.LoadRow(t, resumedHeadKey, &head, codec.Uint[index.Position])
+	return head, err
+}
 
 // Resume makes a restored table go on with the nodes that it had. The log is gone, so they can follow
 // only from the last step whose entries were left there. A node that is further behind copies from its group.

@@ -41,3 +41,11 @@ func TestAReindexKeepsTheKnownURLsAndThePause(t *testing.T) {
 		}
 	}
 }
+
+func TestAReindexKeepsAnUnfinishedImport(t *testing.T) {
+	rows := logtest.Rows{Rows: table.Rows{string(logstate.StateKey): (&logstate.State{Imports: "source"}).Encode()}}
+	err := Refound(rows, nil)
+	if state, readErr := logstate.Read(rows); errors.Join(err, readErr) != nil || state.Imports != "source" {
+		t.Errorf("its imports are %q: %v, %v", state.Imports, err, readErr)
+	}
+}

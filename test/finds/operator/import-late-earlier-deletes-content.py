@@ -20,8 +20,10 @@ def test():
     indexer.answer = lambda path: (200, json.dumps([info] if path == "/providers" else info).encode())
     command = ["provider", "import", "http://127.0.0.1:%d" % indexer.port]
     named = ["--earlier", "%s=%s/p2p/%s" % (present.id, earlier.multiaddr(), earlier.id)]
-    c.admin(*command, *(named if CONTROL else []), must=CONTROL)
+    first = c.admin(*command, *(named if CONTROL else []), must=CONTROL)
     if not CONTROL:
+        if first.returncode != 1:
+            return True, "without --earlier the index is not ready, but the first run exited with %d" % first.returncode
         c.admin("catalog", "open")
     if c.count(content, present) != {"found": 100}:
         raise SetupFailed("the first run did not bring the content")
