@@ -263,7 +263,11 @@ func (r *restoreAttempt) edit(t table.Writer) error {
 
 // resumeOrRefound is told how the cluster has left the archive, if it has.
 func (r *restoreAttempt) resumeOrRefound(t table.Writer, restored lineage.Lineage, left string) error {
-	lost := r.known.checkNothingLost(r.tail, restored, lineage.LossAccepted(t))
+	last, err := readLastRestore(t)
+	if err != nil {
+		return err
+	}
+	lost := r.known.checkNothingLost(r.tail, restored, last)
 	switch later := r.known.laterThan(restored); {
 	case r.Reindex && (r.Keep != nil || r.AcceptRollback):
 		return editRestored(t, true, r.Keep)

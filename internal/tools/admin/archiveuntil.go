@@ -65,8 +65,8 @@ type branching struct {
 	chains     laterChains
 	// laterEnd is the last segment that was searched for orders.
 	laterEnd archive.Segment
-	// lossAccepted is whether the original comes from a restore that was allowed to undo orders.
-	lossAccepted bool
+	// lastRestore is the original's.
+	lastRestore lastRestore
 }
 
 func (b *branching) run(draft raftlog.Draft, into archive.Archive) error {
@@ -82,7 +82,9 @@ func (b *branching) run(draft raftlog.Draft, into archive.Archive) error {
 		if state, err = logstate.Read(t); err == nil {
 			original, err = lineage.Read(t)
 		}
-		b.lossAccepted = lineage.LossAccepted(t)
+		if err == nil {
+			b.lastRestore, err = readLastRestore(t)
+		}
 		return err
 	})
 	if err := cmp.Or(err, b.readLater(original)); err != nil {
@@ -162,7 +164,7 @@ func (b *branching) readLater(original lineage.Lineage) error {
 	if err != nil {
 		return err
 	}
-	switch left, lost := known.describeLeft(tail, original), known.checkNothingLost(tail, original, b.lossAccepted); {
+	switch left, lost := known.describeLeft(tail, original), known.checkNothingLost(tail, original, b.lastRestore); {
 	case left != "":
 		return b.mayLackOrders(left)
 	case known.laterThan(original) != nil:
@@ -209,5 +211,10 @@ func (b *branching) edit(t table.Writer) error {
 	err = cmp.Or(err, b.branch.Separate(t, b.AcceptRollback))
 	t.Set(panel.Key, noPanels)
 	archiving.Pause(t)
+	for _, chain := range b.result.Chains {
+		if chain.Refusal != nil {
+			ledger.LeaveOut(t, ledger.LeftOut{Publisher: chain.Publisher, Addrs: chain.Addrs, Providers: b.chains.providersOf(chain.Publisher)})
+		}
+	}
 	return cmp.Or(err, archiving.Attachment{Attachment: b.attachment}.Apply(t), logstate.LoadRow(t, logstate.MapKey, &b.result.Map, index.ReadMap))
 }

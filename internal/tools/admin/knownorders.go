@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/catalog"
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
@@ -78,17 +79,42 @@ func noteVisible(rows table.Rows) error {
 	return err
 }
 
+// A lastRestore is what a table says of the last restore that kept its cluster's ID.
+type lastRestore struct {
+	// head is where it went on, or 0 if there was none.
+	head index.Position
+	// accepted is the operator's word that it may lack changes of the catalogs before it.
+	accepted bool
+}
+
+func readLastRestore(t table.Reader) (lastRestore, error) {
+	head, err := catalog.ResumedHead(t)
+	return lastRestore{head, lineage.LossAccepted(t)}, err
+}
+
+// takenOverWhole reports whether the file's catalog came before a restore which had all that the file shows as confirmed.
+func (o *Orders) takenOverWhole(tail archive.Segment, last lastRestore) bool {
+	_, restored := logstate.ReadResumption(o.rows)
+	switch relation := o.attachment.RelationTo(tail.WrittenBy()); {
+	case !o.attachment.Attached():
+		return false
+	case relation == archive.Unknown && !restored: // Releases up to 949f21bb recorded no ancestors, but the first catalog is one of every other.
+		return last.head != 0 && o.visible <= uint64(last.head)
+	default:
+		return relation == archive.Ancestor && o.visible <= tail.ThroughOf(o.attachment.Writer)
+	}
+}
+
 // checkNothingLost returns an error if a file shows confirmed changes that are not in the archive, which ends at tail and holds restored.
-// accepted is the operator's word that the last restore may lack those of the catalogs before it.
-func (k knownOrders) checkNothingLost(tail archive.Segment, restored lineage.Lineage, accepted bool) error {
+func (k knownOrders) checkNothingLost(tail archive.Segment, restored lineage.Lineage, last lastRestore) error {
 	for _, o := range k {
 		switch relation := o.attachment.RelationTo(tail.WrittenBy()); {
 		case o.lineage.Cluster != restored.Cluster:
 		case relation == archive.Descendant, relation == archive.Same && o.visible > tail.Through():
 			return fmt.Errorf("%w: the archive ends at position %d, and %s shows that its log went further. So it has lost its newest objects",
 				tail.NextIsMissing(), tail.Through(), o.Path)
-		case relation == archive.Same, accepted, restored.Succeeds(o.lineage) == nil:
-		case relation != archive.Ancestor || !o.attachment.Attached() || o.visible > tail.ThroughOf(o.attachment.Writer):
+		case relation == archive.Same, last.accepted, restored.Succeeds(o.lineage) == nil:
+		case !o.takenOverWhole(tail, last):
 			return fmt.Errorf("%s has commands that the archive lacks, from a catalog that ran before or after a restore", o.Path)
 		}
 	}

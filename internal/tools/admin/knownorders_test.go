@@ -9,6 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/archive/archivepb"
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
+	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/proto/replication"
@@ -42,6 +43,8 @@ func TestWhatAdminOrdersSaysOfAnArchiveDependsOnWhoSavedIt(t *testing.T) {
 	saved := func(by archive.Attachment, v lineage.Lineage, visible uint64) *Orders {
 		return &Orders{Path: "admin/orders", lineage: v, attachment: archiving.Attachment{Attachment: by}, visible: visible}
 	}
+	oldRestore := saved(unrecorded, further, 10)
+	oldRestore.rows = table.Rows{string(logstate.ResumptionKey): {1}}
 
 	for name, c := range map[string]struct {
 		file *Orders
@@ -57,6 +60,8 @@ func TestWhatAdminOrdersSaysOfAnArchiveDependsOnWhoSavedIt(t *testing.T) {
 		"a rival":                              {saved(rival, further, 11), "commands that the archive lacks"},
 		"an earlier release":                   {saved(unrecorded, archived, 10), ""},
 		"an earlier release, later":            {saved(unrecorded, further, 11), "commands that the archive lacks"},
+		"an earlier release, unconfirmed":      {saved(unrecorded, further, 10), ""},
+		"an earlier release's restore":         {oldRestore, "commands that the archive lacks"},
 		"a branch":                             {saved(unrecorded, branch, 30), ""},
 		"a branch that was reindexed":          {saved(unrecorded, refounded(branch.Refound, 10), 30), ""},
 		"a reindex":                            {saved(unrecorded, reindexed, 5), "by a reindex"},
@@ -64,7 +69,7 @@ func TestWhatAdminOrdersSaysOfAnArchiveDependsOnWhoSavedIt(t *testing.T) {
 	} {
 		known := knownOrders{c.file}
 		got := known.describeLeft(tail, archived)
-		if err := known.checkNothingLost(tail, archived, false); got == "" && err != nil {
+		if err := known.checkNothingLost(tail, archived, lastRestore{head: 10}); got == "" && err != nil {
 			got = fmt.Sprint(err)
 		}
 		if !strings.Contains(got, c.want) || strings.Contains(got, c.file.Path) != (c.want != "") {

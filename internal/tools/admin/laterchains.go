@@ -72,3 +72,14 @@ func (l laterChains) unknownTo(t table.Reader) (unknown []LaterChain) {
 	}
 	return unknown
 }
+
+// providersOf returns those that a publisher has advertised for.
+func (l laterChains) providersOf(publisher peer.ID) (providers []peer.ID) {
+	for provider, publishers := range l.speakers {
+		if slices.Contains(publishers, publisher) {
+			providers = append(providers, provider)
+		}
+	}
+	slices.Sort(providers)
+	return providers
+}

@@ -7,7 +7,10 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
 )
 
 func TestLaterChainsThatShareAProviderAreOnlyListed(t *testing.T) {
@@ -20,5 +23,27 @@ func TestLaterChainsThatShareAProviderAreOnlyListed(t *testing.T) {
 	chains := later.unknownTo(table.Rows{})
 	if len(chains) != 3 || chains[0].Refusal != nil || chains[1].Refusal == nil || chains[2].Refusal == nil {
 		t.Fatalf("the chains are %+v", chains)
+	}
+}
+
+func TestAChainIsLeftOutUntilItAnnouncesOrTheOperatorDecides(t *testing.T) {
+	for name, end := range map[string]ledger.Order{
+		"an announce":   {Verb: ledger.Follow, Peer: "publisher", Ad: cid.MustParse("bafkqaalb")},
+		"an acceptance": {Verb: ledger.AcceptRollback, Peer: "provider"},
+		"a revocation":  {Verb: ledger.RevokePublisher, Peer: "provider", Publisher: "publisher"},
+		"a denial":      {Verb: ledger.SetStanding, Peer: "publisher", Standing: ledger.Denied},
+	} {
+		catalog := ledgertest.New(t, index.Compact)
+		c := catalog.Client(auth.Admin)
+		catalog.Edit(func(w table.Writer) {
+			ledger.LeaveOut(w, ledger.LeftOut{Publisher: "publisher", Providers: []peer.ID{"provider"}})
+		})
+		mustOrder(t, c, ledger.Order{Verb: ledger.SetStanding, Peer: "provider", Standing: ledger.Allowed})
+		mustOrder(t, c, ledger.Order{Verb: ledger.AllowPublisher, Peer: "provider", Publisher: "publisher"})
+		before, beforeErr := c.LeftOut(t.Context())
+		mustOrder(t, c, end)
+		if after, err := c.LeftOut(t.Context()); len(before) != 1 || len(after) != 0 || err != nil {
+			t.Errorf("%v are left out before %s, and %v after: %v, %v", before, name, after, beforeErr, err)
+		}
 	}
 }
