@@ -59,6 +59,9 @@ func (t *Table) Record(from loop.Addr, report replication.Report) *Session {
 	s := t.byIncarnation[report.Incarnation]
 	if s == nil {
 		s = &Session{}
+		if last := t.latest[report.Node.Name]; last != nil { // A node whose disk fails may start again and again.
+			s.failingSince = last.failingSince
+		}
 		t.all, t.byIncarnation[report.Incarnation] = append(t.all, s), s
 	} else if report.Serial <= s.Serial {
 		return nil

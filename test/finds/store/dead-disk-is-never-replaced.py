@@ -34,7 +34,10 @@ def test() -> tuple[bool, str]:
         if MODE == "hung" and not CONTROL:
             disk.send_signal(signal.SIGSTOP)
         else:
-            c.others.insert(0, subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=" + calls, "-e", "inject=%s:error=EIO" % calls, "-p", str(disk.pid)]))
+            c.others.insert(
+                0,
+                subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=" + calls, "-e", "inject=%s:error=EIO" % calls, "-p", str(disk.pid)]),
+            )
         began = time.time()
 
         def replaced() -> bool:
@@ -44,7 +47,11 @@ def test() -> tuple[bool, str]:
         if until(replaced, 3.5 * REPLACE_AFTER, 1):
             return False, "the spare has the place after %.0f s" % (time.time() - began)
         say(victim.tail(8))
-        return True, "after %.0f s, with --replace-after %d s, the spare has no place; status: %s" % (time.time() - began, REPLACE_AFTER, c.status().get("problems"))
+        return True, "after %.0f s, with --replace-after %d s, the spare has no place; status: %s" % (
+            time.time() - began,
+            REPLACE_AFTER,
+            c.status().get("problems"),
+        )
     finally:
         disk.kill()
         subprocess.run(["umount", "-l", victim.dir])
