@@ -88,6 +88,11 @@ func (m *Map) GroupOf(name string) GroupID {
 	return 0
 }
 
+// GivesUpShards reports whether any shard is moving away from a group, or has yet to be deleted there.
+func (m *Map) GivesUpShards(id GroupID) bool {
+	return id != 0 && slices.ContainsFunc(m.Shards, func(s Shard) bool { return s.Owner == id && s.MoveTarget != 0 || s.FormerOwner == id })
+}
+
 // Owns reports whether a group owns any slot. A new one owns none until it has copied its share.
 func (m *Map) Owns(id GroupID) bool {
 	return slices.ContainsFunc(m.Shards, func(s Shard) bool { return s.Owner == id })

@@ -327,9 +327,7 @@ func (q *Queue) reviewDisks() {
 // awaitsRelief reports whether shards are leaving a group by the published map, and its node s has logged that map.
 func (q *Queue) awaitsRelief(s *session.Session, group index.GroupID) bool {
 	m := q.log.PublishedMap()
-	return m != nil && s.MapVersion >= m.Version && slices.ContainsFunc(m.Shards, func(shard index.Shard) bool {
-		return shard.Owner == group && shard.MoveTarget != 0 || shard.FormerOwner == group
-	})
+	return m != nil && s.MapVersion >= m.Version && m.GivesUpShards(group)
 }
 
 func (q *Queue) takeHeld(s *source) heldStep {

@@ -37,6 +37,8 @@ type hookedStore struct {
 	// While hung is set, a read is under way. While refusing is, nothing can be dropped or flushed.
 	hung, refusing  bool
 	merges, flushes int
+	// While reclaiming is set, a merge that would free room fails for lack of it.
+	reclaiming bool
 }
 
 func (s *hookedStore) Activity() store.Activity {
@@ -49,6 +51,13 @@ func (s *hookedStore) Activity() store.Activity {
 func (s *hookedStore) Maintain(idle bool) (bool, error) {
 	s.merges++
 	return s.Store.Maintain(idle)
+}
+
+func (s *hookedStore) Reclaim() (bool, error) {
+	if s.reclaiming {
+		return true, syscall.ENOSPC
+	}
+	return s.Store.Reclaim()
 }
 
 func (s *hookedStore) Apply(u store.Update) error {

@@ -264,6 +264,12 @@ func (d *Disk) newMapAhead() bool {
 	return d.manifest.Map != nil && d.newestMap > d.manifest.Map.Version
 }
 
+// awaitsMove reports whether shards are leaving the node's group, so that it will need its reserve for more shard maps.
+func (d *Disk) awaitsMove() bool {
+	m := d.manifest.Map
+	return m != nil && m.GivesUpShards(m.GroupOf(d.manifest.Name))
+}
+
 // mayLog reports whether to follow the log. Whatever is logged may be acknowledged,
 // and must then be served from memory. So it is here that a full disk stops ingestion.
 func (d *Disk) mayLog() bool {
@@ -281,8 +287,9 @@ func (d *Disk) tendReserve() {
 		d.cfg.Catalog.SendToAll(replication.Fetch{Cluster: d.cfg.Catalog.Cluster(), Survey: true})
 	}
 	next, remapping := d.reserve, d.newMapAhead() || len(d.repairer.Unwanted()) > 0
+	reclaimed := d.upkeep.reclaimedAt > d.writer.changedAt && !d.awaitsMove()
 	d.jobs.run(reserveQueue, func(store.View) error {
-		return next.Adjust(d.cfg.FS, d.cfg.FS.PathJoin(d.cfg.Dir, dataDir, reserveFile), full, remapping)
+		return next.Adjust(d.cfg.FS, d.cfg.FS.PathJoin(d.cfg.Dir, dataDir, reserveFile), full, remapping, reclaimed)
 	}, func(error) {
 		if next.Spent && !d.reserve.Spent {
 			d.cfg.Logger.Warn("the disk is full; its reserve goes to following the log to a new shard map")

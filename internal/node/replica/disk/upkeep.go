@@ -35,6 +35,8 @@ type upkeep struct {
 	loadingAt time.Duration
 	// pacedUntil is pacedFor past the last merge that fetching had to wait for.
 	pacedUntil time.Duration
+	// reclaimedAt is when a node with a spent reserve last found no merge that would free room.
+	reclaimedAt time.Duration
 	// scrubbed is the bytes that the scrub's present pass has verified.
 	scrubbed int64
 }
@@ -64,6 +66,9 @@ func (u *upkeep) maintain() {
 	}, func(err error) {
 		if !w.busy { // the old view pins the files that a merge replaced
 			w.takeView(func() {})
+		}
+		if spent && !more && err == nil {
+			u.reclaimedAt = start
 		}
 		rest, took := maintainPoll, env.Now()-start
 		switch {

@@ -18,6 +18,8 @@ const (
 	reserveShare, maxReserve = 8, 256 << 20
 	// It is made once the free space is under reserveBelow times its size, but only from reserveAbove times: merges need room too.
 	reserveBelow, reserveAbove = 4, 2
+	// Once merges can free no more, it is made again if that leaves 1/reliefShare of its size.
+	reliefShare = 8
 	// mergeShare is the part of a store's size that is left free for merges, and for what comes in until the operator has added disks.
 	mergeShare = 8
 )
@@ -57,7 +59,8 @@ func (r Reserve) BacklogLimit() uint64 {
 }
 
 // Adjust spends the reserve in a file if the disk is full and a new map needs it, or makes it if that is due. It waits for the disk.
-func (r *Reserve) Adjust(files vfs.FS, name string, full, remapping bool) error {
+// reclaimed says that merges can free no more room, so that waiting for it would be in vain.
+func (r *Reserve) Adjust(files vfs.FS, name string, full, remapping, reclaimed bool) error {
 	usage, err := files.GetDiskUsage(files.PathDir(name))
 	if errors.Is(err, vfs.ErrUnsupported) {
 		r.free = math.MaxInt64
@@ -66,7 +69,7 @@ func (r *Reserve) Adjust(files vfs.FS, name string, full, remapping bool) error 
 		return err
 	}
 	r.bytes, r.free = int(reserveSize(usage)), usage.AvailBytes
-	r.Spent, err = adjustReserve(files, name, usage, full, remapping)
+	r.Spent, err = adjustReserve(files, name, usage, full, remapping, reclaimed)
 	return err
 }
 
@@ -79,17 +82,21 @@ func RoomToMove(files vfs.FS, dir string, bytes int) error {
 	return nil
 }
 
-func adjustReserve(files vfs.FS, name string, usage vfs.DiskUsage, full, remapping bool) (spent bool, err error) {
+func adjustReserve(files vfs.FS, name string, usage vfs.DiskUsage, full, remapping, reclaimed bool) (spent bool, err error) {
 	size := reserveSize(usage)
 	info, err := files.Stat(name)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
 	held, spent := err == nil && info.Size() > 0, err == nil && info.Size() == 0
+	enough := reserveAbove * size
+	if spent && reclaimed {
+		enough = size + size/reliefShare
+	}
 	switch {
 	case (held || spent) && full && remapping: // after a power cut, an empty file may have blocks
 		return true, writeReserve(files, name, 0)
-	case held || remapping && spent || usage.AvailBytes < reserveAbove*size || !spent && usage.AvailBytes >= reserveBelow*size:
+	case held || remapping && spent || usage.AvailBytes < enough || !spent && usage.AvailBytes >= reserveBelow*size:
 		return spent, nil
 	}
 	if err := writeReserve(files, name, int64(size)); err != nil {

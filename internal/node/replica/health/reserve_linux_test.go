@@ -12,7 +12,7 @@ import (
 
 func TestAReserveOutlastsAPowerCut(t *testing.T) {
 	files := vfs.NewCrashableMem()
-	if _, err := adjustReserve(files, "/reserve", vfs.DiskUsage{TotalBytes: 800, AvailBytes: 300}, false, false); err != nil {
+	if _, err := adjustReserve(files, "/reserve", vfs.DiskUsage{TotalBytes: 800, AvailBytes: 300}, false, false, false); err != nil {
 		t.Fatal(err)
 	}
 	if info, err := files.CrashClone(vfs.CrashCloneCfg{}).Stat("/reserve"); err != nil || info.Size() == 0 {
@@ -30,7 +30,7 @@ func TestAReserveThatLooksSpentIsFreedAllTheSame(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	spent, err := adjustReserve(vfs.Default, name, vfs.DiskUsage{TotalBytes: 8 << 20}, true, true)
+	spent, err := adjustReserve(vfs.Default, name, vfs.DiskUsage{TotalBytes: 8 << 20}, true, true, false)
 	info, statErr := os.Stat(name)
 	if err = errors.Join(err, statErr); err != nil || !spent || info.Sys().(*syscall.Stat_t).Blocks > 0 {
 		t.Fatalf("spent: %v; the file is %+v; %v", spent, info, err)
