@@ -42,10 +42,15 @@ func (r *Room) Waited(wait time.Duration, now time.Time) {
 func (r *Room) Requests() int { return MaxRoom >> r.halvings }
 
 // A Depth is how many lookups may be reading from the disk: as many as it finishes in good time.
-// A backlog then forms in the queue, where it can be ordered and refused. The zero value has the most.
+// A backlog then forms in the queue, where it can be ordered and refused.
+//
+// The zero value has one core's most, and more are added only while they are used. Reads cannot be
+// recalled, so a flood's first ones could otherwise keep all other readers off the disk for seconds.
 type Depth struct {
-	// cut is the distance from the most, which is for so many cores or at least one.
-	cut, coreCount int
+	// added is the distance from maxReads. The most is for so many cores, or at least one.
+	added, coreCount int
+	// peak is the most reads that were under way in the period.
+	peak int
 	// idle is a moving average of the time that reads take when few are under way. A disk may be far away, and not busy.
 	idle time.Duration
 	// The period since then has had so many reads and waits for a core.
@@ -69,6 +74,7 @@ func (d *Depth) Read(took time.Duration, underWay int, now time.Time) {
 	if d.reads.add(took); underWay <= minReads || took < d.idle { // a disk that has got quicker may never be idle
 		d.idle += (took - d.idle) / 8
 	}
+	d.peak = max(d.peak, underWay)
 	elapsed := now.Sub(d.since)
 	if elapsed < period {
 		return
@@ -77,10 +83,10 @@ func (d *Depth) Read(took time.Duration, underWay int, now time.Time) {
 	if d.reads.value() > allowed {
 		slots = min(int(allowed*time.Duration(d.reads.count)/elapsed), d.Slots()) // by Little's law
 	}
-	*d = Depth{cut: d.most() - min(max(slots, minReads), d.most()), coreCount: d.coreCount, idle: d.idle, since: now}
+	*d = Depth{added: min(max(slots, minReads), max(2*d.peak, maxReads), d.most()) - maxReads, coreCount: d.coreCount, idle: d.idle, since: now}
 }
 
 // Slots returns the depth.
-func (d *Depth) Slots() int { return d.most() - d.cut }
+func (d *Depth) Slots() int { return maxReads + d.added }
 
 func (d *Depth) most() int { return maxReads * max(d.coreCount, 1) }

@@ -82,3 +82,20 @@ func TestDepthKeepsADiskBusyAndItsReadsQuick(t *testing.T) {
 		}
 	}
 }
+
+func TestManyCoresGetMoreReadsOnlyWhileTheyUseThem(t *testing.T) {
+	d, now := Depth{coreCount: 8}, time.Unix(1, 0)
+	for _, busy := range []bool{false, true, false} {
+		want := maxReads
+		for range 20 {
+			underWay := 1
+			if now = now.Add(period); busy {
+				underWay, want = d.Slots(), 8*maxReads
+			}
+			d.Read(time.Millisecond, underWay, now)
+		}
+		if d.Slots() != want {
+			t.Errorf("busy %t: it has %d slots, not %d", busy, d.Slots(), want)
+		}
+	}
+}

@@ -127,7 +127,7 @@ func TestJobsWhoseTurnNeverComesAreRefusedInTime(t *testing.T) {
 				t.Errorf("%d refusals before %v, and %d after", early, step.at, step.refused.Load())
 			}
 		}
-		if stuck.ran.Load() != int64(maxReads*runtime.GOMAXPROCS(0)) || brief.ended()+usual.ended()+patient.ended() != 3 {
+		if stuck.ran.Load() != maxReads || brief.ended()+usual.ended()+patient.ended() != 3 {
 			t.Errorf("%d reads began", stuck.ran.Load()+brief.ran.Load()+usual.ran.Load()+patient.ran.Load())
 		}
 	})
