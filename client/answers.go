@@ -14,7 +14,7 @@ import (
 // largeAnswer is the size, in entries of the whole bucket, from which an answer is opened apart from the rest of its frame.
 const largeAnswer = 512
 
-// maxUnopened bounds the bytes of the large answers that wait to be opened. Past it, more fail with ErrOverloaded.
+// maxUnopened bounds the bytes of the large answers that wait to be opened. Past it, more fail with ErrClientBusy.
 const maxUnopened = 128 << 20
 
 // A delivery is the answers of one frame, between their arrival and their opening.
@@ -60,7 +60,7 @@ func (d *delivery) open(c *Client) (lent bool) {
 		calls = calls[a.calls:]
 		if a.large() && c.unopened.Load() > maxUnopened {
 			for _, l := range own {
-				l.finish(nil, ErrOverloaded)
+				l.finish(nil, errUnopened)
 			}
 			continue
 		}

@@ -84,3 +84,13 @@ func TestALargeAnswerWaitsToBeOpenedOnlyUntilTheTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestTooManyUnopenedAnswersAreTheClientsOwnLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeIndex(t).client(0, Options{Candidates: stored})
+		c.unopened.Store(maxUnopened + 1)
+		if _, err := c.Find(t.Context(), hash(0)); !errors.Is(err, ErrClientBusy) {
+			t.Errorf("got %v", err)
+		}
+	})
+}

@@ -188,3 +188,21 @@ func TestRelayedFailoverTakesASecondAlsoInABurst(t *testing.T) {
 		})
 	}
 }
+
+func TestABurstOnAStreamIsNotRepeatedOnANarrowLink(t *testing.T) {
+	for _, kbit := range []time.Duration{400, 128} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newFakeGateway(t)
+			var asked atomic.Int64
+			g.respond = func(w http.ResponseWriter, _ *http.Request, _ int, queries []lookup.Query) {
+				asked.Add(1)
+				g.send(w, honest(queries))
+			}
+			link := &middlebox{network: g.network, perKiB: 8192 * time.Millisecond / kbit}
+			o := Options{Relay: g.relay, Pin: g.pin(3, 8).String(), Transport: &http.Transport{DialContext: link.dial}}
+			if failed, took := burst(g.client(0, o)); failed > 0 || asked.Load() > 21 || took < DefaultTimeout {
+				t.Errorf("at %d kbit/s, %d failed, after %v and %d requests", kbit, failed, took, asked.Load())
+			}
+		})
+	}
+}

@@ -9,3 +9,5 @@ Found by a model that did not write the code.
 **Fix.** The client's own limits give `ErrClientBusy`, which still matches `ErrOverloaded`, and `/ready` does not count it. It costs nothing.
 
 **Tests.** `TestAGatewayIsReadyWhileAnyLookupIsAnswered`.
+
+The limit on large answers that wait to be opened was missed at first (`TestTooManyUnopenedAnswersAreTheClientsOwnLimit`).
