@@ -8,6 +8,6 @@
 
 **Fix.** It takes what it needs before the hand-over, as `exchange.forward` does.
 
-**Not done.** A panic in a queued job still ends the process. A job may have answered some of its lookups and handed others on, so recovering would need a way to fail exactly the rest.
+Such a panic [now ends only its connection](bug-panic-in-a-queued-job.md).
 
 **Test.** `TestALookupThatLeavesASlowDiskNoLongerTouchesItsExchange`, under the race detector.

@@ -10,6 +10,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/web"
@@ -133,6 +134,7 @@ func (x *exchange) keySize() int {
 
 // Run implements admission.Task.
 func (x *exchange) Run(p *admission.Pass) (cost time.Duration) {
+	defer contain.Abort(x.conn)
 	s, left := x.server, len(x.Queries)-x.started
 	if left == 0 || x.place == nil || x.conn.Closed() {
 		x.refuseRest(p, refused(lookup.Unavailable, notServing))
@@ -253,6 +255,7 @@ func (x *exchange) take(p *admission.Pass, r lookup.Reply, records *pin) {
 
 // settle gives the reader a result, unless that turns out to need the disk or to be large. Only one that is OK needs a scratch.
 func (x *exchange) settle(p *admission.Pass, sc *serve.Scratch, r *result) {
+	defer contain.Abort(x.conn)
 	if !x.choosesReplica { // a stream is in constant use
 		x.conn.Prefetch()
 	}

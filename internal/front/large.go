@@ -10,6 +10,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/scan"
 	"github.com/hushdex/hushdex/internal/node/serve"
+	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/route"
@@ -76,6 +77,7 @@ func (l *largeLookups) Resume() {
 
 // Run implements admission.Task.
 func (l *largeLookups) Run(p *admission.Pass) (cost time.Duration) {
+	defer contain.Abort(l.exchange.conn)
 	x, ticket := l.exchange, patient(l.job.Ticket)
 	if x.conn.Closed() || !x.conn.HasMemory() {
 		l.refuseAll(p, memoryShort)

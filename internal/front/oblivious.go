@@ -130,6 +130,7 @@ func (l *sealedLookup) Run(p *admission.Pass) time.Duration {
 
 // open returns the lookup that is still to be started, or nil if the request needs no more.
 func (l *sealedLookup) open() *exchange {
+	defer contain.Abort(l.conn)
 	s, keys := l.server, l.keys
 	if keys == nil {
 		l.refuseUnopened(lookup.Unavailable, notServing)

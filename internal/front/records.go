@@ -34,6 +34,7 @@ func (s *Server) records(r *web.Request) {
 
 // Run implements admission.Task.
 func (d *download) Run(*admission.Pass) time.Duration {
+	defer contain.Abort(d.conn)
 	out := d.respond()
 	d.end(out)
 	if len(out.body) < 1<<10 { // a reader that follows the changes, and makes no rest worth its timer

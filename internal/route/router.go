@@ -202,24 +202,26 @@ func (r *Router[Q]) Continue(c *Call[Q], at time.Time) *Request[Q] {
 // Flush sends the requests that their targets have room for, and tells the callers whose lookups have failed.
 func (r *Router[Q]) Flush() {
 	var room [4]*Request[Q]
+	var failed []*Call[Q]
 	ready := room[:0]
-	r.mu.Lock()
-	if len(r.stirred) > 0 {
-		now := r.now()
-		for _, t := range r.stirred {
-			t.stirred = false
-			for t.hasRoom(now) && !t.gathers(now) {
-				if request := t.launch(now); request != nil {
-					ready = append(ready, request)
+	func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if len(r.stirred) > 0 {
+			now := r.now()
+			for _, t := range r.stirred {
+				t.stirred = false
+				for t.hasRoom(now) && !t.gathers(now) {
+					if request := t.launch(now); request != nil {
+						ready = append(ready, request)
+					}
 				}
 			}
+			r.stirred = r.stirred[:0]
+			r.tickIn(r.lateAfter(), now)
 		}
-		r.stirred = r.stirred[:0]
-		r.tickIn(r.lateAfter(), now)
-	}
-	failed := r.failed
-	r.failed = nil
-	r.mu.Unlock()
+		failed, r.failed = r.failed, nil
+	}()
 	for _, request := range ready {
 		r.config.Send(request)
 	}

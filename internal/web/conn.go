@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/platform/prefetch"
 	"github.com/hushdex/hushdex/internal/platform/socket"
 )
@@ -109,17 +110,21 @@ func (c *Conn) Abort() {
 }
 
 // Go runs f on a goroutine that Server.Close waits for. Its context ends with the server, and not with the connection.
-// Once the server has closed, f runs on the caller's goroutine.
+// Once the server has closed, f runs on the caller's goroutine. Its panic ends the connection.
 func (c *Conn) Go(f func(context.Context)) {
 	s := c.server
+	run := func() {
+		defer contain.Abort(c)
+		f(s.work)
+	}
 	s.conns.mu.Lock()
 	closed := s.conns.closed
 	if !closed {
-		s.serving.Go(func() { f(s.work) })
+		s.serving.Go(run)
 	}
 	s.conns.mu.Unlock()
 	if closed {
-		f(s.work)
+		run()
 	}
 }
 

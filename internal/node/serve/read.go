@@ -10,6 +10,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/scan"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
@@ -268,6 +269,7 @@ func (s *Server) readIndex(lookups int, then func(*pinnedReading)) {
 
 // answer puts a query's bucket into sc.bucket. It takes a budget as scan.Scanner.Append does.
 func (sc *Scratch) answer(from *pinnedReading, q *forward.Query, held *lookup.Held, budget int) (err error) {
+	defer contain.Panic(&err)
 	if q.Published > from.bound {
 		return replica.ErrUnavailable
 	}

@@ -32,8 +32,20 @@ func Call(work func() error) (err error) {
 // request. It suits work that leaves nothing shared half-changed, such as parsing and computing an answer.
 func Panic(err *error) {
 	if recover() != nil {
-		logging.Do(func() { slog.Error("a request caused a panic", "stack", string(debug.Stack())) })
-		panics.Add(1)
+		note()
 		*err = ErrBug
 	}
+}
+
+// Abort must be deferred, and ends a connection in place of a panic. It suits work that may have sent a part of its answer.
+func Abort(conn interface{ Abort() }) {
+	if recover() != nil {
+		note()
+		conn.Abort()
+	}
+}
+
+func note() {
+	logging.Do(func() { slog.Error("a request caused a panic", "stack", string(debug.Stack())) })
+	panics.Add(1)
 }

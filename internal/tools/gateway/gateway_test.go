@@ -324,3 +324,13 @@ func BenchmarkAnswer(b *testing.B) {
 		encodeAnswer(&e, r, found)
 	}
 }
+
+func TestAPanicInAQueuedJobEndsOnlyItsConnection(t *testing.T) {
+	url := start(t, Gateway{Providers: func(multihash.Multihash, func([]client.Record, error)) { panic("a bug") }, Contexts: holding})
+	if r, err := http.DefaultClient.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, url+providersDir+content.String(), nil))); err == nil {
+		t.Error("it got ", r.Status, r.Body.Close())
+	}
+	if r := send(t, http.MethodGet, url+"/cid/"+content.String(), ""); r.status != http.StatusOK {
+		t.Errorf("the next request got %+v", r)
+	}
+}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/seal"
 	"github.com/hushdex/hushdex/internal/web"
@@ -132,6 +133,7 @@ func (s *server) handle(r *web.Request) {
 // Run implements admission.Task. The client bounds the lookup's time.
 // Requests that have queued make one pass, and their lookups leave together at its end.
 func (x *exchange) Run(p *admission.Pass) time.Duration {
+	defer contain.Abort(x.conn)
 	if x.hash == nil {
 		x.askFallback()
 		return 0
@@ -163,6 +165,7 @@ var bodies = sync.Pool{New: func() any { return new(encoder) }}
 
 // answer must not block, since other lookups wait for it.
 func (x *exchange) answer(records []client.Record, err error) {
+	defer contain.Abort(x.conn)
 	if errors.Is(err, seal.ErrBareDigest) { // parseHash takes such a hash only from a CID
 		err = nil
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/ohttp/streamserver"
+	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/web"
 )
 
@@ -92,6 +93,7 @@ type message struct {
 
 // Run implements admission.Task.
 func (m *message) Run(*admission.Pass) time.Duration {
+	defer contain.Abort(m.conn)
 	m.conn.Hold(-m.memory) // the gate bounds them from here on
 	for i := range m.requests {
 		m.relay.admit(&m.requests[i])
