@@ -77,7 +77,6 @@ These are suspicions that no test shows yet, and ideas for speed. None is of a l
 
 Seen, and not traced:
 
-- `TestAFloodThatIsForwardedFailsOnlyItself` sometimes has one to five of the other readers' requests refused on three busy cores, also at 949f21bb. It passed 80 runs of 80 on 32 cores.
 - A node whose syncs took 1.95 s stayed unready for 30 s.
 - `credentials retire` succeeded beside a hung spare, and `archive attach` exited with 2 while its copy was being made. `catalog remove` of a mistyped member, and `provider unlist` of an unknown ID, exit with 0.
 
