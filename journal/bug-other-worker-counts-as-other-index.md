@@ -6,6 +6,6 @@ Found by a model that did not write the code.
 
 **Cause.** A new URL was admitted only if it had the folder's newest advertisement.
 
-**Fix.** It is also admitted if it gives the name of an index that the folder lists.
+**A fix that was undone.** A URL that gave a listed index's name was admitted too. But a staging cluster that is restored from a backup has that name, and got the whole chain, as another model showed (`publish/drill-gets-the-chain`). That leak is worse than a refusal which `--share-chain` ends. A cure needs a name that differs between an index and its copies.
 
-**Tests.** `TestAnotherURLOfTheSameIndexNeedsNoAgreement`.
+**Tests.** The script is expected to fail. `TestARestoredCopyOfTheIndexAtAnotherURLNeedsAgreement` guards against the leak.

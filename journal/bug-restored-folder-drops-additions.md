@@ -8,4 +8,6 @@ Suspected from reading by a model that did not write the code, and shown by anot
 
 **Fix.** An addition goes to the temporary context too. So if the index has read another branch, the run first compares that context's count of hashes with what the folder sent. If the index has more, the replacement stops, and each run names the context until it is replaced or removed.
 
-**Test.** `TestARestoredFolderKeepsWhatALostBranchAddedDuringAReplacement`.
+At first it counted only what the folder had when the run began, and so took another process's addition for a lost one (`publish/busy-folder-called-older-copy`).
+
+**Tests.** `TestAnAdditionByAnotherProcessDoesNotMakeAFolderAnOlderCopy`, `TestARestoredFolderKeepsWhatALostBranchAddedDuringAReplacement`.

@@ -62,13 +62,25 @@ func (c *chain) Metadata(ctx context.Context, index Index, contextID []byte) (me
 	if !status.listed() && status.State != "superseded" && (!finished || c.isOnlyBranch(seen)) {
 		return last.Metadata, true, nil
 	}
-	// If last is of a replacement, and the index lacks its temporary context, that replacement has ended.
-	for _, id := range slices.CompactFunc([][]byte{last.ContextID, contextID}, bytes.Equal) {
-		if metadata, err = index.Metadata(ctx, c.ID, id); len(metadata) > 0 || err != nil && !errors.Is(err, ErrNotSupported) {
-			return metadata, true, err
+	metadata, err = c.heldMetadata(ctx, index, last.ContextID, contextID)
+	switch {
+	case err == nil && len(metadata) == 0:
+		return last.Metadata, true, nil
+	case err == nil && status.State == "unknown" && !bytes.Equal(metadata, last.Metadata):
+		// It has either gone far past this folder, or been restored to before it.
+		return nil, true, errors.New("the folder and the index differ, and either may be the older")
+	}
+	return metadata, true, err
+}
+
+// heldMetadata returns that of a temporary context or, if the index lacks that because its replacement has ended, of the target.
+func (c *chain) heldMetadata(ctx context.Context, index Index, temporary, target []byte) ([]byte, error) {
+	for _, id := range slices.CompactFunc([][]byte{temporary, target}, bytes.Equal) {
+		if metadata, err := index.Metadata(ctx, c.ID, id); len(metadata) > 0 || err != nil && !errors.Is(err, ErrNotSupported) {
+			return metadata, err
 		}
 	}
-	return last.Metadata, true, nil
+	return nil, nil
 }
 
 // isOnlyBranch reports whether an index has read nothing but this chain. If not, it may hold what the folder knows nothing of.

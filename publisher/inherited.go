@@ -16,16 +16,15 @@ import (
 // index could not be asked. It must come before the announce, since the index keeps only a context's last metadata.
 func (s *settling) correctInherited(ctx context.Context) error {
 	// An index that cannot say this fails the announce too.
-	seen, _ := s.index.reading(ctx, s.ID)
-	if s.isOnlyBranch(seen) {
+	if seen, _ := s.index.reading(ctx, s.ID); s.isOnlyBranch(seen) {
 		return nil
 	}
-	ads, err := s.after(ctx, s.mark, nil)
+	t, err := s.readTail(ctx)
 	if err != nil {
 		return err
 	}
 	newest, chosen := map[string]*fetch.Advertisement{}, map[string]cid.Cid{}
-	for _, ad := range ads {
+	for _, ad := range t.ads {
 		id := string(ad.ContextID)
 		if target := targetOf(ad); target != nil {
 			id = string(target)
@@ -37,10 +36,8 @@ func (s *settling) correctInherited(ctx context.Context) error {
 	for id, ad := range newest {
 		if ad.CID == chosen[id] {
 			continue
-		} else if !s.lacks(seen) {
-			chosen[id] = cmp.Or(chosen[id], s.mark)
 		}
-		if err := s.correct(ctx, []byte(id), ad, chosen[id]); err != nil && !errors.Is(err, ErrNotSupported) {
+		if err := s.correct(ctx, t, []byte(id), ad, cmp.Or(chosen[id], s.mark)); err != nil && !errors.Is(err, ErrNotSupported) {
 			return fmt.Errorf("checking the metadata of context %q: %w", id, err)
 		}
 	}
@@ -48,7 +45,7 @@ func (s *settling) correctInherited(ctx context.Context) error {
 }
 
 // correct takes a context's newest advertisement, and the last that may have chosen its metadata, or cid.Undef.
-func (s *settling) correct(ctx context.Context, id []byte, newest *fetch.Advertisement, chosen cid.Cid) error {
+func (s *settling) correct(ctx context.Context, t *tail, id []byte, newest *fetch.Advertisement, chosen cid.Cid) error {
 	if status, err := s.index.status(ctx, newest.CID); err != nil || status.verdict() {
 		return err
 	}
@@ -57,7 +54,11 @@ func (s *settling) correct(ctx context.Context, id []byte, newest *fetch.Adverti
 			return err
 		}
 	}
-	held, err := s.index.Metadata(ctx, s.ID, id)
+	temporary := id
+	for _, r := range t.replacing(id) {
+		temporary = r.Temporary
+	}
+	held, err := s.heldMetadata(ctx, s.index, temporary, id)
 	if err != nil || len(held) == 0 || bytes.Equal(held, newest.Metadata) {
 		return err
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/ipfs/go-cid"
 	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
 	"github.com/ipni/go-libipni/ingest/schema"
+
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 // errLacksAdditions is the verdict on a replacement that the folder cannot finish without dropping content.
@@ -26,14 +28,17 @@ func (s *settling) stopLacking(ctx context.Context, t *tail, temporaries []Conte
 		if seen, err := s.index.reading(ctx, s.ID); err == nil && s.isOnlyBranch(seen) {
 			return nil
 		}
-		for _, ad := range t.ads {
-			if bytes.Equal(ad.ContextID, r.Temporary) {
-				count, err := s.countHashes(ad.Entries)
-				if err != nil {
-					return err
-				}
-				given += count
+		// Another process may have added some since t was read.
+		ads, err := s.after(ctx, s.mark, func(ad *fetch.Advertisement) bool { return bytes.Equal(ad.ContextID, r.Temporary) })
+		if err != nil {
+			return err
+		}
+		for _, ad := range ads {
+			count, err := s.countHashes(ad.Entries)
+			if err != nil {
+				return err
 			}
+			given += count
 		}
 		if temporaries[held].Hashes > given {
 			s.verdicts[sent[0].CID] = errLacksAdditions

@@ -106,8 +106,7 @@ func (c *chain) Address(ctx context.Context, to *recipient) error {
 	before, listed := known[index.name()]
 	replaced, doubt := before.replaced(ctx, index, chain, unasked)
 	stranger := !listed || replaced
-	namesake := chain.name != "" && known.includes(chain.name) // such as another worker of the same index
-	if stranger && !namesake && !to.agreed && chain.Head != head && !index.acknowledged(ctx, head) {
+	if stranger && !to.agreed && chain.Head != head && !index.acknowledged(ctx, head) {
 		d := &Disclosure{Others: slices.Sorted(maps.Keys(known)), Doubtful: listed && errors.Is(unasked, ErrNotSupported)}
 		if !errors.Is(unasked, ErrNotSupported) {
 			d.Unasked = unasked

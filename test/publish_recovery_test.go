@@ -319,19 +319,29 @@ func TestKnownIssueARestoredFoldersProtocolShowsUntilItsCorrection(t *testing.T)
 func TestARestoredFolderKeepsWhatALostBranchAddedDuringAReplacement(t *testing.T) {
 	x, dir := startSite(t)
 	x.cutReplacement(dir, "replacing-")
-	x.with(func() { // so that the lost branch gets no further than its addition
-		x.refuse = func(r *http.Request) int {
-			return map[bool]int{true: http.StatusServiceUnavailable}[r.FormValue("from") == hex.EncodeToString([]byte("replacing-"))]
-		}
-	})
-	lost := startDaemon(t, append([]string{localtest.Binary(t)}, x.argv(copyOf(t, dir), "--context site", "d")...)...)
-	lost.await("(?m)^no status")
-	_ = lost.stop(syscall.SIGKILL)
+	x.cutAtListing(copyOf(t, dir), "--context site", "d")
 	x.expect("replacing:acd site:abd")
-	x.with(func() { x.refuse, x.forked = nil, time.Now() })
+	x.with(func() { x.forked = time.Now() })
 	x.publish(2, `older copy.*"site" is not as published`, dir, "", "")
 	x.publish(2, `older copy.*"site" is not as published`, dir, "--context docs", "e")
 	x.expect("docs:e replacing:acd site:abd")
 	x.publish(0, "", dir, "--context site --replace", "acd")
 	x.expect("docs:e site:acd")
+}
+
+func listsTemporaries(r *http.Request) bool {
+	return r.FormValue("from") == hex.EncodeToString([]byte("replacing-"))
+}
+
+// cutAtListing kills a run once its change is acknowledged, before it can take a replacement further.
+func (x *indexer) cutAtListing(dir, flags, content string) {
+	x.with(func() {
+		x.refuse = func(r *http.Request) int {
+			return map[bool]int{true: http.StatusServiceUnavailable}[listsTemporaries(r)]
+		}
+	})
+	run := startDaemon(x.t, append([]string{localtest.Binary(x.t)}, x.argv(dir, flags, content)...)...)
+	run.await("(?m)^no status")
+	_ = run.stop(syscall.SIGKILL)
+	x.with(func() { x.refuse = nil })
 }

@@ -63,12 +63,48 @@ func TestWaitReportsAReplacementThatALostBranchHasEnded(t *testing.T) {
 	x.expect("site:ad")
 }
 
-func TestAnotherURLOfTheSameIndexNeedsNoAgreement(t *testing.T) {
+func TestARestoredCopyOfTheIndexAtAnotherURLNeedsAgreement(t *testing.T) {
 	t.Parallel()
-	first, second, other, dir := newIndexer(t), newIndexer(t), newIndexer(t), t.TempDir()
-	first.name, second.name, other.name = "same", "same", "other"
+	first, drill, dir := newIndexer(t), newIndexer(t), t.TempDir()
+	first.name, drill.name = "same", "same"
 	first.publish(0, "", dir, "--context site", "a")
-	other.publish(2, "--share-chain", dir, "", "")
-	second.publish(0, "", dir, "", "")
-	second.expect("site:a")
+	drill.publish(2, "--share-chain", dir, "", "")
+}
+
+func TestAProtocolIsNotGuessedIfTheIndexNoLongerKnowsTheFoldersChoice(t *testing.T) {
+	x, dir := startSite(t)
+	x.publish(0, "", copyOf(t, dir), "--context docs", "d")
+	restore := x.backup()
+	x.publish(0, "", dir, "--context site --protocol http", "c")
+	x.with(func() { restore(); x.states[headOf(dir)] = "unknown" })
+	x.publish(2, "nothing was published.*--protocol", dir, "--context site", "e")
+	x.with(func() { delete(x.states, headOf(dir)) })
+	x.publish(0, "", dir, "", "")
+	x.publish(0, "", dir, "--context site", "e")
+	x.expectHTTP()
+}
+
+func TestAnAdditionOnAForkedChainKeepsAnOpenReplacementsProtocol(t *testing.T) {
+	x, dir := startSite(t)
+	x.with(func() { x.forked = time.Now() })
+	x.cutAtListing(dir, "--context site --replace --protocol http", "ac")
+	x.publish(0, "", dir, "--context site", "d")
+	x.expectHTTP()
+}
+
+func TestAnAdditionByAnotherProcessDoesNotMakeAFolderAnOlderCopy(t *testing.T) {
+	x, dir := startSite(t)
+	other := must(publisher.Open(publisher.Config{Dir: dir, Ingest: x.url, URL: "http://provider.invalid"}))
+	x.with(func() {
+		x.forked, x.refuse = time.Now(), func(r *http.Request) int {
+			if listsTemporaries(r) && len(x.contexts) > 1 {
+				x.refuse = nil
+				must(other.Publish(t.Context(), siteGets("d", false)))
+				check(x.read())
+			}
+			return 0
+		}
+	})
+	x.publish(0, "", dir, "--context site --replace", "ac")
+	x.expect("site:acd")
 }

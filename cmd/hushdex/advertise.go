@@ -93,7 +93,7 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publisher.Publisher,
 func (f *publishFlags) metadata(cmd *cobra.Command, chain *publisher.Publisher, index publisher.Index) ([]byte, error) {
 	held, known, err := chain.Metadata(cmd.Context(), []byte(f.context))
 	if known && err != nil && !f.remove {
-		return nil, fmt.Errorf("nothing was published: finding the protocols of context %q: %w", f.context, err)
+		return nil, fmt.Errorf("nothing was published: finding the protocols of context %q: %w. Give --protocol, or try again", f.context, err)
 	}
 	switch {
 	case known || !f.remove: // an addition is saved even if the index cannot be asked

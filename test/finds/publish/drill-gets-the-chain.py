@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""A staging index that was once made from a backup gets a provider's whole later chain, without --share-chain.
+
+Trigger: a second cluster, on ports of its own, is restored from the first one's backup with --reindex. The provider then publishes
+private content to the first, and a test to the second. CONTROL=1: the second cluster is a new one.
+Promise (P8; providers.md): before a chain first goes to another index, `publish` stops unless you add --share-chain.
+Cause: chain.Address (publisher/recipient.go) takes any index with a known name for the same one. The name is Lineage.Origin, which every restore keeps.
+"""
+
+from ipni import *
+
+
+def test() -> tuple[bool, str]:
+    real, staging = Cluster(), Cluster(port=PORT + 100)
+    real.back_up()
+    if not CONTROL:
+        for name, p in staging.procs.items():
+            staging.kill(name)
+            shutil.rmtree(p["dir"])
+        shutil.rmtree(staging.dir + "/credentials")
+        shutil.copytree(real.dir + "/credentials", staging.dir + "/credentials")
+        staging.run("catalog", "restore", real.tmp + "/backup", "--dir", staging.procs["catalog-1"]["dir"], "--accept-rollback", "--reindex", "--nodes-stopped")
+        for name in staging.procs:
+            staging.start(name)
+        staging.open(90)
+
+    def publish(c: Cluster, context: str) -> subprocess.CompletedProcess[str]:
+        flags = ["--dir", real.tmp + "/chain", "--addr", "/dns4/a.example/tcp/1", "--timeout", "60s", "--context", context]
+        return c.run("publish", "--ingest", c.info["ingest"][0], *flags, cid(context + "/0"), check=c is real)
+
+    publish(real, "private")
+    run = publish(staging, "test")
+    say(run.stderr)
+    leaked = bool(staging.find(hashes("private", 1))[0])
+    return leaked, "publish exits with %d, and the second index %s what was published to the first" % (run.returncode, "lists" if leaked else "lacks")
+
+
+main(test)
