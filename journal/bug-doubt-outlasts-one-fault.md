@@ -14,6 +14,8 @@ Found by a model that did not write the code.
 | Once one append had to be read from disk, each later one waited for a job of its own. | One job sends all that wait. |
 | Nodes that were cut off from only the leader learned nothing until the lead had moved, after 2 s. | Followers pass their reports and questions on. |
 
+The greeting at first looked like the reply of a leader that has yet to commit, so nodes reported to such a one without a pause (`catalog/unready-leader-starts-report-storm`). That reply now names no leader.
+
 A detour is only a slower link. A lease counts from when the node sent its report, and a read index serves only the request with its random ID, so a late copy extends nothing.
 
 **Cost.** Messages between processes have changed. While a leader is slow to reply, it gets each report once more from each follower, and drops the copies. A node that reaches only followers now keeps its lease, and adds a hop to each round.

@@ -11,6 +11,8 @@ Found by a model that did not write the code, in checking [the argument that no 
 
 **Fix.** A later shard map stops all lookups, whoever shows it. Workers note the latest visible one in the file `last-shard-map`, within half a second. The finding is logged, so it outlasts the leader and the witness.
 
+Our first form compared the maps' versions. Another model showed that a rolled-back log soon makes as many maps of its own (`rollback/new-maps-silence-successors`). A node outside the map now also counts if it has shards, unless the operator replaced it during its dispute.
+
 A replacement copies from a node of the group, which then has later data. So none has happened where all three nodes agree. If the other groups could finish a round, the leader waits for a worker or the archive.
 
 **Cost.** After a power cut of one or two groups that leaves a node dead, lookups wait until a worker has started, or for `hushdex catalog trust`. An operator who rolls back members and nodes on purpose, past a change of the map, needs that command too.

@@ -230,7 +230,11 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 			c.renewSeat(m.From, &report)
 		}
 		c.passOnFromNode(m, decoded)
-		c.tell(m.From, replication.Redirect{Leader: c.member.Leader()})
+		var redirect replication.Redirect
+		if leader := c.member.Leader(); leader != c.cfg.Self { // Naming itself would ask for another report, which it cannot answer yet.
+			redirect.Leader = leader
+		}
+		c.tell(m.From, redirect)
 		return
 	}
 	switch request := decoded.(type) {

@@ -141,3 +141,14 @@ func TestWorkerWhoseStepsReachNoMemberLeavesItsChainsToOthers(t *testing.T) {
 		t.Fatalf("once its link is mended, it is told %+v", r)
 	}
 }
+
+func TestALeaderThatHasYetToCommitAsksForNoReport(t *testing.T) {
+	s := newStage(t)
+	old, _ := s.leader()
+	s.w.LoseBulk(s.members, s.members)
+	old.Crash(false)
+	greeted := s.nodes[0].greetings
+	if s.w.Run(3 * time.Second); s.nodes[0].greetings != greeted {
+		t.Fatal("it has greeted a node, which would report again at once")
+	}
+}

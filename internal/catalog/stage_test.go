@@ -37,6 +37,8 @@ type fakeNode struct {
 	// notice is the last one of any kind, and decision that of the last reply.
 	notice   replication.Notice
 	decision replication.LeaseDecision
+	// greetings counts the redirects in which a member named itself.
+	greetings int
 	// fed is the last reply to a fetch.
 	fed replication.Message
 	// The node reports to every member unless leader has replied lately.
@@ -107,6 +109,9 @@ func (n *fakeNode) Receive(m loop.Message) {
 	switch decoded.(type) {
 	case replication.Feed, replication.Trimmed:
 		n.fed = decoded
+	}
+	if redirect, ok := decoded.(replication.Redirect); ok && redirect.Leader == m.From {
+		n.greetings++
 	}
 	notice, isNotice := decoded.(replication.Notice)
 	if !isNotice {

@@ -13,6 +13,7 @@ import (
 
 // noteDispute takes a report. A disputer that falls silent is not forgotten, even by a later leader, unless another process has its name.
 func (d *Detector) noteDispute(s *session.Session) {
+	d.excuseReplaced()
 	switch known := d.disputers[s.Node.Name]; {
 	case s.Contradicted && s.Cluster.Admits(d.log.Cluster) && !d.nodes.Diverged(s) && d.log.InMap(s.Node.Name):
 		d.disputers[s.Node.Name] = s
@@ -21,9 +22,19 @@ func (d *Detector) noteDispute(s *session.Session) {
 	}
 }
 
+// excuseReplaced ends the disputes of the nodes that the operator has taken out of the map.
+func (d *Detector) excuseReplaced() {
+	for name := range d.disputers {
+		if !d.log.InMap(name) {
+			delete(d.disputers, name)
+			d.replaced[name] = true
+		}
+	}
+}
+
 // Disputed reports whether some node of the newest map, or an outsider, disputes the log.
 func (d *Detector) Disputed() bool {
-	maps.DeleteFunc(d.disputers, func(name string, _ *session.Session) bool { return !d.log.InMap(name) })
+	d.excuseReplaced()
 	return len(d.disputers)+len(d.outsiders) > 0
 }
 

@@ -51,15 +51,20 @@ func (d *Detector) NoteWorker(name string, stored []byte, trusted func() bool) [
 	return codec.AppendList(nil, notes[:min(len(notes), keptMapNotes)], mapNote.append)
 }
 
-// noteOutsider takes a node's report. One that the operator has replaced for its wrong folder has no later map, and so stops nothing.
+// noteOutsider takes a node's report. Its map is a later one if that gives it shards, even once this log has made as many maps.
 func (d *Detector) noteOutsider(s *session.Session) {
-	later := s.Contradicted && s.Cluster == d.log.Cluster && s.MapVersion > d.log.MapVersion && !d.log.InMap(s.Node.Name)
+	name := s.Node.Name
+	if !s.Contradicted {
+		delete(d.replaced, name)
+	}
+	later := s.Contradicted && s.Cluster == d.log.Cluster && !d.nodes.Diverged(s) && !d.log.InMap(name) &&
+		(s.MapVersion > d.log.MapVersion || len(s.Whole) > 0) && !d.replaced[name]
 	if !later && len(d.outsiders) == 0 {
 		return
 	}
-	if who := fmt.Sprintf("node %q", s.Node.Name); later {
+	if who := fmt.Sprintf("node %q", name); later {
 		d.outsiders[who] = s.HeardAt + session.SilentAfter
-	} else {
+	} else if !s.Contradicted {
 		delete(d.outsiders, who)
 	}
 }

@@ -43,6 +43,8 @@ type Detector struct {
 	unverifiedSince index.Position
 	// disputers holds the session that last contradicted the log under each name.
 	disputers map[string]*session.Session
+	// replaced holds Findings.Replaced.
+	replaced map[string]bool
 	// outsiders describes the processes that have shown a later shard map. A node has the time until which it counts as running.
 	outsiders map[string]time.Duration
 	// overruled holds those that the operator has spoken against.
@@ -74,6 +76,10 @@ func NewDetector(log *logstate.Leader, nodes *session.Table, found Findings, oth
 	d.outsiders, d.overruled, d.hasAgreed = map[string]time.Duration{}, map[string]bool{}, map[string]bool{}
 	for _, who := range found.Outsiders {
 		d.outsiders[who] = log.Since
+	}
+	d.replaced = map[string]bool{}
+	for _, name := range found.Replaced {
+		d.replaced[name] = true
 	}
 	for _, name := range found.Emptied {
 		d.emptied[name] = true

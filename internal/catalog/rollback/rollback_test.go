@@ -247,3 +247,16 @@ func TestNothingThatAnUnverifiedLogHasFilledVouchesForIt(t *testing.T) {
 		t.Error("two nodes with their own data have not")
 	}
 }
+
+func TestANodeWithShardsOfALostMapDisputesUnlessTheOperatorReplacedIt(t *testing.T) {
+	f := newFixture()
+	further := func(r *replication.Report) { r.Durable.Position, r.Whole = f.Head+5, index.Spans{index.Everything} }
+	f.hear("a1", further)
+	f.Shards.Groups[0].Nodes[0].Name = "a8"
+	if f.hear("a1", further); f.Disputed() {
+		t.Fatal("a node that was replaced still disputes the log")
+	}
+	if f.hear("a9", further); !f.Disputed() {
+		t.Fatal("a map with the same version passes for the log's own")
+	}
+}

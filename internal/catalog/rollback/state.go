@@ -23,6 +23,8 @@ type Findings struct {
 	Outsiders []string
 	// UnverifiedSince is where the log stood when the first leader began that has not verified it, or 0.
 	UnverifiedSince index.Position
+	// Replaced were disputers until the operator replaced them, and have the same data still.
+	Replaced []string
 }
 
 var findingsKey = []byte{table.CatalogSpace, 'D'}
@@ -33,12 +35,13 @@ var Readers = logstate.Readers{logstate.KindDisputers: func(r *codec.Reader) log
 func (f Findings) append(dst []byte) []byte {
 	return codec.AppendProto(dst, &rollbackpb.Findings{
 		Disputers: convert[[]byte](f.Disputers), Emptied: convert[[]byte](f.Emptied), Outsiders: convert[[]byte](f.Outsiders), UnverifiedSince: uint64(f.UnverifiedSince),
+		Replaced: convert[[]byte](f.Replaced),
 	})
 }
 
 func readFindings(r *codec.Reader) Findings {
 	m := codec.Proto(r, new(rollbackpb.Findings))
-	return Findings{convert[string](m.Disputers), convert[string](m.Emptied), convert[string](m.Outsiders), index.Position(m.UnverifiedSince)}
+	return Findings{convert[string](m.Disputers), convert[string](m.Emptied), convert[string](m.Outsiders), index.Position(m.UnverifiedSince), convert[string](m.Replaced)}
 }
 
 func convert[To, From string | []byte](names []From) (converted []To) {
@@ -75,7 +78,7 @@ func (f *Findings) Commit(record any) {
 }
 
 func (d *Detector) findings() Findings {
-	return Findings{d.Disputers(), slices.Sorted(maps.Keys(d.emptied)), slices.Sorted(maps.Keys(d.outsiders)), d.unverifiedSince}
+	return Findings{d.Disputers(), slices.Sorted(maps.Keys(d.emptied)), slices.Sorted(maps.Keys(d.outsiders)), d.unverifiedSince, slices.Sorted(maps.Keys(d.replaced))}
 }
 
 // Logged reports whether a later leader would start with this one's findings.

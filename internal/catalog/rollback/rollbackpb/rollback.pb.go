@@ -28,6 +28,7 @@ type Findings struct {
 	Emptied         [][]byte               `protobuf:"bytes,2,rep,name=emptied,proto3" json:"emptied,omitempty"`
 	Outsiders       [][]byte               `protobuf:"bytes,3,rep,name=outsiders,proto3" json:"outsiders,omitempty"`
 	UnverifiedSince uint64                 `protobuf:"varint,4,opt,name=unverified_since,json=unverifiedSince,proto3" json:"unverified_since,omitempty"`
+	Replaced        [][]byte               `protobuf:"bytes,5,rep,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -88,6 +89,13 @@ func (x *Findings) GetUnverifiedSince() uint64 {
 		return x.UnverifiedSince
 	}
 	return 0
+}
+
+func (x *Findings) GetReplaced() [][]byte {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
 }
 
 // Trust goes between members. The Go type of that name, in package catalog, says what the fields mean.
@@ -155,12 +163,13 @@ var File_rollback_proto protoreflect.FileDescriptor
 
 const file_rollback_proto_rawDesc = "" +
 	"\n" +
-	"\x0erollback.proto\x12\x10hushdex.rollback\"\x8b\x01\n" +
+	"\x0erollback.proto\x12\x10hushdex.rollback\"\xa7\x01\n" +
 	"\bFindings\x12\x1c\n" +
 	"\tdisputers\x18\x01 \x03(\fR\tdisputers\x12\x18\n" +
 	"\aemptied\x18\x02 \x03(\fR\aemptied\x12\x1c\n" +
 	"\toutsiders\x18\x03 \x03(\fR\toutsiders\x12)\n" +
-	"\x10unverified_since\x18\x04 \x01(\x04R\x0funverifiedSince\"V\n" +
+	"\x10unverified_since\x18\x04 \x01(\x04R\x0funverifiedSince\x12\x1a\n" +
+	"\breplaced\x18\x05 \x03(\fR\breplaced\"V\n" +
 	"\x05Trust\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05given\x18\x02 \x01(\bR\x05given\x12\x1d\n" +
