@@ -28,7 +28,7 @@ func (c *Client) headPastCaches(ctx context.Context, from *candidate, base strin
 	} else if code >= http.StatusInternalServerError {
 		kind, since := ErrUnreachable, cmp.Or(from.queryFailsSince.Load(), new(time.Now()))
 		from.queryFailsSince.Store(since)
-		if needed && time.Since(*since) >= c.network.timeout && from.failsQueries(ctx, r.client, base, code) {
+		if needed && time.Since(*since) >= c.network.timeout && from.failsQueries(ctx, r, base, code) {
 			kind = ErrRefused
 		}
 		err = failure(kind, err)
@@ -39,7 +39,7 @@ func (c *Client) headPastCaches(ctx context.Context, from *candidate, base strin
 			post = r.uncached()
 		}
 		// The same head shows nothing, since a cache can be set to keep these answers too.
-		if posted := c.postForHead(ctx, from, post); posted.Defined() && posted != first {
+		if posted := c.postForHead(ctx, from, base, post); posted.Defined() && posted != first {
 			c.noteCache(from, nil)
 			return posted, nil
 		}
@@ -59,39 +59,59 @@ func (c *Client) headPastCaches(ctx context.Context, from *candidate, base strin
 const timeoutsBetweenPosts = 6
 
 // postForHead returns the head that a POST gives, or cid.Undef. A cache may ignore a query, but must pass a POST on (RFC 9111, section 4),
-// and go-libipni's publisher answers it like a GET. Others need not, so a failure means nothing.
-func (c *Client) postForHead(ctx context.Context, from *candidate, r request) cid.Cid {
+// and go-libipni's publisher answers it like a GET. Others need not, so a failure means nothing unless the server behind the cache is down.
+func (c *Client) postForHead(ctx context.Context, from *candidate, base string, r request) cid.Cid {
 	if at := from.postFailedAt.Load(); !isHTTP(from.addr) || at != nil && time.Since(*at) < timeoutsBetweenPosts*c.network.timeout {
 		return cid.Undef
 	}
-	r.client = &http.Client{Transport: r.client.Transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	r.method, r.pastCaches = http.MethodPost, false
+	r = r.asPost()
 	once := r
 	once.effort = Once
 	head, err := c.getHead(ctx, from, once)
 	if errors.Is(err, ErrUnreachable) && r.effort == Retry {
 		head, err = c.getHead(ctx, from, r)
 	}
-	if err != nil && !hurried(ctx, r.effort, err) {
+	if isFromGateway(statusOf(err)) && isFromGateway(from.statusFor(ctx, unknownBlock(r.client, base))) {
+		c.noteCache(from, failure(ErrUnreachable, err))
+	} else if err != nil && !hurried(ctx, r.effort, err) {
 		from.postFailedAt.Store(new(time.Now()))
 	}
 	return head
 }
 
-// failsQueries reports whether a query is what makes an address answer with a status. A cache whose server is down does so for any URL that it has not seen.
-// So this asks for a block that does not exist: with a query, without, and with one again.
-func (a *candidate) failsQueries(ctx context.Context, client *http.Client, base string, code int) bool {
-	nothing, _ := multihash.Sum([]byte(rand.Text()), multihash.SHA2_256, -1) // which fails only for an unknown function
-	plain := request{client: client, url: base + "/" + cid.NewCidV1(cid.DagJSON, nothing).String(), limit: maxHeadSize, effort: Once}
-	ask := func(r request) error {
-		_, err := a.get(ctx, r)
-		return err
-	}
-	if statusOf(ask(plain.uncached())) != code {
+// failsQueries reports whether a query is what makes a request for the head fail with a status. A cache whose server is down fails any URL
+// that it has not seen, or all that it passes on. So a POST must not fail so, and a block that does not exist only with a query.
+func (a *candidate) failsQueries(ctx context.Context, head request, base string, code int) bool {
+	plain := unknownBlock(head.client, base)
+	if isFromGateway(code) || a.statusFor(ctx, head.asPost()) == code || a.statusFor(ctx, plain.uncached()) != code {
 		return false
 	}
-	err := ask(plain)
-	return errors.Is(err, ErrRefused) && statusOf(err) < http.StatusInternalServerError && statusOf(ask(plain.uncached())) == code
+	_, err := a.get(ctx, plain)
+	return errors.Is(err, ErrRefused) && statusOf(err) < http.StatusInternalServerError && a.statusFor(ctx, plain.uncached()) == code
+}
+
+// isFromGateway reports whether a status may mean that a proxy cannot reach its server. CDNs have their own past 504.
+func isFromGateway(code int) bool { return code >= http.StatusBadGateway }
+
+// unknownBlock returns a request for a block that does not exist, and that no cache has been asked for.
+func unknownBlock(client *http.Client, base string) request {
+	nothing, _ := multihash.Sum([]byte(rand.Text()), multihash.SHA2_256, -1) // which fails only for an unknown function
+	return request{client: client, url: base + "/" + cid.NewCidV1(cid.DagJSON, nothing).String(), limit: maxHeadSize, effort: Once}
+}
+
+// asPost returns r as a POST that follows no redirect.
+func (r request) asPost() request {
+	r.method = http.MethodPost
+	r.client = &http.Client{Transport: r.client.Transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	r.pastCaches = false
+	return r
+}
+
+// statusFor sends r once, and returns the status with which it fails, or 0.
+func (a *candidate) statusFor(ctx context.Context, r request) int {
+	r.effort = Once
+	_, err := a.get(ctx, r)
+	return statusOf(err)
 }
 
 // statusOf returns the HTTP status that err reports, or 0.

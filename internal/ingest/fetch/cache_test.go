@@ -51,6 +51,7 @@ func TestAServerThatFailsQueriesIsToldFromACacheWhoseServerIsDown(t *testing.T) 
 		cached error
 	}{
 		"fails queries":        {func(r *http.Request) bool { return r.URL.RawQuery != "" }, ErrRefused},
+		"is behind a copy":     {func(r *http.Request) bool { return r.URL.RawQuery != "" || r.Method != http.MethodGet }, ErrUnreachable},
 		"is down":              {func(r *http.Request) bool { return r.URL.RawQuery != "" || !isHead(r) }, ErrUnreachable},
 		"cannot read its head": {func(r *http.Request) bool { return r.URL.RawQuery != "" && isHead(r) }, ErrUnreachable},
 	} {
@@ -59,7 +60,9 @@ func TestAServerThatFailsQueriesIsToldFromACacheWhoseServerIsDown(t *testing.T) 
 			c.extend()
 			s := newSites(t, c, 1)
 			s.set(0, func(w http.ResponseWriter, r *http.Request) {
-				if tc.fails(r) || r.Method != http.MethodGet {
+				if r.Method != http.MethodGet && !tc.fails(r) {
+					w.WriteHeader(http.StatusMethodNotAllowed)
+				} else if tc.fails(r) {
 					w.WriteHeader(http.StatusInternalServerError)
 				} else {
 					c.at(adPath)(w, r)
@@ -72,4 +75,21 @@ func TestAServerThatFailsQueriesIsToldFromACacheWhoseServerIsDown(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestACacheThatIgnoresQueriesProvesNothingWhileItsServerIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(cid.DagJSON)
+		c.extend()
+		s := newSites(t, c, 1)
+		s.set(0, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet && path.Base(r.URL.Path) == "head" {
+				c.at(adPath)(w, r)
+			} else {
+				w.WriteHeader(http.StatusBadGateway)
+			}
+		})
+		wantHead(t, s.Client, c.head)
+		wantKind(t, s.Uncached(c.head), ErrUnreachable)
+	})
 }
