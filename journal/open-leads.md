@@ -9,8 +9,7 @@ These are suspicions that no test shows yet, and ideas for speed. None is of a l
 - Once, after an overload in a prototype of the rounds, 7% of lookups (about one node's apps) were forwarded for over 10 s. Not reproduced in four tries. Suspect a request to the own disk that is never answered, which leaves `awaitedSince` set for good.
 - One `neighbours` run, on a store that had just been migrated and beside CI, refused 35%.
 - On 282 machines, one gateway of 32 once needed over 33 s to copy the records, where others need about 15. A node was lost at about that time.
-- The chain generator was clean on seeds 861 to 890 at c608507f. Earlier runs found a wait of the index about once in 20 seeds, so more are possible. Seeds from 891 on are unused.
-- `publish/rerun-reports-success` gave no verdict in two runs of three on a busy machine: its chain was not waiting when it gave `provider skip`.
+- The chain generator [found one bug](stricter-generator.md) on seeds 903 to 932. Earlier runs found a wait of the index about once in 20 seeds, so more are possible. Seeds from 933 on are unused.
 - The generator's seed 610 once left `catalog open` waiting at an old head, and world 634000 a chain `in-progress` with no lag. Neither has repeated, and [bugs with the same symptoms](rebuilds-with-mirrors.md#the-generators-failures) are fixed.
 
 ## Suspected from reading
@@ -82,3 +81,5 @@ Seen, and not traced:
 
 From reading:
 
+- A worker that was down at `catalog open`, or whose step was fenced after it had noted an address, keeps a note that a later reindex recalls. If that backup has forgotten the head, the provider may need `accept-rollback`. A worker that restarts during a reindex may also renew a settled doubt about a fork.
+- A mirror that has not caught up when the index opens can later record a doubt about order, which the next reindex inherits.

@@ -1,7 +1,6 @@
 """What lookups must show, as the manual has it. Nothing here talks to a cluster."""
 
 import dataclasses
-import itertools
 
 EXTENDED_ADDRS = ("/dns4/e.example/tcp/1",)
 
@@ -149,10 +148,10 @@ class Model:
                 provider.apply(ad)
         self.bounds[id].see(provider)
 
-    def whole_chain_orders(self):
-        """Returns each branch that reading the chains one after another can give, first the one by when they last spoke."""
+    def whole_chains(self):
+        """Returns the branch that reading the chains one after another gives."""
         spoke = list(dict.fromkeys(ad.publisher for ad in reversed(self.branch)))[::-1]
-        return [sorted(self.branch, key=lambda ad: order.index(ad.publisher)) for order in itertools.permutations(spoke)]
+        return sorted(self.branch, key=lambda ad: spoke.index(ad.publisher))
 
     def rebuild_as(self, branch, ids):
         self.branch = branch

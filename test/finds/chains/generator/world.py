@@ -49,7 +49,8 @@ class World:
         self.heads, self.forked, self.swept, self.may_be_hidden = [], False, False, set()
         self.refilling = set()  # providers that have had a plain reset
         self.rebuild = None  # the running `reset --forget`, and its providers
-        self.must_swap, self.accepted_orders = False, []  # for a rebuild without which the chain cannot go on
+        self.had_head: set[str] = set()  # publishers whose status has shown one
+        self.must_swap = self.accepted_turns = False  # for a rebuild without which the chain cannot go on
         self.mirrored = [id for id in self.ids if pub.mirror and self.r.random() < 0.8]
         self.skip_missing = "skip" in F and self.r.random() < 0.5
         # Under skip-missing, entries that are pruned before their removal is read would be skipped, with the advertisement's addresses.
@@ -226,7 +227,7 @@ class World:
             return False
         elif "Differs:" in said and (self.pub.mirror or any(self.model.live[id].took_turns() for id in ids)):
             if self.must_swap:
-                self.rebuild, self.accepted_orders = (self.c.forget("--accept", *ids), ids), self.model.whole_chain_orders()
+                self.rebuild, self.accepted_turns = (self.c.forget("--accept", *ids), ids), True
                 self.note("accepted turns")
                 return False
             for id in ids:
@@ -246,16 +247,12 @@ class World:
         return True
 
     def swap(self, ids):
-        """Once turns are accepted, the result must be that of some order of whole chains. The model goes on from that one."""
+        """Once turns are accepted, the result must be that of whole chains, in the order in which they last spoke."""
+        if self.accepted_turns:
+            self.model.rebuild_as(self.model.whole_chains(), ids)
+        self.must_swap = self.accepted_turns = False
         for id in ids:
             self.model.swap(id)
-        orders, self.must_swap, self.accepted_orders = self.accepted_orders, False, []
-        for branch in orders:
-            self.model.rebuild_as(branch, ids)
-            for id in ids:
-                self.model.swap(id)
-            with contextlib.suppress(*[Mismatch] * (branch is not orders[-1])):
-                return self.check_answers()
 
     def cancel_rebuild(self):
         """A rebuild that cannot read its chain changes no answer, and is cancelled."""
@@ -272,6 +269,25 @@ class World:
         del pub.failing[str(ad.cid)]
 
     # Checks
+
+    def explains(self, peer: str, doubt: str) -> bool:
+        """Says whether this world has given a restored index cause for a doubt about a peer. Earlier rounds had settled before the backup."""
+        pub, log = self.pub, self.log
+        if peer not in [s.chain.id for s in pub.followed()] + self.ids:
+            return False
+        recent = {event.split()[0] for event in log[len(log) - log[::-1].index("| round") :]}
+        is_mirror = pub.mirror and peer == pub.mirror.chain.id
+        if "no chain of it is known" in doubt:
+            return peer not in self.had_head and peer not in self.stored() and bool(is_mirror or peer in self.ids)
+        if "says that its chain is empty" in doubt:
+            return bool(is_mirror) and not pub.mirror.chain.head
+        causes = {
+            "is now skipped": any(ad.lost and str(ad.cid) in doubt for ad in pub.made),
+            "undoes a rebuild": "forget" in recent,
+            "order is not known": pub.mirror and (pub.earlier or "fork" in recent) or pub.earlier and recent & {"handover", "turn", "allow"},
+            "has forked since the backup": "fork" in recent or is_mirror and (self.forked or pub.earlier),
+        }
+        return "reindex" in recent and any(cause for text, cause in causes.items() if text in doubt)
 
     def free_what_waits(self, chains, providers, orders):
         """Does what status advises for the advertisement that a chain, a list or a rebuild waits at."""
@@ -299,10 +315,7 @@ class World:
         while True:
             chains = {s.chain.id: c.chain_status(s.chain) for s in pub.followed()}
             providers = {"provider " + id: c.get("/providers/" + id) for id in self.stored()}
-            for s in pub.followed() if self.swept else ():
-                # An old head that the catalog has forgotten makes a chain wait, though it has applied its newest.
-                if "does not lead through" in chains[s.chain.id].get("Reason", "") and s.chain.head and self.is_decided(s.chain.head):
-                    chains[s.chain.id] |= {"State": "unfollowed", "Reason": "", "Head": {"/": str(s.chain.head)}}
+            self.had_head |= {id for id, status in chains.items() if status.get("Head")}
             own = chains[pub.chain.id]
             orders = self.unfinished_orders()
             place = json.dumps([(st.get("Lag"), st.get("Committed")) for st in chains.values()] + [line for line in orders if "waiting" not in line])
@@ -312,7 +325,9 @@ class World:
                 seen.add(place)
             self.free_what_waits(chains, providers, orders)
             # The backup is from just before the reindex, so whatever is in doubt has lost nothing.
-            for id in set(re.findall(r"provider accept-rollback (\w+)", json.dumps([providers, chains]))):
+            for publisher, doubt, id in set(re.findall(r"publisher (\w+) is in doubt: (.*?)provider accept-rollback (\w+)", json.dumps([providers, chains]))):
+                if not self.explains(publisher, doubt):
+                    raise Mismatch("publisher %s is in doubt without cause: %s" % (publisher, doubt))
                 stats["accept-rollback"] += c.admin("provider", "accept-rollback", id, check=False).returncode == 0
             if self.rebuild and self.rebuild_has_ended():
                 continue
