@@ -201,9 +201,7 @@ complete copy of the catalog's table.`,
 			if err := insist(ctx, client, listed(cmd, control.Order{AttachArchive: true}), io.Discard); err != nil {
 				return err
 			}
-			// After a failed attach and a repair, the leader has yet to try again. The verification reports any problem that stays.
-			_, _ = admin.AwaitArchive(ctx, client, archiveWait, func(s control.Status) bool { return !s.Archive.TableCopied.IsZero() && !s.Archive.IndexCopied.IsZero() })
-			result, err := admin.VerifyArchive(ctx, client)
+			result, err := admin.VerifyAttached(ctx, client, archiveWait)
 			noteOrders(ctx, cmd, flags, client)
 			if err == nil && result.Problem != "" {
 				err = errors.New(asText(result.Problem))

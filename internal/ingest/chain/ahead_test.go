@@ -38,6 +38,7 @@ type busySource struct {
 	served, peeked  atomic.Value
 	away            atomic.Bool
 	requests, heads atomic.Int64
+	misses          atomic.Int64
 	wake            chan struct{}
 	kill            func()
 
@@ -143,6 +144,7 @@ func (s *busySource) Advertisement(ctx context.Context, id cid.Cid) (Link, error
 	if err := s.travel(ctx); err != nil {
 		return Link{}, err
 	} else if _, has := s.ads[id]; !has {
+		s.misses.Add(1)
 		return Link{}, cmp.Or(s.unknown, fetch.ErrMissing)
 	}
 	link, err := s.source.Advertisement(ctx, id)
@@ -372,6 +374,19 @@ func TestAWrongAnnounceThatLooksLikeAnOutageIsAskedForOnlyTwice(t *testing.T) {
 }
 
 // Samples may come from anywhere in the chain, or from a branch that no round is ever served.
+// The catalog names the last few announces in every round.
+func TestAnAnnouncedAdvertisementThatIsMissingIsAskedForOnce(t *testing.T) {
+	withBusySource(t, 600, 160, false, func(s *busySource, ads []cid.Cid) {
+		s.play(ads[:100], 100, 10)
+		s.tell(name("nothing", 0))
+		s.play(ads[100:], 100, 50)
+		s.wantWithin(8*time.Second, ads)
+		if n := s.misses.Load(); n != 1 {
+			s.t.Errorf("it was asked for %d times", n)
+		}
+	})
+}
+
 func TestWrongSamplesChangeNothing(t *testing.T) {
 	for _, batches := range []bool{false, true} {
 		t.Run(fmt.Sprint("batches=", batches), func(t *testing.T) {

@@ -193,6 +193,35 @@ func TestAMirrorThatKnewNothingOfAGapDoesNotEndIt(t *testing.T) {
 	p.wantFound(1, "c=m@")
 }
 
+func TestAChainInTwoGapsThatSeesNeitherEndWaits(t *testing.T) {
+	for _, wayOut := range []string{"a newer head", "provider accept"} {
+		t.Run(wayOut, func(t *testing.T) {
+			p, mirror := withPartialMirror(t)
+			q := peerID("q")
+			b := p.add("b", "m", 1, 2)
+			p.add("slow too", "m", 5)
+			p.publishFor(q, p.adding("missing", "m", 10))
+			p.publishFor(q, p.adding("mirrored", "m", 3))
+			stale := p.add("own", "m", 11)
+			p.moveThroughGap(p.id)
+			p.publishFor(q, removing("missing"))
+			tip := p.head
+			p.failing[p.link([]int{10})], mirror.head = fetch.ErrMissing, tip
+			mirror.sync()
+			p.stopInGap(tip, b)
+			p.restart()
+			wantText(t, fmt.Sprint(p.mirrorAt(stale)), "is in two gaps")
+			if wayOut == "provider accept" {
+				p.mustAccept(p.chain().Blocked)
+			} else {
+				p.applySlowly(tip)
+			}
+			p.sync()
+			p.wantFound(11, "own=m@")
+		})
+	}
+}
+
 // forkInGap has a mirror stop inside a gap, whose end a fork then abandons. The fork starts at the mirror's head, or just after it.
 // It returns how the mirror fares with a removal on the new branch.
 func forkInGap(t *testing.T, atMirrorsHead bool) error {

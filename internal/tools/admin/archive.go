@@ -13,6 +13,13 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
+// An ArchiveClient is the part of a control.Client that follows the archive.
+type ArchiveClient interface {
+	Status(done func(control.Status, error))
+	SnapshotArchive(from uint64, done func(control.Snapshot, error))
+	VerifyArchive(id uint64, done func(control.Verification, error))
+}
+
 // ArchiveKeys returns the keys by which the catalog's credential may unlock an archive: one for each of its sets, newest first.
 func ArchiveKeys(catalog *mesh.Credential) (keys []*archive.Key, err error) {
 	secrets, err := catalog.Secrets(archive.KeyPurpose)
@@ -23,7 +30,7 @@ func ArchiveKeys(catalog *mesh.Credential) (keys []*archive.Key, err error) {
 }
 
 // SnapshotArchive has the nodes make a whole new copy of their entries. progress sees each state on the way, and may end the wait.
-func SnapshotArchive(ctx context.Context, client *control.Client, progress func(control.Snapshot) error) (s control.Snapshot, err error) {
+func SnapshotArchive(ctx context.Context, client ArchiveClient, progress func(control.Snapshot) error) (s control.Snapshot, err error) {
 	for ; ; time.Sleep(2 * pollPeriod) {
 		from := s.From
 		s, err = ledger.Promise(func(done func(control.Snapshot, error)) { client.SnapshotArchive(from, done) })(ctx)
@@ -39,7 +46,7 @@ func SnapshotArchive(ctx context.Context, client *control.Client, progress func(
 }
 
 // VerifyArchive has the catalog's leader read all that a restore would. A new leader starts again.
-func VerifyArchive(ctx context.Context, client *control.Client) (control.Verification, error) {
+func VerifyArchive(ctx context.Context, client ArchiveClient) (control.Verification, error) {
 	for id := rand.Uint64() | 1; ; time.Sleep(2 * pollPeriod) {
 		result, err := ledger.Promise(func(done func(control.Verification, error)) { client.VerifyArchive(id, done) })(ctx)
 		if err != nil || result.Done {
@@ -48,8 +55,15 @@ func VerifyArchive(ctx context.Context, client *control.Client) (control.Verific
 	}
 }
 
+// VerifyAttached is VerifyArchive after a wait for both copies. After a failed attach and a repair, the leader has yet to try again.
+func VerifyAttached(ctx context.Context, client ArchiveClient, wait time.Duration) (control.Verification, error) {
+	// The verification reports any problem that stays.
+	_, _ = AwaitArchive(ctx, client, wait, func(s control.Status) bool { return !s.Archive.TableCopied.IsZero() && !s.Archive.IndexCopied.IsZero() })
+	return VerifyArchive(ctx, client)
+}
+
 // AwaitArchive returns the cluster's status once it is ready, or else as it is after a wait.
-func AwaitArchive(ctx context.Context, client *control.Client, wait time.Duration, ready func(control.Status) bool) (control.Status, error) {
+func AwaitArchive(ctx context.Context, client ArchiveClient, wait time.Duration, ready func(control.Status) bool) (control.Status, error) {
 	for deadline := time.Now().Add(wait); ; time.Sleep(pollPeriod) {
 		status, err := ledger.Promise(client.Status)(ctx)
 		if err == nil && ready(status) || err != nil && !errors.Is(err, control.ErrUnavailable) || time.Now().After(deadline) {
