@@ -70,7 +70,13 @@ func TestKuboDownloadsAFileThatItFoundThroughHushdex(t *testing.T) {
 		t.Skip("Kubo's ipfs is not on PATH")
 	}
 	t.Parallel()
-	for name, start := range map[string]func(*testing.T, *local.Cluster) string{"a gateway": startGateway, "a gateway and a relay": startRelayedGateway} {
+	for name, start := range map[string]func(*testing.T, *local.Cluster) string{
+		"a gateway": startGateway,
+		"a gateway and a relay": func(t *testing.T, c *local.Cluster) string {
+			return startGatewayWith(t, "--relay", startRelay(t, c.PublicURLs()...), "--pin", pinOf(t, c))
+		},
+		"a gateway with records and a relay": startRelayedGateway,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			testKubo(t, start)

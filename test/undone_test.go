@@ -3,7 +3,9 @@ package test
 import (
 	"errors"
 	"net/http"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -55,7 +57,12 @@ func TestARestoreDoesNotUndoAResetInSilence(t *testing.T) {
 	localtest.Eventually(t, func() error { return hushdex(t, "catalog", "open", "--dir", c.Dir).differs(2, "undoes a rebuild") })
 }
 
-func TestOpenWaitsForAPublisherThatOnlyAWorkerRemembers(t *testing.T) {
+func TestOpenWaitsForAPublisherThatOnlyAWorkerRemembers(t *testing.T) { testOpenWaits(t, false) }
+
+// Releases up to 949f21bb noted no more than that.
+func TestOpenWaitsForAPublisherOfWhichAWorkerHasOnlyTheID(t *testing.T) { testOpenWaits(t, true) }
+
+func testOpenWaits(t *testing.T, onlyIDs bool) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 3})
 	backup := filepath.Join(t.TempDir(), "backup")
@@ -67,6 +74,11 @@ func TestOpenWaitsForAPublisherThatOnlyAWorkerRemembers(t *testing.T) {
 
 	for _, worker := range c.Role(auth.Ingest) {
 		worker.Kill()
+		for _, notes := range must(filepath.Glob(filepath.Join(worker.Dir, "publishers-*"))) {
+			if onlyIDs {
+				check(os.WriteFile(notes, regexp.MustCompile(" .*").ReplaceAll(must(os.ReadFile(notes)), nil), 0o600))
+			}
+		}
 	}
 	late.faults.Store(cidlink.Link{Cid: late.head}, func() error { return errors.New("disk failure") })
 	destroy(slices.Concat(c.Role(auth.Catalog), c.Role(auth.Node))...)
@@ -83,8 +95,14 @@ func TestOpenWaitsForAPublisherThatOnlyAWorkerRemembers(t *testing.T) {
 			return err
 		})
 	}
-	ends(t, 2, late.id.String()+".*has not been read to its head", "catalog", "open", "--dir", c.Dir)
-	late.faults.Delete(cidlink.Link{Cid: late.head})
+	reason := "has not been read to its head"
+	if onlyIDs {
+		reason = "must announce again"
+	}
+	ends(t, 2, late.id.String()+".*"+reason, "catalog", "open", "--dir", c.Dir)
+	if late.faults.Delete(cidlink.Link{Cid: late.head}); onlyIDs {
+		late.publish()
+	}
 	localtest.Eventually(t, func() error { return hushdex(t, "catalog", "open", "--dir", c.Dir).differs(0, "is open") })
 	readerOf(t, c).expect(hashes, late.record("c", "m"))
 }
