@@ -33,7 +33,7 @@ The manual lacked how to make the metadata that `publisher.Add` needs, and where
 ## Choices
 
 - **`publish` delays only what it shows.** Changing the status itself, in the worker or in `publisher.Await`, would also have changed when a replacement passes over a stuck advertisement.
-- **`archive attach` waits for the copies.** The first attempt waited until status listed no problem. That still failed one time in three, since the copier of the entries keeps its old error a little longer. Waiting for both copies passed six times in six. It has no automatic test, because one would depend on that timing.
+- **`archive attach` waits for the copies.** The first attempt waited until status listed no problem. That still failed one time in three, since the copier of the entries keeps its old error a little longer. Waiting for both copies passed six times in six. `TestAnAttachOutlastsTheErrorsFromBeforeARepair` checks it on a simulated clock.
 
 ## Left as it is
 

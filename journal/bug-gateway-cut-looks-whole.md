@@ -8,4 +8,4 @@
 
 **Fix.** For HTTP/1.0 the answer is encoded twice, first to learn its `Content-Length`. A connection that is given up is aborted before the last part.
 
-**Test.** `TestALargeAnswerThatIsCutShortIsAnErrorInHTTP10`. The race was never seen, and has no test.
+**Test.** `TestALargeAnswerThatIsCutShortIsAnErrorInHTTP10`. The race was never seen on real processes. `TestAStalledReaderThatWakesAsItIsGivenUpGetsAnError` forces it.

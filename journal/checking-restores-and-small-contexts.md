@@ -26,7 +26,7 @@ The rig's last runs had 36,313 advertisements and 276 recorded commands, and aud
 | 20 errors in a record | All |
 | A build that drops overrides which files still need | 1,207 violations |
 | A build that leaves removals out of the archived log | Over 1,400 violations |
-| A build that drops overrides while it copies | **No,** in three runs. The copies may be too short, or another guard may cover it. |
+| A build that drops overrides while it copies | **No,** in three runs. [A later scene catches it](gaps-in-testing.md#the-rigs-missed-bug). |
 
 ## Verdicts
 

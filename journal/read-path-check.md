@@ -68,13 +68,13 @@ In `bench overload --quick` on one core, timely answers to gateways were 1.16, 1
 
 **Waiting lookups still held up their request.** The old stall after two lookups in doubt had only moved to 17, half of a new connection's window: another group's lookup took 802 ms. The window now passes over lookups that have waited 12 ms. A crowded hash also shrank its connection's window to two lookups.
 
-**Smaller faults,** found by reading. Each but the last now has a test:
+**Smaller faults,** found by reading. Each now has a test:
 
 - Readers could take every file descriptor. They now get three quarters.
 - A busy HTTP/2 connection always has some stream waiting, so it looked like the one that had stalled longest, and was dropped first.
 - An HTTP/2 handshake that ended after a stop began was closed under its first request.
 - The limit on connections did not count an IPv6 /64 as one address.
-- Two requests that saw two shard maps could leave the routers on the older one until the next. No test forces that order.
+- Two requests that saw two shard maps could leave the routers on the older one until the next.
 
 ## What is left
 

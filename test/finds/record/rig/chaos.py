@@ -25,6 +25,9 @@ for name, default in dict(
     orders=1,
     reshape=0,
     upkeep=0,
+    archive=0,
+    mirrors=0,
+    stock=0,
     crowd=0,
     bulk=0,
     format="compact",
@@ -237,9 +240,13 @@ def replace_member():
 
 made = set()
 flags = ["--log-retention", str(a.retention), "--format", a.format, "--replace-after", a.replace_after]
-with Cluster(a.members, a.nodes, a.spares, a.fronts, a.workers, a.cache, flags, a.worker_flags.split()) as c:
+with Cluster(a.members, a.nodes, a.spares, a.fronts, a.workers, a.cache, flags, a.worker_flags.split(), archive=bool(a.archive)) as c:
     load = Load(c, "-ads", a.ads, seed=a.seed)
     load.every_reader()
+    if a.stock:
+        load.stock_readers()
+    if a.mirrors:
+        load.mirrors()
     if c.fronts:
         load.relayed_readers()
     load.do("quiet", N=0)

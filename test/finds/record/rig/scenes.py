@@ -316,6 +316,35 @@ def small(c, load):
         settle(c, load, "copy")
 
 
+def old_pages(c: Cluster, load: Load) -> None:
+    """Every small context changes while a node holds copied pages that it has yet to store. Only its overrides can correct those."""
+    load.do("quiet", N=1)  # A node flushes, and so can drop overrides, only after seconds without a change, or once a minute.
+    for p in range(8):
+        load.do("contexts", P=p, N=150)
+    load.do("add", P=6, C=20, N=1500000)  # more than the members keep of their log
+    assert load.caught_up(120) is not None, "the contexts were not acknowledged"
+    copier, *sources = c.nodes
+    copier.shape("tbf rate 8mbit burst 64k latency 1s")
+    restart([copier], wipe=True)
+    deadline = time.time() + 90
+    while not copier.metric("hushdex_node_copied_bytes_total") > 5 << 20:
+        assert time.time() < deadline, "the node does not copy"
+        time.sleep(0.1)
+    load.note(copier, "is cut off from its sources")
+    handle = c.cut([copier], sources)
+    copier.shape()
+    for p in range(8):
+        load.do("renew", P=p)
+    assert load.caught_up(60) is not None, "the new metadata was not acknowledged"
+    time.sleep(12)
+    assert copier.metric("hushdex_node_missing_slots") > 0, "the copy ended too soon"
+    c.mend(handle)
+    settle(c, load, "copy")
+    # The store refuses pages whose overrides it has dropped, which hides that bug from readers.
+    if c.healthy(60) is not None and "pages were read at positions" in Path(copier.log).read_text():
+        load.note(copier, fault="overrides-dropped-during-copy")
+
+
 def degraded(c, load):
     """A group loses two nodes, and then the third. Removals and takedowns must show in the other groups. Any one disk may be all that returns."""
     changing(c, load)
@@ -498,6 +527,7 @@ SECONDS = int(os.environ.get("SECONDS_OF_FAULTS", 80))
 VARIED = dict(cache=2, node_flags=["--prefer-own-zone"] * (seed % 2), catalog_flags=["--log-retention", "1", "--format", "ipni" if seed % 3 == 0 else "compact"])
 SCENES = {
     "small": (small, VARIED),
+    "old-pages": (old_pages, VARIED | dict(nodes=3, fronts=1, node_flags=["--prefer-own-zone"])),
     "degraded": (degraded, VARIED | dict(nodes=[6, 9][seed // 2 % 2])),
     "restores": (restores, VARIED | dict(spares=3, archive=True)),
     "hard-restores": (hard_restores, VARIED | dict(nodes=[6, 9][seed // 2 % 2], archive=True)),

@@ -36,6 +36,8 @@ type chain struct {
 	last    *Event // the newest status
 	loose   []stay // from a superseded advertisement to the removal of its context
 	hidden  []window
+
+	mirrored bool
 }
 
 // A window is an order that began at t0 and had succeeded at t1.
@@ -163,6 +165,16 @@ func (j *judge) raise(c *chain, place int, e *Event) {
 
 // same compares an answer with the truth. Extended providers that may be denied are optional.
 func (j *judge) same(got map[Rec]int, want []Rec, e *Event, cut bool) bool {
+	if e.Stock { // contexts of one instant, with metadata of then or later
+		want = slices.DeleteFunc(want, func(r Rec) bool { return r.Ext })
+		for r, n := range got {
+			_, published := slices.BinarySearch(j.chains[r.P].metas[r.C], r.Meta)
+			if n != 1 || !published || !slices.ContainsFunc(want, func(w Rec) bool { return w.C == r.C && w.Who == r.Who && w.Meta <= r.Meta }) {
+				return false
+			}
+		}
+		return len(want) == len(got)
+	}
 	contexts, newest, matched := map[int]bool{}, 0, 0
 	if cut {
 		for r := range got {
@@ -265,14 +277,18 @@ func (j *judge) lookup(e *Event) {
 		}
 		place, ok, entry := c.floor, false, false
 		for r := range got {
-			place = max(place, 2*max(r.Meta, r.Addr)-1)
+			if !e.Stock || 2*r.Meta > top {
+				place = max(place, 2*max(r.Meta, r.Addr)-1)
+			}
 		}
 		for ; place <= top; place++ {
 			if ok, entry = fits(place, true); ok {
 				break
 			}
 		}
-		if ok {
+		if ok && e.Stock && e.Text != "" { // a hidden error may have made it look newer
+			continue
+		} else if ok {
 			if j.raise(c, place, e); entry {
 				heap.Push(&j.later, effect{e.T1, func() { id := [2]int64{int64(p), e.H}; j.shownAt[id] = max(j.shownAt[id], place/2+1) }})
 			}
@@ -283,6 +299,9 @@ func (j *judge) lookup(e *Event) {
 			if ok, _ = fits(past, false); ok {
 				kind = map[bool]string{true: "stale-after-ack(C1,C2,C6)", false: "went-back(C5,C8)"}[past < 2*c.acked]
 			}
+		}
+		if e.Stock {
+			kind = fmt.Sprint("stock-", kind, e.Text, map[bool]string{true: "-while-hiding"}[hidden])
 		}
 		because, _ := json.Marshal(c.because)
 		k := min(c.floor/2, len(c.ads))
@@ -297,7 +316,9 @@ func (j *judge) status(e *Event) {
 	steady := !hidden
 	if e.K == "state" {
 		j.counts["state-"+e.Text]++
-		if e.All != (e.Text == "acknowledged") || e.Text == "rejected" || e.Text == "skipped" {
+		// A mirror's chain goes on while its provider is denied.
+		mayReject := c.mirrored && c.hidden != nil && c.hidden[0].t0 < e.T1 && strings.Contains(e.Err, "denied by the operator")
+		if e.All != (e.Text == "acknowledged") || e.Text == "rejected" && !mayReject || e.Text == "skipped" {
 			j.fault("state(I6)", e, "")
 		}
 		if !e.All {
@@ -430,6 +451,8 @@ func check(args []string) {
 				}
 			}
 			j.status(e)
+		case "mirror":
+			j.chains[e.P].mirrored = true
 		case "due":
 			j.raise(j.chains[e.P], 2*e.Seq, e)
 		case "audit":

@@ -164,6 +164,8 @@ func ask(r *reader, h int64) {
 		switch r.Kind {
 		case "gateway":
 			r.viaGateway(&e, mh)
+		case "stock":
+			r.viaStock(&e, mh)
 		case "find":
 			r.viaCommand(&e, mh)
 		default:
@@ -392,6 +394,10 @@ func load() {
 			shared.Lock()
 			shared.readers = append(slices.DeleteFunc(shared.readers, func(o *reader) bool { return o.Name == r.Name }), slices.Repeat([]*reader{r}, r.Weight)...)
 			shared.Unlock()
+		case "mirror-id":
+			result = must(peer.IDFromPrivateKey(p.mirrorKey()))
+		case "mirror":
+			go p.mirror()
 		case "rate":
 			rate.Store(int64(c.N))
 		case "crowd-share":
@@ -424,7 +430,7 @@ func load() {
 				p.mu.Unlock()
 			}
 			result = lag
-		case "add", "again", "remove", "crowd", "touch", "contexts":
+		case "add", "again", "remove", "crowd", "touch", "contexts", "renew":
 			p.edit.Lock()
 			switch c.Do {
 			case "add":
@@ -435,6 +441,10 @@ func load() {
 				p.publish(Event{C: c.C, Rm: true})
 			case "touch":
 				p.publish(Event{C: 7, Meta: true})
+			case "renew": // new metadata for every context that mostly stays
+				for context := 100; context < p.next; context++ {
+					p.publish(Event{C: context, Meta: true})
+				}
 			case "contexts":
 				for range c.N {
 					p.publish(Event{C: p.next, Blocks: [][2]int64{fresh(4)}})

@@ -229,9 +229,17 @@ func (p *provider) announce() {
 		return
 	}
 	c := p.cids[len(p.cids)-1]
+	seq := p.seqOf[c.String()]
 	p.mu.Unlock()
+	if announce(c, p.n, p.id) {
+		announced[p.n].Store(int64(seq))
+	}
+}
+
+// announce reports whether some worker has taken the announce of the publisher whose path has number n.
+func announce(c cid.Cid, n int, publisher peer.ID) bool {
 	host, port, _ := strings.Cut(*listen, ":")
-	addr := multiaddr.StringCast(fmt.Sprintf("/ip4/%s/tcp/%s/http/http-path/%d/p2p/%s", host, port, p.n, p.id))
+	addr := multiaddr.StringCast(fmt.Sprintf("/ip4/%s/tcp/%s/http/http-path/%d/p2p/%s", host, port, n, publisher))
 	body := must(json.Marshal(map[string]any{"Cid": c, "Addrs": [][]byte{addr.Bytes()}}))
 	for _, i := range rand.Perm(len(workers)) {
 		request := must(http.NewRequest(http.MethodPut, workers[i]+"/announce", bytes.NewReader(body)))
@@ -239,14 +247,11 @@ func (p *provider) announce() {
 		if r, err := quick.Do(request); err == nil {
 			r.Body.Close()
 			if r.StatusCode == http.StatusNoContent {
-				p.mu.Lock()
-				seq := p.seqOf[c.String()]
-				p.mu.Unlock()
-				announced[p.n].Store(int64(seq))
-				return
+				return true
 			}
 		}
 	}
+	return false
 }
 
 var announced [256]atomic.Int64
@@ -334,8 +339,10 @@ func serveChains(w http.ResponseWriter, r *http.Request) {
 		panic(http.ErrAbortHandler)
 	}
 	var n int
-	if _, err := fmt.Sscanf(r.URL.Path, "/%d/ipni/v1/ad/", &n); err != nil || n < 0 || n >= len(providers) {
+	if _, err := fmt.Sscanf(r.URL.Path, "/%d/ipni/v1/ad/", &n); err != nil || n < 0 || n%firstMirror >= len(providers) {
 		http.NotFound(w, r)
+	} else if signed, is := mirrorHeads.Load(n); is && path.Base(r.URL.Path) == "head" {
+		w.Write(signed.([]byte))
 	} else if name := path.Base(r.URL.Path); name == "head" {
 		p := providers[n]
 		p.mu.Lock()

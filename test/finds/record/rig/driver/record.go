@@ -56,7 +56,7 @@ type Rec struct {
 
 // An Event is one line of the record. Times are microseconds of CLOCK_MONOTONIC.
 type Event struct {
-	K      string // seed, ad, status, state, due, get, audit, order, note
+	K      string // seed, ad, status, state, due, get, audit, order, note, mirror
 	T0, T1 int64
 	P      int        `json:",omitempty"`
 	Seq    int        `json:",omitempty"`
@@ -66,6 +66,7 @@ type Event struct {
 	Meta   bool       `json:",omitempty"`
 	Addr   int        `json:",omitempty"`
 	Ext    *Ext       `json:",omitempty"`
+	Stock  bool       `json:",omitempty"` // go-libipni's reader. Text then names any refusal that it hid.
 	Via    string     `json:",omitempty"`
 	H      int64      `json:",omitempty"`
 	All    bool       `json:",omitempty"`
