@@ -89,8 +89,8 @@ type Options struct {
 	AllContexts bool
 	// RecordsBytes, if not 0, is how much memory the client may fill with a copy of the index's sealed records, which it
 	// downloads and follows in the background. Answers are then a tenth of the size. It is worth it from some
-	// hundred thousand lookups on. Through a relay the copy is used only if all the records fit in three quarters of it,
-	// and from then on lookups fail while it is over 10 s out of date, or if they need a record for which it has no room.
+	// hundred thousand lookups on. Through a relay all the records must fit. Lookups then wait for the first download,
+	// and fail while the copy is over 10 s out of date, or if they need a record for which it has no room.
 	RecordsBytes int
 	// OnlyGivenURLs keeps the client from the other nodes that the index names.
 	// It does so anyway if the given URLs are not nodes', as with a load balancer.

@@ -15,8 +15,8 @@ import (
 	"github.com/hushdex/hushdex/internal/stream"
 )
 
-var errCopyIncomplete = fmt.Errorf("%w: the copy of the records is being downloaded again, or has outgrown --records-mib or Options.RecordsBytes: "+
-	"if this lasts, restart", ErrUnavailable)
+var errCopyIncomplete = fmt.Errorf("%w: the copy of the records is being downloaded, or does not fit in --records-mib or Options.RecordsBytes: "+
+	"if this lasts, raise that or leave it out", ErrUnavailable)
 
 // viaRelay runs a lookup from start to end.
 func (l *call) viaRelay() {
@@ -31,7 +31,7 @@ func (l *call) viaRelay() {
 	}
 	protocol, read := lookup.Protocol1, wholeBucket
 	var kept records.Recent
-	if c.records != nil && c.records.HoldsAll() {
+	if c.records != nil { // whatever it holds, or the index could single a reader out by stalling or padding its updates
 		protocol, read, kept = lookup.Protocol5, namedBucket, c.records.Recent()
 	}
 	var found relayedAnswer
@@ -55,6 +55,14 @@ func (l *call) viaRelay() {
 	if <-c.relays.turns; err != nil {
 		l.Fail(err)
 		return
+	}
+	if !found.span.IsZero() {
+		select {
+		case <-c.records.Downloaded():
+		case <-ctx.Done():
+			l.Fail(errCopyIncomplete)
+			return
+		}
 	}
 	opened, err := l.openRelayed(found, kept)
 	if err == nil && len(opened) == 0 && c.pin == nil && len(c.relays.all) > 1 {

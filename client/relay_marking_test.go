@@ -53,8 +53,7 @@ func TestOverfillingAGatewaysCopyChangesNothingThatItSends(t *testing.T) {
 	}
 }
 
-// Until its first download ends, a gateway asks as apps do. This test fails once that is no longer so.
-func TestKnownIssueStallingAGatewaysFirstDownloadSetsItApartFromOtherGateways(t *testing.T) {
+func TestStallingAGatewaysFirstDownloadChangesNothingThatItSends(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newFakeGateway(t)
 		g.nameRecords()
@@ -64,8 +63,31 @@ func TestKnownIssueStallingAGatewaysFirstDownloadSetsItApartFromOtherGateways(t 
 		g.update.Store(new([]byte))
 		stalled := g.reader(options)
 		time.Sleep(5 * time.Second)
-		if slices.Equal(g.sentBy(stalled), g.sentBy(other)) {
-			t.Error("the gateways can no longer be told apart so")
+		if sent, usual := g.sentBy(stalled), g.sentBy(other); !slices.Equal(sent, usual) {
+			t.Errorf("it sends %q, and other gateways %q", sent, usual)
+		}
+	})
+}
+
+func TestAGatewaysFirstLookupIsLikeItsLaterOnesAndWaitsForTheCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		g.nameRecords()
+		g.update.Store(new([]byte))
+		time.AfterFunc(time.Second, func() { g.update.Store(nil) })
+		roomy := g.reader(Options{Pin: g.pin(3, 8).String(), RecordsBytes: 1 << 20})
+		g.wantTruth(roomy, 1)
+		first := g.distinct()
+		size, _ := roomy.RecordsHeld()
+		tight := g.reader(Options{Pin: g.pin(3, 8).String(), RecordsBytes: size / 2})
+		time.Sleep(5 * time.Second)
+		for _, c := range []*Client{roomy, tight} {
+			if sent := g.sentBy(c); !slices.Equal(sent, first) {
+				t.Errorf("it sends %q, and a new gateway %q", sent, first)
+			}
+		}
+		if found, err := tight.Find(t.Context(), hash(9)); !errors.Is(err, errCopyIncomplete) {
+			t.Errorf("content whose record does not fit gave %v, %v", found, err)
 		}
 	})
 }

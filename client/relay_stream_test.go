@@ -257,21 +257,6 @@ func TestACopyThatIsOutOfStepChangesNothingThatIsSent(t *testing.T) {
 	}
 }
 
-func TestACopyWithoutRoomToGrowIsNotUsedThroughARelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := newFakeGateway(t)
-		roomy := g.reader(Options{Pin: g.pin(3, 8).String(), RecordsBytes: 1 << 20})
-		time.Sleep(3 * time.Second)
-		size, _ := roomy.RecordsHeld()
-		tight := g.reader(Options{Pin: g.pin(3, 8).String(), RecordsBytes: size + size/10})
-		time.Sleep(3 * time.Second)
-		if kept, used := tight.RecordsHeld(); size == 0 || kept > 0 || used {
-			t.Errorf("of %d bytes it keeps %d, and uses them: %t", size, kept, used)
-		}
-		g.wantTruth(tight, 1)
-	})
-}
-
 func TestAStreamThatBreaksCostsItsLookupsOnlyTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newFakeGateway(t)

@@ -31,7 +31,7 @@ A gateway never goes back to whole answers, so each way in which its copy can mi
 
 At first a gateway dropped a copy that had grown past seven eighths of its memory, and asked for whole answers again. But the index tells gateways' updates apart, and a gateway cannot tell padding from sealed records. One padded update thus moved one chosen gateway to protocol 1 for good, as `TestOverfillingAGatewaysCopyChangesNothingThatItSends` showed. It now keeps its oldest records, asks as before, and fails the lookups that need the others. The price is a restart once the records have honestly grown by a third or more.
 
-The first download can still be stalled or padded, which is a known issue:
+The first download could still be stalled or padded, [until we took the second of these options](bug-stalled-download-marks-a-gateway.md):
 
 | Option | Why not |
 |---|---|

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -30,9 +31,10 @@ type Copy struct {
 	maxSize  int
 	versions atomic.Pointer[Recent]
 	refusals int
-	// A relayed copy is of use only if it holds all. One that is too small for that holds nothing, and is not followed.
-	relayed, tooSmall bool
-	holdsAll          atomic.Bool
+	relayed  bool
+	// firstDownload closes downloaded.
+	firstDownload sync.Once
+	downloaded    chan struct{}
 }
 
 // NewCopy returns an empty copy that will take about maxSize bytes at most.
@@ -48,7 +50,7 @@ func (c *Copy) Current() *Version {
 
 // Follow keeps the copy up to date until ctx ends, and passes each failure to report. It waits a second before trying again.
 func (c *Copy) Follow(ctx context.Context, fetch Fetch, report func(error)) {
-	for ctx.Err() == nil && !c.tooSmall {
+	for ctx.Err() == nil {
 		response, err := fetch(ctx, c.Request())
 		more := false
 		if err == nil {
@@ -93,12 +95,14 @@ func (c *Copy) Update(response []byte) (more bool, err error) {
 		return false, errors.New("an update of the records holds less than the copy")
 	}
 	next := old.after(&u, c.maxSize)
-	c.refusals = 0
+	c.refusals, more = 0, !next.complete && (next.size > old.Size() || len(response) > pageSize)
 	if c.relayed {
 		c.versions.Store(new(c.Recent().with(next)))
-		c.decide(old, next)
+		if !more {
+			c.firstDownload.Do(func() { close(c.downloaded) })
+		}
 	} else {
 		c.versions.Store(&Recent{next})
 	}
-	return !next.complete && (next.size > old.Size() || len(response) > pageSize), nil
+	return more, nil
 }

@@ -30,7 +30,7 @@ func (r Recent) with(v *Version) Recent {
 // NewRelayedCopy is NewCopy for a reader behind a relay, whose lookups cannot say what it holds.
 func NewRelayedCopy(maxSize int) *Copy {
 	c := NewCopy(maxSize)
-	c.relayed = true
+	c.relayed, c.downloaded = true, make(chan struct{})
 	return c
 }
 
@@ -43,22 +43,14 @@ func (c *Copy) pause() time.Duration {
 	return pollEvery
 }
 
-// HoldsAll reports whether a relayed reader asks for answers that name records. That never ends. If a stale or
-// overfull copy changed its lookups, the index could single the reader out by stalling or padding its updates.
-func (c *Copy) HoldsAll() bool { return c.holdsAll.Load() }
-
-// decide takes a relayed copy's update from one version to the next. A copy comes into use only with room for the records
-// to grow by a third, and with its second complete version, by when every server has reached the first.
-func (c *Copy) decide(old, next *Version) {
-	switch {
-	case c.HoldsAll():
-	case next.size > c.maxSize/4*3:
-		c.tooSmall = true
-		c.versions.Store(nil)
-	case old.Complete() && next.complete:
-		c.holdsAll.Store(true)
-	}
+// HoldsAll reports whether a relayed copy has had two complete versions. By the second, every server has reached the first.
+func (c *Copy) HoldsAll() bool {
+	r := c.Recent()
+	return len(r) > 1 && r[0].complete
 }
+
+// Downloaded is closed once a relayed copy has first taken all that fits.
+func (c *Copy) Downloaded() <-chan struct{} { return c.downloaded }
 
 // Within returns the newest version whose mark lies in a span, among the present ones and those that a lookup began with.
 // On a narrow link, the copy may have left the span before the answer is through.
