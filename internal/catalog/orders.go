@@ -164,6 +164,7 @@ func (l *leader) onEnded(from caller, names []string) {
 		if logged, err := l.panels.End(names); err != nil {
 			l.refuse(from, err.Error())
 		} else {
+			l.logAhead(from)
 			l.once(from, logged, func() { l.replyJSON(from, "changes no longer wait for those processes") })
 		}
 	})
@@ -185,7 +186,7 @@ func (l *leader) changeMembers(from caller, order control.Order, asked time.Dura
 }
 
 func (l *leader) replaceMember(from caller, order control.Order) {
-	l.member.Replace(order.RemoveMember, order.AddMember, func(err error) {
+	l.member.Replace(order.RemoveMember, order.AddMember, from.order.ownEntry(), func(err error) {
 		switch {
 		case errors.Is(err, raftlog.ErrNotLeader):
 			l.reply(from, control.Unavailable, nil)

@@ -72,7 +72,32 @@ func (s *stamps) onOrder(from caller, order control.Order) {
 		return
 	}
 	s.take(from, *order.Stamp, order.History, func(from caller) { s.l.onOrder(from, order) },
-		func(from caller, _ *receipts.Receipt) { s.l.replyJSON(from, "the command is recorded") })
+		func(from caller, _ *receipts.Receipt) {
+			if loggedAhead(order) {
+				s.l.onOrder(from, order)
+			} else {
+				s.l.replyJSON(from, "the command is recorded")
+			}
+		})
+}
+
+// loggedAhead reports whether no single record has an order's effect. Its entry then comes first, and does not show that it is done. Each can be repeated.
+func loggedAhead(o control.Order) bool {
+	return o.RemoveMember != "" || o.AddMember != "" || len(o.Ended) > 0 || o.AllEnded || o.Trust
+}
+
+func (l *leader) logAhead(from caller) {
+	if entry := from.order.ownEntry(); entry != nil {
+		l.propose(entry) // If that fails, end tries again.
+	}
+}
+
+// ownEntry returns an entry that has only the order, or nil for a nil one.
+func (o *stampedOrder) ownEntry() []byte {
+	if o == nil {
+		return nil
+	}
+	return o.wrap(nil)
 }
 
 // onStep reports whether a step has a stamp, and takes it if so.

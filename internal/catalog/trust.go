@@ -67,6 +67,7 @@ func (l *leader) logIsIntact() bool {
 
 // onTrust takes the operator's word, and replies once the nodes have had the time to report.
 func (l *leader) onTrust(from caller) {
+	l.logAhead(from)
 	l.operatorTrusts = true
 	l.rollback.Overrule()
 	deadline := l.env.Now() + 2*rollback.ReportWait

@@ -25,6 +25,7 @@ const changeTicks = 4 * secondTicks
 // A change is a call of Replace under way. It takes one entry for each member.
 type change struct {
 	remove, add loop.Addr
+	cause       []byte
 	term        uint64
 	// trial is an empty entry by which members show that they can write, and after the stamp that their answers must be later than.
 	trial        uint64
@@ -37,7 +38,8 @@ type change struct {
 // Replace removes one member and adds another; either may be "". Neither happens until the new one has caught up.
 // It must already run, with an empty disk and the new list of members. A member that works is removed last, and any
 // other first. done runs later. Whatever is already so is skipped, so the call can be repeated.
-func (m *Member) Replace(remove, add loop.Addr, done func(error)) {
+// cause, unless it is nil, is the data of an entry that is logged just before the first change of the list.
+func (m *Member) Replace(remove, add loop.Addr, cause []byte, done func(error)) {
 	var err error
 	switch {
 	case !m.leading():
@@ -52,7 +54,7 @@ func (m *Member) Replace(remove, add loop.Addr, done func(error)) {
 		err = ErrNotLeader
 	default:
 		m.pump()
-		m.change = &change{remove: remove, add: add, term: m.term, trial: m.log.last().index, after: m.incarnation.stamp, began: m.ticks, asked: -1, done: done}
+		m.change = &change{remove: remove, add: add, cause: cause, term: m.term, trial: m.log.last().index, after: m.incarnation.stamp, began: m.ticks, asked: -1, done: done}
 		m.env.Post(m.finishEvent)
 		return
 	}
@@ -129,6 +131,10 @@ func (m *Member) stepChange(c *change) (ended bool, err error) {
 	if len(steps) == 0 {
 		return true, nil
 	}
+	if c.cause != nil && m.node.Propose(c.cause) != nil {
+		return true, ErrNotLeader
+	}
+	c.cause = nil
 	err = m.proposeMembers(step.kind, step.addr, step.next)
 	c.index, c.began = m.log.last().index, m.ticks
 	return err != nil, err

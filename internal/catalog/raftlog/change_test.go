@@ -143,7 +143,7 @@ func (c *cluster) replaceSlowly() (leader, old, kept, added *world.Process) {
 	c.w.Run(time.Second)
 	m := machineOf(leader)
 	m.env = faultyEnv{Env: m.env, losesBulk: true, deaf: "x"}
-	m.Replace(old.Addr, "x", func(error) {})
+	m.Replace(old.Addr, "x", nil, func(error) {})
 	c.w.Run(time.Second)
 	return leader, old, kept, added
 }
@@ -195,7 +195,7 @@ func TestReplacingAWorkingMemberOutlastsADeathAtEachStep(t *testing.T) {
 		old, kept, m := followers[0], followers[1], machineOf(leader)
 		added := c.add("x", []loop.Addr{leader.Addr, kept.Addr, "x"})
 		c.w.Run(time.Second)
-		m.Replace(old.Addr, "x", func(error) {})
+		m.Replace(old.Addr, "x", nil, func(error) {})
 		for range steps {
 			at := machineOf(kept).MembersChangedAt()
 			if !c.w.RunUntil(10*time.Second, func() bool { return machineOf(kept).MembersChangedAt() > at }) {

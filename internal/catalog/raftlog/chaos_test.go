@@ -47,7 +47,7 @@ func TestReplaceUnderFaults(t *testing.T) {
 		var ask func()
 		ask = func() {
 			if leader, _ := c.roles(); leader != nil && leader.Awake() {
-				machineOf(leader).Replace(old.Addr, "x", func(err error) { replaced = replaced || err == nil })
+				machineOf(leader).Replace(old.Addr, "x", nil, func(err error) { replaced = replaced || err == nil })
 			}
 			w.After(w.Upto(3*time.Second), ask)
 		}

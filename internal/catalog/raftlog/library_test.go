@@ -97,7 +97,7 @@ func TestMembersTakenFromAnAnswerAreRaftsVotersBeforeAndAfterTheLogHasThem(t *te
 	mend := c.w.Split(followers[:1], c.processes)
 	for _, p := range followers[1:3] {
 		done := false
-		machineOf(leader).Replace(p.Addr, "", func(err error) { done = err == nil })
+		machineOf(leader).Replace(p.Addr, "", nil, func(err error) { done = err == nil })
 		c.await("the removal", func() bool { return done })
 	}
 	want, next := votersOf(machineOf(leader).Member), machineOf(leader).members

@@ -292,7 +292,7 @@ func (c *cluster) replace(remove, add loop.Addr) error {
 		var leader *world.Process
 		c.await("a leader", func() bool { leader, _ = c.roles(); return leader != nil })
 		var result *error
-		machineOf(leader).Replace(remove, add, func(err error) { result = &err })
+		machineOf(leader).Replace(remove, add, nil, func(err error) { result = &err })
 		c.await("the change", func() bool { return result != nil })
 		if !errors.Is(*result, ErrNotLeader) && !errors.Is(*result, ErrCatchingUp) {
 			return *result

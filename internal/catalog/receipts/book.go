@@ -42,16 +42,16 @@ func (b *Book) Load(t table.Reader) error {
 	})
 }
 
-// Record adds a receipt to a table's book, and returns the book. A second entry of the same order is the step for its history.
+// Record adds a receipt to a table's book, and returns the book. A further entry of the same order is a repeat or, if it has no History, the step for that.
 func Record(t table.Writer, r Receipt) (*Book, error) {
 	b := new(Book)
 	if err := b.Load(t); err != nil {
 		return nil, err
 	}
-	if first := b.Find(r.ID); first != nil {
-		first.History = nil
-	} else {
+	if first := b.Find(r.ID); first == nil {
 		b.Recorded, b.receipts = b.Recorded+1, append(b.receipts[max(len(b.receipts)+1-kept, 0):], r)
+	} else if len(r.History) == 0 {
+		first.History = nil
 	}
 	t.Set(key, codec.AppendList(codec.AppendUint(nil, b.Recorded), b.receipts, func(r Receipt, dst []byte) []byte {
 		return codec.AppendBytes(codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, r.ID), r.At), r.Reply), r.History)

@@ -1,0 +1,248 @@
+package catalog
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+// A tabledOrder is a control.Order or a ledger.Command, and the orders that it needs first.
+type tabledOrder struct {
+	order  any
+	first  []any
+	spares bool
+	// refused is set where the stage lacks what the order is about, such as a chain or an archive. It must then change nothing.
+	refused bool
+}
+
+const somePeer, otherPeer = "\x00\x01p", "\x00\x01q"
+
+var (
+	allowPeer    = &ledger.Order{Verb: ledger.SetStanding, Peer: somePeer, Standing: ledger.Allowed}
+	allowOther   = &ledger.Order{Verb: ledger.AllowPublisher, Peer: somePeer, Publisher: otherPeer}
+	addGroup     = control.Order{AddGroups: 1}
+	beginImport  = control.Order{Import: &control.Import{Source: "other"}}
+	someTakedown = &ledger.Takedown{Deny: true, Content: []ledger.Content{{Name: "content"}}}
+)
+
+var everyOrder = map[string]tabledOrder{
+	"content deny":              {order: someTakedown},
+	"content allow":             {order: &ledger.Takedown{Content: someTakedown.Content}, first: []any{someTakedown}},
+	"provider allow":            {order: allowPeer},
+	"provider deny":             {order: &ledger.Order{Verb: ledger.SetStanding, Peer: somePeer, Standing: ledger.Denied}},
+	"provider unlist":           {order: &ledger.Order{Verb: ledger.SetStanding, Peer: somePeer}, first: []any{allowPeer}},
+	"provider allow-publisher":  {order: allowOther},
+	"provider revoke-publisher": {order: &ledger.Order{Verb: ledger.RevokePublisher, Peer: somePeer, Publisher: otherPeer}, first: []any{allowOther}},
+	"provider quota":            {order: &ledger.Order{Verb: ledger.AmendQuota, Quota: ledger.Quota{Hashes: 5}}},
+	"provider quota --reset":    {order: &ledger.Order{Verb: ledger.SetQuota}},
+	"provider skip-missing":     {order: &ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped}},
+	"provider skip":             {order: &ledger.Order{Verb: ledger.Skip, Peer: somePeer, Ad: cid.MustParse("bafkqaalb")}, refused: true},
+	"provider accept":           {order: &ledger.Order{Verb: ledger.Accept, Peer: somePeer}, refused: true},
+	"provider accept-rollback":  {order: &ledger.Order{Verb: ledger.AcceptRollback, Peer: somePeer}, refused: true},
+	"provider reset":            {order: &ledger.Order{Verb: ledger.Reset, Peer: somePeer}, refused: true},
+	"provider import":           {order: beginImport},
+	"catalog small-contexts":    {order: &ledger.Order{Verb: ledger.SetSmallLimit, SmallLimit: ledger.SmallLimit{Fixed: true, Entries: 4}}},
+	"catalog open":              {order: control.Order{Open: true, AcceptRollback: true}, first: []any{beginImport}},
+	"catalog remove":            {order: control.Order{RemoveMember: "m4"}, first: []any{control.Order{AddMember: "m4"}}},
+	"catalog add":               {order: control.Order{AddMember: "m4"}},
+	"catalog ended":             {order: control.Order{Ended: []string{"a"}, AllEnded: true}},
+	"catalog trust":             {order: control.Order{Trust: true}},
+	"group add":                 {order: control.Order{AddGroups: 1, ShareZones: true}, spares: true},
+	"group replace":             {order: control.Order{ReplaceNode: "a"}, spares: true},
+	"group drain":               {order: control.Order{DrainGroup: 1}},
+	"group cancel":              {order: control.Order{CancelMoves: true}, first: []any{addGroup}, spares: true},
+	"group balance":             {order: control.Order{Balance: true}},
+	"group mend":                {order: control.Order{MendZones: true}},
+	"key rotate":                {order: control.Order{RotateKey: true}},
+	"key retire":                {order: control.Order{RetireKeys: true}, first: []any{control.Order{RotateKey: true}}},
+	"key size":                  {order: control.Order{PinBits: new(uint8(9))}},
+	"ingest resume":             {order: control.Order{ResumeIngestion: true}},
+	"ingest forget":             {order: control.Order{ForgetWorker: "w"}, refused: true},
+	"front forget":              {order: control.Order{ForgetFront: "f"}, refused: true},
+	"archive attach":            {order: control.Order{AttachArchive: true}, refused: true},
+	"archive detach":            {order: control.Order{DetachArchive: true}, refused: true},
+}
+
+func TestTheTableHasEveryOrderOfTheCatalog(t *testing.T) {
+	covered := []string{"Stamp", "History", "NoteOrder", "VerifyArchive", "SnapshotArchive"} // which are no commands' orders
+	fields := reflect.VisibleFields(reflect.TypeFor[control.Order]())
+	for _, row := range everyOrder {
+		for _, field := range fields {
+			if order, is := row.order.(control.Order); is && !reflect.ValueOf(order).FieldByIndex(field.Index).IsZero() {
+				covered = append(covered, field.Name)
+			}
+		}
+	}
+	for _, field := range fields {
+		if !slices.Contains(covered, field.Name) {
+			t.Errorf("everyOrder lacks %s", field.Name)
+		}
+	}
+}
+
+// A command gives one order. It hears nothing while it is deaf.
+type command struct {
+	stagedClient
+	deaf    bool
+	outcome *error
+}
+
+func (c *command) Receive(m loop.Message) {
+	if !c.deaf {
+		c.Client.Receive(m)
+	}
+}
+
+func (s *stage) runCommand(name string, order any, hold func(c *command, send func())) *command {
+	c := new(command)
+	c.process = s.w.Add(loop.Addr(name), auth.Admin, func(env loop.Env, _ vfs.FS, _ *slog.Logger) (world.Program, error) {
+		c.Client = control.NewClient(delayingEnv{env, func(send func()) { hold(c, send) }}, []loop.Addr{"m1", "m2", "m3"})
+		c.StampOrders(name)
+		return c, nil
+	})
+	c.process.Start()
+	switch order := order.(type) {
+	case control.Order:
+		order.History = noteOf(name)
+		c.Administer(order, func(_ string, err error) { c.outcome = &err })
+	case ledger.Command:
+		c.Commit(control.Step{Source: "operator", Command: ledger.EncodeLogged(ledger.Logged{Command: order})}, func(r control.Receipt, err error) {
+			if len(r.Reply) > 0 {
+				err = control.ErrRefused
+			}
+			c.outcome = &err
+		})
+	}
+	return c
+}
+
+func atOnce(_ *command, send func()) { send() }
+
+func (s *stage) finish(c *command, refused bool) {
+	s.Helper()
+	if s.within(30*time.Second, "the command has ended", func() bool { return c.outcome != nil }); (*c.outcome != nil) != refused {
+		s.Fatalf("the command ends with %v", *c.outcome)
+	}
+}
+
+func (row tabledOrder) stage(t *testing.T) *stage {
+	order, _ := row.order.(control.Order)
+	nodes := []string{"a", "b", "c"}
+	if order.DrainGroup != 0 {
+		nodes = append(nodes, "d", "e", "f")
+	}
+	s := newStageOf(t, nodes...)
+	if row.spares {
+		for _, name := range []string{"d", "e", "f", "g", "h", "i"} { // enough to carry an order out twice
+			s.startNode(name)
+		}
+	}
+	if order.AddMember+order.RemoveMember != "" {
+		s.members = append(s.members, s.w.Add("m4", auth.Catalog, func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
+			return Open(env, Config{Self: "m4", Members: []loop.Addr{"m1", "m2", "m3", "m4"}, FS: fs, Dir: "catalog", Ledger: ledger.New(), Format: index.Compact, Nodes: 3, Log: log})
+		}))
+		s.members[3].Start()
+		for _, n := range s.nodes {
+			n.members = append(n.members, "m4")
+		}
+	}
+	s.w.Run(soon)
+	for i, order := range row.first {
+		s.finish(s.runCommand(fmt.Sprint("first", i), order, atOnce), false)
+		s.w.Run(4 * time.Second)
+	}
+	return s
+}
+
+// describeEffects returns all that the order named "tested" may have left.
+func (s *stage) describeEffects() string {
+	s.w.Run(4 * time.Second)
+	orders, err := ledger.Client{Catalog: stagedQueries{s: s, c: s.startCommand("observer", nil)}}.PastOrders(s.Context())
+	if err != nil {
+		s.Fatal(err)
+	}
+	var history []string
+	for _, o := range orders {
+		if o.Text != "later" {
+			history = append(history, o.Text)
+		}
+	}
+	_, l := s.leader()
+	m := l.state.Shards
+	return fmt.Sprintf("history %q, %d groups, moving %v, node a in group %d, %d keys for %d bits, %d members, imports %q",
+		history, len(m.Groups), l.status().Moving, m.GroupOf("a"), len(m.OHTTP.Accepted()), m.OHTTP.PlannedBits, len(l.members()), l.state.Imports)
+}
+
+func (s *stage) noted() bool {
+	_, l := s.leader()
+	return bytes.Contains(l.orders.ReviewMemo(control.Memo{}, l.answering).Orders, []byte("tested"))
+}
+
+// After any fault, the cluster is as if the order had gone through, with its history and its note, or else as if it had never been given.
+func TestEveryOrderIsCarriedOutWholeAndOnceOrNotAtAll(t *testing.T) {
+	for name, row := range everyOrder {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var nothing, whole string
+			try := func(fault string, run func(*stage), want ...string) (got string) {
+				t.Run(fault, func(t *testing.T) {
+					s := row.stage(t)
+					run(s)
+					if got = s.describeEffects(); len(want) > 0 && (!slices.Contains(want, got) || got != nothing && !s.noted()) {
+						t.Errorf("it leaves %s, and is noted: %v; want one of %q", got, s.noted(), want)
+					}
+				})
+				return got
+			}
+			nothing = try("no order", func(*stage) {})
+			whole = try("no fault", func(s *stage) { s.finish(s.runCommand("tested", row.order, atOnce), row.refused) })
+			if (whole == nothing) != row.refused {
+				t.Fatalf("it makes %s of %s", whole, nothing)
+			}
+			try("lost reply", func(s *stage) {
+				sent := 0
+				c := s.runCommand("tested", row.order, func(c *command, send func()) {
+					if sent++; sent == 1 {
+						c.deaf = true
+						s.w.After(control.CallTimeout+soon, func() { c.deaf = false })
+					}
+					send()
+				})
+				s.finish(c, row.refused)
+			}, whole)
+			try("late request", func(s *stage) {
+				var late func()
+				c := s.runCommand("tested", row.order, func(_ *command, send func()) { late = send })
+				s.within(time.Second, "the order is sent", func() bool { return late != nil })
+				c.deaf = true
+				s.finish(s.runCommand("later", &ledger.Note{Text: "later"}, atOnce), false)
+				late()
+			}, nothing)
+			for entries := range index.Position(3) {
+				try(fmt.Sprint("killed with its leader after entries: ", entries), func(s *stage) {
+					process, l := s.leader()
+					start, c := l.state.Committed, s.runCommand("tested", row.order, atOnce)
+					s.within(30*time.Second, "the moment has come", func() bool { return c.outcome != nil || len(l.stamps.open) > 0 && l.state.Committed >= start+entries })
+					c.process.Crash(true)
+					process.Crash(true)
+					process.Start()
+					s.leader()
+				}, nothing, whole)
+			}
+		})
+	}
+}
