@@ -7,6 +7,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
 // withCatalog runs an operator's command with a client that holds the admin credential.
@@ -15,7 +16,14 @@ func withCatalog(ctx context.Context, flags *process.AdminFlags, run func(contex
 	if err != nil {
 		return err
 	}
-	return withCatalogAt(ctx, endpoint, run)
+	return withCatalogAt(ctx, endpoint, func(ctx context.Context, client *control.Client) error {
+		before := admin.Unsaved(flags.OrdersFile())
+		err := run(ctx, client)
+		if now := admin.Unsaved(flags.OrdersFile()); err != nil && now != "" && now != before && !errors.Is(err, control.ErrUnavailable) {
+			_, _ = admin.SaveOrders(ctx, client, flags.OrdersFile()) // It was refused, or done in part. If this fails too, the mark stays.
+		}
+		return err
+	})
 }
 
 func withCatalogAt(ctx context.Context, endpoint *process.Endpoint, run func(context.Context, *control.Client) error) error {

@@ -170,7 +170,7 @@ catalog marks it as detached as soon as it can be reached.`,
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			guardOrders(client)
+			guardOrders(flags, client)
 			if err := insist(ctx, client, listed(cmd, control.Order{DetachArchive: true}), cmd.OutOrStdout()); err != nil {
 				return err
 			}
@@ -197,7 +197,7 @@ complete copy of the catalog's table.`,
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			guardOrders(client)
+			guardOrders(flags, client)
 			if err := insist(ctx, client, listed(cmd, control.Order{AttachArchive: true}), io.Discard); err != nil {
 				return err
 			}

@@ -24,8 +24,13 @@ func whenAndWhere() string {
 	return fmt.Sprintf("at %s on %s", time.Now().Format(time.RFC3339), cmp.Or(host, "an unknown machine"))
 }
 
-// guardOrders comes before each change of keys or policy. The workers then hear of it, even if the command does not live to see it.
-func guardOrders(client *control.Client) { client.StampOrders(whenAndWhere()) }
+// guardOrders comes before each change of keys or policy. Even if the command does not live to see it,
+// the workers then hear of it, and admin/orders is known to be out of date.
+func guardOrders(flags *process.AdminFlags, client *control.Client) {
+	note := whenAndWhere()
+	client.StampOrders(note)
+	client.BeforeOrders(func() { _ = admin.MarkUnsaved(flags.OrdersFile(), note) }) // noteOrders reports a folder that cannot be written.
+}
 
 // noteOutcome follows orders for the ledger that have ended with err, and returns that. One that the ledger has refused is noted too.
 func noteOutcome(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, client *control.Client, err error) error {

@@ -59,7 +59,7 @@ The command succeeds once lookups show the change. It is safe to repeat.`}
 			if err != nil {
 				return err
 			}
-			guardOrders(catalog)
+			guardOrders(cluster, catalog)
 			err = admin.Operator{Catalog: catalog, Wait: *wait, Reason: c.Reason}.TakeDown(ctx, content, deny)
 			if err := noteOutcome(ctx, cmd, cluster, catalog, err); err != nil {
 				return err

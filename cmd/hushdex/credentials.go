@@ -123,6 +123,9 @@ func unheard(status control.Status) (names []string) {
 			names = append(names, "node "+node.Name)
 		}
 	}
+	for _, spare := range status.SparesSilent {
+		names = append(names, "spare "+spare)
+	}
 	for _, front := range status.FrontsDown {
 		names = append(names, "front "+front.Name)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -32,7 +33,7 @@ func TestOnlyResetLiftsALimit(t *testing.T) {
 func TestCredentialsAreNotRetiredWhileAnExpectedProcessIsUnheard(t *testing.T) {
 	missed := index.Node{Name: "missed"}
 	for _, status := range []control.Status{
-		{Members: []control.MemberStatus{{Addr: "missed"}}}, {FrontsDown: []index.Node{missed}}, {WorkersDown: []string{"missed"}},
+		{Members: []control.MemberStatus{{Addr: "missed"}}}, {FrontsDown: []index.Node{missed}}, {WorkersDown: []string{"missed"}}, {SparesSilent: []string{"missed"}},
 		{Nodes: []control.NodeStatus{{Node: missed, Group: 1}}}, {Nodes: []control.NodeStatus{{Node: missed, Leaving: 1}}},
 	} {
 		if err := checkRetirement(status, "new"); err == nil || !strings.Contains(err.Error(), "missed") {
@@ -41,5 +42,19 @@ func TestCredentialsAreNotRetiredWhileAnExpectedProcessIsUnheard(t *testing.T) {
 	}
 	if err := checkRetirement(control.Status{Nodes: []control.NodeStatus{{Node: missed}, {Group: 1, Up: true}}}, "new"); err != nil {
 		t.Errorf("with a spare that has gone: %v", err)
+	}
+}
+
+func TestOnlyAnAddressThatWasAMembersCanBeRemoved(t *testing.T) {
+	three := []control.MemberStatus{{Addr: "a"}, {Addr: "b"}, {Addr: "c"}}
+	for _, c := range []struct {
+		remove, add loop.Addr
+		members     int
+		ok          bool
+	}{{"a", "", 3, true}, {"former", "", 3, true}, {"typo", "", 3, false}, {"typo", "new", 3, false}, {"dead", "new", 2, true}, {"dead", "c", 3, true}} {
+		err := checkWasMember(control.Order{RemoveMember: c.remove, AddMember: c.add}, control.Status{Members: three[:c.members]}, []ledger.PastOrder{{Text: "catalog remove former"}})
+		if (err == nil) != c.ok {
+			t.Errorf("%+v: %v", c, err)
+		}
 	}
 }

@@ -120,7 +120,7 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 		}
 		return nil
 	}
-	guardOrders(catalog)
+	guardOrders(f.cluster, catalog)
 	err = admin.Operator{Catalog: catalog, Wait: denialWait}.SetStanding(ctx, plan.Denials, ledger.Denied, true)
 	if err == nil {
 		err = f.closeIfUnused(ctx, catalog, out)

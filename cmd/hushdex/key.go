@@ -31,7 +31,7 @@ func init() {
 	run := func(order control.Order) func(*cobra.Command, []string) error {
 		return func(cmd *cobra.Command, _ []string) error {
 			return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
-				guardOrders(catalog)
+				guardOrders(flags, catalog)
 				if _, err := ledger.Promise(func(done func(string, error)) { catalog.Administer(listed(cmd, order), done) })(ctx); err != nil {
 					return err
 				}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -54,11 +55,51 @@ func memberCommand(use, short string, count int, help string, order func(addrs [
 			}
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
+			if err := checkRemoval(ctx, cmd, client, order(addrs)); err != nil {
+				return err
+			}
 			return insist(ctx, client, listed(cmd, order(addrs)), cmd.OutOrStdout())
 		})
 	}
 	addReasonFlag(cmd)
 	return cmd
+}
+
+// checkRemoval refuses to remove an address that never was a member's. The catalog would skip that, so that an order can be repeated.
+func checkRemoval(ctx context.Context, cmd *cobra.Command, client *control.Client, order control.Order) error {
+	if order.RemoveMember == "" {
+		return nil
+	}
+	var status control.Status
+	var history []ledger.PastOrder
+	for deadline := time.Now().Add(insistFor); ; time.Sleep(insistPause) {
+		var err error
+		if status, err = ledger.Promise(client.Status)(ctx); err == nil && !hasMember(status, order.RemoveMember) {
+			history, err = ledgerFor(cmd, client).PastOrders(ctx)
+		}
+		if err == nil {
+			return checkWasMember(order, status, history)
+		} else if !errors.Is(err, control.ErrUnavailable) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func hasMember(status control.Status, addr loop.Addr) bool {
+	return slices.ContainsFunc(status.Members, func(m control.MemberStatus) bool { return m.Addr == addr })
+}
+
+func checkWasMember(order control.Order, status control.Status, history []ledger.PastOrder) error {
+	removed := slices.ContainsFunc(history, func(o ledger.PastOrder) bool {
+		words := strings.Fields(o.Text)
+		return len(words) > 2 && words[0] == "catalog" && words[2] == string(order.RemoveMember)
+	})
+	// A replacement that was cut short may have removed it unlisted. Finishing that leaves an odd number of members.
+	finishes := order.AddMember != "" && (len(status.Members)%2 == 1) == hasMember(status, order.AddMember)
+	if hasMember(status, order.RemoveMember) || removed || finishes {
+		return nil
+	}
+	return fmt.Errorf("nothing was changed, since %s is no member: `hushdex status` lists them", order.RemoveMember)
 }
 
 // An administrator is a *control.Client.

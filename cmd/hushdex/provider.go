@@ -152,7 +152,7 @@ func withPeers(cmd *cobra.Command, cluster *process.AdminFlags, args []string, r
 		if cmd.Annotations[policyAnnotation] == "" {
 			return run(ctx, catalog, ids)
 		}
-		guardOrders(catalog)
+		guardOrders(cluster, catalog)
 		return noteOutcome(ctx, cmd, cluster, catalog, run(ctx, catalog, ids))
 	})
 }

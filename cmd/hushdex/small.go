@@ -40,7 +40,7 @@ and changes no answer. That waits while a node is short of room: see "hushdex st
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
 			if len(args) > 0 {
-				guardOrders(catalog)
+				guardOrders(flags, catalog)
 				_, err := ledgerFor(cmd, catalog).Send(time.Now(), &order)(ctx)
 				if err := noteOutcome(ctx, cmd, flags, catalog, err); err != nil {
 					return err

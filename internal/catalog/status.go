@@ -56,7 +56,9 @@ func (l *leader) rollCall(from caller, asked time.Duration) {
 		l.env.After(tickPeriod/2, func() { l.rollCall(from, asked) })
 	default:
 		l.fronts.Refresh()
-		l.replyJSON(from, l.status())
+		status := l.status()
+		status.SparesSilent = l.nodes.SilentSpares()
+		l.replyJSON(from, status)
 	}
 }
 

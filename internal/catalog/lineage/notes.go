@@ -66,6 +66,11 @@ func (o lostOrder) Apply(t table.Writer) error {
 	return nil
 }
 
+// NoteLost tells a table which is restored from v that it may lack a later order. The text is as that of a Note.
+func (v Lineage) NoteLost(t table.Writer, text string) error {
+	return lostOrder{Note{Lineage: v, Text: text[:min(len(text), maxNoteText)]}}.Apply(t)
+}
+
 // An acceptance is a record of the operator's word that the restore may undo orders. It is a random ID, which each worker notes
 // once it has dropped the notes that this covers. A restore leaves it out for the first leader to choose, as did releases up to 949f21bb.
 type acceptance uint64

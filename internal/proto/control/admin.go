@@ -44,6 +44,8 @@ type Status struct {
 	FrontsDown []index.Node `json:"fronts_down,omitempty"`
 	// WorkersDown names the workers that are expected, and have not reported lately.
 	WorkersDown []string `json:"workers_down,omitempty"`
+	// SparesSilent is only in the reply to a roll call. It names the spares that have lately fallen silent.
+	SparesSilent []string `json:"spares_silent,omitempty"`
 	// WorkersHung names those whose disks hang.
 	WorkersHung []string `json:"workers_hung,omitempty"`
 	// WorkerURLsHung names those that are down or have stopped, and whose URLs neither answer nor refuse connections.

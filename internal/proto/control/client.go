@@ -49,8 +49,9 @@ type Client struct {
 	// garbled is why the last message could not be read, or nil. Calls that fail meanwhile name it.
 	garbled error
 	detour  detour
-	// stamp is nil unless StampOrders was called.
-	stamp *Stamp
+	// These are nil unless StampOrders was called.
+	beforeOrder func()
+	stamp       *Stamp
 }
 
 type call struct {

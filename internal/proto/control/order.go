@@ -49,7 +49,10 @@ type Stamp struct {
 
 // StampOrders makes Commit and Administer give each order with a Stamp, and ask after it if its reply is lost.
 // It must not run at the same time as either.
-func (c *Client) StampOrders(note string) { c.stamp = &Stamp{Note: note} }
+func (c *Client) StampOrders(note string) { c.stamp, c.beforeOrder = &Stamp{Note: note}, func() {} }
+
+// BeforeOrders follows StampOrders. It has a function called on the loop once a leader has answered, and before an order is sent to it.
+func (c *Client) BeforeOrders(f func()) { c.beforeOrder = f }
 
 // A giving is one order on its way. Its methods run on the loop.
 type giving struct {
@@ -87,6 +90,7 @@ func (g *giving) attempt() {
 			g.end(nil, err)
 			return
 		}
+		g.beforeOrder()
 		g.call(g.kind, g.encode(g.Stamp), func(body []byte, err error) {
 			if errors.Is(err, ErrUnavailable) && g.Earlier == nil {
 				g.Earlier = &ticket

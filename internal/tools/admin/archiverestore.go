@@ -179,11 +179,27 @@ func (r *restoreAttempt) run(fs vfs.FS, dir string, from archive.Copy) error {
 		}
 		return r.takeOver(draft)
 	}, func(t table.Writer) error {
-		if err := r.edit(t); err != nil || r.NodesStopped {
+		err := r.edit(t)
+		if err == nil && !r.NodesStopped {
+			err = outlastFor(r.ctx, r.Out, r.wait)(t)
+		}
+		if err != nil || r.detached() {
 			return err
 		}
-		return outlastFor(r.ctx, r.Out, r.wait)(t)
+		_, err = r.tailBy(r.writer)
+		return err
 	})
+}
+
+var errRival = errors.New("another restore has taken the archive over meanwhile: restore on one member only, and start the others with empty folders")
+
+// tailBy returns the archive's newest segment, unless another restore has taken it over from a writer.
+func (r *restoreAttempt) tailBy(writer uint64) (archive.Segment, error) {
+	tail, err := r.Archive.Tail(r.ctx)
+	if err == nil && tail.Writer != writer {
+		err = errRival
+	}
+	return tail, err
 }
 
 func (r *restoreAttempt) catchUp(draft raftlog.Draft, from archive.Copy) error {
@@ -233,7 +249,7 @@ func (r *restoreAttempt) takeOver(draft raftlog.Draft) error {
 		if !errors.Is(err, archive.ErrOvertaken) {
 			return err
 		}
-		tail, err := r.Archive.Tail(r.ctx)
+		tail, err := r.tailBy(r.tail.Writer)
 		if err != nil {
 			return err
 		}

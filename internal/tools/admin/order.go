@@ -51,6 +51,9 @@ func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing ledge
 			return fmt.Errorf("%s is no provider or publisher that this index has seen, so nothing was denied. "+
 				"A content CID can look like a peer ID, and is denied with `hushdex content deny`. To deny a provider before it announces, add --unseen", id)
 		}
+		if standing == ledger.Unlisted && !known(all, id) {
+			return fmt.Errorf("%s is on no list, and this index has never seen it, so nothing was unlisted", id)
+		}
 		v := all[id]
 		// An order that is given again may still be on its way into the records that name an extended provider.
 		changesAnswers = changesAnswers || refreshing && cmp.Or(v, &view{}).policy.Standing == standing

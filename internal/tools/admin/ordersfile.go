@@ -54,6 +54,7 @@ func saveOrdersTo(path string, read pageReader) (saved string, err error) {
 		return "", err
 	}
 	defer lock.Close()
+	unsaved := Unsaved(path)
 	rows, err := raftlog.FetchExcerpt(orderPrefixes(), read)
 	if err != nil {
 		return "", err
@@ -68,14 +69,17 @@ func saveOrdersTo(path string, read pageReader) (saved string, err error) {
 		return replaceFile(path, write, func(string) error { return checkReplaceable(path, running) })
 	}
 	var kept error
-	if err = save(path); errors.Is(err, ErrKept) {
-		path, kept = besideOrders(path, current.Cluster), err
-		err = save(path)
+	if saved, err = path, save(path); errors.Is(err, ErrKept) {
+		saved, kept = besideOrders(path, current.Cluster), err
+		err = save(saved)
 	}
 	if err != nil {
 		return "", errors.Join(kept, err)
 	}
-	return path, kept
+	if unsaved != "" && unsaved == Unsaved(path) { // or another command has begun meanwhile
+		err = os.Remove(unsavedMark(path))
+	}
+	return saved, errors.Join(kept, err)
 }
 
 // besideOrders names the file for a cluster's orders while the one at path is kept.

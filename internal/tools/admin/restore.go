@@ -66,6 +66,9 @@ func editRestored(t table.Writer, reindex bool, keep *Orders) error {
 	}
 	if keep != nil {
 		ledger.KeepPolicy(t, newest)
+		if note := Unsaved(keep.Path); note != "" { // Without a reindex, the nodes refuse a catalog that lacks a visible order.
+			return keep.lineage.NoteLost(t, note+", unless that command was cut short before it took effect")
+		}
 	}
 	return nil
 }
