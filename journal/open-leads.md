@@ -77,7 +77,7 @@ These are suspicions that no test shows yet, and ideas for speed. None is of a l
 Seen, and not traced:
 
 - A node whose syncs took 1.95 s stayed unready for 30 s.
-- `credentials retire` succeeded beside a hung spare, and `archive attach` exited with 2 while its copy was being made. `catalog remove` of a mistyped member, and `provider unlist` of an unknown ID, exit with 0.
+- `archive attach` exited with 2 while its copy was being made.
 
 From reading:
 
