@@ -8,22 +8,18 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/lab/load"
 	"github.com/hushdex/hushdex/internal/synth"
 )
 
-const (
-	// providersReset is how many providers a scenario resets: those with the most advertisements in the stream.
-	providersReset = 4
-	// leastIngestRate is the hashes a second that a worker sends however slow lookups are.
-	leastIngestRate = 120_000
-)
+// providersReset is how many providers a scenario resets: those with the most advertisements in the stream.
+const providersReset = 4
 
 // resets read providers' content again while their chains go on. The checker makes no
 // allowance for them, so an acknowledged hash that is missing at any moment is a wrong answer.
@@ -66,8 +62,11 @@ func (t *trial) readAgain(order func(provider string), harm func()) {
 	reading, stopReading := context.WithCancel(t.ctx)
 	var operators, reader sync.WaitGroup
 	reader.Go(func() { t.keepAuditing(reading, providers) })
+	var unfinished atomic.Int32
 	for _, p := range providers {
+		unfinished.Add(1)
 		operators.Go(func() {
+			defer unfinished.Add(-1)
 			for ordering.Err() == nil {
 				began := time.Now()
 				order(p.ID.String())
@@ -78,6 +77,12 @@ func (t *trial) readAgain(order func(provider string), harm func()) {
 	t.hold(pastLease)
 	harm()
 	stopOrders()
+	t.await("the orders are carried out", func(context.Context) error {
+		if n := unfinished.Load(); n > 0 {
+			return fmt.Errorf("%d are not", n)
+		}
+		return nil
+	})
 	operators.Wait()
 	stopReading()
 	reader.Wait()
@@ -116,7 +121,7 @@ func (t *trial) keepAuditing(ctx context.Context, providers []*synth.Provider) {
 
 // refill gives a plain reset, and waits until all entries have been sent again.
 func (t *trial) refill(provider string) {
-	t.persist("the reset is ordered", Bound, func(ctx context.Context) error {
+	t.persist(func(ctx context.Context) error {
 		_, err := t.command(ctx, "provider", "reset", provider)
 		return err
 	})
@@ -125,7 +130,7 @@ func (t *trial) refill(provider string) {
 
 // rebuild gives `reset --forget`, and waits for the swap.
 func (t *trial) rebuild(provider string) {
-	t.persist("the rebuild is ordered", Bound, func(ctx context.Context) error { return t.orderRebuild(ctx, provider, time.Second) })
+	t.persist(func(ctx context.Context) error { return t.orderRebuild(ctx, provider, time.Second) })
 	t.awaitEnd(provider, "Rebuild")
 }
 
@@ -147,31 +152,21 @@ func (t *trial) orderRebuild(ctx context.Context, provider string, wait time.Dur
 	return err
 }
 
-// awaitEnd waits until a provider's status has no line with a label. How long that takes depends on
-// the provider's size, and on how far ingestion yields to lookups. So Bound is for each change of the line.
+// awaitEnd waits until a provider's status has no line with a label.
 func (t *trial) awaitEnd(provider, label string) {
-	for line := label; line != "" && t.ctx.Err() == nil; t.hold(200 * time.Millisecond) {
-		t.persist("the order makes progress", Bound, func(ctx context.Context) error {
-			status, err := t.command(ctx, "provider", "status", provider)
-			if err != nil {
-				return err
-			}
-			last := line
-			if line = regexp.MustCompile("(?m)^" + label + ".*").FindString(status); line == last {
-				return errors.New(status)
-			}
-			return nil
-		})
-	}
+	t.persist(func(ctx context.Context) error {
+		status, err := t.command(ctx, "provider", "status", provider)
+		if strings.Contains(status, "\n"+label) {
+			return errors.New(status)
+		}
+		return err
+	})
 }
 
-// persist is like within, but does not look for crashes, so that it can run beside the scenario.
-func (t *trial) persist(what string, patience time.Duration, met func(context.Context) error) {
-	deadline := t.clock.now() + patience
-	for err := met(t.ctx); err != nil && t.ctx.Err() == nil; err = met(t.ctx) {
-		if t.hold(200 * time.Millisecond); t.clock.now() > deadline {
-			t.fail(fmt.Errorf("waited %v until %s: %w", patience, what, err))
-		}
+// persist tries a condition until it is met or the trial ends. readAgain sets the time limit.
+func (t *trial) persist(met func(context.Context) error) {
+	for met(t.ctx) != nil && t.ctx.Err() == nil {
+		t.hold(200 * time.Millisecond)
 	}
 }
 
@@ -192,9 +187,7 @@ func reindex(t *trial) {
 	for _, p := range slices.Concat(members, t.servers()) {
 		t.restart(p)
 	}
-	// All that earlier scenarios have ingested is fetched again, at no less than a worker may always send.
-	patience := Bound + time.Duration(t.publishers.Stats().Offered)*time.Second/leastIngestRate
-	t.persist("the index is open", patience, func(ctx context.Context) error {
+	t.await("the index is open", func(ctx context.Context) error {
 		_, err := t.command(ctx, "catalog", "open")
 		return err
 	})
