@@ -10,7 +10,7 @@ Found by a model that did not write the code.
 
 With that alone, `group add` still failed on a disk of 48 MiB: the write-ahead log had taken it all before the first flush. So a node flushes once it holds half the reserve's size.
 
-On so small a disk it still fails in some runs, when one large advertisement takes the reserve before the drop can be flushed (`record/full-small-disks-outlast-add`).
+On so small a disk it still failed in some runs, until [steps were cut to fit](bug-step-outgrows-small-reserve.md).
 
 A limit on free space would have been simpler. But other files can take that space, and so can a flush or a merge.
 

@@ -132,7 +132,7 @@ func (l *leader) onAwaitPublication(from caller, body []byte) {
 func (l *leader) onJoin(from caller, worker control.Joining) {
 	roster := control.Roster{Sealing: control.Sealing{Format: l.state.Sealing.Format}, Published: l.state.Published, Acknowledged: l.state.Acknowledged(), Stalled: l.stalled()}
 	roster.Lookups, roster.SlowLookups = l.nodes.Lookups()
-	roster.StepEntries = l.rounds.MaxEntries()
+	roster.StepEntries = l.steps.LimitEntries(l.rounds.MaxEntries())
 	if from.role == auth.Ingest {
 		roster.Sealing, roster.Memo = l.state.Sealing, l.orders.ReviewMemo(worker.Memo, l.answering)
 		roster.Cluster, roster.Origin, roster.Closed = uint64(l.state.Cluster), uint64(l.orders.Lineage().Origin), l.state.Closed

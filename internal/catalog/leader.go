@@ -85,7 +85,7 @@ func newLeader(c *Catalog) *leader {
 		WorkerExpected: c.workerState.AnyExpected,
 	})
 	l.leases = lease.NewManager(log, l.nodes, &c.leaseState)
-	l.steps = admission.New(log, l.nodes, c.member, c.cfg.LogBudget, admission.Metrics{
+	l.steps = admission.New(log, l.nodes, c.member, c.cfg.LogBudget, c.cfg.Ledger.Updates, admission.Metrics{
 		Bytes: c.metrics.stepBytes, TurnedAway: c.metrics.busy, AcknowledgeTime: c.metrics.acknowledgeTime,
 	})
 	l.agreement = agreement.NewTracker(log, c.cfg.Self, c.rules)

@@ -74,6 +74,7 @@ type Queue struct {
 	metrics Metrics
 	// logBudget is how many bytes the log may keep for degraded groups.
 	logBudget int64
+	updates   func(command []byte) bool
 
 	sources map[string]*source
 	// turns are the sources with steps held back. The first goes next.
@@ -84,6 +85,8 @@ type Queue struct {
 	unpublished, held int
 	// fullGroup is a group that cannot log more data, or 0. Its nodes would have to spend their reserves on it, to reach the next map.
 	fullGroup index.GroupID
+	// updatedWhileFull is the size of the updates that have been taken since a group became full.
+	updatedWhileFull int
 	// diskRoom is how much may be unpublished for the sake of the smallest such reserve, or 0 for no limit.
 	diskRoom int
 	// shortage is that of a majority of the members. shortages is empty until any has had one.
@@ -111,6 +114,8 @@ type heldStep struct {
 	// copies is the most bytes that nodes may add to it.
 	copies  int
 	hasRuns bool
+	// awaitsRoom is set for an update that must wait while a group is full.
+	awaitsRoom bool
 	// room is how much may be unpublished when the step goes in.
 	room       int
 	receivedAt time.Duration
@@ -127,9 +132,9 @@ type Step struct {
 	source     *source
 }
 
-// New returns the Queue of a new leader. What earlier leaders left unpublished counts as one step.
-func New(log *logstate.Leader, nodes *session.Table, members Members, logBudget int64, metrics Metrics) *Queue {
-	q := &Queue{log: log, nodes: nodes, members: members, logBudget: logBudget, metrics: metrics, sources: map[string]*source{}, shortages: map[loop.Addr]Shortage{}}
+// New returns the Queue of a new leader. What earlier leaders left unpublished counts as one step. updates is control.Ledger.Updates.
+func New(log *logstate.Leader, nodes *session.Table, members Members, logBudget int64, updates func(command []byte) bool, metrics Metrics) *Queue {
+	q := &Queue{log: log, nodes: nodes, members: members, logBudget: logBudget, updates: updates, metrics: metrics, sources: map[string]*source{}, shortages: map[loop.Addr]Shortage{}}
 	if log.Head > log.Published {
 		q.unpublished = int(log.BytesSince(log.Published))
 		q.admitted = []Step{{source: &source{unpublished: q.unpublished}, At: log.Head, Size: q.unpublished, receivedAt: log.Since}}
@@ -191,6 +196,7 @@ func (q *Queue) offer(by auth.Role, body []byte, wrap func([]byte) []byte, reply
 		room += smallStepReserve
 	}
 	held := heldStep{role: by, wrap: wrap, reply: reply, record: logstate.EncodeStep(q.log.Epoch, by, body), size: size, hasRuns: len(step.Runs) > 0, room: room, receivedAt: q.log.Now()}
+	held.awaitsRoom = q.updateMustWait(step, len(body))
 	for _, run := range step.Runs {
 		held.entries, held.copies = held.entries+run.Len(), held.copies+q.mostCopies(run)
 	}
@@ -261,7 +267,7 @@ func (q *Queue) Admit() {
 		if bulk {
 			room = min(room, max(2*int(q.paceNow(q.log.Now())), leastPerGroup*len(q.log.Shards.Groups)))
 		}
-		if q.lacksDisk(s.held[0].role, s.held[0].hasRuns) || s.held[0].waitsFor(q.members.Overrun()) ||
+		if q.lacksDisk(s.held[0].role, s.held[0].hasRuns) || s.held[0].awaitsRoom && q.fullGroup != 0 || s.held[0].waitsFor(q.members.Overrun()) ||
 			s.unpublished >= min(shareOfFree*(room-q.unpublished), sharePerGroup*len(q.log.Shards.Groups)) {
 			q.turns, passed = append(q.turns, s), passed+1
 			continue
@@ -321,6 +327,9 @@ func (q *Queue) reviewDisks() {
 		if full > 0 && able < g.Majority() && (spending || !roomy) && q.log.Shards.Owns(g.ID) {
 			q.fullGroup = g.ID
 		}
+	}
+	if q.fullGroup == 0 {
+		q.updatedWhileFull = 0
 	}
 }
 

@@ -35,7 +35,7 @@ func (f *fixture) Overrun() int64 { return f.overrun }
 func newFixture(groups int) *fixture {
 	f := &fixture{Log: logtest.New(groups)}
 	counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "c"})
-	f.Queue = New(f.Leader, session.NewTable(f.Leader), f, logBudget, Metrics{counter, counter, prometheus.ObserverFunc(func(float64) {})})
+	f.Queue = New(f.Leader, session.NewTable(f.Leader), f, logBudget, isUpdate, Metrics{counter, counter, prometheus.ObserverFunc(func(float64) {})})
 	return f
 }
 
@@ -260,5 +260,39 @@ func TestAdditionsWaitForSpentReservesOnlyWhileAMoveCanRelieveThem(t *testing.T)
 	}
 	if spend(2); f.FullGroup() != 1 {
 		t.Error("additions outrun the reserves of nodes that the move is about to relieve")
+	}
+}
+
+func isUpdate(command []byte) bool { return len(command) > 0 && command[0] == 'u' }
+
+func TestUpdatesWaitForAFullGroupOnceTheyCouldOutrunItsReserves(t *testing.T) {
+	f := newFixture(1)
+	setFull := func(full bool) {
+		f.hear("a1", func(r *replication.Report) { r.LogFull, r.Backlog = full, stepSize*5/2 })
+	}
+	update := control.Step{Source: "p", Command: slices.Repeat([]byte("u"), stepSize)}
+	setFull(true)
+	for i, want := range []bool{true, true, false} {
+		if f.offerStep(auth.Ingest, update) != want {
+			t.Fatalf("update %d is admitted: %v", i, !want)
+		}
+		f.publishAll()
+	}
+	if !f.offer("removals", stepSize) {
+		t.Error("removals wait too")
+	}
+	if setFull(false); f.held != 0 {
+		t.Error("the update waits for a group that has room")
+	}
+}
+
+func TestWorkersCutStepsToTheSmallestReserve(t *testing.T) {
+	f := newFixture(1)
+	if got := f.LimitEntries(0); got != 0 {
+		t.Errorf("on large disks the limit is %d", got)
+	}
+	f.hear("a1", func(r *replication.Report) { r.Backlog = 768 << 10 })
+	if got := f.LimitEntries(0); got == 0 || got*128 > 768<<10 || f.LimitEntries(10) != 10 {
+		t.Errorf("on a small disk the limit is %d", got)
 	}
 }

@@ -1,9 +1,12 @@
 package admission
 
 import (
+	"cmp"
+
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // LogRoom returns how many more bytes the log may keep for degraded groups before additions wait, and before
@@ -26,4 +29,27 @@ func (q *Queue) lacksDisk(by auth.Role, hasEntries bool) bool {
 func (q *Queue) AdditionsWait() bool {
 	additions, _ := LogRoom(q.log.View, q.log.BytesSince, q.logBudget)
 	return additions == 0 || q.fullGroup != 0
+}
+
+// updateMustWait counts a step of some size that changes records while a group is full, and reports whether the reserves could not take it.
+// Some go in, since a chain's removals wait behind its updates.
+func (q *Queue) updateMustWait(step control.Step, size int) bool {
+	if q.fullGroup == 0 || len(step.Runs) > 0 || !q.updates(step.Command) {
+		return false
+	}
+	if q.updatedWhileFull+size > cmp.Or(q.diskRoom, smallStepReserve) {
+		return true
+	}
+	q.updatedWhileFull += size
+	return false
+}
+
+// LimitEntries lowers a limit on a step's entries, where 0 is none, so that a step fits in what the smallest reserve lets be unpublished.
+func (q *Queue) LimitEntries(most int) int {
+	const entryRoom = 256 // twice the size of the larger format's
+	if q.diskRoom == 0 {
+		return most
+	}
+	fitting := q.diskRoom/entryRoom + 1
+	return min(cmp.Or(most, fitting), fitting)
 }

@@ -267,6 +267,8 @@ func (r *round) aborted(s *step, err error) error {
 	if errors.Is(err, control.ErrBusy) && s.span == nil { // A catalog that is short of space still takes a step without entries.
 		if i := slices.IndexFunc(s.Ops, func(op ledger.Op) bool { return op.Run != 0 }); i > 0 {
 			r.barrier = s.Ops[i].Ad.CID
+		} else if i := slices.IndexFunc(s.Ops, ledger.Op.Updates); i > 0 { // In the end, updates wait for a full group too.
+			r.barrier = s.Ops[i].Ad.CID
 		}
 	}
 	if !ok || s.refills() {

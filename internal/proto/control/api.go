@@ -145,6 +145,8 @@ type Ledger interface {
 	// Apply carries out a step that a holder of the given role sent. A malformed or
 	// outdated step changes nothing, and says so in its reply.
 	Apply(t table.Writer, sealing Sealing, at index.Position, by auth.Role, step Step) Outcome
+	// Updates reports whether a worker's command may give nodes records to store, even without entries.
+	Updates(command []byte) bool
 	// Upkeep returns the command of a step that the catalog's leader should send for the ledger's own sake, or
 	// nil. Settled has been acknowledged for long enough that the status of what came before it is no longer awaited.
 	// Urgent steps change what lookups return. The others can take their time. A conversion goes on only with mayConvert.

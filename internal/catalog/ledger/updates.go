@@ -1,0 +1,16 @@
+package ledger
+
+import "slices"
+
+// Updates reports whether the op may give a context a new record.
+func (op Op) Updates() bool { return op.Action.Changes() && !op.Ad.Remove && len(op.Ad.Metadata) > 0 }
+
+// Updates implements control.Ledger.
+func (Ledger) Updates(command []byte) bool {
+	var s stamped
+	if decode(command, &s) != nil {
+		return false
+	}
+	advance, _ := s.Command.(*Advance)
+	return advance != nil && slices.ContainsFunc(advance.Ops, Op.Updates)
+}
