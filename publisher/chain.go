@@ -73,9 +73,9 @@ func (c *chain) Metadata(ctx context.Context, index Index, contextID []byte) (me
 	return metadata, true, err
 }
 
-// heldMetadata returns that of a temporary context or, if the index lacks that because its replacement has ended, of the target.
-func (c *chain) heldMetadata(ctx context.Context, index Index, temporary, target []byte) ([]byte, error) {
-	for _, id := range slices.CompactFunc([][]byte{temporary, target}, bytes.Equal) {
+// heldMetadata returns that of the first context that the index holds. A temporary one must come before its target.
+func (c *chain) heldMetadata(ctx context.Context, index Index, contexts ...[]byte) ([]byte, error) {
+	for _, id := range slices.CompactFunc(contexts, bytes.Equal) {
 		if metadata, err := index.Metadata(ctx, c.ID, id); len(metadata) > 0 || err != nil && !errors.Is(err, ErrNotSupported) {
 			return metadata, err
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ipfs/go-cid"
 
@@ -54,11 +55,13 @@ func (s *settling) correct(ctx context.Context, t *tail, id []byte, newest *fetc
 			return err
 		}
 	}
-	temporary := id
-	for _, r := range t.replacing(id) {
-		temporary = r.Temporary
+	var temporaries [][]byte
+	for _, ad := range slices.Backward(t.ads) {
+		if bytes.Equal(targetOf(ad), id) {
+			temporaries = append(temporaries, ad.ContextID)
+		}
 	}
-	held, err := s.heldMetadata(ctx, s.index, temporary, id)
+	held, err := s.heldMetadata(ctx, s.index, append(temporaries, id)...)
 	if err != nil || len(held) == 0 || bytes.Equal(held, newest.Metadata) {
 		return err
 	}

@@ -85,11 +85,15 @@ func TestAProtocolIsNotGuessedIfTheIndexNoLongerKnowsTheFoldersChoice(t *testing
 }
 
 func TestAnAdditionOnAForkedChainKeepsAnOpenReplacementsProtocol(t *testing.T) {
-	x, dir := startSite(t)
-	x.with(func() { x.forked = time.Now() })
-	x.cutAtListing(dir, "--context site --replace --protocol http", "ac")
-	x.publish(0, "", dir, "--context site", "d")
-	x.expectHTTP()
+	for _, flags := range []string{"--context site", "--context site --replace"} {
+		t.Run(flags, func(t *testing.T) {
+			x, dir := startSite(t)
+			x.with(func() { x.forked = time.Now() })
+			x.cutAtListing(dir, "--context site --replace --protocol http", "ac")
+			x.publish(0, "", dir, flags, "ad")
+			x.expectHTTP()
+		})
+	}
 }
 
 func TestAnAdditionByAnotherProcessDoesNotMakeAFolderAnOlderCopy(t *testing.T) {
