@@ -12,7 +12,9 @@ The log does not record learners, so its format is unchanged, and a command that
 
 - A learner takes entries only from the leader and term that invited it, and never votes.
 - Its disk says that it is a learner. Otherwise it would take its `--catalog` list for the members after a restart, and vote by that.
-- Once it is listed, it checks with the other members as after any restart.
+- It votes at once only if that leader adds it. Otherwise it checks with the other members, as after a restart. Our first form always did, which cost the majority for 5 s beside a dead member (`catalog/learner-is-listed-before-it-can-vote`).
+
+The change is refused if the learner does not reach a working member that stays, or gets no further for 30 s.
 
 The command also waits, for up to 2 s, until the open panel lists the new members. Before, stopping the old member and losing the leader just after it returned could leave too few to renew the outlast period.
 

@@ -10,6 +10,6 @@ Found by a model that did not write the code.
 
 We did not stop the repairs instead, since the survivor may hold the only copy.
 
-**Cost.** These clusters now wait for `hushdex catalog trust`, as the manual says. So does one whose spares have replaced two nodes of a group since a power cut. An election may log two more small records.
+**Cost.** These clusters now wait for `hushdex catalog trust`, as the manual says. So does one whose spares have replaced two nodes of a group since all members restarted, which `TestAGroupThatLosesTwoNodesIsMendedUnderANewLeader` had expected to recover alone. An election may log two more small records.
 
 **Tests.** `TestNothingThatAnUnverifiedLogHasFilledVouchesForIt`, `rollback/spares-vouch-for-stale-survivor`, `rollback/new-archive-vouches-for-survivor`.

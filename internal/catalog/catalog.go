@@ -253,7 +253,7 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 
 // renewSeat tells a panel node if this member has no leader, which can renew its outlast period.
 func (c *Catalog) renewSeat(to loop.Addr, report *replication.Report) {
-	if c.member.Leader() != "" || report.Cluster != c.state.Cluster || c.archiveState.Superseded() {
+	if c.member.Led() || report.Cluster != c.state.Cluster || c.archiveState.Superseded() {
 		return
 	}
 	if renewal, due := c.panelState.Renewal(report); due {

@@ -230,6 +230,16 @@ func TestLookupsOutlastALeaderThatIsLostAsAChangeOfMembersReturns(t *testing.T) 
 	})
 }
 
+func TestLookupsOutlastALeaderThatCannotCommitYet(t *testing.T) {
+	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		w.LoseBulk(c.members, c.members)
+		crash(c.leader())
+		w.Run(panel.DefaultOutlast * 13 / 10)
+		c.expectAnswering(c.nodes...)
+	})
+}
+
 // addMember adds a process for a member, without starting it.
 func (c *cluster) addMember(addr loop.Addr) *world.Process {
 	p := c.w.Add(addr, auth.Catalog, c.bootMember(len(c.members), addr))

@@ -104,7 +104,7 @@ func (m *Member) advanceChange() {
 // stepChange proposes the next step once all that are left are known to be safe.
 func (m *Member) stepChange(c *change) (ended bool, err error) {
 	steps := m.stepsLeft(c)
-	if len(steps) == 0 && (c.add == "" || c.index == 0) {
+	if len(steps) == 0 && (c.add == "" || c.index == 0 && !m.responsive(m.peer(c.add))) {
 		return true, nil
 	}
 	var step changeStep
@@ -153,6 +153,8 @@ func (m *Member) catchUp(c *change, p *peer) error {
 	case listed:
 	case !a.learning:
 		return fmt.Errorf("%s does not accept this catalog's log: start it with an empty folder", p.addr)
+	case slices.ContainsFunc(a.unheard, func(addr loop.Addr) bool { return addr != c.remove && m.responsive(m.peer(addr)) }):
+		return fmt.Errorf("%s does not reach the members %v: check its network", p.addr, a.unheard)
 	case !m.feed(p):
 		return fmt.Errorf("%s answers, but takes in nothing of the log: check its /ready, and its network for a loss of large packets", p.addr)
 	case m.progress(p).Match >= c.trial && m.responsive(p):

@@ -165,6 +165,21 @@ func TestLeaderMayDieWhileANewMemberCatchesUp(t *testing.T) {
 	c.awaitProgress(kept, added)
 }
 
+func TestAddingBesideADeadMemberKeepsTheMajority(t *testing.T) {
+	c := runningCluster(t, 3)
+	leader, followers := c.roles()
+	followers[0].Crash(true)
+	added, term := c.add("x", []loop.Addr{"a", "b", "c", "x"}), machineOf(leader).term
+	mend := c.w.Split(one(added), followers[1:])
+	if err := c.replace("", "x"); err == nil || !strings.Contains(err.Error(), "does not reach") {
+		t.Fatal(err)
+	}
+	mend()
+	if err := c.replace("", "x"); err != nil || machineOf(leader).term != term || machineOf(added).Status().Abstaining {
+		t.Fatalf("the change ended with %v, and the new member's status is %+v", err, machineOf(added).Status())
+	}
+}
+
 func TestChangeFailsIfTheNewMemberGetsNoFurther(t *testing.T) {
 	c := runningCluster(t, 3)
 	leader, old, _, _ := c.replaceSlowly()

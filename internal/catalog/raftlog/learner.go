@@ -12,7 +12,7 @@ import (
 )
 
 // A new member first takes the log as a learner, which counts toward no majority. The log does not record that: it
-// is between one leader and one incarnation. Once the log lists it, it begins another incarnation, as if it had restarted.
+// is between one leader and one incarnation.
 
 const (
 	// learnerTicks is how long a leader goes on feeding a learner while no call of Replace wants it, and how long it waits for one that gets no further.
@@ -102,7 +102,13 @@ func (m *Member) endLearning() {
 	if l := m.learner; m.role != raft.StateLeader || l.term != m.term || m.ticks-l.wantedAt > learnerTicks {
 		m.dropLearner()
 	}
-	if m.learning() && m.members.has(m.cfg.Self) && !m.writer.busy {
+	switch term, _ := m.log.term(m.members.index); {
+	case !m.learning() || !m.members.has(m.cfg.Self):
+	case m.log.commit >= m.members.index && term == m.incarnation.invitation.term:
+		// Its own leader has just added it, so no earlier incarnation has promised anything as this member.
+		m.incarnation.invitation, m.incarnation.floor = invitation{}, entryID{term, m.members.index}
+		m.conclude()
+	case !m.writer.busy:
 		m.beginIncarnation()
 		m.askAll()
 	}

@@ -258,6 +258,9 @@ func (m *Member) Leader() loop.Addr {
 	return ""
 }
 
+// Led reports whether a leader is known to have committed an entry of its own. Until then it serves nobody.
+func (m *Member) Led() bool { return m.leader != raft.None && m.applier.deliveredTerm == m.term }
+
 // First returns the oldest index that Read serves.
 func (m *Member) First() uint64 { return m.log.base.index + 1 }
 

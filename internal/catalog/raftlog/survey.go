@@ -59,6 +59,8 @@ type answer struct {
 	// bulkFromOthers and bulkFromAsker say from whom large messages reach it.
 	bulkFromOthers, bulkFromAsker bool
 	members                       membership
+	// unheard are the members that it has had no word from lately, if it is a learner.
+	unheard []loop.Addr
 	// listed and seat are those of its seating.
 	listed []loop.Addr
 	seat   uint64
@@ -71,7 +73,7 @@ func (a answer) append(dst []byte) []byte {
 	for _, flag := range []bool{a.surveyed, a.blank, a.abstaining, a.learning, a.writing, a.slowReads, a.bulkFromOthers, a.bulkFromAsker} {
 		dst = codec.AppendBool(dst, flag)
 	}
-	return codec.AppendUint(loop.AppendAddrs(a.members.append(dst), a.listed), a.seat)
+	return codec.AppendUint(loop.AppendAddrs(loop.AppendAddrs(a.members.append(dst), a.unheard), a.listed), a.seat)
 }
 
 func readAnswer(r *codec.Reader) answer {
@@ -79,7 +81,7 @@ func readAnswer(r *codec.Reader) answer {
 		term: r.Uint64(), last: readEntryID(r), applied: readEntryID(r),
 		surveyed: r.Bool(), blank: r.Bool(), abstaining: r.Bool(), learning: r.Bool(), writing: r.Bool(),
 		slowReads: r.Bool(), bulkFromOthers: r.Bool(), bulkFromAsker: r.Bool(),
-		members: readMembership(r), listed: loop.ReadAddrs(r), seat: r.Uint64(),
+		members: readMembership(r), unheard: loop.ReadAddrs(r), listed: loop.ReadAddrs(r), seat: r.Uint64(),
 	}
 }
 
@@ -132,6 +134,11 @@ func (m *Member) sendAnswer(p *peer) {
 		surveyed: m.node != nil && !m.learning(), blank: m.incarnation.blank && m.incarnation.abstaining, members: m.members,
 		abstaining: m.incarnation.abstaining, writing: !m.stalled() && !m.tableHung() && !m.tables.disk.full() && m.damage() == nil, listed: m.seating.listed, seat: m.seating.seat,
 	}
+	for other := range m.others() {
+		if m.learning() && !m.alive(other) {
+			a.unheard = append(a.unheard, other.addr)
+		}
+	}
 	a.bulkFromOthers, a.bulkFromAsker = m.bulkSources(p)
 	m.env.Send(p.addr, loop.Control, a.append(m.head(p, answerKind)))
 }
@@ -141,7 +148,7 @@ func (m *Member) receiveAnswer(p *peer, a answer) {
 		p.answer = &a
 	}
 	p.awaitedSince, p.took = 0, m.age()-a.after
-	if a.members.index > m.members.index && m.role != raft.StateLeader {
+	if a.members.index > m.members.index && m.role != raft.StateLeader && (!m.learning() || m.leader == raft.None) {
 		m.adopt(a.members)
 	}
 	m.followMove()
