@@ -65,6 +65,16 @@ def unacknowledged_goes_back(e, r):
     return False
 
 
+def replaced_metadata(e: dict, r: dict) -> bool | None:
+    older = [seq for (p, seq), ad in ads.items() if (p, ad.get("C")) == (r["P"], r["C"]) and ad.get("Meta") and seq < r["Meta"]]
+    return r.update(Meta=older[-1]) if older and r["Meta"] <= acked(r["P"], e["T0"]) else False
+
+
+def foreign_metadata(e: dict, r: dict) -> bool | None:
+    later = r["Meta"] + 1
+    return r.update(Meta=later) if later <= acked(r["P"], e["T0"]) and ads[r["P"], later].get("C") != r["C"] else False
+
+
 def hidden_shows(e):
     given = [o for o in orders if o["Text"] in ("provider deny", "provider allow")]
     for deny, allow in zip(given[::2], given[1::2]):
@@ -120,6 +130,12 @@ PLANTS = {
     ),
     "a replica lacks one entry": lambda: edit(of(lambda e: e["K"] == "audit"), lambda e: e["Sums"][9].__setitem__(0, e["Sums"][9][0] - 1)),
 }
+if stock := [i for i in answers if events[i].get("Stock")]:
+    PLANTS |= {
+        "stock: one provider missing": lambda: edit(sorted(set(stock) & set(stable)), record(lambda e, r: e["Recs"].remove(r))),
+        "stock: replaced metadata": lambda: edit(stock, record(replaced_metadata)),
+        "stock: another context's metadata": lambda: edit(stock, record(foreign_metadata)),
+    }
 clean, missed = faults({}), 0
 print("clean record:", clean)
 for name, plant in PLANTS.items():
