@@ -44,7 +44,7 @@ Explicit errors came only just after the reindex, and passed on a retry. The rel
 
 Its first version found 43 differences under each of 92966d8 and 1f2b03a. A provider had listed itself as an extended provider, with its address, and had moved since. After the upgrade, answers had the right record, and also one with the address from that list. The release's own client had left that one out.
 
-[That was decided earlier](dialable-answers.md#a-provider-in-its-own-list): later releases store such an entry without addresses, and an older one shows what the provider signed until it sends a new list. The model now allows exactly that record, for those two releases.
+[That was decided earlier](dialable-answers.md#a-provider-in-its-own-list): later releases store such an entry without addresses, and an older one shows what the provider signed until it sends a new list. The model now requires that record, for those two releases, from the upgrade on. A reindex keeps it, since the backup has the list.
 
 ## Not covered
 

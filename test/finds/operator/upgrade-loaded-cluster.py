@@ -96,6 +96,8 @@ class Model:
         self.taken_down: set[str] = set()
         # A release drops a provider's content for a reset, so this provider's records may be missing.
         self.resetting: Provider | None = None
+        # The first two releases stored the address with which a provider listed itself as an extended provider. Later clients show it, also after a reindex.
+        self.own_entries = False
         self.faults: list[str] = []
         self.compared = 0
 
@@ -106,7 +108,7 @@ class Model:
         for p in self.providers:
             self.c.wait(p.chain.head, seconds=150)
 
-    def expected(self) -> dict[str, set | str]:
+    def expected(self, own_entries: bool = False) -> dict[str, set | str]:
         want: dict[bytes, set] = {h: set() for h in hashes("absent", 200) + [h for p in self.providers for h in sorted(p.ever)]}
         for p in self.providers:
             for context, entries in p.entries.items() if p.id not in self.denied else ():
@@ -114,23 +116,21 @@ class Model:
                     want[h].add((p.id, b64(context), b64(p.metadata[context]), p.addr))
                     if context in p.extended:
                         want[h].add((p.helper.id, b64(context), b64(HTTP), "/dns4/helper.example/tcp/1"))
+                        if own_entries:
+                            want[h].add((p.id, b64(context), b64(p.metadata[context]), p.first_addr))
         return {name_of(h): records for h, records in want.items()} | dict.fromkeys(self.taken_down, DENIED)
 
     def is_right(self, answer: dict, want: set | str) -> bool:
         if answer.get("error") or want == DENIED:
             return bool(answer.get("error")) and want == DENIED
         got = {(r["provider"], r["context_id"], r["metadata"], *(r["addrs"] or ())) for r in answer.get("records") or ()}
-        if RELEASE in ("92966d8", "1f2b03a") and got - want:
-            # These stored the address with which a provider listed itself as an extended provider. It may show beside a newer one.
-            first = {p.id: p.first_addr for p in self.providers}
-            got -= {(*r[:3], first[r[0]]) for r in want if r[0] in first and r[1] == b64(b"extended")} - want
         may_lack = (self.resetting.id, self.resetting.helper.id) if self.resetting else ()
         return got <= want and all(record[0] in may_lack for record in want - got)
 
     def check(self, when: str, readers: dict[str, Reader], every: int = 1) -> None:
         """Compares all hashes, or one in `every`. A lookup that ends in an error is tried twice more."""
-        want = self.expected()
         for name, read in readers.items():
+            want = self.expected(self.own_entries and name != "go-libipni")  # It leaves out an own entry that has no metadata.
             asked = list(want)[random.randrange(every) :: every]
             left, wrong, errors = set(asked), [], collections.Counter()
             for pause in 0, 2, 5:
@@ -273,6 +273,7 @@ def test() -> tuple[list[str], str]:
 
     # The conversion waits while a node is down, so that node holds it at its start, and then in its middle.
     c.upgrade(signal.SIGKILL if os.environ.get("STOP") == "kill" else signal.SIGTERM)
+    model.own_entries = RELEASE in ("92966d8", "1f2b03a")
     start(c, but="node-6")
     check("before the conversion")
     c.start("node-6")
