@@ -15,7 +15,7 @@ Our first form compared the maps' versions. Another model showed that a rolled-b
 
 A replacement copies from a node of the group, which then has later data. So none has happened where all three nodes agree. If the other groups could finish a round, the leader waits for a worker or the archive.
 
-**Cost.** After a power cut of one or two groups that leaves a node dead, lookups wait until a worker has started, or for `hushdex catalog trust`. An operator who rolls back members and nodes on purpose, past a change of the map, needs that command too.
+**Cost.** After a power cut of one or two groups that leaves a node dead, lookups wait until a worker has started, or for `hushdex catalog trust`. An operator who rolls back members and nodes on purpose, past a change of the map, needs that command too. At first it overruled workers even when it was refused (`rollback/refused-trust-takes-effect`).
 
 **What is left.** The only running workers may have lost their folders, been rolled back as well, or been down during the replacement. Every readable disk is then as after a plain power cut. Waiting for the third node would close that, but then no cluster of one group would survive a power cut with one dead node unaided. We also let a worker without a note end the wait, since every worker is such a one after an upgrade. An archive that is unreachable for 10 s is no witness.
 

@@ -69,9 +69,12 @@ func (l *leader) logIsIntact() bool {
 func (l *leader) onTrust(from caller) {
 	l.logAhead(from)
 	l.operatorTrusts = true
-	l.rollback.Overrule()
 	deadline := l.env.Now() + 2*rollback.ReportWait
-	l.once(from, func() bool { return l.rollback.Verified() && l.rollback.Logged() || l.env.Now() >= deadline }, func() {
+	decided := func() bool {
+		l.rollback.Overrule()
+		return l.rollback.Verified() && l.rollback.Logged() || l.env.Now() >= deadline
+	}
+	l.once(from, decided, func() {
 		if l.rollback.Verified() && !l.rollback.Disputed() {
 			l.replyJSON(from, "the catalog's log is trusted")
 		} else {

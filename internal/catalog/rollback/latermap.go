@@ -69,12 +69,16 @@ func (d *Detector) noteOutsider(s *session.Session) {
 	}
 }
 
-// Overrule takes the operator's word against the outsiders so far, except nodes that still run, which would dispute every later leader.
+// Overrule takes the operator's word against the outsiders so far, but only if that lets nodes answer. A node that still runs would dispute again.
 func (d *Detector) Overrule() {
-	maps.DeleteFunc(d.outsiders, func(who string, runsUntil time.Duration) bool {
+	runs := func(until time.Duration) bool { return d.log.Now() < until }
+	if !d.verified || len(d.disputers) > 0 || slices.ContainsFunc(slices.Collect(maps.Values(d.outsiders)), runs) {
+		return
+	}
+	for who := range d.outsiders {
 		d.overruled[who] = true
-		return d.log.Now() >= runsUntil
-	})
+	}
+	clear(d.outsiders)
 }
 
 // replacementsHeard reports whether any lost replacement of nodes has had its chance to show. A replacement copies from a node

@@ -260,3 +260,16 @@ func TestANodeWithShardsOfALostMapDisputesUnlessTheOperatorReplacedIt(t *testing
 		t.Fatal("a map with the same version passes for the log's own")
 	}
 }
+
+func TestTheOperatorsWordOverrulesAllOutsidersOrNone(t *testing.T) {
+	f := newFixture()
+	f.hear("a1", leased)
+	f.outsiders["a worker"], f.outsiders["a running node"] = f.Clock, f.Clock+time.Second
+	if f.Overrule(); len(f.outsiders) != 2 || len(f.overruled) != 0 {
+		t.Fatal("a command that must be refused has had an effect")
+	}
+	f.Clock += time.Second
+	if f.Overrule(); f.Disputed() {
+		t.Fatal("the log is still disputed")
+	}
+}
