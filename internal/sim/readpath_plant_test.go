@@ -13,7 +13,7 @@ const (
 // Every scenario of package readpath catches one of these.
 var readPathShortcuts = []shortcut{
 	inReadPath("read without a bound", "admission/state.go", "if r == Disk && s.busy[Disk] >= s.slots(Disk) {", "if false {", "AQuarter", "UNBOUNDED"),
-	inReadPath("keep the most reads under way", controlFile, "return d.most() - d.cut", "return d.most()", "SlowDisks", "TOO SLOW"),
+	inReadPath("keep the most reads under way", controlFile, "return maxReads + d.added", "return d.most()", "SlowDisks", "TOO SLOW"),
 	inReadPath("serve the oldest first", queueFile, "(late || shedding) &&", "(late || shedding) && false &&", "AQuarter", "TOO SLOW"),
 	inReadPath("never refuse", queueFile, "return Shed, late", "return Start, late", "Overload/by_gateways", "UNBOUNDED"),
 	inReadPath("judge each app alone", queueFile, "if j.newer == nil && !j.counted && !j.Patient {", "if false {", "Overload/by_apps", "UNBOUNDED|TOO SLOW"),
