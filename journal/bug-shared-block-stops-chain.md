@@ -27,3 +27,7 @@ An upgrade clears the sample's finding, which the next sample of a crowded bucke
 It needs a store that finds each provider's newest entries of a key without reading the rest.
 
 **Tests.** `TestAMillionUploadsMayShareBlocks`, `TestAProviderThatWasStoppedForASharedBlockGoesOn`, `TestProvidersShareTheAllowanceForOneBlock`, `ingest/shared-blocks-fail-their-bucket`.
+
+**It missed a case**, found by a model that did not write the code (`ingest/shared-block-counts-in-mid-sized-uploads`). Keys were looked up only where a run passed its own even share (`TestLongerUploadsMayShareABlockToo`).
+
+**On real processes,** with four overloaded cores, a million such uploads were ingested. Default lookups of the blocks and of a neighbour succeeded with 1.2 million entries in the bucket, and with over 2 million in format `ipni`, during the uploads and after a restart. The slowest took 4 s, and a node had up to 1.2 GB. `find --all` refuses so large an answer.

@@ -28,14 +28,11 @@ func (s *sharedKeys) code(c *coder) {
 	list(c, &s.Keys, number)
 }
 
-// countUnshared returns by how much some keys raise their region's count. In a crowded region, a key counts only
+// countUnshared returns by how much some keys raise the count of a crowded region. A key counts only
 // when it drops out of the last ones, which a popular block never does. So one passes even if the quota is used up.
-func (u *usage) countUnshared(region uint8, keys []byte, r *RuleSet) (counted uint64) {
-	all, inRegion := uint64(len(keys)/2), uint64(u.Spread[region])
+func (u *usage) countUnshared(region uint8, keys []byte) (counted uint64) {
 	i, found := slices.BinarySearchFunc(u.Shared, region, func(s sharedKeys, region uint8) int { return cmp.Compare(s.Region, region) })
-	if r.SharedFrom == 0 || inRegion < r.SharedFrom || inRegion < r.SharedFrom+2*u.total()/regions {
-		return all
-	} else if !found {
+	if !found {
 		u.Shared = slices.Insert(u.Shared, i, sharedKeys{Region: region})
 	}
 	s := &u.Shared[i]
@@ -46,7 +43,7 @@ func (u *usage) countUnshared(region uint8, keys []byte, r *RuleSet) (counted ui
 			counted++
 		}
 	}
-	u.Levelled += all - counted
+	u.Levelled += uint64(len(keys)/2) - counted
 	return counted
 }
 

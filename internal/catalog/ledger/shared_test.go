@@ -80,3 +80,18 @@ func sharingByMillions(t *testing.T) *chain {
 	c.Adopt(rules)
 	return c
 }
+
+func TestLongerUploadsMayShareABlockToo(t *testing.T) {
+	c, rules := &chain{Catalog: ledgertest.New(t, index.Compact)}, sharingRules()
+	rules.SharedFrom, rules.Quota.Crowding = 10, 60
+	c.Adopt(rules)
+	for range 1000 {
+		hashes := [][]byte{name("shared").Hash()}
+		for i := range 127 {
+			hashes = append(hashes, name(fmt.Sprint(c.steps, " ", i)).Hash())
+		}
+		if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, c.steps), Metadata: []byte(bitswap)}, hashes...); err != nil {
+			t.Fatalf("upload %d gets %v", c.steps, err)
+		}
+	}
+}

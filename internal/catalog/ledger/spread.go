@@ -45,13 +45,25 @@ func (u *usage) spread(run index.Run, c *contextRecord, r *RuleSet, secret sampl
 		counts[run.Data[i]]++
 	}
 	share := 2 * uint64(run.Len()) / regions
-	end := 0
+	end, crowded := 0, r.SharedFrom+2*u.total()/regions
 	for region, n := range counts {
-		if end += int(n); n > share {
-			p := c.peakIn(uint8(region))
-			if r.Version >= sixthVersion {
-				n = u.countUnshared(p.Region, p.newKeys(run, end-int(n), end, secret), r)
+		end += int(n)
+		isCrowded := n > 0 && r.SharedFrom > 0 && uint64(u.Spread[region]) >= crowded
+		var keys []byte
+		if isCrowded || n > share {
+			keys = secret.shortKeys(run, end-int(n), end)
+		}
+		var p *peak
+		if n > share {
+			if p = c.peakIn(uint8(region)); r.Version >= sixthVersion {
+				keys = p.newKeys(keys)
+				n = uint64(len(keys) / 2)
 			}
+		}
+		if isCrowded {
+			n = u.countUnshared(uint8(region), keys)
+		}
+		if p != nil {
 			p.Entries += n - min(n, share)
 		}
 		u.Spread[region] += uint32(n)
@@ -73,12 +85,19 @@ func (r *contextRecord) peakIn(region uint8) *peak {
 	return &r.Peaks[i]
 }
 
-// newKeys returns those of some entries of a run that the peak has not counted before, in the form of Keys, and remembers them.
-func (p *peak) newKeys(run index.Run, first, end int, secret sampler) []byte {
+// shortKeys returns the keys of some entries of a run, in the form of peak.Keys.
+func (s sampler) shortKeys(run index.Run, first, end int) (keys []byte) {
+	for i := first; i < end; i++ {
+		keys = binary.BigEndian.AppendUint16(keys, uint16(s.scramble(run.Entry(i))>>48))
+	}
+	return keys
+}
+
+// newKeys returns those of some short keys that the peak has not counted before, and remembers them.
+func (p *peak) newKeys(keys []byte) []byte {
 	known := []byte(p.Keys)
 	before := slices.Collect(slices.Chunk(known, 2))
-	for i := first; i < end; i++ {
-		short := binary.BigEndian.AppendUint16(nil, uint16(secret.scramble(run.Entry(i))>>48))
+	for short := range slices.Chunk(keys, 2) {
 		if !slices.ContainsFunc(before, func(k []byte) bool { return bytes.Equal(k, short) }) {
 			known = append(known, short...)
 		}
