@@ -18,3 +18,5 @@
 **What no program can tell.** A relay is still believed if the provider's own address has never answered, or has been silent for an hour and the relay then shows a new head. An honest publisher with one dead address sends the same bytes.
 
 **Tests.** `TestARelayThatCameFirstCannotCallABlockMissingAlone`, `TestAnAddressThatIsGoneKeepsNoBlockFromBeingMissingForLong`, `chains/first-relay-calls-entries-missing`.
+
+**It missed two cases**, found by a model that did not write the code (`chains/own-address-is-never-asked`, `chains/full-copies-hide-own-address`). A relay's second address stopped the worker from asking new ones, and nine left no room to store the provider's. Every new address is now asked, and with no room left every announced one must agree (`TestARelayHidesThePublisherBehindNoNumberOfAddresses`).

@@ -58,12 +58,12 @@ func (c *Client) origin(head cid.Cid) *candidate {
 	return c.source(head)
 }
 
-// askNewAddrs needs c.mu. It asks each address for its head once, with nobody waiting, while home may still replace the chain just for being the only one.
+// askNewAddrs needs c.mu. It asks each address for its head once, with nobody waiting, while home may be a relay of one of them.
 // A busy chain has no other reason to ask them.
 func (c *Client) askNewAddrs() {
 	home := c.home()
 	for _, a := range c.candidates {
-		if !c.manyAddrs && !home.vouched() && a != home && a.answers() {
+		if !home.vouched() && a != home && a.unasked() {
 			c.awaitHead(a)
 		}
 	}

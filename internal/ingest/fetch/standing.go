@@ -48,6 +48,7 @@ type standing struct {
 }
 
 func (a *candidate) answers() bool            { return a.silentSince.IsZero() }
+func (a *candidate) unasked() bool            { return a.answers() && len(a.heads) == 0 }
 func (a *candidate) vouched() bool            { return a.named || !isHTTP(a.addr) }
 func (a *candidate) served(head cid.Cid) bool { return slices.Contains(a.heads, head) }
 func (a *candidate) serves(head cid.Cid) bool { return a.served(head) && a.answers() }
@@ -232,9 +233,9 @@ func (c *Client) speaks(a *candidate, lacking []*candidate) bool {
 
 // othersAgree needs c.mu. It reports whether each address that may be the publisher's, if home is a relay, is up and among those lacking a block.
 func (c *Client) othersAgree(home *candidate, lacking []*candidate) bool {
-	agree := true
+	agree, crowdedOut := true, len(c.copies) == maxCopies // The publisher's own may then have found no room.
 	for _, b := range c.candidates {
-		mayBeOwn := b != home && c.hasServed(b) && (!home.hostNamed || sameHost(b.addr, home.addr))
+		mayBeOwn := b != home && (c.hasServed(b) || crowdedOut) && (!home.hostNamed || sameHost(b.addr, home.addr))
 		if mayBeOwn && (!b.answers() || !slices.Contains(lacking, b)) {
 			agree = false
 			c.awaitHead(b) // A chain that waits may have no other reason to ask it.

@@ -607,3 +607,28 @@ func TestAnAddressThatIsGoneKeepsNoBlockFromBeingMissingForLong(t *testing.T) {
 		s.wantAbsence(ErrMissing)
 	})
 }
+
+func TestARelayHidesThePublisherBehindNoNumberOfAddresses(t *testing.T) {
+	for _, relays := range []int{2, 1 + maxCopies} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newChain(cid.DagJSON)
+			c.extend()
+			all := newSites(t, c, relays+1)
+			s := all.network.Client(c.id)
+			for i, addr := range all.addrs {
+				all.set(i, c.at(adPath))
+				s.Offer(addr)
+				for range 2 { // as on a busy chain, which asks for no other heads
+					s.Follow(must(s.Head(t.Context(), c.extend())), true)
+					synctest.Wait()
+				}
+			}
+			all.set(relays, down)
+			next := &sites{t: t, Client: s.network.Client(c.id, all.addrs[relays])}
+			next.Recall(s.Addrs()...)
+			next.RecallCopies(s.Copies()...)
+			next.follow(c.head)
+			next.wantAbsence(ErrRefused)
+		})
+	}
+}
