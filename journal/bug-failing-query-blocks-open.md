@@ -12,4 +12,4 @@
 
 **Tests.** `TestAServerThatFailsQueriesIsToldFromACacheWhoseServerIsDown`. `chains/moved-cache-undoes-removal` still holds.
 
-**The fix had a bug**, found by a model that did not write the code (`chains/down-server-counts-as-refusal`). A front that serves a static copy, and passes only queries to a dead server, passed that check. A status from 502 up now never counts as a refusal, nor does one that a POST gets too. A cache that ignores queries is also doubted while its server is down (`TestACacheThatIgnoresQueriesProvesNothingWhileItsServerIsDown`).
+**The fix had a bug**, found by a model that did not write the code (`chains/down-server-counts-as-refusal`). A front that serves a static copy, and passes only queries to a dead server, passed that check. A status from 502 up now never counts as a refusal, nor does one that a POST gets too. A cache that ignores queries is also doubted while its server is down (`TestACacheThatIgnoresQueriesProvesNothingWhileItsServerIsDown`), and asked again if that has just returned (`TestAServerThatHasJustReturnedGetsAnotherPOST`).

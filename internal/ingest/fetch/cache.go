@@ -71,9 +71,14 @@ func (c *Client) postForHead(ctx context.Context, from *candidate, base string, 
 	if errors.Is(err, ErrUnreachable) && r.effort == Retry {
 		head, err = c.getHead(ctx, from, r)
 	}
-	if isFromGateway(statusOf(err)) && isFromGateway(from.statusFor(ctx, unknownBlock(r.client, base))) {
-		c.noteCache(from, failure(ErrUnreachable, err))
-	} else if err != nil && !hurried(ctx, r.effort, err) {
+	if isFromGateway(statusOf(err)) {
+		if isFromGateway(from.statusFor(ctx, unknownBlock(r.client, base))) {
+			c.noteCache(from, failure(ErrUnreachable, err))
+			return cid.Undef
+		}
+		head, err = c.getHead(ctx, from, once) // The server may have only just returned.
+	}
+	if err != nil && !hurried(ctx, r.effort, err) {
 		from.postFailedAt.Store(new(time.Now()))
 	}
 	return head

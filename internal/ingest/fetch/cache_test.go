@@ -93,3 +93,19 @@ func TestACacheThatIgnoresQueriesProvesNothingWhileItsServerIsDown(t *testing.T)
 		wantKind(t, s.Uncached(c.head), ErrUnreachable)
 	})
 }
+
+func TestAServerThatHasJustReturnedGetsAnotherPOST(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(cid.DagJSON)
+		c.extend()
+		s := newSites(t, c, 1)
+		before, after := c.behindBlindCache(status(http.StatusBadGateway)), c.behindBlindCache(c.at(adPath))
+		s.set(0, func(w http.ResponseWriter, r *http.Request) {
+			if path.Base(r.URL.Path) != "head" {
+				s.set(0, after)
+			}
+			before(w, r)
+		})
+		wantHead(t, s.Client, c.extend())
+	})
+}
