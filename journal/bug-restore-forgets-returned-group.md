@@ -1,11 +1,11 @@
-# A restore took back acknowledgements that a group's return had released
+# A restore takes back acknowledgements that a group's return had released
 
-Found by a model that did not write the code.
+Found by a model that did not write the code. It is not fixed.
 
-**How it showed.** If the catalog was lost within a second of a whole group's return, the restored one showed the advertisements that had waited for it as in progress again.
+**How it showed.** If the catalog is lost within a second of a whole group's return, the restored one shows the advertisements that had waited for it as in progress again.
 
 **Cause.** The record that says that the group is served changes no answer, so it reaches the archive up to a second late.
 
-**Fix.** A restore lets no unserved group hold back what it has restored, as was already so for a group that is lost later. All of that is archived, and the group gives errors until it has it. So an advertisement may be acknowledged sooner than the old catalog would have.
+**What was tried.** A restore let no unserved group hold back what it had restored. But if that group is still down, this acknowledges entries that none of its nodes has had, which `TestADegradedGroupsLogIsInABackup` rightly caught. So it was undone. What is left to try is to release the acknowledgements only once the archive has that record.
 
-**Tests.** `TestARestoreAcknowledgesWhatAGroupsReturnMayHave`.
+**Tests.** `TestKnownIssueARestoreForgetsThatAGroupHadJustComeBack`.

@@ -96,9 +96,6 @@ func Resume(t table.Writer) error {
 	if oldest > degraded.Replicated(s.Published) {
 		return errors.New("the backup was taken while advertisements awaited a majority of some group, and lacks their entries, so restoring it takes --reindex")
 	}
-	if err := degraded.AcknowledgeAll(t, s.Head); err != nil { // The groups may have been served again before the old catalog was lost.
-		return err
-	}
 	logstate.DropOutcomes(t, s.Oldest, oldest)
 	s.Oldest = oldest
 	t.Set(logstate.ResumptionKey, codec.AppendUint(nil, logstate.Resumption(0)))

@@ -44,17 +44,6 @@ func (d Degraded) Acknowledged(published index.Position) index.Position {
 	return published
 }
 
-// AcknowledgeAll writes the row so that no group holds back the acknowledgements up to a position.
-func (d Degraded) AcknowledgeAll(t table.Writer, through index.Position) error {
-	next := slices.Clone(d)
-	for i, g := range next {
-		if g.Unserved {
-			next[i].Acknowledged = through
-		}
-	}
-	return next.Apply(t)
-}
-
 // Replicated returns how much of what is published has reached a majority of every group. Later entries may be only in the log.
 func (d Degraded) Replicated(published index.Position) index.Position {
 	for _, g := range d {
