@@ -16,8 +16,9 @@ import (
 // correctInherited gives contexts their metadata back, where an older copy of the folder has repeated its own while the
 // index could not be asked. It must come before the announce, since the index keeps only a context's last metadata.
 func (s *settling) correctInherited(ctx context.Context) error {
-	// An index that cannot say this fails the announce too.
-	if seen, _ := s.index.reading(ctx, s.ID); s.isOnlyBranch(seen) {
+	if seen, err := s.index.reading(ctx, s.ID); err != nil && s.confirmed { // Other indexers need not answer this.
+		return err
+	} else if s.isOnlyBranch(seen) {
 		return nil
 	}
 	t, err := s.readTail(ctx)
