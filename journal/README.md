@@ -153,6 +153,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [pebble-on-a-failing-disk](pebble-on-a-failing-disk.md) | After a lack of space in any call, all unsynced bytes are written again. About 1,300 power cuts without Pebble's log found one missing sync of a folder. | |
 | [order-of-restores](order-of-restores.md) | Each takeover of the archive records its ancestors, and one function says which writer gives way. | |
 | [archive-deletions](archive-deletions.md) | Every deletion from the archive, and its proof. Only a listing shows that an object is absent. | |
+| [leads-about-members](leads-about-members.md) | Leads about the catalog's members that ended without a fix. | |
 
 ## Privacy and formats
 
@@ -168,6 +169,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [relay-leaks](relay-leaks.md) | Leaks through replays, metrics, a reader's speed and resending were closed. A lookup's 51 copies became one. | |
 | [relayed-cost](relayed-cost.md) | HTTP/1.1 from the relay, CIRCL's X25519 and one write took a front from about 300 µs a lookup to 210. The target was 200 for everything. | Partly: the servers of the front and the relay, by [one-server](one-server.md). |
 | [removed-metadata](removed-metadata.md) | A stock reader's lookup keeps chain order although `/metadata` answers for a removed context. One stale case was fixed. | |
+| [repeated-posts](repeated-posts.md) | Relayed POSTs are still repeated. Two attempts to end that failed. | |
 
 ## Operations
 
@@ -229,6 +231,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [rules-from-the-manual](rules-from-the-manual.md) | The finer rules and bounds of rounds, leases, pairs, ingestion and the lab, which left the manual when it was cut to 24,000 words. | By [a-newcomers-walk](a-newcomers-walk.md). |
 | [a-newcomers-walk](a-newcomers-walk.md) | A model that knew nothing else followed the manual, and was stopped or misled in ten places. Ten pages were rewritten in plain words, a quarter longer. Identifiers keep their names. | |
 | [a-second-walk](a-second-walk.md) | The rewritten manual was followed again, through every kind of restore. All of it worked. Eleven messages misled, and were mended. | |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | Since 949f21bb, a relayed gateway's default rate has fallen by a third. Cold lookups and uploads vary too much to show a cost. | |
 
 ## Checks
 
@@ -258,6 +261,8 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [bug-rollback-goes-unnoticed](bug-rollback-goes-unnoticed.md) | Nodes that were down agreed with a rolled-back catalog, and a rollback or an old backup forgot a panel. Both now reach disks that a later leader must hear. | |
 | [degraded-groups](degraded-groups.md) | Rounds go on without a group's majority. The log is kept for it, and acknowledgements wait only while no node serves it. | |
 | [six-seeds](six-seeds.md) | In six seeds of the simulation, a fault caught a round that had put all 24 keys in doubt. No answer was wrong, and nothing was changed. | |
+| [gaps-in-testing](gaps-in-testing.md) | Five fixes got tests, and the rig now catches overrides that are dropped during a copy. | |
+| [stricter-generator](stricter-generator.md) | The chain generator excuses less, and found a false doubt about the order of mirrors. | |
 
 ## Bugs
 
@@ -276,6 +281,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [archive-log-omits-deletions](bug-archive-log-omits-deletions.md) | `archive log` had no line for a provider that was deleted or hidden for silence. |
 | [archive-restore-erases-worker-note](bug-archive-restore-erases-worker-note.md) | A restore from the archive erased a worker's note of a lost takedown. |
 | [attach-hides-the-old-backup](bug-attach-hides-the-old-backup.md) | Attaching an archive again hid its old backup before there was a new one. |
+| [avoided-relay-is-never-probed](bug-avoided-relay-is-never-probed.md) | A reader could leave a relay for good. |
 | [backlog-eats-reserve](bug-backlog-eats-reserve.md) | Advertisements that waited used up a full group's reserve before `group add` could relieve it. |
 | [backup-drops-error](bug-backup-drops-error.md) | A backup could take a refusal for its last page. |
 | [backup-replaced](bug-backup-replaced.md) | A backup of another or an older catalog replaced the only good one. |
@@ -307,6 +313,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [copy-of-records-fails-lookups](bug-copy-of-records-fails-lookups.md) | A gateway's copy of the records failed where having none worked. |
 | [crowding-counts-removed](bug-crowding-counts-removed.md) | The crowding quota counted removed entries, and stopped honest providers. |
 | [crowding-counts-repeats](bug-crowding-counts-repeats.md) | Repeats used up the crowding quota. |
+| [cut-server-empties-stock-answers](bug-cut-server-empties-stock-answers.md) | IPNI's own reader said "nobody" when its server was cut off for seconds. |
 | [damaged-copy-has-no-fallback](bug-damaged-copy-has-no-fallback.md) | One damaged part blocked a restore, although an older copy was sound. |
 | [damaged-log-stays](bug-damaged-log-stays.md) | While a group was degraded, a damaged segment could not be mended. |
 | [damaged-pack-drops-changes](bug-damaged-pack-drops-changes.md) | Damage to a publisher's folder silently dropped confirmed changes. |
@@ -317,6 +324,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [deaf-leader](bug-deaf-leader.md) | A leader that could not hear put off the election for up to 2 s. |
 | [declined-beside-backlog](bug-declined-beside-backlog.md) | A head that extends the chain was never followed after a mirror had applied the backlog. |
 | [deleted-provider-cannot-return](bug-deleted-provider-cannot-return.md) | `publish` took an index that had deleted it for another index. |
+| [denied-provider-shows-old-metadata](bug-denied-provider-shows-old-metadata.md) | After a denial, `/metadata` gave metadata that had been replaced. |
 | [deny-during-reindex](bug-deny-during-reindex.md) | A provider that was denied during a reindex came back with removed content. |
 | [denylist-wrong-content](bug-denylist-wrong-content.md) | Denylists took down the wrong content. |
 | [detached-archive-vouches-for-survivor](bug-detached-archive-vouches-for-survivor.md) | An archive that was marked as detached vouched for a stale catalog. |
@@ -325,6 +333,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [drain-ends-pair](bug-drain-ends-pair.md) | A drain ended its group's pair. |
 | [drill-blocks-real-restore](bug-drill-blocks-real-restore.md) | After a drill, a sound archive was refused. |
 | [dropped-rows](bug-dropped-rows.md) | Lists lost rows without a word. |
+| [elections-restart-reading](bug-elections-restart-reading.md) | Frequent elections kept a large copy from ever counting. |
 | [elections-restart-wait](bug-elections-restart-wait.md) | Each election started the wait of 40 s for dead processes again. |
 | [empty-folders-answer-nobody](bug-empty-folders-answer-nobody.md) | A restart on empty folders founded a new index that said nobody has anything. |
 | [empty-member-ends-terms](bug-empty-member-ends-terms.md) | Lookups stop 35 s after the leader is lost if a majority of the members runs only with an empty one. |
@@ -344,6 +353,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [first-key-unsalted](bug-first-key-unsalted.md) | The first key of Oblivious HTTP could never be forgotten. |
 | [first-relay-calls-entries-missing](bug-first-relay-calls-entries-missing.md) | A relay that came first could have a provider's entries skipped. |
 | [first-release-reset-blocks-open](bug-first-release-reset-blocks-open.md) | A reset by release 92966d8 made every later `catalog open` refuse. |
+| [flood-fills-the-disk-ahead-of-others](bug-flood-fills-the-disk-ahead-of-others.md) | A flood's first reads got other readers refused. |
 | [flood-through-front](bug-flood-through-front.md) | One address that flooded a front got others' lookups refused. |
 | [forced-open-trusts-lagging-mirror](bug-forced-open-trusts-lagging-mirror.md) | A lagging mirror let a forced opening show removed content. |
 | [foreign-blocks](bug-foreign-blocks.md) | Blocks of another node's file passed their checksums, and read as absence. |
@@ -363,8 +373,10 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [full-worker-forgets-publishers](bug-full-worker-forgets-publishers.md) | A worker with a full disk acknowledged publishers that it could not note. |
 | [gaps-with-a-partial-mirror](bug-gaps-with-a-partial-mirror.md) | Where a mirror spoke for only some providers, a chain waited for good at a removal, or hid content for a while. |
 | [gateway-cut-looks-whole](bug-gateway-cut-looks-whole.md) | A gateway's cut answer looked whole in HTTP/1.0. |
+| [going-back-drops-quota-reset](bug-going-back-drops-quota-reset.md) | Going back in time dropped a reset that had lowered a quota. |
 | [going-back-drops-unlist](bug-going-back-drops-unlist.md) | Going back in time dropped the command that had stopped a thief. |
 | [gossip-back-off](bug-gossip-back-off.md) | Workers came back to a gossip peer up to five minutes after it did. |
+| [gossip-queue-reorders](bug-gossip-queue-reorders.md) | The queue of gossiped announces could deliver the newest one early. |
 | [hamt-rate-limit](bug-hamt-rate-limit.md) | A HAMT never got through a publisher's rate limit. |
 | [hamt-restarts-at-each-refusal](bug-hamt-restarts-at-each-refusal.md) | A HAMT never got past a rate limit that answers 403. |
 | [hand-over-holds-up-changes](bug-hand-over-holds-up-changes.md) | A hand-over whose groups had failed held up takedowns in every group. |
@@ -376,6 +388,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [huge-hamt-node](bug-huge-hamt-node.md) | A HAMT node far past its limit stopped its chain. |
 | [hung-disk-stays-ready](bug-hung-disk-stays-ready.md) | A node whose disk hung stayed ready, and status did not name it. |
 | [hung-mount-stalls-copy](bug-hung-mount-stalls-copy.md) | A mount that hung on one node stopped every copy, and status was Healthy. |
+| [hung-worker-is-forgotten](bug-hung-worker-is-forgotten.md) | A hanging worker's URL was forgotten, and IPNI's own reader said "nobody". |
+| [idle-connections-pin-memory](bug-idle-connections-pin-memory.md) | One reader's idle connections made others' large lookups fail. |
 | [import-answers-nobody](bug-import-answers-nobody.md) | Content that an import had not read yet looked as if nobody had it. |
 | [import-reads-out-of-order](bug-import-reads-out-of-order.md) | An import read a provider's publishers out of order. |
 | [import-ready-too-soon](bug-import-ready-too-soon.md) | An import said that it was ready although content was missing. |
@@ -384,6 +398,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [interrupted-restore](bug-interrupted-restore.md) | An interrupted restore ended in an empty index that was open. |
 | [ipni-readers](bug-ipni-readers.md) | Readers listed an extended provider without addresses, and lost a protocol behind a bare HTTP one. |
 | [kept-log-outlasts-its-group](bug-kept-log-outlasts-its-group.md) | The log kept for a degraded group stayed after its recovery, and so ingestion stayed stopped. |
+| [killed-command-leaves-no-trace](bug-killed-command-leaves-no-trace.md) | A killed command's order could go unlisted, or be undone unnoticed. |
 | [lab-relay-takes-node-port](bug-lab-relay-takes-node-port.md) | The lab's relay had the port of the first node that a scenario added. |
 | [large-lookups-outlive-reader](bug-large-lookups-outlive-reader.md) | Large lookups that waited took memory without bound, and outlived their reader. |
 | [large-slot-deadlock](bug-large-slot-deadlock.md) | Nodes waited for each other's slots for large lookups. |
@@ -392,14 +407,18 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [late-mirror-chokes-catalog](bug-late-mirror-chokes-catalog.md) | Late permission for a mirror choked every catalog member. |
 | [late-pages](bug-late-pages.md) | A copy over a slow link never ended. |
 | [late-publisher-undoes-later](bug-late-publisher-undoes-later.md) | An earlier publisher that was read again late undid what a later one had done. |
+| [layout-without-keys](bug-layout-without-keys.md) | A client whose first layout had no key estimate failed every lookup while one group was down. |
 | [leader-cut-from-archive](bug-leader-cut-from-archive.md) | A leader that alone could not write to the archive stopped all changes. |
 | [leader-cut-from-one-node](bug-leader-cut-from-one-node.md) | A leader that one needed node could not reach kept the lead. |
+| [leader-that-cannot-commit-ends-outlast](bug-leader-that-cannot-commit-ends-outlast.md) | A leader that could not commit yet let the outlast period run out. |
 | [leader-without-progress](bug-leader-without-progress.md) | A leader that could make no progress kept the lead. |
 | [leaver-keeps-old-address](bug-leaver-keeps-old-address.md) | A replaced node with its group's last copy was of no use at a new address. |
+| [legal-http-ends-connection](bug-legal-http-ends-connection.md) | Legal HTTP ended or stalled a sound connection. |
 | [libp2p-move](bug-libp2p-move.md) | A libp2p publisher that moved was not followed while its old process ran. |
 | [list-forgets-gap](bug-list-forgets-gap.md) | Moving content vanished while a list was applied. |
 | [lists-read-wrong-part](bug-lists-read-wrong-part.md) | A title, a column named `piece_cid` or a defanged URL made a list mean other content. |
 | [log-outgrows-retention](bug-log-outgrows-retention.md) | One dead member made the others' logs grow to eight times the retention. |
+| [lone-relay-ends-known-mix](bug-lone-relay-ends-known-mix.md) | A reader forgot a mix of indexes when one of its two relays stopped. |
 | [long-bucket-read-by-each](bug-long-bucket-read-by-each.md) | Each lookup of a long bucket that kept changing read it all, and waited for a round, in its slot. |
 | [long-chain-never-checked](bug-long-chain-never-checked.md) | `publish` never finished checking a long chain at a distant index. |
 | [long-ids](bug-long-ids.md) | A long CID, peer ID or address from outside took a worker's cores or memory, or stopped a chain unseen. |
@@ -414,9 +433,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [member-scrub-reads-its-cache](bug-member-scrub-reads-its-cache.md) | A member's scrub read its caches, so damage added up unseen. |
 | [member-table-is-world-readable](bug-member-table-is-world-readable.md) | Any local user could read a member's table. |
 | [merges-eat-reserve](bug-merges-eat-reserve.md) | Merges used up a full node's reserve, so `group add` never relieved it. |
+| [metadata-outwaits-its-memory](bug-metadata-outwaits-its-memory.md) | `/metadata` could wait for longer than it remembered a removal. |
 | [mirror-puts-order-in-doubt](bug-mirror-puts-order-in-doubt.md) | A reindex doubted the order of a publisher and its own mirror. |
 | [mirror-repeats-forgotten](bug-mirror-repeats-forgotten.md) | A mirror applied an old removal that the ledger had forgotten. |
 | [missing-log-file](bug-missing-log-file.md) | A missing log file stopped all trimming. |
+| [more-false-success](bug-more-false-success.md) | Four more commands reported a success that they had not had. |
 | [narrow-uplink](bug-narrow-uplink.md) | A publisher on a narrow link never got through. |
 | [new-leader-misses-spares](bug-new-leader-misses-spares.md) | A new leader refused `group add` with "0 are up", while spares ran. |
 | [new-member-counts-before-it-has-the-log](bug-new-member-counts-before-it-has-the-log.md) | One death stopped the catalog while a new member was catching up. |
@@ -424,6 +445,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [new-worker-excuses-missing-one](bug-new-worker-excuses-missing-one.md) | A new worker let a reindexed index open without an old worker's notes. |
 | [newer-disk-cure-fails](bug-newer-disk-cure-fails.md) | The cure that status named for rolled-back members did not work. |
 | [no-hash-reads-as-nobody](bug-no-hash-reads-as-nobody.md) | Input that was no hash read as "nobody has it". |
+| [noted-head-is-swept](bug-noted-head-is-swept.md) | A worker's note of a forgotten advertisement kept a reindexed cluster closed. |
 | [object-store-habits](bug-object-store-habits.md) | Slow links and ordinary habits of object stores stopped the archive. |
 | [old-acceptance-hides-rollback](bug-old-acceptance-hides-rollback.md) | One accepted rollback turned the workers' notes off for good. |
 | [old-announce-counts-again](bug-old-announce-counts-again.md) | An announce from long ago counted again, and kept the index closed. |
@@ -431,6 +453,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [old-gap-needs-the-operator](bug-old-gap-needs-the-operator.md) | A removal waited for a gap that was long over. |
 | [old-head-cuts-reading-short](bug-old-head-cuts-reading-short.md) | An old head cut short the reading of a shared chain after `reset --forget`. |
 | [old-pin-splits-the-padding](bug-old-pin-splits-the-padding.md) | With an outgrown pin, the relay saw two sizes of response. |
+| [old-restore-fails-verify](bug-old-restore-fails-verify.md) | A sound archive was refused after a restore by an earlier release. |
 | [old-site-answers-after-reattach](bug-old-site-answers-after-reattach.md) | An old site answered again once its successor had detached and attached. |
 | [older-copy-waits-out-timeout](bug-older-copy-waits-out-timeout.md) | `publish` from an older copy waited out its timeout. |
 | [one-key-estimate](bug-one-key-estimate.md) | A node that had begun to copy said that the index had one key. |
@@ -454,6 +477,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [overwrite-outlives-removal](bug-overwrite-outlives-removal.md) | Content that was published during a replacement outlived its removal. |
 | [panel-on-one-host](bug-panel-on-one-host.md) | Without zones, one host could have the whole panel. |
 | [panic-ends-process](bug-panic-ends-process.md) | A panic on the lookup path ended the process. |
+| [panic-in-a-queued-job](bug-panic-in-a-queued-job.md) | A panic in a queued job ended the process. |
 | [parted-logs-mix](bug-parted-logs-mix.md) | Members whose disks were rolled back to different times mixed their logs. |
 | [passed-over-applied-later](bug-passed-over-applied-later.md) | What one chain had skipped was applied out of order, or ended another's walk. |
 | [passing-error-ends-catalog](bug-passing-error-ends-catalog.md) | Passing read errors on all members stopped the catalog for good. |
@@ -481,12 +505,15 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [reindex-cancels-replacement](bug-reindex-cancels-replacement.md) | A reindex made a publisher withdraw its own replacement. |
 | [reindex-changes-format](bug-reindex-changes-format.md) | A reindex changed the index's format. |
 | [reindex-ends-the-pause](bug-reindex-ends-the-pause.md) | A reindex ended the pause of an index that had gone back in time. |
+| [reindex-forgets-import](bug-reindex-forgets-import.md) | A reindex forgot that an import was unfinished. |
 | [reindex-forgets-retired-urls](bug-reindex-forgets-retired-urls.md) | After a reindex, readers with URLs of replaced nodes got an error for every miss. |
 | [reindex-forgets-returned-provider](bug-reindex-forgets-returned-provider.md) | A reindex forgot a provider that had returned from silence since the backup. |
 | [reindex-opens-at-old-address](bug-reindex-opens-at-old-address.md) | A reindex opened with removed content, because a publisher's old server still answered. |
 | [reindex-passes-denied-publisher](bug-reindex-passes-denied-publisher.md) | A reindex undid what a publisher had advertised before it was denied. |
+| [reindex-recalls-the-thief](bug-reindex-recalls-the-thief.md) | A reindex repeated a theft that going back in time had undone. |
 | [reindex-reverts-protocol](bug-reindex-reverts-protocol.md) | After a reindex, a run took a context's protocol from the operator's backup. |
 | [relay-mixes-indexes](bug-relay-mixes-indexes.md) | A relay with the URLs of two indexes made readers say "nobody has it". |
+| [relieved-group-stays-full](bug-relieved-group-stays-full.md) | After `group add` on disks that mostly held other files, the old group served nothing. |
 | [removal-held-behind-addition](bug-removal-held-behind-addition.md) | An addition showed before the removal that preceded it. |
 | [repair-adopts-killed-run](bug-repair-adopts-killed-run.md) | A copy of a `publish` folder could adopt the advertisement of a killed run. |
 | [repair-publishes-refused-run](bug-repair-publishes-refused-run.md) | Mending a copied `publish` folder carried out a refused command. |
@@ -507,8 +534,10 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [restart-under-load-crashes-node](bug-restart-under-load-crashes-node.md) | A node that started under load could crash with a nil pointer. |
 | [restarted-chain-repeats](bug-restarted-chain-repeats.md) | A restarted chain that repeated its old advertisements was acknowledged with no effect. |
 | [restore-drops-rejudged](bug-restore-drops-rejudged.md) | A restore lost what a wider policy had let in since the backup. |
+| [restore-forgets-returned-group](bug-restore-forgets-returned-group.md) | A restore takes back acknowledgements that a group's return had released. |
 | [restore-lacks-log](bug-restore-lacks-log.md) | A restore without a reindex promised nodes a log that it did not have. |
 | [restore-misses-latecomers](bug-restore-misses-latecomers.md) | A restore did not wait for nodes that joined after its backup. |
+| [restore-refuses-briefly](bug-restore-refuses-briefly.md) | Some lookups are refused for a moment after a restore from the archive. |
 | [restore-shows-unpublished-past](bug-restore-shows-unpublished-past.md) | A restore without a reindex answered for a few seconds from before the last acknowledgements. |
 | [restore-undoes-forget](bug-restore-undoes-forget.md) | A restore undid `provider reset --forget` in silence. |
 | [restore-undoes-orders](bug-restore-undoes-orders.md) | A restore undid orders from a second machine in silence. |
@@ -528,11 +557,13 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [room-shrinks-slowly](bug-room-shrinks-slowly.md) | After the loss of a zone, the nodes that were left took 200 ms to ask for larger requests. |
 | [scrub-never-wraps](bug-scrub-never-wraps.md) | Under steady ingestion the scrub never came back to older files. |
 | [second-denial-ends-wait](bug-second-denial-ends-wait.md) | A denial succeeded early if another followed it closely. |
+| [second-log-in-bare-mount](bug-second-log-in-bare-mount.md) | A new leader started a second archive in a bare mount point. |
 | [second-reindex-forgets-doubts](bug-second-reindex-forgets-doubts.md) | Repeating a reindex lost the doubts that had kept the first one closed. |
 | [second-restore-revives-old-content](bug-second-restore-revives-old-content.md) | A folder that was restored twice advertised withdrawn content again. |
 | [second-restore-undoes-takedown](bug-second-restore-undoes-takedown.md) | A second restore undid takedowns that admin/orders knew of. |
 | [segment-outgrows-object](bug-segment-outgrows-object.md) | With millions of denials, `content allow` stopped all changes. |
 | [serve-gives-up](bug-serve-gives-up.md) | `publish --serve` ended by itself. |
+| [server-ends-sound-connections](bug-server-ends-sound-connections.md) | An overloaded server ended sound connections under their requests. |
 | [shared-block-stops-chain](bug-shared-block-stops-chain.md) | One block in 40,000 contexts stopped an honest provider. |
 | [sick-node-stalls-move](bug-sick-node-stalls-move.md) | One node that could not write kept a move from ending. |
 | [silent-worker-empties-stock-answers](bug-silent-worker-empties-stock-answers.md) | While one worker hung, IPNI's own reader said nobody. |
@@ -559,7 +590,10 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [stale-stand-in](bug-stale-stand-in.md) | A copy of the last head could stand in for a publisher for good. |
 | [stale-survivor-ignores-archive](bug-stale-survivor-ignores-archive.md) | A catalog answered although its archive showed that it had lost changes. |
 | [stall-alert-silent](bug-stall-alert-silent.md) | The alert for stalled acknowledgements stayed silent while the members could not write. |
+| [stalled-download-marks-a-gateway](bug-stalled-download-marks-a-gateway.md) | The index could set a gateway apart by stalling its first download. |
+| [status-hides-left-out-chain](bug-status-hides-left-out-chain.md) | Status was Healthy although going back in time had left a chain out. |
 | [status-of-what-is-in-force](bug-status-of-what-is-in-force.md) | Some advertisements had a status that was not true of them. |
+| [step-outgrows-small-reserve](bug-step-outgrows-small-reserve.md) | On disks of tens of MiB, one step could take the reserve, so `group add` did not relieve them. |
 | [stock-reader-keeps-old-address](bug-stock-reader-keeps-old-address.md) | go-libipni's reader kept an old address. |
 | [stock-reader-partial](bug-stock-reader-partial.md) | IPNI's own private reader gave empty or partial answers without an error. |
 | [stranger-replaces-chain](bug-stranger-replaces-chain.md) | A stranger could wipe or revive a provider's content. |
@@ -574,11 +608,14 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [unfinished-replace-stalls-service](bug-unfinished-replace-stalls-service.md) | An unfinished replacement slowed every later `Add`. |
 | [unit-cannot-bind-443](bug-unit-cannot-bind-443.md) | The systemd unit could not run the manual's front. |
 | [unlist-releases-held-provider](bug-unlist-releases-held-provider.md) | Taking a right away brought a held provider's removed content back. |
+| [unlisted-hash-function-is-refused](bug-unlisted-hash-function-is-refused.md) | The Go client refused a few valid CIDs. |
 | [unlisted-provider-returns](bug-unlisted-provider-returns.md) | An extended provider that was taken off a list returned when a forked chain was read anew. |
+| [unopened-index-notes-no-removal](bug-unopened-index-notes-no-removal.md) | A removal came back after a reindex that never opened. |
 | [unreadable-log-stops-start](bug-unreadable-log-stops-start.md) | A node or member whose log had one unreadable block never started again. |
 | [unreadable-node-counts-as-emptied](bug-unreadable-node-counts-as-emptied.md) | Nodes that could not read their data for a moment left the cluster waiting for an operator. |
 | [unsynced-folder](bug-unsynced-folder.md) | A power cut could take a whole new folder. |
 | [until-forgets-later-publishers](bug-until-forgets-later-publishers.md) | An index that went back in time never caught up with later publishers. |
+| [updates-outrun-full-group](bug-updates-outrun-full-group.md) | Changes of metadata outgrew a full group's reserves, so `group add` never ended. |
 | [upgrade-splits-members](bug-upgrade-splits-members.md) | After an upgrade, members held different ledgers. |
 | [upkeep-passes-backup](bug-upkeep-passes-backup.md) | The leader's sweep moved the nodes past a backup. |
 | [verify-passes-damaged-history](bug-verify-passes-damaged-history.md) | Damage to the archive's history passed `verify`, and an election forgot any damage. |

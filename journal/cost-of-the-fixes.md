@@ -1,0 +1,13 @@
+# What the fixes since 949f21bb cost
+
+Each row is three runs of `hushdex-lab bench NAME --quick`, in turn with 949f21bb, on 32 virtual cores of an AMD EPYC that ran nothing else. No answer was wrong.
+
+| NAME and unit | Commit | 949f21bb | With the fixes |
+|---|---|---|---|
+| `lookup-cold`, lookups a second per core | Before fde87d07 | 17,961, 21,757, 21,254 | 17,961, 27,563, 27,563 |
+| | f3294683 | 15,029, 17,814, 16,389 | 18,295, 19,951, 13,782 |
+| `lookup-private`, the same | Before fde87d07 | 4,247, 5,657, 5,187 | 3,364, 3,583, 3,003 |
+| `uploads`, µs of CPU each | 12b3b0be | 499, 522, 583 | 479, 559, 596 |
+
+- **`lookup-private` lost a third,** and its answers have seven times the bytes. Each side ran with its gateway's default, and a relayed gateway now keeps no records.
+- **`lookup-cold` varies too much to show a cost.** Commit f3294683 no longer keeps a raised priority through bursts of ingestion, which helped at the standard size. That size has not been run again.
