@@ -76,7 +76,6 @@ These are suspicions that no test shows yet, and ideas for speed. Those that cou
 
 Seen, and not traced:
 
-- A node whose syncs took 1.95 s stayed unready for 30 s.
 - `archive attach` exited with 2 while its copy was being made.
 
 From reading:
