@@ -263,6 +263,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [six-seeds](six-seeds.md) | In six seeds of the simulation, a fault caught a round that had put all 24 keys in doubt. No answer was wrong, and nothing was changed. | |
 | [gaps-in-testing](gaps-in-testing.md) | Five fixes got tests, and the rig now catches overrides that are dropped during a copy. | |
 | [stricter-generator](stricter-generator.md) | The chain generator excuses less, and found a false doubt about the order of mirrors. | |
+| [nodes-leads-and-limits](nodes-leads-and-limits.md) | Leads about nodes, and tests whose limits were restored. | |
 
 ## Bugs
 
