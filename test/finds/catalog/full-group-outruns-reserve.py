@@ -12,7 +12,6 @@ Cause: additions do not wait. After 10 s the full group is logged as unserved (L
 without it for 3/4 of --log-budget, 6 GiB. reviewDisks (catalog/admission) holds additions only once nodes report Full, which is
 Reserve.Spent, and so only after the order. But the reserve, 256 MiB at most, is sized for what is unpublished, and a node has to log
 the whole backlog to reach the map. The new group copies only from nodes that are past that map.
-Belongs in test/finds/catalog.
 """
 
 import random

@@ -9,7 +9,6 @@ Promise: `group add` or `replace` relieves a full group, and a group with one no
 
 Cause: reviewDisks (catalog/admission) lets the log outgrow the reserves if a third node is roomy. At the new map the full nodes spend
 their reserves all the same, and cannot reach it. `spending` then holds all additions, though the third node has as much room as before.
-Belongs in test/finds/catalog.
 """
 
 import random

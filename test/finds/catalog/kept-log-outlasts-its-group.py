@@ -8,7 +8,6 @@ CONTROL=1: the same, and then an unrelated operator command, which ends the wait
 
 Cause: only a Publication moves the log's start (oldestNeeded in catalog/publish), and a round needs a new step. lacksDisk
 (catalog/admission) holds back the steps for lack of the space that the trim would free.
-Belongs in test/finds/catalog.
 """
 
 import random

@@ -7,7 +7,6 @@ stays down. Status says that the others copy from it.
 CONTROL=1: it is restarted at its old address.
 
 Cause: movedNodes (catalog/reshape) looks only at Group.Nodes, and not at Group.Leavers. So does Peers.Entries (replica/repair).
-Belongs in test/finds/catalog.
 """
 
 from hx import *

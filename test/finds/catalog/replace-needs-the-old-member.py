@@ -10,7 +10,6 @@ Promise: lookups and acknowledgements go on while a majority of the catalog work
 
 Cause: nextStep (catalog/raftlog/change.go) adds the empty member as a voter, so the majority is three of four, and only three can write.
 A new leader that cannot commit does not serve the nodes, whose complaints then make another member ask to lead.
-Belongs in test/finds/catalog.
 """
 
 from hx import *

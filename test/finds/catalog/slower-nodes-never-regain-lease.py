@@ -7,7 +7,6 @@ nothing in the whole index is acknowledged, although its nodes are up, complete 
 MODE=restart: only one node is slow, and it is restarted with SIGTERM, as in an upgrade. It is never ready again.
 MODE=region: no slow disk and no fault. Zone c, with one member, is RTT (0.25) s from the other two. Its nodes are restarted, as in an upgrade.
 CONTROL=1: the same pause or restart, with equally slow disks in every node, or with no distance.
-Belongs in test/finds/catalog.
 
 Cause: decideLease (catalog/nodes.go) gives no lease to a node that is Behind, that is, lacks the last proposed position. Rounds wait
 neither for a node without a lease nor for an unserved group, and start every 125 ms. So a node that needs longer than that to fetch,

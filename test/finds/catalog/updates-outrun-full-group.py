@@ -9,7 +9,6 @@ Promise: `group add`, `replace` or `cancel` relieves a full group.
 
 Cause: lacksDisk (catalog/admission) holds back only steps with runs. The full group is logged as unserved, and rounds go on without it.
 Its nodes must log all those records to reach the new map, and the reserve is sized only for what is unpublished.
-Belongs in test/finds/catalog.
 """
 
 import random

@@ -5,7 +5,6 @@ Trigger: a CID of version 1 whose hash function has a private code, 0x300001, an
 
 Cause: Client.begin (client/client.go) applies CheckMultihash's guess about bare digests to a multihash that came out of a CID.
 Ingestion takes it. 949f21bb holds.
-Belongs in test/finds/clients.
 """
 
 from ipni import *

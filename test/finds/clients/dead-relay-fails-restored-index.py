@@ -8,7 +8,6 @@ Promise: a dead relay is left after about 3 s. docs/relay.md says only that "nob
 
 Cause: relayClusters.compare (client/relay_clusters.go) counts a dead relay's last cluster for ever, unless over half of all are current,
 which one of two never is. fetchPin then gives ErrMixedIndexes and no pin, so content that has providers fails too. 949f21bb holds.
-Belongs in test/finds/clients.
 """
 
 from ipni import *

@@ -10,7 +10,6 @@ after 2 s of silence" (docs/relay.md).
 
 Cause: once a response has begun, streamTry.Take (client/relay_tries.go) stops the timer for the next try, and Silent is ignored. So the
 only update under way waits out recordsSilence, 30 s, and the copy is of no use after 10. 949f21bb holds.
-Belongs in test/finds/clients.
 """
 
 import threading

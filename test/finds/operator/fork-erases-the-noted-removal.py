@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A plain `catalog open` brings back removed content, if the chain forked after the backup. Belongs in operator/.
+"""A plain `catalog open` brings back removed content, if the chain forked after the backup.
 
 Trigger: after the backup, a provider removes content, and that is acknowledged. It then restores an older copy of its chain, and adds to that. The
 index follows the fork, and the removal holds. Then the catalog and the nodes are lost, and the operator reindexes. All workers keep their folders.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After a reindex, `catalog open` waits for ever for a publisher that is hidden for its silence. Belongs in operator/.
+"""After a reindex, `catalog open` waits for ever for a publisher that is hidden for its silence.
 
 Trigger: the workers have --hide-after. After the backup a provider publishes once more, goes away for good, and is hidden. The operator reindexes.
 Promise (O15; catalog.md): `catalog open` "ignores hidden and denied providers, and publishers that have been silent for longer than --hide-after".

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After a reindex, `catalog open` waits for ever for an advertisement that was never applied, and `--force` hides the provider. Belongs in operator/.
+"""After a reindex, `catalog open` waits for ever for an advertisement that was never applied, and `--force` hides the provider.
 
 Trigger: after the backup, a provider publishes two advertisements, and the second has entries that it cannot serve. The chain waits. The provider
 replaces that one, and all is acknowledged. Meanwhile one worker was down for some seconds, so another read the correction. Later the operator reindexes.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A worker that restarts late in a reindex blocks `catalog open` for ever, and `--force` then leaves an honest provider out. Belongs in operator/.
+"""A worker that restarts late in a reindex blocks `catalog open` for ever, and `--force` then leaves an honest provider out.
 
 Trigger: a busy provider adds and removes content while the reindex runs, for over 10,000 advertisements. Then the worker is restarted with SIGTERM.
 MODE=late: nothing is restarted. A second worker, which had the chain just after the backup and was down since, is started late (catalog.md, step 4).

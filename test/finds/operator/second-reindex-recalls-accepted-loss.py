@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A loss that the operator has accepted blocks each later reindex, even one from a fresh backup, and `--force` hides the provider again. Belongs in operator/.
+"""A loss that the operator has accepted blocks each later reindex, even one from a fresh backup, and `--force` hides the provider again.
 
 Trigger: a provider loses its newest advertisement, and the index is reindexed from a backup before that. The operator gives `provider accept-rollback`,
 and opens the index. Later a new backup is taken, and reindexed at once.

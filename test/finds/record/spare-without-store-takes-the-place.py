@@ -8,7 +8,7 @@ Promise (O24, C11): a spare replaces a dead node.
 
 Cause: such a node runs on a placeholder in memory. Disk.Describe (node/replica/disk/status.go) sets NoRoom and WritesFail only from failed jobs, and not
 from files.unopened. So Planner.successors takes it for sound, and Table.Outage never makes it due for replacement.
-Needs root. Belongs in test/finds/record, beside full-spare-takes-the-place.
+Needs root.
 """
 
 from hx import *

@@ -9,7 +9,7 @@ Promise: "A spare automatically replaces a node that is dead, or whose disk refu
 
 Cause: after 15 s of read errors the node tries to empty its folder. That fails, and Replica.loadDisk now falls back to disk.Reopen, which gives a
 placeholder in memory. The placeholder reports without WritesFail, so Table.Outage (catalog/session) starts from 0 again, for ever.
-Needs root, bindfs and strace. Belongs in test/finds/store.
+Needs root, bindfs and strace.
 """
 
 from rig import *
