@@ -10,6 +10,6 @@ Suspected from reading by a model that did not write the code, and shown by anot
 
 At first it counted only what the folder had when the run began, and so took another process's addition for a lost one (`publish/busy-folder-called-older-copy`).
 
-**What is left.** A plain `provider reset` counts a context again from what can still be fetched, though the rest stays listed. After one, the two counts agree, and the addition is dropped (`publish/reset-hides-lost-additions`). The index would have to keep its old count until all is sent again. That has not been tried.
+A plain `provider reset` counts a context again from what can still be fetched, though the rest stays listed. After one, the two counts agreed, and the addition was dropped (`publish/reset-hides-lost-additions`). The index now says whether a count is unfinished. The run then waits until all of its own hashes are counted, and stops if more are still to come.
 
 **Tests.** `TestAnAdditionByAnotherProcessDoesNotMakeAFolderAnOlderCopy`, `TestARestoredFolderKeepsWhatALostBranchAddedDuringAReplacement`.

@@ -143,6 +143,8 @@ type Context struct {
 	ContextID, Metadata []byte
 	// Hashes counts those that were sent for it, repeats included.
 	Hashes uint64
+	// Recounting means that Hashes lacks some that a reset has yet to send again.
+	Recounting bool `json:",omitempty"`
 }
 
 // A ContextPage is a part of a provider's contexts, in order of ID.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
@@ -40,8 +41,12 @@ func (s *settling) stopLacking(ctx context.Context, t *tail, temporaries []Conte
 			}
 			given += count
 		}
-		if temporaries[held].Hashes > given {
+		switch c := temporaries[held]; {
+		case c.Hashes > given, c.Hashes == given && c.Recounting:
 			s.verdicts[sent[0].CID] = errLacksAdditions
+		case c.Recounting: // The count says nothing yet, so the stage is awaited again.
+			delete(s.verdicts, sent[0].CID)
+			time.Sleep(pollInterval)
 		}
 	}
 	return nil

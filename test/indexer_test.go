@@ -45,6 +45,8 @@ type indexer struct {
 	name string
 	// forked is given with it too.
 	forked time.Time
+	// notResent is content that a reset has yet to count again.
+	notResent string
 	// backlog is what it has yet to apply.
 	backlog   []*fetch.Advertisement
 	addr      string
@@ -115,7 +117,10 @@ func (x *indexer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		var page publisher.ContextPage
 		for _, id := range slices.Sorted(maps.Keys(x.contexts)) {
 			if hex.EncodeToString([]byte(id)) >= r.FormValue("from") {
-				page.Contexts = append(page.Contexts, publisher.Context{ContextID: []byte(id), Metadata: x.metadata[id], Hashes: uint64(len(x.contexts[id]))})
+				counted := slices.DeleteFunc(slices.Clone(x.contexts[id]), func(letter string) bool { return letter == x.notResent })
+				page.Contexts = append(page.Contexts, publisher.Context{
+					ContextID: []byte(id), Metadata: x.metadata[id], Hashes: uint64(len(counted)), Recounting: len(counted) < len(x.contexts[id]),
+				})
 			}
 		}
 		answer = page

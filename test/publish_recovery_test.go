@@ -317,14 +317,20 @@ func TestKnownIssueARestoredFoldersProtocolShowsUntilItsCorrection(t *testing.T)
 }
 
 func TestARestoredFolderKeepsWhatALostBranchAddedDuringAReplacement(t *testing.T) {
+	t.Run("plain", func(t *testing.T) { keepsLostAddition(t, "") })
+	t.Run("after a reset", func(t *testing.T) { keepsLostAddition(t, "d") })
+}
+
+func keepsLostAddition(t *testing.T, notResent string) {
 	x, dir := startSite(t)
 	x.cutReplacement(dir, "replacing-")
 	x.cutAtListing(copyOf(t, dir), "--context site", "d")
 	x.expect("replacing:acd site:abd")
-	x.with(func() { x.forked = time.Now() })
+	x.with(func() { x.forked, x.notResent = time.Now(), notResent })
 	x.publish(2, `older copy.*"site" is not as published`, dir, "", "")
 	x.publish(2, `older copy.*"site" is not as published`, dir, "--context docs", "e")
 	x.expect("docs:e replacing:acd site:abd")
+	x.with(func() { x.notResent = "" })
 	x.publish(0, "", dir, "--context site --replace", "acd")
 	x.expect("docs:e site:acd")
 }

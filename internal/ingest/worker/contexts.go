@@ -22,6 +22,7 @@ type ContextPage struct {
 type ContextStatus struct {
 	ContextID, Metadata []byte
 	Hashes              uint64
+	Recounting          bool `json:",omitempty"`
 }
 
 func (w *Worker) getContexts(r *http.Request) (any, error) {
@@ -40,7 +41,9 @@ func (w *Worker) getContexts(r *http.Request) (any, error) {
 	// Asked second, so that a lag of 0 means that lookups show all that the list does.
 	p, err := w.ledger.Provider(r.Context(), id)
 	page := ContextPage{Lag: p.Lag, Inactive: p.Hidden}
-	page.Contexts = describeAll(contexts, func(c ledger.ContextStatus) ContextStatus { return ContextStatus{c.ID, c.Metadata, c.Hashes} })
+	page.Contexts = describeAll(contexts, func(c ledger.ContextStatus) ContextStatus {
+		return ContextStatus{c.ID, c.Metadata, c.Hashes, c.Recounting}
+	})
 	if len(contexts) == ledger.ContextsPerPage {
 		page.Next = hex.EncodeToString(contexts[len(contexts)-1].ID) + "00"
 	}
