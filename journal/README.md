@@ -290,6 +290,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [binary-context-misleads-stock-reader](bug-binary-context-misleads-stock-reader.md) | go-libipni's reader listed the wrong extended providers. |
 | [blocked-log](bug-blocked-log.md) | A log that was not read stopped a worker, a node or an election. |
 | [branch-cannot-be-restored](bug-branch-cannot-be-restored.md) | An index made by `--until` could not always be restored itself. |
+| [branch-reindex-awaits-originals-publisher](bug-branch-reindex-awaits-originals-publisher.md) | The reindex of an index made by `--until` can wait for a publisher that only the original had, until `catalog open --force`. |
 | [busy-chain-outruns-list](bug-busy-chain-outruns-list.md) | After a late permission, a busy provider never started. |
 | [busy-context-starves-replacement](bug-busy-context-starves-replacement.md) | A replacement never ended while its context was being added to. |
 | [busy-gossip-drops-announces](bug-busy-gossip-drops-announces.md) | One publisher's gossip made workers drop the announces of others. |
@@ -356,9 +357,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [first-release-reset-blocks-open](bug-first-release-reset-blocks-open.md) | A reset by release 92966d8 made every later `catalog open` refuse. |
 | [flood-fills-the-disk-ahead-of-others](bug-flood-fills-the-disk-ahead-of-others.md) | A flood's first reads got other readers refused. |
 | [flood-through-front](bug-flood-through-front.md) | One address that flooded a front got others' lookups refused. |
+| [forced-open-erases-noted-removal](bug-forced-open-erases-noted-removal.md) | After `catalog open --force` has left a provider out, a second reindex from the same backup can list its removed content. |
 | [forced-open-trusts-lagging-mirror](bug-forced-open-trusts-lagging-mirror.md) | A lagging mirror let a forced opening show removed content. |
 | [foreign-blocks](bug-foreign-blocks.md) | Blocks of another node's file passed their checksums, and read as absence. |
 | [foreign-member](bug-foreign-member.md) | A member of another catalog could be added, win an election and overwrite the others' tables. |
+| [forgotten-removal-shows-old-metadata](bug-forgotten-removal-shows-old-metadata.md) | After a rebuild and 32 MiB of removals within 70 s, `/metadata` can give a removed context's earlier metadata. |
 | [fork-erases-the-noted-removal](bug-fork-erases-the-noted-removal.md) | A fork after the backup hid a removal from a reindex. |
 | [fork-in-long-outage](bug-fork-in-long-outage.md) | In a provider's outage, a stranger could remove its content by replaying an earlier chain. |
 | [fork-in-short-outage](bug-fork-in-short-outage.md) | A short outage of home let another address replace the chain. |
@@ -391,6 +394,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [hung-mount-stalls-copy](bug-hung-mount-stalls-copy.md) | A mount that hung on one node stopped every copy, and status was Healthy. |
 | [hung-worker-is-forgotten](bug-hung-worker-is-forgotten.md) | A hanging worker's URL was forgotten, and IPNI's own reader said "nobody". |
 | [idle-connections-pin-memory](bug-idle-connections-pin-memory.md) | One reader's idle connections made others' large lookups fail. |
+| [import-after-backup-is-forgotten](bug-import-after-backup-is-forgotten.md) | A reindex forgets an unfinished import that began after the backup, and opens without that content. |
 | [import-answers-nobody](bug-import-answers-nobody.md) | Content that an import had not read yet looked as if nobody had it. |
 | [import-reads-out-of-order](bug-import-reads-out-of-order.md) | An import read a provider's publishers out of order. |
 | [import-ready-too-soon](bug-import-ready-too-soon.md) | An import said that it was ready although content was missing. |
@@ -440,6 +444,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [missing-log-file](bug-missing-log-file.md) | A missing log file stopped all trimming. |
 | [more-false-success](bug-more-false-success.md) | Four more commands reported a success that they had not had. |
 | [narrow-uplink](bug-narrow-uplink.md) | A publisher on a narrow link never got through. |
+| [new-leader-forgets-hung-spare](bug-new-leader-forgets-hung-spare.md) | `credentials retire` succeeds beside a spare that hung before the members restarted. |
 | [new-leader-misses-spares](bug-new-leader-misses-spares.md) | A new leader refused `group add` with "0 are up", while spares ran. |
 | [new-member-counts-before-it-has-the-log](bug-new-member-counts-before-it-has-the-log.md) | One death stopped the catalog while a new member was catching up. |
 | [new-url-strands-replacement](bug-new-url-strands-replacement.md) | A service with a new ingest URL never finished a replacement. |
@@ -450,6 +455,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [object-store-habits](bug-object-store-habits.md) | Slow links and ordinary habits of object stores stopped the archive. |
 | [old-acceptance-hides-rollback](bug-old-acceptance-hides-rollback.md) | One accepted rollback turned the workers' notes off for good. |
 | [old-announce-counts-again](bug-old-announce-counts-again.md) | An announce from long ago counted again, and kept the index closed. |
+| [old-announce-hides-left-out-chain](bug-old-announce-hides-left-out-chain.md) | An index made by `restore --until` lacks the later changes of a provider that has moved. |
 | [old-epoch-accepts-rollback](bug-old-epoch-accepts-rollback.md) | After 16 leaders, every node accepted a catalog that was rolled back. |
 | [old-gap-needs-the-operator](bug-old-gap-needs-the-operator.md) | A removal waited for a gap that was long over. |
 | [old-head-cuts-reading-short](bug-old-head-cuts-reading-short.md) | An old head cut short the reading of a shared chain after `reset --forget`. |
@@ -509,6 +515,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [reindex-forgets-import](bug-reindex-forgets-import.md) | A reindex forgot that an import was unfinished. |
 | [reindex-forgets-retired-urls](bug-reindex-forgets-retired-urls.md) | After a reindex, readers with URLs of replaced nodes got an error for every miss. |
 | [reindex-forgets-returned-provider](bug-reindex-forgets-returned-provider.md) | A reindex forgot a provider that had returned from silence since the backup. |
+| [reindex-misses-unsaved-mark](bug-reindex-misses-unsaved-mark.md) | A reindex can undo the takedown of a command that was killed, if the workers' folders are lost and `--keep` names several files. |
 | [reindex-opens-at-old-address](bug-reindex-opens-at-old-address.md) | A reindex opened with removed content, because a publisher's old server still answered. |
 | [reindex-passes-denied-publisher](bug-reindex-passes-denied-publisher.md) | A reindex undid what a publisher had advertised before it was denied. |
 | [reindex-recalls-the-thief](bug-reindex-recalls-the-thief.md) | A reindex repeated a theft that going back in time had undone. |
@@ -516,6 +523,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [relay-mixes-indexes](bug-relay-mixes-indexes.md) | A relay with the URLs of two indexes made readers say "nobody has it". |
 | [relieved-group-stays-full](bug-relieved-group-stays-full.md) | After `group add` on disks that mostly held other files, the old group served nothing. |
 | [removal-held-behind-addition](bug-removal-held-behind-addition.md) | An addition showed before the removal that preceded it. |
+| [removal-pins-full-disks](bug-removal-pins-full-disks.md) | Old views kept a full group's disks full. |
 | [repair-adopts-killed-run](bug-repair-adopts-killed-run.md) | A copy of a `publish` folder could adopt the advertisement of a killed run. |
 | [repair-publishes-refused-run](bug-repair-publishes-refused-run.md) | Mending a copied `publish` folder carried out a refused command. |
 | [repeated-allow](bug-repeated-allow.md) | A repeated `provider allow` succeeded before lookups showed it. |
@@ -529,6 +537,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [replace-withdraws](bug-replace-withdraws.md) | `publish --replace` withdrew content that was to stay. |
 | [replaced-nodes-vouch](bug-replaced-nodes-vouch.md) | Nodes that had been replaced vouched for a catalog that was rolled back. |
 | [replacement-blocks-takedowns](bug-replacement-blocks-takedowns.md) | A spare in a dead group stopped takedowns in every group. |
+| [replacing-a-worker-forgets-the-hung-one](bug-replacing-a-worker-forgets-the-hung-one.md) | go-libipni's private reader says "nobody" if a worker's URL hangs behind a firewall, or hangs while another worker is replaced under a new name. |
 | [rereading-decides-anew](bug-rereading-decides-anew.md) | A reset or a reindex decided a provider's history anew. |
 | [rerun-success](bug-rerun-success.md) | `publish` exited 0 although earlier content of its folder was not in force. |
 | [reset-after-fork-rejudges](bug-reset-after-fork-rejudges.md) | A reset after a fork decided rights and skips anew. |
@@ -583,6 +592,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [slow-relay-hides-second-index](bug-slow-relay-hides-second-index.md) | A relayed reader said "nobody" when the right relays were slow or down. |
 | [slow-stranger](bug-slow-stranger.md) | A stranger who replayed old heads slowly stalled chains. |
 | [slower-nodes-never-regain-lease](bug-slower-nodes-never-regain-lease.md) | Slow or distant nodes got no lease for as long as advertisements kept coming. |
+| [small-copy-fails-under-ready](bug-small-copy-fails-under-ready.md) | A relayed gateway whose `--records-mib` is too small fails most lookups, while `/ready` succeeds. |
 | [small-index-bucket-filled](bug-small-index-bucket-filled.md) | In a small index, one provider could fail every default lookup of a bucket. |
 | [sni-vouching](bug-sni-vouching.md) | A stranger's host passed for an address that the provider had listed. |
 | [stale-backup](bug-stale-backup.md) | A backup could lack confirmed orders, or be empty. |
@@ -601,6 +611,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [stranger-speaks](bug-stranger-speaks.md) | A stranger's address could reject or skip a provider's advertisements, or replace its chain. |
 | [stray-404](bug-stray-404.md) | One false 404 made the leader delete a copy or a segment. |
 | [superseding-opens-gap](bug-superseding-opens-gap.md) | Content that moved through a superseded context read as absent. |
+| [swapped-replace-succeeds](bug-swapped-replace-succeeds.md) | `catalog replace` with its arguments swapped changes nothing, and exits with 0. |
 | [sweep-restarts-walk](bug-sweep-restarts-walk.md) | The sweep kept a provider's second publisher from finishing its walk. |
 | [table-reads-other-columns](bug-table-reads-other-columns.md) | A table's header named one column, and another was read. |
 | [trim-outruns-member](bug-trim-outruns-member.md) | The members trimmed entries that a running member still needed. |
@@ -616,7 +627,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [unreadable-node-counts-as-emptied](bug-unreadable-node-counts-as-emptied.md) | Nodes that could not read their data for a moment left the cluster waiting for an operator. |
 | [unsynced-folder](bug-unsynced-folder.md) | A power cut could take a whole new folder. |
 | [until-forgets-later-publishers](bug-until-forgets-later-publishers.md) | An index that went back in time never caught up with later publishers. |
+| [until-refuses-old-releases-restore](bug-until-refuses-old-releases-restore.md) | `restore --until` can refuse the sound archive of a catalog that 949f21bb restored, unless it is given `--accept-rollback`. |
 | [updates-outrun-full-group](bug-updates-outrun-full-group.md) | Changes of metadata outgrew a full group's reserves, so `group add` never ended. |
+| [upgrade-never-starts-attached-archive](bug-upgrade-never-starts-attached-archive.md) | If 949f21bb attached an archive and never wrote to it, changes wait after the upgrade until `archive detach`. |
 | [upgrade-splits-members](bug-upgrade-splits-members.md) | After an upgrade, members held different ledgers. |
 | [upkeep-passes-backup](bug-upkeep-passes-backup.md) | The leader's sweep moved the nodes past a backup. |
 | [verify-passes-damaged-history](bug-verify-passes-damaged-history.md) | Damage to the archive's history passed `verify`, and an election forgot any damage. |

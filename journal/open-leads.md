@@ -97,8 +97,6 @@ All are from reading.
 - An index made by `--until` follows a provider that is new since the point at all its later addresses, without its forks or skips.
 - The first leader after an attach can found the archive in a bare mount point. A top-level link to one counts as present.
 - Of two backups to one file at once, the older may win.
-- A reindex does not know of an import that began after the backup.
 - Under `skip-missing`, a stranger who relayed a chain first is still believed if the provider's own address has never answered, or has been silent for an hour.
-- `/metadata` may forget a removal after more than 8 bulk removals in 70 s, and give older metadata after 32 MiB of removals.
-- Any new worker takes the place of one whose URL hangs, so go-libipni's reader is no longer refused.
+- `/metadata` may forget a removal after more than 8 bulk removals in 70 s.
 - A relayed reader that has heard only from relays of another index gives that index's providers.
