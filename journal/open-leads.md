@@ -76,6 +76,7 @@ These are suspicions that no test shows yet, and ideas for speed. Those that cou
 
 Seen, and not traced:
 
+- After a move, two nodes with 7 MiB free had failing merges for 100 s.
 - `archive attach` exited with 2 while its copy was being made.
 
 From reading:
@@ -84,6 +85,8 @@ From reading:
 - A mirror that has not caught up when the index opens can later record a doubt about order, which the next reindex inherits.
 - A thawed follower can pass on a dead node's report. A slow leader may hand over to a member that is far behind.
 - `catalog replace` in a catalog of one member is refused with a confusing message.
+- Endless empty lines before a request may escape the limit on headers.
+- While a group is full, updates of extended providers are not held back, and repeated steps are counted twice.
 - Writing the table's copy to the archive starts again at each election.
 - A panic in the work that a pass's lookups share still ends the process.
 - A gateway without a pin is not ready while one of its two relays has never answered.

@@ -9,7 +9,7 @@ import (
 )
 
 // maxFormerViews bounds the views that one request for metadata searches. There are at most 80 rounds in a usualLookup.
-// Each view keeps files and memory, so only the newest maxOldViews are kept for longer than that.
+// Each view keeps files and memory, so only the newest maxOldViews are kept for longer than that, and none on a full disk.
 const maxFormerViews, maxOldViews = 128, 8
 
 // A FormerView is the store as it was just before a recent write.
@@ -53,9 +53,13 @@ func Shows(view store.View, n index.ProviderNumber) bool {
 }
 
 // expire takes out the views that are too old or too many. The caller releases them.
-func (b *formerViews) expire(now time.Duration) (expired []FormerView) {
+func (b *formerViews) expire(now time.Duration, diskFull bool) (expired []FormerView) {
 	n := min(len(b.views), maxFormerViews)
-	for n > 0 && now-b.since[n-1] >= keepRemovedFor || n > maxOldViews && now-b.since[n-1] >= usualLookup {
+	mostOld := maxOldViews
+	if diskFull {
+		mostOld = 0
+	}
+	for n > 0 && now-b.since[n-1] >= keepRemovedFor || n > mostOld && now-b.since[n-1] >= usualLookup {
 		n--
 	}
 	b.views, b.since, expired = b.views[:n], b.since[:n], b.views[n:]

@@ -28,8 +28,20 @@ func TestARemovalIsRememberedForAsLongAsARequestForMetadataWaits(t *testing.T) {
 		at    time.Duration
 		views int
 	}{{9 * time.Second, 20}, {late, 8}, {keepRemovedFor, 0}} {
-		if former.expire(want.at); len(former.views) != want.views {
+		if former.expire(want.at, false); len(former.views) != want.views {
 			t.Errorf("after %v it keeps %d views, not %d", want.at, len(former.views), want.views)
+		}
+	}
+}
+
+func TestAFullDiskKeepsNoViewPastAUsualLookup(t *testing.T) {
+	var former formerViews
+	for _, at := range []time.Duration{0, time.Second} {
+		former.note(emptyView{}, []index.Change{{Removed: make([]index.Generation, maxRemovedReads+1)}}, at)
+	}
+	for seconds, want := range []int{1, 0, 0} {
+		if former.expire(usualLookup+time.Duration(seconds)*time.Second, true); len(former.views) != want {
+			t.Errorf("it keeps %d views, not %d", len(former.views), want)
 		}
 	}
 }

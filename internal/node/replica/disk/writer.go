@@ -283,7 +283,7 @@ func (w *writer) takeView(prepare func()) {
 
 // expireViews lets go of those from before swaps, once lookups can no longer take them.
 func (w *writer) expireViews() {
-	if expired := w.former.expire(w.cfg.Env.Now()); len(expired) > 0 {
+	if expired := w.former.expire(w.cfg.Env.Now(), w.reserve.Spent); len(expired) > 0 {
 		w.cfg.Node.Show()
 		releaseAll(expired)
 	}
