@@ -66,7 +66,8 @@ func TestWaitReportsAReplacementThatALostBranchHasEnded(t *testing.T) {
 func TestARestoredCopyOfTheIndexAtAnotherURLNeedsAgreement(t *testing.T) {
 	t.Parallel()
 	first, drill, dir := newIndexer(t), newIndexer(t), t.TempDir()
-	first.name, drill.name = "same", "same"
+	first.with(func() { first.name = "same" })
+	drill.with(func() { drill.name = "same" })
 	first.publish(0, "", dir, "--context site", "a")
 	drill.publish(2, "--share-chain", dir, "", "")
 }
