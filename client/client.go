@@ -17,6 +17,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -271,6 +272,15 @@ func (c *Client) FindAsync(hash multihash.Multihash, done func([]Record, error))
 // FindAllContextsAsync is FindAsync as if Options.AllContexts were set.
 func (c *Client) FindAllContextsAsync(hash multihash.Multihash, done func([]Record, error)) {
 	c.begin(newLookup(c, hash, true, done))
+}
+
+// ProbeAsync is for health checks. It looks up a random hash as FindAsync does. Through a relay it also
+// fails if the copy of the records lacks any that another hash could need. See Options.RecordsBytes.
+func (c *Client) ProbeAsync(done func(error)) {
+	hash, _ := multihash.Sum([]byte(rand.Text()), multihash.SHA2_256, -1) // that function is always there
+	l := newLookup(c, hash, c.options.AllContexts, func(_ []Record, err error) { done(err) })
+	l.probe = true
+	c.begin(l)
 }
 
 // Gather holds lookups back until flush is called, so that they share requests. It is for

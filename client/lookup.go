@@ -28,6 +28,8 @@ type call struct {
 	room   [34]byte // holds the usual hash
 	// mayBeDigest is set if only a provider can show that hash is a multihash.
 	mayBeDigest bool
+	// probe is set if the call stands for every hash.
+	probe bool
 
 	first   route.Call[lookup.Query]
 	asked   lookup.Query

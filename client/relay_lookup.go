@@ -85,7 +85,7 @@ func (l *call) openRelayed(a relayedAnswer, kept records.Recent) (_ []Record, er
 		}
 	}
 	entries, err := a.of(l.key, new([]lookup.Entry))
-	if errors.Is(err, records.ErrMissing) && a.held != nil && !a.held.Complete() {
+	if (l.probe || errors.Is(err, records.ErrMissing)) && a.held != nil && !a.held.Complete() {
 		return nil, errCopyIncomplete
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadAnswer, err)

@@ -92,6 +92,25 @@ func TestAGatewaysFirstLookupIsLikeItsLaterOnesAndWaitsForTheCopy(t *testing.T) 
 	})
 }
 
+func TestAProbeFailsWhileAnyHashWouldForWantOfRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		probe := func(c *Client) error {
+			done := make(chan error, 1)
+			c.ProbeAsync(func(err error) { done <- err })
+			return <-done
+		}
+		roomy := g.reader(Options{Pin: g.pin(3, 8).String(), RecordsBytes: 1 << 20})
+		time.Sleep(5 * time.Second)
+		size, _ := roomy.RecordsHeld()
+		tight := g.reader(Options{Pin: g.pin(3, 8).String(), RecordsBytes: size / 2})
+		g.nameRecords()
+		if whole, part := probe(roomy), probe(tight); whole != nil || !errors.Is(part, errCopyIncomplete) {
+			t.Errorf("with all the records: %v; with half: %v", whole, part)
+		}
+	})
+}
+
 // nameRecords lets answers name what a complete copy holds.
 func (g *fakeGateway) nameRecords() {
 	held := fakeRecords{}.Held().Mark

@@ -88,7 +88,7 @@ It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
 			if g.Fallback != nil {
 				cmd.PrintErrln("The fallback gets every CID that the index lacks, and every peer ID and IPNS name, in the clear.")
 			}
-			g.Providers, g.Contexts, g.Gather = providers.FindAsync, providers.FindAllContextsAsync, providers.Gather
+			g.Providers, g.Contexts, g.Probe, g.Gather = providers.FindAsync, providers.FindAllContextsAsync, providers.ProbeAsync, providers.Gather
 			g.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewBuildInfoCollector())
 			return g.Serve(cmd.Context(), listener)
 		},

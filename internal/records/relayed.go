@@ -52,15 +52,14 @@ func (c *Copy) HoldsAll() bool {
 // Downloaded is closed once a relayed copy has first taken all that fits.
 func (c *Copy) Downloaded() <-chan struct{} { return c.downloaded }
 
-// Within returns the newest version whose mark lies in a span, among the present ones and those that a lookup began with.
-// On a narrow link, the copy may have left the span before the answer is through.
+// Within returns a version whose mark lies in a span: the newest complete one, or else the newest. It looks among the present ones and
+// those that a lookup began with. On a narrow link, the copy may have left the span before the answer is through.
 func (c *Copy) Within(s lookup.Span, earlier Recent) (*Version, error) {
-	for _, v := range slices.Concat(c.Recent(), earlier) {
-		if s.Contains(v.held.Mark) {
-			return v, nil
-		}
+	versions := slices.DeleteFunc(slices.Concat(c.Recent(), earlier), func(v *Version) bool { return !s.Contains(v.held.Mark) })
+	if len(versions) == 0 {
+		return nil, ErrOutOfStep
 	}
-	return nil, ErrOutOfStep
+	return versions[max(slices.IndexFunc(versions, (*Version).Complete), 0)], nil
 }
 
 // Follows reports whether a request is from a copy that has all of some version, and so needs no more than has changed since.

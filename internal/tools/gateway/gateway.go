@@ -42,6 +42,8 @@ type Gateway struct {
 	// Contexts serves the IPNI paths, and must return every context. Asking it
 	// only after a short answer would tell the index which hash was wanted.
 	Contexts Finder
+	// Probe is client.Client.ProbeAsync, and serves /ready.
+	Probe func(done func(error))
 	// Gather, unless it is nil, is client.Client.Gather.
 	Gather func() (flush func())
 	// Fallback, unless it is nil, is asked for what nobody in the index has, and for peers and IPNS.

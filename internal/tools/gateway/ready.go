@@ -1,14 +1,11 @@
 package gateway
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
 	"sync"
 	"time"
-
-	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/client"
 )
@@ -24,7 +21,7 @@ const (
 
 // readiness serves /ready. It looks up random hashes, so it fails for every cause that would fail a reader's lookups.
 type readiness struct {
-	find Finder
+	probe func(done func(error))
 
 	// mu is held through a check, which all who ask meanwhile share.
 	mu        sync.Mutex
@@ -54,8 +51,7 @@ func (r *readiness) check() error {
 	for started, ended := 0, 0; ended < readyTries; {
 		if started < readyTries {
 			started++
-			hash, _ := multihash.Sum([]byte(rand.Text()), multihash.SHA2_256, -1) // that function is always there
-			r.find(hash, func(_ []client.Record, err error) { results <- err })
+			r.probe(func(err error) { results <- err })
 		}
 		select {
 		case failure = <-results:

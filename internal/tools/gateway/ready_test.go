@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/multiformats/go-multihash"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hushdex/hushdex/client"
@@ -18,8 +17,8 @@ import (
 func TestAGatewayIsReadyWhileAnyLookupIsAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var lookups int
-		var outcome func(done func([]client.Record, error))
-		r := &readiness{find: func(_ multihash.Multihash, done func([]client.Record, error)) {
+		var outcome func(done func(error))
+		r := &readiness{probe: func(done func(error)) {
 			lookups++
 			outcome(done)
 		}}
@@ -29,7 +28,7 @@ func TestAGatewayIsReadyWhileAnyLookupIsAnswered(t *testing.T) {
 			return w.Code
 		}
 		for cause, want := range map[error]int{nil: 200, client.ErrOverloaded: 200, client.ErrClientBusy: 503, client.ErrUnavailable: 503, client.ErrMixedIndexes: 503, client.ErrStalePin: 503} {
-			outcome = func(done func([]client.Record, error)) { done(nil, cause) }
+			outcome = func(done func(error)) { done(cause) }
 			time.Sleep(readyFor)
 			got := status()
 			if lookups = 0; got != want || status() != want || lookups > 0 {
@@ -37,9 +36,9 @@ func TestAGatewayIsReadyWhileAnyLookupIsAnswered(t *testing.T) {
 			}
 		}
 		time.Sleep(readyFor)
-		outcome = func(done func([]client.Record, error)) {
+		outcome = func(done func(error)) {
 			if lookups > 2 { // the others went to a frozen group
-				done(nil, nil)
+				done(nil)
 			}
 		}
 		if got := status(); got != 200 {
@@ -49,7 +48,7 @@ func TestAGatewayIsReadyWhileAnyLookupIsAnswered(t *testing.T) {
 }
 
 func TestMetricsCountOutcomesAndAreNotForPages(t *testing.T) {
-	url := start(t, Gateway{Providers: holding, Contexts: holding, Metrics: prometheus.NewRegistry()})
+	url := start(t, Gateway{Providers: holding, Contexts: holding, Probe: func(done func(error)) { done(nil) }, Metrics: prometheus.NewRegistry()})
 	for _, path := range []string{providersDir + content.String(), "/cid/" + content.String(), "/cid/" + absent.String()} {
 		send(t, "GET", url+path, "")
 	}

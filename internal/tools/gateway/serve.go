@@ -78,7 +78,7 @@ func (g Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	registry := cmp.Or(g.Metrics, prometheus.NewRegistry())
 	s := &server{Gateway: g, metrics: newMetrics(registry), operators: map[string]web.Handler{
 		// These lack commonFields, which would let any page read them.
-		"/ready":   web.Standard(&readiness{find: g.Providers}, 2*web.RequestCost),
+		"/ready":   web.Standard(&readiness{probe: g.Probe}, 2*web.RequestCost),
 		"/metrics": web.Standard(g.Audience.Guard(process.MetricsHandler(registry)), process.MetricsCost),
 	}}
 	return web.Serve(ctx, listener, web.Config{Handler: s.handle, MaxBody: maxBody, Fields: commonFields, Metrics: registry}, stopTimeout)

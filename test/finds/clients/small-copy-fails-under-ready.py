@@ -29,14 +29,14 @@ def test(w: World) -> tuple[bool, str]:
     relay = w.serve("relay", PORT + 80, "--index", c.front[0])
     time.sleep(11)  # Records are named once they are 10 s old.
     gateway = w.serve("gateway", PORT + 81, "--relay", relay, "--records-mib", "64" if CONTROL else "1")
-    wait("a ready gateway", lambda: get(gateway + "/ready")[0] == 200)
+    wait("a gateway that is ready or names the cure", lambda: (r := get(gateway + "/ready"))[0] == 200 or b"--records-mib" in r[1])
     for _ in range(4):
         time.sleep(3)
         answers = [get(gateway + "/multihash/" + ipni.hashes(str(i), 1)[0].hex()) for i in range(0, CONTEXTS, 25)]
         statuses, ready = collections.Counter(status for status, _ in answers), get(gateway + "/ready")[0]
         say(dict(statuses), "/ready:", ready, {body[:200] for status, body in answers if status != 200})
     say("the gateway's log:", open(w.path("gateway-%d.log" % (PORT + 81))).read())
-    return ready == 200 and statuses[200] < len(answers), "lookups gave %s, and /ready %d" % (dict(statuses), ready)
+    return (ready == 200) != (statuses[200] == len(answers)), "lookups gave %s, and /ready %d" % (dict(statuses), ready)
 
 
 main(test)
