@@ -17,6 +17,9 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/contain"
 )
 
+// maxStrayLines is how many empty lines are skipped between requests. More count towards the size and the time of the next header.
+const maxStrayLines = 4
+
 var errFraming = errors.New("the request could be framed in more than one way")
 
 // An http1Conn serves HTTP/1.1, and is the Response to its one request at a time.
@@ -28,6 +31,8 @@ type http1Conn struct {
 	bodiless, chunks, closes bool
 	// upgraded is set once the connection no longer speaks HTTP.
 	upgraded bool
+	// strayLines counts the empty lines that were skipped since the last request.
+	strayLines uint8
 }
 
 // An http1Request is the memory for reading requests.
@@ -66,12 +71,14 @@ func (c *http1Conn) hangUp(why error) {
 
 // serveNext takes a request, or an empty line, which some clients put after a body (RFC 9112, section 2.2).
 func (c *http1Conn) serveNext(r *http1Request) (open bool) {
-	if first, _ := r.in.Peek(1); string(first) == "\r" {
+	if first, _ := r.in.Peek(1); string(first) == "\r" && c.strayLines < maxStrayLines {
 		if line, _ := r.in.Peek(2); string(line) == "\r\n" {
+			c.strayLines++
 			_, err := r.in.Discard(len(line))
 			return err == nil
 		}
 	}
+	c.strayLines = 0
 	return c.serveRequest(r)
 }
 

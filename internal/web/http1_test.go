@@ -28,6 +28,7 @@ var http1Cases = []struct {
 	{"an absolute target", get("http://b/a?c"), 200, "GET /a?c ", false},
 	{"a length", post + "Content-Length: 2\r\n\r\nab", 200, "POST /p? ab", false},
 	{"an empty line after a body", post + "Content-Length: 2\r\n\r\nab\r\n", 200, "POST /p? ab", false},
+	{"many empty lines", strings.Repeat("\r\n", 20) + post + "Content-Length: 2\r\n\r\nab", 200, "POST /p? ab", false},
 	{"no length", post + "\r\n", 200, "POST /p? ", false},
 	{"a GET with a body", "GET /p HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\nab", 200, "GET /p? ab", false},
 	{"chunks", post + "Transfer-Encoding: Chunked\r\n\r\n1;x=y\r\na\r\n2\r\nbc\r\n0\r\n\r\n", 200, "POST /p? abc", false},
@@ -60,6 +61,7 @@ var http1Cases = []struct {
 	{"no host", "GET /p HTTP/1.1\r\n\r\n", 400, malformedText, true},
 	{"a bad escape", get("/%zz"), 400, malformedText, true},
 	{"a long header", post + "X: " + strings.Repeat("y", maxHeader) + "\r\n\r\n", 431, longText, true},
+	{"endless empty lines", strings.Repeat("\r\n", maxHeader), 431, longText, true},
 	{"a long body", post + "Expect: 100-continue\r\nContent-Length: 204801\r\n\r\n", 413, tooLargeText, true},
 	{"a long chunk", post + "Transfer-Encoding: chunked\r\n\r\n32001\r\n", 413, tooLargeText, true},
 }
@@ -134,7 +136,9 @@ func TestPipeliningWithoutReadingCostsOneWindow(t *testing.T) {
 }
 
 func TestSilentConnectionsEndWithoutAWord(t *testing.T) {
-	for sent, after := range map[string]time.Duration{"": idleTimeout, "GET /p": readTimeout, post + "Content-Length: 2\r\n\r\na": readTimeout} {
+	for sent, after := range map[string]time.Duration{
+		"": idleTimeout, "\r\n\r\n": idleTimeout, strings.Repeat("\r\n", 20): readTimeout, "GET /p": readTimeout, post + "Content-Length: 2\r\n\r\na": readTimeout,
+	} {
 		run(t, false, func(t *testing.T, s *testServer) {
 			c := s.dial().send(sent)
 			time.Sleep(after - time.Second)
