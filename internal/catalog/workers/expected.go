@@ -17,16 +17,24 @@ type workerList struct {
 	expected []string
 	// urls has theirs by name, and those of workers that have stopped in good order. Readers may still ask at any.
 	urls map[string]string
+	// everReached names those that another worker has reached at their URL.
+	everReached []string
 }
 
 // ExpectedKey names that row. A restore keeps it, since the index opens only with those workers' lists of publishers.
 var ExpectedKey = []byte{table.CatalogSpace, 'w'}
 
+// endOfURLs is no worker's name.
+const endOfURLs = ""
+
 func readWorkerList(r *codec.Reader) workerList {
-	l := workerList{codec.List(r, (*codec.Reader).Text), map[string]string{}}
+	l := workerList{expected: codec.List(r, (*codec.Reader).Text), urls: map[string]string{}}
 	for r.Len() > 0 {
-		name := r.Text()
-		l.urls[name] = r.Text()
+		if name := r.Text(); name != endOfURLs {
+			l.urls[name] = r.Text()
+		} else {
+			l.everReached = codec.List(r, (*codec.Reader).Text)
+		}
 	}
 	return l
 }
@@ -36,7 +44,7 @@ func (l workerList) append(dst []byte) []byte {
 	for _, name := range slices.Sorted(maps.Keys(l.urls)) {
 		dst = codec.AppendBytes(codec.AppendBytes(dst, name), l.urls[name])
 	}
-	return dst
+	return codec.AppendTexts(codec.AppendBytes(dst, endOfURLs), l.everReached)
 }
 
 func (l workerList) Apply(t table.Writer) error {
@@ -45,7 +53,7 @@ func (l workerList) Apply(t table.Writer) error {
 }
 
 func (l workerList) clone() workerList {
-	return workerList{slices.Clone(l.expected), maps.Collect(maps.All(l.urls))}
+	return workerList{slices.Clone(l.expected), maps.Collect(maps.All(l.urls)), slices.Clone(l.everReached)}
 }
 
 func (l workerList) stopped() []string {
@@ -57,9 +65,13 @@ func (l workerList) all() []string { return slices.Concat(l.expected, l.stopped(
 
 func (l workerList) without(name string) workerList {
 	l = l.clone()
-	l.expected = slices.DeleteFunc(l.expected, func(n string) bool { return n == name })
+	l.expected, l.everReached = except(l.expected, name), except(l.everReached, name)
 	delete(l.urls, name)
 	return l
+}
+
+func except(names []string, name string) []string {
+	return slices.DeleteFunc(names, func(n string) bool { return n == name })
 }
 
 // Readers decodes this package's records.
@@ -111,19 +123,39 @@ func (r *Roster) Tick() {
 			next.expected = slices.Delete(next.expected, i, i+1)
 		case w.Stopping || r.down(w.Name):
 		case i < 0:
-			known := next.all()
-			if vacant := slices.IndexFunc(known, r.down); vacant >= 0 && !r.log.Closed && !slices.Contains(known, w.Name) {
-				next = next.without(known[vacant])
+			if !r.log.Closed && !slices.Contains(next.all(), w.Name) {
+				next = r.vacate(next, w.URL)
 			}
 			next.expected = append(next.expected, w.Name)
 			fallthrough
 		default:
-			next.urls[w.Name] = w.URL
+			if next.urls[w.Name] != w.URL {
+				next.everReached = except(next.everReached, w.Name)
+			}
+			if next.urls[w.Name] = w.URL; !slices.Contains(next.everReached, w.Name) && r.reached(w.Name, w.URL) {
+				next.everReached = append(next.everReached, w.Name)
+			}
 		}
 	}
-	if !slices.Equal(next.expected, r.state.expected) || !maps.Equal(next.urls, r.state.urls) {
+	if !slices.Equal(next.expected, r.state.expected) || !maps.Equal(next.urls, r.state.urls) || !slices.Equal(next.everReached, r.state.everReached) {
 		r.proposeExpected(next)
 	}
+}
+
+// vacate gives up the absent worker that a new one replaces: that which had its URL, or else the first.
+// Readers may still ask at another URL, so one that may hang stays watched, as if its worker had stopped.
+func (r *Roster) vacate(l workerList, url string) workerList {
+	absent := slices.DeleteFunc(l.all(), func(name string) bool { return !r.down(name) })
+	switch i := slices.IndexFunc(absent, func(name string) bool { return l.urls[name] == url }); {
+	case i >= 0:
+		return l.without(absent[i])
+	case len(absent) == 0:
+	case r.harmless(absent[0], l.urls[absent[0]]):
+		return l.without(absent[0])
+	default:
+		l.expected = except(l.expected, absent[0])
+	}
+	return l
 }
 
 func (r *Roster) proposeExpected(next workerList) bool {
@@ -135,12 +167,19 @@ func (r *Roster) proposeExpected(next workerList) bool {
 // ChangedAt returns the position of the last change to the expected workers.
 func (r *Roster) ChangedAt() index.Position { return r.expectedAt }
 
-// Forget proposes that a worker which is absent be no longer expected, nor its URL watched. ChangedAt must be committed.
+// Forget proposes that a worker which is absent be no longer expected, nor its URL watched. Of a running worker
+// whose URL hangs, it forgets only that the URL was ever reached. ChangedAt must be committed.
 func (r *Roster) Forget(name string) error {
-	if !slices.Contains(r.absent(), name) {
+	next := r.state.clone()
+	switch {
+	case slices.Contains(r.absent(), name):
+		next = next.without(name)
+	case slices.Contains(r.hanging(), name):
+		next.everReached = except(next.everReached, name)
+	default:
 		return fmt.Errorf("no worker named %q is expected and down", name)
 	}
-	if !r.proposeExpected(r.state.without(name)) {
+	if !r.proposeExpected(next) {
 		return logstate.ErrNotProposed
 	}
 	return nil

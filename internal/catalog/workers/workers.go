@@ -132,19 +132,6 @@ func (r *Roster) NamesWhere(test func(control.Joining) bool) (names []string) {
 	return names
 }
 
-// DescribeProviders reports whether a reader that asks the workers in turn gets an answer in time.
-func (r *Roster) DescribeProviders() bool {
-	informed := r.NamesWhere(func(w control.Joining) bool { return !w.Probing }) != nil || len(r.absent()) == 0
-	return r.AnyUp() && informed && len(r.hanging()) == 0
-}
-
-// hanging names the absent workers whose URLs hang.
-func (r *Roster) hanging() []string {
-	return slices.DeleteFunc(r.absent(), func(name string) bool {
-		return r.NamesWhere(func(w control.Joining) bool { return slices.Contains(w.Hanging, name) }) == nil
-	})
-}
-
 // AnyUp reports whether any worker is running, and not stopping.
 func (r *Roster) AnyUp() bool {
 	return slices.ContainsFunc(r.workers, func(w joined) bool { return !w.Stopping && r.alive(w) })

@@ -112,8 +112,11 @@ func (r ranking) failing() (names []string) {
 // joining returns this worker's heartbeat.
 func (w *Worker) joining() control.Joining {
 	j := control.Joining{Worker: w.Self, FailuresVersion: w.roster.Load().FailuresVersion, StandsInFor: map[string]int{}, Probing: true}
-	if hanging := w.hanging.Load(); hanging != nil {
-		j.Hanging, j.Probing = *hanging, false
+	if tried := w.absentURLs.Load(); tried != nil {
+		j.Hanging, j.Harmless, j.Probing = tried.hanging, tried.prompt, false
+	}
+	if tried := w.runningURLs.Load(); tried != nil {
+		j.Unreached, j.Reached = tried.hanging, tried.prompt
 	}
 	var records [][]byte
 	w.mu.Lock()

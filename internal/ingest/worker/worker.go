@@ -76,8 +76,8 @@ type Worker struct {
 	// roster is the last one received, and joinErr is why the last heartbeat failed, if it did.
 	roster  atomic.Pointer[roster]
 	joinErr atomic.Pointer[error]
-	// hanging is Joining.Hanging, or nil until that is known.
-	hanging atomic.Pointer[[]string]
+	// absentURLs and runningURLs tell of the other workers' URLs. Each is nil until those have been tried.
+	absentURLs, runningURLs atomic.Pointer[triedURLs]
 	// heardAt is when any publisher last served a head.
 	heardAt atomic.Pointer[time.Time]
 	// linkInDoubt holds a token when a publisher is silent and no other has answered since.
@@ -165,6 +165,7 @@ func (w *Worker) Run(ctx context.Context) error {
 	w.running.Go(func() { w.watchSilent(ctx) })
 	w.running.Go(func() { w.checkLink(ctx) })
 	w.running.Go(func() { w.watchAbsent(ctx) })
+	w.running.Go(func() { w.watchRunning(ctx) })
 	w.running.Go(func() { w.answerInquiries(ctx) })
 	var bookmark string
 	last := &roster{}

@@ -48,7 +48,7 @@ type Status struct {
 	SparesSilent []string `json:"spares_silent,omitempty"`
 	// WorkersHung names those whose disks hang.
 	WorkersHung []string `json:"workers_hung,omitempty"`
-	// WorkerURLsHung names those that are down or have stopped, and whose URLs neither answer nor refuse connections.
+	// WorkerURLsHung names those whose URLs neither answer nor refuse connections.
 	WorkerURLsHung []string `json:"worker_urls_hung,omitempty"`
 	// WorkersStuck names those whose large messages reach no member.
 	WorkersStuck []string `json:"workers_stuck,omitempty"`

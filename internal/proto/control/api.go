@@ -73,8 +73,13 @@ type Joining struct {
 	StandsInFor map[string]int `json:",omitempty"`
 	// Hanging names those of Roster.Absent whose URLs neither answer nor refuse it, in format ipni.
 	Hanging []string `json:",omitempty"`
+	// Harmless has the rest of Roster.Absent.
+	Harmless map[string]string `json:",omitempty"`
 	// Probing is set until it has tried those URLs once.
 	Probing bool `json:",omitempty"`
+	// Unreached and Reached are as Hanging and Harmless, for the others of Roster.Workers. Both are empty in other formats.
+	Unreached []string          `json:",omitempty"`
+	Reached   map[string]string `json:",omitempty"`
 	// DiskHangs is set while a call of its file system is overdue.
 	DiskHangs bool `json:",omitempty"`
 	// StepsLost is set by the Client while large messages reach no member.

@@ -75,7 +75,7 @@ func problems(s control.Status) []string {
 	}
 	found.addAlike(down, "workers are down")
 	for _, name := range s.WorkerURLsHung {
-		found.add("the URL of worker %s hangs, so IPNI's own reader is refused: start that worker, or take its URL from readers and run `hushdex ingest forget %[1]s`", name)
+		found.add("the URL of worker %s hangs, so IPNI's own reader is refused: start that worker or mend its network, or take its URL from readers and run `hushdex ingest forget %[1]s`", name)
 	}
 	for _, name := range s.WorkersStuck {
 		found.add("large messages of worker %s reach no catalog member, so it leaves its chains to others: check its network for a loss of large packets", name)

@@ -1,0 +1,69 @@
+package workers
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+func at(name, url string) control.Joining {
+	w := named(name)
+	w.URL = url
+	return w
+}
+
+func TestANewWorkerEndsTheWatchOnNoOtherURLThatMayHang(t *testing.T) {
+	for name, test := range map[string]struct {
+		url      string
+		harmless map[string]string
+		watched  []string
+	}{
+		"at the second's URL":               {"b", nil, []string{"first"}},
+		"at the first's URL":                {"a", nil, []string{"second"}},
+		"at a new URL":                      {"c", nil, []string{"second", "first"}},
+		"at a new URL, once the old refuse": {"c", map[string]string{"first": "a", "second": "b"}, []string{"second"}},
+	} {
+		f, witness := newFixture(), at("witness", "w")
+		f.after(at("first", "a"), at("second", "b"), witness)
+		witness.Harmless = test.harmless
+		if down := f.after(witness, at("new", test.url)).WorkersDown; len(down) != 1 || !slices.Equal(f.absent(), test.watched) {
+			t.Errorf("%s: %v are down, and %v are watched", name, down, f.absent())
+		}
+	}
+}
+
+func TestARunningWorkersURLStopsReadersOnceItBeginsToHang(t *testing.T) {
+	f, w, one, other := newFixture(), at("w", "url"), named("one"), named("other")
+	finds := func(witness *control.Joining, hangs bool) {
+		if witness.Reached, witness.Unreached = map[string]string{"w": w.URL}, nil; hangs {
+			witness.Reached, witness.Unreached = nil, []string{"w"}
+		}
+	}
+	want := func(when string, described bool) {
+		t.Helper()
+		if hung := f.after(w, one, other).WorkerURLsHung; f.DescribeProviders() != described || (len(hung) == 0) != described {
+			t.Errorf("%s, providers are described: %t, and status names %v", when, f.DescribeProviders(), hung)
+		}
+	}
+	finds(&one, true)
+	want("while it has never been reached", true)
+	finds(&other, false)
+	want("while another reaches it", true)
+	finds(&other, true)
+	want("while none does", false)
+	f.Roster, other = NewRoster(f.Leader, f.state), named("other")
+	want("after restarts", false)
+	if err := f.Forget("w"); err != nil {
+		t.Fatal(err)
+	}
+	want("once it is forgotten", true)
+	if !slices.Contains(f.state.expected, "w") {
+		t.Error("a running worker is no longer expected")
+	}
+	finds(&other, false)
+	want("once it is reached again", true)
+	w.URL = "moved"
+	finds(&other, true)
+	want("at a URL that has never been reached", true)
+}

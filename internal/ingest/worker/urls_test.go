@@ -1,0 +1,62 @@
+package worker
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+func TestOnlyAnAbsentWorkerWhoseURLHangsIsReported(t *testing.T) {
+	t.Parallel()
+	paused, killed := httptest.NewUnstartedServer(nil), httptest.NewServer(nil)
+	defer paused.Close()
+	mux := http.NewServeMux()
+	mux.HandleFunc("/providers", func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	cutOff := httptest.NewServer(mux)
+	defer cutOff.Close()
+	killed.Close()
+	w := &Worker{}
+	w.roster.Store(&roster{Roster: control.Roster{
+		Sealing: control.Sealing{Format: index.IPNI},
+		Absent:  map[string]string{"cut off": cutOff.URL, "killed": killed.URL, "never seen": "", "paused": "http://" + paused.Listener.Addr().String()},
+	}})
+	ctx, stop := context.WithCancel(t.Context())
+	w.running.Go(func() { w.watchAbsent(ctx) })
+	for w.absentURLs.Load() == nil {
+		time.Sleep(heartbeat / 10)
+	}
+	if got := w.absentURLs.Load().hanging; !slices.Equal(got, []string{"cut off", "paused"}) {
+		t.Errorf("it reports %q", got)
+	}
+	stop()
+	w.running.Wait()
+}
+
+func TestTheURLsOfOtherRunningWorkersAreTriedToo(t *testing.T) {
+	t.Parallel()
+	silent, sound := httptest.NewUnstartedServer(nil), httptest.NewServer(http.NotFoundHandler())
+	defer silent.Close()
+	defer sound.Close()
+	w := &Worker{Config: Config{Self: control.Worker{Name: "self", URL: sound.URL}}}
+	w.roster.Store(&roster{Roster: control.Roster{
+		Sealing: control.Sealing{Format: index.IPNI},
+		Workers: []control.Worker{w.Self, {Name: "silent", URL: "http://" + silent.Listener.Addr().String()}, {Name: "sound", URL: sound.URL}},
+	}})
+	ctx, stop := context.WithCancel(t.Context())
+	w.running.Go(func() { w.watchRunning(ctx) })
+	for len(w.joining().Reached) == 0 {
+		time.Sleep(heartbeat / 10)
+	}
+	if j := w.joining(); !slices.Equal(j.Unreached, []string{"silent"}) || !maps.Equal(j.Reached, map[string]string{"sound": sound.URL}) {
+		t.Errorf("it has reached %v, and not %v", j.Reached, j.Unreached)
+	}
+	stop()
+	w.running.Wait()
+}
