@@ -148,9 +148,14 @@ func (b *branching) readLater(original lineage.Lineage) error {
 		return err
 	}
 	after := max(b.past.Position, b.laterEnd.Through())
+	previous := b.laterEnd
+	if previous.Number == 0 {
+		previous = b.tail
+	}
 	for s, err := range b.Archive.SoundSegments(b.ctx, max(b.past.Last.Number, b.laterEnd.Number), tail.Number) {
 		if err == nil {
-			err = b.takeLater(s, after)
+			s.Inherit(previous)
+			previous, err = s, b.takeLater(s, after)
 		} else if archive.IsDamage(err) {
 			err = b.mayLackOrders(err.Error())
 		}
@@ -158,6 +163,7 @@ func (b *branching) readLater(original lineage.Lineage) error {
 			return err
 		}
 	}
+	tail.Inherit(previous)
 	original = original.With(b.branch.Notes)
 	b.laterEnd, original.Head = tail, index.Position(tail.Through())
 	known, err := readKnownOrders(b.OrdersFile, original.Cluster)
