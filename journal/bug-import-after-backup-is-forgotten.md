@@ -1,7 +1,13 @@
-# A reindex forgets an unfinished import that began after the backup, and opens without that content
+# A reindex forgot an unfinished import that began after the backup
 
 Found by a model that did not write the code.
 
-**Cause.** `Refound` takes the imports from the backup only, and `admin/orders` lacks them.
+**How it showed.** A plain `catalog open` succeeded, and the index said that nobody had what was still to be imported.
 
-**Open.** No fix has been tried. `operator/import-after-backup-is-forgotten` shows it, and is expected to fail.
+**Cause.** `Refound` took the imports from the backup only, and `admin/orders` lacked them.
+
+**Fix.** `admin/orders` has the imports, and a reindex takes them from the kept file. The commands that end an import save that file too.
+
+**Cost.** One more row in `admin/orders`.
+
+**Tests.** `operator/import-after-backup-is-forgotten` (also `MODE=backup`), `TestAReindexTakesTheImportsFromTheKeptFile`.

@@ -1,7 +1,13 @@
-# A reindex can undo the takedown of a command that was killed, if the workers' folders are lost and `--keep` names several files
+# A reindex could undo the takedown of a command that was killed, if the workers' folders were lost
 
 Found by a model that did not write the code.
 
-**Cause.** `editRestored` looks for the mark only beside the newest file. A backup of the closed index also removes the mark.
+**How it showed.** `catalog open` succeeded without the takedown, if `--keep` named several files, or if the closed index was backed up and restored again.
 
-**Open.** No fix has been tried. `operator/reindex-misses-unsaved-mark` shows it, and is expected to fail.
+**Cause.** The restore looked for the command's mark only beside the newest file. A backup of the closed index removed the mark, and neither `admin/orders` nor `Refound` kept the row that had taken its place. From reading, a drill's command or backup removed the mark too, and `--until` dropped that row.
+
+**Fix.** The mark beside any kept file counts. The note of a lost order is saved with the orders, and passes to every index that is made from this one, until the kept file has that order or the operator accepts the loss. Each command has a line of its own in the marks' file. One that cannot replace `admin/orders` removes only its own.
+
+**Cost.** A mark does not say whether its command came before another machine's file. So a reindex may ask for `catalog open --accept-rollback` although nothing is lost.
+
+**Tests.** `operator/reindex-misses-unsaved-mark` (also `MODE=again`), `TestAReindexKnowsOfAnOrderThatAKilledCommandDidNotSave`, `TestAnotherClustersCommandRemovesOnlyItsOwnMark`.

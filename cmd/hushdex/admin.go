@@ -17,9 +17,8 @@ func withCatalog(ctx context.Context, flags *process.AdminFlags, run func(contex
 		return err
 	}
 	return withCatalogAt(ctx, endpoint, func(ctx context.Context, client *control.Client) error {
-		before := admin.Unsaved(flags.OrdersFile())
 		err := run(ctx, client)
-		if now := admin.Unsaved(flags.OrdersFile()); err != nil && now != "" && now != before && !errors.Is(err, control.ErrUnavailable) {
+		if err != nil && admin.HasMarked(flags.OrdersFile()) && !errors.Is(err, control.ErrUnavailable) {
 			_, _ = admin.SaveOrders(ctx, client, flags.OrdersFile()) // It was refused, or done in part. If this fails too, the mark stays.
 		}
 		return err

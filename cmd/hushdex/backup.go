@@ -73,6 +73,13 @@ func noteOrders(ctx context.Context, cmd *cobra.Command, flags *process.AdminFla
 	cmd.PrintErrf("%s Until then a restore keeps this change with --keep %s\n", outdated, saved)
 }
 
+// refreshOrders saves admin/orders after something that stands even if that fails.
+func refreshOrders(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, client *control.Client, done string) {
+	if _, err := admin.SaveOrders(ctx, client, flags.OrdersFile()); err != nil {
+		cmd.PrintErrf("%s, but %s could not be brought up to date: %v\n", done, flags.OrdersFile(), err)
+	}
+}
+
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup FILE",
@@ -89,9 +96,7 @@ credentials. FILE is replaced only by a complete backup of the same cluster that
 			if err := admin.Backup(ctx, client, args[0]); err != nil {
 				return err
 			}
-			if _, err := admin.SaveOrders(ctx, client, flags.OrdersFile()); err != nil {
-				cmd.PrintErrf("The backup is complete, but %s could not be brought up to date: %v\n", flags.OrdersFile(), err)
-			}
+			refreshOrders(ctx, cmd, flags, client, "The backup is complete")
 			return nil
 		})
 	}

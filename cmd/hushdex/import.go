@@ -150,7 +150,7 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 		fmt.Fprintf(out, "Caught up with the listed publishers, for %d of %d providers, but not ready for readers. %s\n", progress.Done, progress.Total(), earlierCaveat)
 		return exitCode(1)
 	}
-	if err := f.open(ctx, catalog, out); err != nil {
+	if err := f.open(ctx, cmd, catalog); err != nil {
 		return err
 	}
 	switch {
@@ -177,7 +177,7 @@ func (f *importFlags) closeIfUnused(ctx context.Context, catalog *control.Client
 }
 
 // open undoes that, also for an earlier run. It fails while a reindex, or an import from another indexer, is unfinished.
-func (f *importFlags) open(ctx context.Context, catalog *control.Client, out io.Writer) error {
+func (f *importFlags) open(ctx context.Context, cmd *cobra.Command, catalog *control.Client) error {
 	status, err := ledger.Promise(catalog.Status)(ctx)
 	if err != nil || len(status.Importing) == 0 && !status.Closed {
 		return err
@@ -185,11 +185,12 @@ func (f *importFlags) open(ctx context.Context, catalog *control.Client, out io.
 	if err := insist(ctx, catalog, control.Order{Import: &control.Import{Source: f.source, Done: true}}, io.Discard); err != nil {
 		return err
 	}
+	refreshOrders(ctx, cmd, f.cluster, catalog, "The import is complete")
 	switch status, err = ledger.Promise(catalog.Status)(ctx); {
 	case err != nil:
 		return err
 	case len(status.Importing) > 0 || status.Closed:
-		fmt.Fprintln(out, "Not ready for readers: this import is complete, but another import or a restore is not. `hushdex status` names it.")
+		fmt.Fprintln(cmd.OutOrStdout(), "Not ready for readers: this import is complete, but another import or a restore is not. `hushdex status` names it.")
 		return exitCode(1)
 	}
 	return awaitOpen(ctx, catalog, io.Discard)

@@ -171,6 +171,9 @@ func openCommand() *cobra.Command {
 					if err := insist(ctx, client, listed(cmd, control.Order{Open: true, AcceptRollback: *rollback}), io.Discard); err != nil {
 						return err
 					}
+					if len(status.Importing) > 0 || status.Undone != "" { // or a reindex would ask about them again
+						refreshOrders(ctx, cmd, flags, client, "The command is recorded")
+					}
 					return awaitOpen(ctx, client, cmd.OutOrStdout())
 				case status.Stalled != "":
 					return fmt.Errorf("the chains are back, but not yet acknowledged: %s", status.Stalled)

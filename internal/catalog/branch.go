@@ -147,6 +147,7 @@ func (b *Branch) Separate(t table.Writer, acceptLoss bool) (err error) {
 	}
 	original, lineageErr := lineage.Read(t)
 	s, stateErr := logstate.Read(t)
+	unsettled, unsettledErr := lineage.ReadUnsettled(t, t)
 	var dropped [][]byte
 	space := []byte{table.CatalogSpace}
 	t.Scan(space, table.PrefixEnd(space), func(key, _ []byte) bool {
@@ -161,5 +162,5 @@ func (b *Branch) Separate(t table.Writer, acceptLoss bool) (err error) {
 	original.Head, s.Cluster = max(original.Head, b.originalEnd), b.Cluster
 	original.Branch(t, acceptLoss)
 	t.Set(logstate.StateKey, s.Encode())
-	return cmp.Or(err, lineageErr, stateErr)
+	return cmp.Or(err, lineageErr, stateErr, unsettledErr, unsettled.KeepLost(t))
 }

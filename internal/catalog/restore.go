@@ -43,7 +43,7 @@ func Refound(t table.Writer, newest table.Reader) error {
 	}
 	v, err := lineage.Read(newest)
 	old, stateErr := logstate.Read(t)
-	err = cmp.Or(err, stateErr)
+	unsettled, unsettledErr := lineage.ReadUnsettled(t, newest)
 	kept := table.Rows{}
 	for _, from := range []table.Reader{t, newest} {
 		for _, key := range refoundedKeys {
@@ -61,8 +61,8 @@ func Refound(t table.Writer, newest table.Reader) error {
 		t.Set([]byte(key), row)
 	}
 	v.Refound(t, rolledBack)
-	t.Set(logstate.StateKey, (&logstate.State{Founding: logstate.Founding{Sealing: control.Sealing{Format: old.Sealing.Format}}, Closed: true, Imports: old.Imports}).Encode())
-	return err
+	t.Set(logstate.StateKey, (&logstate.State{Founding: logstate.Founding{Sealing: control.Sealing{Format: old.Sealing.Format}}, Closed: true, Imports: unsettled.Imports}).Encode())
+	return cmp.Or(err, stateErr, unsettledErr, unsettled.KeepLost(t))
 }
 
 // resumedHeadKey has the head of the backup. The old catalog may have gone on to publish all of it, so nothing is answered until this one has.

@@ -168,15 +168,17 @@ func (v Lineage) follows(old Lineage) error {
 	return nil
 }
 
-// KeyPrefixes cover the rows that give the Oblivious HTTP keys, the lineage and the expected workers.
+// KeyPrefixes cover the rows that give the Oblivious HTTP keys, the lineage, any lost order and the expected workers.
 func KeyPrefixes() [][]byte {
-	return [][]byte{logstate.MapKey, logstate.StateKey, lineageKey, clusterKey, ancestorsKey, originalsKey, ordersKey, logstate.ResumptionKey, workers.ExpectedKey}
+	return [][]byte{logstate.MapKey, logstate.StateKey, importsKey, lineageKey, clusterKey, ancestorsKey, originalsKey, ordersKey, acceptedKey, lostOrderKey, logstate.ResumptionKey, workers.ExpectedKey}
 }
 
-// DropSecret takes the sealing secret out of such rows, and leaves the lineage.
+// DropSecret takes the sealing secret out of such rows, and leaves the lineage and the imports.
 func DropSecret(rows table.Rows) error {
 	v, err := Read(rows)
+	s, stateErr := logstate.Read(rows)
+	rows[string(importsKey)] = []byte(s.Imports)
 	rows[string(lineageKey)], rows[string(clusterKey)] = v.appendRow(nil), codec.AppendUint(nil, v.Cluster)
 	delete(rows, string(logstate.StateKey))
-	return err
+	return cmp.Or(err, stateErr)
 }

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -36,6 +37,8 @@ type Orders struct {
 	// attachment is the archive's at that time. If it was attached, it had the log up to visible.
 	attachment archiving.Attachment
 	visible    uint64
+	// unsaved is the note of a command that was cut short before it had saved its order, or "".
+	unsaved string
 }
 
 func orderPrefixes() [][]byte {
@@ -54,7 +57,7 @@ func saveOrdersTo(path string, read pageReader) (saved string, err error) {
 		return "", err
 	}
 	defer lock.Close()
-	unsaved := Unsaved(path)
+	marks := readMarks(path)
 	rows, err := raftlog.FetchExcerpt(orderPrefixes(), read)
 	if err != nil {
 		return "", err
@@ -72,14 +75,12 @@ func saveOrdersTo(path string, read pageReader) (saved string, err error) {
 	if saved, err = path, save(path); errors.Is(err, ErrKept) {
 		saved, kept = besideOrders(path, current.Cluster), err
 		err = save(saved)
+		marks = slices.DeleteFunc(marks, func(mark string) bool { return !isOwnMark(mark) }) // The others may be of the kept file's cluster.
 	}
 	if err != nil {
 		return "", errors.Join(kept, err)
 	}
-	if unsaved != "" && unsaved == Unsaved(path) { // or another command has begun meanwhile
-		err = os.Remove(unsavedMark(path))
-	}
-	return saved, errors.Join(kept, err)
+	return saved, errors.Join(kept, dropMarks(path, marks))
 }
 
 // besideOrders names the file for a cluster's orders while the one at path is kept.
@@ -120,6 +121,7 @@ func ReadNewestOrders(paths []string) (*Orders, error) {
 		if err := newest.lineage.Succeeds(o.lineage); err != nil {
 			return nil, fmt.Errorf("compared with %s, %s %w", o.Path, newest.Path, err)
 		}
+		newest.unsaved = cmp.Or(newest.unsaved, o.unsaved) // Nothing shows whether that command came before the newest file.
 	}
 	return newest, nil
 }
@@ -136,6 +138,7 @@ func ReadOrders(path string) (*Orders, error) {
 	if err = cmp.Or(err, ledger.New().Check(o.rows)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	o.unsaved = unsavedNote(strings.TrimSuffix(path, besideOrders("", o.lineage.Cluster)))
 	return o, nil
 }
 

@@ -45,7 +45,7 @@ func CheckReindexed(ctx context.Context, catalog *control.Client, force, acceptR
 		return 0, fmt.Errorf("the workers %q have not said which publishers they have read, and may know of some that the backup lacks; "+
 			"start them with their folders, or give up each with `hushdex ingest forget NAME`", workers.IngestedUnknown)
 	case len(status.Importing) > 0 && !force:
-		return 0, fmt.Errorf("the import from %q was unfinished at the backup: run `hushdex provider import` again, or give it up with --force", status.Importing)
+		return 0, fmt.Errorf("the import from %q was unfinished before the restore: run `hushdex provider import` again, or give it up with --force", status.Importing)
 	case len(missing) == 0:
 		_, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Open})(ctx)
 		return through, err

@@ -66,8 +66,8 @@ func editRestored(t table.Writer, reindex bool, keep *Orders) error {
 	}
 	if keep != nil {
 		ledger.KeepPolicy(t, newest)
-		if note := Unsaved(keep.Path); note != "" { // Without a reindex, the nodes refuse a catalog that lacks a visible order.
-			return keep.lineage.NoteLost(t, note+", unless that command was cut short before it took effect")
+		if keep.unsaved != "" { // Without a reindex, the nodes refuse a catalog that lacks a visible order.
+			return keep.lineage.NoteLost(t, keep.unsaved+", unless that interrupted command had no effect, or another machine saved it")
 		}
 	}
 	return nil

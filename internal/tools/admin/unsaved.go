@@ -1,31 +1,74 @@
 package admin
 
 import (
+	"crypto/rand"
+	"errors"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
-// A command can save its order only once that is in force, and may die in between. So it first leaves a mark beside admin/orders.
+// A command can save its order only once that is in force, and may die in between. So it first leaves a mark:
+// a line with its ID and a note, in a file beside admin/orders.
 
-func unsavedMark(ordersFile string) string { return ordersFile + "-unsaved" }
+// ownMark starts the mark of this process.
+var ownMark = rand.Text() + " "
+
+func marksFile(ordersFile string) string { return ordersFile + "-unsaved" }
+
+func isOwnMark(mark string) bool { return strings.HasPrefix(mark, ownMark) }
+
+func readMarks(ordersFile string) []string {
+	marks, err := os.ReadFile(marksFile(ordersFile))
+	if err != nil && !os.IsNotExist(err) {
+		return []string{"- at an unknown time"}
+	}
+	return strings.FieldsFunc(string(marks), func(r rune) bool { return r == '\n' })
+}
 
 // MarkUnsaved notes durably that a file of SaveOrders is about to be out of date. The note says when and where.
 func MarkUnsaved(ordersFile, note string) error {
-	if Unsaved(ordersFile) == note {
+	if HasMarked(ordersFile) {
 		return nil
 	}
-	write := func(w io.Writer) error {
-		_, err := io.WriteString(w, note)
+	file, err := os.OpenFile(marksFile(ordersFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
 		return err
 	}
-	return replaceFile(unsavedMark(ordersFile), write, func(string) error { return nil })
+	_, err = file.WriteString(ownMark + note + "\n")
+	return errors.Join(err, file.Sync(), file.Close(), wal.SyncDir(vfs.Default, filepath.Dir(ordersFile)))
 }
 
-// Unsaved returns that note, or "" if the orders have been saved since.
-func Unsaved(ordersFile string) string {
-	note, err := os.ReadFile(unsavedMark(ordersFile))
-	if err != nil && !os.IsNotExist(err) {
-		return "at an unknown time"
+// HasMarked reports whether this process has left a mark, and the orders have not been saved since.
+func HasMarked(ordersFile string) bool { return slices.ContainsFunc(readMarks(ordersFile), isOwnMark) }
+
+// unsavedNote returns the note of the last mark, or "" if there is none.
+func unsavedNote(ordersFile string) (note string) {
+	for _, mark := range readMarks(ordersFile) {
+		note = mark[strings.IndexByte(mark, ' ')+1:]
 	}
-	return string(note)
+	return note
+}
+
+// dropMarks removes some marks, and leaves any that other commands have added meanwhile.
+func dropMarks(ordersFile string, settled []string) error {
+	marks := readMarks(ordersFile)
+	left := slices.DeleteFunc(slices.Clone(marks), func(mark string) bool { return slices.Contains(settled, mark) })
+	switch len(left) {
+	case len(marks):
+		return nil
+	case 0:
+		return os.Remove(marksFile(ordersFile))
+	}
+	write := func(w io.Writer) error {
+		_, err := io.WriteString(w, strings.Join(left, "\n")+"\n")
+		return err
+	}
+	return replaceFile(marksFile(ordersFile), write, func(string) error { return nil })
 }
