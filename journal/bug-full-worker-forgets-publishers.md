@@ -8,4 +8,4 @@ Found by a model that did not write the code.
 
 **Fix.** A step that applies advertisements is sent only once its addresses are on the worker's disk. Otherwise the chain waits with that reason, and goes to another worker. The cost is one sync before a publisher's first acknowledgement from an address, at each worker.
 
-**Tests.** `TestNothingIsAppliedFromAnAddressThatCannotBeNoted`, `TestAFullDiskHoldsUpOnlyANewAddress`, `operator/full-worker-forgets-publishers`.
+**Tests.** `TestNothingIsAppliedFromAnAddressThatCannotBeNoted`, `TestAFullDiskHoldsUpOnlyANewAddressOrARemoval`, `operator/full-worker-forgets-publishers`.

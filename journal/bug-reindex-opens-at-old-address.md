@@ -17,4 +17,4 @@ Another model found four faults in the first version:
 | `second-reindex-recalls-accepted-loss` | An old note counted as lost in every later reindex. | The opening dates it anew, and `accept-rollback` withdraws its announce. |
 | `note-of-silent-publisher-blocks-open` | A publisher that was hidden for silence kept the index closed. | Its note holds only its provider, if that returns. |
 
-**Tests.** `TestOnlyAnAdvertisementThatWasAppliedIsNoted`, `TestAnAcceptedLossKeepsNoLaterReindexClosed`, `TestAnOpeningBringsANoteUpToDate`, `TestANoteOfASilentPublisherKeepsNoIndexClosed`, `TestANoteOutlastsARestartAndACatchUpAtTheOldAddress`, `TestAProviderWhoseChainIsShortStaysOutOfAForcedIndex`, `TestAListOfRelease949f21bbIsRead`, `operator/reindex-opens-at-old-address`.
+**Tests.** `TestOnlyAnAdvertisementThatWasAppliedIsNoted`, `TestAnAcceptedLossKeepsNoLaterReindexClosed`, `TestAnOpeningSparesOnlyLaterBackupsItsNotes`, `TestANoteOfASilentPublisherKeepsNoIndexClosed`, `TestANoteOutlastsARestartAndACatchUpAtTheOldAddress`, `TestAProviderWhoseChainIsShortStaysOutOfAForcedIndex`, `TestAListOfRelease949f21bbIsRead`, `operator/reindex-opens-at-old-address`.

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/ipfs/go-cid"
@@ -24,6 +26,8 @@ type catchUp struct {
 	Expected cid.Cid
 	// Recalled are more of those, from the workers' notes.
 	Recalled []cid.Cid
+	// Told has a digest of each such note since the last reindex. A worker that restarts tells them again.
+	Told []uint64
 	// Passed has the furthest advertisement that it has gone past of those that each other chain has applied.
 	Passed []lastAd
 	// Narrowed means that the policy for one of its providers has become stricter since the backup.
@@ -51,6 +55,7 @@ func (u *catchUp) code(c *coder) {
 	if c.has(sixthEncoding) {
 		list(c, &u.Recalled, (*coder).cid)
 		list(c, &u.Passed, record)
+		list(c, &u.Told, number)
 	}
 }
 
@@ -117,8 +122,14 @@ func (x *tx) stopExpecting(provider peer.ID, ad string) {
 
 // recall takes a worker's note. The chain must come that far again, even if it may not be followed now.
 func (a *Announce) recall(x *tx) *Refusal {
+	u, digest := &x.editChain(a.Publisher).CatchUp, sha256.Sum256(encode(a))
+	told := binary.BigEndian.Uint64(digest[:])
+	if slices.Contains(u.Told, told) { // The operator may have accepted its loss since.
+		return nil
+	}
+	u.Told, _ = newestFirst([]uint64{told}, u.Told, x.rules().Announced)
 	if !a.Forked.IsZero() && !a.Forked.Equal(x.chain(a.Publisher).Forked) {
-		x.editChain(a.Publisher).CatchUp.Doubt = forkedSinceBackup
+		u.Doubt = forkedSinceBackup
 	}
 	if contact, followed := x.contact(a.Publisher); followed && x.passed(a.Ad, a.Publisher) { // An announce would say that the head has gone back.
 		contact.Candidates, _ = newestFirst(a.Addrs, contact.Candidates, x.rules().Candidates)

@@ -118,8 +118,9 @@ type Config struct {
 
 // Notes keep what a restored catalog must learn of a chain: where it was served, and how far it was followed.
 type Notes interface {
-	// Require comes before a step that applies advertisements. It returns nil once their addresses are noted durably.
-	Require(ledger.Progress) error
+	// Require comes before a step that applies advertisements. It returns nil once their addresses are noted durably and,
+	// if it removes content, the last of them too.
+	Require(p ledger.Progress, removes bool) error
 	// Note follows a step that has applied some, or has reached the head, at a position.
 	Note(ledger.Progress, index.Position)
 }

@@ -3,6 +3,7 @@ package chain
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,10 +25,54 @@ func (s *source) recall(head cid.Cid) {
 type fakeNotes struct {
 	failure error
 	head    cid.Cid
+	// sinceRemoval has the head that the last removal required, and those noted since.
+	sinceRemoval []cid.Cid
 }
 
-func (n *fakeNotes) Require(ledger.Progress) error            { return n.failure }
-func (n *fakeNotes) Note(p ledger.Progress, _ index.Position) { n.head = p.Head }
+func (n *fakeNotes) Require(p ledger.Progress, removes bool) error {
+	if removes {
+		n.sinceRemoval = []cid.Cid{p.Head}
+	}
+	return n.failure
+}
+
+func (n *fakeNotes) Note(p ledger.Progress, _ index.Position) {
+	if n.head = p.Head; n.sinceRemoval != nil {
+		n.sinceRemoval = append(n.sinceRemoval, p.Head)
+	}
+}
+
+func TestARemovalIsNotedAheadOfItsStepAndStaysSo(t *testing.T) {
+	w, notes := newWorld(t), &fakeNotes{}
+	p := w.publisher("p")
+	p.follower.Notes = notes
+	for i := range maxStepOps + 1 {
+		p.add("a", "m", i)
+	}
+	removal := p.remove("a")
+	if p.sync(); !slices.Equal(slices.Compact(notes.sinceRemoval), []cid.Cid{removal}) {
+		t.Fatalf("%v are noted, want %s", notes.sinceRemoval, removal)
+	}
+}
+
+func TestANoteThatIsRecalledAgainRenewsNoDoubt(t *testing.T) {
+	r := afterBackupOf(t, func(p, _ *source) { p.add("a", "m", 1); p.sync() })
+	note := &ledger.Announce{Publisher: r.p.id, Ad: r.p.head, Open: true, Followed: true, Forked: r.now}
+	recall := func() {
+		if _, err := r.Client(auth.Ingest).Send(r.now, note)(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		_ = r.p.settle()
+	}
+	r.restore()
+	recall()
+	r.order(ledger.Order{Verb: ledger.AcceptRollback, Peer: r.p.id})
+	recall()
+	r.wantWhole()
+	r.Reindex()
+	recall()
+	wantText(t, r.shortfalls(), "forked since the backup")
+}
 
 func TestNothingIsAppliedFromAnAddressThatCannotBeNoted(t *testing.T) {
 	w, notes := newWorld(t), &fakeNotes{failure: errors.New("no space left")}

@@ -40,6 +40,8 @@ type step struct {
 	last     *job
 	runs     []unsortedRun
 	removals []removal
+	// removes is set if it has any of those, or puts one on a list that is being read.
+	removes bool
 	// runOf holds the run of each context's live generation, counted from 1.
 	runOf map[contextKey]uint32
 	// copies is about what nodes add to its size, with the records that they store beside small contexts' entries.
@@ -78,6 +80,7 @@ func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 	if op.Action == ledger.Refill {
 		j.op.From = resume
 	}
+	s.removes = s.removes || op.Ad.Remove && (op.Action == ledger.Apply || op.Action == ledger.Defer)
 	if op.Action == ledger.Apply && op.Ad.Remove {
 		delete(s.runOf, j.context)
 		s.removals = append(s.removals, removal{j.context, j.stamp})
@@ -210,19 +213,19 @@ func (s *step) reached() ledger.Progress {
 	return p
 }
 
-// requireNote makes the chain wait, or go to another worker, unless a restore could find the publisher again.
+// requireNote makes the chain wait, or go to another worker, unless a restore could find the publisher again, and would know of its removals.
 func (r *round) requireNote(s *step) error {
 	if r.Notes == nil || len(s.Ops) == 0 || s.refills() {
 		return nil
 	}
-	failed := r.Notes.Require(s.reached())
+	failed := r.Notes.Require(s.reached(), s.removes)
 	if failed == nil {
 		return nil
 	}
 	if err := r.awaitSteps(0); err != nil {
 		return err
 	}
-	return r.waitAt(s, fmt.Errorf("%w: noting the publisher's address: %w", errDisk, failed))
+	return r.waitAt(s, fmt.Errorf("%w: noting the publisher's address and removals: %w", errDisk, failed))
 }
 
 // awaitSteps waits until no more than keep steps are in flight.
@@ -244,7 +247,8 @@ func (r *round) awaitSteps(keep int) error {
 			r.progressed = true
 			r.setReach(Reaches)
 		}
-		if r.Notes != nil && (len(f.Ops) > 0 && !f.refills() || f.AtHead) {
+		// A removal in flight has a later note already.
+		if r.Notes != nil && (len(f.Ops) > 0 && !f.refills() || f.AtHead) && !slices.ContainsFunc(r.pending, func(later *pendingStep) bool { return later.removes }) {
 			r.Notes.Note(f.reached(), at)
 		}
 		if r.Committed != nil {

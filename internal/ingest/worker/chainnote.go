@@ -1,14 +1,10 @@
 package worker
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -19,101 +15,83 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-// A chainNote says where a chain was served, and to which head it was followed. It is zero if only the publisher is known.
+const (
+	// undated stands for the position of a step that may yet be committed, so that any restore may lack it.
+	undated index.Position = math.MaxUint64
+	// settlesIn is how long a working index takes at most to make a step visible, if it ever does.
+	settlesIn = 10 * time.Second
+)
+
+// A chainNote says where a chain was served, and to which head it was followed. It has no head if only the publisher is known.
 type chainNote struct {
 	head  cid.Cid
 	addrs []string
 	// forked is ledger.Progress.Forked.
 	forked time.Time
-	// at is the position of the step, in the cluster that came after so many earlier ones of the index.
+	// at is the position from which a backup needs no note, in the cluster that came after so many earlier ones of the index.
 	cluster uint
 	at      index.Position
-	// later has what each closed index has applied since, by its cluster's ID. The map is never changed.
-	later map[uint64]chainNote
+	// sent is when an undated step was. It is not stored.
+	sent time.Time
 }
 
 func (n chainNote) has(addrs []string) bool {
 	return n.head.Defined() && !slices.ContainsFunc(addrs, func(addr string) bool { return !slices.Contains(n.addrs, addr) })
 }
 
-// lostBy reports whether the note may be of a step that a restore has undone. It takes control.Roster.Inherited.
+// ofOriginal reports whether the note is from before the index went back in time. It takes control.Roster.Inherited.
+func (n chainNote) ofOriginal(inherited []index.Position) bool {
+	return slices.Contains(inherited[min(n.cluster, uint(len(inherited))):], math.MaxUint64)
+}
+
+// lostBy reports whether the note may be of a step that a restore has undone.
 func (n chainNote) lostBy(inherited []index.Position) bool {
-	return n.head.Defined() && (n.cluster >= uint(len(inherited)) || n.at > inherited[n.cluster])
+	return n.head.Defined() && !n.ofOriginal(inherited) && (n.cluster >= uint(len(inherited)) || n.at > inherited[n.cluster])
 }
 
-// allLostBy returns the note and the later ones, as far as they are lostBy a restore.
-func (n chainNote) allLostBy(inherited []index.Position) []chainNote {
-	return slices.DeleteFunc(slices.AppendSeq([]chainNote{n}, maps.Values(n.later)), func(n chainNote) bool { return !n.lostBy(inherited) })
-}
+// publisherNotes has one publisher's notes, by the ID of the cluster that read its chain. A cluster's steps replace only its
+// own: it may never come as far as another had, and a backup can be restored again. The map is never changed.
+type publisherNotes map[uint64]chainNote
 
-// opened returns the note to keep once a reindexed cluster has opened. Its later backups know all that the note has told it.
-func (n chainNote) opened(r control.Roster) chainNote {
-	if len(n.allLostBy(r.Inherited)) == 0 {
-		return n
-	}
-	return chainNote{head: cmp.Or(n.later[r.Cluster].head, n.head), addrs: n.addrs, forked: n.forked, cluster: uint(len(r.Inherited)), at: r.Published}
-}
-
-// encodeChainNotes writes a line for each publisher: its ID and then, which releases up to 949f21bb left out, the fields of its note.
-// Each later note follows on a line of its own.
-func encodeChainNotes(notes map[string]chainNote) (file []byte) {
-	for _, name := range slices.Sorted(maps.Keys(notes)) {
-		n := notes[name]
-		file = n.appendLine(file, name, 0)
-		for _, closed := range slices.Sorted(maps.Keys(n.later)) {
-			file = n.later[closed].appendLine(file, name, closed)
+// lostBy returns those that a reindexed cluster must be told.
+func (p publisherNotes) lostBy(r control.Roster) (lost []chainNote) {
+	for by, n := range p {
+		if by != r.Cluster && n.lostBy(r.Inherited) {
+			lost = append(lost, n)
 		}
 	}
-	return file
+	return lost
 }
 
-func (n chainNote) appendLine(file []byte, name string, closed uint64) []byte {
-	file = append(file, name...)
-	if n.head.Defined() {
-		file = fmt.Appendf(file, "\t%s %d %d %s %d", n.head, n.cluster, n.at, n.forked.Format(time.RFC3339Nano), closed)
-		for _, addr := range n.addrs {
-			file = strconv.AppendQuote(append(file, '\t'), addr)
+// with returns them with a new note of a cluster. One with a head makes up for those that the cluster has inherited.
+func (p publisherNotes) with(r *control.Roster, n chainNote) publisherNotes {
+	next := maps.Collect(maps.All(p))
+	maps.DeleteFunc(next, func(_ uint64, old chainNote) bool { return n.head.Defined() && !old.lostBy(r.Inherited) })
+	n.cluster = uint(len(r.Inherited))
+	next[r.Cluster] = n
+	return next
+}
+
+// dated returns them as an open index knows them, or nil if that changes none.
+// Its later backups have all that it was told or has given up, and every step that has settled.
+func (p publisherNotes) dated(r control.Roster) (next publisherNotes) {
+	for by, n := range p {
+		due := n.cluster != uint(len(r.Inherited))
+		if by == r.Cluster {
+			due = n.head.Defined() && (due || n.at == undated && time.Since(n.sent) >= settlesIn)
+		} else {
+			due = n.lostBy(r.Inherited) && (due || n.at > r.Published)
 		}
-	}
-	return append(file, '\n')
-}
-
-// decodeChainNotes keeps of a damaged line what it can read.
-func decodeChainNotes(file []byte) map[string]chainNote {
-	notes := map[string]chainNote{}
-	for line := range strings.Lines(string(file)) {
-		if fields := strings.Split(strings.TrimSpace(line), "\t"); fields[0] != "" {
-			n, closed := decodeChainNote(fields[1:])
-			if first, repeated := notes[fields[0]]; repeated {
-				n = first.withLater(closed, n)
-			}
-			notes[fields[0]] = n
+		if !due {
+			continue
 		}
-	}
-	return notes
-}
-
-func (n chainNote) withLater(closed uint64, later chainNote) chainNote {
-	n.later = maps.Collect(maps.All(n.later))
-	n.later[closed] = later
-	return n
-}
-
-func decodeChainNote(fields []string) (n chainNote, closed uint64) {
-	if len(fields) == 0 {
-		return n, 0
-	}
-	var head, forked string
-	if read, _ := fmt.Sscan(fields[0], &head, &n.cluster, &n.at, &forked, &closed); read >= 4 {
-		n.head, _ = cid.Decode(head)                       // which is then undefined
-		n.forked, _ = time.Parse(time.RFC3339Nano, forked) // or zero
-	}
-	for _, field := range fields[1:] {
-		if addr, err := strconv.Unquote(field); err == nil {
-			n.addrs = append(n.addrs, addr)
+		if next == nil {
+			next = maps.Clone(p)
 		}
+		n.cluster, n.at = uint(len(r.Inherited)), r.Published
+		next[by] = n
 	}
-	return n, closed
+	return next
 }
 
 // chainNotes is the chain.Notes of one chain, in the cluster of a roster.
@@ -123,18 +101,21 @@ type chainNotes struct {
 	of *control.Roster
 }
 
-func (c chainNotes) Require(p ledger.Progress) error {
+func (c chainNotes) Require(p ledger.Progress, removes bool) error {
 	in, name := &c.w.ingested, c.id.String()
-	lacking := func() bool { return !in.saved[name].has(p.Addrs) }
+	lacking := func() bool {
+		saved := in.saved[name][c.of.Cluster]
+		return !saved.has(p.Addrs) || removes && (saved.head != p.Head || saved.at != undated)
+	}
 	in.mu.Lock()
-	origin, due := in.origin, lacking()
+	origin, due := in.origin, removes || lacking()
 	in.mu.Unlock()
 	if origin != c.of.Origin {
 		return errors.New("the file of the publishers that it has read is unreadable")
 	} else if !due {
 		return nil
 	}
-	c.Note(p, math.MaxUint64) // The step has no position yet, so any restore may lack it.
+	c.Note(p, undated)
 	return c.w.saveIngested(lacking)
 }
 
@@ -142,14 +123,7 @@ func (c chainNotes) Note(p ledger.Progress, at index.Position) {
 	in, name := &c.w.ingested, c.id.String()
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.origin != c.of.Origin || !p.Head.Defined() || p.Presence >= ledger.Silent {
-		return
+	if in.origin == c.of.Origin && p.Head.Defined() && p.Presence < ledger.Silent {
+		in.notes[name], in.stale = in.notes[name].with(c.of, chainNote{head: p.Head, addrs: p.Addrs, forked: p.Forked, at: at, sent: time.Now()}), true
 	}
-	next := chainNote{head: p.Head, addrs: p.Addrs, forked: p.Forked, cluster: uint(len(c.of.Inherited)), at: at}
-	if old := in.notes[name]; in.closed && len(old.allLostBy(c.of.Inherited)) > 0 { // The chain may not have caught up with it yet.
-		others := slices.DeleteFunc(slices.Clone(old.addrs), func(addr string) bool { return slices.Contains(p.Addrs, addr) })
-		next = old.withLater(c.of.Cluster, next)
-		next.addrs = slices.Concat(others[:min(len(others), ledger.MaxCandidates)], p.Addrs)
-	}
-	in.notes[name], in.stale = next, true
 }

@@ -3,9 +3,11 @@ package worker
 import (
 	"bytes"
 	"errors"
+	"math"
 	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,42 +25,76 @@ var oldHead, newHead = cid.MustParse("bafkqaalb"), cid.MustParse("bafkqaalc")
 // startNotes returns the notes of one chain, in a new worker that has joined a cluster.
 func startNotes(t *testing.T, fs vfs.FS, r control.Roster) chainNotes {
 	w := &Worker{Config: Config{FS: fs, MemoFile: "/memo"}}
-	w.ingested.notes = map[string]chainNote{}
+	w.ingested.notes = map[string]publisherNotes{}
 	if err := errors.Join(w.findIngested(), w.keepIngested(r)); err != nil {
 		t.Fatal(err)
 	}
 	return chainNotes{w, "publisher", &r}
 }
 
+// reindexed returns the roster of a closed cluster.
+func reindexed(cluster uint64, inherited ...index.Position) control.Roster {
+	return control.Roster{Origin: 1, Cluster: cluster, Closed: true, Inherited: inherited}
+}
+
+var founded = control.Roster{Origin: 1, Cluster: 1}
+
+// wantRecalled checks the heads that another reindex would be told.
+func (c chainNotes) wantRecalled(t *testing.T, inherited []index.Position, want ...cid.Cid) {
+	t.Helper()
+	var got []cid.Cid
+	for _, n := range c.w.ingested.notes[c.id.String()].lostBy(reindexed(99, inherited...)) {
+		got = append(got, n.head)
+	}
+	slices.SortFunc(got, func(a, b cid.Cid) int { return bytes.Compare(a.Bytes(), b.Bytes()) })
+	if !slices.Equal(got, want) {
+		t.Errorf("a reindex from %v is told %v, want %v", inherited, got, want)
+	}
+}
+
+// take gives the worker a roster, and again after a time.
+func (c chainNotes) take(t *testing.T, r control.Roster, again time.Duration) {
+	t.Helper()
+	first := c.w.keepIngested(r)
+	time.Sleep(again)
+	if err := errors.Join(first, c.w.keepIngested(r)); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestANoteOutlastsARestartAndACatchUpAtTheOldAddress(t *testing.T) {
-	fs, restored := vfs.NewMem(), control.Roster{Origin: 1, Closed: true, Inherited: []index.Position{5}}
-	moved := startNotes(t, fs, control.Roster{Origin: 1}).Require(ledger.Progress{Head: newHead, Addrs: []string{"/new\taddress"}, Forked: time.Unix(7, 0)})
-	again := startNotes(t, fs, restored).Require(ledger.Progress{Head: oldHead, Addrs: []string{"/old"}})
+	fs, restored := vfs.NewMem(), reindexed(2, 5)
+	moved := startNotes(t, fs, founded).Require(ledger.Progress{Head: newHead, Addrs: []string{"/new\taddress"}, Forked: time.Unix(7, 0)}, false)
+	again := startNotes(t, fs, restored).Require(ledger.Progress{Head: oldHead, Addrs: []string{"/old"}}, false)
 	if err := errors.Join(moved, again); err != nil {
 		t.Fatal(err)
 	}
 	c := startNotes(t, fs, restored)
-	n := c.w.ingested.notes[c.id.String()]
-	if n.head != newHead || n.forked.Unix() != 7 || !n.has([]string{"/new\taddress", "/old"}) || !n.lostBy(restored.Inherited) {
-		t.Errorf("the note is %+v", n)
+	notes := c.w.ingested.notes[c.id.String()]
+	if lost := notes.lostBy(restored); len(lost) != 1 || lost[0].head != newHead || lost[0].forked.Unix() != 7 ||
+		!lost[0].has([]string{"/new\taddress"}) || !notes[restored.Cluster].has([]string{"/old"}) {
+		t.Errorf("the notes are %+v", notes)
 	}
 	if origins := c.w.ingested.origins(); !slices.Equal(origins, []uint64{1}) {
 		t.Errorf("it has notes of the indexes %v", origins)
 	}
 }
 
-func TestAFullDiskHoldsUpOnlyANewAddress(t *testing.T) {
+func TestAFullDiskHoldsUpOnlyANewAddressOrARemoval(t *testing.T) {
 	var full errorfs.Toggle
 	full.Injector = errorfs.ErrInjected
 	c := startNotes(t, errorfs.Wrap(vfs.NewMem(), &full), control.Roster{Origin: 1})
-	first := c.Require(ledger.Progress{Head: oldHead, Addrs: []string{"/old"}})
+	first := c.Require(ledger.Progress{Head: oldHead, Addrs: []string{"/old"}}, false)
 	full.On()
-	if err := errors.Join(first, c.Require(ledger.Progress{Head: newHead, Addrs: []string{"/old"}})); err != nil {
+	if err := errors.Join(first, c.Require(ledger.Progress{Head: newHead, Addrs: []string{"/old"}}, false)); err != nil {
 		t.Fatal(err)
 	}
 	for range 2 {
-		if c.Require(ledger.Progress{Head: newHead, Addrs: []string{"/new"}}) == nil {
+		if c.Require(ledger.Progress{Head: newHead, Addrs: []string{"/new"}}, false) == nil {
 			t.Fatal("an address counts as noted")
+		}
+		if c.Require(ledger.Progress{Head: newHead, Addrs: []string{"/old"}}, true) == nil {
+			t.Fatal("a removal counts as noted")
 		}
 	}
 }
@@ -76,23 +112,94 @@ func TestAListOfRelease949f21bbIsRead(t *testing.T) {
 }
 
 func TestANoteThatTheRestoredFilesCoverIsNotRecalled(t *testing.T) {
-	c := startNotes(t, vfs.NewMem(), control.Roster{Origin: 1})
+	c := startNotes(t, vfs.NewMem(), founded)
 	c.Note(ledger.Progress{Head: oldHead}, 10)
-	if n := c.w.ingested.notes[c.id.String()]; !n.lostBy([]index.Position{9}) || n.lostBy([]index.Position{10}) {
-		t.Errorf("the note is %+v", n)
+	c.wantRecalled(t, []index.Position{9}, oldHead)
+	c.wantRecalled(t, []index.Position{10})
+}
+
+func TestTheNoteOfARemovalOutlastsAPowerCut(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	c := startNotes(t, fs, founded)
+	if err := errors.Join(c.Require(ledger.Progress{Head: oldHead}, false), c.Require(ledger.Progress{Head: newHead}, true)); err != nil {
+		t.Fatal(err)
+	}
+	startNotes(t, fs.CrashClone(vfs.CrashCloneCfg{}), reindexed(2, 5)).wantRecalled(t, []index.Position{5}, newHead)
+}
+
+func TestARemovalDoesNotWaitForEverForASync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		synced := make(chan struct{})
+		defer close(synced)
+		file, err := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSync {
+				<-synced
+			}
+			return nil
+		})).Create("notes", vfs.WriteCategoryUnspecified)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := (&diskFile{File: file, disk: &disk{}}).Sync(); !errors.Is(err, errDiskHangs) {
+			t.Fatalf("the sync ends with %v", err)
+		}
+	})
+}
+
+func TestAnOpeningSparesOnlyLaterBackupsItsNotes(t *testing.T) {
+	for _, down := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			fs := vfs.NewMem()
+			if err := startNotes(t, fs, founded).Require(ledger.Progress{Head: newHead}, true); err != nil {
+				t.Fatal(err)
+			}
+			c := startNotes(t, fs, reindexed(2, 5))
+			c.Note(ledger.Progress{Head: oldHead}, 20)
+			opened := *c.of
+			if opened.Closed, opened.Published = false, 30; down {
+				c = startNotes(t, fs, opened)
+				c.take(t, opened, settlesIn)
+			}
+			c.take(t, opened, 0)
+			c.Note(ledger.Progress{Head: oldHead}, 40)
+			c.wantRecalled(t, []index.Position{5}, oldHead, newHead)
+			c.wantRecalled(t, []index.Position{5, 30}, oldHead)
+			c.wantRecalled(t, []index.Position{5, 40})
+		})
 	}
 }
 
-func TestAnOpeningBringsANoteUpToDate(t *testing.T) {
-	restored := control.Roster{Origin: 1, Closed: true, Inherited: []index.Position{5}, Published: 30}
-	c := startNotes(t, vfs.NewMem(), restored)
-	c.w.ingested.notes[c.id.String()], c.w.chains = chainNote{head: oldHead, at: 10}, map[peer.ID]*followed{c.id: nil}
-	c.Note(ledger.Progress{Head: newHead}, 20)
-	restored.Closed = false
-	err := c.w.keepIngested(restored)
-	if n := c.w.ingested.notes[c.id.String()]; err != nil || n.head != newHead || !n.lostBy([]index.Position{5}) || n.lostBy([]index.Position{5, 30}) {
-		t.Errorf("the note is %+v, with error %v", n, err)
+func TestTheNoteOfAStepThatWasFencedIsNotRecalledForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, r := startNotes(t, vfs.NewMem(), founded), founded
+		c.take(t, r, settlesIn)
+		if err := c.Require(ledger.Progress{Head: oldHead}, true); err != nil {
+			t.Fatal(err)
+		}
+		c.take(t, r, settlesIn/2)
+		r.Published, r.Stalled = 30, "no node is up"
+		c.take(t, r, settlesIn)
+		c.wantRecalled(t, []index.Position{30}, oldHead)
+		r.Stalled = ""
+		c.take(t, r, settlesIn)
+		c.wantRecalled(t, []index.Position{29}, oldHead)
+		c.wantRecalled(t, []index.Position{30})
+	})
+}
+
+func TestABranchListsNoPublisherThatOnlyItsOriginalHad(t *testing.T) {
+	branch := control.Roster{Origin: 1, Cluster: 3, Inherited: []index.Position{5, math.MaxUint64}}
+	fs, restored := vfs.NewMem(), reindexed(4, 5, math.MaxUint64, 20)
+	c := startNotes(t, fs, founded)
+	c.Note(ledger.Progress{Head: oldHead}, 10)
+	c.w.ingested.noteRead("taken over", new(reindexed(2, 5)))
+	c.w.ingested.noteRead("own", &branch)
+	c.take(t, branch, 0)
+	c = startNotes(t, fs, restored)
+	if names, _ := c.w.ingested.shown(); !slices.Equal(names, []string{peer.ID("own").String()}) {
+		t.Errorf("it lists %q", names)
 	}
+	c.wantRecalled(t, restored.Inherited)
 }
 
 func TestWhatAClosedIndexHasAppliedOutlastsFurtherReindexes(t *testing.T) {
@@ -101,12 +208,7 @@ func TestWhatAClosedIndexHasAppliedOutlastsFurtherReindexes(t *testing.T) {
 		r := control.Roster{Origin: 1, Cluster: uint64(i) + 1, Closed: i > 0, Inherited: make([]index.Position, min(i, 1))}
 		c := startNotes(t, fs, r)
 		c.Note(ledger.Progress{Head: head}, 10)
-		if err := c.w.keepIngested(r); err != nil {
-			t.Fatal(err)
-		}
+		c.take(t, r, 0)
 	}
-	c := startNotes(t, fs, control.Roster{Origin: 1})
-	if file := encodeChainNotes(c.w.ingested.notes); !bytes.Contains(file, []byte(newHead.String())) {
-		t.Errorf("the notes are %q", file)
-	}
+	startNotes(t, fs, founded).wantRecalled(t, []index.Position{0}, oldHead, oldHead, newHead)
 }

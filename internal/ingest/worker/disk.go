@@ -14,11 +14,13 @@ import (
 // diskDeadline is how long a worker waits for one call of its file system. Nothing there is worth a chain's wait.
 const diskDeadline = 3 * time.Second
 
+// syncDeadline is that of a sync, which a busy disk can hold up for seconds. Only removals and new addresses wait for one.
+const syncDeadline = 20 * time.Second
+
 var errDiskHangs = errors.New("the disk hangs: a call has not returned in " + diskDeadline.String())
 
 // A disk turns a hang into an error, with which a worker can go on or hand a chain over. From then on each
-// call fails at once, until those that hang have returned. Syncs, which no chain waits for,
-// and calls that a worker makes only at its start have no deadline.
+// call fails at once, until those that hang have returned. Calls that a worker makes only at its start have no deadline.
 type disk struct {
 	vfs.FS
 	hanging atomic.Int64
@@ -27,7 +29,9 @@ type disk struct {
 func (d *disk) hangs() bool { return d.hanging.Load() > 0 }
 
 // call returns what f does. If that comes too late, it is closed, if it is a file.
-func call[T any](d *disk, f func() (T, error)) (none T, err error) {
+func call[T any](d *disk, f func() (T, error)) (T, error) { return callWithin(d, diskDeadline, f) }
+
+func callWithin[T any](d *disk, deadline time.Duration, f func() (T, error)) (none T, err error) {
 	if d.hangs() {
 		return none, errDiskHangs
 	}
@@ -41,7 +45,7 @@ func call[T any](d *disk, f func() (T, error)) (none T, err error) {
 	select {
 	case <-done:
 		return value, failed
-	case <-time.After(diskDeadline):
+	case <-time.After(deadline):
 	}
 	d.hanging.Add(1)
 	go func() {
@@ -111,8 +115,8 @@ type diskFile struct {
 	inUse sync.RWMutex
 }
 
-func use[T any](f *diskFile, op func() (T, error)) (T, error) {
-	return call(f.disk, func() (T, error) {
+func use[T any](f *diskFile, deadline time.Duration, op func() (T, error)) (T, error) {
+	return callWithin(f.disk, deadline, func() (T, error) {
 		f.inUse.RLock()
 		defer f.inUse.RUnlock()
 		return op()
@@ -121,7 +125,7 @@ func use[T any](f *diskFile, op func() (T, error)) (T, error) {
 
 func (f *diskFile) read(into []byte, read func([]byte) (int, error)) (int, error) {
 	data := make([]byte, len(into))
-	n, err := use(f, func() (int, error) { return read(data) })
+	n, err := use(f, diskDeadline, func() (int, error) { return read(data) })
 	return copy(into, data[:n]), err
 }
 
@@ -133,15 +137,20 @@ func (f *diskFile) ReadAt(into []byte, at int64) (int, error) {
 
 func (f *diskFile) Write(data []byte) (int, error) {
 	data = bytes.Clone(data)
-	return use(f, func() (int, error) { return f.File.Write(data) })
+	return use(f, diskDeadline, func() (int, error) { return f.File.Write(data) })
 }
 
 func (f *diskFile) WriteAt(data []byte, at int64) (int, error) {
 	data = bytes.Clone(data)
-	return use(f, func() (int, error) { return f.File.WriteAt(data, at) })
+	return use(f, diskDeadline, func() (int, error) { return f.File.WriteAt(data, at) })
 }
 
-func (f *diskFile) Stat() (vfs.FileInfo, error) { return use(f, f.File.Stat) }
+func (f *diskFile) Stat() (vfs.FileInfo, error) { return use(f, diskDeadline, f.File.Stat) }
+
+func (f *diskFile) Sync() error {
+	_, err := use(f, syncDeadline, func() (struct{}, error) { return struct{}{}, f.File.Sync() })
+	return err
+}
 
 // Close takes effect also while the disk hangs, with nobody waiting.
 func (f *diskFile) Close() error {

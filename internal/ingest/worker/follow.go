@@ -106,7 +106,7 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 		Committed: func(step *ledger.Advance) {
 			givenUp = step.Forget
 			w.metrics.count(step)
-			w.observe(id, c, step.Progress)
+			w.observe(of, id, c, step.Progress)
 		},
 	})
 	defer f.Close()
@@ -136,7 +136,7 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 			busy, courtesy = ledger.Token{}, 0
 			w.noteUndoes(c, false)
 			again, err = f.Round(turn)
-			w.observe(id, c, f.Progress()) // a chain that was taken over may need no step
+			w.observe(of, id, c, f.Progress()) // a chain that was taken over may need no step
 		} else {
 			var now ledger.Token
 			again, now, err = f.Probe(turn)
@@ -159,7 +159,7 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 
 		if errors.Is(err, chain.ErrForgotten) && w.drop(id, c) {
 			if givenUp {
-				w.ingested.note(id, false)
+				w.ingested.forget(id)
 			}
 			return
 		}
@@ -218,11 +218,11 @@ func (w *Worker) drop(id peer.ID, c *followed) bool {
 	return true
 }
 
-func (w *Worker) observe(id peer.ID, c *followed, progress ledger.Progress) {
+func (w *Worker) observe(of *control.Roster, id peer.ID, c *followed, progress ledger.Progress) {
 	c.lag.Store(progress.Outstanding())
 	c.behind.Store(progress.FallsBehind)
 	if progress.Head.Defined() {
-		w.ingested.note(id, true)
+		w.ingested.noteRead(id, of)
 	}
 	switch waiting := progress.Waiting != ""; {
 	case c.waiting.Swap(waiting) == waiting:

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -21,14 +23,17 @@ type ingested struct {
 	saving sync.Mutex
 
 	mu    sync.Mutex
-	notes map[string]chainNote
+	notes map[string]publisherNotes
 	// saved is what the file has. unsaved is set if it lacks more than how far chains have come, and stale if it lacks anything.
-	saved          map[string]chainNote
+	saved          map[string]publisherNotes
 	unsaved, stale bool
 	savedAt        time.Time
-	// origin is that of the index, once its file has been read. Only the noteKeeper changes it and closed.
-	origin uint64
-	closed bool
+	// origin is that of the index, once its file has been read. Only the noteKeeper changes it and the next three.
+	origin    uint64
+	closed    bool
+	inherited []index.Position
+	// workingSince is when the index last began to be open and to acknowledge, or is zero while it does not.
+	workingSince time.Time
 	// stored has the origins of all indexes that have a file.
 	stored []uint64
 }
@@ -36,15 +41,21 @@ type ingested struct {
 // headsSavedEvery bounds how often the file is written only because chains have gone on.
 const headsSavedEvery = time.Second
 
-func (in *ingested) note(id peer.ID, read bool) {
+// noteRead lists a publisher whose chain a cluster has read, if only through another worker.
+func (in *ingested) noteRead(id peer.ID, r *control.Roster) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	name := id.String()
-	if _, noted := in.notes[name]; noted != read {
-		if in.notes[name], in.unsaved = (chainNote{}), true; !read {
-			delete(in.notes, name)
-		}
+	if _, noted := in.notes[name][r.Cluster]; !noted {
+		in.notes[name], in.unsaved = in.notes[name].with(r, chainNote{}), true
 	}
+}
+
+func (in *ingested) forget(id peer.ID) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.unsaved = in.unsaved || in.notes[id.String()] != nil
+	delete(in.notes, id.String())
 }
 
 // shown returns them, and the origin of their index, while that is closed.
@@ -54,7 +65,16 @@ func (in *ingested) shown() (names []string, origin uint64) {
 	if !in.closed {
 		return nil, 0
 	}
-	return slices.Sorted(maps.Keys(in.notes)), in.origin
+	for name, notes := range in.notes {
+		for _, n := range notes {
+			if !n.ofOriginal(in.inherited) {
+				names = append(names, name)
+				break
+			}
+		}
+	}
+	slices.Sort(names)
+	return names, in.origin
 }
 
 func (w *Worker) ingestedFile(origin uint64) string {
@@ -88,7 +108,12 @@ func (in *ingested) origins() []uint64 {
 func (w *Worker) keepIngested(r control.Roster) error {
 	in := &w.ingested
 	if r.Origin == in.origin && in.closed && !r.Closed {
-		w.noteOpened(r)
+		w.dropUnlisted(r)
+		in.date(r)
+	} else if r.Origin == 0 || r.Origin != in.origin || r.Closed || r.Stalled != "" {
+		in.workingSince = time.Time{}
+	} else if in.workingSince = cmp.Or(in.workingSince, time.Now()); time.Since(in.workingSince) >= settlesIn { // A catalog that its nodes refuse has stalled by then.
+		in.date(r)
 	}
 	err := w.saveIngested(func() bool {
 		return in.unsaved || in.stale && (r.Origin != in.origin || time.Since(in.savedAt) >= headsSavedEvery)
@@ -100,7 +125,7 @@ func (w *Worker) keepIngested(r control.Roster) error {
 	}
 	if r.Origin != 0 {
 		in.mu.Lock()
-		in.closed = r.Closed
+		in.closed, in.inherited = r.Closed, r.Inherited
 		in.mu.Unlock()
 	}
 	return err
@@ -148,8 +173,8 @@ func (w *Worker) saveIngested(due func() bool) error {
 	return err
 }
 
-// noteOpened drops the publishers that the index has been opened without, and brings the other notes up to date.
-func (w *Worker) noteOpened(r control.Roster) {
+// dropUnlisted drops the publishers that the index has been opened without, unless it was told how far they must come.
+func (w *Worker) dropUnlisted(r control.Roster) {
 	listed := map[string]bool{}
 	w.mu.Lock()
 	for id := range w.chains {
@@ -159,9 +184,17 @@ func (w *Worker) noteOpened(r control.Roster) {
 	in := &w.ingested
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	maps.DeleteFunc(in.notes, func(name string, _ chainNote) bool { return !listed[name] })
-	for name, n := range in.notes {
-		in.notes[name] = n.opened(r)
-	}
+	maps.DeleteFunc(in.notes, func(name string, notes publisherNotes) bool { return !listed[name] && notes.lostBy(r) == nil })
 	in.unsaved = true
+}
+
+// date notes what the later backups of an open index need not be told.
+func (in *ingested) date(r control.Roster) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for name, notes := range in.notes {
+		if dated := notes.dated(r); dated != nil {
+			in.notes[name], in.unsaved = dated, true
+		}
+	}
 }

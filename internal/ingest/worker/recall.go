@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
-	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -36,18 +35,18 @@ func (c *recaller) start(ctx context.Context, r control.Roster) {
 	c.w.ingested.mu.Unlock()
 	c.w.running.Go(func() {
 		defer c.busy.Store(false)
-		if c.tell(ctx, notes, r.Inherited) == nil {
+		if c.tell(ctx, notes, r) == nil {
 			c.told.Store(r.Cluster)
 		}
 	})
 }
 
-func (c *recaller) tell(ctx context.Context, notes map[string]chainNote, inherited []index.Position) error {
+func (c *recaller) tell(ctx context.Context, notes map[string]publisherNotes, r control.Roster) error {
 	telling, ctx := errgroup.WithContext(ctx)
 	telling.SetLimit(recallsInFlight)
 	for name, n := range notes {
 		if id, err := peer.Decode(name); err == nil { // A damaged line names nobody.
-			telling.Go(func() error { return c.tellOf(ctx, id, n.allLostBy(inherited)) })
+			telling.Go(func() error { return c.tellOf(ctx, id, n.lostBy(r)) })
 		}
 	}
 	return telling.Wait()

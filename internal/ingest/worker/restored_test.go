@@ -25,7 +25,7 @@ func TestAPublisherThatTheCatalogLacksStaysIngested(t *testing.T) {
 		Timing: chain.DefaultTiming, FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	late := peer.ID("late")
-	w.ingested.note(late, true)
+	w.ingested.noteRead(late, &control.Roster{})
 	w.mu.Lock()
 	w.assign(t.Context(), &roster{Roster: control.Roster{Sealing: control.Sealing{Format: index.Compact}, Workers: []control.Worker{self}}}, late)
 	w.mu.Unlock()
@@ -38,9 +38,9 @@ func TestAPublisherThatTheCatalogLacksStaysIngested(t *testing.T) {
 
 func TestAnEmptyIndexBetweenTwoRestoresLeavesThePublishersListed(t *testing.T) {
 	w := &Worker{Config: Config{FS: vfs.NewMem(), MemoFile: "memo"}}
-	w.ingested.notes = map[string]chainNote{}
+	w.ingested.notes = map[string]publisherNotes{}
 	late := peer.ID("late")
-	w.ingested.note(late, true)
+	w.ingested.noteRead(late, &control.Roster{})
 	for _, r := range []control.Roster{{Origin: 1}, {Origin: 1, Closed: true}, {Origin: 2}, {Origin: 1, Closed: true}} {
 		if err := w.keepIngested(r); err != nil {
 			t.Fatal(err)

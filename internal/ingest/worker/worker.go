@@ -111,7 +111,7 @@ func New(cfg Config) *Worker {
 		inquiries:   make(chan inquiry, maxQueries),
 		chains:      map[peer.ID]*followed{},
 	}
-	w.ingested.notes = map[string]chainNote{}
+	w.ingested.notes = map[string]publisherNotes{}
 	w.roster.Store(&roster{})
 	w.heardAt.Store(&time.Time{})
 	w.joinErr.Store(new(errors.New("the catalog has not answered yet")))
