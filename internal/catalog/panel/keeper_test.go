@@ -430,3 +430,29 @@ func TestTheWaitForADismissedPanelCountsDown(t *testing.T) {
 		t.Fatalf("the status is %+v", f.keeper.Status())
 	}
 }
+
+// Followers that lag renew a panel although a leader works, and has closed it.
+func TestAPanelStandsWhileFollowersThatLagCanRenewIt(t *testing.T) {
+	f := seatedFixture(t)
+	seat, commit := f.nodes.Latest("b1").Report, f.log.OnCommit
+	m2, m3 := f.members["m2"], f.members["m3"]
+	var missed []any
+	f.log.OnCommit = func(record any) {
+		old := *m2
+		commit(record)
+		*m2, *m3, missed = old, old, append(missed, record)
+	}
+	f.run(3*termWait, "a1")
+	if _, renews := m2.Renewal(&seat); !renews {
+		t.Fatal("the follower does not lag")
+	}
+	f.expectWait("half of the members")
+	for _, record := range missed {
+		m2.Commit(record, f.log.Clock)
+	}
+	f.log.OnCommit = commit
+	f.run(termWait-time.Second, "a1")
+	f.expectWait("half of the members")
+	f.run(settled, "a1")
+	f.expectWait("")
+}
