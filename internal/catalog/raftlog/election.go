@@ -177,17 +177,29 @@ func (m *Member) HandOver() bool {
 			successor = p
 		}
 	}
-	return successor != nil && m.HandOverTo(successor.addr)
+	if successor != nil {
+		m.transferTo(successor)
+	}
+	return successor != nil
 }
 
-// HandOverTo is HandOver to one member.
+// HandOverTo is HandOver to one member, unless that is far behind.
 func (m *Member) HandOverTo(successor loop.Addr) bool {
-	if m.role != raft.StateLeader || !m.members.has(successor) {
+	if m.role != raft.StateLeader || !m.members.has(successor) || !m.keepsUp(m.peer(successor)) {
 		return false
 	}
+	m.transferTo(m.peer(successor))
+	return true
+}
+
+// keepsUp reports whether p's table is within a few seconds of the log. Nothing is committed while a successor catches up.
+func (m *Member) keepsUp(p *peer) bool {
+	return p.answer != nil && p.answer.applied.index >= m.pastCommits[0]
+}
+
+func (m *Member) transferTo(p *peer) {
 	if m.node.BasicStatus().LeadTransferee == raft.None {
-		m.node.TransferLeader(m.peer(successor).id)
+		m.node.TransferLeader(p.id)
 		m.pump()
 	}
-	return true
 }

@@ -109,6 +109,8 @@ type Member struct {
 	ticks      int
 	// Until shunnedUntil it leads only as a last resort.
 	shunnedUntil time.Duration
+	// pastCommits has the commit index at the start of each of the last seconds, oldest first.
+	pastCommits [3]uint64
 
 	incarnation      incarnation
 	election         election
@@ -208,6 +210,7 @@ func (m *Member) tick() {
 	m.tickCopy()
 	m.fillFilter()
 	if m.ticks%secondTicks == 0 {
+		m.pastCommits = [3]uint64{m.pastCommits[1], m.pastCommits[2], m.log.commit}
 		m.probeAll()
 		m.yieldIfSlow()
 		m.logMove()

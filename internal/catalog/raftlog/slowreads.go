@@ -30,7 +30,7 @@ func (m *Member) yieldIfSlow() {
 	s.untilTick = m.ticks + slowTicks
 	for p := range m.others() {
 		// Two seconds later, a member that is as slow has said so.
-		if a := p.answer; m.leading() && s.seconds >= slowSeconds+2 && m.responsive(p) && a != nil && a.writing && !a.abstaining && !a.slowReads {
+		if a := p.answer; m.leading() && s.seconds >= slowSeconds+2 && m.responsive(p) && m.keepsUp(p) && a.writing && !a.abstaining && !a.slowReads {
 			m.cfg.Log.Error("reads of this member's table are slow, so it hands over the lead; check its disk", "member", p.addr)
 			m.HandOverTo(p.addr)
 			return

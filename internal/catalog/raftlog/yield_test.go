@@ -190,3 +190,26 @@ func TestLeaderWhoseReadsAreSlowGivesWayOnlyToAQuickerMember(t *testing.T) {
 		t.Fatal("the lead moved, to no purpose")
 	}
 }
+
+// A leader takes no proposal while it waits for its successor to catch up.
+func TestLeaderWhoseReadsAreSlowWaitsForNoMemberThatIsFarBehind(t *testing.T) {
+	for _, otherIsSlow := range []bool{false, true} {
+		c := runningCluster(t, 3)
+		old, followers := c.roles()
+		behind, other, m := followers[0], followers[1], machineOf(old)
+		c.w.LoseBulk(c.processes, one(behind))
+		for second := range 15 {
+			m.tables.reads.slow.Add(int64(time.Second))
+			if otherIsSlow {
+				machineOf(other).tables.reads.slow.Add(int64(time.Second))
+			}
+			before := m.log.commit
+			if c.w.Run(time.Second); m.log.commit == before {
+				t.Fatalf("nothing was committed in second %d", second)
+			}
+		}
+		if leader, _ := c.roles(); (leader == other) == otherIsSlow {
+			t.Fatalf("%s leads", leader.Addr)
+		}
+	}
+}
