@@ -134,6 +134,7 @@ type Catalog struct {
 	feeder      *feed.Feeder
 	unreachable unreachableNodes
 	proxy       proxy
+	pauses      pauseWatch
 	// lead is nil unless this member leads.
 	lead *leader
 	// publishedAsLeader is where it stood when it last stopped leading, which its log may lack.
@@ -158,6 +159,7 @@ func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	c.archiveState = archiving.NewMember(cfg.Archive, cfg.Metrics)
 	c.trust.process = env.Rand().Uint64()
 	c.distances, c.offerLeadAt = distance.New(cfg.Self, env.Now, c.sendPing), env.Now()+steadyAfter
+	c.pauses.tickedAt = env.Now()
 	c.queries = map[caller]time.Duration{}
 	c.proxy.clients = map[loop.Addr]reportSpan{}
 	c.feeder = feed.New(env, &c.state, memberLog{c}, cfg.Log, c.metrics.fed)
@@ -304,6 +306,7 @@ func (c *Catalog) reached(at index.Position) {
 }
 
 func (c *Catalog) tick() {
+	c.pauses.tick(c.env.Now())
 	c.feeder.Expire()
 	c.claimLeadIfUnreachable()
 	c.expireProxied()

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"time"
+
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/replication"
@@ -12,8 +14,28 @@ import (
 // A detour leads to a node through a follower, at the address by which that follower knows it. The zero via is the direct way.
 type detour struct{ via, node loop.Addr }
 
+// longPause is a gap between ticks which shows that the process did not run. It takes less than that to read what came meanwhile.
+const longPause = time.Second
+
+// A pauseWatch tells whether a message may have waited out a pause of this process.
+type pauseWatch struct{ tickedAt, drainedAt time.Duration }
+
+func (w *pauseWatch) tick(now time.Duration) {
+	if now-w.tickedAt >= longPause {
+		w.drainedAt = now + longPause
+	}
+	w.tickedAt = now
+}
+
+func (w *pauseWatch) draining(now time.Duration) bool {
+	return now-w.tickedAt >= longPause || now < w.drainedAt
+}
+
 // passOnFromNode is for a member that does not lead.
 func (c *Catalog) passOnFromNode(m loop.Message, decoded replication.Message) {
+	if c.pauses.draining(c.env.Now()) {
+		return // The leader would take an old report for a sign of life.
+	}
 	_, isReport := decoded.(replication.Report)
 	request, _ := decoded.(replication.ReadIndexRequest)
 	if leader := c.member.Leader(); leader != "" && leader != c.cfg.Self && (isReport || request.ID != 0) {
