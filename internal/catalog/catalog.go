@@ -27,6 +27,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/catalog/receipts"
 	"github.com/hushdex/hushdex/internal/catalog/rollback"
+	"github.com/hushdex/hushdex/internal/catalog/spares"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/catalog/upkeep"
 	"github.com/hushdex/hushdex/internal/catalog/workers"
@@ -103,6 +104,7 @@ type Catalog struct {
 	leaseState   lease.State
 	panelState   panel.State
 	findings     rollback.Findings
+	spareState   spares.State
 	frontState   fronts.State
 	workerState  workers.State
 	orderState   lineage.State

@@ -17,6 +17,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/reshape"
 	"github.com/hushdex/hushdex/internal/catalog/rollback"
 	"github.com/hushdex/hushdex/internal/catalog/session"
+	"github.com/hushdex/hushdex/internal/catalog/spares"
 	"github.com/hushdex/hushdex/internal/catalog/upkeep"
 	"github.com/hushdex/hushdex/internal/catalog/workers"
 	"github.com/hushdex/hushdex/internal/index"
@@ -38,6 +39,7 @@ type leader struct {
 	agreement *agreement.Tracker
 	rounds    *publish.Rounds
 	planner   *reshape.Planner
+	spares    *spares.Roster
 	fronts    *fronts.Roster
 	workers   *workers.Roster
 	orders    *lineage.Orders
@@ -105,6 +107,7 @@ func newLeader(c *Catalog) *leader {
 		Nodes:       c.cfg.Nodes, ReplaceAfter: c.cfg.ReplaceAfter, Leased: l.leases.Leased, Disputed: l.rollback.Disputed,
 		FirstGroupsWait: l.firstGroupsWait,
 	})
+	l.spares = spares.NewRoster(log, l.nodes, &c.spareState)
 	l.fronts = fronts.NewRoster(log, l.nodes, &c.frontState, l.leases.Leased, l.announceFronts)
 	l.workers = workers.NewRoster(log, &c.workerState)
 	l.orders = lineage.NewOrders(log, &c.orderState, l.panels.NoteWorker, l.archive.Awaits)
@@ -198,6 +201,7 @@ func (l *leader) tick() {
 	l.rollback.Tick()
 	l.otherIndex = l.describeOtherIndex()
 	l.shareTrust()
+	l.spares.Tick()
 	l.fronts.Tick()
 	l.workers.Tick()
 	l.orders.Tick()

@@ -13,6 +13,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/catalog/rollback"
+	"github.com/hushdex/hushdex/internal/catalog/spares"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/catalog/workers"
 	"github.com/hushdex/hushdex/internal/index"
@@ -23,12 +24,12 @@ import (
 type machine struct{ *Catalog }
 
 func decodeRecord(data []byte) (any, error) {
-	return logstate.Decode(data, lease.Readers, panel.Readers, rollback.Readers, former.Readers, fronts.Readers, workers.Readers, lineage.Readers, archiving.Readers)
+	return logstate.Decode(data, lease.Readers, panel.Readers, rollback.Readers, former.Readers, spares.Readers, fronts.Readers, workers.Readers, lineage.Readers, archiving.Readers)
 }
 
 func (m machine) Load(t table.Reader, applied uint64) {
 	if err := cmp.Or(
-		m.state.Load(t, index.Position(applied)), m.checkRules(),
+		m.state.Load(t, index.Position(applied)), m.checkRules(), m.spareState.Load(t),
 		m.panelState.Load(t, m.env.Now()), m.findings.Load(t), m.frontState.Load(t), m.workerState.Load(t), m.orderState.Load(t), m.archiveState.Load(t), m.receipts.Load(t),
 		logstate.LoadRow(t, resumedHeadKey, &m.resumedHead, codec.Uint[index.Position]), m.cfg.Ledger.Check(t),
 	); err != nil {
@@ -59,6 +60,7 @@ func (m machine) Commit(e raftlog.Entry) {
 	m.leaseState.Commit(record)
 	m.panelState.Commit(record, m.env.Now())
 	m.findings.Commit(record)
+	m.spareState.Commit(record)
 	m.frontState.Commit(record)
 	m.workerState.Commit(record)
 	if note := noteIn(e.Data, record); note == nil {

@@ -52,12 +52,13 @@ func (l *leader) rollCall(from caller, asked time.Duration) {
 	switch {
 	case !l.current():
 		l.reply(from, control.NotLeader, []byte(l.member.Leader()))
-	case slices.ContainsFunc(l.followers(), func(s *session.Session) bool { return l.nodes.Up(s) && s.HeardAt < asked }), !l.workers.HeardSince(asked):
+	case slices.ContainsFunc(l.followers(), func(s *session.Session) bool { return l.nodes.Up(s) && s.HeardAt < asked }), !l.workers.HeardSince(asked),
+		l.log.Age() < session.SilentAfter && len(l.spares.Silent()) > 0:
 		l.env.After(tickPeriod/2, func() { l.rollCall(from, asked) })
 	default:
 		l.fronts.Refresh()
 		status := l.status()
-		status.SparesSilent = l.nodes.SilentSpares()
+		status.SparesSilent = l.spares.Silent()
 		l.replyJSON(from, status)
 	}
 }

@@ -46,6 +46,7 @@ const (
 	KindIntent
 	KindOrder
 	KindImport
+	KindSpares
 )
 
 // A Founding gives a cluster its identity. Only the first one counts.

@@ -39,9 +39,6 @@ func (s *Session) DescribeTrouble() string {
 
 // A Table has the sessions of one leader. A method that takes a session also takes nil, for a node that has not reported.
 type Table struct {
-	// silentSpares have expired, and were in no group.
-	silentSpares []*Session
-
 	log           *logstate.Leader
 	all           []*Session
 	byIncarnation map[replication.Incarnation]*Session
@@ -81,7 +78,6 @@ func (t *Table) Record(from loop.Addr, report replication.Report) *Session {
 
 // Expire removes and returns the sessions that have been silent for so long.
 func (t *Table) Expire(silence time.Duration) (expired []*Session) {
-	t.silentSpares = slices.DeleteFunc(t.silentSpares, func(s *Session) bool { return t.latest[s.Node.Name] != nil || t.log.Now()-s.HeardAt > sparesMissedFor })
 	t.all = slices.DeleteFunc(t.all, func(s *Session) bool {
 		if t.log.Now()-s.HeardAt < silence {
 			return false
@@ -89,7 +85,6 @@ func (t *Table) Expire(silence time.Duration) (expired []*Session) {
 		delete(t.byIncarnation, s.Incarnation)
 		if t.latest[s.Node.Name] == s && !t.log.InMap(s.Node.Name) {
 			delete(t.latest, s.Node.Name)
-			t.silentSpares = append(t.silentSpares, s)
 		}
 		expired = append(expired, s)
 		return true
@@ -141,20 +136,6 @@ func (t *Table) Spares() (spares []index.Node) {
 		}
 	}
 	return spares
-}
-
-// sparesMissedFor is how long a spare that has fallen silent may only be hung. No command says that one is gone for good.
-const sparesMissedFor = time.Hour
-
-// SilentSpares names the nodes in no group that have lately stopped reporting to this leader, and not in good order.
-func (t *Table) SilentSpares() (names []string) {
-	for _, s := range slices.Concat(t.silentSpares, t.all) {
-		last := t.latest[s.Node.Name]
-		if (last == nil || last == s) && !t.log.InMap(s.Node.Name) && s.LeaseRequest != replication.RequestRelease && t.log.Now()-s.HeardAt >= SilentAfter {
-			names = append(names, s.Node.Name)
-		}
-	}
-	return names
 }
 
 // Lookups returns how many the nodes have reported to this leader, and how many of those were slow.

@@ -1,0 +1,30 @@
+package catalog
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+func TestAHungSpareIsMissedAfterAllMembersRestart(t *testing.T) {
+	s := newStage(t)
+	hung, stopped := s.startNode("hung"), s.startNode("stopped")
+	s.startNode("sound")
+	s.w.Run(time.Second)
+	thaw := hung.Freeze()
+	stopped.send(replication.RequestRelease)
+	stopped.Freeze()
+	s.w.Run(time.Second)
+	for _, m := range s.members {
+		m.Crash(true)
+		m.Start()
+	}
+	_, l := s.leader()
+	if s.w.Run(5 * time.Second); !slices.Equal(l.spares.Silent(), []string{"hung"}) {
+		t.Fatalf("the silent spares are %q", l.spares.Silent())
+	}
+	thaw()
+	s.within(time.Second, "no spare is silent", func() bool { return len(l.spares.Silent()) == 0 })
+}
