@@ -1,7 +1,11 @@
-# `catalog replace` with its arguments swapped changes nothing, and exits with 0
+# `catalog replace` with its arguments swapped changed nothing, and exited with 0
 
-Found by a model that did not write the code.
+Found by a model that did not write the code. With four members, a mistyped OLD also added a fifth.
 
-**Cause.** `checkWasMember` takes it for the repeat of a replacement that was cut short.
+**Cause.** `checkWasMember` guessed from the number of members that the command repeated a replacement that was cut short.
 
-**Open.** No fix has been tried. `operator/swapped-replace-succeeds` shows it, and is expected to fail.
+**Fix.** The guess is gone. A change of members is in the history before it takes effect, so the command goes by that. An OLD that is no member must have been removed by an earlier command. If NEW is already a member, that must have been this very command.
+
+**Cost.** A replacement that was cut short under an earlier release is finished with `catalog add`, which the error names.
+
+**Tests.** `TestOnlyAnAddressThatWasAMembersCanBeRemoved`, `operator/swapped-replace-succeeds`.

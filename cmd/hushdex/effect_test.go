@@ -46,13 +46,17 @@ func TestCredentialsAreNotRetiredWhileAnExpectedProcessIsUnheard(t *testing.T) {
 }
 
 func TestOnlyAnAddressThatWasAMembersCanBeRemoved(t *testing.T) {
-	three := []control.MemberStatus{{Addr: "a"}, {Addr: "b"}, {Addr: "c"}}
+	four := []control.MemberStatus{{Addr: "a"}, {Addr: "b"}, {Addr: "c"}, {Addr: "d"}}
+	history := []ledger.PastOrder{{Text: "catalog remove former"}, {Text: "catalog replace dead c"}}
 	for _, c := range []struct {
 		remove, add loop.Addr
 		members     int
 		ok          bool
-	}{{"a", "", 3, true}, {"former", "", 3, true}, {"typo", "", 3, false}, {"typo", "new", 3, false}, {"dead", "new", 2, true}, {"dead", "c", 3, true}} {
-		err := checkWasMember(control.Order{RemoveMember: c.remove, AddMember: c.add}, control.Status{Members: three[:c.members]}, []ledger.PastOrder{{Text: "catalog remove former"}})
+	}{
+		{"a", "", 3, true}, {"former", "", 3, true}, {"dead", "new", 2, true}, {"dead", "c", 2, true}, {"dead", "c", 3, true},
+		{"typo", "", 3, false}, {"form", "", 3, false}, {"typo", "new", 3, false}, {"typo", "new", 4, false}, {"new", "a", 3, false}, {"former", "a", 3, false},
+	} {
+		err := checkWasMember(control.Order{RemoveMember: c.remove, AddMember: c.add}, control.Status{Members: four[:c.members]}, history)
 		if (err == nil) != c.ok {
 			t.Errorf("%+v: %v", c, err)
 		}

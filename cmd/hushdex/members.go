@@ -89,17 +89,24 @@ func hasMember(status control.Status, addr loop.Addr) bool {
 	return slices.ContainsFunc(status.Members, func(m control.MemberStatus) bool { return m.Addr == addr })
 }
 
+// checkWasMember goes by the history, which lists a change of members even if that was cut short.
 func checkWasMember(order control.Order, status control.Status, history []ledger.PastOrder) error {
-	removed := slices.ContainsFunc(history, func(o ledger.PastOrder) bool {
-		words := strings.Fields(o.Text)
-		return len(words) > 2 && words[0] == "catalog" && words[2] == string(order.RemoveMember)
-	})
-	// A replacement that was cut short may have removed it unlisted. Finishing that leaves an odd number of members.
-	finishes := order.AddMember != "" && (len(status.Members)%2 == 1) == hasMember(status, order.AddMember)
-	if hasMember(status, order.RemoveMember) || removed || finishes {
-		return nil
+	old, added := order.RemoveMember, order.AddMember
+	ordered := func(format string, addrs ...any) bool {
+		text := fmt.Sprintf(format, addrs...) + " "
+		return slices.ContainsFunc(history, func(o ledger.PastOrder) bool { return strings.HasPrefix(o.Text+" ", text) })
 	}
-	return fmt.Errorf("nothing was changed, since %s is no member: `hushdex status` lists them", order.RemoveMember)
+	switch {
+	case hasMember(status, old), ordered("catalog replace %s %s", old, added):
+		return nil
+	case hasMember(status, added):
+		return fmt.Errorf("nothing was changed, since %s is no member and %s is one: name first the member that is to go", old, added)
+	case ordered("catalog replace %s", old), ordered("catalog remove %s", old):
+		return nil
+	case added != "":
+		return fmt.Errorf("nothing was changed, since %s is no member: `hushdex status` lists them, and `hushdex catalog add` removes none", old)
+	}
+	return fmt.Errorf("nothing was changed, since %s is no member: `hushdex status` lists them", old)
 }
 
 // An administrator is a *control.Client.

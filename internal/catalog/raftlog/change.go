@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -48,6 +49,11 @@ func (m *Member) Replace(remove, add loop.Addr, cause []byte, done func(error)) 
 		err = errors.New("another change of members is under way")
 	case remove == add:
 		err = errors.New("to replace a member at the same address, just start it with an empty folder")
+	case remove == m.cfg.Self && len(m.members.addrs) == 1 && add == "":
+		err = errors.New("the catalog's only member cannot be removed")
+	case remove == m.cfg.Self && len(m.members.addrs) == 1: // The next call has somebody to hand over to.
+		m.Replace("", add, cause, func(err error) { done(cmp.Or(err, ErrNotLeader)) })
+		return
 	case remove == m.cfg.Self && m.HandOver():
 		err = ErrNotLeader
 	case m.node.Propose(nil) != nil:

@@ -221,3 +221,43 @@ func TestReplacingAWorkingMemberOutlastsADeathAtEachStep(t *testing.T) {
 		c.awaitProgress(kept, added)
 	}
 }
+
+func TestTheOnlyMemberIsReplacedButNotRemoved(t *testing.T) {
+	c := runningCluster(t, 1)
+	if err := c.replace("a", ""); err == nil || !strings.Contains(err.Error(), "only member") {
+		t.Error(err)
+	}
+	added := c.mustReplace("a", "x", "a", "x")
+	c.processes[0].Crash(true)
+	c.awaitProgress(c.restartAs(added, "x", "x"))
+	c.expectMembers("x")
+}
+
+func TestAnyMemberMayDieBetweenANewOnesListingAndItsFirstVote(t *testing.T) {
+	for victim, name := range []string{"leader", "old", "kept", "added"} {
+		t.Run(name, func(t *testing.T) {
+			world.ForSeeds(t, 5, func(t *testing.T, w *world.World) {
+				c := newCluster(t, w, 3)
+				c.awaitProgress(c.processes...)
+				leader, followers := c.roles()
+				old, kept, m := followers[0], followers[1], machineOf(leader)
+				added := c.add("x", []loop.Addr{leader.Addr, kept.Addr, "x"})
+				w.Run(time.Second)
+				m.Replace(old.Addr, "x", nil, func(error) {})
+				c.await("the listing to be proposed", func() bool { return m.change.index != 0 })
+				mend := w.Split(one(added), c.processes)
+				c.await("the listing", func() bool { return m.members.has("x") })
+				if !machineOf(added).Status().Abstaining {
+					t.Fatal("the moment was missed")
+				}
+				all := []*world.Process{leader, old, kept, added}
+				all[victim].Crash(true)
+				mend()
+				began := w.Now()
+				if c.awaitProgress(slices.DeleteFunc([]*world.Process{leader, kept, added}, func(p *world.Process) bool { return p == all[victim] })...); w.Now()-began > 10*time.Second {
+					t.Fatalf("it took %v", w.Now()-began)
+				}
+			})
+		})
+	}
+}
