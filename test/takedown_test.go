@@ -83,6 +83,12 @@ func TestATakedown(t *testing.T) {
 	content(0, cidOf(hashes[0])+`\t20\S+\tnotice 1042\n`, "list")
 	content(0, "Allowed: 1", "allow", cidOf(hashes[1]))
 	r.expect(hashes[1:], p.record("c", "m"))
+	content(0, "Denied: 1", "deny", cidOf(hashes[3]))
+	content(2, "no denial of 1 of the CIDs, such as "+cidOf(hashes[2]), "allow", cidOf(hashes[2]), cidOf(hashes[3]))
+	r.expect(hashes[1:], p.record("c", "m"))
+	content(2, "nothing was changed", "allow", cidOf(hashes[2]))
+	content(0, "Allowed: 2", "allow", cidOf(hashes[1]), cidOf(hashes[3]))
+	content(0, "2 are now", "allow", cidOf(hashes[2]), "--accept-partial")
 
 	t.Log("all is lost but the older backup and the file of orders")
 	destroy(c.Processes...)

@@ -40,11 +40,12 @@ A CID stands for one block, in every version and codec, and not for the blocks
 that it links to. With no CID and no --file, or with "-", a list is read from
 standard input. A list may be a denylist (IPIP-383). Its rules for paths, names
 and double hashes cannot be applied by an index. The command applies the rest, and
-then fails, unless you add --accept-partial.
+then fails, unless you add --accept-partial. So it is with allow for content that
+was never denied.
 
 The command succeeds once lookups show the change. It is safe to repeat.`}
 	files := cmd.Flags().StringArrayP("file", "f", nil, "read a list of CIDs, or a denylist, from `FILE`")
-	partial := cmd.Flags().Bool("accept-partial", false, "succeed although a denylist has rules that an index cannot apply")
+	partial := cmd.Flags().Bool("accept-partial", false, "succeed although a denylist has rules that an index cannot apply, or content to allow was never denied")
 	wait := addWaitFlag(cmd)
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -59,6 +60,14 @@ The command succeeds once lookups show the change. It is safe to repeat.`}
 			if err != nil {
 				return err
 			}
+			var never []ledger.Content
+			if !deny && !*partial {
+				if never, err = c.NeverDenied(ctx, content); err != nil {
+					return err
+				} else if len(never) == len(content) {
+					return fmt.Errorf("nothing was changed, since %w", neverDenied(never))
+				}
+			}
 			guardOrders(cluster, catalog)
 			err = admin.Operator{Catalog: catalog, Wait: *wait, Reason: c.Reason}.TakeDown(ctx, content, deny)
 			if err := noteOutcome(ctx, cmd, cluster, catalog, err); err != nil {
@@ -69,7 +78,10 @@ The command succeeds once lookups show the change. It is safe to repeat.`}
 				return fmt.Errorf("lookups show the change, but the denials could not be counted: %w", err)
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %d. In all, %d were denied before, and %d are now.\n",
-				map[bool]string{true: "Denied", false: "Allowed"}[deny], len(content), before, after)
+				map[bool]string{true: "Denied", false: "Allowed"}[deny], len(content)-len(never), before, after)
+			if len(never) > 0 {
+				return neverDenied(never)
+			}
 			if unapplied > 0 && !*partial {
 				return fmt.Errorf("%d of the rules were not applied; --accept-partial accepts that", unapplied)
 			}
@@ -77,6 +89,11 @@ The command succeeds once lookups show the change. It is safe to repeat.`}
 		})
 	}
 	return cmd
+}
+
+func neverDenied(content []ledger.Content) error {
+	return fmt.Errorf("the catalog knows of no denial of %d of the CIDs, such as %s; --accept-partial accepts that, and `hushdex content list` shows what is denied",
+		len(content), asText(content[0].Name))
 }
 
 // readRules is readHashes for an order. A path is no order about its root, which may hold much else.

@@ -10,7 +10,7 @@ import (
 )
 
 // policySpaces hold the operator's standing orders, and the past orders that denials refer to. The orders for all providers are in globals.
-var policySpaces = []byte{policySpace, rightSpace, denialSpace, orderSpace}
+var policySpaces = []byte{policySpace, rightSpace, denialSpace, undeniedSpace, orderSpace}
 
 // PolicyPrefixes cover the rows that SamePolicy and KeepPolicy read.
 func PolicyPrefixes() [][]byte {

@@ -42,6 +42,7 @@ const (
 	announcesQuery
 	gapsQuery
 	leftOutQuery
+	neverDeniedQuery
 )
 
 // A query holds the arguments of every kind of query.
@@ -55,6 +56,7 @@ type query struct {
 	// Sequence is where a list goes on.
 	Sequence uint64
 	Scope    Scope
+	Content  []Content
 	// published is that of the last answer. It is not sent.
 	published index.Position
 }
@@ -67,6 +69,7 @@ func (q *query) code(c *coder) {
 	text(c, &q.After)
 	number(c, &q.Sequence)
 	q.Scope.code(c)
+	list(c, &q.Content, record)
 }
 
 // pageBytes is the size at which a page ends. One provider adds at most RuleSet.ExtendedBytes and a little more.
@@ -165,6 +168,8 @@ func (Ledger) Query(t table.Reader, published, acknowledged index.Position, data
 		})
 	case denialsQuery:
 		p.listDenials(s, q.After)
+	case neverDeniedQuery:
+		p.listNeverDenied(s, q.Content)
 	case denialCountQuery:
 		p.add(&count{s.globals().Denials.Count})
 	case pastOrdersQuery:

@@ -39,6 +39,7 @@ const (
 	sampleSpace     = 'k' // provider number, a key's leading bits, generation: sampleRow
 	copySampleSpace = 'i' // as sampleSpace, for the entries that have a copy of their record
 	denialSpace     = 'd' // key: denialRow
+	undeniedSpace   = 'W' // key: nothing; it has been denied, and allowed again
 	slotSpace       = 'b' // slot: slotRow
 	orderSpace      = 'l' // number: PastOrder
 	resendSpace     = 'F' // as debtSpace

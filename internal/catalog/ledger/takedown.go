@@ -109,6 +109,9 @@ func (t *Takedown) apply(x *tx) *Refusal {
 		default:
 			x.delete(k)
 			x.global.Denials.Count--
+			if x.under(sixthVersion) {
+				x.set(key(undeniedSpace, string(h.Key[:])))
+			}
 		}
 		changed = append(changed, h.Key)
 	}
@@ -242,4 +245,25 @@ func (n *count) code(c *coder) { number(c, &n.N) }
 func (c Client) CountDenials(ctx context.Context) (uint64, error) {
 	n, err := askOne[count](ctx, c, &query{Kind: denialCountQuery})
 	return n.N, err
+}
+
+func (p *page) listNeverDenied(s *state, content []Content) {
+	for _, h := range content {
+		_, denied := s.t.Get(key(denialSpace, string(h.Key[:])))
+		if _, allowed := s.t.Get(key(undeniedSpace, string(h.Key[:]))); !denied && !allowed {
+			p.add(&h)
+		}
+	}
+}
+
+// NeverDenied returns the content that is not denied, and is not known to have been. The fifth rules kept no record of that.
+func (c Client) NeverDenied(ctx context.Context, content []Content) (never []Content, _ error) {
+	for part := range slices.Chunk(content, MaxTakedown) {
+		found, err := ask[Content](ctx, c, &query{Kind: neverDeniedQuery, Content: part})
+		if err != nil {
+			return nil, err
+		}
+		never = append(never, found...)
+	}
+	return never, nil
 }

@@ -121,3 +121,17 @@ func TestATakedownIsRefusedWhole(t *testing.T) {
 		t.Errorf("nodes deny %x", got)
 	}
 }
+
+func TestContentThatWasAllowedAgainIsToldFromWhatWasNeverDenied(t *testing.T) {
+	c := ledgertest.New(t, index.Compact)
+	admin, all := c.Client(auth.Admin), takedownOf(false, index.Key{1}, index.Key{2}, index.Key{3}, index.Key{4}).Content
+	for _, order := range []*ledger.Takedown{{Deny: true, Content: all[:2]}, {Content: all[1:3]}} {
+		if err := give(admin, time.Time{}, order); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.Reindex()
+	if never, err := admin.NeverDenied(t.Context(), all); err != nil || !slices.Equal(never, all[2:]) {
+		t.Fatal(never, err)
+	}
+}
