@@ -33,7 +33,12 @@ func TestAHandOverHoldsUpNoChangeIfBothItsGroupsLoseTheirMajorities(t *testing.T
 		if w.Run(20 * time.Second); c.published() == before {
 			t.Fatal("changes wait")
 		}
-		start(down...)
+		c.awaitProgress() // of more than the map that takes the hand-over back
+		start(former[:2]...)
+		c.awaitProgress()
+		published := c.status.Published
+		c.await("acknowledgements without the new group", func() bool { return c.status.Acknowledged >= published })
+		start(targets...)
 		c.awaitRecovery()
 	})
 }

@@ -39,6 +39,7 @@ def scenario(c):
         hx.say("status:", [p[:230] for p in c.problems() or []][:1])
     c.workers[0].stop()
     c.workers[0].start()
+    hx.wait("the worker to listen", lambda: hx.get(c.workers[0].url + "/ready")[0])  # `publish` fails at once if its first request does
     acknowledged = c.publish("later", [hx.cid("later")], timeout=20)
     lookups = c.count(cids[:100])
     hx.say("status:", [p[:230] for p in c.problems() or []][:5])
