@@ -7,15 +7,13 @@ import (
 	"sync"
 )
 
-var errUnsureOfRelays = fmt.Errorf("%w: no provider was found, but too few of the relays have answered to show that they lead to one index", ErrUnavailable)
+var errUnsureOfRelays = fmt.Errorf("%w: too few of the relays have answered to show that they lead to one index: with a pin, one relay is enough", ErrUnavailable)
 
 // relayClusters remembers which cluster each relay's pins have come from, for a reader without a pin of its own. One index would deny what another holds.
 type relayClusters struct {
 	mu sync.Mutex
 	// all is in the order of the relays.
 	all []*sighting
-	// mixed is set from when two relays give different clusters at once, until compare finds no mix.
-	mixed bool
 	// changed is closed and replaced whenever a request for a pin ends.
 	changed chan struct{}
 }
@@ -33,10 +31,6 @@ type sighting struct {
 	requests int
 }
 
-func (s *sighting) contradicts(other *sighting) bool {
-	return other.current && !other.asking && s.cluster != "" && other.cluster != "" && s.cluster != other.cluster
-}
-
 // ask notes a request for a pin. The caller passes on how it ends.
 func (rc *relayClusters) ask(s *sighting) (ended func(cluster string, err error)) {
 	rc.mu.Lock()
@@ -49,10 +43,6 @@ func (rc *relayClusters) ask(s *sighting) (ended func(cluster string, err error)
 		defer rc.mu.Unlock()
 		if s.asking, s.current = s.asking && number != s.requests, err == nil; err == nil {
 			s.cluster, s.known = cluster, true
-			rc.mixed = rc.mixed || slices.ContainsFunc(rc.all, s.contradicts)
-		}
-		if _, err := rc.compare(); err == nil {
-			rc.mixed = false
 		}
 		close(rc.changed)
 		rc.changed = make(chan struct{})
@@ -60,10 +50,10 @@ func (rc *relayClusters) ask(s *sighting) (ended func(cluster string, err error)
 }
 
 // compare returns the relays that are known to lead to one index, or ErrMixedIndexes. One that has stopped
-// answering keeps its cluster, until at least half of all now give another, as after a reindex. To end a mix takes over half. It needs mu.
+// answering keeps its cluster, until over half of all now give another, as after a reindex. It needs mu.
 func (rc *relayClusters) compare() (agreeing []*sighting, _ error) {
 	agreeing = slices.DeleteFunc(slices.Clone(rc.all), func(s *sighting) bool { return !s.current })
-	if 2*len(agreeing) < len(rc.all) || rc.mixed && 2*len(agreeing) == len(rc.all) {
+	if 2*len(agreeing) <= len(rc.all) {
 		agreeing = slices.DeleteFunc(slices.Clone(rc.all), func(s *sighting) bool { return !s.known })
 	}
 	var first sighting
@@ -96,8 +86,8 @@ func (rc *relayClusters) await(ctx context.Context, enough func(agreeing []*sigh
 	}
 }
 
-// admitAbsence returns nil if an empty answer is from the index that over half of the relays are known to lead to.
-func (rc *relayClusters) admitAbsence(ctx context.Context, source *sighting) error {
+// admit returns nil if an answer is from the index that over half of the relays are known to lead to.
+func (rc *relayClusters) admit(ctx context.Context, source *sighting) error {
 	sure := func(agreeing []*sighting) bool {
 		return 2*len(agreeing) > len(rc.all) && slices.Contains(agreeing, source)
 	}

@@ -42,30 +42,33 @@ func (m *manyRelays) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 // The TypeScript client is tested with the same cases.
-func TestAnEmptyAnswerNeedsMostRelaysToAgree(t *testing.T) {
+func TestAnAnswerNeedsMostRelaysToAgree(t *testing.T) {
 	var cases map[string][]struct{ Relays, Want string }
 	data, err := os.ReadFile("testdata/relays.json")
 	if err := errors.Join(err, json.Unmarshal(data, &cases)); err != nil {
 		t.Fatal(err)
 	}
-	wants := map[string]error{"nobody": nil, "mixed-indexes": ErrMixedIndexes, "unavailable": ErrUnavailable}
+	wants := map[string]error{"answer": nil, "mixed-indexes": ErrMixedIndexes, "unavailable": ErrUnavailable}
 	for name, steps := range cases {
-		synctest.Test(t, func(t *testing.T) {
-			g := newFakeGateway(t)
-			g.onePin = true
-			m := &manyRelays{next: g.network.Transport()}
-			m.relay, _ = url.Parse(g.relay)
-			for i := range len(strings.Fields(steps[0].Relays)) {
-				m.urls = append(m.urls, fmt.Sprint("http://127.0.0.1/", i))
-			}
-			c := g.client(0, Options{Relays: m.urls, Transport: m})
-			for _, step := range steps {
-				m.states.Store(new(strings.Fields(step.Relays)))
-				if found, err := c.Find(t.Context(), hash(-1)); len(found) > 0 || step.Want != "" && !errors.Is(err, wants[step.Want]) {
-					t.Errorf("%s, at %q: %v, %v", name, step.Relays, found, err)
+		for _, content := range []int{-1, 1} {
+			synctest.Test(t, func(t *testing.T) {
+				g := newFakeGateway(t)
+				g.onePin = true
+				m := &manyRelays{next: g.network.Transport()}
+				m.relay, _ = url.Parse(g.relay)
+				for i := range len(strings.Fields(steps[0].Relays)) {
+					m.urls = append(m.urls, fmt.Sprint("http://127.0.0.1/", i))
 				}
-				time.Sleep(10 * time.Second)
-			}
-		})
+				c := g.client(0, Options{Relays: m.urls, Transport: m})
+				for _, step := range steps {
+					m.states.Store(new(strings.Fields(step.Relays)))
+					found, err := c.Find(t.Context(), hash(content))
+					if (len(found) > 0) != (err == nil && content > 0) || step.Want != "" && !errors.Is(err, wants[step.Want]) {
+						t.Errorf("%s, at %q: %d records, %v", name, step.Relays, len(found), err)
+					}
+					time.Sleep(10 * time.Second)
+				}
+			})
+		}
 	}
 }

@@ -52,7 +52,11 @@ func (l *call) viaRelay() {
 		}
 		return t.run(ctx)
 	})
-	if <-c.relays.turns; err != nil {
+	<-c.relays.turns
+	if err == nil && c.pin == nil && len(c.relays.all) > 1 {
+		err = c.relays.clusters.admit(ctx, &source.seen)
+	}
+	if err != nil {
 		l.Fail(err)
 		return
 	}
@@ -64,11 +68,7 @@ func (l *call) viaRelay() {
 			return
 		}
 	}
-	opened, err := l.openRelayed(found, kept)
-	if err == nil && len(opened) == 0 && c.pin == nil && len(c.relays.all) > 1 {
-		err = c.relays.clusters.admitAbsence(ctx, &source.seen)
-	}
-	l.finish(opened, err)
+	l.finish(l.openRelayed(found, kept))
 }
 
 // A relayedAnswer is one of status OK. Its span is zero unless it may name records.

@@ -10,6 +10,6 @@
 
 **Cost.** If the wrong relay of two is stopped for good, its readers fail until they are restarted.
 
-**What is left.** If one of two relays is moved to another index while the other is dead, that looks just like a reindex. The reader takes its providers, but not its empty answers. A pin rules that out.
+**Since then,** [every answer needs over half](bug-unheard-relays-give-other-providers.md), so the memory of a mix is gone.
 
 **Tests.** "half cannot end a mix" in `client/testdata/relays.json`, which both clients run.

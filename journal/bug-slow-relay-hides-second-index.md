@@ -8,4 +8,4 @@ Found by a model that did not write the code.
 
 **Fix.** Every relay is asked each time, to the end, and keeps its cluster until at least half of all give another. (At first it took over half, so one dead relay of two failed every lookup after a reindex: `clients/dead-relay-fails-restored-index`.) An empty answer needs over half to agree, among them its own relay, whose pending request it waits for. That wait sends nothing. So a reader without a pin, which starts while half of its relays are down, cannot report absence.
 
-**Tests.** `TestAnEmptyAnswerNeedsMostRelaysToAgree`, `js/test/relay.test.ts`.
+**Tests.** `TestAnAnswerNeedsMostRelaysToAgree`, `js/test/relay.test.ts`.

@@ -159,8 +159,10 @@ export class Hushdex {
     if (records.length === 0) {
       this.#alternation.admitAbsence(bucket.source)
       this.#sameIndex?.admitAbsence()
-      const clusters = this.#pin === undefined ? this.#relays?.clusters : undefined
-      if (clusters !== undefined) await this.#timed((deadline) => unlessAborted(clusters.admitAbsence(bucket.source, deadline)), left, () => 0)
+    }
+    const relays = this.#relays
+    if (this.#pin === undefined && relays !== undefined && relays.all.length > 1) {
+      await this.#timed((deadline) => unlessAborted(relays.clusters.admit(bucket.source, deadline)), left, () => 0)
     }
     return records
   }

@@ -15,8 +15,6 @@ interface Sighting {
 /** Remembers which cluster each relay's pins have come from, for a reader without a pin of its own. One index would deny what another holds. */
 export class RelayClusters<Relay extends { readonly url: string }> {
   readonly #seen = new Map<Relay, Sighting>()
-  /** Set from when two relays give different clusters at once, until `#compare` finds no mix. */
-  #mixed = false
 
   constructor(private readonly all: readonly Relay[]) {}
 
@@ -29,8 +27,6 @@ export class RelayClusters<Relay extends { readonly url: string }> {
       if (got !== undefined) seen.cluster = got.cluster
       seen.current = got !== undefined
       if (seen.asking === asking) seen.asking = undefined
-      this.#mixed ||= this.#contradicted(got?.cluster)
-      this.#mixed &&= this.#compare() === undefined
     }
     const asking = offer.then(end, () => {
       end()
@@ -49,27 +45,22 @@ export class RelayClusters<Relay extends { readonly url: string }> {
     }
   }
 
-  /** Throws unless an empty answer is from the index that over half of the relays are known to lead to. */
-  async admitAbsence(url: string, signal: AbortSignal): Promise<void> {
+  /** Throws unless an answer is from the index that over half of the relays are known to lead to. */
+  async admit(url: string, signal: AbortSignal): Promise<void> {
     const source = (agreeing: Relay[]): Relay | undefined => (2 * agreeing.length > this.all.length ? agreeing.find((relay) => relay.url === url) : undefined)
     const agreeing = await this.agreeing(signal, (some) => {
       const relay = source(some)
       return relay !== undefined && this.#seen.get(relay)?.asking === undefined // its next pin may be another index's
     })
     if (source(agreeing) === undefined) {
-      throw new HushdexError('unavailable', 'no provider was found, but too few of the relays have answered to show that they lead to one index')
+      throw new HushdexError('unavailable', 'too few of the relays have answered to show that they lead to one index: with a pin, one relay is enough')
     }
   }
 
-  #contradicted(cluster: Sighting['cluster']): boolean {
-    const differs = (other: Sighting): boolean => other.current === true && other.asking === undefined && (other.cluster ?? cluster) !== cluster
-    return typeof cluster === 'string' && [...this.#seen.values()].some(differs)
-  }
-
-  /** Returns nothing for a mix. A relay that has stopped answering keeps its cluster, until at least half of all now give another, as after a reindex. To end a mix takes over half. */
+  /** Returns nothing for a mix. A relay that has stopped answering keeps its cluster, until over half of all now give another, as after a reindex. */
   #compare(): Relay[] | undefined {
     const current = [...this.#seen.values()].filter((seen) => seen.current)
-    const deciding = 2 * current.length >= this.all.length + Number(this.#mixed) ? current : [...this.#seen.values()]
+    const deciding = 2 * current.length > this.all.length ? current : [...this.#seen.values()]
     const clusters = new Set<Sighting['cluster']>(deciding.flatMap(({ cluster }) => cluster ?? []))
     if (clusters.size > 1) return undefined
     return this.all.filter((relay) => clusters.add(null).has(this.#seen.get(relay)?.cluster))

@@ -125,8 +125,10 @@ for (const [fault, dead, noticedMs] of [
 ] as const) {
   test(`a reader leaves a relay that ${fault}, and returns to it`, async () => {
     await Promise.all([{ pin: pinOf(7) }, {}].map(async (options) => {
-      let down = true
+      let down = false
       const { index, sent } = twoRelays((next) => (down ? dead() : next()), options)
+      if (!('pin' in options)) await index.find(multihash) // it must have heard both once
+      down = true
       const lookUp = async (): Promise<number> => {
         const before = sent()
         for (const found of await Promise.all(Array.from({ length: 30 }, () => index.find(multihash)))) assert.equal(found.length, 1)
@@ -165,10 +167,11 @@ test('an empty list of relays does not send lookups past them', () => {
   assert.throws(() => new Hushdex({ index: 'http://index.invalid', relay: [] }), TypeError)
 })
 
-// Each word of a step is a relay's cluster. "-" is a relay that is down, and "~" marks a slow one. No index has the content.
-for (const [name, steps] of Object.entries(sharedCases('relays') as Record<string, { relays: string; want?: string }[]>)) {
-  test(`an empty answer needs most relays to agree: ${name}`, async () => {
-    const { fetch: working } = client(() => frames(frame('000000')))
+// Each word of a step is a relay's cluster. "-" is a relay that is down, and "~" marks a slow one.
+const relayCases = Object.entries(sharedCases('relays') as Record<string, { relays: string; want?: string }[]>)
+for (const [name, steps, records] of relayCases.flatMap((entry) => [0, 1].map((count) => [...entry, count] as const))) {
+  test(`an answer of ${String(records)} records needs most relays to agree: ${name}`, async () => {
+    const { fetch: working } = client(() => frames(records === 0 ? frame('000000') : compact('response')))
     let states = steps[0]?.relays.split(' ') ?? []
     const urls = states.map((_, i) => `https://relay${String(i)}.invalid`)
     const delays: Promise<void>[] = []
@@ -186,7 +189,7 @@ for (const [name, steps] of Object.entries(sharedCases('relays') as Record<strin
     const index = new Hushdex({ relay: urls, fetch, timeout: 60_000 })
     for (const { relays, want } of steps) {
       states = relays.split(' ')
-      const got = await index.find(multihash).then(() => 'nobody', (error: unknown) => (error as { code: string }).code)
+      const got = await index.find(multihash).then(({ length }) => (length === records ? 'answer' : 'wrong'), (error: unknown) => (error as { code: string }).code)
       assert.equal(got, want ?? got, relays)
       await Promise.allSettled(delays)
     }

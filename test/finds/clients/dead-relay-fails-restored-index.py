@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
-"""With one of its two relays dead, a gateway fails every lookup once the catalog has been restored, until the gateway is restarted (R13, C11).
+"""With one of its relays dead, a gateway fails every lookup once the catalog has been restored, until the gateway is restarted (R13, C11).
 
-Trigger: a gateway without a pin has two relays. One dies, and lookups go on through the other. The operator then restores with --reindex.
-CONTROL=1: both relays stay up.
+Trigger: a gateway without a pin has three relays. One dies, and lookups go on through the others. The operator then restores with --reindex.
+MODE=pin: the gateway has a pin, and two relays. CONTROL=1: all relays stay up.
 
-Promise: a dead relay is left after about 3 s. docs/relay.md says only that "nobody" needs over half of the relays.
+Promise (docs/relay.md): a reader without a pin follows over half of its relays to another index. With a pin, one relay is enough.
 
-Cause: relayClusters.compare (client/relay_clusters.go) counts a dead relay's last cluster for ever, unless over half of all are current,
-which one of two never is. fetchPin then gives ErrMixedIndexes and no pin, so content that has providers fails too. 949f21bb holds.
+Cause: relayClusters.compare (client/relay_clusters.go) counted a dead relay's last cluster for too long.
 """
+
+import re
 
 from ipni import *
 
@@ -24,8 +25,10 @@ def test() -> tuple[bool, str]:
         wait(argv[0], lambda: fetch(url + "/ready")[0] == 200)
         return url
 
-    sound, doomed = (serve(PORT + n, "relay", "--index", c.info["find"][0]) for n in (80, 81))
-    lookup = "%s/routing/v1/providers/%s" % (serve(PORT + 82, "gateway", "--relay", sound, "--relay", doomed), Cid(b"\x01\x55" + content[0]))
+    sound, doomed, third = (serve(PORT + n, "relay", "--index", c.info["find"][0]) for n in (80, 81, 83))
+    more = ["--pin", re.search(r"hdx1\.\d+\.[\w-]+", c.admin("status").stdout)[0]] if os.environ.get("MODE") == "pin" else ["--relay", third]
+    gateway = serve(PORT + 82, "gateway", "--relay", sound, "--relay", doomed, *more)
+    lookup = "%s/routing/v1/providers/%s" % (gateway, Cid(b"\x01\x55" + content[0]))
     if not CONTROL:
         c.commands[1].kill()
     time.sleep(5)
