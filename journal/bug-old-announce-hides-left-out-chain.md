@@ -1,7 +1,13 @@
-# An index made by `restore --until` lacks the later changes of a provider that has moved
+# An old announce hid that an index made by `--until` lacked a provider's changes
 
 Found by a model that did not write the code.
 
-**Cause.** Any announce ends the problem. It should last until the chain has passed the later head.
+**How it showed.** A provider had moved after the point, and status named it. Its old server then repeated an old announce, and status turned Healthy with a removal still missing.
 
-**Open.** No fix has been tried. `operator/old-announce-hides-left-out-chain` shows it, and is expected to fail.
+**Cause.** Any announce ended the problem, before anything was read.
+
+**Fix.** The restore records the original's last head, and the problem lasts until the chain has also passed that. If the chain forked after the point, no head shows that all is back, so only the operator ends it.
+
+**Cost.** Where that head was a thief's, the operator must run `provider accept-rollback`, which status names. Each step of a chain reads one more row, under rules 6.
+
+**Tests.** `TestAChainStaysLeftOutUntilItHasAllThatItsOriginalHad`, `operator/old-announce-hides-left-out-chain`.

@@ -139,6 +139,7 @@ func (a *Advance) advanceChain(x *tx) *Refusal {
 	if refusal := a.applyOps(x); refusal != nil {
 		return refusal
 	}
+	x.reviewLeftOut(a.Publisher, false)
 	if ch.Blocked.Defined() {
 		x.markOpen(ch.Blocked, a.Publisher, mark{Kind: markQueued, Distance: max(ch.Lag, 1) - 1})
 	}

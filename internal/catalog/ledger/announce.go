@@ -111,7 +111,7 @@ func (a *Announce) take(x *tx) *Refusal {
 	x.keepOverflow(a.Publisher, &contact, dropped)
 	x.unmarkAnnounced(a.Publisher, dropped)
 	x.markOpen(a.Ad, a.Publisher, mark{Kind: markAnnounced})
-	x.endLeftOut(a.Publisher)
+	x.reviewLeftOut(a.Publisher, true)
 	x.notice(a.Publisher, contact)
 	return nil
 }

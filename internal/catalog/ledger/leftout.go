@@ -3,26 +3,37 @@ package ledger
 import (
 	"context"
 	"slices"
+	"time"
 
+	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/table"
 )
 
 // A LeftOut is a chain that an index has gone back in time from, and does not follow where its original later did.
-// It is kept until the publisher announces, or the operator accepts each provider as it is. Earlier rules have no such rows.
+// It is kept until the publisher has announced and its chain has caught up, or the operator accepts each provider as it is.
+// Earlier rules have no such rows.
 type LeftOut struct {
 	Publisher peer.ID
 	// Addrs are where the original read it. They are text from outside.
 	Addrs []string
 	// Providers are those that may lack changes.
 	Providers []peer.ID
+	// Head is the last that the original followed, until this index has passed it.
+	Head cid.Cid
+	// Forked is the original's Progress.Forked, if that is later. No head leads to what it applied on the abandoned branch.
+	Forked    time.Time
+	Announced bool
 }
 
 func (l *LeftOut) code(c *coder) {
 	text(c, &l.Publisher)
 	list(c, &l.Addrs, text)
 	list(c, &l.Providers, text)
+	c.cid(&l.Head)
+	c.time(&l.Forked)
+	c.flag(&l.Announced)
 }
 
 func leftOutKey(publisher peer.ID) []byte { return key(leftOutSpace, string(publisher)) }
@@ -30,6 +41,9 @@ func leftOutKey(publisher peer.ID) []byte { return key(leftOutSpace, string(publ
 // LeaveOut notes one in a restored table. It adds the providers that the table knows the publisher by.
 func LeaveOut(t table.Writer, l LeftOut) {
 	x := restoring(t)
+	if l.Forked.Equal(x.chain(l.Publisher).Forked) {
+		l.Forked = time.Time{}
+	}
 	for _, id := range x.spokenFor(l.Publisher) {
 		if x.provider(id).Number != 0 && !slices.Contains(l.Providers, id) {
 			l.Providers = append(slices.Clip(l.Providers), id)
@@ -39,9 +53,19 @@ func LeaveOut(t table.Writer, l LeftOut) {
 	x.commit()
 }
 
-func (x *tx) endLeftOut(publisher peer.ID) {
-	if x.load(leftOutKey(publisher), new(LeftOut)) {
+// reviewLeftOut is for a publisher that has announced, or whose chain may have moved.
+func (x *tx) reviewLeftOut(publisher peer.ID, announced bool) {
+	var l LeftOut
+	if !x.under(sixthVersion) || !x.load(leftOutKey(publisher), &l) {
+		return
+	}
+	if l.Announced = l.Announced || announced; x.passed(l.Head, publisher) {
+		l.Head = cid.Undef // since its row may be dropped
+	}
+	if l.Announced && !l.Head.Defined() && l.Forked.IsZero() {
 		x.delete(leftOutKey(publisher))
+	} else {
+		x.set(leftOutKey(publisher), &l)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -179,4 +180,24 @@ func TestANotedHeadStaysReachedHoweverLongAgo(t *testing.T) {
 	churn()
 	r.wantState(ledger.Unknown, ofMirror)
 	r.wantWhole()
+}
+
+func TestAChainStaysLeftOutUntilItHasAllThatItsOriginalHad(t *testing.T) {
+	for _, forked := range []time.Time{{}, time.Unix(1, 0)} {
+		w := newWorld(t)
+		p := w.publisher("p")
+		old := p.add("a", "m", 1)
+		p.sync()
+		later := p.remove("a")
+		w.Edit(func(rows table.Writer) {
+			ledger.LeaveOut(rows, ledger.LeftOut{Publisher: p.id, Head: later, Forked: forked})
+		})
+		for _, p.head = range []cid.Cid{old, later} {
+			p.sync()
+			left, err := w.Client(auth.Admin).LeftOut(t.Context())
+			if whole := p.head == later && forked.IsZero(); err != nil || (len(left) == 0) != whole {
+				t.Errorf("at head %s, %+v are left out, with error %v", p.head, left, err)
+			}
+		}
+	}
 }

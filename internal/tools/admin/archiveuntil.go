@@ -200,6 +200,7 @@ func (b *branching) takeLater(s archive.Segment, after uint64) error {
 			order := &LaterOrder{Position: at}
 			order.Logged, err = ledger.ReadLogged(step.Command)
 			b.result.Later = append(b.result.Later, order)
+			b.chains.take(order.Logged)
 		} else if step.By == auth.Ingest {
 			if logged, malformed := ledger.ReadLogged(step.Command); malformed == nil { // or the original has refused it
 				b.chains.take(logged)
@@ -219,7 +220,7 @@ func (b *branching) edit(t table.Writer) error {
 	archiving.Pause(t)
 	for _, chain := range b.result.Chains {
 		if chain.Refusal != nil {
-			ledger.LeaveOut(t, ledger.LeftOut{Publisher: chain.Publisher, Addrs: chain.Addrs, Providers: b.chains.providersOf(chain.Publisher)})
+			ledger.LeaveOut(t, b.chains.leftOut(chain))
 		}
 	}
 	return cmp.Or(err, archiving.Attachment{Attachment: b.attachment}.Apply(t), logstate.LoadRow(t, logstate.MapKey, &b.result.Map, index.ReadMap))

@@ -25,18 +25,28 @@ type laterChains struct {
 	// last has where each publisher was last read, and speakers has those that advertised for each provider.
 	last     map[peer.ID]ledger.Announce
 	speakers map[peer.ID][]peer.ID
+	// firstAddrs has where each one's first later advertisements came from.
+	firstAddrs map[peer.ID][]string
+	// irregular has those that moved since, forked or skipped something.
+	irregular map[peer.ID]bool
 }
 
 func newLaterChains() laterChains {
-	return laterChains{map[peer.ID]ledger.Announce{}, map[peer.ID][]peer.ID{}}
+	return laterChains{map[peer.ID]ledger.Announce{}, map[peer.ID][]peer.ID{}, map[peer.ID][]string{}, map[peer.ID]bool{}}
 }
 
 func (l laterChains) take(logged ledger.Logged) {
+	if order, is := logged.Command.(*ledger.Order); is && order.Verb == ledger.Skip {
+		l.irregular[order.Peer] = true
+	}
 	step, advances := logged.Command.(*ledger.Advance)
 	if !advances {
 		return
 	}
 	for _, op := range step.Ops {
+		if op.Action == ledger.SkipMissing {
+			l.irregular[step.Publisher] = true
+		}
 		if id := op.Ad.Provider; id != "" && !slices.Contains(l.speakers[id], step.Publisher) {
 			l.speakers[id] = append(l.speakers[id], step.Publisher)
 		}
@@ -47,12 +57,20 @@ func (l laterChains) take(logged ledger.Logged) {
 		delete(l.last, step.Publisher)
 	case step.Progress.Head.Defined() && len(step.Progress.Addrs) > 0:
 		// It is open, so that a chain which the original allowed later waits until this index allows it too.
-		l.last[step.Publisher] = ledger.Announce{Publisher: step.Publisher, Ad: step.Progress.Head, Addrs: step.Progress.Addrs, Open: true}
+		l.last[step.Publisher] = ledger.Announce{Publisher: step.Publisher, Ad: step.Progress.Head, Addrs: step.Progress.Addrs, Open: true, Forked: step.Progress.Forked}
+		first, read := l.firstAddrs[step.Publisher]
+		if !read && len(step.Ops) > 0 {
+			l.firstAddrs[step.Publisher] = step.Progress.Addrs
+		}
+		if read && !slices.Equal(first, step.Progress.Addrs) || !step.Progress.Forked.IsZero() {
+			l.irregular[step.Publisher] = true
+		}
 	}
 }
 
 // unknownTo returns those that a table would not look for there. It refuses each that could change what the table has,
 // since the address may be a thief's, and each that shares a provider with another, since their order would be lost.
+// It also refuses the irregular ones, whose last head may not lead to the answers that their providers meant.
 func (l laterChains) unknownTo(t table.Reader) (unknown []LaterChain) {
 	refusals := map[peer.ID]error{}
 	for provider, publishers := range l.speakers {
@@ -63,7 +81,7 @@ func (l laterChains) unknownTo(t table.Reader) (unknown []LaterChain) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.last)) {
-		if ledger.Stores(t, id) {
+		if ledger.Stores(t, id) || l.irregular[id] {
 			refusals[id] = errMayRepeat
 		}
 		if !ledger.Follows(t, id, l.last[id].Addrs) {
@@ -73,13 +91,14 @@ func (l laterChains) unknownTo(t table.Reader) (unknown []LaterChain) {
 	return unknown
 }
 
-// providersOf returns those that a publisher has advertised for.
-func (l laterChains) providersOf(publisher peer.ID) (providers []peer.ID) {
+// leftOut describes one that is refused.
+func (l laterChains) leftOut(chain LaterChain) ledger.LeftOut {
+	left := ledger.LeftOut{Publisher: chain.Publisher, Addrs: chain.Addrs, Head: chain.Ad, Forked: chain.Forked}
 	for provider, publishers := range l.speakers {
-		if slices.Contains(publishers, publisher) {
-			providers = append(providers, provider)
+		if slices.Contains(publishers, chain.Publisher) {
+			left.Providers = append(left.Providers, provider)
 		}
 	}
-	slices.Sort(providers)
-	return providers
+	slices.Sort(left.Providers)
+	return left
 }

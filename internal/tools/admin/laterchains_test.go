@@ -2,6 +2,7 @@ package admin
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -44,6 +45,29 @@ func TestAChainIsLeftOutUntilItAnnouncesOrTheOperatorDecides(t *testing.T) {
 		mustOrder(t, c, end)
 		if after, err := c.LeftOut(t.Context()); len(before) != 1 || len(after) != 0 || err != nil {
 			t.Errorf("%v are left out before %s, and %v after: %v, %v", before, name, after, beforeErr, err)
+		}
+	}
+}
+
+func TestANewChainIsFollowedOnlyIfItHasGoneStraightOn(t *testing.T) {
+	step := func(action ledger.Action, addr string, forked time.Time) *ledger.Advance {
+		progress := ledger.Progress{Head: cid.MustParse("bafkqaalb"), Addrs: []string{addr}, Forked: forked}
+		return &ledger.Advance{Publisher: "p", Ops: []ledger.Op{{Action: action, Ad: ledger.Ad{Provider: "p"}}}, Progress: progress}
+	}
+	plain := step(ledger.Apply, "/a", time.Time{})
+	for name, event := range map[string]ledger.Command{
+		"nothing":          plain,
+		"a move":           step(ledger.Apply, "/b", time.Time{}),
+		"a fork":           step(ledger.Apply, "/a", time.Unix(1, 0)),
+		"a standing order": step(ledger.SkipMissing, "/a", time.Time{}),
+		"a skip":           &ledger.Order{Verb: ledger.Skip, Peer: "p"},
+	} {
+		later := newLaterChains()
+		for _, command := range []ledger.Command{plain, event, plain} {
+			later.take(ledger.Logged{Command: command})
+		}
+		if chains := later.unknownTo(table.Rows{}); len(chains) != 1 || (chains[0].Refusal == nil) != (name == "nothing") {
+			t.Errorf("after %s, the chains are %+v", name, chains)
 		}
 	}
 }

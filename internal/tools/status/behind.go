@@ -1,6 +1,8 @@
 package status
 
 import (
+	"fmt"
+
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/ingest/ahead"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -23,9 +25,15 @@ func fallingBehind(providers []admin.Summary) (few problemList) {
 // leftOut names the providers whose later changes are missing, since the index has gone back in time.
 func leftOut(chains []ledger.LeftOut) (found problemList) {
 	for _, c := range chains {
+		cure := fmt.Sprintf("ask that publisher to announce again, with a head that leads through %s, or run", c.Head)
+		if !c.Forked.IsZero() {
+			cure = "ask that publisher to announce again, and to repeat the changes of the branch that it has abandoned since, and then run"
+		} else if !c.Head.Defined() {
+			cure = "ask that publisher to announce again, or run"
+		}
 		for _, id := range c.Providers {
 			found.add("provider %s may lack additions and removals, since this index went back to before publisher %s was read at %q, which may be a thief's: "+
-				"ask that publisher to announce again, or run `hushdex provider accept-rollback %[1]s`", id, c.Publisher, c.Addrs)
+				"%s `hushdex provider accept-rollback %[1]s`", id, c.Publisher, c.Addrs, cure)
 		}
 	}
 	return found
