@@ -8,8 +8,10 @@ Found by a model that did not write the code.
 
 **Fix.** The index also has the last word on what is superseded. If it has read another branch, it has that on all that it has finished with or forgotten.
 
-While the index cannot be asked, a change is still saved with the folder's protocol, marked as inherited. The run that announces it first compares that with the index's, if the index has read advertisements that the folder lacks, and appends a correction. During a replacement, the temporary context has the protocol that counts. The first version missed that (`publish/correction-undoes-chosen-protocol`, `second-replacement-undoes-protocol`, `TestAnAdditionOnAForkedChainKeepsAnOpenReplacementsProtocol`). It also skipped the check if one request failed (`publish/one-error-skips-correction`, `TestAFailedRequestDoesNotSkipTheCheckOfInheritedMetadata`).
+While the index cannot be asked, a run without `--protocol` saves nothing, since a folder cannot tell that it is a copy. During a replacement, the temporary context has the protocol that counts.
 
-**What is left.** The old protocol shows between the two advertisements, and stays if the index polls the chain first (`TestKnownIssueARestoredFoldersProtocolShowsUntilItsCorrection`). Two cures were weighed and not built. Refusing to save would hit every run without `--protocol` while the index is down, since a folder cannot tell that it is a copy. An index that honoured the mark would have to learn a context's metadata before it encrypts the entries.
+**A fix that was replaced.** At first such a change was saved with the folder's protocol, and the run that announced it appended a correction. That had four bugs of its own (`publish/waiting-replacement-reverts-protocol`, `correction-undoes-chosen-protocol`, `second-replacement-undoes-protocol`, `one-error-skips-correction`). The old protocol also showed between the two advertisements, and stayed if the index polled the chain first.
 
-**Tests.** `TestARestoredFolderThatHasForkedKeepsALaterProtocol`, `TestARestoredFolderKeepsALaterProtocolThoughTheIndexWasDown`.
+**Cost.** To add or replace content while the index is down, `hushdex publish` needs `--protocol`. Removals, and the package's `Add` and `Publish`, still need no index.
+
+**Tests.** `TestARestoredFolderThatHasForkedKeepsALaterProtocol`, `TestARestoredFolderGuessesNoProtocolWhileTheIndexIsDown`, `TestWhileTheIndexIsDownOnlyChangesThatNeedNoGuessAreSaved`, `TestAnAdditionOnAForkedChainKeepsAnOpenReplacementsProtocol`.

@@ -80,7 +80,7 @@ func (c *chain) tryAppend(ctx context.Context, r *request) (err error) {
 		return c.submit(ctx, w)
 	}
 	if w.basis, err = c.Head(); err == nil && change.Replace {
-		last, _, err = c.last(ctx, change.ContextID, false)
+		last, _, err = c.last(ctx, change.ContextID, false, cid.Undef)
 	}
 	if err == nil && change.Prepare != nil {
 		err = change.Prepare(change)
@@ -116,9 +116,6 @@ func (c *chain) signChanges(ctx context.Context, e *extension, r *request, chang
 			entries = receipt.Chunks[len(receipt.Chunks)-1]
 		}
 		drafts := e.drafts(change, entries, last, r.held)
-		for j := range drafts {
-			drafts[j].inherited = change.Inherited && !drafts[j].IsRm
-		}
 		if receipt.Ads, err = c.extend(e, drafts, change.Addrs); err != nil {
 			return err
 		}

@@ -88,9 +88,6 @@ func (c *chain) sign(ad *draft) (block, error) {
 	// byte for byte, which an index takes as already applied. So each gets a nonce, in the
 	// one place that means nothing: an unknown protobuf field of the signature's envelope. The draft's own fields go there too.
 	fields := []string{fetch.NonceField: rand.Text(), fetch.TargetField: string(ad.target)}
-	if ad.inherited {
-		fields[fetch.InheritedField] = "1"
-	}
 	for field, value := range fields {
 		if value != "" {
 			ad.Signature = protowire.AppendString(protowire.AppendTag(ad.Signature, protowire.Number(field), protowire.BytesType), value)

@@ -40,24 +40,43 @@ func openChain(dir string, key crypto.PrivKey, log *slog.Logger) (*chain, error)
 	return &chain{folder: folder{dir: dir, packs: pack.New(filepath.Join(dir, "packs"), pack.DefaultSize, log)}, ID: id, key: key, log: log}, wal.MakeDir(vfs.Default, dir)
 }
 
+// ErrUnasked reports that the index is down, so that a folder cannot tell whether it is an older copy.
+var ErrUnasked = errors.New("the index cannot be asked")
+
 // Metadata is Publisher.Metadata.
 func (c *chain) Metadata(ctx context.Context, index Index, contextID []byte) (metadata []byte, known bool, err error) {
 	members, _ := c.readAudience() // without it, less is known to have been read
-	seen, _ := index.reading(ctx, c.ID)
+	m := members[index.name()]
+	seen, unread := index.reading(ctx, c.ID)
+	// Other indexers need not know these requests.
+	unasked := func(err error) error {
+		if err != nil && (m.Confirmed || m.Name != "" || seen.name != "" || isOutage(err)) {
+			return fmt.Errorf("%w: %w", ErrUnasked, err)
+		}
+		return nil
+	}
 	reached := seen.Head
 	if c.lacks(seen) {
-		reached = members[index.name()].Settled
+		reached = m.Settled
 	}
 	last, read, err := c.last(ctx, contextID, true, reached)
 	if err != nil {
 		return nil, true, err
 	}
+	if err := unasked(unread); err != nil {
+		return nil, last != nil, err
+	}
 	if last == nil {
-		metadata, err = index.Metadata(ctx, c.ID, contextID)
+		if metadata, err = index.Metadata(ctx, c.ID, contextID); !c.isOnlyBranch(seen) && !errors.Is(err, ErrNotSupported) {
+			err = cmp.Or(unasked(err), err)
+		}
 		return metadata, false, err
 	}
-	// The folder counts only until the index has finished with last. A change is saved even if the index cannot be asked.
-	status, _ := index.status(ctx, last.CID)
+	// The folder counts only until the index has finished with last.
+	status, err := index.status(ctx, last.CID)
+	if err := unasked(err); err != nil {
+		return nil, true, err
+	}
 	finished := status.passedOver() || status.Provider != "" || status.State == "unknown" && read
 	if !status.listed() && status.State != "superseded" && (!finished || c.isOnlyBranch(seen)) {
 		return last.Metadata, true, nil

@@ -19,9 +19,6 @@ type Change struct {
 	Addrs []string
 	// Metadata says how readers get all of the context's content, as go-libipni's package metadata encodes it. Only a removal needs none.
 	Metadata []byte
-	// Inherited says that Metadata is meant to be what the context has already. Settle corrects it if an index
-	// that has yet to read the change holds other metadata, from advertisements that the folder lacks.
-	Inherited bool
 	// Hashes are added to the context. They are read once, and need not fit in memory. With nil, only the metadata changes.
 	Hashes iter.Seq2[multihash.Multihash, error]
 	// Remove withdraws the whole context.

@@ -72,10 +72,28 @@ func (x Index) ask(ctx context.Context, body []byte, v any, query url.Values, pa
 	return nil, refusal(resp)
 }
 
-// refusal quotes the start of an answer's body, which is outside text.
+// A refusalError quotes the start of an answer's body, which is outside text.
+type refusalError struct {
+	status int
+	text   []byte
+}
+
+func (e *refusalError) Error() string {
+	return fmt.Sprintf("the index answered with status %d: %q", e.status, e.text)
+}
+
 func refusal(resp *http.Response) error {
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 512)) // the status is the error, and the text only adds to it
-	return fmt.Errorf("the index answered with status %d: %q", resp.StatusCode, bytes.TrimSpace(text))
+	return &refusalError{resp.StatusCode, bytes.TrimSpace(text)}
+}
+
+// isOutage tells an index that is down or busy from one that does not know a request.
+func isOutage(err error) bool {
+	if r, answered := errors.AsType[*refusalError](err); answered {
+		return r.status == http.StatusTooManyRequests || r.status > http.StatusNotImplemented
+	}
+	_, silent := errors.AsType[*url.Error](err)
+	return silent
 }
 
 func (x Index) status(ctx context.Context, ad cid.Cid) (status Status, err error) {

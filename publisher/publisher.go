@@ -119,7 +119,8 @@ func (p *Publisher) Check() error { return p.chain.Check() }
 func (p *Publisher) Handler() http.Handler { return p.chain.Handler(p.base) }
 
 // Metadata returns a context's metadata, or nothing if it was removed. It may read the whole chain. Known is whether that names the context.
-// The index has the last word on what it has acknowledged, since the folder may be an older copy. An error with known unset is the index's.
+// The index has the last word on what it has acknowledged, since the folder may be an older copy. So it fails with ErrUnasked
+// while the index is down. An error with known unset is the index's.
 func (p *Publisher) Metadata(ctx context.Context, contextID []byte) (metadata []byte, known bool, err error) {
 	return p.chain.Metadata(ctx, p.index, contextID)
 }
@@ -170,9 +171,6 @@ func (p *Publisher) Settle(ctx context.Context, whole bool, report func(Status))
 	}
 	s, err := p.newSettling(ctx, report)
 	if err != nil {
-		return Settled{}, err
-	}
-	if err := s.correctInherited(ctx); err != nil {
 		return Settled{}, err
 	}
 	if whole {

@@ -65,8 +65,7 @@ func (r replacement) wasBegunFor(index string) bool {
 // A draft is an advertisement before it is linked and signed. Target is set if it adds to a temporary context.
 type draft struct {
 	schema.Advertisement
-	target    []byte
-	inherited bool
+	target []byte
 }
 
 func addition(contextID []byte, entries cid.Cid, metadata, target []byte) draft {

@@ -152,7 +152,7 @@ func TestAnIndexThatCannotSayWhoItIsGetsNoAnnounce(t *testing.T) {
 			return 0
 		}
 	})
-	x.publish(2, "is saved", dir, "--context site", "c")
+	x.publish(2, "is saved", dir, "--context site --protocol bitswap", "c")
 	x.expect("")
 }
 

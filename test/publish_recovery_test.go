@@ -263,31 +263,31 @@ func TestARestoredFolderDoesNotWaitForAHeadThatWasUndone(t *testing.T) {
 	}
 }
 
-func TestARestoredFolderKeepsALaterProtocolThoughTheIndexWasDown(t *testing.T) {
-	for _, c := range []struct {
-		context string
-		runs    []string
-		bitswap bool
-	}{
-		{"site", []string{""}, false},
-		{"site", []string{"", ""}, false},
-		{"site", []string{"--replace"}, false},
-		{"unheard-of", []string{""}, false},
-		{"site", []string{"--protocol bitswap"}, true},
-		{"site", []string{"--protocol bitswap", ""}, true},
-		{"site", []string{"", "--protocol bitswap"}, true},
-	} {
-		t.Run(c.context+strings.Join(c.runs, ","), func(t *testing.T) {
+func TestARestoredFolderGuessesNoProtocolWhileTheIndexIsDown(t *testing.T) {
+	for _, context := range []string{"site", "unheard-of"} {
+		t.Run(context, func(t *testing.T) {
 			x, dir := startSite(t)
-			x.publish(0, "", copyOf(t, dir), "--protocol http --context "+c.context, "c")
-			x.with(func() { x.refuse = func(*http.Request) int { return http.StatusServiceUnavailable } })
-			for _, flags := range c.runs {
-				x.publish(2, "is saved", dir, "--context "+c.context+" "+flags, "ad")
+			x.publish(0, "", copyOf(t, dir), "--protocol http --context "+context, "c")
+			head, failing := headOf(dir), []string{"/", "/sync/status/12D3", "/providers/"}
+			if context == "site" {
+				failing = append(failing, "/sync/status/ad/")
+			}
+			for _, path := range failing {
+				x.with(func() {
+					x.refuse = func(r *http.Request) int {
+						return map[bool]int{true: http.StatusServiceUnavailable}[strings.HasPrefix(r.URL.Path, path)]
+					}
+				})
+				x.publish(2, "nothing was published.*--protocol", dir, "--context "+context, "d")
+				x.publish(2, "nothing was published.*--protocol", dir, "--replace --context "+context, "d")
+			}
+			if headOf(dir) != head {
+				t.Error("a change was saved")
 			}
 			x.with(func() { x.refuse = nil })
-			x.publish(0, "", dir, "", "")
+			x.publish(0, "", dir, "--context "+context, "d")
 			x.with(func() {
-				if held := x.metadata[c.context]; len(held) == 0 || slices.Equal(held, overBitswap) != c.bitswap {
+				if held := x.metadata[context]; len(held) == 0 || slices.Equal(held, overBitswap) {
 					t.Errorf("the context has the metadata %x", held)
 				}
 			})
@@ -295,25 +295,15 @@ func TestARestoredFolderKeepsALaterProtocolThoughTheIndexWasDown(t *testing.T) {
 	}
 }
 
-// The index applies the saved change before its correction. This test fails once lookups cannot see that.
-func TestKnownIssueARestoredFoldersProtocolShowsUntilItsCorrection(t *testing.T) {
+func TestWhileTheIndexIsDownOnlyChangesThatNeedNoGuessAreSaved(t *testing.T) {
 	x, dir := startSite(t)
-	x.publish(0, "", copyOf(t, dir), "--context site --protocol http", "c")
 	x.with(func() { x.refuse = func(*http.Request) int { return http.StatusServiceUnavailable } })
-	x.publish(2, "is saved", dir, "--context site", "d")
-	shown := false
-	x.with(func() {
-		x.refuse, x.judge = nil, func(*fetch.Advertisement) string {
-			shown = shown || slices.Equal(x.metadata["site"], overBitswap)
-			return ""
-		}
-	})
+	x.publish(2, "nothing was published.*--protocol", t.TempDir(), "--context site", "d")
+	x.publish(2, "is saved", dir, "--context docs --protocol http", "d")
+	x.publish(2, "is saved", dir, "--context site --remove", "")
+	x.with(func() { x.refuse, x.stays = nil, "" })
 	x.publish(0, "", dir, "", "")
-	x.with(func() {
-		if !shown {
-			t.Error("the context never had its old protocol")
-		}
-	})
+	x.expect("docs:d")
 }
 
 func TestARestoredFolderKeepsWhatALostBranchAddedDuringAReplacement(t *testing.T) {

@@ -55,7 +55,6 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publisher.Publisher,
 	if cmd.Flags().Changed("protocol") && !f.remove {
 		change.Metadata = protocols
 	} else if f.context != "" {
-		change.Inherited = true
 		change.Prepare = func(change *publisher.Change) (err error) {
 			change.Metadata, err = f.metadata(cmd, chain, index)
 			return err
@@ -92,11 +91,11 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publisher.Publisher,
 // default must not replace an earlier choice. It refuses to remove a context that never was.
 func (f *publishFlags) metadata(cmd *cobra.Command, chain *publisher.Publisher, index publisher.Index) ([]byte, error) {
 	held, known, err := chain.Metadata(cmd.Context(), []byte(f.context))
-	if known && err != nil && !f.remove {
+	if !f.remove && (known && err != nil || errors.Is(err, publisher.ErrUnasked)) {
 		return nil, fmt.Errorf("nothing was published: finding the protocols of context %q: %w. Give --protocol, or try again", f.context, err)
 	}
 	switch {
-	case known || !f.remove: // an addition is saved even if the index cannot be asked
+	case known || !f.remove: // other indexers need not list contexts
 	case len(held) > 0:
 		cmd.PrintErrf("Removing context %q, which the index has from another chain of this provider.\n", f.context)
 	case errors.Is(err, publisher.ErrNotSupported):

@@ -8,8 +8,6 @@ const (
 	NonceField = 15
 	// TargetField names the context that a temporary context's entries are to replace.
 	TargetField = 14
-	// InheritedField is set if the metadata was not chosen, and is meant to be what the context had.
-	InheritedField = 13
 )
 
 // EnvelopeField returns one of those fields, or nil.

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""One failed status request makes a run skip the correction of a restored folder's protocol. It exits with 0, and no later run corrects it.
+"""One failed status request makes a run bring back a restored folder's protocol. It exits with 0, and no later run corrects it.
 
-Trigger: as in restored-folder-reverts-protocol MODE=down. In the run that announces the change, one request for the chain's status gets 503,
+Trigger: as in restored-folder-reverts-protocol MODE=down. In the run that announces or repeats the change, one request for the chain's status gets 503,
 as during an election. Each of the first six is tried, with a provider of its own. CONTROL=1: none fails.
-Promise (C1, P2, P7; `publish --help`): a context keeps its last protocol. The run that announces the change corrects it.
-Cause: correctInherited (publisher/inherited.go) drops the error of index.reading, and an empty reading counts as the only branch.
+Promise (C1, P2, P7; `publish --help`): a context keeps its last protocol.
+Cause: the error of index.reading was dropped, and an empty reading counts as the only branch.
 """
 
 from ipni import *
@@ -39,11 +39,12 @@ def test() -> tuple[bool, str]:
         shutil.rmtree(folder)
         os.rename(folder + "-backup", folder)
         down = True
-        need(lambda: "is saved" in publish(folder, "--context", "site", cid("page"), check=False).stderr, 0, "the change to be saved")
+        change = ["--context", "site", cid("page")]
+        again = [] if "is saved" in publish(folder, *change, check=False).stderr else change
         down, countdown = False, 0 if CONTROL else nth
-        code = publish(folder, check=False).returncode
+        code = publish(folder, *again, check=False).returncode
         countdown = 0
-        publish(folder)
+        publish(folder, *again)
         if c.find(hashes(str(nth), 1))[0][0]["protocols"] != ["transport-ipfs-gateway-http"]:
             reverted.append("request %d (exit %d)" % (nth, code))
     return bool(reverted), "the site went back to Bitswap after a 503 to: %s" % (", ".join(reverted) or "none")
