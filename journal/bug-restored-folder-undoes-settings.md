@@ -8,4 +8,4 @@ Found by a model that did not write the code.
 
 **Fix.** The index's metadata for the context wins. Addresses are repeated only if the index passed over them and has seen no other branch.
 
-**Test.** `TestClearingAStrayKeepsTheRunsProtocol`, `TestARestoredFolderKeepsALaterAddress`. `TestAReplacementRepeatsAnAddressThatWasPassedOver` guards what stays.
+**Test.** `TestAnAdditionBesideAStrayKeepsItAndTheRunsProtocol`, `TestARestoredFolderKeepsALaterAddress`. `TestAReplacementRepeatsAnAddressThatWasPassedOver` guards what stays.

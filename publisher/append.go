@@ -49,9 +49,8 @@ func (c *chain) Append(ctx context.Context, to *recipient, changes ...Change) ([
 	}
 	first := changes[0]
 	// Changes that share a write do not wait for the index.
-	surveyed := to != nil && first.readsChain() && (first.Replace || first.Remove)
-	if surveyed {
-		r.held = c.survey(ctx, to.index)
+	if to != nil && first.Replace {
+		r.held = c.survey(ctx, to.index, first.ContextID)
 	}
 	for {
 		switch err := c.tryAppend(ctx, r); {
@@ -63,9 +62,6 @@ func (c *chain) Append(ctx context.Context, to *recipient, changes ...Change) ([
 		case err != nil:
 			return nil, err
 		default:
-			if surveyed {
-				to.noteObsolete(temporariesOf(first.ContextID, r.held.temporaries))
-			}
 			return r.receipts, nil
 		}
 	}

@@ -17,7 +17,6 @@ const stuckInterval = time.Minute
 type finisher struct {
 	*Publisher
 	addressed bool
-	sweep     sweep
 	// stuck were under way when the index was last found to have passed over one, at stuckAt.
 	stuck   []replacement
 	stuckAt time.Time
@@ -30,7 +29,7 @@ func (f *finisher) finish(ctx context.Context) (err error) {
 		err = f.publishAddrs(ctx)
 		f.addressed = err == nil
 	}
-	return errors.Join(err, f.sweep.step(ctx, f.Publisher), f.finishReplacements(ctx))
+	return errors.Join(err, f.finishReplacements(ctx))
 }
 
 // publishAddrs publishes the configured addresses, if the chain had others when it was opened, and has got none since.
@@ -52,7 +51,7 @@ func (f *finisher) publishAddrs(ctx context.Context) error {
 	if _, err := f.chain.admit(ctx, f.to); err != nil {
 		return err
 	}
-	err := f.chain.commit(ctx, f.opened, []draft{addressesOnly()}, f.cfg.Addrs)
+	_, err := f.chain.commit(ctx, f.opened, []draft{addressesOnly()}, f.cfg.Addrs)
 	if errors.Is(err, errOvertaken) {
 		return nil
 	}
@@ -132,8 +131,21 @@ func (c *chain) owedTo(index Index, open []replacement) ([]replacement, error) {
 
 // confineTo leaves out all that has no part in some replacements, which are oldest first.
 func (s *settling) confineTo(open []replacement) {
-	s.mark, s.families = open[0].After, map[string]bool{}
+	s.mark, s.families = open[0].After, familiesOf(open)
+}
+
+// confineToNewest also leaves out the replacements that have ended or been overridden, and reports whether any is left.
+// Their successors are for Run's next try, or a context that is replaced all the time would keep it from all others.
+func (s *settling) confineToNewest(t *tail, mine []replacement) bool {
+	left := slices.DeleteFunc(slices.Clone(mine), func(r replacement) bool { return len(t.replacing(r.Target)) == 0 || !t.isNewest(r) })
+	s.families = familiesOf(left)
+	return len(left) > 0
+}
+
+func familiesOf(open []replacement) map[string]bool {
+	families := map[string]bool{}
 	for _, r := range open {
-		s.families[familyOf(r.Temporary)], s.families[familyOf(r.Target)] = true, true
+		families[familyOf(r.Temporary)], families[familyOf(r.Target)] = true, true
 	}
+	return families
 }

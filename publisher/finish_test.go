@@ -97,8 +97,8 @@ func TestRunRemovesATemporaryContextThatAnEarlierReleaseRefilled(t *testing.T) {
 	first := must(p.chain.advertisement(must(p.Publish(t.Context(), replacingUpload()))[0].Ad()))
 	target := targetOf(first)
 	overwrite := []draft{removal(first.ContextID), removal(target), addition(first.ContextID, first.Entries, first.Metadata, target), addition(target, first.Entries, first.Metadata, nil)}
-	must(0, p.chain.commit(t.Context(), must(p.Head()), overwrite, nil))
-	must(0, (&finisher{Publisher: must(Open(p.cfg))}).finish(t.Context()))
+	must(p.chain.commit(t.Context(), must(p.Head()), overwrite, nil))
+	must(0, must(Open(p.cfg)).newSweeper().step(t.Context()))
 	if last := must(p.chain.advertisement(must(p.Head()))); !last.Remove || string(last.ContextID) != string(first.ContextID) {
 		t.Errorf("the chain ends in context %q", last.ContextID)
 	}

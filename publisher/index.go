@@ -234,9 +234,15 @@ func (x Index) announce(ctx context.Context, publisher peer.ID, head cid.Cid, ad
 
 // Metadata returns that of a context, or nothing if the index does not hold it.
 func (x Index) Metadata(ctx context.Context, provider peer.ID, contextID []byte) ([]byte, error) {
+	held, err := x.context(ctx, provider, contextID)
+	return held.Metadata, err
+}
+
+// context returns the zero Context if the index does not hold it.
+func (x Index) context(ctx context.Context, provider peer.ID, contextID []byte) (Context, error) {
 	page, err := x.Contexts(ctx, provider, hex.EncodeToString(contextID))
 	if err != nil || len(page.Contexts) == 0 || !bytes.Equal(page.Contexts[0].ContextID, contextID) {
-		return nil, err
+		return Context{}, err
 	}
-	return page.Contexts[0].Metadata, nil
+	return page.Contexts[0], nil
 }

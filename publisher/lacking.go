@@ -17,39 +17,62 @@ import (
 // errLacksAdditions is the verdict on a replacement that the folder cannot finish without dropping content.
 var errLacksAdditions = fmt.Errorf("%w: it lacks content that was added during a replacement", ErrOlderCopy)
 
-// stopLacking stops each replacement whose temporary context holds more than the folder gave it. A lost branch
-// has added that to the target too, and the second stage would remove it.
-func (s *settling) stopLacking(ctx context.Context, t *tail, temporaries []Context) error {
-	for _, r := range t.replacements {
-		held := slices.IndexFunc(temporaries, func(c Context) bool { return bytes.Equal(c.ContextID, r.Temporary) })
-		sent, given := t.live[string(r.Temporary)], uint64(0)
-		if r.Emptied || held < 0 || !t.isNewest(r) || !s.inForce(sent) || s.withdrawn[string(r.Temporary)] {
-			continue
-		}
-		if seen, err := s.index.reading(ctx, s.ID); err == nil && s.isOnlyBranch(seen) {
-			return nil
-		}
-		// Another process may have added some since t was read.
-		ads, err := s.after(ctx, s.mark, func(ad *fetch.Advertisement) bool { return bytes.Equal(ad.ContextID, r.Temporary) })
-		if err != nil {
-			return err
-		}
-		for _, ad := range ads {
-			count, err := s.countHashes(ad.Entries)
-			if err != nil {
-				return err
-			}
-			given += count
-		}
-		switch c := temporaries[held]; {
-		case c.Hashes > given, c.Hashes == given && c.Recounting:
-			s.verdicts[sent[0].CID] = errLacksAdditions
-		case c.Recounting: // The count says nothing yet, so the stage is awaited again.
-			delete(s.verdicts, sent[0].CID)
-			time.Sleep(pollInterval)
+// safeStage returns a replacement's next stage, once the last is in force. After a lost branch, only the index knows what
+// the two contexts hold. That branch may have added to both, or emptied the target once more, and the stage must not remove such content.
+func (s *settling) safeStage(ctx context.Context, t *tail, r replacement, temporaries []Context) (ads []draft, _ error) {
+	i := slices.IndexFunc(temporaries, func(c Context) bool { return bytes.Equal(c.ContextID, r.Temporary) })
+	if i < 0 {
+		return t.nextStage(r), nil
+	}
+	if seen, err := s.index.reading(ctx, s.ID); err == nil && s.isOnlyBranch(seen) {
+		return t.nextStage(r), nil
+	}
+	held, sent := temporaries[i], t.live[string(r.Temporary)]
+	awaitAgain := func() {
+		delete(s.verdicts, sent[0].CID)
+		time.Sleep(pollInterval)
+	}
+	if r.Emptied {
+		if target, err := s.index.context(ctx, s.ID, r.Target); err != nil {
+			s.report(Status{State: "no status", Reason: err.Error()})
+			awaitAgain()
+			return nil, nil
+		} else if target.Hashes >= held.Hashes && !held.Recounting {
+			return t.nextStage(r), nil
 		}
 	}
-	return nil
+	switch given, err := s.countGiven(ctx, r); {
+	case err != nil:
+		return nil, err
+	case held.Hashes > given, held.Hashes == given && held.Recounting:
+		s.verdicts[sent[0].CID] = errLacksAdditions
+	case held.Recounting: // the count says nothing yet
+		awaitAgain()
+	case r.Emptied && !s.filled[string(r.Target)]:
+		for _, ad := range sent {
+			ads = append(ads, addition(r.Target, ad.Entries, held.Metadata, nil))
+		}
+	default:
+		ads = t.nextStage(r)
+	}
+	return ads, nil
+}
+
+// countGiven counts the hashes that the folder has given a temporary context by now. Like the index, it counts the same entries once.
+func (s *settling) countGiven(ctx context.Context, r replacement) (given uint64, _ error) {
+	counted := map[cid.Cid]bool{}
+	ads, err := s.after(ctx, s.mark, func(ad *fetch.Advertisement) bool { return bytes.Equal(ad.ContextID, r.Temporary) })
+	for _, ad := range ads {
+		if counted[ad.Entries] {
+			continue
+		}
+		count, err := s.countHashes(ad.Entries)
+		if err != nil {
+			return 0, err
+		}
+		given, counted[ad.Entries] = given+count, true
+	}
+	return given, err
 }
 
 func (c *chain) countHashes(entries cid.Cid) (count uint64, _ error) {

@@ -55,6 +55,7 @@ type Publisher struct {
 	// opened is the head that Open found, and lost the one that it gave up.
 	opened, lost cid.Cid
 	waiters      waiters
+	withdrawals  *withdrawals
 }
 
 // Open opens or starts the chain in cfg.Dir. It asks nothing of the index.
@@ -76,7 +77,7 @@ func Open(cfg Config) (*Publisher, error) {
 		}
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	p := &Publisher{cfg: cfg, index: index, base: *base, to: &recipient{index: index, agreed: cfg.ShareChain}}
+	p := &Publisher{cfg: cfg, index: index, base: *base, to: &recipient{index: index, agreed: cfg.ShareChain}, withdrawals: newWithdrawals()}
 	if p.chain, err = openChain(cfg.Dir, cfg.Key, cfg.Log); err != nil {
 		return nil, err
 	}
@@ -159,7 +160,10 @@ func (p *Publisher) Publish(ctx context.Context, changes ...Change) (receipts []
 			changes[i].Addrs = p.cfg.Addrs
 		}
 	}
-	return p.chain.Append(ctx, p.to, changes...)
+	if receipts, err = p.chain.Append(ctx, p.to, changes...); err == nil {
+		p.withdrawals.note(changes)
+	}
+	return receipts, err
 }
 
 // Settle announces the chain, takes its replacements to their end, and returns once all that it had advertised by the call is in force, or

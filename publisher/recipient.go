@@ -32,37 +32,33 @@ type recipient struct {
 	listed atomic.Bool
 
 	mu sync.Mutex
-	// obsolete are the temporary contexts that the index held for a context before this Publisher replaced or removed it.
-	obsolete []Context
 	// outrun has all that chain.outrun has found. It is replaced, and never changed.
 	outrun map[string]bool
 }
 
-func (to *recipient) noteObsolete(temporaries []Context) {
-	to.mu.Lock()
-	defer to.mu.Unlock()
-	to.obsolete = append(to.obsolete, temporaries...)
-}
-
-// holdings are what an index has said before a context is replaced or removed. If it has not, less is withdrawn and less is repeated.
+// holdings are what an index has said before a context is replaced. If it has not, the folder's word counts.
 type holdings struct {
 	// index is its name.
 	index       string
 	temporaries []Context
-	// unforked is whether it has read no other branch than the folder's.
-	unforked bool
+	// emptied is whether it has read another branch than the folder's, and holds nothing in that context.
+	emptied bool
 }
 
-func (c *chain) survey(ctx context.Context, index Index) holdings {
+func (c *chain) survey(ctx context.Context, index Index, target []byte) holdings {
 	timeout := surveyTimeout
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = min(timeout, time.Until(deadline)/4)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	temporaries, _ := index.temporaries(ctx, c.ID)
-	seen, err := index.reading(ctx, c.ID)
-	return holdings{index.name(), temporaries, err == nil && c.isOnlyBranch(seen)}
+	held := holdings{index: index.name()}
+	held.temporaries, _ = index.temporaries(ctx, c.ID)
+	if seen, err := index.reading(ctx, c.ID); err == nil && !c.isOnlyBranch(seen) {
+		now, err := index.context(ctx, c.ID, target)
+		held.emptied = err == nil && now.ContextID == nil
+	}
+	return held
 }
 
 // enrol lets a change follow head, from what the folder and the user say. The caller holds

@@ -28,10 +28,8 @@ import (
 
 const temporaryPrefix = fetch.ReplacementPrefix
 
-// temporaryID captures the tags of the target's ID and of the target's last advertisement. They
-// tell a folder that was restored without the replacement what it was for. The second is that of cid.Undef
-// if the index may have held something else in the target than the folder did.
-var temporaryID = regexp.MustCompile(`^` + temporaryPrefix + `([0-9a-f]{16})([0-9a-f]{16})[A-Z2-7]{16}$`)
+// temporaryID has the tag of the target's ID. Releases up to 949f21bb read a second tag, which is now always that of cid.Undef.
+var temporaryID = regexp.MustCompile(`^` + temporaryPrefix + `[0-9a-f]{32}[A-Z2-7]{16}$`)
 
 // noticeID is that of a removal which gives notice. It is no context.
 var noticeID = regexp.MustCompile(`^` + temporaryPrefix + `[0-9a-f]{16}$`)
@@ -47,8 +45,8 @@ func tag(data []byte) string {
 // saltSize counts the random characters near the end of a temporary context's ID. As many follow, which mark the index that it was begun for.
 const saltSize = 8
 
-func newTemporaryID(target []byte, last cid.Cid, index string) []byte {
-	return append(fetch.Replacement(target), tag(last.Bytes())+markedFor(rand.Text()[:saltSize], index)...)
+func newTemporaryID(target []byte, index string) []byte {
+	return append(fetch.Replacement(target), tag(cid.Undef.Bytes())+markedFor(rand.Text()[:saltSize], index)...)
 }
 
 func markedFor(salt, index string) string {
@@ -165,25 +163,17 @@ func (u *underWay) drafts(change Change, entries cid.Cid, last *fetch.Advertisem
 	// The index may be waiting at an earlier replacement's entries, and goes on if they are withdrawn.
 	notices := []draft{removal(fetch.Replacement(id))}
 	for _, r := range u.replacing(id) {
-		if !r.Emptied {
+		listed := lists(held.temporaries, r.Temporary)
+		if !r.Emptied && (!held.emptied || !listed) {
 			ads = append(ads, removal(r.Temporary))
 			continue
 		}
 		notices = append(notices, removal(fetch.Replacement(r.Temporary)))
-		if lists(held.temporaries, r.Temporary) && !last.Remove {
+		if listed && (!r.Emptied || !last.Remove) {
 			ads = append(ads, removal(id))
 		}
 	}
-	replaced := cid.Undef
-	if last != nil && held.unforked {
-		replaced = last.CID
-	}
-	return slices.Concat(ads, []draft{addition(newTemporaryID(id, replaced, held.index), entries, change.Metadata, id)}, notices)
-}
-
-// temporariesOf returns those of some temporary contexts that are for a target.
-func temporariesOf(target []byte, temporaries []Context) []Context {
-	return slices.DeleteFunc(slices.Clone(temporaries), func(c Context) bool { return !bytes.HasPrefix(c.ContextID, fetch.Replacement(target)) })
+	return slices.Concat(ads, []draft{addition(newTemporaryID(id, held.index), entries, change.Metadata, id)}, notices)
 }
 
 func lists(contexts []Context, id []byte) bool {

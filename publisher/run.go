@@ -18,6 +18,7 @@ func (p *Publisher) Run(ctx context.Context) {
 	var finishing sync.WaitGroup
 	defer finishing.Wait()
 	finishing.Go(func() { p.repeat(ctx, f.finish) })
+	finishing.Go(func() { p.repeat(ctx, p.newSweeper().step) })
 	p.repeat(ctx, func(ctx context.Context) error {
 		err := errors.Join(a.announce(ctx), p.waiters.poll(ctx, p.index, p.Head))
 		p.waiters.noteTrouble(err)

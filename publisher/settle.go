@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -37,13 +38,12 @@ type settling struct {
 	// mark is where the check starts.
 	mark cid.Cid
 	// families, unless nil, are the results of familyOf to which the work is confined.
-	families map[string]bool
-	// obsolete is that of the recipient.
-	obsolete []Context
+	families    map[string]bool
+	withdrawals *withdrawals
 	// verdicts has nil for an advertisement that is in force, and the error of one that was passed over.
 	verdicts map[cid.Cid]error
-	// resent has the temporary contexts whose targets were filled again, and withdrawn those that a lost branch has removed.
-	resent, withdrawn map[string]bool
+	// filled has the targets that it has given their new content, and withdrawn the temporary contexts that a lost branch has removed.
+	filled, withdrawn map[string]bool
 	// outrun has those that chain.outrun returned.
 	outrun map[string]bool
 	lapsed [][]byte
@@ -61,11 +61,9 @@ func (p *Publisher) newSettling(ctx context.Context, report func(Status)) (*sett
 		report = func(Status) {}
 	}
 	addr, err := p.Addr()
-	p.to.mu.Lock()
-	defer p.to.mu.Unlock()
 	return &settling{
-		chain: p.chain, to: p.to, index: p.index, addr: addr, report: report, obsolete: p.to.obsolete, mark: entry.Settled, confirmed: entry.Confirmed,
-		verdicts: map[cid.Cid]error{}, resent: map[string]bool{}, withdrawn: map[string]bool{},
+		chain: p.chain, to: p.to, index: p.index, addr: addr, report: report, withdrawals: p.withdrawals, mark: entry.Settled, confirmed: entry.Confirmed,
+		verdicts: map[cid.Cid]error{}, filled: map[string]bool{}, withdrawn: map[string]bool{},
 	}, err
 }
 
@@ -118,9 +116,14 @@ func (s *settling) run(ctx context.Context) (Settled, error) {
 			return Settled{}, err
 		}
 		next, err := s.readTail(ctx)
+		if err == nil && s.families != nil && !s.confineToNewest(next, mine) {
+			return Settled{}, nil
+		}
 		var strays [][]byte
 		if err == nil && !appended && s.families == nil {
-			strays, appended, err = s.clearStrays(ctx, next, temporaries)
+			if strays, appended, err = s.clearStrays(ctx, next, temporaries); err == nil && !appended {
+				appended, err = s.repeatAddrs(ctx, t)
+			}
 		}
 		if err != nil {
 			return Settled{}, err
@@ -259,12 +262,8 @@ func (s *settling) failure(t, next *tail) (failure error, overtaken bool) {
 // appendStages appends each stage that is due, by the verdicts on t. Temporaries were listed after those came, if the index lists any.
 // It reports whether the chain has moved on, by that or by a change that came first.
 func (s *settling) appendStages(ctx context.Context, t *tail, temporaries []Context, listed bool) (moved bool, err error) {
-	if err := s.stopLacking(ctx, t, temporaries); err != nil {
-		return false, err
-	}
 	var ads []draft
-	var staged []replacement
-	lapsed := s.lapsed
+	var staged, lapsed []replacement
 	for _, r := range t.replacements {
 		if !t.isNewest(r) {
 			continue
@@ -274,16 +273,28 @@ func (s *settling) appendStages(ctx context.Context, t *tail, temporaries []Cont
 		switch {
 		case s.withdrawn[string(r.Temporary)], s.outrun[string(r.Temporary)], listed && s.inForce(sent) && !lists(temporaries, r.Temporary):
 			// A lost branch has ended the replacement, and may have changed the target since.
-			ads, s.lapsed = append(ads, removal(r.Temporary)), append(s.lapsed, r.Target)
+			ads, lapsed = append(ads, removal(r.Temporary)), append(lapsed, r)
 		case s.inForce(sent) && (!r.Emptied || s.inForce(t.live[string(r.Target)])):
-			ads = append(ads, t.nextStage(r)...)
+			stage, err := s.safeStage(ctx, t, r, temporaries)
+			if err != nil {
+				return false, err
+			}
+			ads = append(ads, stage...)
 		}
 	}
 	if len(ads) == 0 {
 		return false, nil
 	}
-	if err = s.commit(ctx, t.head, ads, s.missedAddrs(ctx, t), staged...); errors.Is(err, errOvertaken) {
-		s.lapsed, err = lapsed, nil
+	if ads, err = s.commit(ctx, t.head, ads, s.missedAddrs(ctx, t), staged...); errors.Is(err, errOvertaken) {
+		err = nil
+	}
+	for _, r := range lapsed {
+		if slices.ContainsFunc(ads, func(d draft) bool { return bytes.Equal(d.ContextID, r.Temporary) }) {
+			s.lapsed = append(s.lapsed, r.Target)
+		}
+	}
+	for _, d := range ads {
+		s.filled[string(d.ContextID)] = !d.IsRm
 	}
 	return true, err
 }
@@ -304,6 +315,21 @@ func (s *settling) recheck(ctx context.Context, t *tail) error {
 		}
 	}
 	return nil
+}
+
+// repeatAddrs publishes the missed addresses of an advertisement that has since been withdrawn. Moved is as in appendStages.
+func (s *settling) repeatAddrs(ctx context.Context, t *tail) (moved bool, err error) {
+	if t.addressed == nil || slices.Contains(t.live[string(t.addressed.ContextID)], t.addressed) {
+		return false, nil
+	}
+	addrs := s.missedAddrs(ctx, t)
+	if len(addrs) == 0 {
+		return false, nil
+	}
+	if _, err = s.commit(ctx, t.head, []draft{addressesOnly()}, addrs); errors.Is(err, errOvertaken) {
+		err = nil
+	}
+	return true, err
 }
 
 // missedAddrs returns t's last addresses if the index has passed over them, and has seen no other branch, which may have given newer ones.

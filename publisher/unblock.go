@@ -28,7 +28,7 @@ func (s *settling) unblock(ctx context.Context) error {
 	if len(ads) == 0 {
 		return nil
 	}
-	if err := s.commit(ctx, t.head, ads, nil); err != nil && !errors.Is(err, errOvertaken) {
+	if _, err := s.commit(ctx, t.head, ads, nil); err != nil && !errors.Is(err, errOvertaken) {
 		return err
 	}
 	return errUnblocked

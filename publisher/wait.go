@@ -27,15 +27,33 @@ func (p *Publisher) Wait(ctx context.Context, ad cid.Cid) error {
 	} else if target := targetOf(first); target != nil {
 		return p.waitForReplacement(ctx, first, target)
 	}
-	return p.waitFor(ctx, ad)
-}
-
-func (p *Publisher) waitFor(ctx context.Context, ad cid.Cid) error {
-	head, err := p.Head()
-	if err != nil {
+	status, err := p.waitFor(ctx, ad)
+	if err != nil || !first.Remove {
 		return err
 	}
+	return p.waitForStrays(ctx, status, first.ContextID)
+}
+
+func (p *Publisher) waitFor(ctx context.Context, ad cid.Cid) (Status, error) {
+	head, err := p.Head()
+	if err != nil {
+		return Status{}, err
+	}
 	return p.waiters.wait(ctx, ad, head)
+}
+
+// waitForStrays takes the status that ended the withdrawal of a context.
+func (p *Publisher) waitForStrays(ctx context.Context, status Status, target []byte) error {
+	if !status.listed() {
+		return nil
+	}
+	ad, err := p.withdrawals.await(ctx, target)
+	if ad.Defined() {
+		if _, err = p.waitFor(ctx, ad); p.chain.isForgotten(err) {
+			return nil
+		}
+	}
+	return err
 }
 
 // waitForReplacement follows the entries of a first stage into the target, until their temporary context is removed.
@@ -51,7 +69,8 @@ func (p *Publisher) waitForReplacement(ctx context.Context, first *fetch.Adverti
 			if targetOf(ad) != nil && (ad.CID != first.CID || slices.ContainsFunc(stages, moves)) {
 				continue
 			}
-			if err := p.waitFor(ctx, ad.CID); err != nil && (!ad.Remove || !p.chain.isForgotten(err)) {
+			status, err := p.waitFor(ctx, ad.CID)
+			if err != nil && (!ad.Remove || !p.chain.isForgotten(err)) {
 				return err
 			}
 			switch {
@@ -60,7 +79,7 @@ func (p *Publisher) waitForReplacement(ctx context.Context, first *fetch.Adverti
 			case bytes.Equal(ad.ContextID, target):
 				emptied = true
 			case moved:
-				return nil
+				return p.waitForStrays(ctx, status, target)
 			case i+1 == len(stages):
 				return &NotAppliedError{Status{State: "superseded", Reason: "advertisements that the folder lacks have ended the replacement"}, first.CID}
 			default: // a later change has overridden the replacement, and withdraws the old content in its place

@@ -31,7 +31,7 @@ type waiters struct {
 	sweptAt time.Time
 }
 
-func (ws *waiters) wait(ctx context.Context, ad, head cid.Cid) error {
+func (ws *waiters) wait(ctx context.Context, ad, head cid.Cid) (Status, error) {
 	w := &waiter{ad: ad, head: head, done: make(chan struct{})}
 	ws.mu.Lock()
 	ws.list = append(ws.list, w)
@@ -44,15 +44,15 @@ func (ws *waiters) wait(ctx context.Context, ad, head cid.Cid) error {
 	defer ws.mu.Unlock()
 	switch w.ended = true; {
 	case w.status.Indexed:
-		return nil
+		return w.status, nil
 	case w.status.passedOver():
-		return &NotAppliedError{w.status, ad}
+		return w.status, &NotAppliedError{w.status, ad}
 	case ws.trouble != nil:
-		return fmt.Errorf("%w: %w", context.Cause(ctx), ws.trouble)
+		return w.status, fmt.Errorf("%w: %w", context.Cause(ctx), ws.trouble)
 	case w.status.State != "":
-		return fmt.Errorf("%w: the advertisement's state is %q: %q", context.Cause(ctx), w.status.State, w.status.Reason)
+		return w.status, fmt.Errorf("%w: the advertisement's state is %q: %q", context.Cause(ctx), w.status.State, w.status.Reason)
 	}
-	return context.Cause(ctx)
+	return w.status, context.Cause(ctx)
 }
 
 func (ws *waiters) noteTrouble(err error) {

@@ -55,12 +55,12 @@ func TestRepairTakesNoBlockThatWasNeverTheHead(t *testing.T) {
 	})
 }
 
-func TestClearingAStrayKeepsTheRunsProtocol(t *testing.T) {
+func TestAnAdditionBesideAStrayKeepsItAndTheRunsProtocol(t *testing.T) {
 	x, dir := startSite(t)
 	backup := copyOf(t, dir)
 	x.cutReplacement(dir, "site")
-	x.publish(0, "", backup, "--context site --protocol http", "a")
-	x.expect("site:ab")
+	x.publish(0, "may be all that holds", backup, "--context site --protocol http", "a")
+	x.expect("replacing:ac site:a")
 	x.expectHTTP()
 }
 
@@ -83,7 +83,7 @@ func TestARestoredFolderKeepsALaterAddress(t *testing.T) {
 			x.publish(0, "", dir, "--addr "+secondAddr, "")
 			x.cutReplacement(dir, "site")
 			x.publish(0, "", backup, flags, content)
-			x.expect("site:ab")
+			x.expect(map[string]string{"": "replacing:ac", "ab": "site:ab"}[content])
 			x.expectAddr(secondAddr)
 		})
 	}

@@ -79,7 +79,9 @@ func TestACopyOfTheFolderFromAroundAReplacement(t *testing.T) {
 		x, dir := startSite(t)
 		backup := copyOf(t, dir)
 		x.cutReplacement(dir, "site")
-		x.publish(0, "", backup, "", "")
+		x.publish(0, "may be all that holds", backup, "", "")
+		x.expect("replacing:ac")
+		x.publish(0, "", backup, "--context site --replace", "ab")
 		x.expect("site:ab")
 	})
 	t.Run("from its first stage", func(t *testing.T) {

@@ -197,7 +197,7 @@ func (f *publishFlags) settle(ctx context.Context, cmd *cobra.Command, chain *pu
 		return fmt.Errorf("%s\nThe advertisement is saved. To finish, run publish without --context and its content", asText(err.Error()))
 	}
 	for _, stray := range settled.Strays {
-		cmd.PrintErrf("Context %q is from a replacement that this folder lacks, and may be all that holds its content. Publish that again with --replace, or --remove it.\n", stray)
+		cmd.PrintErrf("Context %q is from a replacement that this folder lacks, and may be all that holds its content. It stays until you --replace or --remove the context that it was for.\n", stray)
 	}
 	for _, target := range settled.Lapsed {
 		cmd.PrintErrf("This folder is an older copy, from during a replacement of context %q that has since ended. That context stays as the index has it.\n", target)
