@@ -6,10 +6,8 @@ Found by a model that did not write the code. No release had it.
 
 **Cause.** The view from before such a removal had come to be kept for 70 s, for requests of `/metadata` that wait. It pins every file, so merges freed nothing.
 
-**Fix.** A node that has spent its reserve keeps such views for only 10 s.
+**Fix.** A removal of contexts keeps no view: [their records are copied](bug-forgotten-removal-shows-old-metadata.md). Ending views sooner on a full disk was tried first. It relieved only some runs, and let `/metadata` forget.
 
-**Still open.** With that, one run of the script was relieved in 14 s, and another had not been when it was stopped. A node that is short of room but has its reserve still keeps the views.
+**Cost.** An operator's rebuild still keeps merges from freeing space, for 70 s.
 
-**Cost.** On such a node, a request that waits longer misses a removed context, as it did in 949f21bb.
-
-**Test.** `TestAFullDiskKeepsNoViewPastAUsualLookup`.
+**Test.** `TestOnlyARecentSwapPinsTheStoresFiles`.

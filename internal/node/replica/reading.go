@@ -84,9 +84,7 @@ func (l *lookups) reading() (*Reading, lease.Limits) {
 	l.readers.Add(1)
 	reading := &Reading{from: l, disk: l.shown.disk, at: l.shown.Snapshot, doubt: ErrInDoubt}
 	reading.at.View = l.shown.View.Retain()
-	for _, view := range reading.at.FormerViews {
-		view.Retain()
-	}
+	reading.at.FormerViews.Retain()
 	return reading, l.shown.limits
 }
 
@@ -106,9 +104,7 @@ type Reading struct {
 // Release ends the reading.
 func (v *Reading) Release() {
 	v.at.View.Release()
-	for _, view := range v.at.FormerViews {
-		view.Release()
-	}
+	v.at.FormerViews.Release()
 	v.from.readers.Add(-1)
 }
 
@@ -182,7 +178,7 @@ func (v *Reading) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
 	v.at.View.Fetch(fetches, done)
 }
 
-// Alias returns the visible context that has this alias, or had it until just now. It fails as Scan does.
+// Alias returns the visible context that has this alias, or had it until just now. It fails as Scan does, or with disk.ErrMustWait if it needs a call without a fetch.
 func (v *Reading) Alias(alias []byte, fetch *store.Fetch) (c index.Context, found bool, err error) {
 	if !v.at.Held.Covers(index.Exact(index.AliasKey(alias)).Span()) { // where a small context would be
 		return c, false, ErrNotHeld
@@ -212,11 +208,14 @@ func (v *Reading) Alias(alias []byte, fetch *store.Fetch) (c index.Context, foun
 // formerAlias returns the context that had an alias until a recent removal or swap. Only the last record
 // that was shown will do. If its provider has been hidden since, there is none.
 func (v *Reading) formerAlias(alias []byte, fetch *store.Fetch) (_ index.Context, found bool, _ error) {
-	removed, wasRemoved := v.disk.Removed(alias, v.from.env.Now())
+	removed, wasRemoved, err := v.disk.Removed(alias, v.from.env.Now(), fetch == nil)
+	if err != nil {
+		return removed, false, err
+	}
 	if wasRemoved && disk.Shows(v.at.View, removed.Provider) {
 		return removed, true, nil
 	}
-	for _, view := range v.at.FormerViews {
+	for _, view := range v.at.FormerViews.All() {
 		c, found, err := view.Alias(alias, fetch)
 		switch {
 		case err != nil:
@@ -231,12 +230,12 @@ func (v *Reading) formerAlias(alias []byte, fetch *store.Fetch) (_ index.Context
 }
 
 func (v *Reading) shownOrSwappedOut(n index.ProviderNumber) bool {
-	return disk.Shows(v.at.View, n) || slices.ContainsFunc(v.at.FormerViews, func(f disk.FormerView) bool { return slices.Contains(f.SwappedOut, n) })
+	return disk.Shows(v.at.View, n) || slices.ContainsFunc(v.at.FormerViews.All(), func(f disk.FormerView) bool { return slices.Contains(f.SwappedOut, n) })
 }
 
 // failed has the node suspect whatever damage err reports.
 func (v *Reading) failed(err error) error {
-	if !errors.Is(err, store.ErrNotFetched) {
+	if !errors.Is(err, store.ErrNotFetched) && !errors.Is(err, disk.ErrMustWait) {
 		v.disk.Alarm(err)
 	}
 	return err

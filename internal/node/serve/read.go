@@ -8,6 +8,7 @@ import (
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
+	"github.com/hushdex/hushdex/internal/node/replica/disk"
 	"github.com/hushdex/hushdex/internal/node/scan"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/platform/contain"
@@ -188,7 +189,7 @@ func StatusOf(err error) lookup.Status {
 	switch {
 	case err == nil:
 		return lookup.OK
-	case errors.Is(err, scan.ErrOverBudget):
+	case errors.Is(err, scan.ErrOverBudget), errors.Is(err, disk.ErrMustWait):
 		return lookup.OverBudget
 	case errors.Is(err, scan.ErrTooLarge):
 		return lookup.TooLarge

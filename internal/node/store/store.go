@@ -121,6 +121,8 @@ type View interface {
 	// Contexts returns up to limit live, large contexts that follow a generation, in order.
 	// It returns fewer only at the end.
 	Contexts(after index.Generation, limit int) ([]index.Context, error)
+	// ContextsOf returns, in order, the live, large contexts among some generations. Its reads of the disk overlap.
+	ContextsOf(generations []index.Generation) ([]index.Context, error)
 	// Small returns up to maxRanges of the small generations that follow one. It returns fewer only at the end.
 	// Those of a removed provider may be among them.
 	Small(after index.Generation, maxRanges int) index.GenerationSet

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"math"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/archive"
@@ -113,7 +114,8 @@ func (d *Disk) Busy() bool { return d.jobs.running > 0 }
 
 // Close releases the files, which no work or reading may use any more. It need not run on the loop.
 func (d *Disk) Close() error {
-	releaseAll(d.writer.former.views)
+	d.writer.former.Release()
+	closeScratch(d.writer.removed.expire(math.MaxInt64))
 	return d.close()
 }
 

@@ -21,6 +21,7 @@ const (
 	// trashDir is dataDir while it is being deleted, so that a crash never leaves half of it in use.
 	trashDir    = "trash"
 	reserveFile = "reserve"
+	scratchName = "scratch"
 )
 
 var errUnfinishedCopy = errors.New("a copy of the records was cut short")

@@ -9,39 +9,57 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/forward"
 )
 
-type emptyView struct{ store.View }
+// A countedView shows every provider.
+type countedView struct {
+	store.View
+	refs int
+}
 
-func (v emptyView) Retain() store.View { return v }
+func (v *countedView) Retain() store.View { v.refs++; return v }
+func (v *countedView) Release()           { v.refs-- }
+func (v *countedView) Provider(n index.ProviderNumber) (index.Provider, bool) {
+	return index.Provider{Number: n}, true
+}
+
+// replace does with the next views what a writer does.
+func replace(f **FormerViews, next *FormerViews) {
+	if *f != next {
+		(*f).Release()
+	}
+	*f = next
+}
+
+var swap = []index.Change{{RemovedProviders: []index.ProviderNumber{1}}}
 
 func TestARemovalIsRememberedForAsLongAsARequestForMetadataWaits(t *testing.T) {
-	const late = forward.AliasTimeout + time.Second
+	const late, swaps = forward.AliasTimeout + time.Second, 420
 	var rc removedContexts
 	rc.add(&index.Context{Alias: []byte("a")}, 0)
-	if _, found := rc.find([]byte("a"), late); !found {
-		t.Error("a removed context was forgotten")
+	if _, found, err := rc.find([]byte("a"), late, false); !found {
+		t.Errorf("a removed context was forgotten: %v", err)
 	}
-	var former formerViews
-	for range 20 {
-		former.note(emptyView{}, []index.Change{{Removed: make([]index.Generation, maxRemovedReads+1)}}, 0)
+	var former *FormerViews
+	view := new(countedView)
+	for range swaps {
+		replace(&former, former.before(swap, view, 0))
 	}
-	for _, want := range []struct {
-		at    time.Duration
-		views int
-	}{{9 * time.Second, 20}, {late, 8}, {keepRemovedFor, 0}} {
-		if former.expire(want.at, false); len(former.views) != want.views {
-			t.Errorf("after %v it keeps %d views, not %d", want.at, len(former.views), want.views)
-		}
+	if replace(&former, former.unexpired(late)); len(former.All()) != swaps || view.refs != swaps {
+		t.Errorf("it keeps %d views, with %d references", len(former.All()), view.refs)
+	}
+	if replace(&former, former.unexpired(keepRemovedFor)); former != nil || view.refs != 0 {
+		t.Errorf("%d views are kept for good", view.refs)
 	}
 }
 
-func TestAFullDiskKeepsNoViewPastAUsualLookup(t *testing.T) {
-	var former formerViews
-	for _, at := range []time.Duration{0, time.Second} {
-		former.note(emptyView{}, []index.Change{{Removed: make([]index.Generation, maxRemovedReads+1)}}, at)
+func TestOnlyARecentSwapPinsTheStoresFiles(t *testing.T) {
+	var former *FormerViews
+	view := new(countedView)
+	if former.before([]index.Change{{Removed: make([]index.Generation, 100_000)}}, view, 0) != nil {
+		t.Error("a removal of contexts keeps a view")
 	}
-	for seconds, want := range []int{1, 0, 0} {
-		if former.expire(usualLookup+time.Duration(seconds)*time.Second, true); len(former.views) != want {
-			t.Errorf("it keeps %d views, not %d", len(former.views), want)
-		}
+	replace(&former, former.before(swap, view, 0))
+	replace(&former, former.before([]index.Change{{Providers: []index.Provider{{Number: 2, Hidden: true}}}}, view, time.Minute))
+	if replace(&former, former.unexpired(keepRemovedFor)); view.refs != 0 {
+		t.Error("a denial's view outlasts the swap's")
 	}
 }

@@ -24,6 +24,7 @@ const (
 	sourceQueue   loop.Queue = "pages for other nodes"
 	recheckQueue  loop.Queue = "recheck"
 	reserveQueue  loop.Queue = "reserve"
+	scratchQueue  loop.Queue = "scratch files"
 )
 
 // hungWrite is longer than any round waits for a node.

@@ -1,10 +1,12 @@
 package disk
 
 import (
-	"bytes"
+	"errors"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
@@ -12,41 +14,53 @@ import (
 )
 
 const (
-	// usualLookup outlasts a lookup by IPNI's own reader, and keepRemovedFor one that has waited out an overload.
-	usualLookup    = 10 * time.Second
-	keepRemovedFor = usualLookup + forward.AliasTimeout
-	// maxRemovedBytes bounds the contexts that are kept, each of which counts removedOverhead more.
-	maxRemovedBytes, removedOverhead = 32 << 20, 256
-	// maxRemovedReads bounds what one write reads from the store for this, since lookups in doubt wait for it.
-	maxRemovedReads = 1024
+	// keepRemovedFor outlasts a lookup by IPNI's own reader that has waited out an overload.
+	keepRemovedFor = 10*time.Second + forward.AliasTimeout
+	// batchSpan is how long one batch takes records, and maxBuffered how many of their bytes it keeps in memory. So all keep about 32 MiB.
+	batchSpan, maxBuffered = 10 * time.Second, 4 << 20
 )
 
-// removedContexts keeps contexts for a while after their removal, by alias. IPNI's own reader asks for each context's metadata
+var (
+	// ErrMustWait means that a removed context is on disk, and the caller may not wait for that.
+	ErrMustWait = errors.New("the removed context has to be read from the disk")
+
+	errRemovedUnknown = errors.New("this node could not read a context that was removed just now")
+)
+
+// removedContexts keeps every context for a while after its removal, by alias. IPNI's own reader asks for each context's metadata
 // after it has the entries, and leaves out any that has gone: content that moved between contexts would be nobody's.
 //
 // What is kept under an alias is the last record of its provider that had it. So it was live at some instant since any lookup found its entries.
+//
+// The store's writer calls note, add and spill. Any goroutine may call the rest.
 type removedContexts struct {
-	mu      sync.Mutex
-	byAlias map[string]*removedContext
-	// queue has the oldest first.
-	queue []*removedContext
-	bytes int
+	// mu guards the batches too, and is never held across a call to the disk.
+	mu sync.Mutex
+	// batches has the oldest first.
+	batches []*removedBatch
+	// incompleteUntil is when the last record that could not be read would have been forgotten.
+	incompleteUntil time.Duration
 }
 
-type removedContext struct {
-	index.Context
-	until time.Duration
-}
-
-func (c *removedContext) size() int { return len(c.Alias) + len(c.Sealed) + removedOverhead }
-
-// note keeps the contexts that some changes are about to remove from a view. One that cannot be read, or whose provider is hidden, could not be served either.
+// note keeps the contexts that some changes are about to remove from a view. One whose provider is hidden could not be served either.
 func (rc *removedContexts) note(view store.View, changes []index.Change, now time.Duration) {
-	rc.add(nil, now)
-	if rc.empty() && !slices.ContainsFunc(changes, func(c index.Change) bool { return len(c.Removed) > 0 }) {
+	var removed []index.Generation
+	for _, change := range changes {
+		removed = append(removed, change.Removed...)
+	}
+	if len(removed) == 0 && rc.empty() {
 		return
 	}
-	written, reads := map[index.Generation]*index.Context{}, 0
+	stored, err := view.ContextsOf(removed)
+	if err != nil {
+		rc.mu.Lock()
+		rc.incompleteUntil = now + keepRemovedFor
+		rc.mu.Unlock()
+	}
+	last := map[index.Generation]*index.Context{}
+	for i := range stored {
+		last[stored[i].Generation] = &stored[i]
+	}
 	hidden := map[index.ProviderNumber]bool{}
 	keep := func(c *index.Context) {
 		isHidden, changed := hidden[c.Provider]
@@ -65,62 +79,107 @@ func (rc *removedContexts) note(view store.View, changes []index.Change, now tim
 			if len(c.Alias) == 0 {
 				continue
 			}
-			written[c.Generation] = c
-			if old, kept := rc.find(c.Alias, now); kept && old.Provider == c.Provider { // its next removal may be one that is not read
+			if last[c.Generation] = c; rc.hasEarlier(c) { // its next removal may come while its provider is hidden
 				rc.add(c, now)
 			}
 		}
 		for _, g := range change.Removed {
-			if c := written[g]; c != nil {
+			if c := last[g]; c != nil && len(c.Alias) > 0 {
 				keep(c)
-			} else if !isLarge(view, g) {
-				continue
-			} else if reads++; reads <= maxRemovedReads {
-				if next, err := view.Contexts(g-1, 1); err == nil && len(next) == 1 && next[0].Generation == g {
-					keep(&next[0])
-				}
 			}
 		}
 	}
 }
 
-func isLarge(view store.View, g index.Generation) bool {
-	m := []store.Match{{Generation: g}}
-	return view.Describe(m, nil) && !m[0].Small
-}
-
-// add copies a context, which may be nil, and forgets those that are too old or too many.
+// add copies a context.
 func (rc *removedContexts) add(c *index.Context, now time.Duration) {
 	rc.mu.Lock()
 	defer rc.mu.Unlock()
-	if c != nil && len(c.Alias) > 0 {
-		kept := &removedContext{*c, now + keepRemovedFor}
-		kept.Alias, kept.Sealed = bytes.Clone(c.Alias), bytes.Clone(c.Sealed)
-		if rc.byAlias == nil {
-			rc.byAlias = map[string]*removedContext{}
-		}
-		rc.byAlias[string(c.Alias)], rc.queue, rc.bytes = kept, append(rc.queue, kept), rc.bytes+kept.size()
+	if n := len(rc.batches); n == 0 || now-rc.batches[n-1].began >= batchSpan {
+		rc.batches = append(rc.batches, &removedBatch{began: now, places: map[index.Key]removedPlace{}})
 	}
-	for len(rc.queue) > 0 && (rc.bytes > maxRemovedBytes || now >= rc.queue[0].until) {
-		oldest := rc.queue[0]
-		if rc.byAlias[string(oldest.Alias)] == oldest {
-			delete(rc.byAlias, string(oldest.Alias))
-		}
-		rc.queue[0], rc.queue, rc.bytes = nil, rc.queue[1:], rc.bytes-oldest.size()
+	rc.batches[len(rc.batches)-1].add(c, now+keepRemovedFor)
+}
+
+// spill moves the newest batch's records to a file if they take too much memory. After an error they stay in memory.
+func (rc *removedContexts) spill(fs vfs.FS, name string) error {
+	rc.mu.Lock()
+	var b *removedBatch
+	if n := len(rc.batches); n > 0 {
+		b = rc.batches[n-1]
 	}
+	rc.mu.Unlock()
+	if b == nil || len(b.buffered) <= maxBuffered {
+		return nil
+	}
+	if err := b.file.write(fs, name, b.buffered, b.spilled); err != nil {
+		return err
+	}
+	rc.mu.Lock()
+	defer rc.mu.Unlock()
+	b.spilled, b.buffered = b.spilled+int64(len(b.buffered)), nil
+	return nil
+}
+
+// expire forgets the batches that are too old, and returns the files that they used. The caller closes those.
+func (rc *removedContexts) expire(now time.Duration) (unused []*scratchFile) {
+	rc.mu.Lock()
+	defer rc.mu.Unlock()
+	for len(rc.batches) > 0 && now >= rc.batches[0].until {
+		if b := rc.batches[0]; b.size() > maxBuffered {
+			unused = append(unused, &b.file)
+		}
+		rc.batches = slices.Delete(rc.batches, 0, 1)
+	}
+	return unused
 }
 
 func (rc *removedContexts) empty() bool {
 	rc.mu.Lock()
 	defer rc.mu.Unlock()
-	return len(rc.queue) == 0
+	return len(rc.batches) == 0
 }
 
-func (rc *removedContexts) find(alias []byte, now time.Duration) (_ index.Context, found bool) {
+// hasEarlier reports whether what is kept under a context's alias is of the same provider.
+func (rc *removedContexts) hasEarlier(c *index.Context) bool {
 	rc.mu.Lock()
 	defer rc.mu.Unlock()
-	if c := rc.byAlias[string(alias)]; c != nil && now < c.until {
-		return c.Context, true
+	b, at := rc.locate(c.Alias)
+	return b != nil && at.provider == c.Provider
+}
+
+// locate returns the last batch that has an alias, or nil. It needs the mutex.
+func (rc *removedContexts) locate(alias []byte) (*removedBatch, removedPlace) {
+	key := index.AliasKey(alias)
+	for _, b := range slices.Backward(rc.batches) {
+		if at, found := b.places[key]; found {
+			return b, at
+		}
 	}
-	return index.Context{}, false
+	return nil, removedPlace{}
+}
+
+func (rc *removedContexts) find(alias []byte, now time.Duration, mayWait bool) (c index.Context, found bool, _ error) {
+	rc.mu.Lock()
+	b, at := rc.locate(alias)
+	incomplete, kept := now < rc.incompleteUntil, b != nil && now < at.until
+	var record []byte
+	if kept {
+		record = b.inMemory(at)
+	}
+	rc.mu.Unlock()
+	switch {
+	case incomplete:
+		return c, false, errRemovedUnknown
+	case !kept:
+		return c, false, nil
+	case record == nil && !mayWait:
+		return c, false, ErrMustWait
+	case record == nil:
+		record = make([]byte, at.size)
+		if b.file.read(record, at.offset) != nil {
+			return c, false, errRemovedUnknown // The disk's error would be taken for damage to the store.
+		}
+	}
+	return at.decode(record, alias)
 }

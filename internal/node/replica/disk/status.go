@@ -62,9 +62,9 @@ func (d *Disk) Activity() store.Activity { return d.store.Activity() }
 // Alarm has the node suspect whatever damage a lookup's error reports. Any goroutine may call it.
 func (d *Disk) Alarm(err error) { d.jobs.alarm(err) }
 
-// Removed returns the context that had an alias until just now. Any goroutine may call it.
-func (d *Disk) Removed(alias []byte, now time.Duration) (_ index.Context, found bool) {
-	return d.writer.removed.find(alias, now)
+// Removed returns the context that had an alias until just now. Its errors, such as ErrMustWait, report no damage to the store. Any goroutine may call it.
+func (d *Disk) Removed(alias []byte, now time.Duration, mayWait bool) (_ index.Context, found bool, _ error) {
+	return d.writer.removed.find(alias, now, mayWait)
 }
 
 // Trouble tells an operator what keeps the node from being a full replica, or returns "".
@@ -113,8 +113,8 @@ func (d *Disk) Describe(m *replication.Report) {
 type Snapshot struct {
 	// View lasts until Node.Show has next returned, unless it is retained.
 	View store.View
-	// FormerViews are the views from just before recent swaps and denials of providers, and large removals, newest first. They last as View does.
-	FormerViews []FormerView
+	// FormerViews are the views from just before recent swaps and denials of providers. They last as View does.
+	FormerViews *FormerViews
 	// Held, here, is only the slots that may be served.
 	manifest.Assignment
 	// Pending covers everything on disk past the view's position, through Durable.
@@ -144,7 +144,7 @@ type RecordsVersion struct {
 func (d *Disk) Snapshot(bound index.Position) Snapshot {
 	m, history := &d.manifest, d.log.History()
 	s := Snapshot{
-		View: d.view, FormerViews: d.writer.former.views, Assignment: m.Assignment, Durable: d.log.Durable().Position, Bound: max(bound, m.Position()),
+		View: d.view, FormerViews: d.writer.former, Assignment: m.Assignment, Durable: d.log.Durable().Position, Bound: max(bound, m.Position()),
 		Recent: d.writer.recent, Records: RecordsVersion{Cluster: m.Cluster}, Suspecting: d.damage.Any(), Unfit: d.damage.Unfit(),
 	}
 	if s.Held = s.Held.Without(d.damage.Slots()); d.readWatch.Hung() {

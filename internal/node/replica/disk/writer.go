@@ -34,10 +34,10 @@ type writer struct {
 	reserve  *health.Reserve
 	slotList slotList
 
-	// recent, removed and swapped keep what lookups need of the last writes.
+	// recent, removed and former keep what lookups need of the last writes.
 	recent  changeset.Recent
 	removed removedContexts
-	former  formerViews
+	former  *FormerViews
 
 	busy bool
 	// retryAt is when to repeat a write to memory that failed, and saveAt one to the disk. They
@@ -68,7 +68,7 @@ func (w *writer) start() {
 
 // write starts the most urgent write to the store, if there is one.
 func (w *writer) write() {
-	w.expireViews()
+	w.forgetRemoved()
 	now := w.cfg.Env.Now()
 	if w.busy || now < w.retryAt {
 		return
@@ -168,6 +168,9 @@ func (w *writer) apply(write repair.Write) {
 	// that this leaves in memory, so only a slice that a flush came before is deduped again.
 	stale := w.log.DedupedBefore(w.flushed)
 	slotsBefore, slots := w.manifest.Maintained(), next.Maintained()
+	maySpill := !w.reserve.Spent // its room is for following the log
+	// A former view must not outlast the removed contexts of its write, whose older records it may have.
+	now := w.cfg.Env.Now()
 	w.jobs.run(storeQueue, func(view store.View) error {
 		if err := w.slotList.beforeWrite(w.cfg, slotsBefore, slots); err != nil {
 			return err
@@ -179,7 +182,10 @@ func (w *writer) apply(write repair.Write) {
 			u.Changes = w.jobs.withoutRepeats(view, u.Changes)
 		}
 		if next.Map != nil && next.Map.Format == index.IPNI && (len(next.Held) > 0 || !w.removed.empty()) {
-			w.removed.note(view, u.Changes, w.cfg.Env.Now())
+			w.removed.note(view, u.Changes, now)
+			if maySpill { // On a disk that refuses this, the log fails too, which is reported and ends the removals.
+				_ = w.removed.spill(w.cfg.FS, w.cfg.FS.PathJoin(w.cfg.Dir, dataDir, scratchName))
+			}
 		}
 		u.State = next.State()
 		if err := w.store.Apply(u); err != nil {
@@ -201,12 +207,15 @@ func (w *writer) apply(write repair.Write) {
 			w.jobs.failed[storeQueue] = w.saveErr
 		}
 		if err == nil {
+			former := w.former
 			if len(u.Changes) > 0 && next.Map != nil && next.Map.Format == index.IPNI && len(w.manifest.Held) > 0 {
-				w.former.note(w.view, u.Changes, w.cfg.Env.Now())
+				w.former = former.before(u.Changes, w.view, now)
 			}
 			w.countUnflushed(u)
 			w.manifest = next
-			w.takeView(write.Stored)
+			if w.takeView(write.Stored); w.former != former {
+				former.Release()
+			}
 			w.cfg.Node.Stored()
 		}
 	})
@@ -281,11 +290,15 @@ func (w *writer) takeView(prepare func()) {
 	old.Release()
 }
 
-// expireViews lets go of those from before swaps, once lookups can no longer take them.
-func (w *writer) expireViews() {
-	if expired := w.former.expire(w.cfg.Env.Now(), w.reserve.Spent); len(expired) > 0 {
+// forgetRemoved lets go of the views and contexts that no lookup can still need.
+func (w *writer) forgetRemoved() {
+	now, former := w.cfg.Env.Now(), w.former
+	if w.former = former.unexpired(now); w.former != former {
 		w.cfg.Node.Show()
-		releaseAll(expired)
+		former.Release()
+	}
+	if unused := w.removed.expire(now); len(unused) > 0 {
+		w.jobs.run(scratchQueue, func(store.View) error { closeScratch(unused); return nil }, func(error) {})
 	}
 }
 

@@ -115,8 +115,8 @@ func (d *folder) openRecords(info recordInfo) (*recordFile, []listing, error) {
 }
 
 // readRecords fills dst from the first of the listed records on, and verifies them.
-func (f *recordFile) readRecords(dst []byte, list []listing) error {
-	err := f.read(dst, list[0].offset, new(reader))
+func (f *recordFile) readRecords(dst []byte, list []listing, via *fetch) error {
+	err := f.read(dst, list[0].offset, &reader{fetch: via})
 	if err == nil {
 		err = f.verifyRecords(list, dst, list[0].offset)
 	}

@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -132,15 +133,43 @@ func (v *view) Contexts(after index.Generation, limit int) ([]index.Context, err
 			wanted = append(wanted, listing{g, *l})
 		}
 	}
+	return v.readListed(wanted, nil)
+}
+
+func (v *view) ContextsOf(generations []index.Generation) (list []index.Context, err error) {
+	var wanted []listing
+	for _, g := range slices.Compact(slices.Sorted(slices.Values(generations))) {
+		if l := v.contexts.get(g); l != nil && !l.isOverride() {
+			wanted = append(wanted, listing{g, *l})
+		}
+	}
+	for some := range slices.Chunk(wanted, window) {
+		err := v.together(new(store.Fetch), func(via *fetch) error {
+			read, err := v.readListed(some, via)
+			list = append(list, read...)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return list, nil
+}
+
+// readListed takes records that are in order within each file. The fetch may be nil.
+func (v *view) readListed(wanted []listing, via *fetch) ([]index.Context, error) {
 	slices.SortStableFunc(wanted, func(a, b listing) int { return cmp.Compare(a.place, b.place) })
 	list := make([]index.Context, 0, len(wanted))
+	var lacking error
 	for len(wanted) > 0 {
 		n := adjacent(wanted)
 		first, last := wanted[0].locator, wanted[n-1].locator
 		records := make([]byte, last.offset+last.size-first.offset)
 		if first.place == unsaved {
 			copy(records, first.in(v.records))
-		} else if err := v.disk.records[first.place].readRecords(records, wanted[:n]); err != nil {
+		} else if err := v.disk.records[first.place].readRecords(records, wanted[:n], via); errors.Is(err, store.ErrNotFetched) {
+			lacking = err
+		} else if err != nil {
 			return nil, err
 		}
 		for _, l := range wanted[:n] {
@@ -148,6 +177,9 @@ func (v *view) Contexts(after index.Generation, limit int) ([]index.Context, err
 			list = append(list, l.context(l.generation, l.in(records)))
 		}
 		wanted = wanted[n:]
+	}
+	if lacking != nil {
+		return nil, lacking
 	}
 	slices.SortFunc(list, func(a, b index.Context) int { return cmp.Compare(a.Generation, b.Generation) })
 	return list, nil

@@ -192,6 +192,13 @@ func (m Model) Check(v store.View) error {
 }
 
 func (m Model) checkContexts(v store.View) error {
+	asked := slices.Sorted(maps.Keys(m.contexts))
+	slices.Reverse(asked)
+	if got, err := v.ContextsOf(slices.Concat(asked, asked, []index.Generation{1, 2, 3})); err != nil {
+		return err
+	} else if !slices.EqualFunc(got, m.large(), func(c index.Context, g index.Generation) bool { return sameContext(c, m.contexts[g]) }) {
+		return fmt.Errorf("the large contexts among all are %v, want %v", got, m.large())
+	}
 	const page = 5
 	after := index.Generation(0)
 	for want := m.large(); ; want = want[page:] {
