@@ -90,7 +90,7 @@ func TestAContextThatIsAlwaysBeingReplacedHoldsUpNoOther(t *testing.T) {
 		replace = func(r *http.Request) int {
 			if listsTemporaries(r) && len(x.contexts) > 1 { // which comes between each verdict and the next stage
 				x.refuse = nil
-				x.mu.Unlock() // a replacement asks the index
+				x.mu.Unlock()                 // a replacement asks the index
 				_, _ = s.Publish(s.ctx, busy) // it fails once the test has ended
 				x.mu.Lock()
 				x.refuse = replace
