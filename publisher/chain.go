@@ -107,8 +107,10 @@ func (c *chain) isOnlyBranch(seen reading) bool {
 	return seen.Forked.IsZero() && !c.lacks(seen)
 }
 
-// lacks reports whether an index's head is on another branch. Otherwise that head says how far it has read, which a restore takes back.
-func (c *chain) lacks(seen reading) bool { return seen.Head.Defined() && !c.Has(seen.Head) }
+// lacks reports whether an index is on another branch. Otherwise its head says how far it has read, which a restore takes back.
+func (c *chain) lacks(seen reading) bool {
+	return slices.ContainsFunc([]cid.Cid{seen.Head, seen.Committed, seen.Blocked}, func(ad cid.Cid) bool { return ad.Defined() && !c.Has(ad) })
+}
 
 // last returns the newest advertisement of a context or, with replacing, of a replacement of it that is under way. It may be nil.
 // Marked is whether it is one of marks, or comes before one.

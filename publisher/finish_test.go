@@ -103,3 +103,26 @@ func TestRunRemovesATemporaryContextThatAnEarlierReleaseRefilled(t *testing.T) {
 		t.Errorf("the chain ends in context %q", last.ContextID)
 	}
 }
+
+func TestSettleLeavesLaterReplacementsToTheirOwnRuns(t *testing.T) {
+	p, later := openAcknowledged(t, t.TempDir(), "a"), 0
+	must(p.Publish(t.Context(), replacingUpload()))
+	must(p.Settle(t.Context(), false, func(Status) {
+		if later++; later > 20 {
+			t.Fatal("it goes on for as long as others start replacements")
+		}
+		change := uploading(later)
+		change.Replace = true
+		must(p.Publish(t.Context(), change))
+	}))
+}
+
+func TestABranchCountsBeforeTheIndexHasReachedItsHead(t *testing.T) {
+	p, lost := openAcknowledged(t, t.TempDir(), "a"), openAcknowledged(t, t.TempDir(), "a")
+	own, other := must(p.Publish(t.Context(), uploading(0)))[0].Ad(), must(lost.Publish(t.Context(), uploading(0)))[0].Ad()
+	for seen, want := range map[reading]bool{{Head: own, Committed: own}: true, {Head: own, Committed: other}: false, {Head: own, Blocked: other}: false} {
+		if p.chain.isOnlyBranch(seen) != want {
+			t.Errorf("%+v: want %v", seen, want)
+		}
+	}
+}

@@ -134,8 +134,9 @@ func (x Index) Head(ctx context.Context, publisher peer.ID) (cid.Cid, error) {
 
 // A reading says how an index gets on with a chain.
 type reading struct {
-	Head   cid.Cid
-	Forked time.Time
+	// Head is the last that it has reached. Committed and Blocked are where it is on its way to the next.
+	Head, Committed, Blocked cid.Cid
+	Forked                   time.Time
 	// known is whether the index knows the publisher. After a restore it does, and has no head.
 	known bool
 	// name tells the index from others, if it gives one.

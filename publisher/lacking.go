@@ -24,9 +24,6 @@ func (s *settling) safeStage(ctx context.Context, t *tail, r replacement, tempor
 	if i < 0 {
 		return t.nextStage(r), nil
 	}
-	if seen, err := s.index.reading(ctx, s.ID); err == nil && s.isOnlyBranch(seen) {
-		return t.nextStage(r), nil
-	}
 	held, sent := temporaries[i], t.live[string(r.Temporary)]
 	awaitAgain := func() {
 		delete(s.verdicts, sent[0].CID)
@@ -40,6 +37,8 @@ func (s *settling) safeStage(ctx context.Context, t *tail, r replacement, tempor
 		} else if target.Hashes >= held.Hashes && !held.Recounting {
 			return t.nextStage(r), nil
 		}
+	} else if seen, err := s.index.reading(ctx, s.ID); err == nil && s.isOnlyBranch(seen) {
+		return t.nextStage(r), nil
 	}
 	switch given, err := s.countGiven(ctx, r); {
 	case err != nil:

@@ -38,8 +38,8 @@ type settling struct {
 	// mark is where the check starts.
 	mark cid.Cid
 	// families, unless nil, are the results of familyOf to which the work is confined.
-	families    map[string]bool
-	withdrawals *withdrawals
+	families map[string]bool
+	sweep    sweep
 	// verdicts has nil for an advertisement that is in force, and the error of one that was passed over.
 	verdicts map[cid.Cid]error
 	// filled has the targets that it has given their new content, and withdrawn the temporary contexts that a lost branch has removed.
@@ -62,7 +62,7 @@ func (p *Publisher) newSettling(ctx context.Context, report func(Status)) (*sett
 	}
 	addr, err := p.Addr()
 	return &settling{
-		chain: p.chain, to: p.to, index: p.index, addr: addr, report: report, withdrawals: p.withdrawals, mark: entry.Settled, confirmed: entry.Confirmed,
+		chain: p.chain, to: p.to, index: p.index, addr: addr, report: report, sweep: p.newSweep(), mark: entry.Settled, confirmed: entry.Confirmed,
 		verdicts: map[cid.Cid]error{}, filled: map[string]bool{}, withdrawn: map[string]bool{},
 	}, err
 }
@@ -111,7 +111,7 @@ func (s *settling) run(ctx context.Context) (Settled, error) {
 			time.Sleep(pollInterval)
 			continue
 		}
-		appended, err := s.appendStages(ctx, t, temporaries, err == nil)
+		appended, err := s.appendStages(ctx, t, familiesOf(mine), temporaries, err == nil)
 		if err != nil {
 			return Settled{}, err
 		}
@@ -259,13 +259,13 @@ func (s *settling) failure(t, next *tail) (failure error, overtaken bool) {
 	return failure, overtaken
 }
 
-// appendStages appends each stage that is due, by the verdicts on t. Temporaries were listed after those came, if the index lists any.
+// appendStages appends each stage that is due in some families, by the verdicts on t. Temporaries were listed after those came, if the index lists any.
 // It reports whether the chain has moved on, by that or by a change that came first.
-func (s *settling) appendStages(ctx context.Context, t *tail, temporaries []Context, listed bool) (moved bool, err error) {
+func (s *settling) appendStages(ctx context.Context, t *tail, families map[string]bool, temporaries []Context, listed bool) (moved bool, err error) {
 	var ads []draft
 	var staged, lapsed []replacement
 	for _, r := range t.replacements {
-		if !t.isNewest(r) {
+		if !t.isNewest(r) || !families[familyOf(r.Temporary)] {
 			continue
 		}
 		sent := t.live[string(r.Temporary)]

@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,19 @@ type sweep struct {
 	// read has the results of familyOf for which the whole chain has been read.
 	read map[string]bool
 	// strays and refilled have been found, and not yet removed.
-	strays, refilled [][]byte
+	strays   []Context
+	refilled [][]byte
+	// followed is the advertisement up to which the strays have their targets' metadata.
+	followed cid.Cid
+}
+
+func (p *Publisher) newSweep() sweep {
+	return sweep{chain: p.chain, withdrawals: p.withdrawals, followed: p.opened}
+}
+
+// isStray takes what the chain says of a temporary context. It gives a stray nothing but metadata.
+func isStray(live []*fetch.Advertisement) bool {
+	return !slices.ContainsFunc(live, func(ad *fetch.Advertisement) bool { return ad.Remove || ad.Entries.Defined() || targetOf(ad) != nil })
 }
 
 // isRefilled reports whether a temporary context was added to after its removal. Its target got the same.
@@ -48,8 +61,8 @@ func (s *sweep) find(ctx context.Context, temporaries []Context) error {
 		return err
 	}
 	for _, held := range temporaries {
-		if live := t.live[string(held.ContextID)]; len(live) == 0 {
-			s.strays = append(s.strays, held.ContextID)
+		if live := t.live[string(held.ContextID)]; isStray(live) {
+			s.strays = append(s.strays, held)
 		} else if isRefilled(live) {
 			s.refilled = append(s.refilled, held.ContextID)
 		}
@@ -59,12 +72,54 @@ func (s *sweep) find(ctx context.Context, temporaries []Context) error {
 	return nil
 }
 
-// remove appends the removals that are due, and reports whether there were any.
+// step appends what is due, and reports whether there was any.
+func (s *sweep) step(ctx context.Context) (bool, error) {
+	if moved, err := s.remove(ctx); moved || err != nil || len(s.strays) == 0 {
+		return moved, err
+	}
+	return s.follow(ctx)
+}
+
+// follow passes new metadata on to the strays, since it holds for all of a context's content.
+func (s *sweep) follow(ctx context.Context) (bool, error) {
+	head, newest := cid.Undef, map[string][]byte{}
+	_, err := s.chain.after(ctx, s.followed, func(ad *fetch.Advertisement) bool {
+		if family := tag(ad.ContextID); newest[family] == nil && !ad.Remove {
+			newest[family] = ad.Metadata
+		}
+		head = cmp.Or(head, ad.CID)
+		return false
+	})
+	var ads []draft
+	strays := slices.Clone(s.strays)
+	for i, stray := range strays {
+		if metadata := newest[familyOf(stray.ContextID)]; len(metadata) > 0 && !bytes.Equal(metadata, stray.Metadata) {
+			ads, strays[i].Metadata = append(ads, addition(stray.ContextID, cid.Undef, metadata, nil)), metadata
+		}
+	}
+	if err == nil && len(ads) > 0 {
+		_, err = s.append(ctx, ads)
+	}
+	if err == nil {
+		s.strays, s.followed = strays, cmp.Or(head, s.followed)
+	}
+	return len(ads) > 0, err
+}
+
+// append needs no basis, since nothing else adds to those contexts.
+func (s *sweep) append(ctx context.Context, ads []draft) (ids []cid.Cid, err error) {
+	err = s.chain.submit(ctx, &write{sign: func(e *extension) (err error) {
+		ids, err = s.chain.extend(e, ads, nil)
+		return err
+	}})
+	return ids, err
+}
+
 func (s *sweep) remove(ctx context.Context) (bool, error) {
 	done, gone := s.withdrawals.pending(), slices.Clone(s.refilled)
-	var kept [][]byte
+	var kept []Context
 	for _, stray := range s.strays {
-		family := familyOf(stray)
+		family := familyOf(stray.ContextID)
 		removed, due := done[family]
 		if due && !removed {
 			open, err := s.chain.unfinished(ctx)
@@ -74,26 +129,19 @@ func (s *sweep) remove(ctx context.Context) (bool, error) {
 			due = !slices.ContainsFunc(open, func(r replacement) bool { return familyOf(r.Temporary) == family })
 		}
 		if due {
-			gone = append(gone, stray)
+			gone = append(gone, stray.ContextID)
 		} else {
 			kept = append(kept, stray)
 			delete(done, family)
 		}
 	}
 	cleared := map[string]cid.Cid{}
-	if len(gone) > 0 { // nothing adds to those contexts any more, so nothing can overtake this
-		err := s.chain.submit(ctx, &write{sign: func(e *extension) error {
-			for _, id := range gone {
-				if _, err := s.chain.extend(e, []draft{removal(id)}, nil); err != nil {
-					return err
-				}
-				cleared[familyOf(id)] = e.head
-			}
-			return nil
-		}})
+	for _, id := range gone {
+		ids, err := s.append(ctx, []draft{removal(id)})
 		if err != nil {
 			return false, err
 		}
+		cleared[familyOf(id)] = ids[0]
 	}
 	s.strays, s.refilled = kept, nil
 	s.withdrawals.finish(done, cleared)
@@ -112,7 +160,7 @@ type sweeper struct {
 }
 
 func (p *Publisher) newSweeper() *sweeper {
-	return &sweeper{Publisher: p, sweep: sweep{chain: p.chain, withdrawals: p.withdrawals}}
+	return &sweeper{Publisher: p, sweep: p.newSweep()}
 }
 
 func (s *sweeper) step(ctx context.Context) error {
@@ -124,7 +172,7 @@ func (s *sweeper) step(ctx context.Context) error {
 	if !s.looked {
 		return nil
 	}
-	_, err := s.sweep.remove(ctx)
+	_, err := s.sweep.step(ctx)
 	return err
 }
 
@@ -146,7 +194,7 @@ func (s *sweeper) look(ctx context.Context) error {
 		return err
 	}
 	for _, stray := range s.sweep.strays[known:] {
-		s.cfg.Log.Warn("the index holds a context from a replacement that the folder lacks; it stays until its target is replaced or removed", "context", stray)
+		s.cfg.Log.Warn("the index holds a context from a replacement that the folder lacks; it stays until its target is replaced or removed", "context", stray.ContextID)
 	}
 	s.over = status.verdict() && (unlisted == nil || status.Indexed && !status.listed())
 	s.looked = s.looked || s.over || unlisted == nil || errors.Is(unlisted, ErrNotSupported) && status.verdict()
@@ -158,13 +206,15 @@ func (s *sweeper) look(ctx context.Context) error {
 
 // clearStrays sweeps for Settle, and returns the strays that must stay. Moved is as in appendStages.
 func (s *settling) clearStrays(ctx context.Context, t *tail, temporaries []Context) (strays [][]byte, moved bool, err error) {
-	sweep := sweep{chain: s.chain, withdrawals: s.withdrawals}
-	err = sweep.find(ctx, slices.DeleteFunc(slices.Clone(temporaries), func(held Context) bool {
+	err = s.sweep.find(ctx, slices.DeleteFunc(slices.Clone(temporaries), func(held Context) bool {
 		live := t.live[string(held.ContextID)]
-		return len(live) > 0 && !isRefilled(live)
+		return !isStray(live) && !isRefilled(live)
 	}))
 	if err == nil {
-		moved, err = sweep.remove(ctx)
+		moved, err = s.sweep.step(ctx)
 	}
-	return sweep.strays, moved, err
+	for _, stray := range s.sweep.strays {
+		strays = append(strays, stray.ContextID)
+	}
+	return strays, moved, err
 }

@@ -62,6 +62,16 @@ func TestAnAdditionBesideAStrayKeepsItAndTheRunsProtocol(t *testing.T) {
 	x.publish(0, "may be all that holds", backup, "--context site --protocol http", "a")
 	x.expect("replacing:ac site:a")
 	x.expectHTTP()
+	x.with(func() {
+		for id := range x.contexts {
+			if slices.Equal(x.metadata[id], overBitswap) {
+				t.Errorf("%s keeps the old protocol", id)
+			}
+		}
+		x.stays = ""
+	})
+	x.publish(0, "", backup, "--context site --remove", "")
+	x.expect("")
 }
 
 func (x *indexer) expectAddr(want string) {
