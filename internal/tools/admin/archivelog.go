@@ -41,9 +41,10 @@ func (r ArchiveRestore) ListLog(ctx context.Context, since archive.Point, show f
 			return err
 		}
 	}
+	var refused refusals
 	for s, err := range r.Archive.Segments(ctx, first.Number, tail.Number) {
 		if err == nil {
-			err = listSegment(s, after, show)
+			err = listSegment(s, after, &refused, show)
 		}
 		if err != nil {
 			return err
@@ -52,12 +53,12 @@ func (r ArchiveRestore) ListLog(ctx context.Context, since archive.Point, show f
 	return nil
 }
 
-func listSegment(s archive.Segment, after uint64, show func(Event) error) error {
+func listSegment(s archive.Segment, after uint64, refused *refusals, show func(Event) error) error {
 	changes, err := s.Changes()
 	for _, change := range changes {
 		at := uint64(change.Position)
 		e := s.Entries[at-s.After-1]
-		if at <= after || !logstate.IsKind(e.Data, logstate.KindStep) {
+		if refused.take(change.Position, e) || at <= after || !logstate.IsKind(e.Data, logstate.KindStep) {
 			continue
 		}
 		texts, err := describeStep(e, change.Change)

@@ -63,6 +63,7 @@ type branching struct {
 	attachment archive.Attachment
 	result     Branch
 	chains     laterChains
+	refusals   refusals
 	// laterEnd is the last segment that was searched for orders.
 	laterEnd archive.Segment
 	// lastRestore is the original's.
@@ -81,6 +82,7 @@ func (b *branching) run(draft raftlog.Draft, into archive.Archive) error {
 	err := draft.Rehearse(func(t table.Writer) (err error) {
 		if state, err = logstate.Read(t); err == nil {
 			original, err = lineage.Read(t)
+			b.refusals.digest = logstate.ReadDigest(t, state.Head)
 		}
 		if err == nil {
 			b.lastRestore, err = readLastRestore(t)
@@ -196,6 +198,9 @@ func (b *branching) takeLater(s archive.Segment, after uint64) error {
 			continue
 		}
 		record, err := b.branch.TakeLater(at, e.Data)
+		if b.refusals.take(at, e) {
+			record = nil
+		}
 		if step, _ := record.(logstate.Step); err == nil && step.By == auth.Admin {
 			order := &LaterOrder{Position: at}
 			order.Logged, err = ledger.ReadLogged(step.Command)

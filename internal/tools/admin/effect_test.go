@@ -55,7 +55,7 @@ func TestTheArchivesLogListsChangesThatNoAdvertisementMade(t *testing.T) {
 		change.Position = 1
 		entry := &archive.Entry{Data: logstate.EncodeStep(1, auth.Ingest, step.Append(nil)), Change: archive.Change{Change: change}.Message()}
 		var listed string
-		err := listSegment(archive.Segment{Segment: &archivepb.Segment{Entries: []*archive.Entry{entry}}}, 0, func(e Event) error {
+		err := listSegment(archive.Segment{Segment: &archivepb.Segment{Entries: []*archive.Entry{entry}}}, 0, new(refusals), func(e Event) error {
 			listed += e.Text
 			return nil
 		})
