@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/gofrs/flock"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
@@ -53,13 +54,34 @@ func Backup(ctx context.Context, client *control.Client, path string) error {
 
 func backupTo(path string, read pageReader) error {
 	write := func(w io.Writer) error { return raftlog.WriteBackup(w, read) }
+	unlock := func() {}
+	defer func() { unlock() }()
 	return replaceFile(path, write, func(draft string) error {
 		rows, err := readRows(draft, lineage.KeyPrefixes())
 		if err != nil {
 			return err
 		}
+		if unlock, err = lockBeside(path); err != nil { // or a newer backup could come between the check and the renaming
+			return err
+		}
 		return checkReplaceable(path, rows)
 	})
+}
+
+// lockBeside waits for a lock whose file is gone afterwards, so that nobody takes it for the newest backup. unlock is never nil.
+func lockBeside(path string) (unlock func(), _ error) {
+	for lock := flock.New(path + ".lock"); ; lock.Close() {
+		if err := lock.Lock(); err != nil {
+			return func() {}, err
+		}
+		held, _ := lock.Stat()
+		if named, _ := os.Stat(lock.Path()); os.SameFile(held, named) { // or its last holder has removed it
+			return func() {
+				os.Remove(lock.Path())
+				lock.Close()
+			}, nil
+		}
+	}
 }
 
 // checkReplaceable returns nil if a file holds nothing that the running catalog lacks, and is not of a cluster that may go on beside it.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,6 +56,30 @@ func TestFileIsReplacedOnlyByALaterStateOfItsCluster(t *testing.T) {
 			if kept := bytes.Equal(before, after); kept != (refusal != "") || kept != errors.Is(err, ErrKept) || kept && !strings.Contains(err.Error(), refusal) {
 				t.Errorf("%s, for %q: kept is %v, with %v", name, refusal, kept, err)
 			}
+		}
+	}
+}
+
+func TestOfSeveralBackupsAtOnceTheNewestStays(t *testing.T) {
+	const newest = 8
+	for range 30 {
+		dir := t.TempDir()
+		path := filepath.Join(dir, "backup")
+		if err := backupTo(path, with(catalogAt(1, 0, 0, 1), 'z', make([]byte, 1<<20))); err != nil { // which takes a while to check
+			t.Fatal(err)
+		}
+		var all sync.WaitGroup
+		for head := range uint64(newest) {
+			all.Go(func() {
+				if err := backupTo(path, catalogAt(1, 0, head+1, 1)); err != nil && !errors.Is(err, ErrKept) {
+					t.Error(err)
+				}
+			})
+		}
+		all.Wait()
+		o, err := ReadOrders(path)
+		if files, _ := os.ReadDir(dir); err != nil || o.lineage.Head != newest || len(files) != 1 {
+			t.Fatalf("the backup is %+v, among %v: %v", o.lineage, files, err)
 		}
 	}
 }
