@@ -26,7 +26,7 @@ const (
 	archiveURLs = "file:///PATH, or s3://BUCKET[/PREFIX] with the usual AWS settings"
 	// archiveWait is how long a command waits to see what has reached the archive. A sound one takes a tenth of that.
 	archiveWait = 3 * time.Second
-	// `archive snapshot` gives up on a copy that has been stuck for snapshotPatience, and says how far it is every progressPeriod.
+	// `archive snapshot` and `attach` give up on a copy that has been stuck for snapshotPatience. The first says how far it is every progressPeriod.
 	snapshotPatience = 30 * time.Second
 	progressPeriod   = 10 * time.Second
 )
@@ -190,7 +190,8 @@ func attachArchiveCommand() *cobra.Command {
 		Short: "Use the members' --archive again after a detach",
 		Long: `Use the members' --archive again after a detach. It must be empty, or be the one
 that was detached. Changes wait for it from now on. The command ends once it has a
-complete copy of the catalog's table.`,
+complete copy of the catalog's table and of the nodes' entries. It fails once those
+have been stuck for 30 s, and the archive then stays attached.`,
 		Args: cobra.NoArgs,
 	}
 	flags := process.AddAdminFlags(cmd.Flags())
@@ -201,7 +202,7 @@ complete copy of the catalog's table.`,
 			if err := insist(ctx, client, listed(cmd, control.Order{AttachArchive: true}), io.Discard); err != nil {
 				return err
 			}
-			result, err := admin.VerifyAttached(ctx, client, archiveWait)
+			result, err := admin.VerifyAttached(ctx, client, snapshotPatience)
 			noteOrders(ctx, cmd, flags, client)
 			if err == nil && result.Problem != "" {
 				err = errors.New(asText(result.Problem))

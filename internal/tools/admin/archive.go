@@ -55,11 +55,18 @@ func VerifyArchive(ctx context.Context, client ArchiveClient) (control.Verificat
 	}
 }
 
-// VerifyAttached is VerifyArchive after a wait for both copies. After a failed attach and a repair, the leader has yet to try again.
-func VerifyAttached(ctx context.Context, client ArchiveClient, wait time.Duration) (control.Verification, error) {
-	// The verification reports any problem that stays.
-	_, _ = AwaitArchive(ctx, client, wait, func(s control.Status) bool { return !s.Archive.TableCopied.IsZero() && !s.Archive.IndexCopied.IsZero() })
-	return VerifyArchive(ctx, client)
+// VerifyAttached repeats VerifyArchive until it passes, or has kept failing for a while. The leader overcomes brief trouble by itself.
+func VerifyAttached(ctx context.Context, client ArchiveClient, patience time.Duration) (control.Verification, error) {
+	for deadline := (time.Time{}); ; time.Sleep(time.Second) {
+		began := time.Now()
+		result, err := VerifyArchive(ctx, client)
+		if deadline.IsZero() || err != nil && time.Since(began) > patience { // A long copy may see several elections.
+			deadline = time.Now().Add(patience)
+		}
+		if err == nil && result.Problem == "" || ctx.Err() != nil || time.Now().After(deadline) {
+			return result, err
+		}
+	}
 }
 
 // AwaitArchive returns the cluster's status once it is ready, or else as it is after a wait.

@@ -53,6 +53,29 @@ func TestAnAttachOutlastsTheErrorsFromBeforeARepair(t *testing.T) {
 	}
 }
 
+// An electing catalog has no leader between its two copies.
+type electing struct{ recovering }
+
+func (e electing) VerifyArchive(id uint64, done func(control.Verification, error)) {
+	switch {
+	case time.Now().Before(e.table):
+		done(control.Verification{}, nil)
+	case time.Now().Before(e.entries):
+		done(control.Verification{}, control.ErrUnavailable)
+	default:
+		e.recovering.VerifyArchive(id, done)
+	}
+}
+
+func TestAnAttachOutlastsAnElectionLateInItsCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		election := time.Now().Add(time.Minute)
+		if result, err := VerifyAttached(t.Context(), electing{recovering{election, election.Add(3 * time.Second)}}, 5*time.Second); err != nil || result.Problem != "" {
+			t.Errorf("%+v, %v", result, err)
+		}
+	})
+}
+
 func TestASnapshotOutlastsAnElection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
