@@ -6,8 +6,8 @@ Found by a model that did not write the code.
 
 **Cause.** Only a change that had become visible told a new leader that the log had been started.
 
-**Fix.** An attach is logged as unwritten, and the first leader that writes a segment logs that too. Nothing counts as archived before then, and no leader starts the log after. It costs one record and up to one tick for each attach. An attach by release 949f21bb that never reached its store must be repeated.
+**Fix.** An attach is logged as unwritten, and the first leader that writes a segment logs that too. Nothing counts as archived before then, and no leader starts the log after. It costs one record and up to one tick for each attach.
 
-The very first leader cannot tell a bare mount point from an empty archive. The nodes then cannot write their copy, so status and `archive attach` fail.
+The very first leader needed [a further fix](bug-first-leader-founds-bare-mount.md).
 
 **Tests.** `TestANewLeaderStartsNoSecondLogInABareMountPoint`.

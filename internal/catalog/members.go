@@ -37,6 +37,8 @@ type memberReport struct {
 	// outlast is the member's Config.Outlast.
 	outlast time.Duration
 	archive archiving.Access
+	// foundLog is the Found of its archiving.Member.
+	foundLog uint64
 	// joinedAt is that of raftlog.Member.
 	joinedAt index.Position
 	shortage admission.Shortage
@@ -47,14 +49,16 @@ func (m memberReport) encode() []byte {
 	dst := codec.AppendUint(codec.AppendBytes([]byte{loop.CatalogProtocol, outcomesReport}, m.from), m.outcomes.Rules)
 	dst = codec.AppendUint(codec.AppendUint(dst, m.outcomes.Newest.At), m.outcomes.Newest.Digest)
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.outlast)), m.shortage)
-	return m.trust.append(codec.AppendUint(codec.AppendUint(dst, m.archive), m.joinedAt))
+	dst = codec.AppendUint(codec.AppendUint(dst, m.archive), m.foundLog)
+	return m.trust.append(codec.AppendUint(dst, m.joinedAt))
 }
 
 func decodeMemberReport(body []byte) (memberReport, error) {
 	r := codec.NewReader(body)
 	m := memberReport{from: loop.Addr(r.Text()), outcomes: agreement.Report{Rules: r.Uint64(), Newest: logstate.ReadCheckpoint(r)}}
 	m.outlast, m.shortage = time.Duration(r.Uint64()), codec.Uint[admission.Shortage](r)
-	m.archive, m.joinedAt, m.trust = codec.Uint[archiving.Access](r), codec.Uint[index.Position](r), readTrust(r)
+	m.archive, m.foundLog = codec.Uint[archiving.Access](r), r.Uint64()
+	m.joinedAt, m.trust = codec.Uint[index.Position](r), readTrust(r)
 	return m, r.Close()
 }
 
@@ -64,7 +68,7 @@ func (c *Catalog) reportToLeader() {
 	if leader := c.member.Leader(); leader != "" && leader != c.cfg.Self {
 		c.env.Send(leader, loop.Control, memberReport{
 			from: c.cfg.Self, outcomes: agreement.Report{Rules: c.rules.Version, Newest: c.state.Checkpoints.Newest()},
-			outlast: c.cfg.Outlast, archive: c.archiveState.Access(c.env.Now()),
+			outlast: c.cfg.Outlast, archive: c.archiveState.Access(c.env.Now()), foundLog: c.archiveState.Found(),
 			joinedAt: index.Position(c.member.JoinedAt()), shortage: c.shortage, trust: c.trust,
 		}.encode())
 	}
@@ -137,6 +141,7 @@ func (l *leader) onMemberReport(report memberReport) {
 	l.panels.NoteMember(report.from, report.outlast)
 	l.steps.NoteMember(report.from, report.shortage)
 	l.archive.NoteMember(report.from, report.archive)
+	l.archive.NoteFound(report.from, report.foundLog)
 	if index.Position(l.member.MembersChangedAt()) <= l.state.Published { // or a publication may have been lost by members that have since left
 		l.rollback.NoteMember(l.cfg.Self, index.Position(l.member.JoinedAt()))
 		l.rollback.NoteMember(report.from, report.joinedAt)

@@ -820,8 +820,8 @@ type Attachment struct {
 	Ahead uint64 `protobuf:"varint,7,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// Heeded is set by a detach that was not ordered in spite of either. Releases up to 949f21bb never heeded a detached archive.
 	Heeded bool `protobuf:"varint,8,opt,name=heeded,proto3" json:"heeded,omitempty"`
-	// Unwritten is set from an attach until a leader has written the first segment. Only then may an empty store be given a log.
-	Unwritten     bool `protobuf:"varint,9,opt,name=unwritten,proto3" json:"unwritten,omitempty"`
+	// Confirmed is set once most members have found the attachment's log in the store. Releases up to 949f21bb never set it.
+	Confirmed     bool `protobuf:"varint,9,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,9 +912,9 @@ func (x *Attachment) GetHeeded() bool {
 	return false
 }
 
-func (x *Attachment) GetUnwritten() bool {
+func (x *Attachment) GetConfirmed() bool {
 	if x != nil {
-		return x.Unwritten
+		return x.Confirmed
 	}
 	return false
 }
@@ -1697,7 +1697,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x12\x14\n" +
 	"\x05ahead\x18\a \x01(\x04R\x05ahead\x12\x16\n" +
 	"\x06heeded\x18\b \x01(\bR\x06heeded\x12\x1c\n" +
-	"\tunwritten\x18\t \x01(\bR\tunwritten\"\x8a\x02\n" +
+	"\tconfirmed\x18\t \x01(\bR\tconfirmed\"\x8a\x02\n" +
 	"\aMessage\x12+\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.hushdex.archive.TaskH\x00R\x04task\x12>\n" +
 	"\vtask_report\x18\x02 \x01(\v2\x1b.hushdex.archive.TaskReportH\x00R\n" +

@@ -54,7 +54,7 @@ type Config struct {
 	Attachment archive.Attachment
 	// AttachedAfter is the newest position that could be published without the archive.
 	AttachedAfter uint64
-	// Written means that the attachment's log has been started, as does a publication past AttachedAfter. It is never started again.
+	// Written means that the attachment's log may have been started, as does a publication past AttachedAfter. It is never started again.
 	Written bool
 	// Detached makes the archiver only mark the archive as such, and Overruled even if that is ahead of the catalog.
 	Detached, Overruled bool

@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -70,12 +72,31 @@ func (f folder) use(ctx context.Context, name string, call func(*os.Root, string
 			return err
 		}
 		defer root.Close()
+		if err := checkMounted(root); err != nil {
+			return err
+		}
 		name = rest
 	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	return call(root, name)
+}
+
+// keepFile tells a linked folder that has no objects from a bare mount point. It is not listed.
+const keepFile = ".keep"
+
+// checkMounted fails if the target of a link is empty.
+func checkMounted(target *os.Root) error {
+	dir, err := target.Open(".")
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if _, err = dir.Readdirnames(1); errors.Is(err, io.EOF) {
+		return fmt.Errorf("%s links to an empty folder: mount its volume or, if that is new, create a file %s there", target.Name(), keepFile)
+	}
+	return err
 }
 
 // Create links a synced draft to its name, since a link fails if the name is taken. A crash may leave the draft, which is listed.
@@ -163,6 +184,9 @@ func (f folder) List(ctx context.Context, folder string) (names []string, _ erro
 	err := f.use(ctx, folder, func(root *os.Root, dir string) error {
 		entries, err := fs.ReadDir(root.FS(), path.Clean(dir))
 		for _, entry := range entries {
+			if entry.Name() == keepFile {
+				continue
+			}
 			name := folder + entry.Name()
 			if entry.IsDir() {
 				name += "/"
@@ -181,6 +205,9 @@ func (f folder) List(ctx context.Context, folder string) (names []string, _ erro
 // Delete also removes the folders that it leaves empty.
 func (f folder) Delete(ctx context.Context, name string) error {
 	return unlessAbsent(f.use(ctx, name, func(root *os.Root, name string) error {
+		if linked := root.Name() != f.dir; linked {
+			_ = root.WriteFile(keepFile, nil, 0o600) // A full volume must not stop the deletion.
+		}
 		if err := unlessAbsent(root.Remove(name)); err != nil {
 			return err
 		}

@@ -226,6 +226,10 @@ func TestASubfolderMayBeALinkToAnotherVolume(t *testing.T) {
 	root, volume := t.TempDir(), t.TempDir()
 	check(t, os.Symlink(volume, filepath.Join(root, "a")))
 	store := objects.Marked(open(t, "file://"+root), "a/")
+	if _, err := store.List(t.Context(), "a/"); err == nil || store.Create(t.Context(), "a/b/c", nil) == nil {
+		t.Fatal("a link to a bare mount point counts as present")
+	}
+	check(t, os.Mkdir(filepath.Join(volume, "b"), 0o700))
 	for range 2 {
 		check(t, store.Create(t.Context(), "a/b/c", []byte("data")))
 		wantList(t, store, "a/", "a/b/")
@@ -234,7 +238,7 @@ func TestASubfolderMayBeALinkToAnotherVolume(t *testing.T) {
 		}
 		check(t, store.Delete(t.Context(), "a/b/c"))
 	}
-	check(t, os.Remove(volume))
+	check(t, os.RemoveAll(volume))
 	if _, err := store.List(t.Context(), "a/"); err == nil {
 		t.Fatal("a link that leads nowhere counts as empty")
 	}

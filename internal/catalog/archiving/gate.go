@@ -37,6 +37,9 @@ type Gate struct {
 	// proposed is the newest record in the log, which is at proposedAt if this leader proposed it.
 	proposed   Attachment
 	proposedAt index.Position
+	// chosen is the last attachment ID that this leader has made up. foundBy has the one whose log each follower has found.
+	chosen  uint64
+	foundBy map[loop.Addr]uint64
 
 	// inherited is the most that earlier leaders can have archived. The archiver starts once it is applied, and can be compared.
 	inherited index.Position
@@ -58,6 +61,8 @@ type run struct {
 	told  archiver.Position
 	stop  context.CancelFunc
 	index *indexCopier
+	// wroteAt is when it was first seen to have written an unconfirmed log, or 0.
+	wroteAt time.Duration
 	verifications
 }
 
@@ -68,7 +73,7 @@ type sighting struct {
 
 // NewGate returns the gate of a member that has just begun to lead.
 func NewGate(log *logstate.Leader, member *Member, cfg Config) *Gate {
-	g := &Gate{log: log, member: member, cfg: cfg, access: map[loop.Addr]heardAccess{}, proposed: member.Attachment, inherited: log.Committed}
+	g := &Gate{log: log, member: member, cfg: cfg, access: map[loop.Addr]heardAccess{}, foundBy: map[loop.Addr]uint64{}, proposed: member.Attachment, inherited: log.Committed}
 	g.NoteMember(cfg.Self, member.Access(cfg.Env.Now()))
 	return g
 }
@@ -125,7 +130,7 @@ func (g *Gate) Awaits(at index.Position) bool {
 
 // archived returns the position up to which this leader knows that the catalog can be restored from the archive, or 0.
 func (g *Gate) archived() index.Position {
-	if g.run == nil || !g.run.of.Attached() || g.run.of.Unwritten {
+	if g.run == nil || !g.run.of.Attached() || g.founding() {
 		return 0
 	}
 	progress := g.run.Progress()
@@ -143,7 +148,7 @@ func (g *Gate) drive() {
 	}
 	want := g.member.Attachment
 	if g.run != nil {
-		if g.run.of.Unwritten = want.Unwritten; g.run.of != want { // The archiver knows by itself that it has written.
+		if g.run.of.Unconfirmed = want.Unconfirmed; g.run.of != want { // That changes nothing for the archiver.
 			g.Close()
 		}
 	}
@@ -162,7 +167,7 @@ func (g *Gate) start(of Attachment, at archiver.Position) {
 	opened := location.Archive.OfCatalog(uint64(g.log.Cluster), g.log.Sealing.Secret)
 	g.run = &run{of: of, told: at, stop: stop, Archiver: archiver.Start(ctx, archiver.Config{
 		Env: g.cfg.Env, Archive: opened, Credential: location.Credential, History: location.History,
-		Attachment: of.Attachment, AttachedAfter: uint64(of.After), Written: !of.Unwritten, Detached: of.Detached, Overruled: of.Overruled,
+		Attachment: of.Attachment, AttachedAfter: uint64(of.After), Written: of.ID != g.chosen, Detached: of.Detached, Overruled: of.Overruled,
 		Source: source{g.cfg.Log}, Changed: g.cfg.Wake, Log: g.log.Log, AppendTime: g.member.appendTime,
 	}, at)}
 	g.run.index = &indexCopier{log: g.log, nodes: g.cfg.Nodes, network: g.cfg.Env, archiver: g.run.Archiver, archive: opened, attachment: of.Attachment, reported: map[string]bool{}}
@@ -185,10 +190,8 @@ func (g *Gate) Tick() {
 		if g.propose(g.found()) == nil {
 			g.log.Log.Error(g.DescribeSuperseded(), "error", trouble)
 		}
-	case g.proposed.Unwritten && g.progress().Tail.Number != 0:
-		written := g.proposed
-		written.Unwritten = false
-		_ = g.propose(written) // The next tick tries again.
+	case g.founding():
+		_ = g.advanceFounding() // The next tick tries again.
 	}
 }
 
@@ -264,8 +267,8 @@ func (g *Gate) Attach() error {
 	if addr := g.unlocated(); addr != "" {
 		return fmt.Errorf("catalog member %s is down, or was started without --archive", addr)
 	}
-	next := Attachment{Attachment: g.proposed.Attachment, After: g.log.Committed, Unwritten: true}
-	if next.ID = g.log.Random() | 1; next.Writer == 0 {
+	next := Attachment{Attachment: g.proposed.Attachment, After: g.log.Committed, Unconfirmed: true}
+	if next.ID = g.chooseID(); next.Writer == 0 {
 		next.Writer = g.log.Random() | 1
 	}
 	g.log.Log.Info("attaching the archive", "url", g.member.location.URL)

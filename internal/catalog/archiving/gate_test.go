@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/archivepb"
 	"github.com/hushdex/hushdex/internal/archive/objects"
@@ -50,6 +52,8 @@ type rig struct {
 	store   *refusingStore
 	applied atomic.Uint64
 	fetched index.Position
+	// unshared keeps the followers from finding a new log.
+	unshared bool
 }
 
 type rigLog struct{ applied *atomic.Uint64 }
@@ -108,6 +112,9 @@ func (r *rig) until(what string, holds func() bool) {
 	r.Helper()
 	for deadline := r.world.Now() + time.Minute; ; r.world.Run(2 * time.Millisecond) {
 		r.Clock += time.Second
+		if !r.unshared {
+			r.NoteFound("m2", r.progress().Tail.GetAttachment())
+		}
 		r.Tick()
 		r.CommitAll()
 		if r.Limit(r.Head); holds() {
@@ -216,6 +223,39 @@ func TestANewLeaderStartsNoSecondLogInABareMountPoint(t *testing.T) {
 	r.until("it fails, or goes on", func() bool { return r.failing() || r.Limit(step) == step })
 	r.wantLimit(r.Published)
 	r.check(errors.Join(os.Remove(r.dir), os.Rename(r.dir+"-away", r.dir)))
+	r.publishStep()
+}
+
+func TestALogThatOnlyItsLeaderFindsNeverCounts(t *testing.T) {
+	r := newRig(t, 1)
+	r.unshared = true
+	r.until("the table is copied", func() bool { return !r.Status().TableCopied.IsZero() })
+	step := r.AppendStep()
+	r.until("it waits, or goes on", func() bool { return r.describeUnfound() != "" || r.Limit(step) == step })
+	r.wantLimit(r.Published)
+
+	t.Log("the volume is mounted")
+	r.check(os.Rename(r.dir, r.dir+"-bare"))
+	stray := r.member.ID
+	r.until("it begins again", func() bool { return r.member.ID != stray })
+	r.unshared = false
+	r.publishStep()
+
+	t.Log("a later leader has the bare mount point again")
+	r.lead("m2", "m3")
+	r.check(errors.Join(os.RemoveAll(r.dir), os.Rename(r.dir+"-bare", r.dir)))
+	r.AppendStep()
+	r.untilProblem("not mounted")
+	r.wantLimit(r.Published)
+}
+
+func TestAnAttachmentThatAnEarlierReleaseNeverWroteIsStarted(t *testing.T) {
+	r := newRig(t, 1)
+	record, err := proto.MarshalOptions{}.MarshalAppend(logstate.Header(logstate.KindAttachment), &archivepb.Attachment{Id: 1, Writer: 1, After: uint64(r.Committed)})
+	r.check(err)
+	r.Propose(record)
+	r.CommitAll()
+	r.lead("m2", "m3")
 	r.publishStep()
 }
 

@@ -74,6 +74,9 @@ func (c *indexCopier) tick() {
 	case c.damage == nil && progress.Damaged[c.newest.Folder] != nil:
 		c.replace(progress.Damaged[c.newest.Folder])
 	case c.log.Now() >= c.reviewAt || progress.Table.Folder != c.reviewedTable:
+		if c.tail.Number == 0 && c.reviewedTable == "" { // Any trouble so far may be from before the log was started.
+			c.trouble = nil
+		}
 		c.reviewedTable = progress.Table.Folder
 		c.review()
 	case c.trouble != nil || progress.Table.Manifest == nil || progress.LogTrouble != nil || c.log.PublishedMap() == nil:

@@ -34,6 +34,7 @@ type Member struct {
 	Paused   bool
 	location Location
 	probe    probe
+	search   search
 
 	attached, lag, problems, tableCopied, indexCopied prometheus.Gauge
 	appendTime                                        prometheus.Histogram

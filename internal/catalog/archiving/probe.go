@@ -36,6 +36,7 @@ func (p *probe) works(now time.Duration) bool {
 
 // Tick probes the archive, if that is due.
 func (m *Member) Tick(env loop.Env, log *logstate.View) {
+	m.searchLog(env, log)
 	p, now := &m.probe, env.Now()
 	if log.Published != p.published || log.Head <= log.Published {
 		p.published, p.waitingSince = log.Published, now

@@ -24,8 +24,8 @@ type Attachment struct {
 	// After is the newest position that was committed when the archive was attached or detached.
 	After    index.Position
 	Detached bool
-	// Unwritten is set from an attach until a leader has written to the archive. After that, an empty store is the wrong one.
-	Unwritten bool
+	// Unconfirmed is set from an attach until most members have found its log in the store.
+	Unconfirmed bool
 	// Fenced is set once a restored catalog is known to have taken the archive over. Ahead is where the archive
 	// was seen to end, if it has entries that the log lacks. Overruled is set by a detach in spite of either.
 	Fenced    bool
@@ -41,7 +41,7 @@ func (a Attachment) Attached() bool { return a.ID != 0 && !a.Detached }
 
 func (a Attachment) append(dst []byte) []byte {
 	dst, err := proto.MarshalOptions{}.MarshalAppend(dst, &archivepb.Attachment{
-		Id: a.ID, Writer: a.Writer, Ancestors: []byte(a.Ancestors), After: uint64(a.After), Unwritten: a.Unwritten,
+		Id: a.ID, Writer: a.Writer, Ancestors: []byte(a.Ancestors), After: uint64(a.After), Confirmed: a.Attached() && !a.Unconfirmed,
 		Detached: a.Detached, Fenced: a.Fenced, Ahead: uint64(a.Ahead), Heeded: a.Detached && !a.Overruled,
 	})
 	if err != nil {
@@ -57,7 +57,7 @@ func readAttachment(r *codec.Reader) Attachment {
 	}
 	return Attachment{
 		Attachment: archive.Attachment{ID: m.Id, Writer: m.Writer, Ancestors: archive.Ancestors(m.Ancestors)}, After: index.Position(m.After),
-		Detached: m.Detached, Fenced: m.Fenced, Ahead: index.Position(m.Ahead), Overruled: m.Detached && !m.Heeded, Unwritten: m.Unwritten,
+		Detached: m.Detached, Fenced: m.Fenced, Ahead: index.Position(m.Ahead), Overruled: m.Detached && !m.Heeded, Unconfirmed: m.Id != 0 && !m.Detached && !m.Confirmed,
 	}
 }
 

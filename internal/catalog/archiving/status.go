@@ -49,7 +49,7 @@ func (g *Gate) obstacle() string {
 	case g.hung():
 		return fmt.Sprintf("the archive has not answered the catalog's leader for %v%s", g.run.Waited().Round(time.Second), orDetach)
 	}
-	return ""
+	return g.describeUnfound()
 }
 
 // DescribeStall tells operators that changes wait for the archive, or returns "".
@@ -122,7 +122,7 @@ const stuckAfter = 5 * time.Second
 // obstacle says why a copy of the index is getting nowhere, or returns nil.
 func (c *indexCopier) obstacle() error {
 	switch d := c.draft; {
-	case c.trouble != nil && c.log.Age() >= stuckAfter && c.tail.Number != 0:
+	case c.trouble != nil && c.log.Age() >= stuckAfter && (c.tail.Number != 0 || c.reviewedTable != ""):
 		return c.trouble
 	case d == nil || d.complete() || c.log.Now()-d.progressAt < stuckAfter:
 		return nil

@@ -42,7 +42,7 @@ func (g *Gate) Verify(id uint64) (control.Verification, error) {
 	if err := g.checkAttached(); err != nil {
 		return control.Verification{}, err
 	}
-	if g.hung() {
+	if g.hung() || g.describeUnfound() != "" {
 		return control.Verification{}, errors.New(g.obstacle())
 	}
 	r, all := g.run, g.run.verifications
@@ -50,7 +50,7 @@ func (g *Gate) Verify(id uint64) (control.Verification, error) {
 		return all[i].result, nil
 	}
 	progress := r.Progress()
-	firstCopies := progress.Table.Manifest == nil || r.index.newest.Manifest == nil && g.log.Published > 0 && r.index.obstacle() == nil
+	firstCopies := g.founding() || progress.Table.Manifest == nil || r.index.newest.Manifest == nil && g.log.Published > 0 && r.index.obstacle() == nil
 	if firstCopies && progress.TableTrouble == nil && !g.failing() {
 		return control.Verification{}, nil // They are being made, or looked for.
 	}
