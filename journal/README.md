@@ -138,6 +138,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [peers](peers.md) | Without the catalog a group answers under peer leases, and two of three as a pair. It refuses 0.39% during additions. A question for each batch came first, and was too slow. | By [panel](panel.md). |
 | [terms](terms.md) | Peer leases end after 35 s, which the catalog waits out. Endless answers without a catalog, unaided recovery and true answers cannot all be had. | By [panel](panel.md). |
 | [panel](panel.md) | One panel of up to nine processes bounds the published position without the catalog, for as long as the operator sets. A dead group waits for no term. | |
+| [lagging-followers-renew-panels](lagging-followers-renew-panels.md) | Followers that lag can renew a closed panel. That is safe, since they are then no witnesses of its close. | |
 | [restores-that-cannot-be-told](restores-that-cannot-be-told.md) | Three harmful restores look just like sound ones, so the manual names them. | |
 | [marks](marks.md) | New epochs are even, so only what an older release wrote is excused for lacking one. | |
 | [identity-of-a-log](identity-of-a-log.md) | A log is known by its founding entry, which every release has. Each restore adds a random number. | |
@@ -276,6 +277,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [add-waits-for-the-index](bug-add-waits-for-the-index.md) | `Add` waited for the index, and past its deadline. |
 | [addresses-end-search](bug-addresses-end-search.md) | Some addresses kept Helia or Kubo from a provider that had the content. |
 | [after-the-conversion](bug-after-the-conversion.md) | An upgrade left a denial unsent, and restores mishandled the rebuilds that it starts. |
+| [allow-of-content-never-denied](bug-allow-of-content-never-denied.md) | `content allow` of a CID that was never denied exited with 0. |
 | [allow-rereads-everything](bug-allow-rereads-everything.md) | Widening the policy for one provider read a whole chain anew. |
 | [announce-sets-status](bug-announce-sets-status.md) | A stranger's announce changed the status of another's advertisement. |
 | [another-index](bug-another-index.md) | Readers took answers from another index. |
@@ -296,6 +298,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [busy-gossip-drops-announces](bug-busy-gossip-drops-announces.md) | One publisher's gossip made workers drop the announces of others. |
 | [busy-mirror-starves-rebuild](bug-busy-mirror-starves-rebuild.md) | A rebuild never ended while two publishers kept advertising. |
 | [busy-reader-downs-haproxy](bug-busy-reader-downs-haproxy.md) | One busy reader made the supplied HAProxy refuse everyone. |
+| [busy-replacement-starves-others](bug-busy-replacement-starves-others.md) | A context that was replaced all the time kept `Run` from all other replacements. |
 | [busy-service-gives-other-index-the-chain](bug-busy-service-gives-other-index-the-chain.md) | A busy service gave its chain to another index at the same URL. |
 | [cache-ignores-queries](bug-cache-ignores-queries.md) | A cache that ignores queries let a reindex open at an old head. |
 | [cached-head-undoes-removal](bug-cached-head-undoes-removal.md) | A cached head made a reindex or a rebuild undo changes. |
@@ -310,9 +313,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [class-hides-protocol](bug-class-hides-protocol.md) | A default answer lost a protocol or a host that only an old context had. |
 | [client-forgets-members](bug-client-forgets-members.md) | Workers never learnt of new members. |
 | [clients-stay-on-dead-fronts](bug-clients-stay-on-dead-fronts.md) | Clients spent all their tries on dead fronts, again and again. |
+| [command-serves-others-replacements](bug-command-serves-others-replacements.md) | Beside a busy service, `publish` timed out although its content was listed. |
 | [conversion-misses-crowded-bucket](bug-conversion-misses-crowded-bucket.md) | A conversion to small contexts could grow a crowded bucket to 80 MB. |
 | [copy-lacks-parts](bug-copy-lacks-parts.md) | A copy that lacked parts replaced the only sound one. |
 | [copy-of-records-fails-lookups](bug-copy-of-records-fails-lookups.md) | A gateway's copy of the records failed where having none worked. |
+| [crash-loses-note-of-removal](bug-crash-loses-note-of-removal.md) | A worker's crash lost the note of an acknowledged removal. |
 | [crowding-counts-removed](bug-crowding-counts-removed.md) | The crowding quota counted removed entries, and stopped honest providers. |
 | [crowding-counts-repeats](bug-crowding-counts-repeats.md) | Repeats used up the crowding quota. |
 | [cut-server-empties-stock-answers](bug-cut-server-empties-stock-answers.md) | IPNI's own reader said "nobody" when its server was cut off for seconds. |
@@ -338,6 +343,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [elections-restart-reading](bug-elections-restart-reading.md) | Frequent elections kept a large copy from ever counting. |
 | [elections-restart-wait](bug-elections-restart-wait.md) | Each election started the wait of 40 s for dead processes again. |
 | [empty-folders-answer-nobody](bug-empty-folders-answer-nobody.md) | A restart on empty folders founded a new index that said nobody has anything. |
+| [empty-lines-escape-header-limit](bug-empty-lines-escape-header-limit.md) | Empty lines before a request escaped the limits on headers. |
 | [empty-member-ends-terms](bug-empty-member-ends-terms.md) | Lookups stop 35 s after the leader is lost if a majority of the members runs only with an empty one. |
 | [empty-override](bug-empty-override.md) | An `Override` without providers did not hide the provider's extended providers. |
 | [empty-spare-counted](bug-empty-spare-counted.md) | An empty spare counted as a complete node. |
@@ -384,6 +390,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [hamt-rate-limit](bug-hamt-rate-limit.md) | A HAMT never got through a publisher's rate limit. |
 | [hamt-restarts-at-each-refusal](bug-hamt-restarts-at-each-refusal.md) | A HAMT never got past a rate limit that answers 403. |
 | [hand-over-holds-up-changes](bug-hand-over-holds-up-changes.md) | A hand-over whose groups had failed held up takedowns in every group. |
+| [hand-over-to-lagging-member](bug-hand-over-to-lagging-member.md) | A slow leader handed over to a member that was far behind. |
 | [healthy-with-dead-worker](bug-healthy-with-dead-worker.md) | Status said Healthy with a dead worker, or with one or two members. |
 | [helia-hides-errors](bug-helia-hides-errors.md) | Through Helia, a failed lookup looked like content that nobody has. |
 | [history-lacks-forget](bug-history-lacks-forget.md) | The history lacked `front forget`. |
@@ -466,6 +473,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [one-key-estimate](bug-one-key-estimate.md) | A node that had begun to copy said that the index had one key. |
 | [one-machine-holds-a-group](bug-one-machine-holds-a-group.md) | Without zones, a group's three nodes were put on one machine. |
 | [one-url-two-indexes](bug-one-url-two-indexes.md) | One URL with two indexes behind it was followed to either. |
+| [only-member-cannot-be-replaced](bug-only-member-cannot-be-replaced.md) | `catalog replace` failed in a catalog of one member. |
 | [open-ignores-skip](bug-open-ignores-skip.md) | `catalog open` succeeded after a skip by hand had lost acknowledged advertisements. |
 | [open-misses-late-publisher](bug-open-misses-late-publisher.md) | `catalog open` missed that a later publisher's order was unknown. |
 | [open-misses-new-publisher](bug-open-misses-new-publisher.md) | `catalog open` succeeded without a publisher that had first announced after the last saved orders. |
@@ -522,6 +530,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [reindex-reverts-protocol](bug-reindex-reverts-protocol.md) | After a reindex, a run took a context's protocol from the operator's backup. |
 | [relay-mixes-indexes](bug-relay-mixes-indexes.md) | A relay with the URLs of two indexes made readers say "nobody has it". |
 | [relieved-group-stays-full](bug-relieved-group-stays-full.md) | After `group add` on disks that mostly held other files, the old group served nothing. |
+| [removal-drops-new-address](bug-removal-drops-new-address.md) | After a skip, `--remove` silently dropped the new `--addr`. |
 | [removal-held-behind-addition](bug-removal-held-behind-addition.md) | An addition showed before the removal that preceded it. |
 | [removal-pins-full-disks](bug-removal-pins-full-disks.md) | Old views kept a full group's disks full. |
 | [repair-adopts-killed-run](bug-repair-adopts-killed-run.md) | A copy of a `publish` folder could adopt the advertisement of a killed run. |
@@ -557,7 +566,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [restored-folder-replays-replace](bug-restored-folder-replays-replace.md) | A folder that was copied during a replacement did it again. |
 | [restored-folder-reverts-protocol](bug-restored-folder-reverts-protocol.md) | A restored folder brought back an old protocol after a fork. |
 | [restored-folder-undoes-settings](bug-restored-folder-undoes-settings.md) | A restored `publish` folder undid `--protocol` and `--addr`. |
+| [restored-service-keeps-stray](bug-restored-service-keeps-stray.md) | A restored service's removal was confirmed, and the content stayed listed. |
 | [restored-table-opens-empty](bug-restored-table-opens-empty.md) | A restored table with a damaged manifest was deleted, and a new index said "nobody". |
+| [restored-third-stage-empties-context](bug-restored-third-stage-empties-context.md) | A folder that was copied during a replacement removed the only copy of content. |
 | [retries-link-lookups](bug-retries-link-lookups.md) | By holding back answers, the index could sort relayed lookups by reader. |
 | [retry-after-counts-as-silence](bug-retry-after-counts-as-silence.md) | A publisher that asked for a pause was hidden as silent. |
 | [retry-after-delays-hiding](bug-retry-after-delays-hiding.md) | A dead server that sent `Retry-After` took 60 times as long to be hidden. |
@@ -598,6 +609,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [stale-backup](bug-stale-backup.md) | A backup could lack confirmed orders, or be empty. |
 | [stale-heads-stall-rejudging](bug-stale-heads-stall-rejudging.md) | After `provider allow`, a chain went back and forth between two stale heads for good. |
 | [stale-log-makes-its-own-witnesses](bug-stale-log-makes-its-own-witnesses.md) | Spares or a new archive vouched for the stale catalog that had filled them. |
+| [stale-notes-are-recalled](bug-stale-notes-are-recalled.md) | Workers recalled notes that were long settled. |
 | [stale-stand-in](bug-stale-stand-in.md) | A copy of the last head could stand in for a publisher for good. |
 | [stale-survivor-ignores-archive](bug-stale-survivor-ignores-archive.md) | A catalog answered although its archive showed that it had lost changes. |
 | [stall-alert-silent](bug-stall-alert-silent.md) | The alert for stalled acknowledgements stayed silent while the members could not write. |
@@ -610,14 +622,17 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [stranger-replaces-chain](bug-stranger-replaces-chain.md) | A stranger could wipe or revive a provider's content. |
 | [stranger-speaks](bug-stranger-speaks.md) | A stranger's address could reject or skip a provider's advertisements, or replace its chain. |
 | [stray-404](bug-stray-404.md) | One false 404 made the leader delete a copy or a segment. |
+| [stray-takes-acknowledged-addition](bug-stray-takes-acknowledged-addition.md) | Clearing a stray removed the only copy of an acknowledged upload. |
 | [superseding-opens-gap](bug-superseding-opens-gap.md) | Content that moved through a superseded context read as absent. |
 | [swapped-replace-succeeds](bug-swapped-replace-succeeds.md) | `catalog replace` with its arguments swapped changes nothing, and exits with 0. |
 | [sweep-restarts-walk](bug-sweep-restarts-walk.md) | The sweep kept a provider's second publisher from finishing its walk. |
 | [table-reads-other-columns](bug-table-reads-other-columns.md) | A table's header named one column, and another was read. |
+| [thawed-follower-revives-node](bug-thawed-follower-revives-node.md) | A thawed follower made a dead node look alive. |
 | [trim-outruns-member](bug-trim-outruns-member.md) | The members trimmed entries that a running member still needed. |
 | [trimmed-wipes-store](bug-trimmed-wipes-store.md) | A node that was told that the log was trimmed deleted a store which nobody could replace. |
 | [unbounded-handlers](bug-unbounded-handlers.md) | One address could keep a worker busy outside its queue, and fill the log with refused announces. |
 | [unfinished-replace-stalls-service](bug-unfinished-replace-stalls-service.md) | An unfinished replacement slowed every later `Add`. |
+| [unheard-relays-give-other-providers](bug-unheard-relays-give-other-providers.md) | A relayed reader gave another index's providers. |
 | [unit-cannot-bind-443](bug-unit-cannot-bind-443.md) | The systemd unit could not run the manual's front. |
 | [unlist-releases-held-provider](bug-unlist-releases-held-provider.md) | Taking a right away brought a held provider's removed content back. |
 | [unlisted-hash-function-is-refused](bug-unlisted-hash-function-is-refused.md) | The Go client refused a few valid CIDs. |
@@ -626,6 +641,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [unreadable-log-stops-start](bug-unreadable-log-stops-start.md) | A node or member whose log had one unreadable block never started again. |
 | [unreadable-node-counts-as-emptied](bug-unreadable-node-counts-as-emptied.md) | Nodes that could not read their data for a moment left the cluster waiting for an operator. |
 | [unsynced-folder](bug-unsynced-folder.md) | A power cut could take a whole new folder. |
+| [until-follows-new-providers-thief](bug-until-follows-new-providers-thief.md) | An index made by `--until` answered wrongly for a provider that began after the point. |
 | [until-forgets-later-publishers](bug-until-forgets-later-publishers.md) | An index that went back in time never caught up with later publishers. |
 | [until-refuses-old-releases-restore](bug-until-refuses-old-releases-restore.md) | `restore --until` can refuse the sound archive of a catalog that 949f21bb restored, unless it is given `--accept-rollback`. |
 | [updates-outrun-full-group](bug-updates-outrun-full-group.md) | Changes of metadata outgrew a full group's reserves, so `group add` never ended. |

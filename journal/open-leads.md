@@ -81,25 +81,15 @@ Seen, and not traced:
 
 From reading:
 
-- A worker that was down at `catalog open`, or whose step was fenced after it had noted an address, keeps a note that a later reindex recalls. If that backup has forgotten the head, the provider may need `accept-rollback`. A worker that restarts during a reindex may also renew a settled doubt about a fork.
 - A mirror that has not caught up when the index opens can later record a doubt about order, which the next reindex inherits.
-- A thawed follower can pass on a dead node's report. A slow leader may hand over to a member that is far behind.
-- `catalog replace` in a catalog of one member is refused with a confusing message.
-- Endless empty lines before a request may escape the limit on headers.
 - While a group is full, updates of extended providers are not held back, and repeated steps are counted twice.
 - Writing the table's copy to the archive starts again at each election.
 - A panic in the work that a pass's lookups share still ends the process.
-- A gateway without a pin is not ready while one of its two relays has never answered.
 
 ### Possible losses and wrong answers
 
 All are from reading.
 
-- Followers that lag can renew a panel beside a working leader.
-- Heads reach a worker's notes up to 1 s late. A reindex after a crash in that second may revive a removal, if the publisher then serves an older head.
-- An index made by `--until` follows a provider that is new since the point at all its later addresses, without its forks or skips.
 - The first leader after an attach can found the archive in a bare mount point. A top-level link to one counts as present.
 - Of two backups to one file at once, the older may win.
 - Under `skip-missing`, a stranger who relayed a chain first is still believed if the provider's own address has never answered, or has been silent for an hour.
-- `/metadata` may forget a removal after more than 8 bulk removals in 70 s.
-- A relayed reader that has heard only from relays of another index gives that index's providers.
