@@ -85,7 +85,7 @@ type Queue struct {
 	unpublished, held int
 	// fullGroup is a group that cannot log more data, or 0. Its nodes would have to spend their reserves on it, to reach the next map.
 	fullGroup index.GroupID
-	// updatedWhileFull is the size of the updates that have been taken since a group became full.
+	// updatedWhileFull is the size of the updates that have been admitted since a group became full.
 	updatedWhileFull int
 	// diskRoom is how much may be unpublished for the sake of the smallest such reserve, or 0 for no limit.
 	diskRoom int
@@ -114,8 +114,8 @@ type heldStep struct {
 	// copies is the most bytes that nodes may add to it.
 	copies  int
 	hasRuns bool
-	// awaitsRoom is set for an update that must wait while a group is full.
-	awaitsRoom bool
+	// update is its size if it changes records and came while a group was full, and otherwise 0.
+	update int
 	// room is how much may be unpublished when the step goes in.
 	room       int
 	receivedAt time.Duration
@@ -196,7 +196,9 @@ func (q *Queue) offer(by auth.Role, body []byte, wrap func([]byte) []byte, reply
 		room += smallStepReserve
 	}
 	held := heldStep{role: by, wrap: wrap, reply: reply, record: logstate.EncodeStep(q.log.Epoch, by, body), size: size, hasRuns: len(step.Runs) > 0, room: room, receivedAt: q.log.Now()}
-	held.awaitsRoom = q.updateMustWait(step, len(body))
+	if q.fullGroup != 0 && !held.hasRuns && q.updates(step.Command) {
+		held.update = len(body)
+	}
 	for _, run := range step.Runs {
 		held.entries, held.copies = held.entries+run.Len(), held.copies+q.mostCopies(run)
 	}
@@ -267,7 +269,7 @@ func (q *Queue) Admit() {
 		if bulk {
 			room = min(room, max(2*int(q.paceNow(q.log.Now())), leastPerGroup*len(q.log.Shards.Groups)))
 		}
-		if q.lacksDisk(s.held[0].role, s.held[0].hasRuns) || s.held[0].awaitsRoom && q.fullGroup != 0 || s.held[0].waitsFor(q.members.Overrun()) ||
+		if q.lacksDisk(s.held[0].role, s.held[0].hasRuns) || q.updateMustWait(s.held[0].update) || s.held[0].waitsFor(q.members.Overrun()) ||
 			s.unpublished >= min(shareOfFree*(room-q.unpublished), sharePerGroup*len(q.log.Shards.Groups)) {
 			q.turns, passed = append(q.turns, s), passed+1
 			continue
@@ -287,7 +289,7 @@ func (q *Queue) Admit() {
 			q.forgetIfIdle(s)
 			continue
 		}
-		step.record = nil
+		step.record, q.updatedWhileFull = nil, q.updatedWhileFull+step.update
 		q.awaiting = append(q.awaiting, step)
 		stored := step.size + step.copies
 		q.admitted = append(q.admitted, Step{step.at, stored, step.entries, q.log.Now(), step.receivedAt, s})

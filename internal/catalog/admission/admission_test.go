@@ -286,6 +286,23 @@ func TestUpdatesWaitForAFullGroupOnceTheyCouldOutrunItsReserves(t *testing.T) {
 	}
 }
 
+func TestAnUpdateThatIsTurnedAwayUsesNoneOfAFullGroupsRoom(t *testing.T) {
+	f := newFixture(1)
+	f.hear("a1", func(r *replication.Report) { r.LogFull, r.Backlog = true, stepSize*5/2 })
+	update := func(source string, size int) bool {
+		return f.offerStep(auth.Ingest, control.Step{Source: source, Command: slices.Repeat([]byte("u"), size)})
+	}
+	for range 2 {
+		if update("stuck", 3*stepSize) || update("stuck", stepSize) {
+			t.Fatal("a step has passed one that waits")
+		}
+		f.dropHeld(func(*source) bool { return true })
+	}
+	if !update("other", stepSize) {
+		t.Error("steps that never reached the log have used up the room")
+	}
+}
+
 func TestWorkersCutStepsToTheSmallestReserve(t *testing.T) {
 	f := newFixture(1)
 	if got := f.LimitEntries(0); got != 0 {

@@ -6,7 +6,6 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
-	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // LogRoom returns how many more bytes the log may keep for degraded groups before additions wait, and before
@@ -31,17 +30,10 @@ func (q *Queue) AdditionsWait() bool {
 	return additions == 0 || q.fullGroup != 0
 }
 
-// updateMustWait counts a step of some size that changes records while a group is full, and reports whether the reserves could not take it.
+// updateMustWait reports whether a full group's reserves could not take so many more bytes of steps that change records.
 // Some go in, since a chain's removals wait behind its updates.
-func (q *Queue) updateMustWait(step control.Step, size int) bool {
-	if q.fullGroup == 0 || len(step.Runs) > 0 || !q.updates(step.Command) {
-		return false
-	}
-	if q.updatedWhileFull+size > cmp.Or(q.diskRoom, smallStepReserve) {
-		return true
-	}
-	q.updatedWhileFull += size
-	return false
+func (q *Queue) updateMustWait(size int) bool {
+	return size > 0 && q.fullGroup != 0 && q.updatedWhileFull+size > cmp.Or(q.diskRoom, smallStepReserve)
 }
 
 // LimitEntries lowers a limit on a step's entries, where 0 is none, so that a step fits in what the smallest reserve lets be unpublished.

@@ -2,8 +2,10 @@ package ledger
 
 import "slices"
 
-// Updates reports whether the op may give a context a new record.
-func (op Op) Updates() bool { return op.Action.Changes() && !op.Ad.Remove && len(op.Ad.Metadata) > 0 }
+// Updates reports whether the op may give a record new metadata or extended providers.
+func (op Op) Updates() bool {
+	return op.Action.Changes() && !op.Ad.Remove && (len(op.Ad.Metadata) > 0 || op.Ad.Extends)
+}
 
 // Updates implements control.Ledger.
 func (Ledger) Updates(command []byte) bool {

@@ -9,3 +9,9 @@ func TestOnlyAStepWithMetadataUpdates(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepWithOnlyExtendedProvidersUpdatesToo(t *testing.T) {
+	if !(Ledger{}).Updates(encode(&stamped{Command: &Advance{Ops: []Op{{Ad: Ad{ContextID: []byte("c"), Extends: true}}}}})) {
+		t.Error("it would not wait for a full group")
+	}
+}
