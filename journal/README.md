@@ -283,6 +283,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [another-index](bug-another-index.md) | Readers took answers from another index. |
 | [archive-log-omits-deletions](bug-archive-log-omits-deletions.md) | `archive log` had no line for a provider that was deleted or hidden for silence. |
 | [archive-restore-erases-worker-note](bug-archive-restore-erases-worker-note.md) | A restore from the archive erased a worker's note of a lost takedown. |
+| [attach-fails-while-it-succeeds](bug-attach-fails-while-it-succeeds.md) | `archive attach` exited with 2 while its copy was being made. |
 | [attach-hides-the-old-backup](bug-attach-hides-the-old-backup.md) | Attaching an archive again hid its old backup before there was a new one. |
 | [avoided-relay-is-never-probed](bug-avoided-relay-is-never-probed.md) | A reader could leave a relay for good. |
 | [backlog-eats-reserve](bug-backlog-eats-reserve.md) | Advertisements that waited used up a full group's reserve before `group add` could relieve it. |
@@ -359,6 +360,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [firewall-silence](bug-firewall-silence.md) | The workers' own firewall got healthy providers hidden and deleted. |
 | [first-backup-undoes-removal](bug-first-backup-undoes-removal.md) | Restoring a publisher's first backup undid a removal. |
 | [first-key-unsalted](bug-first-key-unsalted.md) | The first key of Oblivious HTTP could never be forgotten. |
+| [first-leader-founds-bare-mount](bug-first-leader-founds-bare-mount.md) | The leader at an attach could found the archive in a bare mount point. |
 | [first-relay-calls-entries-missing](bug-first-relay-calls-entries-missing.md) | A relay that came first could have a provider's entries skipped. |
 | [first-release-reset-blocks-open](bug-first-release-reset-blocks-open.md) | A reset by release 92966d8 made every later `catalog open` refuse. |
 | [flood-fills-the-disk-ahead-of-others](bug-flood-fills-the-disk-ahead-of-others.md) | A flood's first reads got other readers refused. |
@@ -378,6 +380,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [frozen-worker-disk](bug-frozen-worker-disk.md) | A worker whose disk hung kept its chains, and ingested nothing. |
 | [full-disk-hides-acknowledged](bug-full-disk-hides-acknowledged.md) | Nodes that could not flush acknowledged what they never stored, and lookups failed. |
 | [full-group-has-no-cure](bug-full-group-has-no-cure.md) | A group with full disks could not log the very orders that would relieve it. |
+| [full-group-miscounts-updates](bug-full-group-miscounts-updates.md) | While a group was full, some updates were not counted, and others many times. |
 | [full-group-outruns-reserve](bug-full-group-outruns-reserve.md) | With several groups, a full one could not be relieved. |
 | [full-spare-takes-the-place](bug-full-spare-takes-the-place.md) | A spare with a full disk was chosen over a sound one. |
 | [full-worker-forgets-publishers](bug-full-worker-forgets-publishers.md) | A worker with a full disk acknowledged publishers that it could not note. |
@@ -427,6 +430,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [leaver-keeps-old-address](bug-leaver-keeps-old-address.md) | A replaced node with its group's last copy was of no use at a new address. |
 | [legal-http-ends-connection](bug-legal-http-ends-connection.md) | Legal HTTP ended or stalled a sound connection. |
 | [libp2p-move](bug-libp2p-move.md) | A libp2p publisher that moved was not followed while its old process ran. |
+| [link-to-bare-mount-takes-copy](bug-link-to-bare-mount-takes-copy.md) | A copy went into a bare mount point that a top-level link led to. |
 | [list-forgets-gap](bug-list-forgets-gap.md) | Moving content vanished while a list was applied. |
 | [lists-read-wrong-part](bug-lists-read-wrong-part.md) | A title, a column named `piece_cid` or a defanged URL made a list mean other content. |
 | [log-outgrows-retention](bug-log-outgrows-retention.md) | One dead member made the others' logs grow to eight times the retention. |
@@ -469,6 +473,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [old-pin-splits-the-padding](bug-old-pin-splits-the-padding.md) | With an outgrown pin, the relay saw two sizes of response. |
 | [old-restore-fails-verify](bug-old-restore-fails-verify.md) | A sound archive was refused after a restore by an earlier release. |
 | [old-site-answers-after-reattach](bug-old-site-answers-after-reattach.md) | An old site answered again once its successor had detached and attached. |
+| [older-backup-wins](bug-older-backup-wins.md) | Of two backups to one file at once, the older could win. |
 | [older-copy-waits-out-timeout](bug-older-copy-waits-out-timeout.md) | `publish` from an older copy waited out its timeout. |
 | [one-key-estimate](bug-one-key-estimate.md) | A node that had begun to copy said that the index had one key. |
 | [one-machine-holds-a-group](bug-one-machine-holds-a-group.md) | Without zones, a group's three nodes were put on one machine. |
@@ -643,6 +648,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [unsynced-folder](bug-unsynced-folder.md) | A power cut could take a whole new folder. |
 | [until-follows-new-providers-thief](bug-until-follows-new-providers-thief.md) | An index made by `--until` answered wrongly for a provider that began after the point. |
 | [until-forgets-later-publishers](bug-until-forgets-later-publishers.md) | An index that went back in time never caught up with later publishers. |
+| [until-obeys-refused-allow](bug-until-obeys-refused-allow.md) | `restore --until` obeyed an `allow` that the index had refused. |
 | [until-refuses-old-releases-restore](bug-until-refuses-old-releases-restore.md) | `restore --until` can refuse the sound archive of a catalog that 949f21bb restored, unless it is given `--accept-rollback`. |
 | [updates-outrun-full-group](bug-updates-outrun-full-group.md) | Changes of metadata outgrew a full group's reserves, so `group add` never ended. |
 | [upgrade-never-starts-attached-archive](bug-upgrade-never-starts-attached-archive.md) | If 949f21bb attached an archive and never wrote to it, changes wait after the upgrade until `archive detach`. |
