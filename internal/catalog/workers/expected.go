@@ -44,7 +44,10 @@ func (l workerList) append(dst []byte) []byte {
 	for _, name := range slices.Sorted(maps.Keys(l.urls)) {
 		dst = codec.AppendBytes(codec.AppendBytes(dst, name), l.urls[name])
 	}
-	return codec.AppendTexts(codec.AppendBytes(dst, endOfURLs), l.everReached)
+	if len(l.everReached) > 0 {
+		dst = codec.AppendTexts(codec.AppendBytes(dst, endOfURLs), l.everReached)
+	}
+	return dst
 }
 
 func (l workerList) Apply(t table.Writer) error {
