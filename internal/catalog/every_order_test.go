@@ -2,15 +2,16 @@ package catalog
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
@@ -25,8 +26,10 @@ type tabledOrder struct {
 	order  any
 	first  []any
 	spares bool
-	// refused is set where the stage lacks what the order is about, such as a chain or an archive. It must then change nothing.
-	refused bool
+	// subject gives the stage what the order is about, such as a chain or an archive. Without that, it must be refused.
+	subject func(*stage)
+	// leaves is a part of describeEffects that only the order makes true.
+	leaves string
 }
 
 const somePeer, otherPeer = "\x00\x01p", "\x00\x01q"
@@ -50,10 +53,10 @@ var everyOrder = map[string]tabledOrder{
 	"provider quota":            {order: &ledger.Order{Verb: ledger.AmendQuota, Quota: ledger.Quota{Hashes: 5}}},
 	"provider quota --reset":    {order: &ledger.Order{Verb: ledger.SetQuota}},
 	"provider skip-missing":     {order: &ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped}},
-	"provider skip":             {order: &ledger.Order{Verb: ledger.Skip, Peer: somePeer, Ad: cid.MustParse("bafkqaalb")}, refused: true},
-	"provider accept":           {order: &ledger.Order{Verb: ledger.Accept, Peer: somePeer}, refused: true},
-	"provider accept-rollback":  {order: &ledger.Order{Verb: ledger.AcceptRollback, Peer: somePeer}, refused: true},
-	"provider reset":            {order: &ledger.Order{Verb: ledger.Reset, Peer: somePeer}, refused: true},
+	"provider skip":             {order: &ledger.Order{Verb: ledger.Skip, Peer: somePeer, Ad: secondAd}, subject: (*stage).blockChain, leaves: "cursor " + secondAd.String()},
+	"provider accept":           {order: &ledger.Order{Verb: ledger.Accept, Peer: somePeer, Ad: secondAd}, subject: (*stage).blockChain, leaves: "accepted " + secondAd.String()},
+	"provider accept-rollback":  {order: &ledger.Order{Verb: ledger.AcceptRollback, Peer: somePeer}, subject: (*stage).holdProvider, leaves: "held false"},
+	"provider reset":            {order: &ledger.Order{Verb: ledger.Reset, Peer: somePeer}, subject: (*stage).storeProvider, leaves: "1 resends"},
 	"provider import":           {order: beginImport},
 	"catalog small-contexts":    {order: &ledger.Order{Verb: ledger.SetSmallLimit, SmallLimit: ledger.SmallLimit{Fixed: true, Entries: 4}}},
 	"catalog open":              {order: control.Order{Open: true, AcceptRollback: true}, first: []any{beginImport}},
@@ -71,10 +74,10 @@ var everyOrder = map[string]tabledOrder{
 	"key retire":                {order: control.Order{RetireKeys: true}, first: []any{control.Order{RotateKey: true}}},
 	"key size":                  {order: control.Order{PinBits: new(uint8(9))}},
 	"ingest resume":             {order: control.Order{ResumeIngestion: true}},
-	"ingest forget":             {order: control.Order{ForgetWorker: "w"}, refused: true},
-	"front forget":              {order: control.Order{ForgetFront: "f"}, refused: true},
-	"archive attach":            {order: control.Order{AttachArchive: true}, refused: true},
-	"archive detach":            {order: control.Order{DetachArchive: true}, refused: true},
+	"ingest forget":             {order: control.Order{ForgetWorker: "w"}, subject: (*stage).loseWorker, leaves: "0 workers down"},
+	"front forget":              {order: control.Order{ForgetFront: "f"}, subject: (*stage).loseFront, leaves: "0 fronts down"},
+	"archive attach":            {order: control.Order{AttachArchive: true}, subject: (*stage).detachArchive, leaves: "archived true"},
+	"archive detach":            {order: control.Order{DetachArchive: true}, subject: (*stage).attachArchive, leaves: "archived false"},
 }
 
 func TestTheTableHasEveryOrderOfTheCatalog(t *testing.T) {
@@ -132,6 +135,17 @@ func (s *stage) runCommand(name string, order any, hold func(c *command, send fu
 
 func atOnce(_ *command, send func()) { send() }
 
+func (s *stage) loseFirstReply() func(*command, func()) {
+	sent := 0
+	return func(c *command, send func()) {
+		if sent++; sent == 1 {
+			c.deaf = true
+			s.w.After(control.CallTimeout+soon, func() { c.deaf = false })
+		}
+		send()
+	}
+}
+
 func (s *stage) finish(c *command, refused bool) {
 	s.Helper()
 	if s.within(30*time.Second, "the command has ended", func() bool { return c.outcome != nil }); (*c.outcome != nil) != refused {
@@ -161,6 +175,9 @@ func (row tabledOrder) stage(t *testing.T) *stage {
 		}
 	}
 	s.w.Run(soon)
+	if row.subject != nil {
+		row.subject(s)
+	}
 	for i, order := range row.first {
 		s.finish(s.runCommand(fmt.Sprint("first", i), order, atOnce), false)
 		s.w.Run(4 * time.Second)
@@ -171,8 +188,11 @@ func (row tabledOrder) stage(t *testing.T) *stage {
 // describeEffects returns all that the order named "tested" may have left.
 func (s *stage) describeEffects() string {
 	s.w.Run(4 * time.Second)
-	orders, err := ledger.Client{Catalog: stagedQueries{s: s, c: s.startCommand("observer", nil)}}.PastOrders(s.Context())
-	if err != nil {
+	observer := ledger.Client{Catalog: stagedQueries{s: s, c: s.startCommand("observer", nil)}}
+	orders, err := observer.PastOrders(s.Context())
+	chain, chainErr := observer.Publisher(s.Context(), somePeer, true)
+	provider, providerErr := observer.Provider(s.Context(), somePeer)
+	if err := errors.Join(err, chainErr, providerErr); err != nil {
 		s.Fatal(err)
 	}
 	var history []string
@@ -184,7 +204,9 @@ func (s *stage) describeEffects() string {
 	_, l := s.leader()
 	m := l.state.Shards
 	return fmt.Sprintf("history %q, %d groups, moving %v, node a in group %d, %d keys for %d bits, %d members, imports %q",
-		history, len(m.Groups), l.status().Moving, m.GroupOf("a"), len(m.OHTTP.Accepted()), m.OHTTP.PlannedBits, len(l.members()), l.state.Imports)
+		history, len(m.Groups), l.status().Moving, m.GroupOf("a"), len(m.OHTTP.Accepted()), m.OHTTP.PlannedBits, len(l.members()), l.state.Imports) +
+		fmt.Sprintf(", cursor %s, accepted %s, held %v, %d resends, %d workers down, %d fronts down, archived %v",
+			chain.Cursor, chain.Accepted.Ad, provider.Held, provider.Resends, len(l.status().WorkersDown), len(l.status().FrontsDown), l.archiveState.Attached())
 }
 
 func (s *stage) noted() bool {
@@ -209,21 +231,11 @@ func TestEveryOrderIsCarriedOutWholeAndOnceOrNotAtAll(t *testing.T) {
 				return got
 			}
 			nothing = try("no order", func(*stage) {})
-			whole = try("no fault", func(s *stage) { s.finish(s.runCommand("tested", row.order, atOnce), row.refused) })
-			if (whole == nothing) != row.refused {
+			whole = try("no fault", func(s *stage) { s.finish(s.runCommand("tested", row.order, atOnce), false) })
+			if whole == nothing || row.leaves != "" && (strings.Contains(nothing, row.leaves) || !strings.Contains(whole, row.leaves)) {
 				t.Fatalf("it makes %s of %s", whole, nothing)
 			}
-			try("lost reply", func(s *stage) {
-				sent := 0
-				c := s.runCommand("tested", row.order, func(c *command, send func()) {
-					if sent++; sent == 1 {
-						c.deaf = true
-						s.w.After(control.CallTimeout+soon, func() { c.deaf = false })
-					}
-					send()
-				})
-				s.finish(c, row.refused)
-			}, whole)
+			try("lost reply", func(s *stage) { s.finish(s.runCommand("tested", row.order, s.loseFirstReply()), false) }, whole)
 			try("late request", func(s *stage) {
 				var late func()
 				c := s.runCommand("tested", row.order, func(_ *command, send func()) { late = send })
@@ -242,6 +254,23 @@ func TestEveryOrderIsCarriedOutWholeAndOnceOrNotAtAll(t *testing.T) {
 					process.Start()
 					s.leader()
 				}, nothing, whole)
+			}
+		})
+	}
+}
+
+func TestAnOrderWithoutItsSubjectIsRefusedAndLeavesNothing(t *testing.T) {
+	nothing := tabledOrder{}.stage(t).describeEffects()
+	for name, row := range everyOrder {
+		if row.subject == nil {
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
+			s := tabledOrder{}.stage(t)
+			s.finish(s.runCommand("tested", row.order, atOnce), true)
+			s.finish(s.runCommand("tested again", row.order, s.loseFirstReply()), true)
+			if got := s.describeEffects(); got != nothing {
+				t.Errorf("it makes %s of %s", got, nothing)
 			}
 		})
 	}

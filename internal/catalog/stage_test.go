@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/index"
@@ -25,6 +26,8 @@ type stage struct {
 	w       *world.World
 	members []*world.Process
 	nodes   []*fakeNode
+	// archive is given to each member as it starts.
+	archive archiving.Location
 }
 
 // A fakeNode has each target on disk at once and prepares for it, unless it is told otherwise.
@@ -60,7 +63,7 @@ func newStageOf(t *testing.T, nodes ...string) *stage {
 	addrs := []loop.Addr{"m1", "m2", "m3"}
 	for _, addr := range addrs {
 		s.members = append(s.members, s.w.Add(addr, auth.Catalog, func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
-			return Open(env, Config{Self: addr, Members: addrs, FS: fs, Dir: "catalog", Ledger: ledger.New(), Format: index.Compact, Nodes: len(nodes), Log: log})
+			return Open(env, Config{Self: addr, Members: addrs, FS: fs, Dir: "catalog", Ledger: ledger.New(), Format: index.Compact, Nodes: len(nodes), Archive: s.archive, Log: log})
 		}))
 		s.members[len(s.members)-1].Start()
 	}
