@@ -20,7 +20,7 @@ import (
 	"github.com/hushdex/hushdex/internal/stream"
 )
 
-// nodeSilence is longer than a node takes over a lookup in doubt while a leader is elected.
+// nodeSilence is longer than a node takes over a lookup in doubt while a leader is elected. One that takes longer on an idle stream is sent again.
 const nodeSilence = 2 * time.Second
 
 type nodeTarget = route.Target[forward.Query]
@@ -208,7 +208,7 @@ func (x *exchange) forward(p *admission.Pass, id int, busy bool) {
 
 func (x *exchange) newCall(id int, now time.Time) *forwarded {
 	c := calls.Get().(*forwarded)
-	c.exchange, c.id = x, id
+	c.exchange, c.id, c.IfPostponed = x, id, x.LastDeadline()
 	c.Query, c.Slot, c.Deadline, c.Caller = x.passedOn(x.Queries[id]), x.Queries[id].Key.Slot(), x.TicketAt(now).Deadline, c
 	return c
 }

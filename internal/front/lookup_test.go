@@ -79,6 +79,31 @@ func TestLookupsInDoubtHoldUpNoOthers(t *testing.T) {
 	})
 }
 
+func TestALookupInDoubtMayWaitOutALostNodesLease(t *testing.T) {
+	for _, replicasLeft := range []int{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t, index.Compact)
+			c.fill(500)
+			end := time.Now().Add(4200 * time.Millisecond)
+			for i, n := range c.nodes[:3] {
+				n.inDoubt.Store(true)
+				n.cutOff.Store(i >= replicasLeft)
+			}
+			go func() {
+				for ; time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+					for _, n := range c.nodes[:3] {
+						n.readIndexTakes.Store(int64(time.Until(end)))
+					}
+					go c.nodes[3].lookUp(certain) // as other readers do
+				}
+			}()
+			synctest.Wait()
+			c.nodes[3].wantAnswer(low, c.nodes[3].lookUp(low)[0])
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
 func TestHundredsOfLookupsThatWaitHoldUpNoOthers(t *testing.T) {
 	for name, harm := range map[string]func(*testNode){
 		"in doubt": func(n *testNode) { n.inDoubt.Store(true); n.readIndexTakes.Store(int64(800 * time.Millisecond)) },

@@ -79,7 +79,9 @@ func (r *Request[Q]) Postponed(id int) {
 	defer r.To.router.mu.Unlock()
 	r.stopAwaiting(id)
 	for c := r.askers[id].first; c != nil; c = c.tryAt(r.To).twin {
-		c.postponed = true
+		if c.postponed = true; c.IfPostponed.After(c.Deadline) {
+			c.Deadline = c.IfPostponed
+		}
 	}
 }
 

@@ -81,6 +81,8 @@ type Call[Q comparable] struct {
 	Slot     index.Slot
 	Deadline time.Time
 	Caller   Caller
+	// IfPostponed, if it is later, becomes the Deadline once a target has said that the answer will take a while.
+	IfPostponed time.Time
 	// Gathers lets the first try wait for others until gatherFor has passed since its target's last request.
 	Gathers bool
 	// Own, if set, is the process's own replica of the slot, which the lookup prefers. It is in no table.

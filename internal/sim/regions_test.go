@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -102,9 +101,8 @@ func TestAcrossRegionsALeaderIsCutOffAsItPublishes(t *testing.T) {
 	})
 }
 
-// Expected to fail: this shows a known issue, and reports when that is gone. The next leader must finish
-// the round, which waits for the lease of the node that was lost. That is longer than a lookup in doubt waits.
-func TestKnownIssueLosingTheLeadersRegionRefusesAnswersThatWereChanging(t *testing.T) {
+// The next leader must finish the round, which waits for the lease of the node that was lost.
+func TestLookupsInDoubtWaitOutTheLossOfTheLeadersRegion(t *testing.T) {
 	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 3, 0)
 		c.spreadOverRegions()
@@ -115,8 +113,14 @@ func TestKnownIssueLosingTheLeadersRegionRefusesAnswersThatWereChanging(t *testi
 		c.change()
 		c.awaitDoubt(left)
 		crash(leader, c.nodes[region])
-		if !slices.ContainsFunc(keys, func(key index.Key) bool { _, err := c.ask(left, key); return err != nil }) {
-			t.Fatal("the bug is gone: take it off the README's known issues, and have this test expect no refusal")
+		w.Run(time.Second) // Elections vary. After a slow one, the first lookups find the catalog away, or run out of time.
+		if !c.inDoubt(left) {
+			t.Fatal("the doubt has ended already")
+		}
+		for _, key := range keys {
+			if took, err := c.ask(left, key); err != nil {
+				t.Fatalf("a lookup ended after %v with %v", took, err)
+			}
 		}
 		w.Run(2 * pastLease)
 		c.expectAnswering(left)

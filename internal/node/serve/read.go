@@ -37,17 +37,26 @@ type Batch struct {
 	Renewed time.Duration
 	// extension is what Allow and Extend have added to the time for all steps together.
 	extension atomic.Int64
-	Queries   []forward.Query
-	Held      lookup.Held
+	// doubted is set once a lookup has been in doubt. That may use the time for all steps, whatever the ticket says.
+	doubted atomic.Bool
+	Queries []forward.Query
+	Held    lookup.Held
 }
 
 // TicketAt returns the ticket for a step of the work that begins now. Each resource answers only for its own queue.
 func (b *Batch) TicketAt(now time.Time) admission.Ticket {
 	t := b.Ticket
 	if t.Arrived = now; b.Renewed > 0 {
-		t.Deadline = now.Add(min(b.Renewed, b.Arrived.Sub(now)+allSteps+time.Duration(b.extension.Load())))
+		t.Deadline = now.Add(min(b.Renewed, b.LastDeadline().Sub(now)))
+	} else if b.doubted.Load() && t.Deadline.Before(b.LastDeadline()) {
+		t.Deadline = b.LastDeadline()
 	}
 	return t
+}
+
+// LastDeadline returns when the time for all steps is up.
+func (b *Batch) LastDeadline() time.Time {
+	return b.Arrived.Add(allSteps + time.Duration(b.extension.Load()))
 }
 
 // Allow adds to the time for all steps.
@@ -174,6 +183,7 @@ func (r *attempt) end(p *admission.Pass) {
 		r.reading.view.Answered(r.answered, p.Now.Sub(r.arrived), s.queue.Shedding(p.Now))
 	}
 	if len(r.inDoubt) > 0 {
+		r.batch.doubted.Store(true)
 		d := &doubted{batch: r.batch, sink: r.sink, ids: r.inDoubt}
 		s.readIndex(len(d.ids), func(v *pinnedReading) {
 			d.reading, d.resolved = v, time.Now()

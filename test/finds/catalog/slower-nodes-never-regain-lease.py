@@ -13,12 +13,12 @@ neither for a node without a lease nor for an unserved group, and start every 12
 sync and report a target is always one round late. Nothing holds a round back to let it in.
 """
 
-import asyncio
 import threading
 
 from blocks import hashes, json_announce
 from hx import *
 from ipni import Chain, Server
+from regions import move_away
 
 private_namespaces()
 RTT = 0 if CONTROL else float(os.environ.get("RTT", "0.25"))
@@ -32,39 +32,10 @@ def start_slowly(p: Proc) -> None:
     p.child = spawn([*strace, HUSHDEX, *p.args(p.c.credentials, p.c.catalog())], p.log)
 
 
-async def carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
-    later = asyncio.get_running_loop().call_later
-    try:
-        while data := await source.read(1 << 20):
-            later(RTT / 2, lambda piece: sink.is_closing() or sink.write(piece), data)
-    except OSError:
-        pass
-    later(RTT / 2, sink.close)
-
-
-def move_away(c: Cluster, far: list[Proc]) -> None:
-    """Sends the mesh connections between some processes and the rest through a proxy that delays them."""
-    loop = asyncio.new_event_loop()
-    c.nft("table ip far { chain out { type nat hook output priority -100; }\n}\n")
-    for p in c.procs:
-
-        async def join(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, port: int = p.mesh_port) -> None:
-            try:
-                back, forth = await asyncio.open_connection("127.0.0.1", port)
-            except OSError:
-                return writer.close()
-            await asyncio.gather(carry(reader, forth), carry(back, writer))
-
-        proxy, others = c.take_port(), ",".join(str(q.gid) for q in c.procs if (q in far) != (p in far))
-        loop.run_until_complete(asyncio.start_server(join, "127.0.0.1", proxy))
-        c.nft("add rule ip far out meta skgid { %s } tcp dport %d redirect to :%d\n" % (others, p.mesh_port, proxy))
-    threading.Thread(target=loop.run_forever, daemon=True).start()
-
-
 def scenario(c: Cluster) -> tuple[bool, str]:
     c.plan(nodes=6)
     if MODE == "region":
-        move_away(c, [c.members[2], *c.nodes[2::3]])
+        move_away(c, [c.members[2], *c.nodes[2::3]], RTT)
     c.start()
     if MODE == "region":
         wait("a central member to lead", lambda: c.leader() is not c.members[2], 90, 1)

@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// timeout outlasts an election.
-	timeout = 1500 * time.Millisecond
+	// timeout outlasts an election, and the new leader's wait for the lease of a node that was lost with the old one.
+	// A wait ends sooner if the catalog is away, and storeTimeout after only the store is behind, since another node may do better.
+	timeout      = 4500 * time.Millisecond
+	storeTimeout = 1500 * time.Millisecond
 	// repeatAfter is the wait for a known leader's reply. A request is seldom lost, and repeating it slows a busy leader.
 	repeatAfter = 400 * time.Millisecond
 	maxWaiters  = 16 << 10
@@ -93,7 +95,7 @@ func (q *Queue) OnReply(m replication.ReadIndexReply) {
 	}
 	for _, w := range q.asked {
 		w.bound = min(w.bound, m.Published)
-		q.told = append(q.told, w)
+		q.awaitStore(w)
 	}
 	q.asked = nil
 	q.OnStored()
@@ -141,7 +143,7 @@ func (q *Queue) dispatch(w waiter) {
 	switch {
 	case q.catalog.Published() >= w.bound: // only the store is behind
 		if !q.serveStored(w) {
-			q.told = append(q.told, w)
+			q.awaitStore(w)
 		}
 	case !q.catalog.Away():
 		q.unasked = append(q.unasked, w)
@@ -151,6 +153,11 @@ func (q *Queue) dispatch(w waiter) {
 	default:
 		q.finish(w, Failed)
 	}
+}
+
+func (q *Queue) awaitStore(w waiter) {
+	w.deadline = q.env.Now() + storeTimeout
+	q.told = append(q.told, w)
 }
 
 func (q *Queue) ask() {

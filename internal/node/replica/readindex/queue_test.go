@@ -76,9 +76,9 @@ func TestAReplyServesOnlyEarlierLookupsAndOnlyOnceItIsStored(t *testing.T) {
 
 func TestWithoutTheCatalogOnlyALeaseHelps(t *testing.T) {
 	r := newRig(t)
-	r.env.Run(contact.Silence - timeout/2)
+	r.env.Run(contact.Silence - storeTimeout/2)
 	r.wait(1)
-	r.env.Run(timeout / 2)
+	r.env.Run(storeTimeout / 2)
 	r.Tick()
 	r.expect(Leased)
 	r.held = false
@@ -110,4 +110,13 @@ func TestALookupNeedsNoReplyOnceAllThatWasPreparedIsStored(t *testing.T) {
 	if len(scripted.Take[replication.ReadIndexRequest](r.env)) != 2 {
 		t.Error("the lookup without a lease has no request of its own")
 	}
+}
+
+func TestALookupWaitsLessLongForTheStoreThanForTheLeader(t *testing.T) {
+	r := newRig(t)
+	r.wait(2)
+	r.answer(3)
+	r.env.Run(storeTimeout)
+	r.Tick()
+	r.expect(Failed)
 }
