@@ -164,6 +164,8 @@ func TestStatusMissesDeadFronts(t *testing.T) {
 	startAll(t, members...)
 	awaitStatus(t, c, 1, "(?s)no front is serving.*front-1 is down.*front forget front-2")
 	succeed(t, "front", "forget", "front-2", "--dir", c.Dir)
+	ends(t, 0, "forgotten already", "front", "forget", "front-2", "--dir", c.Dir)
+	ends(t, 2, "no front named", "front", "forget", "front-3", "--dir", c.Dir)
 	ends(t, 0, "front forget front-2", "catalog", "history", "--dir", c.Dir)
 	check(os.RemoveAll(fronts[0].Dir))
 	fronts[0].SetFlags("--name", "another")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -32,6 +33,12 @@ func (o *PastOrder) code(c *coder) {
 // PastOrders returns them all, oldest first.
 func (c Client) PastOrders(ctx context.Context) ([]PastOrder, error) {
 	return ask[PastOrder](ctx, c, &query{Kind: pastOrdersQuery})
+}
+
+// WasOrdered reports whether the history has an order with some Text.
+func (c Client) WasOrdered(ctx context.Context, text string) (bool, error) {
+	orders, err := c.PastOrders(ctx)
+	return slices.ContainsFunc(orders, func(o PastOrder) bool { return o.Text == text }), err
 }
 
 // An operatorCommand is kept as a PastOrder.
