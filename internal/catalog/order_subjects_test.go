@@ -85,7 +85,7 @@ func (s *stage) attachArchive() {
 		m.Start()
 	}
 	_, l := s.leader()
-	s.within(10*time.Second, "the archive is written", func() bool { return l.archiveState.Attached() && !l.archiveState.Unwritten })
+	s.within(10*time.Second, "the archive is written", func() bool { return l.archiveState.Attached() && !l.archive.Awaits(l.state.Committed) })
 }
 
 func (s *stage) detachArchive() {
