@@ -49,7 +49,9 @@ type relay struct {
 	handshakes handshakes
 	// heard is set by any response, and probing while it is being found out whether the relay is down.
 	heard, probing, down atomic.Bool
-	asking               singleflight.Group
+	// plain is set if its last response to OPTIONS showed other software, which retries nothing and passes copies on.
+	plain  atomic.Bool
+	asking singleflight.Group
 	// seen belongs to relayClusters.
 	seen sighting
 }
@@ -148,15 +150,39 @@ func (r *relay) probe() (up bool) {
 	return status < http.StatusBadGateway // which a balancer before a dead relay gives
 }
 
-// mayHaveEvicted reports whether the relay may have ended a stream because of the index's answers. See ohttp.EvictingHeader.
-func (r *relay) mayHaveEvicted(ctx context.Context) bool {
-	answer := r.asking.DoChan("", func() (any, error) {
+// A condition is what a relay shows of itself, when a request through it is late or has lost its connection.
+type condition struct {
+	// gone is set if it refuses connections, or a balancer says that it does.
+	gone bool
+	// silent is set if it did not respond, and jammed if late answers were arriving meanwhile, which may be why.
+	silent, jammed bool
+	// evicting is set if it may have closed a connection because of the index's answers.
+	evicting bool
+}
+
+// examine returns a channel that gets a condition. Lookups share the request.
+func (r *relay) examine() <-chan singleflight.Result {
+	return r.asking.DoChan("", func() (any, error) {
+		asked := time.Now()
 		status, header, err := r.options()
-		return errors.Is(err, context.DeadlineExceeded) || status == http.StatusTooManyRequests || header.Get(ohttp.EvictingHeader) != "", nil
+		if err != nil && !errors.Is(err, context.DeadlineExceeded) { // its own connection may have been evicted
+			status, header, err = r.options()
+		}
+		if err == nil && status < http.StatusBadGateway && status != http.StatusTooManyRequests {
+			r.plain.Store(header.Get(ohttp.RetriesHeader) == "")
+		}
+		silent := errors.Is(err, context.DeadlineExceeded)
+		return condition{
+			gone: err != nil && !silent || status >= http.StatusBadGateway, silent: silent, jammed: r.client.lag.Allowance(asked) >= probeWait,
+			evicting: silent || status == http.StatusTooManyRequests || header.Get(ohttp.EvictingHeader) != "",
+		}, nil
 	})
+}
+
+func (r *relay) mayHaveEvicted(ctx context.Context) bool {
 	select {
-	case may := <-answer:
-		return may.Val.(bool)
+	case found := <-r.examine():
+		return found.Val.(condition).evicting
 	case <-ctx.Done():
 		return true
 	}

@@ -18,34 +18,20 @@ import (
 )
 
 func TestFillingTheRelaysMemoryShowsNoReadersLookups(t *testing.T) {
-	seals := fillRelay(t, func(g *fakeGateway, link *middlebox) *Client {
-		return g.client(0, Options{Relay: g.relay, Pin: g.pin(3, 24).String(), Transport: &http.Transport{DialContext: link.dial}})
-	})
-	for reader, lookups := range seals {
-		for _, times := range lookups {
-			if len(times) != 1 {
-				t.Errorf("a lookup of reader %d was sealed anew, and came at %v", reader, times)
+	for _, way := range []carrier{posts, streams} {
+		seals := fillRelay(t, func(g *fakeGateway, link *middlebox) *Client {
+			if g.noStreams.Store(way == posts); way == posts { // which fail together on a connection of HTTP/2
+				return g.readerBehind(link, &middlebox{network: g.network}, true, g.pin(3, 24).String())
+			}
+			return g.client(0, Options{Relay: g.relay, Pin: g.pin(3, 24).String(), Transport: &http.Transport{DialContext: link.dial}})
+		})
+		for reader, lookups := range seals {
+			for _, times := range lookups {
+				if len(times) != 1 {
+					t.Errorf("by %v, a lookup of reader %d was sealed anew, and came at %v", way, reader, times)
+				}
 			}
 		}
-	}
-}
-
-// The POSTs on a connection of HTTP/2 fail together, and are repeated sooner than another reader's. This test fails once that is no longer so.
-func TestKnownIssueFillingTheRelaysMemoryShowsWhichPOSTsAreOneReaders(t *testing.T) {
-	seals := fillRelay(t, func(g *fakeGateway, link *middlebox) *Client {
-		g.noStreams.Store(true)
-		return g.readerBehind(link, &middlebox{network: g.network}, true, g.pin(3, 24).String())
-	})
-	early := func(times []time.Duration) bool {
-		for i := 1; i < len(times); i++ {
-			if times[i]-times[i-1] < ohttp.HedgeAfter-4*mixed {
-				return true
-			}
-		}
-		return false
-	}
-	if !slices.ContainsFunc(seals[0], early) || slices.ContainsFunc(seals[1], early) {
-		t.Errorf("the readers can no longer be told apart so: %v", seals)
 	}
 }
 

@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -50,13 +52,14 @@ func TestTheIndexCannotLinkRelayedLookupsByHowItAnswers(t *testing.T) {
 	} {
 		watch := func(t *testing.T) {
 			g, began := newFakeGateway(t), time.Now()
+			g.manyServers = true
 			var mu sync.Mutex
 			var tries []time.Duration
 			g.respond = func(w http.ResponseWriter, r *http.Request, _ int, queries []lookup.Query) {
 				held := other.held
 				if queries[0].Key == index.Bucket(seal.ContentHash(hash(1)).Second().Key(), 8).First {
 					mu.Lock()
-					tries, held = append(tries, (time.Since(began)-mixed).Round(time.Millisecond)), never
+					tries, held = append(tries, time.Since(began).Round(time.Millisecond)), never
 					mu.Unlock()
 				}
 				select {
@@ -75,7 +78,7 @@ func TestTheIndexCannotLinkRelayedLookupsByHowItAnswers(t *testing.T) {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if want := []time.Duration{0, time.Second, 2 * time.Second, 3 * time.Second}; !slices.Equal(tries, want) {
+			if want := []time.Duration{mixed, time.Second, 2 * time.Second, 3 * time.Second}; !slices.Equal(tries, want) {
 				t.Errorf("tries at %v, want %v", tries, want)
 			}
 		}
@@ -110,8 +113,13 @@ func TestTheIndexMovesNothingThroughARelayThatHidesLittle(t *testing.T) {
 		g, began := newFakeGateway(t), time.Now()
 		var seen []time.Duration
 		note := func() { g.change(func() { seen = append(seen, time.Since(began).Round(time.Second)) }) }
+		g.manyServers = true
 		var requests atomic.Int32
 		relay := g.network.Serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodPost {
+				w.WriteHeader(http.StatusMethodNotAllowed)
+				return
+			}
 			if n := requests.Add(1); n == 1 || n == 3 { // the first lookup's
 				time.Sleep(1900 * time.Millisecond)
 				w.Header().Set("Hushdex-Index-Ms", "0")
@@ -134,4 +142,55 @@ func TestTheIndexMovesNothingThroughARelayThatHidesLittle(t *testing.T) {
 			}
 		})
 	})
+}
+
+// A starvedConn brings nothing for a while, as when another connection has all of the link.
+type starvedConn struct {
+	net.Conn
+	from, until time.Time
+}
+
+func (c starvedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if time.Now().After(c.from) {
+		time.Sleep(time.Until(c.until))
+	}
+	return n, err
+}
+
+// Nothing gets through from one relay for 4 s. If there is a second, its answers are what fills the link.
+func TestAStarvedConnectionShowsTheIndexNoRepeat(t *testing.T) {
+	for _, way := range []carrier{posts, streams} {
+		for relays := 1; relays <= 2; relays++ {
+			synctest.Test(t, func(t *testing.T) {
+				g, from := newFakeGateway(t), time.Now().Add(time.Minute)
+				other, _ := g.newRelay(g.network.Dial)
+				narrow := &middlebox{network: g.network, perKiB: 250 * time.Millisecond}
+				transport := &http.Transport{DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+					if strings.HasSuffix(other, addr) {
+						return narrow.dial(ctx, network, addr)
+					}
+					conn, err := g.network.Dial(ctx, network, addr)
+					return starvedConn{conn, from, from.Add(4 * time.Second)}, err
+				}}
+				o := Options{Relays: []string{g.relay, other}[:relays], Pin: g.pin(3, 8).String(), Transport: transport}
+				if way == posts {
+					o.Transport = postsOnly{transport}
+				}
+				c := g.client(0, o)
+				time.Sleep(time.Until(from) - time.Second)
+				for _, r := range c.relays.all {
+					if way == streams {
+						r.streams.Get()
+					}
+				}
+				time.Sleep(time.Until(from))
+				if failed, _ := burst(c); failed > 0 || len(g.seen) != 20 {
+					t.Errorf("by %v through %d relays, %d failed, and the index saw %d requests", way, relays, failed, len(g.seen))
+				}
+				c.Close()
+				time.Sleep(2 * MaxDefaultTimeout) // for the link's reads
+			})
+		}
+	}
 }

@@ -24,7 +24,11 @@ import (
 )
 
 // The index fills a reader's link with one answer, and fails another lookup in some way. The tries of that must be as on a free link.
-func TestAJammedLinkMovesNoTryOnAStream(t *testing.T) {
+func TestAJammedLinkMovesNoTryOnAStream(t *testing.T) { testJammedLink(t, streams) }
+
+func TestAJammedLinkMovesNoTryOfAPOST(t *testing.T) { testJammedLink(t, posts) }
+
+func testJammedLink(t *testing.T, way carrier) {
 	for how, fault := range map[string]responder{
 		"answered": lie(func(a []lookup.Answer) []lookup.Answer { return a }), "held": faults["frozen"].respond, "refused": refuse(lookup.Unavailable),
 	} {
@@ -33,6 +37,7 @@ func TestAJammedLinkMovesNoTryOnAStream(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				g := newFakeGateway(t)
 				g.manyServers = true
+				g.noStreams.Store(way == posts)
 				c := g.readerBehind(&middlebox{network: g.network, perKiB: perKiB}, &middlebox{network: g.network}, true, g.pin(3, 8).String())
 				g.wantTruth(c, 2)
 				time.Sleep(time.Until(time.Now().Add(2 * time.Second).Truncate(time.Second)))

@@ -123,6 +123,9 @@ func (g *fakeGateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Write(exchange.AppendResponse(nil, g.records(inner.Body)))
 		return
 	}
+	for _, name := range []string{"Content-Length", "Content-Type"} { // which the relay adds to its own POSTs
+		r.Header.Del(name)
+	}
 	g.openedMu.Lock()
 	g.opened = append(g.opened, fmt.Sprintf("%v %x %d %q", r.Header, sealed[:7], len(sealed), message))
 	g.openedMu.Unlock()
@@ -212,6 +215,7 @@ func TestFaultsThroughARelay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				g := newFakeGateway(t)
+				g.manyServers = true
 				g.change(func() {
 					g.respond = func(w http.ResponseWriter, r *http.Request, _ int, q []lookup.Query) {
 						fault.respond(g.fakeIndex, w, r, q)

@@ -1,23 +1,23 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/records"
-	"github.com/hushdex/hushdex/internal/stream"
 )
 
 const (
 	// maxRelayed bounds the lookups that are under way, so that a relay takes them all, and maxPosting those that are using POSTs. Others wait their turn.
 	maxRelayed, maxPosting = 2000, 512
-	// relayTries bounds one lookup's requests, unless there are more relays than that.
+	// relayTries bounds one lookup's requests. Each relay past the second adds one.
 	relayTries = 4
 	// moveUpdateAfter is how long an update of the records waits in silence before it goes to another relay too. The copy lasts 10 s.
 	moveUpdateAfter = 2 * time.Second
@@ -31,8 +31,8 @@ var (
 // tries are those of one request through the relays.
 //
 // The index sees when each try comes. If it could move one lookup's tries by how it answers another, it would learn that both
-// are one reader's. On a stream, a request is therefore sent again only if the relay is lost or has not passed it on, and
-// the relay repeats what the index has failed. A POST is sent again when it is itself late or fails, which a full link can cause.
+// are one reader's. So the relay repeats what the index has failed, and a request that is late goes to the same relay
+// as the same bytes, which that passes on once. It is sealed anew only if the relay is lost, has not passed it on, or is plain.
 type tries struct {
 	*relays
 	key     ohttp.KeyConfig
@@ -44,7 +44,15 @@ type tries struct {
 	// arrived, if set, is called for each part of a response.
 	arrived func()
 
-	results chan tried
+	// order has the relays in turn, and newest is the last of some sealings.
+	order    []*relay
+	newest   sealing
+	sealings int
+	// left counts the tries that may still begin, and pending those that have not ended.
+	left, pending int
+	results       chan tried
+	// examined gets the condition of newest's relay, while that is being asked for.
+	examined <-chan singleflight.Result
 	// next fires when another try is due.
 	next *time.Timer
 	// posts is nil until the first POST.
@@ -52,40 +60,94 @@ type tries struct {
 	endPosts context.CancelFunc
 }
 
+// A sealing is the request as it goes to one relay. No front answers the same one twice.
+type sealing struct {
+	relay    *relay
+	bytes    []byte
+	exchange ohttp.Exchange
+	// isCopy is set for each try of it but the first.
+	isCopy bool
+}
+
 // tried is the end of one try. On a stream, the response is still to be opened.
 type tried struct {
-	relay    *relay
+	sealing
 	streamed *streamTry
+	// retried is set for a response of a relay that has made the retries.
+	retried  bool
 	response ohttp.Response
 	err      error
 }
 
 // run returns nil once take has, or else the error of the last try.
-func (t *tries) run(ctx context.Context) error {
-	order, _ := t.order()
-	most := max(relayTries, len(order))
-	t.results, t.next = make(chan tried, most), time.NewTimer(ohttp.HedgeAfter)
+func (t *tries) run(ctx context.Context) (err error) {
+	t.order, _ = t.relays.order()
+	t.left = relayTries + max(len(t.order)-2, 0)
+	t.results, t.next = make(chan tried, t.left), time.NewTimer(ohttp.HedgeAfter)
 	defer t.stop(ctx)
-	for started, failed := 0, 0; ; {
-		if started < most && time.Now().Before(t.last) {
-			t.start(ctx, order[started%len(order)])
-			started++
-		}
-		if started == failed {
-			return late(order[0])
-		}
+	for t.sealAnew(ctx); t.pending > 0; {
 		select {
 		case got := <-t.results:
-			again, err := t.judge(ctx, got)
-			if failed++; !again || failed == most || ctx.Err() != nil {
+			if t.pending--; got.streamed != nil {
+				got.response, got.err = got.streamed.open()
+			}
+			if got.retried && errors.Is(got.err, ohttp.StatusError(http.StatusConflict)) { // another try has the answer coming
+				continue
+			}
+			var again bool
+			if again, err = t.judge(ctx, got); again && ctx.Err() == nil {
+				t.sealAnew(ctx)
+			} else if got.retried || got.err == nil {
 				return err
 			}
 		case <-t.next.C:
-			order[(started-1)%len(order)].suspect()
+			t.afterSilence(ctx)
+		case found := <-t.examined:
+			t.examined = nil
+			if c := found.Val.(condition); c.gone || c.silent && !c.jammed && len(t.order) > 1 {
+				t.sealAnew(ctx)
+			}
 		case <-ctx.Done():
-			return late(order[0])
+			return late(t.order[0])
 		}
 	}
+	return cmp.Or(err, late(t.order[0]))
+}
+
+// sealAnew starts a try at the next relay, if there may be one.
+func (t *tries) sealAnew(ctx context.Context) {
+	if !t.admitTry(0) {
+		return
+	}
+	sealed, exchange, err := t.key.Seal(t.request)
+	t.newest, t.examined = sealing{relay: t.order[t.sealings%len(t.order)], bytes: sealed, exchange: exchange}, nil
+	if t.sealings++; err != nil {
+		t.results <- tried{sealing: t.newest, err: err}
+	} else {
+		t.start(ctx, t.newest)
+	}
+}
+
+func (t *tries) afterSilence(ctx context.Context) {
+	again := t.newest
+	if again.relay.suspect(); t.examined == nil {
+		t.examined = again.relay.examine()
+	}
+	if again.relay.plain.Load() || t.request.Path == records.Path { // the index knows which updates are one reader's anyway
+		t.sealAnew(ctx)
+	} else if again.isCopy = true; t.admitTry(max(len(t.order)-t.sealings, 0)) {
+		t.start(ctx, again)
+	}
+}
+
+// admitTry counts a try, unless it is too late, or fewer than spare would be left.
+func (t *tries) admitTry(spare int) bool {
+	if t.left <= spare || !time.Now().Before(t.last) {
+		return false
+	}
+	t.left--
+	t.pending++
+	return true
 }
 
 func late(r *relay) error {
@@ -109,45 +171,8 @@ func (t *tries) stop(ctx context.Context) {
 	t.endPosts()
 }
 
-// start seals the request anew, since no front answers the same bytes twice.
-func (t *tries) start(ctx context.Context, r *relay) {
-	t.next.Stop()
-	streams := r.streams
-	if t.request.Path == records.Path {
-		streams = r.updates
-	}
-	for streams != nil {
-		s, _, opened := streams.Get()
-		if s != nil {
-			if streams == r.updates && len(t.all) > 1 { // the index knows which updates are one reader's anyway
-				t.next.Reset(moveUpdateAfter)
-			}
-			t.send(s, r)
-			return
-		} else if opened == nil {
-			break
-		}
-		began := time.Now()
-		select {
-		case <-opened:
-		case <-ctx.Done():
-			return
-		}
-		if len(t.all) > 1 && time.Since(began) >= ohttp.HedgeAfter/2 {
-			if s, _, _ = streams.Get(); s == nil { // the next relay may be quicker than a POST to this one
-				t.results <- tried{relay: r, err: errNoStream}
-				return
-			}
-		}
-	}
-	t.post(ctx, r)
-}
-
-// judge returns a try's error, and whether that is a reason for another.
+// judge returns a try's error, and whether that is a reason to seal the request anew.
 func (t *tries) judge(ctx context.Context, got tried) (again bool, err error) {
-	if got.streamed != nil {
-		got.response, got.err = got.streamed.open()
-	}
 	status, refused := errors.AsType[ohttp.StatusError](got.err)
 	switch {
 	case got.err == nil:
@@ -166,132 +191,13 @@ func (t *tries) judge(ctx context.Context, got tried) (again bool, err error) {
 		err = fmt.Errorf("%w: %w", ErrBadAnswer, got.err)
 	default:
 		got.relay.suspect()
-		again = !errors.Is(got.err, errStreamEnded) || !got.relay.mayHaveEvicted(ctx)
+		_, unsent := errors.AsType[ohttp.NotSentError](got.err)
+		again = !got.isCopy && (unsent || errors.Is(got.err, errNoStream) || !got.relay.mayHaveEvicted(ctx))
 		return again, fmt.Errorf("%w: through the relay %s: %w", ErrUnavailable, got.relay.url, got.err)
 	}
-	if got.streamed == nil {
-		return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrStalePin), err
-	}
-	if again = status == http.StatusServiceUnavailable; again {
+	if got.streamed != nil && status == http.StatusServiceUnavailable {
 		got.relay.avoid()
+		return true, err
 	}
-	return again, err
-}
-
-// A streamTry is a stream.Sink.
-type streamTry struct {
-	*tries
-	relay    *relay
-	exchange ohttp.Exchange
-	asked    time.Time
-	status   int
-	body     []byte
-	// downloading is set once an update of the records has begun to arrive. A short silence then starts no second try, which would share its link.
-	downloading atomic.Bool
-}
-
-func (t *tries) send(s *stream.Sealed, r *relay) {
-	sealed, exchange, err := t.key.Seal(t.request)
-	if err == nil && !s.Add(sealed, &streamTry{tries: t, relay: r, exchange: exchange, asked: time.Now()}) {
-		err = errNoStream
-	}
-	if s.Flush(); err != nil {
-		t.results <- tried{relay: r, err: err}
-	}
-}
-
-func (s *streamTry) Take(response ohttp.StreamResponse, body io.Reader) stream.Flusher {
-	s.putOffNextUpdate()
-	s.status, s.body = response.Status, make([]byte, response.Size)
-	if _, err := io.ReadFull(watchedBody{io.NopCloser(body), func(int) { s.putOffNextUpdate(); s.arriving(s.relay, s.asked) }}, s.body); err != nil {
-		s.Ended()
-	} else {
-		s.results <- tried{relay: s.relay, streamed: s}
-	}
-	return nil
-}
-
-func (s *streamTry) putOffNextUpdate() {
-	if s.request.Path == records.Path {
-		s.downloading.Store(true)
-		s.next.Reset(2 * moveUpdateAfter) // TCP may take seconds to mend a loss on a narrow link
-	}
-}
-
-func (s *streamTry) Silent() {
-	if !s.downloading.Load() {
-		s.next.Reset(0)
-	}
-}
-
-func (s *streamTry) Ended() { s.results <- tried{relay: s.relay, err: errStreamEnded} }
-
-func (s *streamTry) open() (ohttp.Response, error) {
-	switch s.status {
-	case http.StatusOK:
-		return s.exchange.OpenResponse(s.body)
-	case http.StatusBadRequest:
-		return ohttp.Response{}, ohttp.ErrKey
-	}
-	return ohttp.Response{}, ohttp.StatusError(s.status)
-}
-
-// arriving follows each part of a response. The lag puts off timeouts, and nothing that the index can see.
-func (t *tries) arriving(r *relay, asked time.Time) {
-	if t.arrived != nil {
-		t.arrived()
-	}
-	r.heard.Store(true)
-	r.client.lag.Note(asked, time.Now())
-}
-
-func (t *tries) post(ctx context.Context, r *relay) {
-	if t.posts == nil {
-		select {
-		case t.posting <- struct{}{}:
-			t.posts, t.endPosts = context.WithDeadline(t.client.life, t.end)
-		case <-time.After(time.Until(t.last)):
-		case <-ctx.Done():
-		}
-	}
-	if t.posts == nil {
-		t.results <- tried{relay: r, err: fmt.Errorf("%w: %d lookups are waiting for the relay", ErrClientBusy, maxPosting)}
-		return
-	}
-	t.next.Reset(ohttp.HedgeAfter)
-	t.client.streams.Go(func() {
-		response, err := ohttp.RoundTrip(t.posts, postTry{r, t.next, t.arriving}, r.url, t.key, t.request)
-		t.results <- tried{relay: r, response: response, err: err}
-	})
-}
-
-// A postTry puts off the next try whenever some of its response arrives, since that would tell the index that its reader is slow.
-type postTry struct {
-	*relay
-	next     *time.Timer
-	arriving func(*relay, time.Time)
-}
-
-func (p postTry) RoundTrip(request *http.Request) (*http.Response, error) {
-	asked := time.Now()
-	if p.handshakes != nil {
-		if len(p.client.relays.all) == 1 {
-			p.next.Stop() // a copy would only wait here too
-		}
-		admitted, done, err := p.handshakes.admit(request)
-		if p.next.Reset(ohttp.HedgeAfter); err != nil {
-			return nil, err
-		}
-		defer done()
-		request = admitted
-	}
-	response, err := p.pool.RoundTrip(request)
-	if err == nil {
-		p.next.Reset(ohttp.HedgeAfter)
-		watchBody(response, func(int) {
-			p.next.Reset(ohttp.HedgeAfter)
-			p.arriving(p.relay, asked)
-		})
-	}
-	return response, err
+	return !got.retried && (errors.Is(err, ErrUnavailable) || errors.Is(err, ErrStalePin)), err
 }

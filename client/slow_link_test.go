@@ -89,7 +89,9 @@ type narrowLink struct {
 }
 
 func (l *narrowLink) RoundTrip(r *http.Request) (*http.Response, error) {
-	l.requests.Add(1)
+	if r.Method == http.MethodPost {
+		l.requests.Add(1)
+	}
 	response, err := l.next.RoundTrip(r)
 	if err != nil {
 		return nil, err
@@ -134,13 +136,13 @@ func burst(c *Client) (failed int, took time.Duration) {
 }
 
 func TestABurstOfRelayedLookupsCrossesANarrowLink(t *testing.T) {
-	// Each is repeated for every second that it waits, up to four tries. Fewer would take the other lookups' answers into account.
+	// Each is repeated for every second that it waits, up to four tries. The relay passes on only the first.
 	for kbit, most := range map[int]int64{400: 62, 128: 77} {
 		synctest.Test(t, func(t *testing.T) {
 			g := newFakeGateway(t)
 			link := &narrowLink{next: g.network.Transport(), kbit: kbit}
 			o := Options{Relay: g.relay, Pin: g.pin(3, 8).String(), Transport: link}
-			if failed, took := burst(g.client(0, o)); failed > 0 || link.requests.Load() > most {
+			if failed, took := burst(g.client(0, o)); failed > 0 || link.requests.Load() > most || len(g.take()) != 20 {
 				t.Errorf("at %d kbit/s, %d failed, after %v and %d requests", kbit, failed, took, link.requests.Load())
 			}
 			o.Timeout = DefaultTimeout
@@ -175,6 +177,7 @@ func TestRelayedFailoverTakesASecondAlsoInABurst(t *testing.T) {
 	for name, lost := range map[string]func(n int64) bool{"all": func(n int64) bool { return n <= 20 }, "some": func(n int64) bool { return n <= 20 && n%3 == 0 }} {
 		synctest.Test(t, func(t *testing.T) {
 			g := newFakeGateway(t)
+			g.manyServers = true
 			var asked atomic.Int64
 			g.respond = func(w http.ResponseWriter, r *http.Request, _ int, queries []lookup.Query) {
 				if lost(asked.Add(1)) {

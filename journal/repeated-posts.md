@@ -1,14 +1,26 @@
-# Why relayed POSTs are still repeated
+# A relayed reader's retries showed the index which lookups were its own
 
-A reader that uses POSTs repeats a lookup whose answer is late or lost. That has two costs. The index can fill a reader's link or its relay's memory, and see which other lookups are repeated (`TestKnownIssueFillingTheRelaysMemoryShowsWhichPOSTsAreOneReaders`). And a burst of 20 on a narrow link takes 62 to 77 requests, where `TestABurstOfRelayedLookupsCrossesANarrowLink` once allowed 21.
+Found by a model that did not write the code.
 
-We tried two cures in the Go client, and kept neither.
+**How it showed.** The index filled a reader's link or its relay's memory with large answers, and saw which other lookups were then sealed anew. That worked on every reader that used POSTs, and on a stream whose link was full for a second. A burst of 20 on a narrow link also took 62 to 77 answers.
+
+**Cause.** By its own signals, a lookup behind a full link looks like one that is lost, so the reader must repeat it. The relay passed each repeat on.
 
 | Attempt | Result |
 |---|---|
-| After a failed POST, wait for the try's own second to end | The leak's test still told the readers apart. It could not be a cure anyway: the index may answer a lookup at once, and see it come again. |
-| Never repeat a POST | The leak's test found nothing. But every lookup that met a dead relay, a forgotten connection or a silent front failed, as did seven other tests. RFC 9458 does not let a relay repeat a POST in the reader's place. |
+| After a failed POST, wait for the try's own second to end | No cure: the index may answer a lookup at once, and see it come again. |
+| Never repeat a POST | Every lookup that met a dead relay, a forgotten connection or a silent front failed. |
+| **Repeat the same bytes, and let the relay drop them** | Kept |
 
-The limit of 21 needed one lookup's answers to put off another's tries, which [was itself a leak](bug-retries-link-lookups.md). By its own signals, a lookup behind a full link looks like one that the index has not answered.
+**Fix.** Both clients repeat a late lookup as the same bytes, to the same relay. That remembers requests as a front does, and answers a copy with 409. So a forgotten connection still costs a second, and the index sees nothing. The relay makes the retries that the index causes, as it did for streams. RFC 9458 forbids that unasked, so a POST asks for it in `Accept`, which needs no CORS. A reader seals anew only for what the index cannot cause, and finds that out by `OPTIONS`.
 
-A stream has neither cost, since its relay does the repeating. `TestABurstOnAStreamIsNotRepeatedOnANarrowLink` holds the Go client's default to the old limit, with the same burst and rates. What is left to try is a stream for the TypeScript client.
+**Cost.**
+
+- A frozen relay holds its lookups for about 3 s, where it took one. They fail if answers are also arriving slowly.
+- A lookup fails if its connection goes silent for good after the relay has had it.
+- A POST now fails where a stream's lookup did: if the relay's only front, or its whole way to the index, is lost after it has forwarded the request, or if the connection closes within a minute of an eviction.
+- A relay takes 16 MiB more, and a lookup that is late costs it an `OPTIONS` and up to three small requests.
+
+**What is left.** Other relay software, and that of 949f21bb, passes repeats on. A reader with several relays that sees nothing arrive for 2 s must take its relay for frozen.
+
+**Tests.** `TestFillingTheRelaysMemoryShowsNoReadersLookups`, `TestAJammedLinkMovesNoTryOfAPOST`, `TestAStarvedConnectionShowsTheIndexNoRepeat`, `TestABurstOfRelayedLookupsCrossesANarrowLink`, and the last four in `js/test/relay.test.ts`.

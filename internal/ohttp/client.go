@@ -30,6 +30,11 @@ func RoundTrip(ctx context.Context, transport http.RoundTripper, relay string, k
 	if err != nil {
 		return Response{}, err
 	}
+	return exchange.RoundTrip(ctx, transport, relay, sealed)
+}
+
+// RoundTrip posts the exchange's own sealed request, and opens the response.
+func (x Exchange) RoundTrip(ctx context.Context, transport http.RoundTripper, relay string, sealed []byte) (Response, error) {
 	response, err := Post(ctx, transport, relay, sealed)
 	if err != nil {
 		return Response{}, err
@@ -49,7 +54,7 @@ func RoundTrip(ctx context.Context, transport http.RoundTripper, relay string, k
 	if _, err := body.ReadFrom(io.LimitReader(response.Body, MaxResponseSize)); err != nil {
 		return Response{}, err
 	}
-	return exchange.OpenResponse(body.Bytes())
+	return x.OpenResponse(body.Bytes())
 }
 
 // Post sends a sealed request to a relay or a gateway, once at most (RFC 9458, 6.5).

@@ -28,13 +28,16 @@ type Replays struct {
 // Seen remembers a request that has opened, and reports whether it had before. It is wrong about one new
 // request in 130 million, which its reader then seals anew. The ephemeral key identifies a request,
 // because HPKE binds its exact bytes: with another encoding of the same point, the request does not open.
-func (r *Replays) Seen(x Exchange) bool {
+func (r *Replays) Seen(x Exchange) bool { return r.SeenBytes(x.enc[:]) }
+
+// SeenBytes is Seen for a relay, which takes the whole of a sealed request.
+func (r *Replays) SeenBytes(request []byte) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.sets == nil {
 		r.seed, r.sets = maphash.MakeSeed(), new([replaySets][replayWays]uint32)
 	}
-	hash := maphash.Comparable(r.seed, x.enc)
+	hash := maphash.Bytes(r.seed, request)
 	set, mark := r.sets[hash%replaySets][:], uint32(hash>>32)|1
 	if slices.Contains(set, mark) {
 		return true

@@ -29,10 +29,6 @@ const (
 	StreamOverhead = 2 * binary.MaxVarintLen64
 )
 
-// EvictingHeader comes with a relay's response to OPTIONS, if it has closed a connection to free memory within the last minute. The
-// index can cause that by large answers. A reader must then not repeat the requests of its stream, which would show them to be its own.
-const EvictingHeader = "Hushdex-Evicting"
-
 // A StreamRequest is one of a message's requests.
 type StreamRequest struct {
 	ID     uint64

@@ -13,7 +13,8 @@ import {
   type Bucket, type Query, decodeResponse, encodeRequest, keyBits, lookupPath, lookupType, maxResponseSize, queryFor,
 } from './protocol.js'
 import { RelayLink } from './relay-link.js'
-import { checkHop, relayed, withRelayPin } from './relay.js'
+import { RelayTries } from './relay-tries.js'
+import { checkHop, seal, withRelayPin } from './relay.js'
 import { Relays } from './relays.js'
 import { Retries, maxTries } from './retries.js'
 import { SameIndex } from './same-index.js'
@@ -117,7 +118,7 @@ export class Hushdex {
     this.#timeout = checkRange('timeout', options.timeout ?? defaultTimeoutMs, 2 ** 31 - 1)
     this.#maxLag = options.timeout === undefined ? maxDefaultTimeoutMs - defaultTimeoutMs : 0
     this.#relayLink = new RelayLink(this.#lag, this.#timeout)
-    this.#retries = relays === undefined ? new Retries(this.#lag, 'direct') : new Retries(this.#relayLink.jammed, 'relay', Math.max(maxTries, relays.length))
+    this.#retries = relays === undefined ? new Retries(this.#lag, 'direct') : new Retries(this.#relayLink.jammed, 'relay')
     // A browser bounds its connections itself.
     const secure = (relays ?? this.#urls).some((url) => /^https:/i.test(url))
     if (secure && !('location' in globalThis)) {
@@ -128,7 +129,7 @@ export class Hushdex {
     this.#fetch = options.fetch ?? ((url, init) => fetch(url, init))
     this.#preference = new Preference(this.#urls.length, (place) => this.#timed((signal) => this.#probe(this.#urls[place] ?? '', signal)))
     if (relays !== undefined) {
-      const all = (this.#relays = new Relays(relays, this.#fetch, (work) => this.#timed(work)))
+      const all = (this.#relays = new Relays(relays, this.#fetch, this.#lag, (work) => this.#timed(work)))
       this.#relayPin = new Cached(() => this.#timed((signal) => this.#retries.run(() => all.pin(), signal)))
     } else if (this.#urls.length > 1) {
       // No lag extends these waits, or one slow URL would hold up the others for as long as it liked.
@@ -250,23 +251,20 @@ export class Hushdex {
   }
 
   async #sendRelayed(relays: Relays, pin: Pin, lookup: Bytes, signal: AbortSignal, since: number, end: number): Promise<Answer> {
-    const [order, requests] = [relays.order(), new AbortController()]
+    const requests = new AbortController()
     const hangUp = (): void => {
       this.#underWay.delete(requests)
       requests.abort()
     }
     this.#underWay.add(requests)
     try {
-      return await this.#retries.run(async (tries, heard) => {
-        const [last, relay] = [order[(tries - 1) % order.length], order[tries % order.length]]
-        if (last !== undefined && tries > 0) relays.suspect(last)
-        if (relay === undefined) throw new TypeError('there is no relay')
-        this.#relayLink.admitTry(end)
-        return this.#bucketOf(relay.url, await relayed(this.#fetch, relay.url, pin, lookup, requests.signal, this.#noting(() => {
-          relay.heardAt = performance.now()
-          heard()
-        })))
-      }, signal, since)
+      return await new RelayTries(relays, this.#relayLink, {
+        since,
+        end,
+        seal: () => seal(pin, lookup),
+        post: (url, init, heard) => request(this.#fetch, url, { ...init, signal: requests.signal }, maxResponseSize, this.#noting(heard)),
+        take: (url, reply) => this.#bucketOf(url, reply),
+      }).run(signal)
     } finally {
       // A timeout has moved with other lookups' answers, and a relay may show the index when its reader hangs up.
       const left = signal.aborted && !this.#closed ? end + this.#maxLag - performance.now() : 0

@@ -1,5 +1,4 @@
 import { abortable } from './async.js'
-import { HushdexError } from './errors.js'
 import { type Fetch, request } from './http.js'
 import { Lag } from './lag.js'
 import { hedgeAfterMs } from './retries.js'
@@ -50,8 +49,8 @@ export class RelayLink {
     return clear
   }
 
-  /** Throws unless a lookup whose own timeout ends at some time may still send. */
-  admitTry(end: number): void {
-    if (performance.now() >= end + this.jammed.allowance(end - this.timeout)) throw new HushdexError('unavailable', 'no answer in time')
+  /** Returns whether a lookup whose own timeout ends at some time may still send. */
+  admitsTry(end: number): boolean {
+    return performance.now() < end + this.jammed.allowance(end - this.timeout)
   }
 }

@@ -7,7 +7,7 @@ import { KeyConfig, OHTTPClient } from 'ohttp-ts'
 import { type Cached, sleep } from './async.js'
 import { type Bytes, ascii, concat, padded } from './codec.js'
 import { HushdexError, hasCode, statusError } from './errors.js'
-import { type Fetch, type Heard, type Reply, read, request } from './http.js'
+import { type Fetch, type Reply, read, request } from './http.js'
 import { type Pin, parseBits } from './pin.js'
 import { lookupPath, maxResponseSize } from './protocol.js'
 
@@ -39,8 +39,13 @@ export function checkHop(relay: string): void {
   }
 }
 
-/** Seals a lookup anew, sends it through a relay, and returns the reply that was sealed. */
-export async function relayed(fetch: Fetch, relay: string, pin: Pin, lookup: Bytes, signal: AbortSignal, heard: Heard): Promise<Reply> {
+/** A sealed lookup, and how to open its response. */
+export interface Sealed {
+  body: Bytes
+  open: (response: Bytes) => Promise<Uint8Array>
+}
+
+export async function seal(pin: Pin, lookup: Bytes): Promise<Sealed> {
   // The identifiers are those of X25519, and of HKDF-SHA256 with AES-128-GCM.
   const key = KeyConfig.parse(concat([pin.keyId, 0, 0x20], pin.publicKey, [0, 4, 0, 1, 0, 1]))
   const { encapsulatedRequest, context } = await new OHTTPClient(suite(), key, { maxMessageSize: maxResponseSize })
@@ -48,14 +53,17 @@ export async function relayed(fetch: Fetch, relay: string, pin: Pin, lookup: Byt
     .catch((cause: unknown) => {
       throw new HushdexError('bad-answer', "the index's key is unusable", { cause })
     })
-  const init = { method: 'POST', headers: { 'Content-Type': 'message/ohttp-req' }, body: encapsulatedRequest, signal }
-  const outer = await request(fetch, relay, init, maxResponseSize, heard)
+  return { body: encapsulatedRequest, open: (response) => context.decryptResponse(response) }
+}
+
+/** Returns the reply that is sealed in a relay's. */
+export async function unseal(relay: string, sealed: Sealed, outer: Reply): Promise<Reply> {
   if (outer.status !== 200) {
     throw isKeyProblem(outer.body) ? new HushdexError('stale-pin') : statusError(relay, outer.status)
   }
   if (outer.type !== 'message/ohttp-res') throw new HushdexError('unavailable', `${relay} is not an Oblivious HTTP relay`)
   try {
-    return await read(new BHttpDecoder().decodeResponse(await context.decryptResponse(outer.body)), maxResponseSize)
+    return await read(new BHttpDecoder().decodeResponse(await sealed.open(outer.body)), maxResponseSize)
   } catch (cause) {
     throw new HushdexError('bad-answer', 'the sealed response does not open', { cause })
   }

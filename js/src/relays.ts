@@ -1,5 +1,6 @@
 import { abortable } from './async.js'
-import { type Fetch, request } from './http.js'
+import { type Fetch, type Reply, request } from './http.js'
+import type { Lag } from './lag.js'
 import { RelayClusters } from './relay-clusters.js'
 import { type Offer, fetchPin } from './relay.js'
 
@@ -18,6 +19,20 @@ export interface Relay {
   /** When it was last found to be down, unless it is up. */
   downAt?: number | undefined
   probing?: boolean
+  /** Set if its last response to OPTIONS showed other software, which retries nothing and passes copies on. */
+  plain?: boolean
+  examining?: Promise<Condition> | undefined
+}
+
+/** Comes with the response of `hushdex relay` to OPTIONS, and with each response after which the index may have the request. */
+export const retriesHeader = 'Hushdex-Retries'
+
+/** What a relay shows of itself, when a request through it is late or has lost its connection. */
+interface Condition {
+  /** Set if it refuses connections, or if there are others and it is silent on a link that is not full. */
+  lost: boolean
+  /** Set if it may have closed a connection because of the index's answers. */
+  evicting: boolean
 }
 
 /** A reader's relays, and which of them are down. */
@@ -28,7 +43,10 @@ export class Relays {
   #needsPins = false
 
   /** `timed` runs work until it ends, its time is up or the client is closed. */
-  constructor(urls: readonly string[], private readonly fetch: Fetch, private readonly timed: (work: (signal: AbortSignal) => Promise<Offer>) => Promise<Offer>) {
+  constructor(
+    urls: readonly string[], private readonly fetch: Fetch, private readonly lag: Lag,
+    private readonly timed: (work: (signal: AbortSignal) => Promise<Offer>) => Promise<Offer>,
+  ) {
     this.all = urls.map((url) => ({ url, heardAt: -Infinity }))
     this.clusters = new RelayClusters(this.all)
   }
@@ -52,19 +70,47 @@ export class Relays {
   suspect(relay: Relay): void {
     if (this.all.length === 1 || relay.probing === true) return
     relay.probing = true
-    const [asked, late] = [performance.now(), new AbortController()]
+    const asked = performance.now()
+    void this.#options(relay).then((reply) => {
+      // A balancer before a dead relay gives 502 or more. The probe's answer may be behind others, or be kept from a page.
+      const up = typeof reply === 'string' ? relay.heardAt >= asked : reply.status < 502
+      relay.probing = false
+      relay.downAt = up ? undefined : performance.now()
+      if (up && this.#needsPins) void this.#askForPin(relay) // it may have been started again, for another index
+    })
+  }
+
+  /** Lookups share the request. */
+  examine(relay: Relay): Promise<Condition> {
+    relay.examining ??= this.#conditionOf(relay).finally(() => {
+      relay.examining = undefined
+    })
+    return relay.examining
+  }
+
+  async #conditionOf(relay: Relay): Promise<Condition> {
+    const asked = performance.now()
+    let reply = await this.#options(relay)
+    if (reply === 'failed') reply = await this.#options(relay) // its own connection may have been evicted
+    if (reply === 'silent') return { lost: this.all.length > 1 && this.lag.allowance(asked) < probeMs, evicting: true }
+    if (reply === 'failed' || reply.status >= 502) return { lost: true, evicting: false }
+    if (reply.status !== 429) relay.plain = !reply.headers.has(retriesHeader)
+    return { lost: false, evicting: reply.status === 429 || reply.headers.has('Hushdex-Evicting') }
+  }
+
+  /** Asks a relay something that it answers by itself. */
+  async #options(relay: Relay): Promise<Reply | 'silent' | 'failed'> {
+    const late = new AbortController()
     const timer = setTimeout(() => {
       late.abort()
     }, probeMs)
-    void abortable(request(this.fetch, relay.url, { method: 'OPTIONS', signal: late.signal }, maxProbeSize), late.signal)
-      // A balancer before a dead relay gives 502 or more. The probe's answer may be behind others, or be kept from a page.
-      .then(({ status }) => status < 502, () => relay.heardAt >= asked)
-      .then((up) => {
-        clearTimeout(timer)
-        relay.probing = false
-        relay.downAt = up ? undefined : performance.now()
-        if (up && this.#needsPins) void this.#askForPin(relay) // it may have been started again, for another index
-      })
+    try {
+      return await abortable(request(this.fetch, relay.url, { method: 'OPTIONS', signal: late.signal }, maxProbeSize), late.signal)
+    } catch {
+      return late.signal.aborted ? 'silent' : 'failed'
+    } finally {
+      clearTimeout(timer)
+    }
   }
 
   /** Asks every relay, and returns the first pin unless they are known to lead to different indexes. Slower relays still have their say afterwards. */

@@ -6,7 +6,7 @@ export const maxTries = 4
 /** After this long, another try starts beside one that is silent. It allows for a mobile network. */
 export const hedgeAfterMs = 1000
 /** How often a lookup that waits for the link or for a trial looks again. */
-const lookEveryMs = 10
+export const lookEveryMs = 10
 
 /** One request. It calls `heard` while its response arrives in time, since a second would tell the index that this reader is slow. */
 type Attempt<T> = (tries: number, heard: () => void) => Promise<T>
@@ -20,7 +20,7 @@ export class Retries {
   #trialAt = -Infinity
   #quickAt = -Infinity
 
-  constructor(private readonly lag: Lag, private readonly way: 'direct' | 'relay', private readonly mostTries: number = maxTries) {}
+  constructor(private readonly lag: Lag, private readonly way: 'direct' | 'relay') {}
 
   /**
    * Returns the first success of a few tries. Only silence, or a failure that another server might not share, leads to another.
@@ -33,7 +33,7 @@ export class Retries {
       let [started, failed] = [0, 0]
       const lookIn = (ms: number): void => {
         clearTimeout(hedge)
-        if (!settled && started < this.mostTries) hedge = setTimeout(look, ms)
+        if (!settled && started < maxTries) hedge = setTimeout(look, ms)
       }
       const look = (): void => {
         const next = this.#next(since)
@@ -41,7 +41,7 @@ export class Retries {
         else start(next === 'trial')
       }
       const start = (trial: boolean): void => {
-        if (settled || started === this.mostTries) return
+        if (settled || started === maxTries) return
         const asked = performance.now()
         if (trial) this.#trialAt = asked
         const tried = attempt(started++, () => {
@@ -54,7 +54,7 @@ export class Retries {
         }, (error: unknown) => {
           failed++
           since = performance.now()
-          if (failed < this.mostTries && hasCode(error, 'unavailable', 'stale-pin')) start(trial)
+          if (failed < maxTries && hasCode(error, 'unavailable', 'stale-pin')) start(trial)
           else reject(error instanceof Error ? error : new Error(String(error)))
         })
       }

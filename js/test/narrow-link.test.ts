@@ -152,7 +152,7 @@ test('relayed lookups that waited for their turn on a narrow link may still send
   // The first four take so long that most turns come late, and before any lookup that waited has ended.
   const takes = [3500, 8200, 8300, 8400, 6500]
   const send = async (): Promise<void> => {
-    link.admitTry(5000)
+    assert.ok(link.admitsTry(5000))
     await after(takes.shift() ?? 4000)
   }
   assert.equal((await burst(t, () => start.run(send, new AbortController().signal))).failed, 0)

@@ -196,3 +196,39 @@ for (const [name, steps, records] of relayCases.flatMap((entry) => [0, 1].map((c
     index.close()
   })
 }
+
+const retried = { 'Hushdex-Retries': '1' }
+
+/** Returns a client of a relay that passes each request on once, and the requests that the index opened. `link` carries the index's responses. */
+function behindOurRelay(respond: Respond, link: (response: Response) => Promise<Response>, about: Record<string, string> = {}): ReturnType<typeof client> {
+  const behind = client(respond)
+  const taken = new Set<string>()
+  const fetch = async (url: string, init: RequestInit): Promise<Response> => {
+    if (init.method === 'OPTIONS') return new Response(null, { status: 204, headers: { ...retried, ...about } })
+    const before = taken.size
+    if (taken.add(toHex(init.body as Uint8Array)).size === before) return new Response(null, { status: 409, headers: retried })
+    const response = await behind.fetch(url, init)
+    if (new Headers(init.headers).get('Accept') === 'message/ohttp-res;retries=relay') response.headers.set('Hushdex-Retries', '1')
+    return link(response)
+  }
+  return { ...behind, index: new Hushdex({ relay, pin: pinOf(7), fetch, timeout: 60_000 }) }
+}
+
+test('the index sees no repeat of a lookup whose answer waits behind a full link', async () => {
+  const { index, opened } = behindOurRelay(() => frames(compact('response')), (response) => setTimeout(1500, response))
+  assert.deepEqual([(await index.find(multihash)).length, opened.length], [1, 1])
+})
+
+test('a failure that the relay has retried is final', async () => {
+  const { index, opened } = behindOurRelay(() => frames('', 503), (response) => Promise.resolve(response))
+  await assert.rejects(index.find(multihash), { code: 'unavailable' })
+  assert.equal(opened.length, 1)
+})
+
+for (const [why, about, sealings] of [['by the network', {}, 4], ['by an eviction', { 'Hushdex-Evicting': '1' }, 1]] as const) {
+  test(`a lookup whose connection is closed ${why} is sealed ${String(sealings)} times`, async () => {
+    const { index, opened } = behindOurRelay(() => frames(compact('response')), () => Promise.reject(new TypeError('reset')), about)
+    await assert.rejects(index.find(multihash), { code: 'unavailable' })
+    assert.equal(opened.length, sealings)
+  })
+}

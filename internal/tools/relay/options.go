@@ -20,7 +20,7 @@ func serveOptions(in *web.Request) {
 	if !in.Turn(2 * web.RequestCost) {
 		return
 	}
-	fields := append(slices.Clip(commonFields),
+	fields := append(slices.Clip(commonFields), retriesField,
 		web.Field{Name: "Access-Control-Allow-Headers", Value: "Content-Type"},
 		web.Field{Name: "Access-Control-Allow-Methods", Value: http.MethodOptions},
 		web.Field{Name: "Access-Control-Max-Age", Value: "86400"})

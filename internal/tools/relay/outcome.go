@@ -14,9 +14,20 @@ type outcome struct {
 	passing, unsent bool
 }
 
+// forRepeatable keeps 503 for a request that the index has not seen. Only that may be sent to another relay.
+func (o outcome) forRepeatable() outcome {
+	if o.unsent {
+		o.status = http.StatusServiceUnavailable
+	} else if o.status == http.StatusServiceUnavailable {
+		o.status = http.StatusBadGateway
+	}
+	return o
+}
+
 var (
 	wrongType = outcome{status: http.StatusUnsupportedMediaType, why: "a relay takes only message/ohttp-req"}
 	tooMany   = outcome{status: http.StatusTooManyRequests, why: "too many requests from this address are under way"}
+	taken     = outcome{status: http.StatusConflict, why: "the relay has had this request already"}
 	noRoom    = outcome{status: http.StatusTooManyRequests, why: "too many large responses are waiting for their readers"}
 
 	notOneIndex = outcome{status: http.StatusServiceUnavailable, why: "the relay's find URLs are not known to lead to one index"}

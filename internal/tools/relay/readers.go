@@ -18,21 +18,30 @@ type recipient interface {
 	Flush()
 }
 
-type postReader struct{ to web.Response }
+type postReader struct {
+	to         web.Response
+	repeatable bool
+}
 
 var (
-	sealedHead     = newHead(http.StatusOK, ohttp.ResponseType)
-	keyProblemHead = newHead(keyProblem.status, ohttp.ProblemType)
+	retriesField            = web.Field{Name: ohttp.RetriesHeader, Value: "1"}
+	sealedHead, retriedHead = newHead(http.StatusOK, ohttp.ResponseType), newHead(http.StatusOK, ohttp.ResponseType, retriesField)
 )
 
 func (p postReader) answer(o outcome) int {
+	head, more := sealedHead, []web.Field(nil)
+	if p.repeatable {
+		if o = o.forRepeatable(); !o.unsent {
+			head, more = retriedHead, []web.Field{retriesField}
+		}
+	}
 	switch o.status {
 	case http.StatusOK:
-		p.to.Send(sealedHead, o.sealed, true)
+		p.to.Send(head, o.sealed, true)
 	case keyProblem.status:
-		p.to.Send(keyProblemHead, []byte(ohttp.KeyProblem), true)
+		p.to.Send(newHead(o.status, ohttp.ProblemType, more...), []byte(ohttp.KeyProblem), true)
 	default:
-		p.to.Send(newHead(o.status, web.TextType), []byte(o.why+"\n"), true)
+		p.to.Send(newHead(o.status, web.TextType, more...), []byte(o.why+"\n"), true)
 	}
 	return o.status
 }
@@ -44,13 +53,8 @@ type streamReader struct {
 	id uint64
 }
 
-// answer keeps 503 for a request that the index has not seen. Only that may be sent to another relay.
 func (s streamReader) answer(o outcome) int {
-	if o.unsent {
-		o.status = http.StatusServiceUnavailable
-	} else if o.status == http.StatusServiceUnavailable {
-		o.status = http.StatusBadGateway
-	}
+	o = o.forRepeatable()
 	s.Add(s.id, o.status, o.sealed)
 	return o.status
 }

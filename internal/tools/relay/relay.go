@@ -45,6 +45,8 @@ type Relay struct {
 	mixer                                mixer
 	responses                            *prometheus.CounterVec
 	answered, streamed, posted, repeated prometheus.Counter
+	// taken has the repeatable requests.
+	taken ohttp.Replays
 	// cluster is the one whose pin is given out.
 	cluster atomic.Value
 	// describe answers all but POST.
@@ -84,7 +86,7 @@ func New(urls []string, transport http.RoundTripper, metrics prometheus.Register
 		Name: "hushdex_relay_forwarded_total", Help: "Requests sent to the index. POSTs cost both ends more, and are used while no stream gets through.",
 	}, []string{"way"})
 	r.repeated = promauto.With(metrics).NewCounter(prometheus.CounterOpts{
-		Name: "hushdex_relay_repeated_total", Help: "Requests from readers' streams that were sent again, because a server of the index failed or was late.",
+		Name: "hushdex_relay_repeated_total", Help: "Requests that were sent again in their readers' place, because a server of the index failed or was late.",
 	})
 	r.answered, r.streamed, r.posted = r.responses.WithLabelValues("200"), sent.WithLabelValues("stream"), sent.WithLabelValues("post")
 	r.life, r.end = context.WithCancel(context.Background())
@@ -105,7 +107,8 @@ func (r *Relay) Close() {
 // commonFields go with every response.
 var commonFields = []web.Field{
 	{Name: "Access-Control-Allow-Origin", Value: "*"},
-	{Name: "Access-Control-Expose-Headers", Value: ohttp.PrefixBitsHeader + ", " + ohttp.LifetimeHeader + ", " + lookup.ClusterHeader + ", Retry-After"},
+	{Name: "Access-Control-Expose-Headers", Value: ohttp.PrefixBitsHeader + ", " + ohttp.LifetimeHeader + ", " + lookup.ClusterHeader + ", " +
+		ohttp.RetriesHeader + ", " + ohttp.EvictingHeader + ", Retry-After"},
 }
 
 func newHead(status int, contentType string, more ...web.Field) *web.Head {
@@ -122,7 +125,7 @@ func (r *Relay) Web() web.Config {
 }
 
 func (r *Relay) handle(in *web.Request) {
-	switch to := (postReader{in.Response}); {
+	switch to := (postReader{to: in.Response}); {
 	case streamserver.Wanted(in):
 		r.openStream(in)
 	case in.Method == http.MethodOptions:
@@ -133,7 +136,8 @@ func (r *Relay) handle(in *web.Request) {
 	case !ohttp.IsType(in.Header("content-type"), ohttp.RequestType):
 		r.count(to.answer(wrongType))
 	default:
-		r.admit(&request{from: in.Network(), conn: in.Conn, to: to, sealed: bytes.Clone(in.Body)})
+		to.repeatable = in.Header("accept") == ohttp.AcceptRetries
+		r.admit(&request{from: in.Network(), conn: in.Conn, to: to, sealed: bytes.Clone(in.Body), repeatable: to.repeatable})
 	}
 }
 

@@ -19,8 +19,7 @@ type request struct {
 	conn   *web.Conn
 	to     recipient
 	sealed []byte
-	// repeatable is set for a stream's request, which the relay repeats in its reader's place. The index can delay what
-	// crosses a reader's link, by large answers. So the times of a reader's own retries would show which lookups share a link.
+	// repeatable is set if the relay retries in its reader's place, as it does on every stream. See ohttp.AcceptRetries.
 	repeatable bool
 
 	mu    sync.Mutex
@@ -35,9 +34,11 @@ type request struct {
 
 // admit passes a request on with the next batch, if its reader may have one more under way.
 func (r *Relay) admit(q *request) {
-	if !r.gate.enter(q.from) {
-		r.count(q.to.answer(tooMany))
-		q.to.Flush()
+	if q.repeatable && r.taken.SeenBytes(q.sealed) {
+		r.turnAway(q, taken)
+		return
+	} else if !r.gate.enter(q.from) {
+		r.turnAway(q, tooMany)
 		return
 	}
 	q.mu.Lock()
@@ -49,6 +50,11 @@ func (r *Relay) admit(q *request) {
 		return
 	}
 	r.mixer.add(q)
+}
+
+func (r *Relay) turnAway(q *request, why outcome) {
+	r.count(q.to.answer(why))
+	q.to.Flush()
 }
 
 // late is called for each second without a response.

@@ -85,20 +85,20 @@ func TestAllReadersRequestsAreGatheredAndShuffled(t *testing.T) {
 		s := startStreaming(t, func(_ int, sealed string, r *http.Request) (int, string) {
 			mu.Lock()
 			defer mu.Unlock()
-			if order, times[time.Now().Round(time.Microsecond)] = append(order, sealed), true; !streamtest.Streamed(r) {
+			if order, times[time.Now().Round(time.Microsecond)] = append(order, sealed[:1]), true; !streamtest.Streamed(r) {
 				t.Error("a request came as a POST")
 			}
-			return http.StatusOK, "to " + sealed
+			return http.StatusOK, "to " + sealed[:1]
 		}, "a")
 		first, second, places := s.reader(), s.reader(), map[string]int{}
 		const rounds = 600
-		for range rounds {
+		for round := range rounds {
 			time.Sleep(time.Until(time.Now().Add(2 * mixEvery).Truncate(mixEvery)))
-			a := first("a")
+			a := first(fmt.Sprint("a", round))
 			time.Sleep(time.Millisecond)
-			b := second("b")
+			b := second(fmt.Sprint("b", round))
 			time.Sleep(time.Millisecond)
-			if got := fmt.Sprint(post(t, s.network.Transport(), s.url, "c"), <-a, <-b); got != "200200 to a200 to b" {
+			if got := fmt.Sprint(post(t, s.network.Transport(), s.url, fmt.Sprint("c", round)), <-a, <-b); got != "200200 to a200 to b" {
 				t.Fatal(got)
 			}
 			places[strings.Join(order, "")]++
@@ -110,7 +110,7 @@ func TestAllReadersRequestsAreGatheredAndShuffled(t *testing.T) {
 	})
 }
 
-func TestTheRelayRepeatsOnlyAStreamsRequests(t *testing.T) {
+func TestTheRelayRepeatsAStreamsRequestsButNoPlainPOST(t *testing.T) {
 	for name, fault := range map[string]func(context.Context) (int, string){
 		"held":           func(ctx context.Context) (int, string) { <-ctx.Done(); return http.StatusOK, "" },
 		"dropped":        func(context.Context) (int, string) { return streamtest.Drop, "" },
@@ -159,8 +159,8 @@ func TestNoAnswerIsTakenFromAnotherIndexsStream(t *testing.T) {
 			}
 			return http.StatusOK, "answer"
 		}, "a", "b").reader()
-		for range 100 {
-			if time.Sleep(time.Second); <-ask("sealed") == "200 foreign" {
+		for i := range 100 {
+			if time.Sleep(time.Second); <-ask(fmt.Sprint(i)) == "200 foreign" {
 				t.Fatal("the reader got another index's answer")
 			}
 		}
@@ -174,7 +174,7 @@ func TestAFloodOnAStreamIsBoundedAndFailsNobodyElse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var held atomic.Int32
 		s := startStreaming(t, func(_ int, sealed string, _ *http.Request) (int, string) {
-			if sealed == "held" {
+			if strings.HasPrefix(sealed, "held") {
 				held.Add(1)
 				time.Sleep(time.Second / 2)
 			}
@@ -182,8 +182,8 @@ func TestAFloodOnAStreamIsBoundedAndFailsNobodyElse(t *testing.T) {
 		}, "a")
 		flood, got := s.reader(), map[string]int{}
 		var responses []<-chan string
-		for range full {
-			responses = append(responses, flood("held"))
+		for i := range full {
+			responses = append(responses, flood(fmt.Sprint("held", i)))
 		}
 		for _, response := range responses {
 			got[<-response]++
@@ -210,9 +210,9 @@ func TestAFloodOnAStreamIsBoundedAndFailsNobodyElse(t *testing.T) {
 			}
 			ws.Close()
 		}
-		responses = []<-chan string{beside}
-		for range 2 * partSize {
-			responses = append(responses, flood(strings.Repeat("x", ohttp.MaxRequestSize)), flood(""))
+		responses = []<-chan string{beside, flood("")}
+		for i := range 2 * partSize {
+			responses = append(responses, flood(fmt.Sprintf("%*d", ohttp.MaxRequestSize, i)), flood(fmt.Sprint(i)))
 		}
 		for _, response := range responses {
 			if got := <-response; got != "200 answer" || held.Load() != full/2+1 {

@@ -1,0 +1,133 @@
+import { abortable } from './async.js'
+import { HushdexError, hasCode } from './errors.js'
+import type { Reply } from './http.js'
+import type { RelayLink } from './relay-link.js'
+import { type Sealed, unseal } from './relay.js'
+import { type Relay, type Relays, retriesHeader } from './relays.js'
+import { hedgeAfterMs, lookEveryMs, maxTries } from './retries.js'
+
+/** This Accept asks `hushdex relay` to make the retries. A browser may send it to any relay. */
+const headers = { 'Content-Type': 'message/ohttp-req', Accept: 'message/ohttp-res;retries=relay' }
+
+/** One lookup. Its times are by `performance.now()`. */
+export interface RelayedLookup<T> {
+  /** When it began to wait, and when its own timeout ends. */
+  since: number
+  end: number
+  seal: () => Promise<Sealed>
+  /** Makes a request, and calls `heard` as its response arrives. */
+  post: (url: string, init: RequestInit, heard: () => void) => Promise<Reply>
+  /** Reads the reply that was sealed, and may fail as a try does. */
+  take: (url: string, reply: Reply) => T
+}
+
+/** The lookup as it goes to one relay. No front answers the same one twice. */
+interface Sealing {
+  relay: Relay
+  sealed: Promise<Sealed>
+}
+
+/**
+ * The tries of one lookup through the relays.
+ *
+ * The index sees when each try comes. If it could move one lookup's tries by how it answers another, it would learn that both
+ * are one reader's. So the relay repeats what the index has failed, and a lookup that is late goes to the same relay
+ * as the same bytes, which that passes on once. It is sealed anew only if the relay is lost, has not passed it on, or is plain.
+ */
+export class RelayTries<T> {
+  readonly #order: Relay[]
+  #newest: Sealing | undefined
+  #sealings = 0
+  /** The tries that may still begin, and those that have not ended. */
+  #left: number
+  #pending = 0
+  #timer: ReturnType<typeof setTimeout> | undefined
+  #failure: unknown = new HushdexError('unavailable', 'no answer in time')
+  #resolve: (result: T) => void = () => undefined
+  #reject: (error: unknown) => void = () => undefined
+
+  constructor(private readonly relays: Relays, private readonly link: RelayLink, private readonly lookup: RelayedLookup<T>) {
+    this.#order = relays.order()
+    this.#left = maxTries + Math.max(this.#order.length - 2, 0)
+  }
+
+  run(signal: AbortSignal): Promise<T> {
+    const result = new Promise<T>((resolve, reject) => {
+      [this.#resolve, this.#reject] = [resolve, reject]
+      this.#sealAnew()
+      this.#endIfIdle()
+    })
+    return abortable(result, signal).finally(() => {
+      this.#left = 0
+      clearTimeout(this.#timer)
+    })
+  }
+
+  /** Starts a try at the next relay, if there may be one. */
+  #sealAnew(): void {
+    const relay = this.#order[this.#sealings % this.#order.length]
+    if (relay === undefined || !this.#mayTry(0)) return
+    this.#sealings++
+    this.#newest = { relay, sealed: this.lookup.seal() }
+    this.#start(this.#newest, false)
+  }
+
+  #mayTry(spare: number): boolean {
+    return this.#left > spare && this.link.admitsTry(this.lookup.end)
+  }
+
+  #start(sealing: Sealing, isCopy: boolean): void {
+    this.#left--
+    this.#pending++
+    this.#lookIn(hedgeAfterMs)
+    void this.#try(sealing, isCopy).then((again) => {
+      this.#pending--
+      if (again) this.#sealAnew()
+      this.#endIfIdle()
+    }, this.#reject)
+  }
+
+  #endIfIdle(): void {
+    if (this.#pending === 0) this.#reject(this.#failure)
+  }
+
+  /** Returns whether to seal the lookup anew, and throws if it has failed for good. */
+  async #try({ relay, sealed: sealing }: Sealing, isCopy: boolean): Promise<boolean> {
+    const sealed = await sealing
+    let outer: Reply | undefined
+    try {
+      outer = await this.lookup.post(relay.url, { method: 'POST', headers, body: sealed.body }, () => {
+        relay.heardAt = performance.now()
+        this.#lookIn(hedgeAfterMs)
+      })
+      const answersAnotherTry = outer.status === 409 && outer.headers.has(retriesHeader)
+      if (!answersAnotherTry) this.#resolve(this.lookup.take(relay.url, await unseal(relay.url, sealed, outer)))
+      return false
+    } catch (error) {
+      if (outer?.headers.has(retriesHeader) === true || !hasCode(error, 'unavailable', 'stale-pin')) throw error
+      this.#failure = error
+      if (this.#left === 0) return false
+      this.relays.suspect(relay)
+      return outer !== undefined || (!isCopy && !(await this.relays.examine(relay)).evicting)
+    }
+  }
+
+  #lookIn(ms: number): void {
+    clearTimeout(this.#timer)
+    if (this.#left > 0) this.#timer = setTimeout(this.#afterSilence.bind(this), ms)
+  }
+
+  #afterSilence(): void {
+    const [late, { since }] = [this.#newest, this.lookup]
+    if (late === undefined || performance.now() - since < this.link.jammed.allowance(since)) { // a copy would only add to the queue
+      this.#lookIn(lookEveryMs)
+      return
+    }
+    this.relays.suspect(late.relay)
+    void this.relays.examine(late.relay).then(({ lost }) => {
+      if (lost && this.#newest === late) this.#sealAnew()
+    })
+    if (late.relay.plain === true) this.#sealAnew()
+    else if (this.#mayTry(Math.max(this.#order.length - this.#sealings, 0))) this.#start(late, true)
+  }
+}
