@@ -92,6 +92,36 @@ func TestAGatewaysFirstLookupIsLikeItsLaterOnesAndWaitsForTheCopy(t *testing.T) 
 	})
 }
 
+func TestARelayedCopyNeedsNoSpareRoomAndIsUsedEvenWhenTooSmall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		g.nameRecords()
+		roomy := g.reader(Options{Pin: g.pin(3, 8).String(), RecordsBytes: 1 << 20})
+		time.Sleep(3 * time.Second)
+		size, _ := roomy.RecordsHeld()
+		tight := g.reader(Options{Pin: g.pin(3, 8).String(), RecordsBytes: size + size/10})
+		small := g.reader(Options{Pin: g.pin(3, 8).String(), RecordsBytes: size * 3 / 4})
+		time.Sleep(3 * time.Second)
+		if kept, used := tight.RecordsHeld(); size == 0 || kept != size || !used {
+			t.Errorf("of %d bytes it keeps %d, and uses them: %t", size, kept, used)
+		}
+		const hashes = 10
+		failed := 0
+		for i := range hashes {
+			g.wantTruth(tight, i)
+			if found, err := small.Find(t.Context(), hash(i)); errors.Is(err, errCopyIncomplete) && len(found) == 0 {
+				failed++
+			} else {
+				g.check(i, found, err)
+			}
+		}
+		g.wantTruth(small, 1)
+		if kept, _ := small.RecordsHeld(); kept > size*3/4 || failed == 0 {
+			t.Errorf("with room for three quarters of %d bytes it keeps %d, and fails %d lookups", size, kept, failed)
+		}
+	})
+}
+
 func TestAProbeFailsWhileAnyHashWouldForWantOfRecords(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newFakeGateway(t)
