@@ -117,21 +117,23 @@ func restoreCommand() *cobra.Command {
 		Short: "Make a member's folder from the archive or a backup, when the whole catalog is lost",
 		Long: `Make one member's folder from the archive or a backup. Stop every member first.
 Nodes go on answering without their catalog for a while, so this command takes
-10 s with the archive, and 40 s with a backup. Start the other members with empty folders.
+10 s with the archive, and 40 s with a backup or --reindex. Run it on one member only,
+and start the others with empty folders.
 
 The archive has every change that became visible, so the nodes keep their data, and
 the index opens by itself. The old catalog can then no longer use the archive.
 For a drill, run "hushdex archive verify --archive URL" instead.
 
 With --until, the command makes a separate index as this one was before a mistake,
-and leaves the original cluster and its archive alone. It lists the later operator
-commands, and keeps the takedowns among them. Find the point with "hushdex archive log".
+and leaves the original cluster and its archive alone, so nothing need stop. It lists
+the later operator commands, and keeps those that restrict, such as takedowns. Find the
+point with "hushdex archive log".
 
-With a backup, stop every node and front too. The nodes keep their data, if
-nothing has been ingested since the backup. Nodes that have moved on refuse the
-restored catalog. Keys and policy may have changed since the backup. The commands
-that change them save the present ones in admin/orders, among the credentials
-that they used.
+With a backup, stop every node and front too. The nodes keep their data only if
+nothing has changed since the backup: no advertisement, operator command or shard map.
+Nodes that have moved on refuse the restored catalog. Commands that change keys or
+policy save the present ones in admin/orders, among the credentials that they used.
+Keeping such a change takes --keep and --reindex.
 
 If the nodes' data is lost or refused, restore with --reindex, and empty every
 node's and front's folder: the policy and the publishers are kept, and every
@@ -146,7 +148,7 @@ chain is ingested again. Lookups are refused until "hushdex catalog open".`,
 	set.BoolVar(&f.reindex, "reindex", false, "start with empty nodes, and ingest every chain again")
 	set.StringArrayVar(&f.keep, "keep", nil, "take the keys and the policy from this `file`: admin/orders, or a newer backup; of several, the newest counts")
 	set.BoolVar(&f.rollback, "accept-rollback", false, "restore what the backup or archive has, undoing any later change, also of keys or policy")
-	set.BoolVar(&f.nodesStopped, "nodes-stopped", false, "wait neither 40 s nor for a longer --outlast: you confirm that no node is running, not even one that is cut off")
+	set.BoolVar(&f.nodesStopped, "nodes-stopped", false, "wait neither those 10 or 40 s nor for a longer --outlast: you confirm that no node is running, not even one that is cut off")
 	set.StringVar(&f.until, "until", "", "with --archive: make a separate index as it was at this `point`: a position, or a time such as 2027-01-08T14:30:00Z")
 	set.StringVar(&f.into, "into", "", "with --until: the `URL` of an empty place for that index's archive")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))

@@ -73,7 +73,7 @@ func init() {
 		},
 	}
 	for _, cmd := range []*cobra.Command{add, replace} {
-		cmd.Flags().BoolVar(&shareZones, "share-zones", false, "if the spares leave no other way, put two nodes of a group in one zone, whose loss then stops all acknowledgements")
+		cmd.Flags().BoolVar(&shareZones, "share-zones", false, "if the spares leave no other way, put two or all three nodes of a group in one zone, whose loss may then stop all acknowledgements, and the lookups of a group that is wholly in it")
 	}
 
 	group.AddCommand(add, replace, &cobra.Command{

@@ -53,7 +53,7 @@ restored catalog lacks.`,
 	flags.BoolVar(&o.network.AllowPrivate, "allow-private", false, "also fetch from loopback, private and link-local addresses")
 	flags.DurationVar(&o.timing.Poll, "poll", chain.DefaultTiming.Poll, "how often to ask a publisher for its head when it announces nothing")
 	flags.DurationVar(&o.timing.Hide, "hide-after", 0, "leave a provider out of answers once no worker has had a head from its publishers for this long (default never)")
-	flags.DurationVar(&o.timing.Delete, "delete-after", 0, "delete a provider once no worker has had a head from its publishers for this long (default never)")
+	flags.DurationVar(&o.timing.Delete, "delete-after", 0, "delete a provider's entries, and stop polling it, once no worker has had a head from its publishers for this long; an announce brings them back (default never)")
 	flags.StringArrayVar(&o.gossipPeers, "gossip-peer", nil, "`multiaddr`, ending in /p2p/ID, of a peer to take gossipsub announces from (repeatable)")
 	flags.StringVar(&o.gossipTopic, "gossip-topic", fetch.DefaultTopic, "the gossipsub topic of announces")
 	addForgetCommand(cmd, "worker", func(name string) control.Order { return control.Order{ForgetWorker: name} })

@@ -19,6 +19,23 @@ import (
 
 const policyAnnotation = "policy"
 
+const skipHelp = `Give up the first of these that a publisher is stuck at:
+
+1. An advertisement in its chain, or one that is tried again after a late permission.
+2. All entries that it has yet to serve again, as after a reset or a reindex.
+3. An advertisement in a rebuild.
+
+Any parts of an advertisement that are already committed stay. If the advertisement
+itself cannot be read, the command refuses without --drop-earlier.`
+
+const skipMissingHelp = `Skip a block, other than the head, that has answered only 404, 410 or 204 for 2 s
+while its publisher serves others. The most specific setting wins.
+
+For a provider, this covers only missing entries. For a publisher, or with --all, it
+also covers a missing advertisement, at an address that may replace the chain. That
+loses all unapplied advertisements before it, including removals. A provider that
+publishes for itself is a publisher too. A rebuild ignores this setting.`
+
 // A providerAction is one subcommand of `hushdex provider`. Its arguments are all peer IDs.
 type providerAction func(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error
 
@@ -77,10 +94,12 @@ func init() {
 		return nil
 	}
 	var dropEarlier bool
-	skip := add("skip PUBLISHER", "Give up the advertisement that a chain is waiting at, or the entries that cannot be fetched again", one,
+	skipCmd := add("skip PUBLISHER", "Give up the advertisement that a chain is waiting at, or the entries that cannot be fetched again", one,
 		func(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error {
 			return admin.Skip(ctx, c, out, ids[0], ad, dropEarlier)
-		}).Flags()
+		})
+	skipCmd.Long = skipHelp
+	skip := skipCmd.Flags()
 	skip.Func("ad", "give up only the advertisement with this `CID`, also in a rebuild or among those that are tried again after a late permission", readAd)
 	skip.BoolVar(&dropEarlier, "drop-earlier", false, "skip an advertisement that cannot be read, and so lose all unapplied ones before it, including removals")
 	add("accept PUBLISHER", "Follow a fork from an unconfirmed address, or apply an advertisement that might undo or hide other content", one,
@@ -109,11 +128,13 @@ func init() {
 	reset.Flags().BoolVar(&cancel, "cancel", false, "discard the rebuild that --forget has begun")
 
 	var all, off bool
-	skipMissing := changesPolicy(add("skip-missing {ID... | --all}", "Skip each block, other than the head, that a publisher has said for 2 s that it does not have", cobra.ArbitraryArgs,
+	skipMissingCmd := changesPolicy(add("skip-missing {ID... | --all}", "Skip what a publisher keeps saying that it does not have", cobra.ArbitraryArgs,
 		func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
 			return setOnMissing(ctx, c, ids, all, off)
-		})).Flags()
-	skipMissing.BoolVar(&all, "all", false, "for all providers that have no setting of their own")
+		}))
+	skipMissingCmd.Long = skipMissingHelp
+	skipMissing := skipMissingCmd.Flags()
+	skipMissing.BoolVar(&all, "all", false, "for all providers and publishers that have no setting of their own")
 	skipMissing.BoolVar(&off, "off", false, "wait at what is missing, which is the default")
 
 	var quota quotaFlags
