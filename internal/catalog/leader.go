@@ -101,6 +101,7 @@ func newLeader(c *Catalog) *leader {
 	l.rounds = publish.New(log, l.nodes, publish.Config{
 		Leases: l.leases, Panels: l.panels, Rollback: l.rollback, Backlog: l.steps, Answering: l.answering, Followers: l.followers, Send: l.tellNode, Wake: l.reviewIn,
 		Confirm: l.confirm, MajorityIsFar: c.distances.MajorityIsFar, Retention: c.cfg.Retention, RestoredHead: c.resumedHead, RoundTime: c.metrics.roundTime, Withdrawn: c.metrics.withdrawn,
+		Unarchived: func(at index.Position) bool { return l.archive.Awaits(at) },
 	})
 	l.planner = reshape.New(log, l.nodes, reshape.Config{
 		Credentials: c.cfg.Credentials,

@@ -96,10 +96,13 @@ func Resume(t table.Writer) error {
 	if oldest > degraded.Replicated(s.Published) {
 		return errors.New("the backup was taken while advertisements awaited a majority of some group, and lacks their entries, so restoring it takes --reindex")
 	}
+	for i := range degraded {
+		degraded[i].Returned = false // The old catalog may have gone on to acknowledge what waited for it.
+	}
 	logstate.DropOutcomes(t, s.Oldest, oldest)
 	s.Oldest = oldest
 	t.Set(logstate.ResumptionKey, codec.AppendUint(nil, logstate.Resumption(0)))
 	t.Set(resumedHeadKey, codec.AppendUint(nil, s.Head))
 	t.Set(logstate.StateKey, s.Encode())
-	return nil
+	return degraded.Apply(t)
 }

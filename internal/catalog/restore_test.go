@@ -18,16 +18,16 @@ func (w writableRows) Set(key, value []byte) { w.Rows[string(key)] = value }
 func (writableRows) Delete([]byte)           {}
 func (writableRows) DeleteRange(_, _ []byte) {}
 
-// The lost catalog had just logged that the group is served again, and so had acknowledged position 9. The archive lacks that record.
-// This test fails once the restored catalog acknowledges as much.
-func TestKnownIssueARestoreForgetsThatAGroupHadJustComeBack(t *testing.T) {
-	rows, state := writableRows{table.Rows{}}, logstate.State{}
-	state.Head, state.Published = 9, 9
-	rows.Set(logstate.StateKey, state.Encode())
-	err := errors.Join(logstate.Degraded{{ID: 1, Unserved: true, Acknowledged: 5}}.Apply(rows), Resume(rows))
-	degraded, readErr := logstate.ReadDegraded(rows)
-	if got := degraded.Acknowledged(state.Published); got != 5 || err != nil || readErr != nil {
-		t.Fatalf("position %d is acknowledged: %v, %v", got, err, readErr)
+func TestARestoreAcknowledgesWhatWaitedForAGroupOnlyIfThatHadComeBack(t *testing.T) {
+	for want, group := range map[uint64]logstate.DegradedGroup{5: {ID: 1, Unserved: true, Acknowledged: 5}, 9: {ID: 1, Returned: true, Acknowledged: 5}} {
+		rows, state := writableRows{table.Rows{}}, logstate.State{}
+		state.Head, state.Published = 9, 9
+		rows.Set(logstate.StateKey, state.Encode())
+		err := errors.Join(logstate.Degraded{group}.Apply(rows), Resume(rows))
+		degraded, readErr := logstate.ReadDegraded(rows)
+		if got := degraded.Acknowledged(state.Published); uint64(got) != want || err != nil || readErr != nil {
+			t.Errorf("with %+v, position %d is acknowledged: %v, %v", group, got, err, readErr)
+		}
 	}
 }
 

@@ -155,7 +155,7 @@ var shortcuts = []shortcut{
 	whileDegraded("trim the log of a degraded group", "catalog/publish/trim.go", keptLogRule, "_ = g", "AmidFaults", "UNRECOVERABLE"),
 	{"trim what only one node of a group has", "catalog/publish/trim.go", keptLogRule, "_ = g", seedSearch(".", "OutlivesTheLastNode"), "UNRECOVERABLE"},
 	whileDegraded("forget the degraded groups in an election", "catalog/publish/rounds.go", " degraded: log.Degraded,", "", "WithNoNode", "TOO SOON|UNRECOVERABLE"),
-	whileDegraded("acknowledge what no node of a group has", "catalog/logstate/degraded.go", "if g.Unserved {", "if false {", "WithNoNode", "TOO SOON"),
+	whileDegraded("acknowledge what no node of a group has", "catalog/logstate/degraded.go", "if g.Unserved || g.Returned {", "if false {", "WithNoNode", "TOO SOON"),
 	whileDegraded("acknowledge as soon as a node is back", "catalog/publish/degraded.go",
 		"!r.Behind(s) && (r.leased(s) || !r.cfg.Answering())", "true", "WithNoNode", "TOO SOON"),
 	whileDegraded("call a published advertisement acknowledged", "catalog/ledger/query.go", "ad.CID, published, acknowledged", "ad.CID, published, published", "WithNoNode", "TOO SOON"),

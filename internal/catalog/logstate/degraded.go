@@ -19,6 +19,8 @@ type DegradedGroup struct {
 	// Unserved is set if rounds go on without any of its nodes. Acknowledged is then where acknowledgements have stopped.
 	Unserved     bool
 	Acknowledged index.Position
+	// Returned follows Unserved, and keeps acknowledgements there until the archive has this record. A restore would take them back otherwise.
+	Returned bool
 }
 
 // Degraded lists those groups. It is a record, which replaces the last one and holds for the publications after it, and the row that keeps it.
@@ -37,7 +39,7 @@ func (d Degraded) Group(id index.GroupID) (DegradedGroup, bool) {
 // Acknowledged returns how much of what is published is acknowledged.
 func (d Degraded) Acknowledged(published index.Position) index.Position {
 	for _, g := range d {
-		if g.Unserved {
+		if g.Unserved || g.Returned {
 			published = min(published, g.Acknowledged)
 		}
 	}
@@ -72,6 +74,7 @@ func (d Degraded) append(dst []byte) []byte {
 	for _, g := range d {
 		m.Groups = append(m.Groups, &logpb.DegradedGroup{
 			Id: uint32(g.ID), Replicated: uint64(g.Replicated), Oldest: uint64(g.Oldest), Unserved: g.Unserved, Acknowledged: uint64(g.Acknowledged),
+			Returned: g.Returned,
 		})
 	}
 	return codec.AppendProto(dst, &m)
@@ -79,7 +82,7 @@ func (d Degraded) append(dst []byte) []byte {
 
 func readDegraded(r *codec.Reader) (d Degraded) {
 	for _, g := range codec.Proto(r, new(logpb.Degraded)).Groups {
-		d = append(d, DegradedGroup{index.GroupID(g.Id), index.Position(g.Replicated), index.Position(g.Oldest), g.Unserved, index.Position(g.Acknowledged)})
+		d = append(d, DegradedGroup{index.GroupID(g.Id), index.Position(g.Replicated), index.Position(g.Oldest), g.Unserved, index.Position(g.Acknowledged), g.Returned})
 	}
 	return d
 }

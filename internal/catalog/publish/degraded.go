@@ -20,16 +20,19 @@ func (r *Rounds) reviewGroups() {
 	var next logstate.Degraded
 	for _, group := range m.Groups {
 		needed := r.nextNeeded(group, m)
-		if needed >= group.Majority() || !m.Owns(group.ID) {
+		g, listed := r.degraded.Group(group.ID)
+		if g.Returned = needed > 0 && r.returnIsUnarchived(g); needed >= group.Majority() && !g.Returned || !m.Owns(group.ID) {
 			continue
 		}
-		g, listed := r.degraded.Group(group.ID)
 		if !listed {
 			g = logstate.DegradedGroup{ID: group.ID, Replicated: r.proposed, Oldest: r.oldestRetained(m)}
 		}
-		if needed > 0 {
+		switch {
+		case g.Returned:
+			g.Unserved = false
+		case needed > 0:
 			g.Unserved, g.Acknowledged = false, 0
-		} else { // What waits is acknowledged all at once, when every group is served.
+		default: // What waits is acknowledged all at once, when every group is served.
 			g.Unserved, g.Acknowledged = true, r.degraded.Acknowledged(max(r.proposed, r.cfg.RestoredHead))
 		}
 		next = append(next, g)
@@ -41,6 +44,11 @@ func (r *Rounds) reviewGroups() {
 		r.degraded, r.degradedAt = next, at
 		r.log.Log.Info("the degraded groups have changed", "groups", next)
 	}
+}
+
+// returnIsUnarchived reports whether an attached archive lacks the record that a group is served again, which may be the next one.
+func (r *Rounds) returnIsUnarchived(g logstate.DegradedGroup) bool {
+	return g.Unserved && r.cfg.Unarchived(r.log.Committed+1) || g.Returned && r.cfg.Unarchived(r.degradedAt)
 }
 
 // needed returns how many complete nodes of a group a publication needs.

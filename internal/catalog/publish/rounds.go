@@ -63,6 +63,8 @@ type Config struct {
 	Backlog  Backlog
 	// Answering reports whether the leader grants leases at all.
 	Answering func() bool
+	// Unarchived reports whether an attached archive lacks a position.
+	Unarchived func(index.Position) bool
 	// Confirm calls a function once a majority of the members has shown that it follows this leader, or never.
 	Confirm func(func())
 	// MajorityIsFar reports whether a commit has to reach another region.
@@ -105,7 +107,7 @@ type Rounds struct {
 	doubtedAt, restUntil time.Duration
 	// Until pausedUntil, no round takes a step.
 	pausedUntil time.Duration
-	// degraded is the newest such record in the log, committed or not. It is at degradedAt, if this leader proposed it.
+	// degraded is the newest such record in the log, committed or not. It is at degradedAt, or before that if an earlier leader proposed it.
 	degraded   logstate.Degraded
 	degradedAt index.Position
 	// trimmedAt is the position of the last publication that only trimmed the log.
@@ -134,7 +136,7 @@ type round struct {
 // New starts from the published position.
 func New(log *logstate.Leader, nodes *session.Table, cfg Config) *Rounds {
 	return &Rounds{
-		log: log, nodes: nodes, cfg: cfg, proposed: log.Published, announced: log.Published, degraded: log.Degraded,
+		log: log, nodes: nodes, cfg: cfg, proposed: log.Published, announced: log.Published, degraded: log.Degraded, degradedAt: log.Committed,
 		round: round{target: log.Published, targetDigest: log.Digest}, timings: map[*session.Session]prepareTiming{},
 		catchUp: catchUp{holds: map[string]time.Duration{}},
 	}

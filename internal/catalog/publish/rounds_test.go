@@ -45,8 +45,8 @@ func newFixture() *fixture {
 	f := &fixture{Log: logtest.New(1), leasedUntil: map[string]time.Duration{}, notices: map[string]replication.Notice{}}
 	nodes := session.NewTable(f.Leader)
 	f.Rounds = New(f.Leader, nodes, Config{
-		Confirm: func(then func()) { then() },
-		Leases:  f, Panels: f, Rollback: f, Backlog: f, MajorityIsFar: func() bool { return false }, Answering: func() bool { return false }, Followers: nodes.All, Wake: func(time.Duration) {}, Retention: 64 << 10,
+		Confirm: func(then func()) { then() }, Unarchived: func(index.Position) bool { return false },
+		Leases: f, Panels: f, Rollback: f, Backlog: f, MajorityIsFar: func() bool { return false }, Answering: func() bool { return false }, Followers: nodes.All, Wake: func(time.Duration) {}, Retention: 64 << 10,
 		Send:      func(to loop.Addr, m replication.Message) { f.notices[string(to)] = m.(replication.Notice) },
 		RoundTime: prometheus.ObserverFunc(func(float64) {}), Withdrawn: prometheus.NewCounter(prometheus.CounterOpts{Name: "c"}),
 	})
@@ -184,5 +184,30 @@ func TestRoundsAreASmallShareOfAnIndexThatHasReaders(t *testing.T) {
 		if got := f.nextTarget(f.target+8) - f.target; got != test.want {
 			t.Errorf("%s: the round has %d steps, want %d", name, got, test.want)
 		}
+	}
+}
+
+func TestWhatWaitedForAGroupIsAcknowledgedOnceItsReturnIsArchived(t *testing.T) {
+	f := newFixture()
+	held := f.Published
+	f.publishes("a1", "b1")
+	f.Append(logstate.Degraded{{ID: 1, Unserved: true, Acknowledged: held}}.Encode())
+	archived := f.Committed
+	f.cfg.Unarchived = func(at index.Position) bool { return at > archived }
+	review := func() {
+		for range 3 {
+			f.Tick()
+			f.obey("a1", "b1", "c1")
+		}
+	}
+	for range 2 { // leaders
+		f.Rounds = New(f.Leader, f.nodes, f.cfg)
+		if review(); f.Acknowledged() != held {
+			t.Fatalf("position %d is acknowledged too soon", f.Acknowledged())
+		}
+	}
+	archived = f.Committed
+	if review(); f.Acknowledged() != f.Published || len(f.Degraded) > 0 {
+		t.Fatalf("the groups are %+v", f.Degraded)
 	}
 }

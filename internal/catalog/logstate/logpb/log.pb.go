@@ -73,6 +73,7 @@ type DegradedGroup struct {
 	Oldest        uint64                 `protobuf:"varint,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	Unserved      bool                   `protobuf:"varint,4,opt,name=unserved,proto3" json:"unserved,omitempty"`
 	Acknowledged  uint64                 `protobuf:"varint,5,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	Returned      bool                   `protobuf:"varint,6,opt,name=returned,proto3" json:"returned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +143,13 @@ func (x *DegradedGroup) GetAcknowledged() uint64 {
 	return 0
 }
 
+func (x *DegradedGroup) GetReturned() bool {
+	if x != nil {
+		return x.Returned
+	}
+	return false
+}
+
 // Intent is the position that a leader may publish before it logs that.
 type Intent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -193,7 +201,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\x10hushdex.logstate\"C\n" +
 	"\bDegraded\x127\n" +
-	"\x06groups\x18\x01 \x03(\v2\x1f.hushdex.logstate.DegradedGroupR\x06groups\"\x97\x01\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1f.hushdex.logstate.DegradedGroupR\x06groups\"\xb3\x01\n" +
 	"\rDegradedGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1e\n" +
 	"\n" +
@@ -201,7 +209,8 @@ const file_log_proto_rawDesc = "" +
 	"replicated\x12\x16\n" +
 	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x1a\n" +
 	"\bunserved\x18\x04 \x01(\bR\bunserved\x12\"\n" +
-	"\facknowledged\x18\x05 \x01(\x04R\facknowledged\"$\n" +
+	"\facknowledged\x18\x05 \x01(\x04R\facknowledged\x12\x1a\n" +
+	"\breturned\x18\x06 \x01(\bR\breturned\"$\n" +
 	"\x06Intent\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bpositionB<Z:github.com/hushdex/hushdex/internal/catalog/logstate/logpbb\x06proto3"
 
