@@ -6,7 +6,7 @@ Found by a model that did not write the code.
 
 **Cause.** The restore looked for the command's mark only beside the newest file. A backup of the closed index removed the mark, and neither `admin/orders` nor `Refound` kept the row that had taken its place. From reading, a drill's command or backup removed the mark too, and `--until` dropped that row.
 
-**Fix.** The mark beside any kept file counts. The note of a lost order is saved with the orders, and passes to every index that is made from this one, until the kept file has that order or the operator accepts the loss. Each command has a line of its own in the marks' file. One that cannot replace `admin/orders` removes only its own.
+**Fix.** The mark beside any kept file counts, whatever that file is called. The note of a lost order is saved with the orders, and passes to every index that is made from this one, until the kept file has that order or the operator accepts the loss. Each command has a line of its own in the marks' file. One that cannot replace `admin/orders` removes only its own.
 
 **Cost.** A mark does not say whether its command came before another machine's file. So a reindex may ask for `catalog open --accept-rollback` although nothing is lost.
 

@@ -51,7 +51,7 @@ writes nothing to the archive, but needs the subfolder catalog of --credentials.
 Both also read the older copies that are kept for "catalog restore --until".
 
 Exits with 0 if the newest state and all of the history can be restored, 1 if not,
-and 2 if it could not ask.`,
+and 2 if it could not ask the catalog or the store.`,
 		Example: `  hushdex archive verify --dir demo
   hushdex archive verify --archive s3://bucket --credentials /etc/hushdex`,
 		Args: cobra.NoArgs,
@@ -75,6 +75,9 @@ and 2 if it could not ask.`,
 		}
 		if err != nil {
 			return err
+		}
+		if result.Unanswered {
+			return fmt.Errorf("the archive could not be read: %s", asText(result.Problem))
 		}
 		if result.Problem != "" {
 			cmd.PrintErrln("The archive fails:", asText(result.Problem))

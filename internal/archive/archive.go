@@ -44,6 +44,17 @@ func IsDamage(err error) bool {
 	return is
 }
 
+// unanswered wraps a store's failure to read, which says nothing of its objects.
+type unanswered struct{ error }
+
+func (u unanswered) Unwrap() error { return u.error }
+
+// IsUnanswered reports whether an error is such a failure.
+func IsUnanswered(err error) bool {
+	_, is := errors.AsType[unanswered](err)
+	return is
+}
+
 func isMissing(err error) bool {
 	d, is := errors.AsType[*Damage](err)
 	return is && d.Problem == missing
@@ -66,6 +77,9 @@ type Archive struct {
 func New(store objects.Store) Archive {
 	return Archive{Now: time.Now, Random: secretRandom, store: objects.Marked(store, logFolder), bare: store}
 }
+
+// Cluster returns the ID that the archive was opened for.
+func (a Archive) Cluster() uint64 { return a.cluster }
 
 // founding returns the same archive for use before it has a log.
 func (a Archive) founding() Archive {
@@ -161,7 +175,7 @@ func (a Archive) readOnce(ctx context.Context, name string) (object, error) {
 	case errors.Is(err, objects.ErrTooLarge):
 		return object{}, damage(name, "is larger than any that Hushdex writes")
 	case err != nil:
-		return object{}, fmt.Errorf("read archive object %s: %w", name, err)
+		return object{}, unanswered{fmt.Errorf("read archive object %s: %w", name, err)}
 	default:
 		return a.decode(name, data)
 	}
@@ -171,7 +185,7 @@ func (a Archive) readOnce(ctx context.Context, name string) (object, error) {
 func (a Archive) exists(ctx context.Context, name string) (bool, error) {
 	switch exists, err := a.store.Exists(ctx, name); {
 	case err != nil:
-		return false, fmt.Errorf("look at the archive: %w", err)
+		return false, unanswered{fmt.Errorf("look at the archive: %w", err)}
 	case exists:
 		return true, nil
 	}
@@ -187,7 +201,7 @@ func (a Archive) listed(ctx context.Context, name string) (bool, error) {
 func (a Archive) list(ctx context.Context, folder string) ([]string, error) {
 	names, err := a.store.List(ctx, folder)
 	if err != nil {
-		return nil, fmt.Errorf("list %s in the archive: %w", folder, err)
+		return nil, unanswered{fmt.Errorf("list %s in the archive: %w", folder, err)}
 	}
 	return names, nil
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -400,5 +401,20 @@ func TestAStoreThatHangsIsAProblem(t *testing.T) {
 	r.world.Run(20 * time.Second)
 	if s, err := r.Snapshot(0); err != nil || !strings.Contains(s.Obstacle, "has not answered") || len(r.Status().Problems) == 0 {
 		t.Fatalf("%+v, %v", s, err)
+	}
+}
+
+func TestAStoreThatCannotBeReadIsNotCalledDamaged(t *testing.T) {
+	r := newRig(t, 1)
+	r.publishStep()
+	verify := func() control.Verification {
+		table, err := r.opened().Verify(t.Context(), archive.TableCopy, r.progress().Tail)
+		return Describe(table, archive.Verified{}, err)
+	}
+	r.check(r.store.Delete(t.Context(), r.progress().Tail.Name()))
+	damaged := verify()
+	r.check(errors.Join(os.RemoveAll(r.dir), os.WriteFile(r.dir, nil, 0o600)))
+	if away := verify(); damaged.Problem == "" || damaged.Unanswered || !away.Unanswered {
+		t.Fatalf("damage gives %+v, and a store that is away %+v", damaged, away)
 	}
 }

@@ -94,7 +94,7 @@ func (r *run) verify(done func(control.Verification)) {
 // Describe puts the result of reading an archive into the form that operators get.
 func Describe(table, entries archive.Verified, err error) control.Verification {
 	if err != nil {
-		return control.Verification{Done: true, Problem: err.Error()}
+		return control.Verification{Done: true, Problem: err.Error(), Unanswered: archive.IsUnanswered(err)}
 	}
 	v := control.Verification{Done: true, Through: index.Position(table.Tail.Through()), TableCopied: table.Copy.Made()}
 	if v.Objects = table.Parts + entries.Parts + max(table.Segments, entries.Segments); !entries.Copy.Empty() {

@@ -59,6 +59,15 @@ func (how Restore) Row(restored, newest table.Reader) ([]byte, error) {
 	return r.append(nil), err
 }
 
+// SeparateRow returns the row of Key for a separate index, which keeps only the outlast period. The original's nodes answer only for their own cluster.
+func SeparateRow(original table.Reader) ([]byte, error) {
+	r, _, err := loadRoster(original)
+	if err != nil {
+		return nil, err
+	}
+	return Restore{NodesStopped: true}.Row(table.Rows{string(Key): roster{id: unloggedRoster, period: r.period}.append(nil)}, nil)
+}
+
 // UnknownOutlast returns the outlast period that a restored catalog waits out for the panels that it cannot know of, or 0 if there are none.
 func UnknownOutlast(restored table.Reader) (time.Duration, error) {
 	r, _, err := loadRoster(restored)

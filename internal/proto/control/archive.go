@@ -46,6 +46,8 @@ type Verification struct {
 	TableCopied time.Time      `json:"table_copied,omitzero"`
 	// IndexCopied is zero if the log alone has all entries.
 	IndexCopied time.Time `json:"index_copied,omitzero"`
+	// Unanswered is set if the Problem is only that the store could not be read.
+	Unanswered bool `json:"unanswered,omitempty"`
 	// PastProblem says why a restore to some earlier time would not work, or is empty.
 	PastProblem string `json:"past_problem,omitempty"`
 	// SpareProblem names damage to a copy that no restore needs, or is empty.

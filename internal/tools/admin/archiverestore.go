@@ -202,12 +202,12 @@ func (r *restoreAttempt) tailBy(writer uint64) (archive.Segment, error) {
 	return tail, err
 }
 
-func (r *restoreAttempt) catchUp(draft raftlog.Draft, from archive.Copy) error {
-	tail, err := r.Archive.TailFor(r.ctx, from)
-	if err = cmp.Or(err, draft.Rehearse(r.replay.Check)); err != nil {
+func (r *restoreAttempt) catchUp(draft raftlog.Draft, from archive.Copy) (err error) {
+	if r.known, err = readKnownOrders(r.OrdersFile, replication.ClusterID(r.Archive.Cluster())); err != nil {
 		return err
 	}
-	if r.known, err = readKnownOrders(r.OrdersFile, replication.ClusterID(tail.Cluster)); err != nil {
+	tail, err := r.Archive.TailFor(r.ctx, from)
+	if err = cmp.Or(err, draft.Rehearse(r.replay.Check)); err != nil {
 		return err
 	}
 	if r.end.Number != 0 {

@@ -145,6 +145,10 @@ func (b *branching) repeatLater(draft raftlog.Draft) error {
 
 // readLater collects the orders that follow the point, or those that it has so far. It fails if there may be others.
 func (b *branching) readLater(original lineage.Lineage) error {
+	known, err := readKnownOrders(b.OrdersFile, original.Cluster)
+	if err != nil {
+		return err
+	}
 	tail, err := b.Archive.TailFor(b.ctx, b.past.Table)
 	if err != nil {
 		return err
@@ -168,10 +172,6 @@ func (b *branching) readLater(original lineage.Lineage) error {
 	tail.Inherit(previous)
 	original = original.With(b.branch.Notes)
 	b.laterEnd, original.Head = tail, index.Position(tail.Through())
-	known, err := readKnownOrders(b.OrdersFile, original.Cluster)
-	if err != nil {
-		return err
-	}
 	switch left, lost := known.describeLeft(tail, original), known.checkNothingLost(tail, original, b.lastRestore); {
 	case left != "":
 		return b.mayLackOrders(left)
@@ -219,13 +219,13 @@ func (b *branching) takeLater(s archive.Segment, after uint64) error {
 }
 
 func (b *branching) edit(t table.Writer) error {
-	noPanels, err := panel.Restore{NodesStopped: true}.Row(table.Rows{}, nil) // The original's nodes answer only for their own cluster.
+	noPanels, err := panel.SeparateRow(t)
 	err = cmp.Or(err, b.branch.Separate(t, b.AcceptRollback))
 	t.Set(panel.Key, noPanels)
 	archiving.Pause(t)
 	for _, chain := range b.result.Chains {
 		if chain.Refusal != nil {
-			ledger.LeaveOut(t, b.chains.leftOut(chain))
+			ledger.LeaveOut(t, withoutRevoked(b.chains.leftOut(chain), b.result.Later))
 		}
 	}
 	return cmp.Or(err, archiving.Attachment{Attachment: b.attachment}.Apply(t), logstate.LoadRow(t, logstate.MapKey, &b.result.Map, index.ReadMap))

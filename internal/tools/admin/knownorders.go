@@ -22,6 +22,7 @@ import (
 type knownOrders []*Orders
 
 // readKnownOrders reads admin/orders, and the file that a cluster's orders go to while that one is kept. Neither need exist.
+// It must come before the look at the archive's end, or a command to a running cluster would seem to be lost.
 func readKnownOrders(path string, cluster replication.ClusterID) (known knownOrders, _ error) {
 	for _, path := range []string{path, besideOrders(path, cluster)} {
 		switch o, err := ReadOrders(path); {

@@ -68,3 +68,13 @@ func markPolicy(orders []*LaterOrder, restored table.Reader) {
 		o.kept = ledger.Restricting(restored, effects[about], effects[setting{verb: ledger.SetQuota}])
 	}
 }
+
+// withoutRevoked drops the providers for which a chain's publisher stays revoked. If it was allowed only after the point, the policy cannot show that.
+func withoutRevoked(chain ledger.LeftOut, orders []*LaterOrder) ledger.LeftOut {
+	for _, o := range orders {
+		if kept, is := o.kept.(*ledger.Order); is && kept.Verb == ledger.RevokePublisher && kept.Publisher == chain.Publisher && kept.Peer != kept.Publisher {
+			chain.Providers = slices.DeleteFunc(chain.Providers, func(id peer.ID) bool { return id == kept.Peer })
+		}
+	}
+	return chain
+}

@@ -79,6 +79,21 @@ func TestAResetOfAQuotaIsKeptWhereItLowersALimit(t *testing.T) {
 	}
 }
 
+func TestNoAnnounceIsAwaitedFromAPublisherThatWasAllowedAndRevokedLater(t *testing.T) {
+	order := func(verb ledger.Verb, provider peer.ID) *LaterOrder {
+		return &LaterOrder{Logged: ledger.Logged{Command: &ledger.Order{Verb: verb, Peer: provider, Publisher: "own"}}}
+	}
+	orders := []*LaterOrder{
+		order(ledger.AllowPublisher, "revoked"), order(ledger.RevokePublisher, "revoked"),
+		order(ledger.RevokePublisher, "back"), order(ledger.AllowPublisher, "back"), order(ledger.RevokePublisher, "own"),
+	}
+	markRestrictions(orders, tableAfter(t, &ledger.Order{Verb: ledger.SetQuota}))
+	left := withoutRevoked(ledger.LeftOut{Publisher: "own", Providers: []peer.ID{"back", "own", "revoked"}}, orders)
+	if !slices.Equal(left.Providers, []peer.ID{"back", "own"}) {
+		t.Errorf("it is awaited for %q", left.Providers)
+	}
+}
+
 func tableAfter(t *testing.T, o *ledger.Order) table.Reader {
 	restored, rules := logtest.Rows{Rows: table.Rows{}}, ledger.New()
 	if err := rules.Adopt(restored, rules.Rules()); err != nil {

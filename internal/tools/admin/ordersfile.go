@@ -9,8 +9,8 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -138,7 +138,7 @@ func ReadOrders(path string) (*Orders, error) {
 	if err = cmp.Or(err, ledger.New().Check(o.rows)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	o.unsaved = unsavedNote(strings.TrimSuffix(path, besideOrders("", o.lineage.Cluster)))
+	o.unsaved = cmp.Or(unsavedNote(path), unsavedNote(filepath.Join(filepath.Dir(path), "orders"))) // The file may be one beside admin/orders.
 	return o, nil
 }
 

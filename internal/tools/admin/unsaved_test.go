@@ -62,7 +62,7 @@ func notesTheKill(rows table.Rows) bool {
 func TestAReindexKnowsOfAnOrderThatAKilledCommandDidNotSave(t *testing.T) {
 	dir, first := t.TempDir(), logstate.Founding{Cluster: 1}
 	backup := inState(t, nil, logstate.State{Founding: first, Head: 5})
-	laptop := saveTable(t, filepath.Join(dir, "laptop"), backup)
+	laptop := saveTable(t, filepath.Join(t.TempDir(), "orders"), backup)
 	server := saveTable(t, filepath.Join(dir, "server"), inState(t, backup, logstate.State{Founding: first, Head: 9}))
 	if err := MarkUnsaved(laptop, killedAt); err != nil {
 		t.Fatal(err)
@@ -71,6 +71,7 @@ func TestAReindexKnowsOfAnOrderThatAKilledCommandDidNotSave(t *testing.T) {
 	accepted := inState(t, reindexed(t, closed), logstate.State{Founding: logstate.Founding{Cluster: 3}})
 	for name, restored := range map[string]table.Rows{
 		"its machine's file":                    closed,
+		"a copy beside that":                    reindexed(t, backup, saveTable(t, laptop+".monday", backup)),
 		"a newer file too":                      reindexed(t, backup, laptop, server),
 		"the closed index's file":               reindexed(t, backup, saveTable(t, filepath.Join(dir, "closed"), closed)),
 		"the closed index's backup, and a file": reindexed(t, closed, server),
