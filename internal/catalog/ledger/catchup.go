@@ -183,7 +183,8 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 		u.noteSkip(ad.CID, ad.Provider != "" && x.alteration(publisher, ad) == AltersNothing)
 	default:
 		p := x.editProvider(ad.Provider)
-		if p.CaughtUpBy != "" && p.CaughtUpBy != publisher && !x.followsLast(publisher, ad) {
+		shown := x.under(sixthVersion) && p.Refill.Judged && !p.Refill.held() // A doubt would then only hold up the next reindex.
+		if !shown && p.CaughtUpBy != "" && p.CaughtUpBy != publisher && !x.followsLast(publisher, ad) {
 			u.Doubt = "it and " + p.CaughtUpBy.String() + " have both advertised for provider " + ad.Provider.String() + " since the backup, and their order is not known"
 		}
 		p.CaughtUpBy, p.CaughtUpWith = publisher, ad.CID

@@ -297,3 +297,20 @@ func TestAChainThatGoesOnAfterCatchingUpStaysInAKnownOrder(t *testing.T) {
 	r.other.sync()
 	r.wantWhole()
 }
+
+func TestAMirrorThatCatchesUpAfterTheOpeningLeavesNoDoubtForTheNextReindex(t *testing.T) {
+	r := restoredWithMirror(t)
+	r.p.add("b", "m", 2)
+	r.p.sync()
+	r.order(ledger.Order{Verb: ledger.Skip})
+	r.wantShown(1, 2)
+	third := r.publisher("third")
+	r.allowPublisher(r.p.id, third.id)
+	third.head = r.p.add("c", "m", 3)
+	third.sync()
+	r.other.head = r.p.remove("a")
+	r.other.sync()
+	r.Reindex()
+	_, _, _ = r.p.settle(), r.other.settle(), third.settle()
+	r.wantWhole()
+}

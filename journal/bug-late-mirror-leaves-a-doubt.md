@@ -1,0 +1,11 @@
+# A mirror that caught up after the opening kept the next reindex closed
+
+Found by a model that did not write the code, from reading.
+
+**How it showed.** A mirror was down when a reindexed cluster opened. It later applied a new advertisement of a provider that had long been in answers, and the next `catalog open` refused for a doubt about their order.
+
+**Cause.** The doubt was recorded whenever a chain had yet to catch up, also where nothing waited for that.
+
+**Fix.** Under rules 6 it is not recorded for a provider that the opening has judged and that is not held. It costs nothing.
+
+**Test.** `TestAMirrorThatCatchesUpAfterTheOpeningLeavesNoDoubtForTheNextReindex`.
