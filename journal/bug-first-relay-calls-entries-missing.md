@@ -20,3 +20,5 @@
 **Tests.** `TestARelayThatCameFirstCannotCallABlockMissingAlone`, `TestAnAddressThatIsGoneKeepsNoBlockFromBeingMissingForLong`, `chains/first-relay-calls-entries-missing`.
 
 **It missed two cases**, found by a model that did not write the code (`chains/own-address-is-never-asked`, `chains/full-copies-hide-own-address`). A relay's second address stopped the worker from asking new ones, and nine left no room to store the provider's. Every new address is now asked, and with no room left every announced one must agree (`TestARelayHidesThePublisherBehindNoNumberOfAddresses`).
+
+**Why the rest stays open** (`TestKnownIssueARelayThatCameFirstIsBelievedIfTheProviderNeverAnswers`). Nobody signs a 404 or an announce. So take a publisher that lacks a block and has announced one dead address, and a relay that withholds the block of a provider which this index cannot reach. The index gets the same bytes from both, and `skip-missing` must skip for the first. Counting every announced address would let one stranger's announce turn `skip-missing` off, and would not help a provider that never announced here.

@@ -250,3 +250,8 @@ func (s source) Entries(root cid.Cid, _ fetch.Effort) chain.ReadEntries {
 		return piece, nil
 	}
 }
+
+func (s source) Serves(ctx context.Context, ad cid.Cid) bool {
+	_, err := s.Advertisement(ctx, ad)
+	return err == nil
+}

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -53,13 +52,6 @@ func (r *round) skipsMissing(provider peer.ID) (bool, error) {
 	return skips, err
 }
 
-// servesBlocks tells a block that is missing from a server that answers 404 to everything, as a misrouted proxy does.
-// The block is to be asked for again afterwards.
-func (r *round) servesBlocks(ctx context.Context, known cid.Cid) bool {
-	_, err := r.Source.Advertisement(ctx, known)
-	return err == nil
-}
-
 // withCure adds to the reason for a wait the standing order that would end it.
 func (r *round) withCure(err error, provider peer.ID) error {
 	if !errors.Is(err, fetch.ErrMissing) || r.rebuilds() {
@@ -83,7 +75,7 @@ func (r *round) skipMissing(w *walk, cause error) error {
 	if !r.adStaysMissing(w.next, cause) || w.found.ads == 0 {
 		return nil
 	}
-	if skips, err := r.skipsMissing(""); err != nil || !skips || !r.servesBlocks(r.ctx, w.found.head) {
+	if skips, err := r.skipsMissing(""); err != nil || !skips || !r.Source.Serves(r.ctx, w.found.head) {
 		return err
 	}
 	// A head that leads to nothing known may be among advertisements that the ledger has forgotten, or that an earlier skip has left unseen.

@@ -35,13 +35,15 @@ func (f *Follower) expectedHead(chain *ledger.Publisher) cid.Cid {
 }
 
 // doubtHead returns why the round's heads cannot show yet that a restored chain has caught up, or nil.
-// A server that refuses the request which passes caches will never show more.
+// A server that refuses the request which passes caches will never show more. A worker makes new Sources after
+// a restore, so a copy that a cache has made since then is as good as the server's own.
 func (r *round) doubtHead() error {
 	if !r.chain.CatchUp.UnderWay() {
 		return nil
 	}
 	for _, head := range append([]cid.Cid{r.head}, r.otherHeads...) {
-		if err := r.Source.Uncached(head); errors.Is(err, fetch.ErrUnreachable) && (head == r.head || r.isCurrent(head)) {
+		err := r.Source.Uncached(head)
+		if (errors.Is(err, fetch.ErrUnreachable) || errors.Is(err, fetch.ErrCachedEarlier)) && (head == r.head || r.isCurrent(head)) {
 			return blockedByCache(err)
 		}
 	}

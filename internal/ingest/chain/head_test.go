@@ -112,7 +112,7 @@ func TestAMovedChainCatchesUpOnlyPastCachesToo(t *testing.T) {
 	w.Reindex()
 	p.restart()
 	p.head, p.otherHeads = old, []cid.Cid{cached}
-	for _, p.othersCached = range []error{fetch.ErrUnreachable, nil} {
+	for _, p.othersCached = range []error{fetch.ErrUnreachable, fetch.ErrCachedEarlier, nil} {
 		if _ = p.settle(); p.chain().CatchUp.Behind != (p.othersCached != nil) {
 			t.Fatalf("wrong after a request past caches gave %v", p.othersCached)
 		}

@@ -155,7 +155,7 @@ func (r *round) takeTurn(d ledger.Debtor, p *pass, began time.Time) (err error) 
 	}
 	ended := *p
 	*p = pass{}
-	if ended.failure == nil || ended.unsure || !d.Excusable || !r.servesBlocks(r.ctx, r.progress.Head) {
+	if ended.failure == nil || ended.unsure || !d.Excusable || !r.Source.Serves(r.ctx, r.progress.Head) {
 		return ended.failure
 	}
 	if p.lackingSince = cmp.Or(ended.lackingSince, r.Runtime.Now()); r.began.Sub(p.lackingSince) >= failureGrace {

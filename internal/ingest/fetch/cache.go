@@ -55,6 +55,27 @@ func (c *Client) headPastCaches(ctx context.Context, from *candidate, base strin
 	return first, firstErr
 }
 
+// Serves reports whether the address that is asked first for blocks serves an advertisement, and not just its cache.
+// That tells a block which is missing from a server that answers 404 to everything, as a misrouted proxy does.
+func (c *Client) Serves(ctx context.Context, ad cid.Cid) bool {
+	first := c.first()
+	if first == nil || checkLink(ad) != nil || isInline(ad) {
+		return isInline(ad)
+	}
+	block, err := fetchFrom(ctx, c, first, false, func(ctx context.Context, from *candidate, client *http.Client, base string) (body, error) {
+		r := request{client: client, url: base + "/" + ad.String(), link: ad, schema: "Advertisement", limit: MaxNodeSize, toStranger: c.isStranger(from)}
+		block, err := from.get(ctx, r.uncached())
+		if errors.Is(err, ErrRefused) && !errors.Is(err, ErrMissing) { // Some servers take no query.
+			return from.get(ctx, r)
+		}
+		return block, err
+	})
+	if err == nil {
+		block.release()
+	}
+	return err == nil
+}
+
 // timeoutsBetweenPosts spares a server that takes no POST: a minute.
 const timeoutsBetweenPosts = 6
 
@@ -127,12 +148,30 @@ func statusOf(err error) int {
 	return 0
 }
 
-// checkAge returns an error if a cache says that it has kept an answer. One that only passes it on may count a second.
+// checkAge returns an error if a cache says that it has kept an answer.
 func checkAge(header http.Header) error {
-	if age, _ := strconv.Atoi(header.Get("Age")); age > 1 {
+	if age := ageOf(header); age > 0 {
 		return fmt.Errorf("%w: a cache has kept the answer for %d s", ErrRefused, age)
 	}
 	return nil
+}
+
+// ageOf returns for how many seconds a cache says that it has kept an answer, or 0. One that only passes it on may count a second.
+func ageOf(header http.Header) int {
+	if age, _ := strconv.Atoi(header.Get("Age")); age > 1 {
+		return age
+	}
+	return 0
+}
+
+// ErrCachedEarlier is for a head that a cache has kept since before the Client was made.
+var ErrCachedEarlier = fmt.Errorf("%w: a cache's Age header shows an old copy, which must expire or be purged", ErrRefused)
+
+// noteAge takes the header of an answer with a signed head.
+func (c *Client) noteAge(a *candidate, header http.Header) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a.cachedEarlier = float64(ageOf(header)) > time.Since(c.made).Seconds()
 }
 
 func (c *Client) noteCache(a *candidate, why error) {
@@ -142,12 +181,15 @@ func (c *Client) noteCache(a *candidate, why error) {
 }
 
 // Uncached returns why a head that was served, or an empty chain, may have come from a cache. It is nil if a request past caches gave it.
-// The error wraps ErrUnreachable if another try may tell more.
+// The error wraps ErrUnreachable or ErrCachedEarlier if another try may tell more.
 func (c *Client) Uncached(head cid.Cid) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if a := c.origin(head); a != nil {
-		return a.cached
+	a := c.origin(head)
+	if a == nil {
+		return errNotAskedAgain
+	} else if head.Defined() && a.cachedEarlier && !errors.Is(a.cached, ErrUnreachable) {
+		return ErrCachedEarlier
 	}
-	return errNotAskedAgain
+	return a.cached
 }

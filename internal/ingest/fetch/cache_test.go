@@ -109,3 +109,42 @@ func TestAServerThatHasJustReturnedGetsAnotherPOST(t *testing.T) {
 		wantHead(t, s.Client, c.extend())
 	})
 }
+
+func TestAnOldCopyIsKnownByItsAgeUntilItExpiresOrAPOSTPassesIt(t *testing.T) {
+	for _, takesPOST := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newChain(cid.DagJSON)
+			c.extend()
+			s := newSites(t, c, 1)
+			s.set(0, func(w http.ResponseWriter, r *http.Request) {
+				if r.Method == http.MethodGet {
+					w.Header().Set("Age", "60")
+				} else if !takesPOST {
+					w.WriteHeader(http.StatusForbidden)
+					return
+				}
+				c.at(adPath)(w, r)
+			})
+			for _, old := range []bool{!takesPOST, false} {
+				if wantHead(t, s.Client, c.head); errors.Is(s.Uncached(c.head), ErrCachedEarlier) != old {
+					t.Errorf("with takesPOST %v, it gives %v", takesPOST, s.Uncached(c.head))
+				}
+				time.Sleep(2 * time.Minute)
+			}
+		})
+	}
+}
+
+func TestOnlyTheServerItselfShowsThatItServesBlocks(t *testing.T) {
+	for code, want := range map[int]bool{http.StatusOK: true, http.StatusBadRequest: true, http.StatusNotFound: false, http.StatusBadGateway: false} {
+		synctest.Test(t, func(t *testing.T) {
+			c, s := relayedFirst(t) // with a second address, which has every block
+			s.set(0, func(w http.ResponseWriter, r *http.Request) {
+				map[bool]http.HandlerFunc{true: c.at(adPath), false: status(code)}[r.URL.RawQuery == "" || code == http.StatusOK](w, r)
+			})
+			if s.Serves(t.Context(), c.head) != want {
+				t.Errorf("with status %d past its cache, want %v", code, want)
+			}
+		})
+	}
+}

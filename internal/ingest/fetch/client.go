@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/dagsync/ipnisync/head"
@@ -23,6 +24,7 @@ import (
 type Client struct {
 	network     *Network
 	id          peer.ID
+	made        time.Time
 	detached    detachedRequests
 	interrupted interrupted
 	// stored is as given to RecallHead.
@@ -47,7 +49,7 @@ type Client struct {
 
 // Client returns a client for the publisher id.
 func (n *Network) Client(id peer.ID, addrs ...multiaddr.Multiaddr) *Client {
-	c := &Client{network: n, id: id}
+	c := &Client{network: n, id: id, made: time.Now()}
 	if len(addrs) > 0 {
 		c.Offer(addrs[0]) // alone, so that it stays in front whatever its kind
 		c.Offer(addrs[1:]...)
@@ -278,6 +280,9 @@ func (c *Client) getHead(ctx context.Context, from *candidate, r request) (cid.C
 		c.noteCache(from, checkAge(body.header))
 	}
 	id, key, err := verifyHead(body.data, c.id)
+	if err == nil {
+		c.noteAge(from, body.header)
+	}
 	if err == nil && isHTTP(from.addr) && c.network.vouches(body.header, key, id, from.addr) {
 		c.mu.Lock()
 		defer c.mu.Unlock()

@@ -37,6 +37,8 @@ type standing struct {
 	silentFor time.Duration
 	// cached is why its last head may have come from a cache, or nil.
 	cached error
+	// cachedEarlier is whether that head was as for ErrCachedEarlier.
+	cachedEarlier bool
 	// named is whether the publisher has signed for the address, and hostNamed whether for any on the same machine.
 	named, hostNamed bool
 	// echoes is whether it stands in with nothing but a head that the chain already had, as any stale copy could.
