@@ -52,13 +52,7 @@ func (x *tx) trackPlace(publisher peer.ID, op *Op) {
 	// A chain that has started again has no cursor.
 	branches := !ch.Cursor.Defined() || (ad.Provider != "" || ad.Previous.Defined()) && ad.Previous != ch.Cursor
 	if branches && x.listOf == "" && !op.Continues {
-		from, _ := x.applied(ad.Previous)
-		for _, id := range x.spokenFor(publisher) {
-			if !x.provider(id).AfterSkip.covers(&from) {
-				x.editProvider(id).AfterSkip.drop(publisher)
-			}
-		}
-		x.comeThrough(publisher, ad.Previous)
+		x.placeAfter(publisher, ad.Previous)
 	}
 	if op.Action == Pass && x.provider(ad.Provider).AfterSkip.Position != 0 {
 		x.comeThrough(publisher, ad.CID)
@@ -71,6 +65,17 @@ func (x *tx) trackPlace(publisher peer.ID, op *Op) {
 			}
 		}
 	}
+}
+
+// placeAfter is for a chain that goes on from another advertisement than its cursor.
+func (x *tx) placeAfter(publisher peer.ID, previous cid.Cid) {
+	from, _ := x.applied(previous)
+	for _, id := range x.spokenFor(publisher) {
+		if !x.provider(id).AfterSkip.covers(&from) {
+			x.editProvider(id).AfterSkip.drop(publisher)
+		}
+	}
+	x.comeThrough(publisher, previous)
 }
 
 // comeThrough notes that a publisher's chain has an advertisement, which may be one that another chain has applied.

@@ -64,6 +64,8 @@ type Progress struct {
 	Blocked cid.Cid
 	// Walking means that Blocked itself cannot be fetched.
 	Walking bool
+	// Jump has the link of Blocked, at least if that does not lead to the cursor. A Skip order has none of its own.
+	Jump Link
 	// Forked is when the chain last left the branch that had been applied.
 	Forked time.Time
 	// Served is the Contact.Position up to which announces have been looked into.
@@ -80,6 +82,9 @@ type Progress struct {
 	// Doubt is why the chain waits, if the operator may accept that.
 	Doubt Doubt
 }
+
+// A Link is an advertisement, and the one before it if there is any.
+type Link struct{ Ad, Previous cid.Cid }
 
 // A Gap is a stretch of a chain in which lookups lack the entries of a superseded advertisement.
 type Gap struct {
@@ -120,6 +125,8 @@ func (p *Progress) code(c *coder) {
 	if c.has(sixthEncoding) {
 		c.flag(&p.ManyAddrs)
 		c.cid(&p.Unconfirmed)
+		c.cid(&p.Jump.Ad)
+		c.cid(&p.Jump.Previous)
 	}
 }
 

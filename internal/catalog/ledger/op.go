@@ -93,9 +93,8 @@ func (a *Advance) applyOp(x *tx, reading *Reading, op *Op) *Refusal {
 		return refusal
 	}
 	// An invalid or missing advertisement may lack all its fields.
-	if x.listOf == "" && ch.Cursor.Defined() && ad.Previous != ch.Cursor && (ad.Provider != "" || ad.Previous.Defined()) && x.rebuild == nil {
-		ch.Branched = ch.Sequence
-		x.abandonAfter(a.Publisher, ad.Previous)
+	if ad.Provider != "" || ad.Previous.Defined() {
+		x.goOnFrom(a.Publisher, ad.Previous)
 	}
 	if x.noteCatchingUp(a.Publisher, op, reason); x.rebuild != nil {
 		draft{x.state}.notePlace(a.Publisher, ad.CID)
@@ -124,6 +123,14 @@ func (a *Advance) applyOp(x *tx, reading *Reading, op *Op) *Refusal {
 		ch.Walked, ch.Ads = true, ch.Ads+1
 	}
 	return nil
+}
+
+// goOnFrom notes a new branch, if the live chain's next advertisement does not follow its cursor.
+func (x *tx) goOnFrom(publisher peer.ID, previous cid.Cid) {
+	if ch := x.chain(publisher); x.listOf == "" && x.rebuild == nil && ch.Cursor.Defined() && previous != ch.Cursor {
+		ch.Branched = ch.Sequence
+		x.abandonAfter(publisher, previous)
+	}
 }
 
 // checkOp refuses an op that the state no longer calls for. Otherwise it returns why its advertisement is rejected, if it is.

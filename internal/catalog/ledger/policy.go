@@ -295,6 +295,10 @@ func (x *tx) skip(publisher peer.ID, ad cid.Cid, dropEarlier bool) *Refusal {
 		return refuse(Forbidden, "advertisement %s cannot be read, and only it leads to those before it; "+
 			"skipping it would lose all of those that are not applied yet, including removals: add --drop-earlier to do so", ad)
 	}
+	if jump := reading.Jump; jump.Ad == ad && jump.Previous != reading.Cursor && x.listOf == "" && x.under(sixthVersion) {
+		x.placeAfter(publisher, jump.Previous)
+		x.goOnFrom(publisher, jump.Previous)
+	}
 	x.giveUpAd(publisher, ad, reading.Walking, mark{Reason: "skipped by the operator while waiting: " + reading.Waiting})
 	x.chain(publisher).CatchUp.noteSkip(ad, !reading.Walking && reading.Doubt == NoDoubt && x.listOf == "")
 	x.moveCursor(publisher, ad)

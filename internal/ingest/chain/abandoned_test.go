@@ -178,3 +178,30 @@ func TestAChainGoesOnFromNoRejectionOnABranchThatARebuildHasLeftOut(t *testing.T
 	p.sync()
 	w.wantShown(2)
 }
+
+func TestAForkWhoseFirstAdvertisementIsSkippedStillAbandonsWhatWasListed(t *testing.T) {
+	for _, overQuota := range []bool{false, true} {
+		w := newWorld(t)
+		p, provider := w.publisher("p"), peerID("provider")
+		w.allowPublisher(provider, p.id)
+		p.publishFor(provider, p.adding("kept", "m", 1))
+		base := p.head
+		p.sync()
+		w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: provider, Publisher: p.id})
+		p.publishFor(provider, removing("kept"))
+		abandoned := p.head
+		p.sync()
+		p.head = base
+		lost := p.add("lost", "m", 2, 3)
+		if overQuota {
+			w.order(ledger.Order{Verb: ledger.SetQuota, Peer: p.id, Quota: ledger.Quota{Hashes: 1}})
+		} else {
+			w.failing[w.link([]int{2, 3})] = fetch.ErrMissing
+		}
+		_ = p.try()
+		w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: lost})
+		w.allowPublisher(provider, p.id)
+		p.sync()
+		w.wantState(ledger.Rejected, abandoned)
+	}
+}

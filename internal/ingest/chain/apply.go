@@ -75,6 +75,8 @@ type applier struct {
 	// jobs are what is left of the present batch, and later are the segments after it.
 	jobs  []*job
 	later []segment
+	// lastAd is the last advertisement that has had its turn.
+	lastAd cid.Cid
 	// ahead holds the first few of later.
 	ahead []*batch
 	// kept holds the contexts of jobs that no later segment removes. It is nil until needed.
@@ -221,6 +223,7 @@ func (a *applier) applyBatch() error {
 		if err := a.pause(); err != nil {
 			return err
 		}
+		a.comeTo(&a.jobs[0].op.Ad)
 		if a.jobs[0].op.Ad.CID == a.barrier {
 			if err := a.flushOps(); err != nil {
 				return err
@@ -246,6 +249,14 @@ func (a *applier) applyBatch() error {
 	}
 	a.draft.segments += present.segments
 	return nil
+}
+
+// comeTo notes an advertisement whose turn it is.
+func (a *applier) comeTo(ad *ledger.Ad) {
+	if ad.Previous != cmp.Or(a.lastAd, a.chain.Cursor) && ad.Provider != "" {
+		a.progress.Jump = ledger.Link{Ad: ad.CID, Previous: ad.Previous}
+	}
+	a.lastAd = ad.CID
 }
 
 // discardBacklog gives up a backlog that cannot be used. The next round walks again.

@@ -308,6 +308,9 @@ func (r *round) waitAt(s *step, err error) error {
 		return blockedAt(cid.Undef, "the catalog does not take the chain's next step: %w", err)
 	}
 	r.progress.Head, r.progress.Forked, r.progress.Lag = s.Progress.Head, s.Progress.Forked, s.Progress.Lag+s.ads
+	if ad := &s.Ops[0].Ad; ad.Provider != "" {
+		r.progress.Jump = ledger.Link{Ad: ad.CID, Previous: ad.Previous}
+	}
 	r.progress.Presence, r.progress.Silence, r.progress.Provisional = ledger.Present, 0, s.Progress.Provisional
 	if r.progress.Gap = cmp.Or(s.Progress.Gap, r.reported.Gap); s.span != nil {
 		return r.blockedBy(s.span, err)
