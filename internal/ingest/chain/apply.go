@@ -274,10 +274,10 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 		copy(a.planned[1:], a.planned[:])
 		a.planned[0] = map[contextKey]forecast{}
 	}
-	// The ledger may have forgotten some of what the chain has gone past.
+	// The ledger may have forgotten some of what the chain has gone past, and a list keeps what it has only passed.
 	passed := slices.IndexFunc(ads, func(ad ledger.Ad) bool { return ad.CID == a.chain.Cursor })
 	for i, ad := range ads {
-		if a.placed++; verdicts[i].Done || i < passed {
+		if a.placed++; verdicts[i].Done || i <= passed {
 			a.progress.Lag--
 			continue
 		}

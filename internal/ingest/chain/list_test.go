@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -593,4 +594,25 @@ func TestADeniedPublishersListHoldsUpNoOtherChain(t *testing.T) {
 	all[1].publishFor(id, all[1].adding("new", "m", 2))
 	all[1].sync()
 	w.wantShown(2)
+}
+
+func TestAListThatWaitsDoesNotRepeatWhatItHasPassed(t *testing.T) {
+	w := newWorld(t)
+	p, mirror := w.publisher("p"), w.publisher("mirror")
+	first := p.add("a", "m", 1)
+	cut := p.publish(ledger.Ad{ContextID: []byte("cut"), Metadata: []byte("m"), Entries: w.link([]int{2}, []int{3})})
+	w.failing[name(w.ads[cut].Entries, byte(1))] = fetch.ErrMissing
+	mirror.head, p.head = cut, first
+	mirror.sync()
+	p.sync()
+	w.allowPublisher(p.id, mirror.id)
+	_ = mirror.round()
+	mirror.follower.side(ledger.Scope{List: p.id}).Committed = func(step *ledger.Advance) {
+		if len(step.Ops) > 0 {
+			t.Errorf("it commits %s again", step.Ops[0].Ad.CID)
+		}
+	}
+	if err := mirror.round(); !errors.Is(err, fetch.ErrMissing) {
+		t.Fatalf("the round ends with %v", err)
+	}
 }
