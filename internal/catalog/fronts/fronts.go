@@ -38,13 +38,15 @@ type Roster struct {
 	list     *replication.FrontList
 	listFrom time.Duration
 	digest   replication.FrontsDigest
+	// movedAt is when each node last had an address that was not published.
+	movedAt map[string]time.Duration
 	// expectedAt and knownAt are the positions of the last such lists proposed. No other is proposed until that one is committed.
 	expectedAt, knownAt index.Position
 }
 
 // NewRoster returns an empty roster. leased reports whether a node has a lease, and changed is called when the list has.
 func NewRoster(log *logstate.Leader, nodes *session.Table, state *State, leased func(*session.Session) bool, changed func()) *Roster {
-	r := &Roster{log: log, nodes: nodes, state: state, leased: leased, changed: changed}
+	r := &Roster{log: log, nodes: nodes, state: state, leased: leased, changed: changed, movedAt: map[string]time.Duration{}}
 	if log.Cluster != 0 {
 		r.listFrom = log.Since + session.SilentAfter
 	}
@@ -90,7 +92,7 @@ func (r *Roster) Refresh() {
 	if r.log.Cluster == 0 || now < r.listFrom {
 		return
 	}
-	list := replication.FrontList{Cluster: r.log.Cluster, Known: r.ungroupedURLs(), Doubted: r.doubtedGroups()}
+	list := replication.FrontList{Cluster: r.log.Cluster, Known: r.ungroupedURLs(), Doubted: r.doubtedGroups(), Moved: r.movedNodes()}
 	for _, g := range r.log.Groups() {
 		if !r.serves(g) {
 			list.Down = append(list.Down, g.ID)

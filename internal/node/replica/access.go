@@ -52,8 +52,12 @@ func (r *Replica) ReadIndex(done func(*Reading, error)) {
 	})
 }
 
-// Map returns the newest published shard map that the node has, or nil.
-func (r *Replica) Map() *index.Map { return r.lookups.snapshot().Map }
+// Map returns the newest published shard map that the node has, with the nodes' newest addresses, or nil.
+func (r *Replica) Map() *index.Map { return r.addressed(r.lookups.snapshot().Map) }
+
+func (r *Replica) addressed(m *index.Map) *index.Map {
+	return r.addresses.apply(m, r.fronts.list.Load())
+}
 
 // Published returns the newest position that the node knows to be published.
 func (r *Replica) Published() index.Position { return index.Position(r.published.Load()) }

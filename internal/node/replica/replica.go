@@ -69,6 +69,7 @@ type Replica struct {
 	workers   *contact.Workers
 	prober    *probe.Prober
 	coverage  *probe.Coverage
+	addresses addressBook
 	// front is nil in a node.
 	front  *frontRole
 	fronts knownFronts

@@ -65,7 +65,7 @@ func (r *Replica) report(request replication.LeaseRequest) {
 	}
 	m.Vitals.Warming = r.Warm() != nil
 	if len(d.Manifest().Owned) == 0 {
-		r.prober.Probe(m.Cluster, d.Manifest().Map)
+		r.prober.Probe(m.Cluster, r.addressed(d.Manifest().Map))
 	}
 	if r.front == nil {
 		r.catalog.SendToLeader(m)

@@ -52,6 +52,8 @@ type FrontList struct {
 	Down []index.GroupID
 	// Doubted has the other groups that some front cannot reach. Every front probes them.
 	Doubted []index.GroupID
+	// Moved has the nodes whose addresses the published shard map lacks, or lacked a moment ago. A round may wait for long.
+	Moved []index.Node
 }
 
 // A FrontsDigest tells lists of fronts apart. That of the empty list is 0.
@@ -59,7 +61,7 @@ type FrontsDigest uint64
 
 // Digest returns the digest of the list's fronts.
 func (m FrontList) Digest() FrontsDigest {
-	if len(m.Fronts)+len(m.Known)+len(m.Down)+len(m.Doubted) == 0 {
+	if len(m.Fronts)+len(m.Known)+len(m.Down)+len(m.Doubted)+len(m.Moved) == 0 {
 		return 0
 	}
 	sum := fnv.New64a()
@@ -73,11 +75,11 @@ func (m FrontList) append(dst []byte) []byte {
 
 func (m FrontList) appendLists(dst []byte) []byte {
 	dst = codec.AppendTexts(codec.AppendList(dst, m.Fronts, index.Node.Append), m.Known)
-	return codec.AppendUints(codec.AppendUints(dst, m.Down), m.Doubted)
+	return codec.AppendList(codec.AppendUints(codec.AppendUints(dst, m.Down), m.Doubted), m.Moved, index.Node.Append)
 }
 
 func readFrontList(r *codec.Reader) Message {
-	return FrontList{codec.Uint[ClusterID](r), codec.List(r, index.ReadNode), codec.List(r, (*codec.Reader).Text), readGroups(r), readGroups(r)}
+	return FrontList{codec.Uint[ClusterID](r), codec.List(r, index.ReadNode), codec.List(r, (*codec.Reader).Text), readGroups(r), readGroups(r), codec.List(r, index.ReadNode)}
 }
 
 // A ReadyProbe comes from a front, or from a spare. A node of its cluster that
