@@ -47,7 +47,7 @@ func TestCredentialsAreNotRetiredWhileAnExpectedProcessIsUnheard(t *testing.T) {
 
 func TestOnlyAnAddressThatWasAMembersCanBeRemoved(t *testing.T) {
 	four := []control.MemberStatus{{Addr: "a"}, {Addr: "b"}, {Addr: "c"}, {Addr: "d"}}
-	history := []ledger.PastOrder{{Text: "catalog remove former"}, {Text: "catalog replace dead c"}}
+	history := []ledger.PastOrder{{Text: "catalog remove former"}, {Text: "catalog replace dead c"}, {Text: "catalog replace a d"}}
 	for _, c := range []struct {
 		remove, add loop.Addr
 		members     int
@@ -55,6 +55,7 @@ func TestOnlyAnAddressThatWasAMembersCanBeRemoved(t *testing.T) {
 	}{
 		{"a", "", 3, true}, {"former", "", 3, true}, {"dead", "new", 2, true}, {"dead", "c", 2, true}, {"dead", "c", 3, true},
 		{"typo", "", 3, false}, {"form", "", 3, false}, {"typo", "new", 3, false}, {"typo", "new", 4, false}, {"new", "a", 3, false}, {"former", "a", 3, false},
+		{"a", "b", 3, false}, {"a", "d", 4, true},
 	} {
 		err := checkWasMember(control.Order{RemoveMember: c.remove, AddMember: c.add}, control.Status{Members: four[:c.members]}, history)
 		if (err == nil) != c.ok {

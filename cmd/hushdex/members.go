@@ -65,7 +65,7 @@ func memberCommand(use, short string, count int, help string, order func(addrs [
 	return cmd
 }
 
-// checkRemoval refuses to remove an address that never was a member's. The catalog would skip that, so that an order can be repeated.
+// checkRemoval refuses to remove an address that never was a member's, or to replace one member by another. The catalog would skip those steps, so that an order can be repeated.
 func checkRemoval(ctx context.Context, cmd *cobra.Command, client *control.Client, order control.Order) error {
 	if order.RemoveMember == "" {
 		return nil
@@ -74,7 +74,7 @@ func checkRemoval(ctx context.Context, cmd *cobra.Command, client *control.Clien
 	var history []ledger.PastOrder
 	for deadline := time.Now().Add(insistFor); ; time.Sleep(insistPause) {
 		var err error
-		if status, err = ledger.Promise(client.Status)(ctx); err == nil && !hasMember(status, order.RemoveMember) {
+		if status, err = ledger.Promise(client.Status)(ctx); err == nil && (!hasMember(status, order.RemoveMember) || hasMember(status, order.AddMember)) {
 			history, err = ledgerFor(cmd, client).PastOrders(ctx)
 		}
 		if err == nil {
@@ -97,8 +97,10 @@ func checkWasMember(order control.Order, status control.Status, history []ledger
 		return slices.ContainsFunc(history, func(o ledger.PastOrder) bool { return strings.HasPrefix(o.Text+" ", text) })
 	}
 	switch {
-	case hasMember(status, old), ordered("catalog replace %s %s", old, added):
+	case hasMember(status, old) && (old == added || !hasMember(status, added)), ordered("catalog replace %s %s", old, added):
 		return nil
+	case hasMember(status, old):
+		return fmt.Errorf("nothing was changed, since %s is a member already: `hushdex catalog remove` leaves one member fewer", added)
 	case hasMember(status, added):
 		return fmt.Errorf("nothing was changed, since %s is no member and %s is one: name first the member that is to go", old, added)
 	case ordered("catalog replace %s", old), ordered("catalog remove %s", old):
