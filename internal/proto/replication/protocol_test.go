@@ -54,7 +54,7 @@ var (
 		HoldingRequest{Request{1, 2, 3}},
 		Holding{1, index.Spans{{First: 2, Last: 3}}},
 		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing, []index.GroupID{2, 3}, []index.GroupID{4}},
-		FrontList{1, []index.Node{someNode}, []string{"http://a"}, []index.GroupID{4}, []index.GroupID{5}},
+		FrontList{1, []index.Node{someNode}, []string{"http://a"}, []index.GroupID{4}, []index.GroupID{5}, []index.Node{{Name: "moved", Mesh: "m", URL: "u", Zone: "z"}}},
 		ReadyProbe{1, true, 2, "\x03\x04", 4},
 		Renewal{1, -2, []PanelID{3, 4}},
 		GrantRequest{1, 2, 3, -4},
