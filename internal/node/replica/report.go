@@ -121,6 +121,6 @@ func (r *Replica) onReadyProbe(from loop.Addr, m replication.ReadyProbe) {
 			r.report(replication.RequestNotice)
 		}
 	case len(r.disk.Manifest().Owned) > 0 && r.Ready() == nil:
-		replication.Send(r.env, from, loop.Control, probe.Reply(m, own))
+		replication.Send(r.env, from, loop.Control, probe.Reply(m, own, own.GroupOf(r.disk.Manifest().Name)))
 	}
 }

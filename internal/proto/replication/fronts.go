@@ -92,13 +92,16 @@ type ReadyProbe struct {
 	KeyIDs string
 	// Sent is the prober's clock, which the reply echoes.
 	Sent time.Duration
+	// Group is that of the node which replies. Its address may be one that a node of another group has had.
+	Group index.GroupID
 }
 
 func (m ReadyProbe) append(dst []byte) []byte {
 	dst = codec.AppendBool(codec.AppendUint(append(dst, kindReadyProbe), m.Cluster), m.Reply)
-	return codec.AppendUint(codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs), uint64(m.Sent))
+	dst = codec.AppendUint(codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs), uint64(m.Sent))
+	return codec.AppendUint(dst, m.Group)
 }
 
 func readReadyProbe(r *codec.Reader) Message {
-	return ReadyProbe{codec.Uint[ClusterID](r), r.Bool(), codec.Uint[uint64](r), r.Text(), time.Duration(r.Uint64())}
+	return ReadyProbe{codec.Uint[ClusterID](r), r.Bool(), codec.Uint[uint64](r), r.Text(), time.Duration(r.Uint64()), codec.Uint[index.GroupID](r)}
 }

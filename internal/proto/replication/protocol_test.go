@@ -55,7 +55,7 @@ var (
 		Holding{1, index.Spans{{First: 2, Last: 3}}},
 		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing, []index.GroupID{2, 3}, []index.GroupID{4}},
 		FrontList{1, []index.Node{someNode}, []string{"http://a"}, []index.GroupID{4}, []index.GroupID{5}, []index.Node{{Name: "moved", Mesh: "m", URL: "u", Zone: "z"}}},
-		ReadyProbe{1, true, 2, "\x03\x04", 4},
+		ReadyProbe{1, true, 2, "\x03\x04", 4, 5},
 		Renewal{1, -2, []PanelID{3, 4}},
 		GrantRequest{1, 2, 3, -4},
 		Grant{GrantRequest{1, 2, 3, 4}, 5, someBound, 6, 7},

@@ -52,7 +52,7 @@ func (c *Coverage) OnReply(from loop.Addr, m replication.ReadyProbe) {
 		return
 	}
 	c.silent = slices.DeleteFunc(c.silent, func(g index.Group) bool {
-		return slices.ContainsFunc(g.Nodes, func(n index.Node) bool { return n.Mesh == string(from) })
+		return g.ID == m.Group && slices.ContainsFunc(g.Nodes, func(n index.Node) bool { return n.Mesh == string(from) })
 	})
 	if len(c.silent) == 0 {
 		c.completeUntil.Store(int64(c.began + coverageLasts))

@@ -61,9 +61,9 @@ func (g *Groups) toProbe(m *index.Map) (nodes []index.Node) {
 }
 
 // onReply clears the group of a node that has answered, and those that own nothing.
-func (g *Groups) onReply(m *index.Map, from loop.Addr) {
+func (g *Groups) onReply(m *index.Map, from loop.Addr, group index.GroupID) {
 	has := func(id index.GroupID) bool {
-		return slices.ContainsFunc(nodesOwning(m, id), func(n index.Node) bool { return n.Mesh == string(from) })
+		return id == group && slices.ContainsFunc(nodesOwning(m, id), func(n index.Node) bool { return n.Mesh == string(from) })
 	}
 	if i := slices.IndexFunc(g.watched, has); i >= 0 {
 		g.reachedUntil[g.watched[i]] = g.env.Now() + replication.Lease

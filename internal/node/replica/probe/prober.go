@@ -65,9 +65,9 @@ func (p *Prober) Probe(cluster replication.ClusterID, own *index.Map) {
 	}
 }
 
-// Reply returns what a node that is ready answers to a probe.
-func Reply(probe replication.ReadyProbe, own *index.Map) replication.ReadyProbe {
-	return replication.ReadyProbe{Cluster: probe.Cluster, Reply: true, MapVersion: own.Version, KeyIDs: own.OHTTP.IDs(), Sent: probe.Sent}
+// Reply returns what a ready node of some group answers to a probe.
+func Reply(probe replication.ReadyProbe, own *index.Map, group index.GroupID) replication.ReadyProbe {
+	return replication.ReadyProbe{Cluster: probe.Cluster, Reply: true, MapVersion: own.Version, KeyIDs: own.OHTTP.IDs(), Sent: probe.Sent, Group: group}
 }
 
 // OnReply takes the reply of a node of the server's cluster, and reports whether none had been within reach.
@@ -78,7 +78,7 @@ func (p *Prober) OnReply(from loop.Addr, m replication.ReadyProbe, own *index.Ma
 		p.inTouchUntil.Store(until)
 	}
 	p.Keys.Compare(own, m.MapVersion, m.KeyIDs, m.Sent)
-	p.Groups.onReply(own, from)
+	p.Groups.onReply(own, from, m.Group)
 	first = !p.ReachesNode()
 	p.reachedUntil.Store(until)
 	p.answering, p.probed = from, 0
