@@ -85,6 +85,8 @@ type testNode struct {
 	fetched sync.Map
 	// beforeFind, if set, runs inside each scan, and beforeLarge inside each that has the largest budget.
 	beforeFind, beforeLarge atomic.Pointer[func(index.Range)]
+	// beforeState, if set, runs whenever it is asked for its position or its estimate.
+	beforeState atomic.Pointer[func()]
 	// dialed holds the addresses that it has connected to.
 	dialed sync.Map
 	// suspected holds the slots whose nodes it has failed to reach.
@@ -240,7 +242,16 @@ func (n *testNode) Map() *index.Map {
 	return n.cluster.shards
 }
 
-func (n *testNode) Published() index.Position { return index.Position(n.position.Load()) }
+func (n *testNode) askedForState() {
+	if f := n.beforeState.Load(); f != nil {
+		(*f)()
+	}
+}
+
+func (n *testNode) Published() index.Position {
+	n.askedForState()
+	return index.Position(n.position.Load())
+}
 
 func (n *testNode) Records() *replica.Records { return nil }
 
@@ -273,6 +284,7 @@ func (n *testNode) KnownURLs() []string { return nil }
 func (n *testNode) Cluster() replication.ClusterID { return 1 }
 
 func (n *testNode) KeyEstimate() uint64 {
+	n.askedForState()
 	if n.noEstimate.Load() {
 		return 0
 	}

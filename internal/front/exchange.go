@@ -86,7 +86,7 @@ type result struct {
 // newExchange returns an exchange with room for n queries. The caller fills them in, sets out and submits it.
 func (s *Server) newExchange(conn *web.Conn, reader *admission.Reader, arrived time.Time, n int) *exchange {
 	x := unusedExchange(n)
-	x.server, x.conn = s, conn
+	x.server, x.conn, x.Asker = s, conn, conn
 	x.heldUp.Store(int64(conn.HeldUp()))
 	x.Ticket = admission.Ticket{Reader: reader, Arrived: arrived, Deadline: arrived.Add(answerTimeout)}
 	x.Received, x.Renewed = time.Now(), answerTimeout

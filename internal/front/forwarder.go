@@ -14,6 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/serve"
+	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/route"
@@ -61,7 +62,7 @@ func newForwarder(s *Server, dial func(context.Context, string, string) (net.Con
 		l.router = route.New(route.Config[forward.Query]{Send: l.send, Room: s.queue.Room, Hedged: s.metrics.hedged.Inc})
 		l.own = l.router.NewOwn()
 		l.streams = stream.NewPool(stream.Config[forward.Query, *pin]{
-			User: f, Router: l.router, Dial: dial, TLS: secure, Silence: nodeSilence, LastStatus: lookup.OverBudget, Admit: s.admit,
+			User: f, Router: l.router, Dial: dial, TLS: secure, Silence: nodeSilence, LastStatus: lookup.OverBudget, Admit: s.admit, Contain: contain.Abort,
 			Watermark: &f.watermark,
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/node/scan"
 	"github.com/hushdex/hushdex/internal/node/serve"
+	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/web"
@@ -157,7 +158,16 @@ func (o *output) Finish(*admission.Pass) {
 }
 
 func (o *output) flush() {
+	defer contain.Abort(o.conn)
+	if room := o.sendPending(); room > 0 {
+		o.conn.Release(room)
+	}
+}
+
+// sendPending returns the room that the settled lookups have taken of the connection's window.
+func (o *output) sendPending() (room int) {
 	o.mu.Lock()
+	defer o.mu.Unlock()
 	if o.lingering {
 		o.lingering = false
 		o.timer.Stop()
@@ -165,12 +175,8 @@ func (o *output) flush() {
 	if o.pending != nil && (o.mixed || o.open == 0 || o.protocol == lookup.Protocol3) {
 		o.send()
 	}
-	room := o.room
-	o.room = 0
-	o.mu.Unlock()
-	if room > 0 {
-		o.conn.Release(room)
-	}
+	room, o.room = o.room, 0
+	return room
 }
 
 // The methods from here on need mu.

@@ -1,8 +1,13 @@
 package front
 
 import (
+	"bytes"
+	"net/http"
+	"runtime/debug"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
@@ -25,6 +30,33 @@ func TestAPanicInAQueuedReadFailsOnlyItsLookup(t *testing.T) {
 					t.Errorf("cold %t: lookup %d got %v, not %v", cold, i, got, want)
 				}
 			}
+		})
+	}
+}
+
+func TestAPanicInSendingAtThePassesEndLeavesTheServerWorking(t *testing.T) {
+	for _, function := range []string{"(*output).flush", "(*forwarder).Encode"} {
+		synctest.Test(t, func(t *testing.T) {
+			c, query := newTestCluster(t, index.Compact), lookup.Query{Bits: 16}
+			n := c.nodes[0]
+			var met atomic.Bool
+			n.beforeState.Store(new(func() {
+				if bytes.Contains(debug.Stack(), []byte(function)) {
+					met.Store(true)
+					panic("a bug")
+				}
+			}))
+			for _, n := range c.nodes { // so the lookup is forwarded, and its refusal waits for the pass's end
+				n.noLease.Store(true)
+			}
+			response, err := c.client.Post(n.url+lookup.LookupPath, lookup.ContentType, bytes.NewReader(lookup.AppendRequest(nil, []lookup.Query{query})))
+			if err == nil && (response.Body.Close() != nil || response.StatusCode != http.StatusServiceUnavailable) || !met.Load() {
+				t.Errorf("%s panicked: %t, and the lookup got %v", function, met.Load(), response)
+			}
+			n.beforeState.Store(nil)
+			c.nodes[1].noLease.Store(false)
+			time.Sleep(time.Minute)
+			n.wantTruth(query)
 		})
 	}
 }

@@ -70,6 +70,9 @@ var messages = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // write needs the link's mu.
 func (c *conn[Q, K]) write(r *route.Request[Q]) {
+	if contain := c.link.pool.config.Contain; contain != nil {
+		defer contain(c.socket)
+	}
 	user, buffer := c.link.pool.config.User, messages.Get().(*bytes.Buffer)
 	defer messages.Put(buffer)
 	buffer.Reset()
@@ -80,8 +83,10 @@ func (c *conn[Q, K]) write(r *route.Request[Q]) {
 		message, kept = user.Encode(message, nil, time.Now().Add(dialPatience))
 		user.Forget(kept)
 	} else {
+		defer func() { // also after a panic, so that the stream's end is the request's
+			c.flights[c.nextID], c.nextID = flight[Q, K]{r, kept}, (c.nextID+route.MaxBatch)%lookup.MaxFirstID
+		}()
 		message, kept = user.Encode(message, r.Queries, r.Deadline)
-		c.flights[c.nextID], c.nextID = flight[Q, K]{r, kept}, (c.nextID+route.MaxBatch)%lookup.MaxFirstID
 	}
 	if c.ws.WriteMessage(websocket.BinaryMessage, message) != nil {
 		c.socket.Abort()
@@ -123,8 +128,12 @@ func (c *conn[Q, K]) watch(silentLooks int) {
 }
 
 // read passes frames on until the stream ends, and returns why it did.
-func (c *conn[Q, K]) read() error {
+func (c *conn[Q, K]) read() (why error) {
 	config := &c.link.pool.config
+	if config.Contain != nil {
+		why = errNoStream // unless it returns
+		defer config.Contain(c.socket)
+	}
 	for frame := (&Frame[Q, K]{From: c.link.target, conn: c}); ; {
 		_, message, err := c.ws.NextReader()
 		if err != nil {

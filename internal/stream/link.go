@@ -65,6 +65,8 @@ type Config[Q comparable, K any] struct {
 	Watermark *lookup.Watermark
 	// LastStatus is the highest that targets may send.
 	LastStatus lookup.Status
+	// Contain, if set, is deferred around each write and around the reading, to end the stream in place of a panic.
+	Contain func(stream interface{ Abort() })
 }
 
 // A Pool holds a router's streams. Each target's Addr is its URL.

@@ -41,6 +41,8 @@ type Batch struct {
 	doubted atomic.Bool
 	Queries []forward.Query
 	Held    lookup.Held
+	// Asker is the connection to end if the work on a lookup panics. That work also runs among other requests', after a wait.
+	Asker interface{ Abort() }
 }
 
 // TicketAt returns the ticket for a step of the work that begins now. Each resource answers only for its own queue.
@@ -155,6 +157,7 @@ func newAttempt(b *Batch, sink Sink, v *pinnedReading) attempt {
 
 func (r *attempt) try(p *admission.Pass, sc *Scratch, id int) {
 	b := r.batch
+	defer contain.Abort(b.Asker)
 	err := sc.answer(r.reading, &b.Queries[id], &b.Held, LargeAt)
 	r.cost += Cost(sc.Scanner.Cost(), len(sc.bucket))
 	switch {
