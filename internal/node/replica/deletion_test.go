@@ -12,9 +12,9 @@ import (
 // confirmHighSlots has the leader call a map the published one, and some nodes say for a while that they have the high slots.
 func (s *stage) confirmHighSlots(version uint64, owners ...*speaker) {
 	s.reply(s.report(), replication.Notice{MapVersion: version})
-	s.runAnswering(2*time.Second, func(_ *speaker, m replication.Message) replication.Message {
+	s.runAnswering(2*time.Second, func(sp *speaker, m replication.Message) replication.Message {
 		if m, ok := m.(replication.HoldingRequest); ok {
-			return replication.Holding{ID: m.ID, Slots: index.Spans{highSlots}}
+			return replication.Holding{ID: m.ID, Slots: index.Spans{highSlots}, Node: map[*speaker]string{s.b: "b", s.c: "c"}[sp]}
 		}
 		return nil
 	}, owners...)
@@ -48,6 +48,20 @@ func TestSlotsAreKeptUntilMostOfTheirOwnersHaveThem(t *testing.T) {
 
 	s.confirmHighSlots(2, s.b, s.c)
 	s.expectEntries(1)
+}
+
+// Node b has restarted at the address that c had.
+func TestANodeThatAnswersAtTwoAddressesIsNoMajority(t *testing.T) {
+	s := newStage(t)
+	s.publish(withoutHighSlots(2))
+	s.reply(s.report(), replication.Notice{MapVersion: 2})
+	s.runAnswering(2*time.Second, func(_ *speaker, m replication.Message) replication.Message {
+		if m, ok := m.(replication.HoldingRequest); ok {
+			return replication.Holding{ID: m.ID, Slots: index.Spans{highSlots}, Node: "b"}
+		}
+		return nil
+	}, s.b, s.c)
+	s.expectEntries(2)
 }
 
 // The node has yet to fetch the map that takes the second back. Both are visible.

@@ -52,7 +52,7 @@ var (
 		ArchiveMessage{1, []byte{2}},
 		Decline{1},
 		HoldingRequest{Request{1, 2, 3}},
-		Holding{1, index.Spans{{First: 2, Last: 3}}},
+		Holding{1, index.Spans{{First: 2, Last: 3}}, "n"},
 		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing, []index.GroupID{2, 3}, []index.GroupID{4}},
 		FrontList{1, []index.Node{someNode}, []string{"http://a"}, []index.GroupID{4}, []index.GroupID{5}, []index.Node{{Name: "moved", Mesh: "m", URL: "u", Zone: "z"}}},
 		ReadyProbe{1, true, 2, "\x03\x04", 4, 5},

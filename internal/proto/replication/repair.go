@@ -136,13 +136,15 @@ func readHoldingRequest(r *codec.Reader) Message { return HoldingRequest{readReq
 type Holding struct {
 	ID    uint64
 	Slots index.Spans
+	// Node is its name. It may be asked at another's old address as well as at its own.
+	Node string
 }
 
 func (m Holding) append(dst []byte) []byte {
-	return m.Slots.Append(codec.AppendUint(append(dst, kindHolding), m.ID))
+	return codec.AppendBytes(m.Slots.Append(codec.AppendUint(append(dst, kindHolding), m.ID)), m.Node)
 }
 
-func readHolding(r *codec.Reader) Message { return Holding{r.Uint64(), index.ReadSpans(r)} }
+func readHolding(r *codec.Reader) Message { return Holding{r.Uint64(), index.ReadSpans(r), r.Text()} }
 
 // An OutsideCopy is a node that has some slots of a group that it is not in.
 type OutsideCopy struct {

@@ -76,7 +76,7 @@ func (c *census) onHolding(m replication.Holding) {
 	}
 	for _, g := range c.groups {
 		for i, request := range g.requests {
-			if request.ID == m.ID {
+			if request.ID == m.ID && g.Nodes[i].Name == m.Node {
 				g.answers[i] = m.Slots
 				g.confirmed = heldBy(c.enough(g.Group), g.answers).Within(g.slots)
 			}

@@ -57,7 +57,7 @@ func (s *Server) ReadEntries(m replication.EntriesRequest, reply func(replicatio
 func (s *Server) ListHolding(m replication.HoldingRequest, reply func(replication.Message)) {
 	flushed := s.Flushed()
 	s.serve(reply, m.Request, func(_ store.View, at *manifest.Manifest) (replication.Message, error) {
-		return replication.Holding{ID: m.ID, Slots: at.Held.Within(flushed)}, nil
+		return replication.Holding{ID: m.ID, Slots: at.Held.Within(flushed), Node: at.Name}, nil
 	})
 }
 
