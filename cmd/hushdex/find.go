@@ -19,7 +19,6 @@ import (
 
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/platform/cli"
-	"github.com/hushdex/hushdex/internal/seal"
 	"github.com/hushdex/hushdex/internal/tools/hashlist"
 )
 
@@ -203,10 +202,7 @@ func find(cmd *cobra.Command, c *client.Client, items []hashlist.Item, asJSON bo
 		for i, item := range window {
 			lookups.Go(func() {
 				records, err := c.Find(cmd.Context(), item.Hash)
-				if errors.Is(err, seal.ErrBareDigest) { // a list has such a hash only inside a CID
-					err = nil
-				}
-				findings[i] = newFinding(item.Text, records, err)
+				findings[i] = newFinding(item.Text, records, hashlist.LookupError(err))
 			})
 		}
 		lookups.Wait()

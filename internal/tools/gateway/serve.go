@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -17,7 +16,7 @@ import (
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/platform/process"
-	"github.com/hushdex/hushdex/internal/seal"
+	"github.com/hushdex/hushdex/internal/tools/hashlist"
 	"github.com/hushdex/hushdex/internal/web"
 )
 
@@ -166,9 +165,7 @@ var bodies = sync.Pool{New: func() any { return new(encoder) }}
 // answer must not block, since other lookups wait for it.
 func (x *exchange) answer(records []client.Record, err error) {
 	defer contain.Abort(x.conn)
-	if errors.Is(err, seal.ErrBareDigest) { // parseHash takes such a hash only from a CID
-		err = nil
-	}
+	err = hashlist.LookupError(err)
 	m := &x.server.metrics
 	m.underWay.Dec()
 	m.seconds.Observe(time.Since(x.arrived).Seconds())

@@ -41,6 +41,15 @@ func Parse(text string) (multihash.Multihash, error) {
 	return outside.Hash(strings.TrimSpace(text), parse)
 }
 
+// LookupError returns the error that counts for the lookup of a parsed hash. One that may be
+// a bare digest is only ever taken from a CID, so it is no error that nobody has it.
+func LookupError(err error) error {
+	if errors.Is(err, seal.ErrBareDigest) {
+		return nil
+	}
+	return err
+}
+
 func parse(text string) (multihash.Multihash, error) {
 	name := text
 	if strings.ContainsAny(name, "/") {
