@@ -86,13 +86,16 @@ func (rc *relayClusters) await(ctx context.Context, enough func(agreeing []*sigh
 	}
 }
 
-// admit returns nil if an answer is from the index that over half of the relays are known to lead to.
+// admit returns nil if over half of the relays are known to lead to one index, and so is an answer's source, unless that is nil.
 func (rc *relayClusters) admit(ctx context.Context, source *sighting) error {
+	if len(rc.all) == 1 {
+		return nil
+	}
 	sure := func(agreeing []*sighting) bool {
-		return 2*len(agreeing) > len(rc.all) && slices.Contains(agreeing, source)
+		return 2*len(agreeing) > len(rc.all) && (source == nil || slices.Contains(agreeing, source))
 	}
 	agreeing, err := rc.await(ctx, func(agreeing []*sighting) bool {
-		return sure(agreeing) && !source.asking // its next pin may be another index's
+		return sure(agreeing) && (source == nil || !source.asking) // its next pin may be another index's
 	})
 	if err == nil && !sure(agreeing) {
 		return errUnsureOfRelays

@@ -43,7 +43,7 @@ func (m *manyRelays) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // The TypeScript client is tested with the same cases.
 func TestAnAnswerNeedsMostRelaysToAgree(t *testing.T) {
-	var cases map[string][]struct{ Relays, Want string }
+	var cases map[string][]struct{ Relays, Soon, Want string }
 	data, err := os.ReadFile("testdata/relays.json")
 	if err := errors.Join(err, json.Unmarshal(data, &cases)); err != nil {
 		t.Fatal(err)
@@ -62,6 +62,9 @@ func TestAnAnswerNeedsMostRelaysToAgree(t *testing.T) {
 				c := g.client(0, Options{Relays: m.urls, Transport: m})
 				for _, step := range steps {
 					m.states.Store(new(strings.Fields(step.Relays)))
+					if step.Soon != "" {
+						time.AfterFunc(time.Second, func() { m.states.Store(new(strings.Fields(step.Soon))) })
+					}
 					found, err := c.Find(t.Context(), hash(content))
 					if (len(found) > 0) != (err == nil && content > 0) || step.Want != "" && !errors.Is(err, wants[step.Want]) {
 						t.Errorf("%s, at %q: %d records, %v", name, step.Relays, len(found), err)

@@ -35,16 +35,14 @@ func (l *call) viaRelay() {
 		protocol, read, kept = lookup.Protocol5, namedBucket, c.records.Recent()
 	}
 	var found relayedAnswer
-	var source *relay
 	take := func(r *relay, response ohttp.Response) (err error) {
 		if response.ContentType != lookup.ContentType {
 			return statusError("the index behind "+r.url, response.Status)
 		}
-		source = r
 		found, err = read(response.Body)
 		return err
 	}
-	err := c.relays.withPin(ctx, func(pin ohttp.Pin) error {
+	err := c.relays.withPin(ctx, func(pin ohttp.Pin) (*relay, error) {
 		body := lookup.AppendSealedRequest(nil, protocol, l.query(c.prefixBitsFor(pinnedKeys(pin))))
 		t := tries{
 			relays: c.relays, key: pin.Key, request: ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: body},
@@ -52,11 +50,7 @@ func (l *call) viaRelay() {
 		}
 		return t.run(ctx)
 	})
-	<-c.relays.turns
-	if err == nil && c.pin == nil && len(c.relays.all) > 1 {
-		err = c.relays.clusters.admit(ctx, &source.seen)
-	}
-	if err != nil {
+	if <-c.relays.turns; err != nil {
 		l.Fail(err)
 		return
 	}
@@ -152,7 +146,7 @@ func (rs *relays) fetchRecords(ctx context.Context, request []byte) (update []by
 		}
 		return nil
 	}
-	err := rs.withPin(ctx, func(pin ohttp.Pin) error {
+	err := rs.withPin(ctx, func(pin ohttp.Pin) (*relay, error) {
 		t := tries{relays: rs, key: pin.Key, request: ohttp.Request{Method: http.MethodPost, Path: records.Path, Body: request}, last: end, end: end, take: take, arrived: arrived}
 		return t.run(ctx)
 	})

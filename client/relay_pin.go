@@ -14,16 +14,43 @@ const (
 	// A relay keeps its pin longer than a reader does: by the second that it may round off, and the request's time.
 	pinOverlap   = 2 * time.Second
 	pinPollEvery = 250 * time.Millisecond
+	// agreementWait outlasts the 3 s for which a relay keeps a pin.
+	agreementWait = 3500 * time.Millisecond
 	// othersWait is how long a pin waits to be compared with other relays'.
 	othersWait = 500 * time.Millisecond
 )
 
-// withPin calls ask with the reader's pin, or else with the relays'. That one may have just gone out
-// of date, and then withPin waits for the next, which the relays' other readers get at the same time.
-func (rs *relays) withPin(ctx context.Context, ask func(ohttp.Pin) error) error {
+// withPin calls ask with the reader's pin, or else with the relays'. Ask returns the relay that answered.
+// Relays that are not known to lead to one index get a moment to agree, since each learns of a reindex by itself.
+func (rs *relays) withPin(ctx context.Context, ask func(ohttp.Pin) (*relay, error)) error {
 	if own := rs.client.pin; own != nil {
-		return ask(*own)
+		_, err := ask(*own)
+		return err
 	}
+	askIfAgreed := func(pin ohttp.Pin) error {
+		if err := rs.clusters.admit(ctx, nil); err != nil {
+			return err
+		}
+		source, err := ask(pin)
+		if err != nil {
+			return err
+		}
+		return rs.clusters.admit(ctx, &source.seen)
+	}
+	end := time.Now().Add(agreementWait)
+	err := rs.withOfferedPin(ctx, askIfAgreed)
+	for (errors.Is(err, ErrMixedIndexes) || errors.Is(err, errUnsureOfRelays)) && time.Now().Before(end) && ctx.Err() == nil {
+		sleep(ctx, pinPollEvery)
+		if next := rs.withOfferedPin(ctx, askIfAgreed); ctx.Err() == nil { // a timeout would say less
+			err = next
+		}
+	}
+	return err
+}
+
+// withOfferedPin calls ask with the relays' pin. That may have just gone out of date,
+// and then it waits for the next, which the relays' other readers get at the same time.
+func (rs *relays) withOfferedPin(ctx context.Context, ask func(ohttp.Pin) error) error {
 	pin, expires, err := rs.offered.Get(ctx)
 	for errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil { // a lookup may have longer than one fetch
 		pin, expires, err = rs.offered.Get(ctx)

@@ -79,8 +79,8 @@ type tried struct {
 	err      error
 }
 
-// run returns nil once take has, or else the error of the last try.
-func (t *tries) run(ctx context.Context) (err error) {
+// run returns the relay whose response was taken, or else the error of the last try.
+func (t *tries) run(ctx context.Context) (_ *relay, err error) {
 	t.order, _ = t.relays.order()
 	t.left = relayTries + max(len(t.order)-2, 0)
 	t.results, t.next = make(chan tried, t.left), time.NewTimer(ohttp.HedgeAfter)
@@ -98,7 +98,7 @@ func (t *tries) run(ctx context.Context) (err error) {
 			if again, err = t.judge(ctx, got); again && ctx.Err() == nil {
 				t.sealAnew(ctx)
 			} else if got.retried || got.err == nil {
-				return err
+				return got.relay, err
 			}
 		case <-t.next.C:
 			t.afterSilence(ctx)
@@ -108,10 +108,10 @@ func (t *tries) run(ctx context.Context) (err error) {
 				t.sealAnew(ctx)
 			}
 		case <-ctx.Done():
-			return late(t.order[0])
+			return nil, late(t.order[0])
 		}
 	}
-	return cmp.Or(err, late(t.order[0]))
+	return nil, cmp.Or(err, late(t.order[0]))
 }
 
 // sealAnew starts a try at the next relay, if there may be one.

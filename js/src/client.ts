@@ -14,7 +14,7 @@ import {
 } from './protocol.js'
 import { RelayLink } from './relay-link.js'
 import { RelayTries } from './relay-tries.js'
-import { checkHop, seal, withRelayPin } from './relay.js'
+import { checkHop, seal } from './relay.js'
 import { Relays } from './relays.js'
 import { Retries, maxTries } from './retries.js'
 import { SameIndex } from './same-index.js'
@@ -161,10 +161,6 @@ export class Hushdex {
       this.#alternation.admitAbsence(bucket.source)
       this.#sameIndex?.admitAbsence()
     }
-    const relays = this.#relays
-    if (this.#pin === undefined && relays !== undefined && relays.all.length > 1) {
-      await this.#timed((deadline) => unlessAborted(relays.clusters.admit(bucket.source, deadline)), left, () => 0)
-    }
     return records
   }
 
@@ -204,7 +200,7 @@ export class Hushdex {
     await this.#sameIndex?.check()
     const askPinned = async (pin: Pin): Promise<Answer> => this.#ask(pin, query(await this.#prefixBits(pin)), signal, end)
     if (this.#pin !== undefined) return askPinned(this.#pin)
-    if (this.#relayPin !== undefined) return withRelayPin(this.#relayPin, askPinned, signal)
+    if (this.#relays !== undefined && this.#relayPin !== undefined) return this.#relays.withPin(this.#relayPin, askPinned, signal)
     const bits = await this.#prefixBits()
     try {
       return await this.#ask(undefined, query(bits), signal, end)

@@ -2,6 +2,9 @@ import { abortable } from './async.js'
 import { HushdexError } from './errors.js'
 import type { Offer } from './relay.js'
 
+/** Says that too few relays have answered. */
+export class UnsureError extends HushdexError {}
+
 /** What is known of one relay. */
 interface Sighting {
   /** The one that came with its last pin, which is null if none did. */
@@ -45,15 +48,13 @@ export class RelayClusters<Relay extends { readonly url: string }> {
     }
   }
 
-  /** Throws unless an answer is from the index that over half of the relays are known to lead to. */
-  async admit(url: string, signal: AbortSignal): Promise<void> {
-    const source = (agreeing: Relay[]): Relay | undefined => (2 * agreeing.length > this.all.length ? agreeing.find((relay) => relay.url === url) : undefined)
-    const agreeing = await this.agreeing(signal, (some) => {
-      const relay = source(some)
-      return relay !== undefined && this.#seen.get(relay)?.asking === undefined // its next pin may be another index's
-    })
-    if (source(agreeing) === undefined) {
-      throw new HushdexError('unavailable', 'too few of the relays have answered to show that they lead to one index: with a pin, one relay is enough')
+  /** Throws unless over half of the relays are known to lead to one index, and so is an answer's source, if that is given. */
+  async admit(signal: AbortSignal, source?: Relay): Promise<void> {
+    if (this.all.length === 1) return
+    const sure = (agreeing: Relay[]): boolean => 2 * agreeing.length > this.all.length && (source === undefined || agreeing.includes(source))
+    // The source's next pin may be another index's.
+    if (!sure(await this.agreeing(signal, (some) => sure(some) && (source === undefined || this.#seen.get(source)?.asking === undefined)))) {
+      throw new UnsureError('unavailable', 'too few of the relays have answered to show that they lead to one index: with a pin, one relay is enough')
     }
   }
 

@@ -18,7 +18,7 @@ const maxPinSeconds = 3600
 const maxPinWaitMs = 2000
 /** A relay keeps its pin longer than a reader does: by the second that it rounds off, and the request's time. */
 const pinOverlapMs = 2000
-const pinPollMs = 250
+export const pinPollMs = 250
 const keyProblem = 'https://iana.org/assignments/http-problem-types#ohttp-key'
 
 /** X25519 is in JavaScript, since Web Crypto has it only from Safari 17 and Chrome 133. */

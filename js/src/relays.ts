@@ -1,8 +1,10 @@
-import { abortable } from './async.js'
+import { type Cached, abortable, sleep } from './async.js'
+import { hasCode } from './errors.js'
 import { type Fetch, type Reply, request } from './http.js'
 import type { Lag } from './lag.js'
-import { RelayClusters } from './relay-clusters.js'
-import { type Offer, fetchPin } from './relay.js'
+import type { Pin } from './pin.js'
+import { RelayClusters, UnsureError } from './relay-clusters.js'
+import { type Offer, fetchPin, pinPollMs, withRelayPin } from './relay.js'
 
 /** How long a relay that is suspected has to show that it is there. */
 const probeMs = 2000
@@ -10,6 +12,8 @@ const probeMs = 2000
 const downMs = 3000
 /** How long a pin waits to be compared with other relays'. */
 const othersMs = 500
+/** Outlasts the 3 s for which a relay keeps a pin. */
+const agreementMs = 3500
 const maxProbeSize = 16 * 1024
 
 export interface Relay {
@@ -110,6 +114,24 @@ export class Relays {
       return late.signal.aborted ? 'silent' : 'failed'
     } finally {
       clearTimeout(timer)
+    }
+  }
+
+  /** Asks with the relays' pin. Relays that are not known to lead to one index get a moment to agree, since each learns of a reindex by itself. */
+  async withPin<T extends { source: string }>(pins: Cached<Pin>, ask: (pin: Pin) => Promise<T>, signal: AbortSignal): Promise<T> {
+    const askIfAgreed = async (pin: Pin): Promise<T> => {
+      await this.clusters.admit(signal)
+      const answer = await ask(pin)
+      await this.clusters.admit(signal, this.all.find(({ url }) => url === answer.source))
+      return answer
+    }
+    for (const end = performance.now() + agreementMs; ; ) {
+      try {
+        return await withRelayPin(pins, askIfAgreed, signal)
+      } catch (error) {
+        if (!(hasCode(error, 'mixed-indexes') || error instanceof UnsureError) || performance.now() > end) throw error
+      }
+      await sleep(pinPollMs, signal)
     }
   }
 
