@@ -49,7 +49,7 @@ func (c *chain) Append(ctx context.Context, to *recipient, changes ...Change) ([
 	}
 	first := changes[0]
 	// Changes that share a write do not wait for the index.
-	if to != nil && first.Replace {
+	if to != nil && first.readsChain() && (first.Replace || first.Remove) {
 		r.held = c.survey(ctx, to.index, first.ContextID)
 	}
 	for {

@@ -67,7 +67,7 @@ func (c *chain) Metadata(ctx context.Context, index Index, contextID []byte) (me
 		return nil, last != nil, err
 	}
 	if last == nil {
-		if metadata, err = index.Metadata(ctx, c.ID, contextID); !c.isOnlyBranch(seen) && !errors.Is(err, ErrNotSupported) {
+		if metadata, err = index.familyMetadata(ctx, c.ID, contextID); !c.isOnlyBranch(seen) && !errors.Is(err, ErrNotSupported) {
 			err = cmp.Or(unasked(err), err)
 		}
 		return metadata, false, err
@@ -95,7 +95,7 @@ func (c *chain) Metadata(ctx context.Context, index Index, contextID []byte) (me
 // heldMetadata returns that of the first context that the index holds. A temporary one must come before its target.
 func (c *chain) heldMetadata(ctx context.Context, index Index, contexts ...[]byte) ([]byte, error) {
 	for _, id := range slices.CompactFunc(contexts, bytes.Equal) {
-		if metadata, err := index.Metadata(ctx, c.ID, id); len(metadata) > 0 || err != nil && !errors.Is(err, ErrNotSupported) {
+		if metadata, err := index.familyMetadata(ctx, c.ID, id); len(metadata) > 0 || err != nil && !errors.Is(err, ErrNotSupported) {
 			return metadata, err
 		}
 	}

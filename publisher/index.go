@@ -247,3 +247,15 @@ func (x Index) context(ctx context.Context, provider peer.ID, contextID []byte) 
 	}
 	return page.Contexts[0], nil
 }
+
+// familyMetadata is Metadata, or that of a temporary context if a replacement has emptied its target.
+func (x Index) familyMetadata(ctx context.Context, provider peer.ID, target []byte) ([]byte, error) {
+	if metadata, err := x.Metadata(ctx, provider, target); err != nil || len(metadata) > 0 {
+		return metadata, err
+	}
+	page, err := x.Contexts(ctx, provider, hex.EncodeToString(fetch.Replacement(target)))
+	if err != nil || len(page.Contexts) == 0 || familyOf(page.Contexts[0].ContextID) != tag(target) {
+		return nil, err
+	}
+	return page.Contexts[0].Metadata, nil
+}

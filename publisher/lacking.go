@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -20,33 +21,30 @@ var errLacksAdditions = fmt.Errorf("%w: it lacks content that was added during a
 // safeStage returns a replacement's next stage, once the last is in force. After a lost branch, only the index knows what
 // the two contexts hold. That branch may have added to both, or emptied the target once more, and the stage must not remove such content.
 func (s *settling) safeStage(ctx context.Context, t *tail, r replacement, temporaries []Context) (ads []draft, _ error) {
-	i := slices.IndexFunc(temporaries, func(c Context) bool { return bytes.Equal(c.ContextID, r.Temporary) })
-	if i < 0 {
+	if !lists(temporaries, r.Temporary) {
 		return t.nextStage(r), nil
 	}
-	held, sent := temporaries[i], t.live[string(r.Temporary)]
-	awaitAgain := func() {
-		delete(s.verdicts, sent[0].CID)
-		time.Sleep(pollInterval)
-	}
-	if r.Emptied {
-		if target, err := s.index.context(ctx, s.ID, r.Target); err != nil {
-			s.report(Status{State: "no status", Reason: err.Error()})
-			awaitAgain()
-			return nil, nil
-		} else if target.Hashes >= held.Hashes && !held.Recounting {
-			return t.nextStage(r), nil
-		}
-	} else if seen, err := s.index.reading(ctx, s.ID); err == nil && s.isOnlyBranch(seen) {
+	// Additions may go on, so the temporary context is asked after last.
+	seen, unread := s.index.reading(ctx, s.ID)
+	target, unlisted := s.index.context(ctx, s.ID, r.Target)
+	if unread == nil && s.isOnlyBranch(seen) && (!r.Emptied || target.ContextID != nil) {
 		return t.nextStage(r), nil
 	}
-	switch given, err := s.countGiven(ctx, r); {
+	held, err := s.index.context(ctx, s.ID, r.Temporary)
+	if err = cmp.Or(unread, unlisted, err); err != nil {
+		s.report(Status{State: "no status", Reason: err.Error()})
+	} else if r.Emptied && target.Hashes >= held.Hashes && !held.Recounting {
+		return t.nextStage(r), nil
+	}
+	known, sent := err == nil && held.ContextID != nil, t.live[string(r.Temporary)]
+	switch read, given, err := s.countGiven(ctx, r, t.head, seen.Committed); {
 	case err != nil:
 		return nil, err
 	case held.Hashes > given, held.Hashes == given && held.Recounting:
 		s.verdicts[sent[0].CID] = errLacksAdditions
-	case held.Recounting: // the count says nothing yet
-		awaitAgain()
+	case !known, held.Recounting, held.Hashes > read: // The count says nothing yet, so the stage is awaited again.
+		delete(s.verdicts, sent[0].CID)
+		time.Sleep(pollInterval)
 	case r.Emptied && !s.filled[string(r.Target)]:
 		for _, ad := range sent {
 			ads = append(ads, addition(r.Target, ad.Entries, held.Metadata, nil))
@@ -57,21 +55,26 @@ func (s *settling) safeStage(ctx context.Context, t *tail, r replacement, tempor
 	return ads, nil
 }
 
-// countGiven counts the hashes that the folder has given a temporary context by now. Like the index, it counts the same entries once.
-func (s *settling) countGiven(ctx context.Context, r replacement) (given uint64, _ error) {
-	counted := map[cid.Cid]bool{}
-	ads, err := s.after(ctx, s.mark, func(ad *fetch.Advertisement) bool { return bytes.Equal(ad.ContextID, r.Temporary) })
-	for _, ad := range ads {
-		if counted[ad.Entries] {
-			continue
+// countGiven counts the hashes that the folder has given a temporary context by the last of some advertisements, and by now.
+// Like the index, it counts the same entries once.
+func (s *settling) countGiven(ctx context.Context, r replacement, marks ...cid.Cid) (byMark, byNow uint64, _ error) {
+	marked, early := false, map[cid.Cid]bool{}
+	_, err := s.after(ctx, s.mark, func(ad *fetch.Advertisement) bool {
+		if marked = marked || slices.Contains(marks, ad.CID); bytes.Equal(ad.ContextID, r.Temporary) {
+			early[ad.Entries] = marked
 		}
-		count, err := s.countHashes(ad.Entries)
+		return false
+	})
+	for entries, isEarly := range early {
+		count, err := s.countHashes(entries)
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
-		given, counted[ad.Entries] = given+count, true
+		if byNow += count; isEarly {
+			byMark += count
+		}
 	}
-	return given, err
+	return byMark, byNow, err
 }
 
 func (c *chain) countHashes(entries cid.Cid) (count uint64, _ error) {

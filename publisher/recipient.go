@@ -36,7 +36,7 @@ type recipient struct {
 	outrun map[string]bool
 }
 
-// holdings are what an index has said before a context is replaced. If it has not, the folder's word counts.
+// holdings are what an index has said before a context is replaced or removed. If it has not, the folder's word counts.
 type holdings struct {
 	// index is its name.
 	index       string

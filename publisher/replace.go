@@ -149,6 +149,7 @@ func (u *underWay) drafts(change Change, entries cid.Cid, last *fetch.Advertisem
 	case len(id) == 0:
 		return []draft{addressesOnly()}
 	case change.Remove:
+		ads = u.removeStrays(id, held.temporaries)
 		for _, r := range u.replacing(id) {
 			ads = append(ads, removal(r.Temporary))
 		}

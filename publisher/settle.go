@@ -264,6 +264,7 @@ func (s *settling) failure(t, next *tail) (failure error, overtaken bool) {
 func (s *settling) appendStages(ctx context.Context, t *tail, families map[string]bool, temporaries []Context, listed bool) (moved bool, err error) {
 	var ads []draft
 	var staged, lapsed []replacement
+	owed := s.sweep.withdrawals.pending()
 	for _, r := range t.replacements {
 		if !t.isNewest(r) || !families[familyOf(r.Temporary)] {
 			continue
@@ -278,6 +279,9 @@ func (s *settling) appendStages(ctx context.Context, t *tail, families map[strin
 			stage, err := s.safeStage(ctx, t, r, temporaries)
 			if err != nil {
 				return false, err
+			}
+			if _, own := owed[tag(r.Target)]; own && len(stage) > 0 { // first, or the quota would have to fit them too
+				ads = append(ads, t.removeStrays(r.Target, temporaries)...)
 			}
 			ads = append(ads, stage...)
 		}

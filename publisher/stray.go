@@ -1,9 +1,11 @@
 package publisher
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -69,4 +71,15 @@ func (w *withdrawals) await(ctx context.Context, target []byte) (cid.Cid, error)
 		case <-time.After(pollInterval):
 		}
 	}
+}
+
+// removeStrays returns the removals of a target's strays, which are among some temporary contexts.
+func (u *underWay) removeStrays(target []byte, temporaries []Context) (ads []draft) {
+	for _, held := range temporaries {
+		isHeld := func(r replacement) bool { return bytes.Equal(r.Temporary, held.ContextID) }
+		if familyOf(held.ContextID) == tag(target) && !bytes.Equal(held.ContextID, target) && !slices.ContainsFunc(u.replacements, isHeld) {
+			ads = append(ads, removal(held.ContextID))
+		}
+	}
+	return ads
 }

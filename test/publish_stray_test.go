@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/publisher"
 )
 
@@ -114,4 +115,66 @@ func TestAddressesOutliveTheRemovalOfASkippedContext(t *testing.T) {
 	x.publish(2, "skipped", dir, "--context docs --addr "+secondAddr, "d")
 	x.publish(0, "", dir, "--context docs --remove", "")
 	x.expectAddr(secondAddr)
+}
+
+func TestAStrayStandsForItsEmptiedTarget(t *testing.T) {
+	t.Parallel()
+	x, dir := newIndexer(t), t.TempDir()
+	x.publish(0, "", dir, "--context docs", "d")
+	early := copyOf(t, dir)
+	x.publish(0, "", dir, "--context site", "ab")
+	late := copyOf(t, dir)
+	x.publish(0, "", dir, "--context site --protocol http", "a")
+	x.cutReplacement(dir, "site")
+	x.publish(0, "", late, "--context site", "e")
+	x.expectHTTP()
+	x.with(func() { delete(x.contexts, "site") })
+	x.publish(2, "is saved", early, "--context site --remove --timeout 1ns", "")
+	x.publish(0, "", early, "", "")
+	x.expect("docs:d")
+}
+
+func TestAReplacementBesideAStrayNeedsRoomForOnlyTwoCopies(t *testing.T) {
+	x, dir := startSite(t)
+	x.cutReplacement(copyOf(t, dir), "site")
+	x.with(func() {
+		x.judge = func(*fetch.Advertisement) string {
+			if len(x.contexts) > 2 {
+				t.Errorf("the index holds %q", x.contexts)
+			}
+			return ""
+		}
+	})
+	x.publish(0, "", dir, "--context site --replace", "ad")
+	x.expect("site:ad")
+}
+
+func TestAFolderWithTheOnlyBranchIsNoOlderCopy(t *testing.T) {
+	x, dir := startSite(t)
+	x.cutAtListing(dir, "--context site --replace", "ac")
+	x.with(func() {
+		for id, held := range x.contexts {
+			x.contexts[id] = append(held, "a") // as the pieces of a skipped advertisement count
+		}
+	})
+	x.publish(0, "", dir, "", "")
+	x.expect("site:ac")
+}
+
+func TestAnUnreadAdditionDoesNotHideALostOne(t *testing.T) {
+	x, dir := startSite(t)
+	x.cutReplacement(dir, "replacing-")
+	x.cutAtListing(copyOf(t, dir), "--context site", "d")
+	other := must(publisher.Open(publisher.Config{Dir: dir, Ingest: x.url, URL: "http://provider.invalid"}))
+	x.with(func() {
+		x.forked, x.refuse = time.Now(), func(r *http.Request) int {
+			if listsTemporaries(r) {
+				x.refuse = nil
+				must(other.Publish(t.Context(), siteGets("e", false)))
+			}
+			return 0
+		}
+	})
+	x.publish(2, "older copy", dir, "", "")
+	x.expect("replacing:acde site:abde")
 }
