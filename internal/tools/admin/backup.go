@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
@@ -49,10 +50,10 @@ var ErrKept = errors.New("was not replaced")
 
 // Backup saves the running catalog to a file, unless that holds another cluster's or a later state.
 func Backup(ctx context.Context, client *control.Client, path string) error {
-	return backupTo(path, pages(ctx, client))
+	return backupTo(ctx, path, pages(ctx, client))
 }
 
-func backupTo(path string, read pageReader) error {
+func backupTo(ctx context.Context, path string, read pageReader) error {
 	write := func(w io.Writer) error { return raftlog.WriteBackup(w, read) }
 	unlock := func() {}
 	defer func() { unlock() }()
@@ -61,7 +62,7 @@ func backupTo(path string, read pageReader) error {
 		if err != nil {
 			return err
 		}
-		if unlock, err = lockBeside(path); err != nil { // or a newer backup could come between the check and the renaming
+		if unlock, err = lockBeside(ctx, path); err != nil { // or a newer backup could come between the check and the renaming
 			return err
 		}
 		return checkReplaceable(path, rows)
@@ -69,9 +70,10 @@ func backupTo(path string, read pageReader) error {
 }
 
 // lockBeside waits for a lock whose file is gone afterwards, so that nobody takes it for the newest backup. unlock is never nil.
-func lockBeside(path string) (unlock func(), _ error) {
-	for lock := flock.New(path + ".lock"); ; lock.Close() {
-		if err := lock.Lock(); err != nil {
+func lockBeside(ctx context.Context, path string) (unlock func(), _ error) {
+	name := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".hushdex-lock") // The job that runs this command may hold FILE.lock.
+	for lock := flock.New(name); ; lock.Close() {
+		if _, err := lock.TryLockContext(ctx, 10*time.Millisecond); err != nil {
 			return func() {}, err
 		}
 		held, _ := lock.Stat()

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -9,8 +10,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/gofrs/flock"
 
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
@@ -33,7 +36,7 @@ func catalogAt(origin, refoundings, head, cluster uint64) pageReader {
 
 func TestFileIsReplacedOnlyByALaterStateOfItsCluster(t *testing.T) {
 	savers := map[string]func(string, pageReader) error{
-		"backup": backupTo,
+		"backup": func(path string, read pageReader) error { return backupTo(t.Context(), path, read) },
 		"orders": func(path string, read pageReader) error {
 			saved, err := saveOrdersTo(path, read)
 			if _, readErr := ReadOrders(saved); readErr != nil || (saved == path) != (err == nil) {
@@ -65,13 +68,13 @@ func TestOfSeveralBackupsAtOnceTheNewestStays(t *testing.T) {
 	for range 30 {
 		dir := t.TempDir()
 		path := filepath.Join(dir, "backup")
-		if err := backupTo(path, with(catalogAt(1, 0, 0, 1), 'z', make([]byte, 1<<20))); err != nil { // which takes a while to check
+		if err := backupTo(t.Context(), path, with(catalogAt(1, 0, 0, 1), 'z', make([]byte, 1<<20))); err != nil { // which takes a while to check
 			t.Fatal(err)
 		}
 		var all sync.WaitGroup
 		for head := range uint64(newest) {
 			all.Go(func() {
-				if err := backupTo(path, catalogAt(1, 0, head+1, 1)); err != nil && !errors.Is(err, ErrKept) {
+				if err := backupTo(t.Context(), path, catalogAt(1, 0, head+1, 1)); err != nil && !errors.Is(err, ErrKept) {
 					t.Error(err)
 				}
 			})
@@ -81,6 +84,22 @@ func TestOfSeveralBackupsAtOnceTheNewestStays(t *testing.T) {
 		if files, _ := os.ReadDir(dir); err != nil || o.lineage.Head != newest || len(files) != 1 {
 			t.Fatalf("the backup is %+v, among %v: %v", o.lineage, files, err)
 		}
+	}
+}
+
+func TestABackupWaitsOnlyForAnotherBackupAndCanBeStopped(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup")
+	job := flock.New(path + ".lock")
+	defer job.Close()
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	if err := errors.Join(job.Lock(), backupTo(ctx, path, catalogAt(1, 0, 1, 1))); err != nil {
+		t.Fatal(err)
+	}
+	unlock, err := lockBeside(ctx, path)
+	defer unlock()
+	if stop(); err != nil || !errors.Is(backupTo(ctx, path, catalogAt(1, 0, 2, 1)), context.Canceled) {
+		t.Fatal("it was not stopped", err)
 	}
 }
 
@@ -106,7 +125,7 @@ func TestNewestOfSeveralMachinesOrdersCounts(t *testing.T) {
 
 func TestBackupOfAnEmptyTableIsNotRestored(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup")
-	err := backupTo(path, func([]byte) ([]byte, []byte, error) { return nil, nil, nil })
+	err := backupTo(t.Context(), path, func([]byte) ([]byte, []byte, error) { return nil, nil, nil })
 	backup, readErr := os.ReadFile(path)
 	if err := errors.Join(err, readErr); err != nil {
 		t.Fatal(err)
@@ -118,7 +137,7 @@ func TestBackupOfAnEmptyTableIsNotRestored(t *testing.T) {
 
 func TestPagesOfTwoLeadersMakeNoBackup(t *testing.T) {
 	served := []control.BackupPage{{Epoch: 1, Next: []byte("k")}, {Epoch: 3}}
-	err := backupTo(filepath.Join(t.TempDir(), "backup"), fromOneLeader(func(first []byte) (control.BackupPage, error) { return served[len(first)], nil }))
+	err := backupTo(t.Context(), filepath.Join(t.TempDir(), "backup"), fromOneLeader(func(first []byte) (control.BackupPage, error) { return served[len(first)], nil }))
 	if err == nil || !strings.Contains(err.Error(), "leader has changed") {
 		t.Fatal(err)
 	}
@@ -153,11 +172,11 @@ func TestDrillReplacesNoFileOfTheClusterThatItCameFrom(t *testing.T) {
 	} {
 		orders, backup, production := filepath.Join(t.TempDir(), "orders"), filepath.Join(t.TempDir(), "backup"), withNodeAt(catalogAt(1, 0, 500, 1), "here:1")
 		_, err := saveOrdersTo(orders, production)
-		if err := errors.Join(err, backupTo(backup, production)); err != nil {
+		if err := errors.Join(err, backupTo(t.Context(), backup, production)); err != nil {
 			t.Fatal(err)
 		}
 		saved, err := saveOrdersTo(orders, c.running)
-		backupErr := backupTo(backup, c.running)
+		backupErr := backupTo(t.Context(), backup, c.running)
 		if saved == "" || (saved != orders) != c.kept || errors.Is(backupErr, ErrKept) != c.kept {
 			t.Errorf("%s saved its orders in %q with %v, and its backup with %v", name, saved, err, backupErr)
 		}
