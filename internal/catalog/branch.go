@@ -28,9 +28,10 @@ type Branch struct {
 	// Archive is given each new entry.
 	Archive func(*archive.Entry) error
 
-	// maps and Notes are from the original's later log, which ends at originalEnd.
+	// maps, Notes and losses are from the original's later log, which ends at originalEnd.
 	maps        []laterMap
 	Notes       []lineage.Note
+	losses      []logstate.RowRecord
 	originalEnd index.Position
 }
 
@@ -50,6 +51,9 @@ func (b *Branch) TakeLater(at index.Position, data []byte) (any, error) {
 	}
 	if note := noteIn(data, record); note != nil {
 		b.Notes = append(b.Notes, *note)
+	}
+	if row, is := record.(logstate.RowRecord); is && lineage.AboutLostOrders(row) {
+		b.losses = append(b.losses, row)
 	}
 	b.originalEnd = at
 	return record, err
@@ -144,6 +148,9 @@ func (b *Branch) Publish(draft raftlog.Draft) error {
 func (b *Branch) Separate(t table.Writer, acceptLoss bool) (err error) {
 	for _, note := range b.Notes {
 		err = cmp.Or(err, note.Apply(t))
+	}
+	for _, loss := range b.losses {
+		err = cmp.Or(err, loss.Apply(t))
 	}
 	original, lineageErr := lineage.Read(t)
 	s, stateErr := logstate.Read(t)

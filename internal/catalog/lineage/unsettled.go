@@ -39,6 +39,15 @@ func ReadUnsettled(t, newest table.Reader) (Unsettled, error) {
 	return u, err
 }
 
+// AboutLostOrders reports whether a record notes a lost order, or accepts that loss.
+func AboutLostOrders(record logstate.RowRecord) bool {
+	switch record.(type) {
+	case lostOrder, acceptance:
+		return true
+	}
+	return false
+}
+
 // KeepLost writes the note of any order that is still lost.
 func (u Unsettled) KeepLost(t table.Writer) error {
 	if u.lost.Origin == 0 {

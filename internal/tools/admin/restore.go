@@ -59,18 +59,23 @@ func editRestored(t table.Writer, reindex bool, keep *Orders) error {
 	}
 	if !reindex {
 		lineage.Resume(t, keep == nil)
-		return catalog.Resume(t)
+		return cmp.Or(catalog.Resume(t), keep.noteUnsaved(t))
 	}
 	if err := cmp.Or(catalog.Refound(t, newest), ledger.ForgetIngested(t)); err != nil {
 		return err
 	}
 	if keep != nil {
 		ledger.KeepPolicy(t, newest)
-		if keep.unsaved != "" { // Without a reindex, the nodes refuse a catalog that lacks a visible order.
-			return keep.lineage.NoteLost(t, keep.unsaved+", unless that interrupted command had no effect, or another machine saved it")
-		}
 	}
-	return nil
+	return keep.noteUnsaved(t)
+}
+
+// noteUnsaved tells a restored table of any command that was cut short. The nodes may be unable to show that it is lost. o may be nil.
+func (o *Orders) noteUnsaved(t table.Writer) error {
+	if o == nil || o.unsaved == "" {
+		return nil
+	}
+	return o.lineage.NoteLost(t, o.unsaved+", unless that interrupted command had no effect, or another machine saved it")
 }
 
 // OutlastOldNodes returns a ready for Restore that waits until the nodes of a catalog which has ended by now have stopped

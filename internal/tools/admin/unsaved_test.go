@@ -69,7 +69,12 @@ func TestAReindexKnowsOfAnOrderThatAKilledCommandDidNotSave(t *testing.T) {
 	}
 	closed := inState(t, reindexed(t, backup, laptop), logstate.State{Founding: logstate.Founding{Cluster: 2}})
 	accepted := inState(t, reindexed(t, closed), logstate.State{Founding: logstate.Founding{Cluster: 3}})
+	resumed := logtest.Rows{Rows: maps.Clone(backup)}
+	if keep, err := ReadOrders(laptop); err != nil || editRestored(resumed, false, keep) != nil {
+		t.Fatal("no restore without a reindex", err)
+	}
 	for name, restored := range map[string]table.Rows{
+		"a plain restore's backup":              reindexed(t, resumed.Rows, saveTable(t, filepath.Join(dir, "resumed"), resumed.Rows)),
 		"its machine's file":                    closed,
 		"a copy beside that":                    reindexed(t, backup, saveTable(t, laptop+".monday", backup)),
 		"a newer file too":                      reindexed(t, backup, laptop, server),
