@@ -24,6 +24,8 @@ type Position struct {
 	Base uint64
 	// Joined is the first position that the member knew to be committed under a running leader, or 0 if there is none yet.
 	Joined uint64
+	// Unconfirmed is set while the log may be in a bare mount point, which the real archive can cover at any moment.
+	Unconfirmed bool
 }
 
 // neededAfter returns the position after which a new attachment's log begins. A restore takes the entries of later steps from there, since no node is sure to have them.

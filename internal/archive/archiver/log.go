@@ -219,9 +219,12 @@ func (a *Archiver) appendSegment() {
 		a.rest(&l.busy, time.Duration((1-l.pace.TokensAt(now))*float64(time.Second)/segmentsPerSecond)+time.Microsecond)
 		return
 	}
-	w, applied := l.writer, a.position.Applied
+	w, at := l.writer, a.position
 	a.workOnLog(func(ctx context.Context) error {
-		entries, err := a.cfg.read(w.Tail().Through(), applied)
+		entries, err := a.cfg.read(w.Tail().Through(), at.Applied)
+		if err == nil && at.Unconfirmed {
+			_, err = a.cfg.Archive.Resume(ctx, a.cfg.Attachment)
+		}
 		if err != nil {
 			return err
 		}

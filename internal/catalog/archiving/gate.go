@@ -144,7 +144,7 @@ func (g *Gate) archived() index.Position {
 func (g *Gate) drive() {
 	at := archiver.Position{
 		Applied: uint64(g.log.Applied), Head: uint64(g.awaited), Published: uint64(g.log.Published), Replicated: uint64(g.log.Replicated()),
-		Base: g.cfg.Log.First() - 1, Joined: g.cfg.Log.JoinedAt(),
+		Base: g.cfg.Log.First() - 1, Joined: g.cfg.Log.JoinedAt(), Unconfirmed: g.founding(),
 	}
 	want := g.member.Attachment
 	if g.run != nil {

@@ -418,3 +418,19 @@ func TestAStoreThatCannotBeReadIsNotCalledDamaged(t *testing.T) {
 		t.Fatalf("damage gives %+v, and a store that is away %+v", damaged, away)
 	}
 }
+
+func TestAnUnconfirmedLogPutsNoSegmentIntoTheArchiveThatIsMountedOverIt(t *testing.T) {
+	r := newRig(t, 1)
+	r.publishStep()
+	r.check(r.Detach())
+	r.until("it is marked", func() bool { return r.progress().Tail.Detached() })
+	end := r.progress().Tail.Number
+	r.unshared = true
+	r.check(errors.Join(os.Rename(r.dir, r.dir+"-real"), r.Attach()))
+	r.until("the stray log is longer", func() bool { r.AppendStep(); return r.progress().Tail.Number > end+1 })
+	r.check(errors.Join(os.RemoveAll(r.dir), os.Rename(r.dir+"-real", r.dir)))
+	stray := r.member.ID
+	r.until("it begins again", func() bool { r.AppendStep(); return r.member.ID != stray })
+	r.unshared = false
+	r.publishStep()
+}
