@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,11 +34,20 @@ func readMarks(ordersFile string) []string {
 	return strings.FieldsFunc(string(marks), func(r rune) bool { return r == '\n' })
 }
 
+// lockMarks gives up after a while, so that a command which is suspended holds up no takedown.
+func lockMarks(ordersFile string) (unlock func(), _ error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	return lockBeside(ctx, marksFile(ordersFile))
+}
+
 // MarkUnsaved notes durably that a file of SaveOrders is about to be out of date. The note says when and where.
 func MarkUnsaved(ordersFile, note string) error {
 	if HasMarked(ordersFile) {
 		return nil
 	}
+	unlock, _ := lockMarks(ordersFile) // A mark without the lock is better than none.
+	defer unlock()
 	file, err := os.OpenFile(marksFile(ordersFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -58,6 +69,11 @@ func unsavedNote(ordersFile string) (note string) {
 
 // dropMarks removes some marks, and leaves any that other commands have added meanwhile.
 func dropMarks(ordersFile string, settled []string) error {
+	unlock, err := lockMarks(ordersFile)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	marks := readMarks(ordersFile)
 	left := slices.DeleteFunc(slices.Clone(marks), func(mark string) bool { return slices.Contains(settled, mark) })
 	switch len(left) {

@@ -115,3 +115,14 @@ func TestAReindexTakesTheImportsFromTheKeptFile(t *testing.T) {
 		}
 	}
 }
+
+func TestAMarkOutlastsTheDroppingOfAnother(t *testing.T) {
+	for range 100 {
+		path, marked := filepath.Join(t.TempDir(), "orders"), make(chan error)
+		err := os.WriteFile(marksFile(path), []byte("A settled\nB kept\n"), 0o600)
+		go func() { marked <- MarkUnsaved(path, killedAt) }()
+		if err = errors.Join(err, dropMarks(path, []string{"A settled"}), <-marked); err != nil || !HasMarked(path) {
+			t.Fatalf("the marks are %q: %v", readMarks(path), err)
+		}
+	}
+}
