@@ -94,6 +94,7 @@ func (r *Roster) FillRoster(roster *control.Roster, asker control.Joining, role 
 func (r *Roster) FillStatus(status *control.Status, clash func(name, first, second string)) {
 	status.Workers, status.WorkersDown, status.WorkersStuck = r.live(), r.allDown(), r.stuck()
 	status.WorkersHung = r.NamesWhere(func(w control.Joining) bool { return w.DiskHangs })
+	status.WorkersUnwritable = r.NamesWhere(func(w control.Joining) bool { return w.NotesFail })
 	status.WorkerURLsHung = r.hanging()
 	status.Unfetched = map[string]int{}
 	for _, w := range r.workers {

@@ -201,3 +201,32 @@ func TestAChainStaysLeftOutUntilItHasAllThatItsOriginalHad(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeadThatGoesBackTakesNoNoteWithIt(t *testing.T) {
+	w, notes := newWorld(t), &fakeNotes{}
+	p, mirror := w.publisher("p"), w.publisher("mirror")
+	p.follower.Notes = notes
+	w.allowPublisher(p.id, mirror.id)
+	mirror.head = p.add("a", "m", 1)
+	mirror.sync()
+	removal := p.remove("a")
+	p.sync()
+	p.head = mirror.head
+	if _ = p.try(); notes.head != removal {
+		t.Fatalf("%s is noted, want %s", notes.head, removal)
+	}
+}
+
+func TestAnOldAddressDoesNotPutBackTheHeadOfAChainThatHasWaited(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	old := p.add("a", "m", 1)
+	p.sync()
+	moved := p.add("b", "m", 2)
+	p.head, p.otherHeads, w.failing[w.link([]int{2})] = old, []cid.Cid{moved}, fetch.ErrUnreachable
+	_ = p.round()
+	clear(w.failing)
+	if _ = p.round(); p.chain().Head != moved {
+		t.Fatalf("its head is %s, want %s", p.chain().Head, moved)
+	}
+}

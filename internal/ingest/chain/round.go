@@ -63,6 +63,8 @@ type round struct {
 	pending  []*pendingStep
 	// committedAt is the position of the last step that was committed.
 	committedAt index.Position
+	// lastCommitted is the last advertisement of those steps, if they had any.
+	lastCommitted cid.Cid
 	// commitsQuickly is whether the last step took less than quickCommit.
 	commitsQuickly bool
 	// advanced is whether the round has found advertisements, or is the first since an announce.

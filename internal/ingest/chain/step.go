@@ -204,9 +204,10 @@ func (r *round) send(s *step) error {
 	return nil
 }
 
-// reached returns the step's progress, with its last advertisement as the head. The chain may never come to a later one.
-func (s *step) reached() ledger.Progress {
+// reached returns the step's progress, with the cursor after it as the head. The chain may never come to a later head, and may be served an earlier one.
+func (r *round) reached(s *step) ledger.Progress {
 	p := s.Progress
+	p.Head = cmp.Or(r.lastCommitted, r.chain.Cursor, p.Head)
 	if n := len(s.Ops); n > 0 {
 		p.Head = s.Ops[n-1].Ad.CID
 	}
@@ -218,7 +219,7 @@ func (r *round) requireNote(s *step) error {
 	if r.Notes == nil || len(s.Ops) == 0 || s.refills() {
 		return nil
 	}
-	failed := r.Notes.Require(s.reached(), s.removes)
+	failed := r.Notes.Require(r.reached(s), s.removes)
 	if failed == nil {
 		return nil
 	}
@@ -247,9 +248,12 @@ func (r *round) awaitSteps(keep int) error {
 			r.progressed = true
 			r.setReach(Reaches)
 		}
+		if len(f.Ops) > 0 && !f.refills() {
+			r.lastCommitted = f.Ops[len(f.Ops)-1].Ad.CID
+		}
 		// A removal in flight has a later note already.
 		if r.Notes != nil && (len(f.Ops) > 0 && !f.refills() || f.AtHead) && !slices.ContainsFunc(r.pending, func(later *pendingStep) bool { return later.removes }) {
-			r.Notes.Note(f.reached(), at)
+			r.Notes.Note(r.reached(f.step), at)
 		}
 		if r.Committed != nil {
 			r.Committed(&f.Advance)

@@ -69,7 +69,8 @@ func (r *round) checkFollowed() error {
 	default:
 		r.unfollowed = fmt.Sprintf("%s was announced, but is not under the signed head %s", announced, r.head)
 	}
-	if r.unfollowed == "" && r.head.Defined() && !r.headDeclined && r.progress.Head == r.chain.Head && r.chain.Head != r.head {
+	// A round that has applied a backlog may have left that head behind.
+	if r.unfollowed == "" && r.head.Defined() && !r.headDeclined && !r.applied && r.progress.Head == r.chain.Head && r.chain.Head != r.head {
 		r.progress.Head, r.settled = r.head, false // another publisher's chain has applied it
 	}
 	if r.progress.Unfollowed != r.unfollowed || r.progress.Unconfirmed != unconfirmed {

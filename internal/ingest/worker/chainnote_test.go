@@ -158,6 +158,7 @@ func TestAnOpeningSparesOnlyLaterBackupsItsNotes(t *testing.T) {
 			opened := *c.of
 			if opened.Closed, opened.Published = false, 30; down {
 				c = startNotes(t, fs, opened)
+				c.w.ingested.told.Store(opened.Cluster)
 				c.take(t, opened, settlesIn)
 			}
 			c.take(t, opened, 0)
@@ -172,6 +173,7 @@ func TestAnOpeningSparesOnlyLaterBackupsItsNotes(t *testing.T) {
 func TestTheNoteOfAStepThatWasFencedIsNotRecalledForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, r := startNotes(t, vfs.NewMem(), founded), founded
+		c.w.ingested.told.Store(r.Cluster)
 		c.take(t, r, settlesIn)
 		if err := c.Require(ledger.Progress{Head: oldHead}, true); err != nil {
 			t.Fatal(err)
@@ -211,4 +213,13 @@ func TestWhatAClosedIndexHasAppliedOutlastsFurtherReindexes(t *testing.T) {
 		c.take(t, r, 0)
 	}
 	startNotes(t, fs, founded).wantRecalled(t, []index.Position{0}, oldHead, oldHead, newHead)
+}
+
+func TestANoteThatNoIndexHasBeenToldIsNotDated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startNotes(t, vfs.NewMem(), founded)
+		c.Note(ledger.Progress{Head: oldHead}, 10)
+		c.take(t, control.Roster{Origin: 1, Cluster: 2, Inherited: []index.Position{5}, Published: 30}, settlesIn)
+		c.wantRecalled(t, []index.Position{5, 30}, oldHead)
+	})
 }

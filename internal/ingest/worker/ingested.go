@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -21,6 +22,8 @@ import (
 type ingested struct {
 	// saving is held while the file is written, or another index's is read. It comes before mu.
 	saving sync.Mutex
+	// told is the last cluster that has heard all of the recaller.
+	told atomic.Uint64
 
 	mu    sync.Mutex
 	notes map[string]publisherNotes
@@ -110,7 +113,7 @@ func (w *Worker) keepIngested(r control.Roster) error {
 	if r.Origin == in.origin && in.closed && !r.Closed {
 		w.dropUnlisted(r)
 		in.date(r)
-	} else if r.Origin == 0 || r.Origin != in.origin || r.Closed || r.Stalled != "" {
+	} else if r.Origin == 0 || r.Origin != in.origin || r.Closed || r.Stalled != "" || in.told.Load() != r.Cluster {
 		in.workingSince = time.Time{}
 	} else if in.workingSince = cmp.Or(in.workingSince, time.Now()); time.Since(in.workingSince) >= settlesIn { // A catalog that its nodes refuse has stalled by then.
 		in.date(r)

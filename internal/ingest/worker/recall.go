@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,24 +20,23 @@ const recallsInFlight = 16
 
 // A recaller tells each reindexed catalog of the chains that this worker had followed further than the restored files know.
 type recaller struct {
-	w *Worker
-	// told is the last cluster that has heard all of it.
-	told atomic.Uint64
+	w    *Worker
 	busy atomic.Bool
 }
 
 // start goes on in the background, if that is due. After a failure, the next call tries again.
 func (c *recaller) start(ctx context.Context, r control.Roster) {
-	if !r.Closed || c.told.Load() == r.Cluster || c.busy.Swap(true) {
+	in := &c.w.ingested
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if r.Origin == 0 || r.Origin != in.origin || in.told.Load() == r.Cluster || c.busy.Swap(true) {
 		return
 	}
-	c.w.ingested.mu.Lock()
-	notes := maps.Clone(c.w.ingested.notes)
-	c.w.ingested.mu.Unlock()
+	notes := maps.Clone(in.notes)
 	c.w.running.Go(func() {
 		defer c.busy.Store(false)
 		if c.tell(ctx, notes, r) == nil {
-			c.told.Store(r.Cluster)
+			in.told.Store(r.Cluster)
 		}
 	})
 }
@@ -46,7 +46,9 @@ func (c *recaller) tell(ctx context.Context, notes map[string]publisherNotes, r 
 	telling.SetLimit(recallsInFlight)
 	for name, n := range notes {
 		if id, err := peer.Decode(name); err == nil { // A damaged line names nobody.
-			telling.Go(func() error { return c.tellOf(ctx, id, n.lostBy(r)) })
+			// An index that has opened without this worker hears only of its own ancestors, and not of a drill or a branch.
+			lost := slices.DeleteFunc(n.lostBy(r), func(n chainNote) bool { return !r.Closed && n.cluster >= uint(len(r.Inherited)) })
+			telling.Go(func() error { return c.tellOf(ctx, id, lost) })
 		}
 	}
 	return telling.Wait()

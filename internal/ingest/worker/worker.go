@@ -216,7 +216,8 @@ func (w *Worker) beat(ctx context.Context) {
 	for {
 		joining := w.joining()
 		joining.Memo, joining.Stopping, joining.DiskHangs = notes.memo, w.stopping.Load(), w.disk.hangs()
-		joining.Origins, joining.Recalled = w.ingested.origins(), recall.told.Load()
+		joining.Origins, joining.Recalled = w.ingested.origins(), w.ingested.told.Load()
+		joining.NotesFail = notes.unwritable && !joining.DiskHangs
 		joining.Ingested, joining.IngestedFor = w.ingested.shown()
 		roster, err := ledger.Promise(func(done func(control.Roster, error)) { w.Catalog.Join(joining, done) })(ctx)
 		notes.keep(ctx, roster)

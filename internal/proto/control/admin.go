@@ -48,6 +48,8 @@ type Status struct {
 	SparesSilent []string `json:"spares_silent,omitempty"`
 	// WorkersHung names those whose disks hang.
 	WorkersHung []string `json:"workers_hung,omitempty"`
+	// WorkersUnwritable names the others that cannot store their notes.
+	WorkersUnwritable []string `json:"workers_unwritable,omitempty"`
 	// WorkerURLsHung names those whose URLs neither answer nor refuse connections.
 	WorkerURLsHung []string `json:"worker_urls_hung,omitempty"`
 	// WorkersStuck names those whose large messages reach no member.

@@ -82,6 +82,8 @@ type Joining struct {
 	Reached   map[string]string `json:",omitempty"`
 	// DiskHangs is set while a call of its file system is overdue.
 	DiskHangs bool `json:",omitempty"`
+	// NotesFail is set while it cannot store its notes for another reason.
+	NotesFail bool `json:",omitempty"`
 	// StepsLost is set by the Client while large messages reach no member.
 	StepsLost bool `json:",omitempty"`
 	// Memo is the last Roster's Memo that it has stored.

@@ -80,6 +80,9 @@ func problems(s control.Status) []string {
 	for _, name := range s.WorkersStuck {
 		found.add("large messages of worker %s reach no catalog member, so it leaves its chains to others: check its network for a loss of large packets", name)
 	}
+	for _, name := range s.WorkersUnwritable {
+		found.add("worker %s cannot store its notes, so it applies no removal and takes no new publisher: free space on its disk, or repair it", name)
+	}
 	for _, name := range s.WorkersHung {
 		found.add("worker %s has a disk that hangs, so it drops no repeats and leaves long chains to others: repair the disk, or start it with another folder", name)
 	}
