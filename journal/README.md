@@ -123,6 +123,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [mirrors-in-gaps](mirrors-in-gaps.md) | Rows name the open gap, so a mirror that takes over inside one commits a removal only with the rest of it. | |
 | [publishing-package](publishing-package.md) | Append-only packs and shared writes let a service save 7,000 advertisements a second, in a folder that can still be copied and shared. | |
 | [publisher-folder-damage](publisher-folder-damage.md) | A pack records where its confirmed records end, which tells damage from an interrupted write. | |
+| [long-lists](long-lists.md) | Late permission for 300,000 advertisements takes time in proportion to their number. | |
 
 ## Catalog
 
@@ -170,7 +171,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [relay-leaks](relay-leaks.md) | Leaks through replays, metrics, a reader's speed and resending were closed. A lookup's 51 copies became one. | |
 | [relayed-cost](relayed-cost.md) | HTTP/1.1 from the relay, CIRCL's X25519 and one write took a front from about 300 µs a lookup to 210. The target was 200 for everything. | Partly: the servers of the front and the relay, by [one-server](one-server.md). |
 | [removed-metadata](removed-metadata.md) | A stock reader's lookup keeps chain order although `/metadata` answers for a removed context. One stale case was fixed. | |
-| [repeated-posts](repeated-posts.md) | Relayed POSTs are still repeated. Two attempts to end that failed. | |
+| [repeated-posts](repeated-posts.md) | A relayed reader's retries showed the index which lookups were its own. The relay now makes them, and drops the reader's copies. | |
 
 ## Operations
 
@@ -277,6 +278,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [add-waits-for-the-index](bug-add-waits-for-the-index.md) | `Add` waited for the index, and past its deadline. |
 | [addresses-end-search](bug-addresses-end-search.md) | Some addresses kept Helia or Kubo from a provider that had the content. |
 | [after-the-conversion](bug-after-the-conversion.md) | An upgrade left a denial unsent, and restores mishandled the rebuilds that it starts. |
+| [aged-head-opens-reindex](bug-aged-head-opens-reindex.md) | A reindex opened at a cached head that showed its age. |
 | [allow-of-content-never-denied](bug-allow-of-content-never-denied.md) | `content allow` of a CID that was never denied exited with 0. |
 | [allow-rereads-everything](bug-allow-rereads-everything.md) | Widening the policy for one provider read a whole chain anew. |
 | [announce-sets-status](bug-announce-sets-status.md) | A stranger's announce changed the status of another's advertisement. |
@@ -300,7 +302,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [busy-mirror-starves-rebuild](bug-busy-mirror-starves-rebuild.md) | A rebuild never ended while two publishers kept advertising. |
 | [busy-reader-downs-haproxy](bug-busy-reader-downs-haproxy.md) | One busy reader made the supplied HAProxy refuse everyone. |
 | [busy-replacement-starves-others](bug-busy-replacement-starves-others.md) | A context that was replaced all the time kept `Run` from all other replacements. |
+| [busy-restored-service-drops-upload](bug-busy-restored-service-drops-upload.md) | A busy restored service removed an upload that its folder lacked. |
 | [busy-service-gives-other-index-the-chain](bug-busy-service-gives-other-index-the-chain.md) | A busy service gave its chain to another index at the same URL. |
+| [cache-hides-misrouted-server](bug-cache-hides-misrouted-server.md) | Behind a cache, `skip-missing` dropped a backlog while the server answered 404 to everything. |
 | [cache-ignores-queries](bug-cache-ignores-queries.md) | A cache that ignores queries let a reindex open at an old head. |
 | [cached-head-undoes-removal](bug-cached-head-undoes-removal.md) | A cached head made a reindex or a rebuild undo changes. |
 | [cancel-deletes-moved-copy](bug-cancel-deletes-moved-copy.md) | A cancel had a move's target delete the only copies. |
@@ -315,6 +319,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [client-forgets-members](bug-client-forgets-members.md) | Workers never learnt of new members. |
 | [clients-stay-on-dead-fronts](bug-clients-stay-on-dead-fronts.md) | Clients spent all their tries on dead fronts, again and again. |
 | [command-serves-others-replacements](bug-command-serves-others-replacements.md) | Beside a busy service, `publish` timed out although its content was listed. |
+| [command-waits-for-hot-context](bug-command-waits-for-hot-context.md) | `publish` times out beside a context that is replaced all the time. |
 | [conversion-misses-crowded-bucket](bug-conversion-misses-crowded-bucket.md) | A conversion to small contexts could grow a crowded bucket to 80 MB. |
 | [copy-lacks-parts](bug-copy-lacks-parts.md) | A copy that lacked parts replaced the only sound one. |
 | [copy-of-records-fails-lookups](bug-copy-of-records-fails-lookups.md) | A gateway's copy of the records failed where having none worked. |
@@ -341,6 +346,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [drain-ends-pair](bug-drain-ends-pair.md) | A drain ended its group's pair. |
 | [drill-blocks-real-restore](bug-drill-blocks-real-restore.md) | After a drill, a sound archive was refused. |
 | [dropped-rows](bug-dropped-rows.md) | Lists lost rows without a word. |
+| [election-restarts-table-copy](bug-election-restarts-table-copy.md) | Writing the table's copy to the archive starts again at each election. |
 | [elections-restart-reading](bug-elections-restart-reading.md) | Frequent elections kept a large copy from ever counting. |
 | [elections-restart-wait](bug-elections-restart-wait.md) | Each election started the wait of 40 s for dead processes again. |
 | [empty-folders-answer-nobody](bug-empty-folders-answer-nobody.md) | A restart on empty folders founded a new index that said nobody has anything. |
@@ -420,7 +426,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [last-advertisement-vouches](bug-last-advertisement-vouches.md) | `LastAdvertisement` seemed to vouch for advertisements that had no effect. |
 | [late-instead-of-refused](bug-late-instead-of-refused.md) | In overload, a request could outlast its reader's timeout with neither an answer nor a refusal. |
 | [late-mirror-chokes-catalog](bug-late-mirror-chokes-catalog.md) | Late permission for a mirror choked every catalog member. |
+| [late-mirror-leaves-a-doubt](bug-late-mirror-leaves-a-doubt.md) | A mirror that caught up after the opening kept the next reindex closed. |
 | [late-pages](bug-late-pages.md) | A copy over a slow link never ended. |
+| [late-permission-applies-abandoned-ad](bug-late-permission-applies-abandoned-ad.md) | A late permission applied a removal that a fork had abandoned. |
 | [late-publisher-undoes-later](bug-late-publisher-undoes-later.md) | An earlier publisher that was read again late undid what a later one had done. |
 | [layout-without-keys](bug-layout-without-keys.md) | A client whose first layout had no key estimate failed every lookup while one group was down. |
 | [leader-cut-from-archive](bug-leader-cut-from-archive.md) | A leader that alone could not write to the archive stopped all changes. |
@@ -432,6 +440,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [libp2p-move](bug-libp2p-move.md) | A libp2p publisher that moved was not followed while its old process ran. |
 | [link-to-bare-mount-takes-copy](bug-link-to-bare-mount-takes-copy.md) | A copy went into a bare mount point that a top-level link led to. |
 | [list-forgets-gap](bug-list-forgets-gap.md) | Moving content vanished while a list was applied. |
+| [list-repeats-what-it-passed](bug-list-repeats-what-it-passed.md) | A mirror's list never skipped missing entries, and held up its provider. |
 | [lists-read-wrong-part](bug-lists-read-wrong-part.md) | A title, a column named `piece_cid` or a defanged URL made a list mean other content. |
 | [log-outgrows-retention](bug-log-outgrows-retention.md) | One dead member made the others' logs grow to eight times the retention. |
 | [lone-relay-ends-known-mix](bug-lone-relay-ends-known-mix.md) | A reader forgot a mix of indexes when one of its two relays stopped. |
@@ -439,6 +448,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [long-chain-never-checked](bug-long-chain-never-checked.md) | `publish` never finished checking a long chain at a distant index. |
 | [long-ids](bug-long-ids.md) | A long CID, peer ID or address from outside took a worker's cores or memory, or stopped a chain unseen. |
 | [lost-newest-pack-goes-unnoticed](bug-lost-newest-pack-goes-unnoticed.md) | A publisher's folder went on without its newest pack. |
+| [lost-region-refuses-changing-answers](bug-lost-region-refuses-changing-answers.md) | Losing the leader's region refused the answers that were changing. |
 | [lost-relay-overruns-timeout](bug-lost-relay-overruns-timeout.md) | A lost relay made a lookup overrun its timeout. |
 | [lost-takeover-stops-lookups](bug-lost-takeover-stops-lookups.md) | A restored catalog took its predecessor for its successor, and stopped all lookups. |
 | [malformed-block-starts-chain](bug-malformed-block-starts-chain.md) | A malformed block was taken for the start of its chain. |
@@ -454,6 +464,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [mirror-repeats-forgotten](bug-mirror-repeats-forgotten.md) | A mirror applied an old removal that the ledger had forgotten. |
 | [missing-log-file](bug-missing-log-file.md) | A missing log file stopped all trimming. |
 | [more-false-success](bug-more-false-success.md) | Four more commands reported a success that they had not had. |
+| [moved-nodes-wait-with-changes](bug-moved-nodes-wait-with-changes.md) | Nodes at new addresses got no lookups while changes waited. |
 | [narrow-uplink](bug-narrow-uplink.md) | A publisher on a narrow link never got through. |
 | [new-leader-forgets-hung-spare](bug-new-leader-forgets-hung-spare.md) | `credentials retire` succeeds beside a spare that hung before the members restarted. |
 | [new-leader-misses-spares](bug-new-leader-misses-spares.md) | A new leader refused `group add` with "0 are up", while spares ran. |
@@ -477,6 +488,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [older-copy-waits-out-timeout](bug-older-copy-waits-out-timeout.md) | `publish` from an older copy waited out its timeout. |
 | [one-key-estimate](bug-one-key-estimate.md) | A node that had begun to copy said that the index had one key. |
 | [one-machine-holds-a-group](bug-one-machine-holds-a-group.md) | Without zones, a group's three nodes were put on one machine. |
+| [one-node-counts-as-two-copies](bug-one-node-counts-as-two-copies.md) | One node could count as two of the copies that permit a deletion. |
 | [one-url-two-indexes](bug-one-url-two-indexes.md) | One URL with two indexes behind it was followed to either. |
 | [only-member-cannot-be-replaced](bug-only-member-cannot-be-replaced.md) | `catalog replace` failed in a catalog of one member. |
 | [open-ignores-skip](bug-open-ignores-skip.md) | `catalog open` succeeded after a skip by hand had lost acknowledged advertisements. |
@@ -542,6 +554,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [repair-publishes-refused-run](bug-repair-publishes-refused-run.md) | Mending a copied `publish` folder carried out a refused command. |
 | [repeated-allow](bug-repeated-allow.md) | A repeated `provider allow` succeeded before lookups showed it. |
 | [repeated-move-empties-write-ahead-log](bug-repeated-move-empties-write-ahead-log.md) | After a cancel, a second move and a power cut, nodes emptied their write-ahead logs. |
+| [repeated-order-fails](bug-repeated-order-fails.md) | Repeating `forget`, `provider skip --ad` or `provider accept --ad` failed. |
 | [repeated-queries](bug-repeated-queries.md) | The leader ran every copy of a query that was sent again, so a short delay could stop ingestion for good. |
 | [repeats-hold-up-others](bug-repeats-hold-up-others.md) | A flood of repeats on cold nodes held up everyone's acknowledgements for 45 s. |
 | [replace-cannot-mend-stuck-context](bug-replace-cannot-mend-stuck-context.md) | `publish --replace` waited for ever behind the content that it replaced. |
@@ -577,6 +590,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [retries-link-lookups](bug-retries-link-lookups.md) | By holding back answers, the index could sort relayed lookups by reader. |
 | [retry-after-counts-as-silence](bug-retry-after-counts-as-silence.md) | A publisher that asked for a pause was hidden as silent. |
 | [retry-after-delays-hiding](bug-retry-after-delays-hiding.md) | A dead server that sent `Retry-After` took 60 times as long to be hidden. |
+| [reused-address-empties-stock-answers](bug-reused-address-empties-stock-answers.md) | A reused address made go-libipni's reader say "nobody" while a group was down. |
 | [revoked-mirror-catches-up](bug-revoked-mirror-catches-up.md) | A revoked mirror counted as caught up for its provider. |
 | [rollback-before-publication](bug-rollback-before-publication.md) | After a rollback of every member to just before a publication, nodes answered from the past. |
 | [rolling-moves-stall](bug-rolling-moves-stall.md) | One death stopped acknowledgements for 36 s after the node's peers had been moved. |
@@ -591,6 +605,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [serve-gives-up](bug-serve-gives-up.md) | `publish --serve` ended by itself. |
 | [server-ends-sound-connections](bug-server-ends-sound-connections.md) | An overloaded server ended sound connections under their requests. |
 | [shared-block-stops-chain](bug-shared-block-stops-chain.md) | One block in 40,000 contexts stopped an honest provider. |
+| [shared-work-panic-ends-process](bug-shared-work-panic-ends-process.md) | A panic in the work that lookups share ended the process. |
 | [sick-node-stalls-move](bug-sick-node-stalls-move.md) | One node that could not write kept a move from ending. |
 | [silent-worker-empties-stock-answers](bug-silent-worker-empties-stock-answers.md) | While one worker hung, IPNI's own reader said nobody. |
 | [skip-drops-unseen-removals](bug-skip-drops-unseen-removals.md) | `provider skip` silently dropped earlier removals. |
@@ -609,8 +624,10 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [slow-stranger](bug-slow-stranger.md) | A stranger who replayed old heads slowly stalled chains. |
 | [slower-nodes-never-regain-lease](bug-slower-nodes-never-regain-lease.md) | Slow or distant nodes got no lease for as long as advertisements kept coming. |
 | [small-copy-fails-under-ready](bug-small-copy-fails-under-ready.md) | A relayed gateway whose `--records-mib` is too small fails most lookups, while `/ready` succeeds. |
+| [small-faults-of-until-and-verify](bug-small-faults-of-until-and-verify.md) | Four small faults of `restore --until` and `archive verify`. |
 | [small-index-bucket-filled](bug-small-index-bucket-filled.md) | In a small index, one provider could fail every default lookup of a bucket. |
 | [sni-vouching](bug-sni-vouching.md) | A stranger's host passed for an address that the provider had listed. |
+| [sound-folder-called-older-copy](bug-sound-folder-called-older-copy.md) | A folder that was never restored was called an older copy. |
 | [stale-backup](bug-stale-backup.md) | A backup could lack confirmed orders, or be empty. |
 | [stale-heads-stall-rejudging](bug-stale-heads-stall-rejudging.md) | After `provider allow`, a chain went back and forth between two stale heads for good. |
 | [stale-log-makes-its-own-witnesses](bug-stale-log-makes-its-own-witnesses.md) | Spares or a new archive vouched for the stale catalog that had filled them. |
@@ -627,6 +644,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [stranger-replaces-chain](bug-stranger-replaces-chain.md) | A stranger could wipe or revive a provider's content. |
 | [stranger-speaks](bug-stranger-speaks.md) | A stranger's address could reject or skip a provider's advertisements, or replace its chain. |
 | [stray-404](bug-stray-404.md) | One false 404 made the leader delete a copy or a segment. |
+| [stray-cases](bug-stray-cases.md) | A stray did not count as its target's content. |
 | [stray-takes-acknowledged-addition](bug-stray-takes-acknowledged-addition.md) | Clearing a stray removed the only copy of an acknowledged upload. |
 | [superseding-opens-gap](bug-superseding-opens-gap.md) | Content that moved through a superseded context read as absent. |
 | [swapped-replace-succeeds](bug-swapped-replace-succeeds.md) | `catalog replace` with its arguments swapped changes nothing, and exits with 0. |

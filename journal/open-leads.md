@@ -77,19 +77,22 @@ These are suspicions that no test shows yet, and ideas for speed. Those that cou
 Seen, and not traced:
 
 - After a move, two nodes with 7 MiB free had failing merges for 100 s.
-- `archive attach` exited with 2 while its copy was being made.
+- A gateway once gave 503 "answered for another index" just after its only front restarted.
+- The generator's world 1942012 once left a rebuild waiting, and 1941002 a provider held behind a mirror's empty chain. Neither has repeated.
+- `catalog/kept-log-outlasts-its-group` twice failed its set-up on a busy machine.
 
 From reading:
 
-- A mirror that has not caught up when the index opens can later record a doubt about order, which the next reindex inherits.
-- While a group is full, updates of extended providers are not held back, and repeated steps are counted twice.
-- Writing the table's copy to the archive starts again at each election.
-- A panic in the work that a pass's lookups share still ends the process.
+- Each election restarts the clock of `--replace-after`.
+- A lagging node in a degraded group may hold all rounds for about 20 s.
+- A hung node that a spare has replaced is not listed as a spare, so `credentials retire` may cut it off.
+- `findRemovals` may be quadratic in a very long list.
+- A killed command's mark may never clear once orders are saved beside `admin/orders`.
 
 ### Possible losses and wrong answers
 
 All are from reading.
 
-- The first leader after an attach can found the archive in a bare mount point. A top-level link to one counts as present.
-- Of two backups to one file at once, the older may win.
-- Under `skip-missing`, a stranger who relayed a chain first is still believed if the provider's own address has never answered, or has been silent for an hour.
+- A bare mount point that most members share at an attach looks like an empty archive. A volume that is mounted inside the archive's folder is not checked.
+- Under `skip-missing`, a cache that ignores queries can vouch for a misrouted server.
+- A publisher's restored folder that replaces a context again can unlist content for a while, if the index is down then, or has only part of a lost second stage.
