@@ -4,12 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
 func TestAFrontFollowsNodesToNewAddressesWhileChangesWait(t *testing.T) {
-	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
-		c := stillArchived(t, w, 3, "")
+	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
 		front := c.startFront("front", "front")
 		c.await("the front", func() bool { return c.listed(front) && ready(front) == nil })
 		knowsAll := func() bool {
@@ -19,15 +20,18 @@ func TestAFrontFollowsNodesToNewAddressesWhileChangesWait(t *testing.T) {
 			}
 			return known[string(c.nodes[0].Addr)] && known[string(c.nodes[1].Addr)] && known[string(c.nodes[2].Addr)]
 		}
-		c.bucket.fault = bucketAway
-		w.Run(time.Second)
-		for n := range c.nodes {
+		before := c.published()
+		for n := range c.nodes { // Changes now wait for the old panel.
 			c.moveNode(n)
-			w.Run(5 * time.Second)
 		}
-		c.holds("the front reaches the nodes", 5*time.Second, func() bool { return knowsAll() && ready(front) == nil })
-		c.bucket.fault = bucketSound
-		c.holds("the front knows the nodes", 15*time.Second, knowsAll)
-		c.awaitRecovery()
+		if w.Run(8 * time.Second); c.published() != before {
+			t.Fatal("changes do not wait")
+		}
+		c.holds("the front reaches the nodes", time.Second, func() bool { return knowsAll() && ready(front) == nil })
+		c.orders = append(c.orders, control.Order{AllEnded: true})
+		c.holds("the front knows the nodes", 20*time.Second, knowsAll)
+		if c.published() == before {
+			t.Fatal("the addresses are still not published")
+		}
 	})
 }
