@@ -12,6 +12,6 @@ The doubt cannot end sooner. The lost node may have prepared, and the old leader
 
 **Cost.** Such lookups wait up to 3 s longer before they fail. A node that is cut off refuses them after up to 2 s, not 1.5. A stream that carries nothing else is taken for dead meanwhile, and opened again.
 
-**What is left.** The margin is small. With regions 80 to 150 ms apart, a lookup that began at the very moment of the loss was still refused in 5 of 100 simulated runs: twice the election took too long, and three times the whole wait did. A node also holds only 16,384 waiting requests.
+**What is left.** The margin is small. With regions 80 to 150 ms apart, a lookup that began at the very moment of the loss was still refused in 5 of 100 simulated runs: twice the election took too long, and three times the whole wait did. `TestKnownIssueLosingTheLeadersRegionRefusesAnswersThatWereChanging` shows that with a slowed election, and is expected to fail. A node also holds only 16,384 waiting requests.
 
 **Tests.** `TestLookupsInDoubtWaitOutTheLossOfTheLeadersRegion`, `TestALookupInDoubtMayWaitOutALostNodesLease`, `catalog/lost-region-refuses-changing-answers`.

@@ -101,18 +101,24 @@ func TestAcrossRegionsALeaderIsCutOffAsItPublishes(t *testing.T) {
 	})
 }
 
+// loseLeadersRegion does so in the middle of a round, and returns a node that is left in doubt.
+func loseLeadersRegion(t *testing.T, w *world.World) (*cluster, *world.Process) {
+	c := quietCluster(t, w, 3, 0)
+	c.spreadOverRegions()
+	w.Run(measuringTime)
+	leader := c.leader()
+	region := slices.Index(c.members, leader) % 3
+	left := c.nodes[(region+1)%3]
+	c.change()
+	c.awaitDoubt(left)
+	crash(leader, c.nodes[region])
+	return c, left
+}
+
 // The next leader must finish the round, which waits for the lease of the node that was lost.
 func TestLookupsInDoubtWaitOutTheLossOfTheLeadersRegion(t *testing.T) {
 	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
-		c := quietCluster(t, w, 3, 0)
-		c.spreadOverRegions()
-		w.Run(measuringTime)
-		leader := c.leader()
-		region := slices.Index(c.members, leader) % 3
-		left := c.nodes[(region+1)%3]
-		c.change()
-		c.awaitDoubt(left)
-		crash(leader, c.nodes[region])
+		c, left := loseLeadersRegion(t, w)
 		w.Run(time.Second) // Elections vary. After a slow one, the first lookups find the catalog away, or run out of time.
 		if !c.inDoubt(left) {
 			t.Fatal("the doubt has ended already")
@@ -124,6 +130,23 @@ func TestLookupsInDoubtWaitOutTheLossOfTheLeadersRegion(t *testing.T) {
 		}
 		w.Run(2 * pastLease)
 		c.expectAnswering(left)
+	})
+}
+
+// Expected to fail: this shows a known issue, and reports when that is gone. After a slow election, the doubt outlasts the first
+// lookups. About one election in 20 is that slow by itself, and this one is made so.
+func TestKnownIssueLosingTheLeadersRegionRefusesAnswersThatWereChanging(t *testing.T) {
+	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
+		c, left := loseLeadersRegion(t, w)
+		for _, member := range c.members {
+			w.After(1500*time.Millisecond, member.Freeze())
+		}
+		for _, key := range keys {
+			if _, err := c.ask(left, key); err != nil {
+				return
+			}
+		}
+		t.Fatal("the bug is gone: take it off the README's known issues, and have this test expect no refusal")
 	})
 }
 
