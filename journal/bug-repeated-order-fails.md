@@ -1,9 +1,11 @@
-# Repeating `forget`, `provider skip --ad` or `provider accept --ad` failed
+# Repeating `front forget` or `ingest forget` failed
 
 Found by a model while it extended the table of orders. An operator whose command was killed could not safely run it again: the order was in force, and the repeat exited with 2.
 
-**Cause.** Each of these orders removes the thing that it is about, so a repeat looked like a mistake.
+**Cause.** The order removes the thing that it is about, so a repeat looked like a mistake.
 
-**Fix.** With nothing to act on, the command succeeds if the history has that very order. A front or worker must not have come back since. Without `--ad`, a skip or an accept names no advertisement, and still fails. It costs one reading of the history.
+**Fix.** With nothing to forget, the command succeeds if the history has that very order, and the front or worker has not come back. It costs one reading of the history.
 
-**Tests.** `TestStatusMissesDeadFronts`, `TestResetDoesNotBringRemovedContentBack`, `TestTheSkipThatARebuildAdvisesGivesUpNothingLive`.
+**What we undid.** We did the same for `provider skip --ad` and `provider accept --ad`. A model that did not write the code showed that the history does not prove such an order to be in force: a cancelled rebuild discards its skips. So those two still fail when the chain is not waiting at that advertisement.
+
+**Tests.** `TestStatusMissesDeadFronts`, `chains/repeated-skip-does-nothing`.

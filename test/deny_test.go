@@ -147,7 +147,6 @@ func TestResetDoesNotBringRemovedContentBack(t *testing.T) {
 	r.expect(hashes[:1])
 	succeed(t, "provider", "accept", p.id.String(), "--ad", p.head.String(), "--dir", c.Dir)
 	succeed(t, "provider", "reset", p.id.String(), "--forget", "--dir", c.Dir)
-	ends(t, 0, "already done", "provider", "accept", p.id.String(), "--ad", p.head.String(), "--dir", c.Dir)
 	r.expect(hashes[:1], p.record("0", "m"))
 	r.expect(hashes[599:])
 	p.await(p.head, "acknowledged")

@@ -474,12 +474,7 @@ func TestTheSkipThatARebuildAdvisesGivesUpNothingLive(t *testing.T) {
 	if err := admin.Skip(t.Context(), w.Client(auth.Admin), io.Discard, p.id, lost, false); err != nil {
 		t.Fatal(err)
 	}
-	var repeat strings.Builder
-	if err := admin.Skip(t.Context(), w.Client(auth.Admin), &repeat, p.id, lost, false); err != nil {
-		t.Fatal(err)
-	}
-	wantText(t, repeat.String(), "already done")
-	wantText(t, fmt.Sprint(admin.Skip(t.Context(), w.Client(auth.Admin), io.Discard, p.id, cid.MustParse("bafkqaalb"), false)), "is not waiting at")
+	wantText(t, fmt.Sprint(admin.Skip(t.Context(), w.Client(auth.Admin), io.Discard, p.id, lost, false)), "is not waiting at")
 	clear(w.failing)
 	p.sync()
 	w.wantShown(0, 2)

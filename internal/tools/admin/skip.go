@@ -30,8 +30,7 @@ func Accept(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.
 		waitsAt = stuck.Unconfirmed
 	}
 	if !waitsAt.Defined() {
-		return unlessRepeated(ctx, c, out, &ledger.Order{Verb: ledger.Accept, Peer: p.ID, Ad: ad},
-			fmt.Errorf("the chain of publisher %s is not waiting for an advertisement to be accepted", p.ID))
+		return fmt.Errorf("the chain of publisher %s is not waiting for an advertisement to be accepted", p.ID)
 	}
 	c.Scope, ad = scope, cmp.Or(ad, waitsAt)
 	if _, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Accept, Peer: p.ID, Ad: ad})(ctx); err != nil {
@@ -50,7 +49,7 @@ func Skip(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.ID
 	}
 	scope, stuck := p.Stuck(ad)
 	if ad.Defined() && !stuck.Blocked.Defined() {
-		return unlessRepeated(ctx, c, out, &ledger.Order{Verb: ledger.Skip, Peer: p.ID, Ad: ad}, fmt.Errorf("publisher %s is not waiting at advertisement %s", publisher, ad))
+		return fmt.Errorf("publisher %s is not waiting at advertisement %s", publisher, ad)
 	}
 	// Live content comes before a rebuild.
 	if !ad.Defined() && p.Refilling() && (!stuck.Blocked.Defined() || scope.Rebuild != 0) {
@@ -67,15 +66,5 @@ func Skip(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.ID
 		return err
 	}
 	_, err = fmt.Fprintf(out, "skipped %s, which waited for %q\n", stuck.Blocked, stuck.Waiting)
-	return err
-}
-
-// unlessRepeated returns the refusal of an order that has nothing to act on, unless that very order was carried out before.
-func unlessRepeated(ctx context.Context, c ledger.Client, out io.Writer, order *ledger.Order, refusal error) error {
-	repeated, err := c.WasOrdered(ctx, order.String())
-	if !repeated {
-		return cmp.Or(err, refusal)
-	}
-	_, err = fmt.Fprintf(out, "already done: %s\n", order)
 	return err
 }
