@@ -46,7 +46,7 @@ func (d *spaceWaitingFS) full() bool { return d.waiting.Load() > 0 }
 
 // diskRefuses includes a file system that has turned read-only, as ext4 does after an I/O error.
 func diskRefuses(err error) bool {
-	return diskio.NoRoom(err) || diskio.Unreadable(err) || errors.Is(err, syscall.EROFS)
+	return diskio.Classify(err) == diskio.NoRoom || diskio.Classify(err) == diskio.Unreadable || errors.Is(err, syscall.EROFS)
 }
 
 // retry makes a change, and repeats it for as long as the disk refuses it.
@@ -58,7 +58,7 @@ func (d *spaceWaitingFS) retry(try func() error) error {
 	if !diskRefuses(err) {
 		return err
 	}
-	if diskio.NoRoom(err) {
+	if diskio.Classify(err) == diskio.NoRoom {
 		d.madeRoom.Do(d.makeRoom)
 	}
 	if d.refusal.Store(new(err)); d.waiting.Add(1) == 1 {
@@ -78,7 +78,7 @@ func (d *spaceWaitingFS) retry(try func() error) error {
 // awaitRoom is retry for work that also reads. It waits only for space.
 func (d *spaceWaitingFS) awaitRoom(try func() error) (err error) {
 	_ = d.retry(func() error {
-		if err = try(); diskio.NoRoom(err) {
+		if err = try(); diskio.Classify(err) == diskio.NoRoom {
 			return err
 		}
 		return nil

@@ -51,7 +51,7 @@ func openLog(cfg Config) (*entryLog, hardState, error) {
 	l.file, err = wal.Open(cfg.FS, dir, cfg.SegmentSize, func(at wal.Location, record []byte) error {
 		return l.replay(&state, at, record)
 	})
-	if diskio.Unreadable(err) || diskio.NoRoom(err) {
+	if diskio.Classify(err) == diskio.Unreadable || diskio.Classify(err) == diskio.NoRoom {
 		// The member can neither vote nor acknowledge, since it cannot write, until tickRepair gives the files up.
 		l = &entryLog{cacheSize: l.cacheSize, file: wal.Unread(cfg.FS, dir, cfg.SegmentSize, err), unread: err}
 		l.file.Reserve = electionReserve

@@ -89,7 +89,9 @@ func (m *Member) tickRepair() {
 	alone := len(m.members.addrs) == 1
 	switch {
 	case err == nil || m.repair.erasing:
-	case !diskio.Damaged(err) && (alone || time.Duration(m.repair.unled)*tickPeriod >= unreadLimit):
+	case diskio.Classify(err) == diskio.Own:
+		m.env.Halt(fmt.Errorf("the catalog's files are kept, since the fault is this process's; check its limits and permissions, and start the member again: %w", err))
+	case !showsDamage(err) && (alone || time.Duration(m.repair.unled)*tickPeriod >= unreadLimit):
 		m.env.Halt(fmt.Errorf("a read of the catalog's files failed, and no other member can replace them, so they are kept; start the member again once the disk gives them: %w", err))
 	case alone:
 		m.env.Halt(fmt.Errorf("the catalog is damaged and has no other member to rebuild from; restore a backup: %w", err))

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -273,6 +274,18 @@ func TestCorruptLogIsKeptWhileAMemberIsDown(t *testing.T) {
 	m.log.fail(wal.ErrCorrupt)
 	c.w.Run(5 * time.Second)
 	c.awaitProgress(leader)
+	followers[0].Start()
+	c.awaitProgress(c.processes...)
+}
+
+func TestAMembersOwnFaultErasesNothing(t *testing.T) {
+	c := runningCluster(t, 3)
+	_, followers := c.roles()
+	m := machineOf(followers[0])
+	m.log.fail(syscall.ENOMEM)
+	if c.w.Run(5 * time.Second); !errors.Is(followers[0].Err, syscall.ENOMEM) || m.log.last().index == 0 {
+		t.Fatalf("the member has taken its log for damaged, and ended with %v", followers[0].Err)
+	}
 	followers[0].Start()
 	c.awaitProgress(c.processes...)
 }

@@ -44,8 +44,8 @@ type passes struct {
 
 // end reports whether the error that ended a pass shows damage. A read that the disk refuses does so only in two passes running.
 func (p *passes) end(now time.Duration, err error) (damaged bool) {
-	damaged = diskio.Damaged(err) || p.refused && diskio.Unreadable(err)
-	*p = passes{now + scrubRest, diskio.Unreadable(err)}
+	damaged = showsDamage(err) || p.refused && diskio.Classify(err) == diskio.Unreadable
+	*p = passes{now + scrubRest, diskio.Classify(err) == diskio.Unreadable}
 	return damaged
 }
 
@@ -72,7 +72,15 @@ func (m *Member) scrubSome() {
 }
 
 // blamesFiles tells a read's error from one of the process's own, such as a lack of descriptors.
-func blamesFiles(err error) bool { return diskio.Damaged(err) || diskio.Unreadable(err) }
+func blamesFiles(err error) bool {
+	return showsDamage(err) || diskio.Classify(err) == diskio.Unreadable
+}
+
+// showsDamage reports whether a file is missing or short, or Pebble or the log has refused its bytes.
+func showsDamage(err error) bool {
+	fault := diskio.Classify(err)
+	return fault == diskio.Damaged || fault == diskio.Unknown
+}
 
 // A tableScrub is one pass over a table's files.
 type tableScrub struct {

@@ -2,28 +2,69 @@ package diskio
 
 import (
 	"errors"
+	"io"
+	"io/fs"
+	"slices"
 	"syscall"
 )
 
-// Unreadable reports whether err is how a device or file system says that it cannot give some bytes. They
-// may be lost, as in a bad sector, or only out of reach, as while shared storage is away. Only time tells which.
-func Unreadable(err error) bool {
-	errno, _ := errors.AsType[syscall.Errno](err)
-	// Direct reads get a medium error as ENODATA, and a failed integrity check as EILSEQ. File systems use the last two.
-	return errno == syscall.EIO || errno == syscall.ENODATA || errno == syscall.EILSEQ || errno == syscall.EBADMSG || errno == errUnclean
+// A Fault is what an error says about a file. Of errors that are joined, the later in this list counts, so that nothing is given up in haste.
+type Fault uint8
+
+const (
+	// NoFault is that of nil.
+	NoFault Fault = iota
+	// Unknown means that the error is not the system's, as when a parser refuses some bytes. Only the caller knows what that shows.
+	Unknown
+	// Damaged means that the file is missing or short.
+	Damaged
+	// Own is a failure of the process, such as a lack of descriptors or of permission. It shows nothing about the file.
+	Own
+	// NoRoom means that the disk is full, or this user's share of it, or that a file has reached a limit on its size.
+	NoRoom
+	// Unreadable means that a device or file system cannot give some bytes. They may be lost, as in a
+	// bad sector, or only out of reach, as while shared storage is away. Only time tells which.
+	Unreadable
+)
+
+// These are Linux's EUCLEAN and EREMOTEIO, which package syscall lacks on other systems.
+const errUnclean, errRemoteIO = syscall.Errno(117), syscall.Errno(121)
+
+// Direct reads get the block layer's own errors, where the page cache would say EIO. File systems use the last two.
+var refusals = []syscall.Errno{
+	syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.ETIMEDOUT, syscall.ENOLINK, errRemoteIO, syscall.ENODEV, syscall.EBADMSG, errUnclean,
 }
 
-// errUnclean is Linux's EUCLEAN, which package syscall lacks on other systems.
-const errUnclean = syscall.Errno(117)
-
-// NoRoom reports whether err says that the disk is full, or this user's share of it, or that a file has reached a limit on its size.
-func NoRoom(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
+// Classify takes the error of using a file that should be whole.
+func Classify(err error) Fault {
+	switch e := err.(type) { //nolint:errorlint // It visits every error that err wraps.
+	case nil:
+		return NoFault
+	case syscall.Errno:
+		return classifyErrno(e)
+	case interface{ Unwrap() error }:
+		return max(Unknown, Classify(e.Unwrap()))
+	case interface{ Unwrap() []error }:
+		fault := Unknown
+		for _, joined := range e.Unwrap() {
+			fault = max(fault, Classify(joined))
+		}
+		return fault
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, fs.ErrNotExist) {
+		return Damaged
+	}
+	return Unknown
 }
 
-// Damaged reports whether the error of reading a file that should be whole shows that it is not:
-// it is missing or short, or its bytes are wrong. Any other failed system call shows nothing about the file.
-func Damaged(err error) bool {
-	errno, ok := errors.AsType[syscall.Errno](err)
-	return err != nil && (!ok || errno == syscall.ENOENT)
+func classifyErrno(errno syscall.Errno) Fault {
+	switch {
+	case slices.Contains(refusals, errno):
+		return Unreadable
+	case errno == syscall.ENOSPC || errno == syscall.EDQUOT || errno == syscall.EFBIG:
+		return NoRoom
+	case errno == syscall.ENOENT:
+		return Damaged
+	}
+	return Own
 }

@@ -41,7 +41,7 @@ func (r *Reader) ReadAt(p []byte, offset int64) (n int, err error) {
 		}
 		if at < r.start || at >= r.start+int64(len(r.window)) {
 			// A bad sector further on must not fail a read that does not need it.
-			if err = r.fill(at, readAhead); Unreadable(err) {
+			if err = r.fill(at, readAhead); Classify(err) == Unreadable {
 				err = r.fill(at, min(len(p)-n, readAhead))
 			}
 			if err != nil {

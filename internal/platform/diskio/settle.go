@@ -28,10 +28,10 @@ func Settle(fs vfs.FS, name string) error {
 	shown, stored := make([]byte, min(size, readAhead)), make([]byte, min(size, readAhead))
 	for offset := int64(0); offset < size; offset += readAhead {
 		n, err := cached.ReadAt(shown, offset)
-		if Unreadable(err) { // one refusal says little
+		if Classify(err) == Unreadable { // one refusal says little
 			n, err = cached.ReadAt(shown, offset)
 		}
-		if err != nil && !errors.Is(err, io.EOF) && !Unreadable(err) {
+		if err != nil && !errors.Is(err, io.EOF) && Classify(err) != Unreadable {
 			return err
 		}
 		same := func() bool {

@@ -83,7 +83,7 @@ func markFolder(dir string, role auth.Role) error {
 		return fmt.Errorf("--dir %s holds %q, which is not this role's: give it an empty folder, since it deletes files there", dir, name)
 	}
 	f, err := os.OpenFile(filepath.Join(dir, markPrefix+string(role)), os.O_WRONLY|os.O_CREATE, 0o600)
-	if diskio.NoRoom(err) {
+	if diskio.Classify(err) == diskio.NoRoom {
 		return nil // a process must start on a full disk, and the next start marks it
 	} else if err != nil {
 		return err

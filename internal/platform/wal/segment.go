@@ -78,7 +78,7 @@ func (s *segment) write(w *bufio.Writer, records [][]byte) ([]Location, error) {
 
 func readAt(file io.ReaderAt, buf []byte, offset int64) error {
 	_, err := file.ReadAt(buf, offset)
-	if diskio.Unreadable(err) { // one refusal says little
+	if diskio.Classify(err) == diskio.Unreadable { // one refusal says little
 		_, err = file.ReadAt(buf, offset)
 	}
 	if errors.Is(err, io.EOF) {

@@ -284,7 +284,7 @@ func (d *Disk) tendReserve() {
 	if d.jobs.retired {
 		return
 	}
-	full := diskio.NoRoom(d.jobs.failed[logQueue]) || diskio.NoRoom(d.writer.saveErr)
+	full := diskio.Classify(d.jobs.failed[logQueue]) == diskio.NoRoom || diskio.Classify(d.writer.saveErr) == diskio.NoRoom
 	if full || !d.mayLog() { // the replies bring the newest map
 		d.cfg.Catalog.SendToAll(replication.Fetch{Cluster: d.cfg.Catalog.Cluster(), Survey: true})
 	}

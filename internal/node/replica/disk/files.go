@@ -9,7 +9,6 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica/follow"
-	"github.com/hushdex/hushdex/internal/node/replica/health"
 	"github.com/hushdex/hushdex/internal/node/replica/manifest"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/platform/diskio"
@@ -49,7 +48,7 @@ func loadFiles(cfg Config) (*files, error) {
 		cfg.Logger.Warn("starting again with an empty store", "reason", err)
 		f, err = emptyFiles(cfg)
 	}
-	if !health.IsDamage(err) && !diskio.NoRoom(err) {
+	if fault := diskio.Classify(err); fault != diskio.Unreadable && fault != diskio.NoRoom && !errors.As(err, new(*store.CorruptError)) {
 		return f, err
 	}
 	cfg.Logger.Warn("not serving the node's data, until it opens or has a replacement", "error", err)

@@ -97,13 +97,13 @@ func (d *Disk) Describe(m *replication.Report) {
 	m.Whole, m.NoRoom = safe, d.reserve.Spent
 	m.StoreID, m.WritesFail = d.id, d.jobs.writeHangs()
 	for _, err := range [...]error{d.unopened, d.jobs.failed[logQueue], d.writer.saveErr, d.jobs.failed[importQueue]} {
-		if diskio.NoRoom(err) {
+		if diskio.Classify(err) == diskio.NoRoom {
 			m.NoRoom = true
 		} else if err != nil {
 			m.WritesFail = true
 		}
 	}
-	m.LogFull = diskio.NoRoom(d.jobs.failed[logQueue]) || m.NoRoom && !d.mayLog()
+	m.LogFull = diskio.Classify(d.jobs.failed[logQueue]) == diskio.NoRoom || m.NoRoom && !d.mayLog()
 	if ahead.Map != nil {
 		m.MapVersion, m.HoldsOwned, m.HoldsAll = ahead.Map.Version, safe.Includes(ahead.Owned), safe.Includes(ahead.Wanted)
 	}

@@ -26,11 +26,6 @@ const (
 	relapseRest   = time.Minute
 )
 
-// IsDamage reports whether err says that stored bytes are wrong, or cannot be read.
-func IsDamage(err error) bool {
-	return errors.As(err, new(*store.CorruptError)) || diskio.Unreadable(err)
-}
-
 // Damage is the files of one store that have failed a read. The node stops serving what they
 // hold at once, but keeps them and reads them again, until they are sound or have a replacement.
 type Damage struct {
@@ -161,8 +156,12 @@ func (d *Damage) EndRecheck(s *Suspect, err error, now time.Duration) (changed b
 		d.recoveries[s.File]++
 	} else {
 		s.cause, s.recheckAt = err, now+recheckPeriod
-		d.confirm(s, IsDamage(err) && (!diskio.Unreadable(err) || now-s.since >= refusalGrace))
 		damage, found := errors.AsType[*store.CorruptError](err)
+		if diskio.Classify(err) == diskio.Unreadable {
+			d.confirm(s, now-s.since >= refusalGrace)
+		} else {
+			d.confirm(s, found)
+		}
 		if !found || s.vital || len(damage.Entries) == 0 {
 			return false
 		}

@@ -3,8 +3,6 @@ package filestore
 import (
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"math"
 	"sync/atomic"
 
@@ -39,15 +37,16 @@ type refusal struct{ error }
 
 func (refusal) Is(target error) bool { return target == errDamaged }
 
-// classify tells bytes that may be lost from a failure of the process, such as a lack of descriptors.
-func classify(err error) error {
-	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
+// asDamage makes errDamaged of an error that says that bytes may be lost.
+func asDamage(err error) error {
+	switch diskio.Classify(err) {
+	case diskio.Damaged:
 		return errDamaged
-	}
-	if diskio.Unreadable(err) {
+	case diskio.Unreadable:
 		return refusal{err}
+	default:
+		return err
 	}
-	return err
 }
 
 // A file is written once and then only read.
@@ -115,7 +114,7 @@ func (d *folder) open(f *file) (b []byte, err error) {
 	f.folder = d
 	f.handle, err = diskio.Open(d.fs, d.path(f.number.String()))
 	if err != nil {
-		return nil, classify(err)
+		return nil, asDamage(err)
 	}
 	return f.readIndex()
 }

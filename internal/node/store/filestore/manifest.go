@@ -151,7 +151,7 @@ func (d *folder) readManifest() (*manifest, error) {
 		b, err = io.ReadAll(f)
 		err = errors.Join(err, f.Close())
 	}
-	if errors.Is(classify(err), errDamaged) {
+	if errors.Is(asDamage(err), errDamaged) {
 		return nil, fmt.Errorf("%w: %w", errManifest, err)
 	} else if err != nil {
 		return nil, err

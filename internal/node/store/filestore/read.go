@@ -80,7 +80,7 @@ func (f *file) read(dst []byte, offset uint32, r *reader) error {
 			f.memory.blocks.Put(dst, uint32(f.number), offset)
 		}
 		p.used = true
-		return classify(p.Err)
+		return asDamage(p.Err)
 	}
 	if r.purpose == forLookup && f.memory.blocks.Get(dst, uint32(f.number), offset) {
 		r.hits++
@@ -102,7 +102,7 @@ func (f *file) readDisk(dst []byte, offset uint32, m *meter) error {
 	began := time.Now()
 	err := f.handle.ReadFull(dst, int64(offset))
 	m.add(1, f.handle.Transfer(int64(offset), len(dst)), time.Since(began))
-	return classify(err)
+	return asDamage(err)
 }
 
 func (s *fileStore) Activity() store.Activity {

@@ -70,7 +70,7 @@ func (s *fileStore) checkName(f *file) error {
 	if !slices.Contains(s.layout().files(), f) {
 		return nil // merged away since the scrub took its view
 	}
-	return classify(err)
+	return asDamage(err)
 }
 
 func (s *fileStore) scrubPart(c *scrubber, p part) (bytes int64, finished bool, err error) {

@@ -13,6 +13,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -169,7 +170,7 @@ func (s *fileStore) recover() (*layout, error) {
 
 // remove deletes a file that is no longer needed. Failing to costs only space, until the next Open.
 func (s *fileStore) remove(name string) {
-	if err := classify(s.fs.Remove(s.path(name))); err != nil && !errors.Is(err, errDamaged) {
+	if err := s.fs.Remove(s.path(name)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		s.log.Warn("cannot delete a store file", "file", name, "error", err)
 	}
 }
