@@ -131,7 +131,7 @@ func (c *conn[Q, K]) watch(silentLooks int) {
 func (c *conn[Q, K]) read() (why error) {
 	config := &c.link.pool.config
 	if config.Contain != nil {
-		why = errNoStream // unless it returns
+		why = errNoStream //nolint:wastedassign // It is the result after a panic.
 		defer config.Contain(c.socket)
 	}
 	for frame := (&Frame[Q, K]{From: c.link.target, conn: c}); ; {
