@@ -20,7 +20,7 @@ Found by a model that did not write the code.
 | Removals wait at the limit | It would allow about 1,300 a second, and fewer with long metadata. |
 | A view for every removal | Views [keep disks full](bug-removal-pins-full-disks.md). |
 
-**Left.** A node that restarts forgets the removals that it had flushed.
+**Left.** A node that restarts forgets the removals that it had flushed. A shard that moves takes along no removed record of a small context.
 
 **Cost.** In format `ipni`, a round that removes over 1,024 large contexts now reads all their records, and lookups in doubt wait for that. Each removal takes its record's size on disk and about 80 bytes of memory, for up to 80 s.
 

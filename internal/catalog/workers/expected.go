@@ -9,6 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // A workerList is a record, which replaces the list, and the row that keeps it.
@@ -127,7 +128,7 @@ func (r *Roster) Tick() {
 		case w.Stopping || r.down(w.Name):
 		case i < 0:
 			if !r.log.Closed && !slices.Contains(next.all(), w.Name) {
-				next = r.vacate(next, w.URL)
+				next = r.vacate(next, w.Worker)
 			}
 			next.expected = append(next.expected, w.Name)
 			fallthrough
@@ -147,10 +148,13 @@ func (r *Roster) Tick() {
 
 // vacate gives up the absent worker that a new one replaces: that which had its URL, or else the first.
 // Readers may still ask at another URL, so one that may hang stays watched, as if its worker had stopped.
-func (r *Roster) vacate(l workerList, url string) workerList {
+func (r *Roster) vacate(l workerList, w control.Worker) workerList {
 	absent := slices.DeleteFunc(l.all(), func(name string) bool { return !r.down(name) })
-	switch i := slices.IndexFunc(absent, func(name string) bool { return l.urls[name] == url }); {
+	switch i := slices.IndexFunc(absent, func(name string) bool { return l.urls[name] == w.URL }); {
 	case i >= 0:
+		if l.urls[w.Name] = w.URL; slices.Contains(l.everReached, absent[i]) {
+			l.everReached = append(l.everReached, w.Name)
+		}
 		return l.without(absent[i])
 	case len(absent) == 0:
 	case r.harmless(absent[0], l.urls[absent[0]]):

@@ -9,26 +9,47 @@ import (
 // DescribeProviders reports whether a reader that asks the workers in turn gets an answer in time.
 func (r *Roster) DescribeProviders() bool {
 	informed := r.anySays(func(w control.Joining) bool { return !w.Probing }) || len(r.absent()) == 0
-	return r.AnyUp() && informed && len(r.hanging()) == 0
+	return r.AnyUp() && informed && !slices.ContainsFunc(r.state.all(), r.untried) && len(r.hanging()) == 0
 }
 
 func (r *Roster) anySays(test func(control.Joining) bool) bool { return r.NamesWhere(test) != nil }
 
-// hanging names the workers whose URLs hang. That of a running worker must hang for all who have tried it, since one's own link
-// may be at fault. It must also have been reached before, since a firewall may let only readers through.
+// hanging names the workers whose URLs hang. That of a running worker must have been reached before, since a firewall
+// may let only readers through. No other may reach it now, and a lone accuser's link is at fault if the worker reaches itself.
 func (r *Roster) hanging() []string {
 	return slices.DeleteFunc(r.state.all(), func(name string) bool {
 		if r.down(name) {
 			return !r.anySays(func(w control.Joining) bool { return slices.Contains(w.Hanging, name) })
 		}
-		return !slices.Contains(r.state.everReached, name) || r.reached(name, r.state.urls[name]) ||
-			!r.anySays(func(w control.Joining) bool { return slices.Contains(w.Unreached, name) })
+		url := r.state.urls[name]
+		reaching, failing := r.triedBy(name, url)
+		return !slices.Contains(r.state.everReached, name) || r.reached(name, url) || len(failing) <= len(reaching)
 	})
+}
+
+// triedBy names the workers that reach a running one, and those for which its URL hangs. It may be among either itself.
+func (r *Roster) triedBy(name, url string) (reaching, failing []string) {
+	return r.NamesWhere(func(w control.Joining) bool { return url != "" && w.Reached[name] == url }),
+		r.NamesWhere(func(w control.Joining) bool { return slices.Contains(w.Unreached, name) })
 }
 
 // reached reports whether another worker reaches one that is running.
 func (r *Roster) reached(name, url string) bool {
-	return url != "" && r.anySays(func(w control.Joining) bool { return w.Reached[name] == url })
+	reaching, _ := r.triedBy(name, url)
+	return len(except(reaching, name)) > 0
+}
+
+// untried reports whether a URL that would count if it hung has yet to be tried, since some worker has just started or ended.
+func (r *Roster) untried(name string) bool {
+	url := r.state.urls[name]
+	if r.down(name) {
+		return !r.anySays(func(w control.Joining) bool { return w.Harmless[name] == url || slices.Contains(w.Hanging, name) })
+	}
+	tried := slices.Concat(r.triedBy(name, url))
+	if r.anySays(func(w control.Joining) bool { return w.Name != name && !w.Stopping }) {
+		tried = except(tried, name)
+	}
+	return len(tried) == 0 && slices.Contains(r.state.everReached, name)
 }
 
 // harmless reports whether an absent worker's URL is known not to hang.

@@ -67,3 +67,28 @@ func TestARunningWorkersURLStopsReadersOnceItBeginsToHang(t *testing.T) {
 	finds(&other, true)
 	want("at a URL that has never been reached", true)
 }
+
+func TestALoneAccuserIsNotBelievedIfTheAccusedReachesItself(t *testing.T) {
+	f, w, cutOff := newFixture(), at("w", "url"), named("cut off")
+	w.Reached, cutOff.Reached = map[string]string{"w": "url"}, map[string]string{"w": "url"}
+	f.after(w, cutOff)
+	cutOff.Reached, cutOff.Unreached = nil, []string{"w"}
+	if hung := f.after(w, cutOff).WorkerURLsHung; len(hung) > 0 || !f.DescribeProviders() {
+		t.Errorf("readers are refused, and status names %v", hung)
+	}
+}
+
+func TestReadersWaitUntilAURLIsTriedAgainAfterItsWorkerEndsOrStarts(t *testing.T) {
+	for _, next := range [][]control.Joining{nil, {at("w", "url")}, {at("renamed", "url")}} {
+		f, witness := newFixture(), named("witness")
+		witness.Reached = map[string]string{"w": "url"}
+		f.after(at("w", "url"), witness)
+		if f.after(append(next, named("witness"))...); f.DescribeProviders() {
+			t.Errorf("with %v, an untried URL counts as sound", next)
+		}
+		witness.Harmless, witness.Reached["renamed"] = witness.Reached, "url"
+		if f.after(append(next, witness)...); !f.DescribeProviders() {
+			t.Errorf("with %v, readers still wait once it is tried", next)
+		}
+	}
+}

@@ -45,9 +45,9 @@ func (w *Worker) watchAbsent(ctx context.Context) {
 func (w *Worker) watchRunning(ctx context.Context) {
 	for r := range w.rosterEvery(ctx, runningTriedEvery) {
 		urls := map[string]string{}
-		for _, other := range r.Workers {
-			if r.Sealing.Format == index.IPNI && other.Name != w.Self.Name {
-				urls[other.Name] = other.URL
+		for _, worker := range r.Workers {
+			if r.Sealing.Format == index.IPNI {
+				urls[worker.Name] = worker.URL
 			}
 		}
 		w.runningURLs.Store(tryURLs(ctx, urls, "/health", runningHangsAfter))

@@ -54,7 +54,7 @@ func TestTheURLsOfOtherRunningWorkersAreTriedToo(t *testing.T) {
 	for len(w.joining().Reached) == 0 {
 		time.Sleep(heartbeat / 10)
 	}
-	if j := w.joining(); !slices.Equal(j.Unreached, []string{"silent"}) || !maps.Equal(j.Reached, map[string]string{"sound": sound.URL}) {
+	if j := w.joining(); !slices.Equal(j.Unreached, []string{"silent"}) || !maps.Equal(j.Reached, map[string]string{"self": sound.URL, "sound": sound.URL}) {
 		t.Errorf("it has reached %v, and not %v", j.Reached, j.Unreached)
 	}
 	stop()

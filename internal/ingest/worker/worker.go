@@ -76,7 +76,7 @@ type Worker struct {
 	// roster is the last one received, and joinErr is why the last heartbeat failed, if it did.
 	roster  atomic.Pointer[roster]
 	joinErr atomic.Pointer[error]
-	// absentURLs and runningURLs tell of the other workers' URLs. Each is nil until those have been tried.
+	// absentURLs and runningURLs tell of the workers' URLs. Each is nil until those have been tried.
 	absentURLs, runningURLs atomic.Pointer[triedURLs]
 	// heardAt is when any publisher last served a head.
 	heardAt atomic.Pointer[time.Time]

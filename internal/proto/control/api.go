@@ -77,7 +77,7 @@ type Joining struct {
 	Harmless map[string]string `json:",omitempty"`
 	// Probing is set until it has tried those URLs once.
 	Probing bool `json:",omitempty"`
-	// Unreached and Reached are as Hanging and Harmless, for the others of Roster.Workers. Both are empty in other formats.
+	// Unreached and Reached are as Hanging and Harmless, for Roster.Workers. Both are empty in other formats.
 	Unreached []string          `json:",omitempty"`
 	Reached   map[string]string `json:",omitempty"`
 	// DiskHangs is set while a call of its file system is overdue.
