@@ -186,3 +186,32 @@ func TestASlowAnswerIsOpenedWithTheCopyThatItsLookupBeganWith(t *testing.T) {
 		looking.Wait()
 	})
 }
+
+func TestFrozenRelaysAreWaitedForTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		sound := &http.Transport{DialContext: g.network.Dial}
+		defer sound.CloseIdleConnections()
+		transport := thawedOnly{g.relay, sound}
+		for range 20 { // since each reader has an order of its own
+			c := g.client(0, Options{Relays: []string{"http://127.0.0.1/a", "http://127.0.0.1/b", g.relay}, Pin: g.pin(3, 8).String(), Transport: transport})
+			if _, err := c.Find(t.Context(), hash(1)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
+// thawedOnly lets only one relay respond.
+type thawedOnly struct {
+	relay string
+	next  http.RoundTripper
+}
+
+func (o thawedOnly) RoundTrip(r *http.Request) (*http.Response, error) {
+	if "http://"+r.URL.Host == o.relay {
+		return o.next.RoundTrip(r)
+	}
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}

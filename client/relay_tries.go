@@ -53,6 +53,8 @@ type tries struct {
 	results       chan tried
 	// examined gets the condition of newest's relay, while that is being asked for.
 	examined <-chan singleflight.Result
+	// others has those of the relays that were yet to be tried at the first silence, so that frozen ones are waited for together.
+	others map[*relay]<-chan singleflight.Result
 	// next fires when another try is due.
 	next *time.Timer
 	// posts is nil until the first POST.
@@ -120,7 +122,9 @@ func (t *tries) sealAnew(ctx context.Context) {
 		return
 	}
 	sealed, exchange, err := t.key.Seal(t.request)
-	t.newest, t.examined = sealing{relay: t.order[t.sealings%len(t.order)], bytes: sealed, exchange: exchange}, nil
+	r := t.order[t.sealings%len(t.order)]
+	t.newest, t.examined = sealing{relay: r, bytes: sealed, exchange: exchange}, t.others[r]
+	delete(t.others, r)
 	if t.sealings++; err != nil {
 		t.results <- tried{sealing: t.newest, err: err}
 	} else {
@@ -132,6 +136,12 @@ func (t *tries) afterSilence(ctx context.Context) {
 	again := t.newest
 	if again.relay.suspect(); t.examined == nil {
 		t.examined = again.relay.examine()
+	}
+	if t.others == nil {
+		t.others = map[*relay]<-chan singleflight.Result{}
+		for i := t.sealings; i < len(t.order)-1; i++ { // none comes after the last
+			t.others[t.order[i]] = t.order[i].examine()
+		}
 	}
 	if again.relay.plain.Load() || t.request.Path == records.Path { // the index knows which updates are one reader's anyway
 		t.sealAnew(ctx)

@@ -38,6 +38,8 @@ export class RelayTries<T> {
   readonly #order: Relay[]
   #newest: Sealing | undefined
   #sealings = 0
+  /** The conditions of the relays that were yet to be tried at the first silence, so that frozen ones are waited for together. */
+  #others: Map<Relay, Promise<{ lost: boolean }>> | undefined
   /** The tries that may still begin, and those that have not ended. */
   #left: number
   #pending = 0
@@ -70,6 +72,14 @@ export class RelayTries<T> {
     this.#sealings++
     this.#newest = { relay, sealed: this.lookup.seal() }
     this.#start(this.#newest, false)
+    this.#leaveIfLost(this.#newest, this.#others?.get(relay))
+    this.#others?.delete(relay)
+  }
+
+  #leaveIfLost(sealing: Sealing, condition?: Promise<{ lost: boolean }>): void {
+    void condition?.then(({ lost }) => {
+      if (lost && this.#newest === sealing) this.#sealAnew()
+    })
   }
 
   #mayTry(spare: number): boolean {
@@ -124,9 +134,8 @@ export class RelayTries<T> {
       return
     }
     this.relays.suspect(late.relay)
-    void this.relays.examine(late.relay).then(({ lost }) => {
-      if (lost && this.#newest === late) this.#sealAnew()
-    })
+    this.#leaveIfLost(late, this.relays.examine(late.relay))
+    this.#others ??= new Map(this.#order.slice(this.#sealings, -1).map((relay) => [relay, this.relays.examine(relay)]))
     if (late.relay.plain === true) this.#sealAnew()
     else if (this.#mayTry(Math.max(this.#order.length - this.#sealings, 0))) this.#start(late, true)
   }

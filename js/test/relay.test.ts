@@ -235,3 +235,10 @@ for (const [why, about, sealings] of [['by the network', {}, 4], ['by an evictio
     assert.equal(opened.length, sealings)
   })
 }
+
+test('frozen relays are waited for together', async () => {
+  const behind = client(() => frames(compact('response')))
+  const fetch = (url: string, init: RequestInit): Promise<Response> => (url.includes('frozen') ? new Promise(() => undefined) : behind.fetch(url, init))
+  const readers = Array.from({ length: 20 }, () => new Hushdex({ relay: ['https://frozen-1.test', 'https://frozen-2.test', relay], pin: pinOf(7), fetch }))
+  for (const records of await Promise.all(readers.map((index) => index.find(multihash)))) assert.equal(records.length, 1)
+})
