@@ -278,6 +278,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [add-waits-for-the-index](bug-add-waits-for-the-index.md) | `Add` waited for the index, and past its deadline. |
 | [addresses-end-search](bug-addresses-end-search.md) | Some addresses kept Helia or Kubo from a provider that had the content. |
 | [after-the-conversion](bug-after-the-conversion.md) | An upgrade left a denial unsent, and restores mishandled the rebuilds that it starts. |
+| [aged-block-vouches-for-server](bug-aged-block-vouches-for-server.md) | Under `skip-missing`, a cache that ignores queries can vouch for a misrouted server, whose backlog is then skipped. |
 | [aged-head-opens-reindex](bug-aged-head-opens-reindex.md) | A reindex opened at a cached head that showed its age. |
 | [allow-of-content-never-denied](bug-allow-of-content-never-denied.md) | `content allow` of a CID that was never denied exited with 0. |
 | [allow-rereads-everything](bug-allow-rereads-everything.md) | Widening the policy for one provider read a whole chain anew. |
@@ -287,6 +288,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [archive-restore-erases-worker-note](bug-archive-restore-erases-worker-note.md) | A restore from the archive erased a worker's note of a lost takedown. |
 | [attach-fails-while-it-succeeds](bug-attach-fails-while-it-succeeds.md) | `archive attach` exited with 2 while its copy was being made. |
 | [attach-hides-the-old-backup](bug-attach-hides-the-old-backup.md) | Attaching an archive again hid its old backup before there was a new one. |
+| [attach-stays-with-bad-leader](bug-attach-stays-with-bad-leader.md) | During an attach, a leader that alone cannot use the archive does not hand over. |
 | [avoided-relay-is-never-probed](bug-avoided-relay-is-never-probed.md) | A reader could leave a relay for good. |
 | [backlog-eats-reserve](bug-backlog-eats-reserve.md) | Advertisements that waited used up a full group's reserve before `group add` could relieve it. |
 | [backup-drops-error](bug-backup-drops-error.md) | A backup could take a refusal for its last page. |
@@ -327,6 +329,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [crowding-counts-removed](bug-crowding-counts-removed.md) | The crowding quota counted removed entries, and stopped honest providers. |
 | [crowding-counts-repeats](bug-crowding-counts-repeats.md) | Repeats used up the crowding quota. |
 | [cut-server-empties-stock-answers](bug-cut-server-empties-stock-answers.md) | IPNI's own reader said "nobody" when its server was cut off for seconds. |
+| [cut-worker-refuses-stock-reader](bug-cut-worker-refuses-stock-reader.md) | One of two workers lost its outgoing HTTP, and go-libipni's reader was refused everywhere. |
 | [damaged-copy-has-no-fallback](bug-damaged-copy-has-no-fallback.md) | One damaged part blocked a restore, although an older copy was sound. |
 | [damaged-log-stays](bug-damaged-log-stays.md) | While a group was degraded, a damaged segment could not be mended. |
 | [damaged-pack-drops-changes](bug-damaged-pack-drops-changes.md) | Damage to a publisher's folder silently dropped confirmed changes. |
@@ -342,6 +345,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [denylist-wrong-content](bug-denylist-wrong-content.md) | Denylists took down the wrong content. |
 | [detached-archive-vouches-for-survivor](bug-detached-archive-vouches-for-survivor.md) | An archive that was marked as detached vouched for a stale catalog. |
 | [diluted-sample](bug-diluted-sample.md) | A run of repeats was judged new by a sample that read nothing. |
+| [disk-errors-classified-apart](bug-disk-errors-classified-apart.md) | Three functions disagreed on what a disk's error shows. |
 | [doubt-outlasts-one-fault](bug-doubt-outlasts-one-fault.md) | One fault could keep changing answers in doubt for over a second. |
 | [drain-ends-pair](bug-drain-ends-pair.md) | A drain ended its group's pair. |
 | [drill-blocks-real-restore](bug-drill-blocks-real-restore.md) | After a drill, a sound archive was refused. |
@@ -383,6 +387,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [front-and-dead-node](bug-front-and-dead-node.md) | A client of a front and a dead node got errors in place of "nobody has it". |
 | [front-cut-from-one-group](bug-front-cut-from-one-group.md) | A front that was cut off from one group kept its readers. |
 | [front-ready-while-useless](bug-front-ready-while-useless.md) | A front stayed ready with old keys, an old map, or no way to any node. |
+| [frozen-relays-outlast-lookup](bug-frozen-relays-outlast-lookup.md) | Two frozen relays of three failed a lookup. |
 | [frozen-worker-disk](bug-frozen-worker-disk.md) | A worker whose disk hung kept its chains, and ingested nothing. |
 | [full-disk-hides-acknowledged](bug-full-disk-hides-acknowledged.md) | Nodes that could not flush acknowledged what they never stored, and lookups failed. |
 | [full-group-has-no-cure](bug-full-group-has-no-cure.md) | A group with full disks could not log the very orders that would relieve it. |
@@ -390,6 +395,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [full-group-outruns-reserve](bug-full-group-outruns-reserve.md) | With several groups, a full one could not be relieved. |
 | [full-spare-takes-the-place](bug-full-spare-takes-the-place.md) | A spare with a full disk was chosen over a sound one. |
 | [full-worker-forgets-publishers](bug-full-worker-forgets-publishers.md) | A worker with a full disk acknowledged publishers that it could not note. |
+| [full-worker-holds-removal-unseen](bug-full-worker-holds-removal-unseen.md) | A worker's full disk held up removals while status was Healthy. |
 | [gaps-with-a-partial-mirror](bug-gaps-with-a-partial-mirror.md) | Where a mirror spoke for only some providers, a chain waited for good at a removal, or hid content for a while. |
 | [gateway-cut-looks-whole](bug-gateway-cut-looks-whole.md) | A gateway's cut answer looked whole in HTTP/1.0. |
 | [going-back-drops-quota-reset](bug-going-back-drops-quota-reset.md) | Going back in time dropped a reset that had lowered a quota. |
@@ -465,6 +471,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [missing-log-file](bug-missing-log-file.md) | A missing log file stopped all trimming. |
 | [more-false-success](bug-more-false-success.md) | Four more commands reported a success that they had not had. |
 | [moved-nodes-wait-with-changes](bug-moved-nodes-wait-with-changes.md) | Nodes at new addresses got no lookups while changes waited. |
+| [moved-shard-forgets-removals](bug-moved-shard-forgets-removals.md) | Just after a shard moves, `/metadata` lacks the small contexts that were removed in the last 70 s, so go-libipni's reader can miss content that moved between contexts. |
 | [narrow-uplink](bug-narrow-uplink.md) | A publisher on a narrow link never got through. |
 | [new-leader-forgets-hung-spare](bug-new-leader-forgets-hung-spare.md) | `credentials retire` succeeds beside a spare that hung before the members restarted. |
 | [new-leader-misses-spares](bug-new-leader-misses-spares.md) | A new leader refused `group add` with "0 are up", while spares ran. |
@@ -481,6 +488,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [old-epoch-accepts-rollback](bug-old-epoch-accepts-rollback.md) | After 16 leaders, every node accepted a catalog that was rolled back. |
 | [old-gap-needs-the-operator](bug-old-gap-needs-the-operator.md) | A removal waited for a gap that was long over. |
 | [old-head-cuts-reading-short](bug-old-head-cuts-reading-short.md) | An old head cut short the reading of a shared chain after `reset --forget`. |
+| [old-head-overwrites-noted-removal](bug-old-head-overwrites-noted-removal.md) | An old head overwrote the note of a removal. |
 | [old-pin-splits-the-padding](bug-old-pin-splits-the-padding.md) | With an outgrown pin, the relay saw two sizes of response. |
 | [old-restore-fails-verify](bug-old-restore-fails-verify.md) | A sound archive was refused after a restore by an earlier release. |
 | [old-site-answers-after-reattach](bug-old-site-answers-after-reattach.md) | An old site answered again once its successor had detached and attached. |
@@ -569,6 +577,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [rerun-success](bug-rerun-success.md) | `publish` exited 0 although earlier content of its folder was not in force. |
 | [reset-after-fork-rejudges](bug-reset-after-fork-rejudges.md) | A reset after a fork decided rights and skips anew. |
 | [restart-under-load-crashes-node](bug-restart-under-load-crashes-node.md) | A node that started under load could crash with a nil pointer. |
+| [restart-unwatches-hung-url](bug-restart-unwatches-hung-url.md) | A worker's restart let go-libipni's reader through to a URL that was known to hang. |
 | [restarted-chain-repeats](bug-restarted-chain-repeats.md) | A restarted chain that repeated its old advertisements was acknowledged with no effect. |
 | [restore-drops-rejudged](bug-restore-drops-rejudged.md) | A restore lost what a wider policy had let in since the backup. |
 | [restore-forgets-returned-group](bug-restore-forgets-returned-group.md) | A restore takes back acknowledgements that a group's return had released. |
@@ -590,6 +599,10 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [retries-link-lookups](bug-retries-link-lookups.md) | By holding back answers, the index could sort relayed lookups by reader. |
 | [retry-after-counts-as-silence](bug-retry-after-counts-as-silence.md) | A publisher that asked for a pause was hidden as silent. |
 | [retry-after-delays-hiding](bug-retry-after-delays-hiding.md) | A dead server that sent `Retry-After` took 60 times as long to be hidden. |
+| [returned-provider-stays-deleted](bug-returned-provider-stays-deleted.md) | A deleted provider that returns without some entries waits for `provider skip`, if its server answers 404 to every URL with a query. |
+| [returning-worker-keeps-removal-to-itself](bug-returning-worker-keeps-removal-to-itself.md) | A worker that returned after a forced opening told nobody of a removal. |
+| [returning-worker-omits-sibling](bug-returning-worker-omits-sibling.md) | If one backup is reindexed twice, and `catalog open --force` does without a worker, content that was removed in between can stay listed. |
+| [returning-worker-revives-removed](bug-returning-worker-revives-removed.md) | After `catalog open --force`, a second publisher's chain that turns up late is applied after its provider's later changes, and can revive or remove content. |
 | [reused-address-empties-stock-answers](bug-reused-address-empties-stock-answers.md) | A reused address made go-libipni's reader say "nobody" while a group was down. |
 | [revoked-mirror-catches-up](bug-revoked-mirror-catches-up.md) | A revoked mirror counted as caught up for its provider. |
 | [rollback-before-publication](bug-rollback-before-publication.md) | After a rollback of every member to just before a publication, nodes answered from the past. |
@@ -661,6 +674,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [unlisted-hash-function-is-refused](bug-unlisted-hash-function-is-refused.md) | The Go client refused a few valid CIDs. |
 | [unlisted-provider-returns](bug-unlisted-provider-returns.md) | An extended provider that was taken off a list returned when a forked chain was read anew. |
 | [unopened-index-notes-no-removal](bug-unopened-index-notes-no-removal.md) | A removal came back after a reindex that never opened. |
+| [unread-fork-keeps-abandoned-ad](bug-unread-fork-keeps-abandoned-ad.md) | If a fork's first advertisement is missing and is skipped, a late permission can apply a removal that the fork had abandoned. |
 | [unreadable-log-stops-start](bug-unreadable-log-stops-start.md) | A node or member whose log had one unreadable block never started again. |
 | [unreadable-node-counts-as-emptied](bug-unreadable-node-counts-as-emptied.md) | Nodes that could not read their data for a moment left the cluster waiting for an operator. |
 | [unsynced-folder](bug-unsynced-folder.md) | A power cut could take a whole new folder. |
@@ -672,6 +686,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [upgrade-never-starts-attached-archive](bug-upgrade-never-starts-attached-archive.md) | If 949f21bb attached an archive and never wrote to it, changes wait after the upgrade until `archive detach`. |
 | [upgrade-splits-members](bug-upgrade-splits-members.md) | After an upgrade, members held different ledgers. |
 | [upkeep-passes-backup](bug-upkeep-passes-backup.md) | The leader's sweep moved the nodes past a backup. |
+| [verify-calls-lost-log-unanswered](bug-verify-calls-lost-log-unanswered.md) | `archive verify --archive` exits with 2, not 1, if the whole folder `log/` is gone. |
 | [verify-passes-damaged-history](bug-verify-passes-damaged-history.md) | Damage to the archive's history passed `verify`, and an election forgot any damage. |
 | [wait-for-silent-node](bug-wait-for-silent-node.md) | `--wait` ended when the new node was silent for a moment. |
 | [way-back-undoes-takedowns](bug-way-back-undoes-takedowns.md) | Going back to an earlier release undid takedowns in silence. |

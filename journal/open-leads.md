@@ -76,13 +76,17 @@ These are suspicions that no test shows yet, and ideas for speed. Those that cou
 
 Seen, and not traced:
 
-- After a move, two nodes with 7 MiB free had failing merges for 100 s.
+- After a move, two nodes with 7 MiB free had failing merges for 100 s, which repeats. A change to the store's plan cured it, but was left out, since `catalog/full-group-outruns-reserve` then failed once in three runs.
 - A gateway once gave 503 "answered for another index" just after its only front restarted.
 - The generator's world 1942012 once left a rebuild waiting, and 1941002 a provider held behind a mirror's empty chain. Neither has repeated.
 - `catalog/kept-log-outlasts-its-group` twice failed its set-up on a busy machine.
 
 From reading:
 
+- One slow answer makes a relay count as `jammed`, which keeps lookups at a frozen one. A reader learns that a relay is `plain` only after it has sent a copy.
+- `Throttle.wait` gives no credit for time that a chain spends blocked, which may be why an overload leaves 100,000 hashes a second.
+- Where every worker shares a completely full disk with nodes, removals wait for their notes.
+- Many rebuilds within 70 s each keep a view of a node's store, without limit.
 - Each election restarts the clock of `--replace-after`.
 - A lagging node in a degraded group may hold all rounds for about 20 s.
 - A hung node that a spare has replaced is not listed as a spare, so `credentials retire` may cut it off.
@@ -93,6 +97,7 @@ From reading:
 
 All are from reading.
 
+- A note that is told after a forced opening does not hide its provider, so removed content stays if no address serves that head.
+- Nobody tries the URL of a worker that loses large packets.
 - A bare mount point that most members share at an attach looks like an empty archive. A volume that is mounted inside the archive's folder is not checked.
-- Under `skip-missing`, a cache that ignores queries can vouch for a misrouted server.
 - A publisher's restored folder that replaces a context again can unlist content for a while, if the index is down then, or has only part of a lost second stage.

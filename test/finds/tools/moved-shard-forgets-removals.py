@@ -1,0 +1,53 @@
+#!/usr/bin/env python3
+"""/metadata gives 404 seconds after a removal, if the alias's shard has moved since. No node restarts (R12).
+
+Trigger: format ipni. A provider moves the content of 200 small contexts to another, and removes them. Then `group add`. CONTROL=1: no group add.
+
+Promise: protocol.md: /metadata "still answers for 70 s after a context is removed or its provider is rebuilt, unless the node restarts meanwhile".
+
+Cause: removedContexts (node/replica/disk) is filled only by removals that a node applies while it holds slots, and is not copied with a shard.
+"""
+
+import hashlib
+
+import ipni
+from blocks import hashes, json_announce
+from hx import *
+from keys import b58
+
+COUNT = 200
+
+
+def scenario(c: Cluster) -> tuple[bool, str]:
+    ingest, chain = c.plan(member_flags=["--format", "ipni"]).start().workers[0].url, ipni.Chain()
+    server = ipni.Server(chain, c.take_port())
+    for _ in range(3):
+        c.node().start()
+    wait("the spares", lambda: len(c.status().get("nodes") or []) == 6)
+
+    def publish() -> None:
+        server.frozen_head = chain.signed_head()
+        request(ingest + "/announce", *json_announce(chain.head, server.multiaddr()))
+        wait("the acknowledgement", lambda: '"acknowledged"' in get("%s/sync/status/ad/%s" % (ingest, chain.head))[1])
+
+    def statuses() -> list[int]:
+        return [get(c.nodes[0].url + "/metadata/" + b58(hashlib.sha256(chain.key.raw_id + b"%d" % i).digest()), 10)[0] for i in range(COUNT)]
+
+    content = hashes("content", COUNT)
+    for i in range(COUNT):
+        chain.ad(b"%d" % i, content[i : i + 1])
+    chain.ad(b"all", content)
+    publish()
+    for i in range(COUNT):
+        chain.ad(b"%d" % i, remove=True)
+    removed = time.time()
+    publish()
+    if set(statuses()) != {200}:
+        raise SetupFailed("the removals were forgotten at once")
+    if not CONTROL:
+        c.must("group", "add")
+    until(lambda: 404 in statuses(), 25, 0.5)
+    return 404 in statuses(), "%.0f s after their removal, %d of %d contexts give 404" % (time.time() - removed, statuses().count(404), COUNT)
+
+
+main(scenario)
