@@ -251,7 +251,7 @@ func (s source) Entries(root cid.Cid, _ fetch.Effort) chain.ReadEntries {
 	}
 }
 
-func (s source) Serves(ctx context.Context, ad cid.Cid) bool {
+func (s source) Serves(ctx context.Context, ad cid.Cid) error {
 	_, err := s.Advertisement(ctx, ad)
-	return err == nil
+	return err
 }

@@ -60,6 +60,9 @@ func (x *tx) startDropping(p *provider) {
 	x.deleteAll(key(resendSpace, ordered(p.Number)))
 	old := p.Refill
 	p.Refill = refill{Stage: dropping, Unsent: old.Unsent, Owed: old.Owed, Behind: old.Behind, Judged: old.Judged, Deleted: old.Deleted, Returned: old.Returned}
+	if !old.pending() && x.under(sixthVersion) { // That return is over, and excuses nothing now.
+		p.Refill.Returned = false
+	}
 	if old.Stage == dropping {
 		p.Refill.Context, p.Refill.Link = old.Context, old.Link
 	}

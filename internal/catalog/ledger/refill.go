@@ -295,6 +295,8 @@ type Debtor struct {
 	Optional bool
 	// Excusable means that the ledger wants to hear it if the publisher lacks all that is owed.
 	Excusable bool
+	// Returned means that they are from a deletion for silence.
+	Returned bool
 }
 
 func (d *Debtor) code(c *coder) {
@@ -303,6 +305,9 @@ func (d *Debtor) code(c *coder) {
 	c.flag(&d.Deleted)
 	c.flag(&d.Optional)
 	c.flag(&d.Excusable)
+	if c.has(sixthEncoding) {
+		c.flag(&d.Returned)
+	}
 }
 
 // debtors returns them in order. A denied provider's entries stay out until it is allowed.
@@ -316,7 +321,7 @@ func (s *state) debtors(publisher peer.ID) (debtors []Debtor) {
 	for _, id := range slices.Compact(providers) {
 		if r := &s.provider(id).Refill; (r.pending() || r.wants()) && s.policy(id).Standing != Denied {
 			excusable := r.pending() && s.excusable(publisher, id) && (r.Returned || !slices.Contains(r.Lacking, publisher))
-			debtors = append(debtors, Debtor{id, r.Stage != noStage || r.Deleted, r.Deleted, !r.pending(), excusable})
+			debtors = append(debtors, Debtor{id, r.Stage != noStage || r.Deleted, r.Deleted, !r.pending(), excusable, r.Returned && !r.Restored})
 		}
 	}
 	return debtors

@@ -52,13 +52,15 @@ func (r *round) skipsMissing(provider peer.ID) (bool, error) {
 	return skips, err
 }
 
-// withCure adds to the reason for a wait the standing order that would end it.
+// withCure adds to the reason for a wait the order that would end it.
 func (r *round) withCure(err error, provider peer.ID) error {
 	if !errors.Is(err, fetch.ErrMissing) || r.rebuilds() {
 		return err
 	}
-	if skips, failed := r.skipsMissing(provider); failed != nil || skips {
+	if skips, failed := r.skipsMissing(provider); failed != nil {
 		return err
+	} else if skips {
+		return fmt.Errorf("%w; it is skipped once the server is seen to serve other blocks past any cache, or after `hushdex provider skip %s`", err, r.Publisher)
 	}
 	if provider == "" {
 		provider = r.Publisher
@@ -75,7 +77,7 @@ func (r *round) skipMissing(w *walk, cause error) error {
 	if !r.adStaysMissing(w.next, cause) || w.found.ads == 0 {
 		return nil
 	}
-	if skips, err := r.skipsMissing(""); err != nil || !skips || !r.Source.Serves(r.ctx, w.found.head) {
+	if skips, err := r.skipsMissing(""); err != nil || !skips || r.Source.Serves(r.ctx, w.found.head) != nil {
 		return err
 	}
 	// A head that leads to nothing known may be among advertisements that the ledger has forgotten, or that an earlier skip has left unseen.

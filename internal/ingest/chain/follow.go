@@ -49,8 +49,8 @@ type Source interface {
 	// OtherHeads returns the signed heads at the addresses that are not in use.
 	OtherHeads(ctx context.Context, expected cid.Cid) []cid.Cid
 	Advertisement(ctx context.Context, id cid.Cid) (Link, error)
-	// Serves reports whether the publisher still serves an advertisement. Only a block that it lacks before and after that is missing.
-	Serves(ctx context.Context, ad cid.Cid) bool
+	// Serves returns nil if the publisher still serves an advertisement. Only a block that it lacks before and after that is missing.
+	Serves(ctx context.Context, ad cid.Cid) error
 	Entries(root cid.Cid, effort fetch.Effort) ReadEntries
 }
 

@@ -189,7 +189,7 @@ func (r *round) unlistOrWait(id cid.Cid, cause error) error {
 		if err != nil {
 			return err
 		}
-		if skips && r.Source.Serves(r.ctx, r.chain.Goal.Cursor) {
+		if skips && r.Source.Serves(r.ctx, r.chain.Goal.Cursor) == nil {
 			if _, again := r.fetchAd(id); r.adStaysMissing(id, again) {
 				return r.addListed(ledger.Ads{{CID: id}})
 			}
@@ -229,7 +229,7 @@ func (r *round) searchStretch(w *walk) error {
 		var ad ledger.Ad
 		if ad, stuck = r.fetchAd(next); stuck == nil {
 			ads, next = append(ads, ad), ad.Previous
-		} else if r.adStaysMissing(next, stuck) && r.Source.Serves(r.ctx, r.chain.Goal.Cursor) {
+		} else if r.adStaysMissing(next, stuck) && r.Source.Serves(r.ctx, r.chain.Goal.Cursor) == nil {
 			next, stuck = cid.Undef, nil
 		}
 	}

@@ -78,7 +78,7 @@ func (a *applier) startPiece(d *download, at fetch.Cursor) *piece {
 	p.wait = a.Runtime.Start(func() {
 		defer p.done.Store(true)
 		got, err := d.read(a.fetching, at)
-		if d.confirms && errors.Is(err, fetch.ErrMissing) && !fetch.NewlyMissing(err) && a.Source.Serves(a.fetching, d.ad) {
+		if d.confirms && errors.Is(err, fetch.ErrMissing) && !fetch.NewlyMissing(err) && a.Source.Serves(a.fetching, d.ad) == nil {
 			got, err = d.read(a.fetching, at)
 			p.missing = errors.Is(err, fetch.ErrMissing)
 		}

@@ -26,6 +26,9 @@ const (
 	mostFailures = 8
 	// optionalRetry is the time between passes over debts that nothing waits for, and that the publisher lacks.
 	optionalRetry = time.Hour
+	// doubtfulGrace is failureGrace for a deleted provider whose server cannot be told from a misrouted one.
+	// To wait would keep all its content out of answers, and what is given up is still asked for.
+	doubtfulGrace = 30 * time.Second
 )
 
 // refilling is a follower's passes over the debts of its providers, which take turns.
@@ -44,11 +47,16 @@ type pass struct {
 	unsure  bool
 	// lacked is when a turn last ended with a missing block. lackingSince is when passes began to find nothing but missing blocks, or zero.
 	lacked, lackingSince time.Time
+	// doubtedSince is lackingSince as of the last pass at which the server may have been misrouted, or zero.
+	doubtedSince time.Time
 	// lackedAt are the addresses that were then in use.
 	lackedAt []string
 	// pageEnds are the positions of the last two pages' last steps, older first.
 	pageEnds [2]index.Position
 }
+
+// rest returns how long debts that nothing waits for are left alone, once the publisher has lacked them.
+func (p *pass) rest() time.Duration { return min(optionalRetry, p.lacked.Sub(p.doubtedSince)/4) }
 
 // errAheadOfNodes means that a refill which nothing waits for has stopped until more of it is published.
 var errAheadOfNodes = errors.New("the nodes have yet to take the entries that were sent again")
@@ -116,7 +124,7 @@ func (r *round) takeTurns() error {
 	inUse, _ := r.Source.Addrs()
 	for _, d := range r.chain.Debtors {
 		p := cmp.Or(f.passes[d.Provider], &pass{})
-		if d.Preparing || d.Provider < f.turn || d.Optional && began.Sub(p.lacked) < optionalRetry && slices.Equal(inUse, p.lackedAt) {
+		if d.Preparing || d.Provider < f.turn || d.Optional && began.Sub(p.lacked) < p.rest() && slices.Equal(inUse, p.lackedAt) {
 			continue
 		}
 		f.passes[d.Provider], f.turn = p, d.Provider
@@ -154,11 +162,17 @@ func (r *round) takeTurn(d ledger.Debtor, p *pass, began time.Time) (err error) 
 		p.pageEnds = [2]index.Position{p.pageEnds[1], r.committedAt}
 	}
 	ended := *p
-	*p = pass{}
-	if ended.failure == nil || ended.unsure || !d.Excusable || !r.Source.Serves(r.ctx, r.progress.Head) {
+	*p = pass{doubtedSince: p.doubtedSince}
+	if ended.failure == nil || ended.unsure || !d.Excusable {
 		return ended.failure
 	}
-	if p.lackingSince = cmp.Or(ended.lackingSince, r.Runtime.Now()); r.began.Sub(p.lackingSince) >= failureGrace {
+	grace, since := failureGrace, cmp.Or(ended.lackingSince, r.Runtime.Now())
+	if doubt := r.Source.Serves(r.ctx, r.progress.Head); d.Returned && errors.Is(doubt, fetch.ErrMayBeCached) {
+		grace, p.doubtedSince = doubtfulGrace, since
+	} else if doubt != nil {
+		return ended.failure
+	}
+	if p.lackingSince = since; r.began.Sub(since) >= grace {
 		err = r.commit(&step{Advance: ledger.Advance{Lacks: d.Provider}})
 	}
 	return cmp.Or(err, ended.failure)

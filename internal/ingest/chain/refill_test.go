@@ -567,3 +567,48 @@ func TestAResetStaysCloseToWhatIsPublished(t *testing.T) {
 		t.Fatal("the reset does not go on")
 	}
 }
+
+func TestOnlyADeletedProviderGoesOnWithoutEntriesThatAMisroutedServerMayHave(t *testing.T) {
+	for cause, want := range map[string]ledger.State{"expiry": ledger.Acknowledged, "reindex": ledger.Waiting} {
+		w := newWorld(t)
+		p := w.publisher("p")
+		p.add("lost", "m", 1)
+		kept := p.add("kept", "m", 2)
+		p.sync()
+		w.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
+		rereadings[cause](p)
+		p.lacks, p.blocksCached = w.link([]int{1}), fetch.ErrMayBeCached
+		p.followFor(doubtfulGrace / 2)
+		w.wantFound(2)
+		p.followFor(doubtfulGrace)
+		w.wantState(want, kept)
+		p.lacks = name("nothing")
+		p.followFor(DefaultTiming.Poll)
+		w.wantFound(1, "lost=m@")
+	}
+}
+
+func TestAReindexWaitsForTheEntriesOfAProviderThatWasOnceDeleted(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	ad := p.add("a", "m", 1)
+	p.sync()
+	p.expire()
+	p.followFor(time.Minute)
+	w.wantState(ledger.Acknowledged, ad)
+	rereadings["reindex"](p)
+	p.lacks = w.link([]int{1})
+	p.followFor(time.Minute)
+	w.wantState(ledger.Waiting, ad)
+}
+
+// followFor announces the head, and runs rounds for a time.
+func (s *source) followFor(d time.Duration) {
+	s.t.Helper()
+	if err := s.announce(); err != nil {
+		s.t.Fatal(err)
+	}
+	for end := s.now.Add(d); s.now.Before(end); s.now = s.now.Add(time.Millisecond) {
+		_ = s.round()
+	}
+}

@@ -55,25 +55,79 @@ func (c *Client) headPastCaches(ctx context.Context, from *candidate, base strin
 	return first, firstErr
 }
 
-// Serves reports whether the address that is asked first for blocks serves an advertisement, and not just its cache.
+// ErrMayBeCached is for a block that came, but may have been a cache's copy.
+var ErrMayBeCached = fmt.Errorf("%w: a cache may have answered for the server", ErrRefused)
+
+// Serves returns nil if the address that is asked first for blocks serves an advertisement, and not just its cache.
 // That tells a block which is missing from a server that answers 404 to everything, as a misrouted proxy does.
-func (c *Client) Serves(ctx context.Context, ad cid.Cid) bool {
+func (c *Client) Serves(ctx context.Context, ad cid.Cid) error {
+	err := c.servesPastCaches(ctx, ad)
+	c.mu.Lock()
+	head := c.pursued
+	c.mu.Unlock()
+	if errors.Is(err, ErrMayBeCached) && head.Defined() && head != ad && !isInline(head) && c.servesPastCaches(ctx, head) == nil {
+		return nil // No cache has an old copy of a new head.
+	}
+	return err
+}
+
+func (c *Client) servesPastCaches(ctx context.Context, ad cid.Cid) error {
 	first := c.first()
-	if first == nil || checkLink(ad) != nil || isInline(ad) {
-		return isInline(ad)
+	if err := checkLink(ad); err != nil || isInline(ad) {
+		return err
+	} else if first == nil {
+		return errNoAddr
 	}
-	block, err := fetchFrom(ctx, c, first, false, func(ctx context.Context, from *candidate, client *http.Client, base string) (body, error) {
+	_, err := fetchFrom(ctx, c, first, false, func(ctx context.Context, from *candidate, client *http.Client, base string) (struct{}, error) {
 		r := request{client: client, url: base + "/" + ad.String(), link: ad, schema: "Advertisement", limit: MaxNodeSize, toStranger: c.isStranger(from)}
-		block, err := from.get(ctx, r.uncached())
-		if errors.Is(err, ErrRefused) && !errors.Is(err, ErrMissing) { // Some servers take no query.
-			return from.get(ctx, r)
-		}
-		return block, err
+		return struct{}{}, from.servesItself(ctx, r)
 	})
-	if err == nil {
-		block.release()
+	return err
+}
+
+// servesItself asks for a block with a query and with a POST. A server may refuse either,
+// but "not found" for a block that a GET has just given is what a misrouted one says from behind a cache.
+func (a *candidate) servesItself(ctx context.Context, r request) error {
+	header, doubt := a.headerFor(ctx, r.uncached())
+	err := doubt
+	if errors.Is(err, ErrRefused) {
+		header, err = a.headerFor(ctx, r)
 	}
-	return err == nil
+	if err != nil || !isHTTP(a.addr) {
+		return err
+	}
+	if !errors.Is(doubt, ErrMissing) {
+		doubt = checkAge(header)
+	}
+	_, err = tryPost(r, func(post request) (http.Header, error) { return a.headerFor(ctx, post) })
+	if err == nil || errors.Is(err, ErrMissing) || errors.Is(err, ErrUnreachable) {
+		doubt = err
+	}
+	if doubt != nil {
+		return failure(ErrMayBeCached, doubt)
+	}
+	return nil
+}
+
+// headerFor is get without the body.
+func (a *candidate) headerFor(ctx context.Context, r request) (http.Header, error) {
+	block, err := a.get(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	defer block.release()
+	return block.header, nil
+}
+
+// tryPost sends r as a POST. It tries no harder after a 500 or 501, which is how some servers refuse one.
+func tryPost[T any](r request, send func(request) (T, error)) (T, error) {
+	once := r.asPost()
+	once.effort = Once
+	got, err := send(once)
+	if errors.Is(err, ErrUnreachable) && r.effort == Retry {
+		return send(r.asPost())
+	}
+	return got, err
 }
 
 // timeoutsBetweenPosts spares a server that takes no POST: a minute.
@@ -85,19 +139,15 @@ func (c *Client) postForHead(ctx context.Context, from *candidate, base string, 
 	if at := from.postFailedAt.Load(); !isHTTP(from.addr) || at != nil && time.Since(*at) < timeoutsBetweenPosts*c.network.timeout {
 		return cid.Undef
 	}
-	r = r.asPost()
-	once := r
-	once.effort = Once
-	head, err := c.getHead(ctx, from, once)
-	if errors.Is(err, ErrUnreachable) && r.effort == Retry {
-		head, err = c.getHead(ctx, from, r)
-	}
+	send := func(post request) (cid.Cid, error) { return c.getHead(ctx, from, post) }
+	head, err := tryPost(r, send)
 	if isFromGateway(statusOf(err)) {
 		if isFromGateway(from.statusFor(ctx, unknownBlock(r.client, base))) {
 			c.noteCache(from, failure(ErrUnreachable, err))
 			return cid.Undef
 		}
-		head, err = c.getHead(ctx, from, once) // The server may have only just returned.
+		r.effort = Once
+		head, err = tryPost(r, send) // The server may have only just returned.
 	}
 	if err != nil && !hurried(ctx, r.effort, err) {
 		from.postFailedAt.Store(new(time.Now()))

@@ -136,15 +136,59 @@ func TestAnOldCopyIsKnownByItsAgeUntilItExpiresOrAPOSTPassesIt(t *testing.T) {
 }
 
 func TestOnlyTheServerItselfShowsThatItServesBlocks(t *testing.T) {
-	for code, want := range map[int]bool{http.StatusOK: true, http.StatusBadRequest: true, http.StatusNotFound: false, http.StatusBadGateway: false} {
+	const ok, lacking, refused = http.StatusOK, http.StatusNotFound, http.StatusMethodNotAllowed
+	for _, tc := range []struct {
+		query, post int
+		age         string
+		want        error
+	}{
+		{ok, ok, "", nil},
+		{ok, refused, "", nil},
+		{ok, http.StatusNotImplemented, "1", nil},
+		{http.StatusBadRequest, refused, "", nil},
+		{lacking, ok, "", nil},
+		{ok, ok, "9", nil},
+		{lacking, refused, "", ErrMayBeCached},
+		{lacking, lacking, "", ErrMayBeCached},
+		{ok, refused, "9", ErrMayBeCached},
+		{http.StatusBadRequest, refused, "9", ErrMayBeCached},
+		{ok, lacking, "", ErrMayBeCached},
+		{ok, http.StatusBadGateway, "", ErrMayBeCached},
+		{http.StatusBadGateway, ok, "", ErrUnreachable},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			c, s := relayedFirst(t) // with a second address, which has every block
 			s.set(0, func(w http.ResponseWriter, r *http.Request) {
-				map[bool]http.HandlerFunc{true: c.at(adPath), false: status(code)}[r.URL.RawQuery == "" || code == http.StatusOK](w, r)
+				code := tc.post
+				if r.Method == http.MethodGet {
+					w.Header().Set("Age", tc.age)
+					code = map[bool]int{true: ok, false: tc.query}[r.URL.RawQuery == ""]
+				}
+				map[bool]http.HandlerFunc{true: c.at(adPath), false: status(code)}[code == ok](w, r)
 			})
-			if s.Serves(t.Context(), c.head) != want {
-				t.Errorf("with status %d past its cache, want %v", code, want)
+			if err := s.Serves(t.Context(), c.head); !errors.Is(err, tc.want) {
+				t.Errorf("%+v: got %v", tc, err)
 			}
 		})
 	}
+}
+
+func TestANewHeadShowsThatTheServerBehindACacheServesBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(cid.DagJSON)
+		old := c.extend()
+		s := newSites(t, c, 1)
+		s.set(0, func(w http.ResponseWriter, r *http.Request) {
+			if path.Base(r.URL.Path) == old.String() {
+				w.Header().Set("Age", "9")
+			}
+			map[bool]http.HandlerFunc{true: c.at(adPath), false: status(http.StatusForbidden)}[r.Method == http.MethodGet](w, r)
+		})
+		for _, want := range []error{ErrMayBeCached, nil} {
+			if err := s.Serves(t.Context(), old); !errors.Is(err, want) {
+				t.Fatalf("got %v, want %v", err, want)
+			}
+			s.follow(c.extend())
+		}
+	})
 }

@@ -97,10 +97,12 @@ func (c *Client) others(a *candidate) []*candidate {
 	return slices.DeleteFunc(slices.Clone(c.candidates), func(b *candidate) bool { return a == b })
 }
 
+var errNoAddr = fmt.Errorf("%w: no address is known", ErrUnreachable)
+
 // fetch runs f at the first address and, if that fails, at all the others. If all fail, the kind of error is that of the first.
 func fetch[T any](ctx context.Context, c *Client, first *candidate, search bool, f fetcher[T]) (value T, from *candidate, err error) {
 	if first == nil {
-		return value, nil, fmt.Errorf("%w: no address is known", ErrUnreachable)
+		return value, nil, errNoAddr
 	}
 	value, err = fetchFrom(ctx, c, first, search, f)
 	if err == nil {
