@@ -120,7 +120,7 @@ type Client struct {
 	lag        route.Lag
 	maxTimeout time.Duration
 
-	// router has no table until the index has described itself. keys is set before it, and routed after, until the URLs prove to be of two indexes.
+	// router has no table until the index has described itself. keys is set before it, and routed after, while the URLs are known to lead to one index.
 	router *route.Router[lookup.Query]
 	keys   atomic.Uint64
 	routed atomic.Bool

@@ -1,24 +1,24 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-var errUnsure = fmt.Errorf("%w: no provider was found, but too few of the find URLs have answered to show that they lead to one index", ErrUnavailable)
+var errUnsure = fmt.Errorf("%w: too few of the find URLs have answered to show that over half lead to one index", ErrUnavailable)
 
-// An identity is the cluster that a client's given URLs lead to. It never changes.
+// An identity is the cluster that over half of a client's given URLs are known to lead to. It never changes.
 type identity struct {
 	cluster string
 	// mark is the header lookup.ClusterHeader of its layout, which each of its answers has too.
 	mark string
-	// sure is set if over half of the given URLs are known to lead to it. Until then the others
-	// may be another index's, which has what this one lacks, so the client never says that nobody has something.
-	sure bool
 	// positions is set if it speaks protocol 4. number is then its name in a lookup.Mark.
 	positions bool
 	number    uint64
@@ -40,37 +40,37 @@ func (c *Client) admit(url, mark string) error {
 	return fmt.Errorf("%w: %s answered for another index", ErrUnavailable, url)
 }
 
-// identify returns the layout's cluster, or ErrMixedIndexes if a given URL leads to another.
-// One that does not answer is asked again with the next layout, since a client must
-// start while a URL is down. It takes most of the URLs to move a client to another cluster, as after a reindex.
-// Only the goroutine that fetches the layout may call it.
-func (c *Client) identify(layout fetchedLayout) (*identity, error) {
+// identify returns the layout's cluster, or ErrMixedIndexes if a given URL leads to another. It also fails unless
+// over half are known to lead to this one, since the others may be those of the index that is meant.
+// One that does not answer is asked again with the next layout. Only the goroutine that fetches the layout may call it.
+func (c *Client) identify(layout fetchedLayout, begun time.Time) (*identity, error) {
 	if layout.Cluster == "" {
-		return &identity{mark: layout.mark, sure: true}, nil
+		return &identity{mark: layout.mark}, nil
 	}
-	before, wait := c.identity.Load(), min(lookup.CompareWait, c.options.Timeout/4)
-	if c.routed.Load() && !before.sure { // no lookup waits for this, and a slow URL gets its chance
-		wait = c.options.Timeout
-	}
-	ctx, cancel := context.WithTimeout(c.life, wait)
+	ctx, cancel := c.withDeadline(begun)
 	defer cancel()
 	c.mu.Lock()
 	clusters := slices.Clone(c.clusters)
 	c.mu.Unlock()
-	sure, err := lookup.CompareURLs(c.given, clusters, layout.Layout, layout.source, func(url string) (string, error) {
-		theirs, err := c.fetchLayout(ctx, url)
-		return theirs.Cluster, err
+	wait := min(lookup.CompareWait, c.options.Timeout/4)
+	sure, err := lookup.CompareURLs(ctx, wait, c.given, clusters, layout.Layout, layout.source, func(ctx context.Context, url string) (string, error) {
+		for tries := 1; ; tries++ { // a balancer's next server may be up
+			if theirs, err := c.fetchLayout(ctx, url); !errors.Is(err, ErrUnavailable) || tries == minLayoutTries {
+				return cmp.Or(theirs.Cluster, layout.Cluster), err
+			}
+		}
 	})
 	c.mu.Lock()
 	c.clusters = clusters
 	c.mu.Unlock()
-	if err != nil {
+	switch before := c.identity.Load(); {
+	case err != nil:
 		return nil, err
+	case !sure && before != nil && before.cluster != "" && before.cluster != layout.Cluster:
+		return nil, fmt.Errorf("%w: %s leads to another than it did, and too few of the others answer", ErrMixedIndexes, layout.source)
+	case !sure:
+		return nil, errUnsure
 	}
 	number, err := strconv.ParseUint(layout.Cluster, 16, 64)
-	found := &identity{layout.Cluster, layout.mark, sure, err == nil && layout.Protocol >= lookup.Protocol4, number}
-	if !found.sure && before != nil && before.cluster != "" && before.cluster != found.cluster {
-		return nil, fmt.Errorf("%w: %s leads to another than it did, and too few of the others answer", ErrMixedIndexes, layout.source)
-	}
-	return found, nil
+	return &identity{layout.Cluster, layout.mark, err == nil && layout.Protocol >= lookup.Protocol4, number}, nil
 }

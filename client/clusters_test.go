@@ -66,7 +66,8 @@ func TestURLsOfTwoIndexesAreAnErrorUntilThatIsMended(t *testing.T) {
 
 func TestAURLThatWasSilentIsComparedLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		x, second, c := withSecondURL(t, "b", time.Hour)
+		x, second, ofTwo := withSecondURL(t, "b", time.Hour)
+		c := clientOf(t, x, append(ofTwo.given, x.urls[0])...)
 		start := time.Now()
 		x.wantTruth(c, 0)
 		if took := time.Since(start); took > lookup.CompareWait+100*time.Millisecond {
@@ -194,10 +195,37 @@ func TestAbsenceNeedsMostURLsToBeKnownToAgree(t *testing.T) {
 		want(clientOf(t, x, urls[:2]...), nil)
 		x.layout.Away = nil
 		down.Store("b")
-		time.Sleep(2 * refreshEvery)
-		want(ofTwo, ErrUnavailable) // which starts the next fetch
-		time.Sleep(refreshEvery)
 		want(ofTwo, nil)
+	})
+}
+
+func TestProvidersNeedMostURLsToBeKnownToAgree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second := leadingTo(""), leadingTo("")
+		x, urls := movable(t, first, second, leadingTo("a"))
+		c := clientOf(t, x, urls...)
+		if found, err := c.Find(t.Context(), hash(1)); !errors.Is(err, ErrUnavailable) {
+			t.Errorf("one URL of three gave %v, %v", found, err)
+		}
+		first.Store("a")
+		x.wantTruth(c, 1)
+		first.Store("")
+		for i := range 3 {
+			time.Sleep(maxLayoutAge + time.Second)
+			x.wantTruth(c, i)
+		}
+	})
+}
+
+func TestTheFirstLookupWaitsForASlowURLThatItNeeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, _, c := withSecondURL(t, "a", 3*time.Second)
+		x.wantTruth(c, 1)
+		_, _, c = withSecondURL(t, "a", time.Hour)
+		began := time.Now()
+		if _, err := c.Find(t.Context(), hash(1)); !errors.Is(err, ErrUnavailable) || time.Since(began) > DefaultTimeout {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
 	})
 }
 
@@ -284,6 +312,17 @@ func TestOneURLThatGivesItsConnectionsToTwoIndexesInTurnIsAnError(t *testing.T) 
 				t.Fatalf("lookup %d got %v, %v", i, found, err)
 			}
 			time.Sleep(lookup.AlternationLasts / 200)
+		}
+	})
+}
+
+// It gets the same bytes as a client whose URL has only the second index, where that answer is right.
+func TestKnownIssueAClientBelievesTheOnlyIndexThatItsBalancerHasShownIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, urls := movable(t, leadingTo("b"), leadingTo("a"))
+		c, _ := behindTCPBalancer(t, x, urls)
+		if found, err := c.Find(t.Context(), hash(1)); err != nil || len(found) > 0 {
+			t.Error("the bug is gone: take it out of the README's known issues and of docs/promises.md")
 		}
 	})
 }

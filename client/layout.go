@@ -107,7 +107,7 @@ func (c *Client) learn(h lookup.Header, from string, now time.Time) {
 		c.keys.Store(h.Keys)
 	}
 	age := now.Sub(c.refreshedAt())
-	if age.Abs() > maxLayoutAge || age > refreshEvery && (h.MapVersion > c.mapVersion.Load() || !c.identity.Load().sure || c.alternation.Err() != nil) {
+	if age.Abs() > maxLayoutAge || age > refreshEvery && (h.MapVersion > c.mapVersion.Load() || c.alternation.Err() != nil) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.refresh([]string{from})
@@ -132,6 +132,7 @@ func (c *Client) refresh(sources []string) {
 	}
 	c.fetching = true
 	go func() {
+		begun := time.Now()
 		layout, err := c.firstLayout(sources)
 		before := c.identity.Load()
 		if err == nil && !slices.Contains(c.given, layout.source) && layout.Cluster != before.cluster {
@@ -140,7 +141,7 @@ func (c *Client) refresh(sources []string) {
 		c.alternation.Check(c.probe)
 		var found *identity
 		if err == nil {
-			found, err = c.identify(layout)
+			found, err = c.identify(layout, begun)
 		}
 		c.mu.Lock()
 		if err == nil {
@@ -154,7 +155,7 @@ func (c *Client) refresh(sources []string) {
 			c.router.SetTable(c.newTable(layout))
 			c.routed.Store(true)
 			c.streams.ConnectAhead()
-		} else if errors.Is(err, ErrMixedIndexes) {
+		} else if errors.Is(err, ErrMixedIndexes) || errors.Is(err, errUnsure) {
 			c.routed.Store(false)
 		}
 		parked := c.parked

@@ -83,9 +83,6 @@ func (l *call) send(routed *route.Call[lookup.Query], q lookup.Query, now time.T
 // a retry would tell a server that damages one candidate which one was wanted.
 func (l *call) open(found *candidates, room *[]lookup.Entry) {
 	records, err := l.records(found, room)
-	if err == nil && len(records) == 0 && !l.client.identity.Load().sure {
-		err = errUnsure
-	}
 	if mixed := l.client.alternation.Err(); mixed != nil {
 		records, err = nil, mixed
 	}

@@ -14,6 +14,6 @@ The first version failed a lookup at once, so just after a reindex it could repo
 
 That settles another lead. Such a gateway is not ready while one of its two relays has never answered, and that is now true of all its lookups.
 
-**What is left.** A reader that asks find URLs directly still [takes providers from whichever index answers](bug-another-index.md). No pin could spare it the same cost.
+A reader that asks find URLs directly had [the same bug](bug-other-index-gives-removed-content.md).
 
 **Tests.** `TestAnAnswerNeedsMostRelaysToAgree` and `js/test/relay.test.ts` run each case of `client/testdata/relays.json` with content that is there, too. `clients/dead-relay-fails-restored-index` wanted one relay of two to be enough without a pin. It now has three, or two and a pin.

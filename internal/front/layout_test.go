@@ -1,6 +1,7 @@
 package front
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -137,7 +138,7 @@ func TestAFrontVouchesForTheNodesWithoutNamingThem(t *testing.T) {
 		front := c.start(&testNode{fronts: []index.Node{{URL: "http://front"}}}, false)
 		layout := front.layout()
 		urls := []string{"http://front", c.nodes[4].url}
-		sure, err := lookup.CompareURLs(urls, make([]string, 2), layout, urls[0], func(string) (string, error) { return "", io.EOF })
+		sure, err := lookup.CompareURLs(t.Context(), lookup.CompareWait, urls, make([]string, 2), layout, urls[0], func(context.Context, string) (string, error) { return "", io.EOF })
 		if !sure || err != nil || slices.Contains(slices.Concat(layout.Groups...), urls[1]) {
 			t.Errorf("got %v, %v from %+v", sure, err, layout)
 		}

@@ -90,9 +90,4 @@ export class Alternation {
       if (performance.now() < mixedUntil) throw new HushdexError('mixed-indexes', `${url} answers for several in turn`)
     }
   }
-
-  /** Throws unless a URL's word that nobody has something can be believed. */
-  admitAbsence(url: string): void {
-    if (this.doubts(url)) throw new HushdexError('mixed-indexes', `${url} has answered for several. Once that is mended, make a new client`)
-  }
 }

@@ -132,8 +132,7 @@ export class Hushdex {
       const all = (this.#relays = new Relays(relays, this.#fetch, this.#lag, (work) => this.#timed(work)))
       this.#relayPin = new Cached(() => this.#timed((signal) => this.#retries.run(() => all.pin(), signal)))
     } else if (this.#urls.length > 1) {
-      // No lag extends these waits, or one slow URL would hold up the others for as long as it liked.
-      this.#sameIndex = new SameIndex(this.#urls, this.#timeout, (url, timeout) => this.#timed((signal) => this.#layout(url, signal), timeout, () => 0))
+      this.#sameIndex = new SameIndex(this.#urls, this.#timeout, (url, signal) => this.#layout(url, signal), (work) => this.#timed(work))
     }
   }
 
@@ -157,10 +156,8 @@ export class Hushdex {
     const left = Math.max(end - performance.now(), 0)
     const records = await this.#timed((deadline) => unlessAborted(open(multihash, key, bucket, { signal: deadline, stale: end - left / 2 })), left, () => 0)
     this.#alternation.check()
-    if (records.length === 0) {
-      this.#alternation.admitAbsence(bucket.source)
-      this.#sameIndex?.admitAbsence()
-    }
+    const [doubted] = this.#doubtedURLs()
+    if (doubted !== undefined) throw new HushdexError('mixed-indexes', `${doubted} has answered for several. Once that is mended, make a new client`)
     return records
   }
 
@@ -198,6 +195,7 @@ export class Hushdex {
 
   async #lookUp(query: (bits: number) => Query, signal: AbortSignal, end: number): Promise<Answer> {
     await this.#sameIndex?.check()
+    for (const url of this.#doubtedURLs()) await this.#alternation.settle(url)
     const askPinned = async (pin: Pin): Promise<Answer> => this.#ask(pin, query(await this.#prefixBits(pin)), signal, end)
     if (this.#pin !== undefined) return askPinned(this.#pin)
     if (this.#relays !== undefined && this.#relayPin !== undefined) return this.#relays.withPin(this.#relayPin, askPinned, signal)
@@ -210,6 +208,12 @@ export class Hushdex {
       if (longer <= bits) throw error
       return this.#ask(undefined, query(longer), signal, end)
     }
+  }
+
+  /** Returns the URLs that have shown two indexes, unless over half of all are known to lead only to the client's. */
+  #doubtedURLs(): string[] {
+    const doubted = this.#urls.filter((url) => this.#alternation.doubts(url))
+    return doubted.length > 0 && this.#sameIndex?.isSureWithout(doubted) === true ? [] : doubted
   }
 
   /** Returns the prefix length whose buckets come closest to the wanted size. With a pin, no answer changes it. */

@@ -125,10 +125,12 @@ test('a silent index, an aborted lookup and a closed client', async () => {
   await Promise.all(lookups)
 })
 
-test('one find URL that works is enough', async () => {
+test('one find URL that works is enough, if the index lists the others', async () => {
   const fetch = (url: string): Promise<Response> => {
     if (url.includes('down')) return Promise.reject(new TypeError('fetch failed'))
-    return url.includes('frozen') ? new Promise(() => undefined) : Promise.resolve(honest({}))
+    if (url.includes('frozen')) return new Promise(() => undefined)
+    const layout = { keys: 50_000_000, cluster: 'a', groups: [['http://down.invalid', 'http://frozen.invalid', 'http://up.invalid']] }
+    return Promise.resolve(url.endsWith('/layout') ? Response.json(layout) : honest({}))
   }
   const index = new Hushdex({ index: ['http://down.invalid', 'http://frozen.invalid', 'http://up.invalid/'], pin, fetch })
   assert.equal((await index.find(cid)).length, 1)
@@ -222,6 +224,12 @@ for (const canClose of [true, false]) {
       await outcome()
     }
     assert.equal(await outcome(), canClose ? 0 : 'mixed-indexes')
+    ;[clusters, kept] = ['a', undefined]
+    for (let i = 0; i < 2; i++) {
+      now += 31_000
+      await outcome()
+    }
+    assert.equal(await outcome(), canClose ? 1 : 'mixed-indexes')
   })
 }
 
@@ -237,15 +245,20 @@ test('a slow URL does not keep a client from following a reindex', async () => {
   await index.find(cid)
   cluster = 'b'
   await assert.rejects(index.find(cid), { code: 'unavailable' })
-  await assert.rejects(index.find(cid), { code: 'mixed-indexes' })
   assert.equal((await index.find(cid)).length, 1)
 })
 
-test('nobody is said to have something only once most URLs are known to agree', async () => {
+test('an answer is given only once most URLs are known to agree', async () => {
   await assert.rejects(amongIndexes({ first: undefined, second: 'b' }).find(cid), { code: 'unavailable' })
-  assert.equal((await amongIndexes({ first: undefined, second: 'a' }).find(cid)).length, 1)
+  await assert.rejects(amongIndexes({ first: undefined, second: 'a' }).find(cid), { code: 'unavailable' })
   assert.deepEqual(await amongIndexes({ first: undefined, second: 'b' }, [createHash('sha256').update('http://first').digest('hex').slice(0, 16)]).find(cid), [])
   assert.deepEqual(await amongIndexes({ first: undefined, second: 'b', third: 'b' }).find(cid), [])
+})
+
+test('a URL that fails once is asked again, and counts while it is down', async () => {
+  let asked = 0
+  const index = amongIndexes({ get first() { return ++asked === 2 ? 'a' : undefined }, second: 'a' })
+  for (let i = 0; i < 3; i++) assert.equal((await index.find(cid)).length, 1)
 })
 
 test('the options choose the prefix', async () => {

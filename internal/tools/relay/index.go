@@ -85,8 +85,8 @@ func (x *oneIndex) compare() error {
 		soon, cancel := context.WithTimeout(context.Background(), lookup.CompareWait)
 		defer cancel()
 		var sure bool
-		sure, err = lookup.CompareURLs(x.urls, clusters, first.Layout, first.source, func(url string) (string, error) {
-			theirs := x.describe(soon, url)
+		sure, err = lookup.CompareURLs(soon, lookup.CompareWait, x.urls, clusters, first.Layout, first.source, func(ctx context.Context, url string) (string, error) {
+			theirs := x.describe(ctx, url)
 			return theirs.Cluster, theirs.err
 		})
 		if err == nil && !sure {

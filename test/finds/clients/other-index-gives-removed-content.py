@@ -1,0 +1,49 @@
+#!/usr/bin/env python3
+"""A direct reader lists another index's providers, for content that its own index has removed.
+
+MODE=urls (the default): a gateway and an app have three balancers' URLs, of which one leads to another index. They start while the
+other two are down. Once all is mended they must answer, and go on answering while two of the URLs are down.
+MODE=balancer: an app that cannot close connections, as in a browser, has seen two indexes behind its one URL.
+
+CONTROL=1 leaves the second index out. Needs node 20."""
+
+from common import *
+from readers import Balancer, app, gateway
+
+
+def test(w: World) -> tuple[bool, str]:
+    js, kept, removed = w.js_client(), cid_of("kept"), cid_of("removed")
+    right, other = w.up("right", PORT, "--nodes", "3"), w.up("other", PORT + 100, "--nodes", "3")
+    right.publish("alice", "site", [kept])
+    for cluster in right, other:
+        cluster.publish("alice", "old", [removed])
+    w.run("publish", "--ingest", right.ingest[0], "--dir", right.dir + "-alice", "--context", "old", "--remove")
+    a, b = right.find[0], (right if CONTROL else other).find[0]
+
+    if os.environ.get("MODE") == "balancer":
+        one = Balancer(PORT + 81)
+        ask = app(w, js, {"index": one.url, "asBrowser": True})
+        for url in a, b, a, b:
+            one.lead_to(url)
+            ask(kept)
+        wrong = until(lambda: ask(removed) == "found", 35, 0.5)
+        return wrong, "the app listed removed content after it had seen both indexes: %s" % wrong
+
+    balancers = [Balancer(PORT + 81), Balancer(PORT + 82), Balancer(PORT + 83, b)]
+    urls = [each.url for each in balancers]
+    readers = {"gateway": gateway(w, PORT + 80, "--index", ",".join(urls)), "app": app(w, js, {"index": urls})}
+    wrong = [name for name, ask in readers.items() if ask(removed) == "found"]
+
+    def all_are_right() -> bool:
+        return all((ask(kept), ask(removed)) == ("found", "nobody") for ask in readers.values())
+
+    for each in balancers:
+        each.lead_to(a)
+    available = until(all_are_right, 10, 0.5)
+    for each in balancers[:2]:
+        each.lead_to()
+    available = available and not until(lambda: not all_are_right(), 3, 0.2)
+    return bool(wrong) or not available, "listed removed content: %s; answered once mended, also with two URLs down: %s" % (wrong, available)
+
+
+main(test)
