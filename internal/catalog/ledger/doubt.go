@@ -33,6 +33,8 @@ func (x *tx) accept(publisher peer.ID, ad cid.Cid) *Refusal {
 	reading := x.editReading(publisher)
 	named := reading != nil && ad.Defined()
 	switch {
+	case named && reading.Doubt == MayPrecedeSkip && reading.Blocked == ad && x.mayBeAbandoned(publisher, ad):
+		x.openList(publisher, x.listOf).Blind = 0
 	case named && reading.Doubt != NoDoubt && reading.Blocked == ad:
 		x.chain(publisher).Accepted = Acceptance{ad, reading.Doubt}
 	case named && reading.Unconfirmed.Defined() && (reading.Unconfirmed == ad || x.heardOf(ad, publisher)):
@@ -57,6 +59,11 @@ func (x *tx) checkHarmless(publisher peer.ID, op *Op) *Refusal {
 	x.trackPlace(publisher, op)
 	if !op.Action.Changes() {
 		return nil
+	}
+	if x.mayBeAbandoned(publisher, op.Ad.CID) {
+		return refuse(InDoubt, "it was rejected before a missing advertisement was skipped, where the chain may have forked and abandoned it; "+
+			"if the provider confirms that the chain has not, `hushdex provider accept %s` applies all that were rejected; "+
+			"otherwise `hushdex provider skip %[1]s --ad %s` leaves this one out", publisher, op.Ad.CID)
 	}
 	if refusal := x.checkProvisional(publisher, &op.Ad); refusal != nil {
 		return refusal

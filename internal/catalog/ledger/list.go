@@ -52,6 +52,8 @@ type OpenList struct {
 	OvertakenAt index.Position
 	// Passed is the Sequence up to which its items are deleted, because another chain has applied that one.
 	Passed uint64
+	// Blind is the chain's, at the time of that order, or 0 once the operator has accepted what is listed before it.
+	Blind uint64
 }
 
 // overtakes reports whether a marked advertisement was rejected before that, and so could undo later ones.
@@ -65,6 +67,7 @@ func (l *OpenList) code(c *coder) {
 	number(c, &l.OvertakenAt)
 	if c.has(sixthEncoding) {
 		number(c, &l.Passed)
+		number(c, &l.Blind)
 	}
 }
 
@@ -131,6 +134,9 @@ func (x *tx) readList(publisher, provider peer.ID, search bool) {
 				l.OvertakenAt = max(l.OvertakenAt, last.At)
 			}
 		}
+	}
+	if x.under(sixthVersion) {
+		l.Blind = x.chain(publisher).Blind
 	}
 	x.setList(publisher, provider, l)
 	x.wake(publisher)
@@ -287,6 +293,16 @@ func (s *state) abandoned(publisher peer.ID, sequence uint64) bool {
 		}
 	}
 	return sequence > onBranch
+}
+
+// mayBeAbandoned reports whether the list that is being read had rejected ad before its chain skipped a missing advertisement.
+// Only that one's link could show that the chain has not forked from before ad.
+func (s *state) mayBeAbandoned(publisher peer.ID, ad cid.Cid) bool {
+	if s.listOf == "" {
+		return false
+	}
+	m := s.markFor(ad, publisher)
+	return m.Provider != "" && m.Reason != "" && m.Sequence < s.openList(publisher, s.listOf).Blind
 }
 
 // advanceList applies a step in the Scope of a list.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/platform/auth"
 )
 
 // doomedBranch returns the heads of a stretch that would remove the context "site", or bring back hash 9, if it were applied again.
@@ -203,5 +204,38 @@ func TestAForkWhoseFirstAdvertisementIsSkippedStillAbandonsWhatWasListed(t *test
 		w.allowPublisher(provider, p.id)
 		p.sync()
 		w.wantState(ledger.Rejected, abandoned)
+	}
+}
+
+func TestWhatWasListedBeforeAMissingAdvertisementWaitsForTheOperator(t *testing.T) {
+	for verb, want := range map[ledger.Verb][]string{ledger.Skip: {"kept=m@"}, ledger.Accept: nil} {
+		w := newWorld(t)
+		p, provider := w.publisher("p"), peerID("provider")
+		w.allowPublisher(provider, p.id)
+		p.publishFor(provider, p.adding("kept", "m", 1))
+		p.sync()
+		w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: provider, Publisher: p.id})
+		p.publishFor(provider, removing("kept"))
+		doubted := p.head
+		if verb == ledger.Accept { // which is for the whole list
+			p.publishFor(provider, p.adding("more", "m", 4))
+		}
+		p.sync()
+		w.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
+		w.failing[p.add("lost", "m", 2)] = fetch.ErrMissing
+		p.publishFor(provider, p.adding("new", "m", 3))
+		p.sync()
+		w.allowPublisher(provider, p.id)
+		_ = p.try()
+		w.wantState(ledger.Waiting, doubted)
+		w.wantFound(1, "kept=m@")
+		operator := w.Client(auth.Admin)
+		operator.Scope.List = provider
+		if _, err := operator.Send(w.now, &ledger.Order{Verb: verb, Peer: p.id, Ad: doubted})(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		p.sync()
+		w.wantFound(1, want...)
+		w.wantFound(3, "new=m@")
 	}
 }

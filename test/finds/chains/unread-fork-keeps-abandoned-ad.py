@@ -30,6 +30,10 @@ def test() -> tuple[bool, str]:
     server.missing.add(str(chain.ad(b"lost", hashes("lost", 5))))
     head = publish("rejected", b"new", hashes("new", 5), provider=provider.id)
     c.admin("provider", "allow-publisher", provider.id, chain.id)
+    need(lambda: c.state(head) == "acknowledged" or c.state(abandoned) == "waiting", 30, "the list to be read")
+    if not CONTROL and c.state(abandoned) == "waiting":  # Only the operator can know of the fork.
+        time.sleep(5)
+        c.admin("provider", "skip", chain.id, "--ad", str(abandoned), check=False)
     c.wait(head)
     found = c.found(kept, provider.id)
     return found < 5, "the abandoned removal is %s, and %d of 5 acknowledged hashes are listed" % (c.state(abandoned), found)
