@@ -36,7 +36,9 @@ func (c *Client) admit(url, mark string) error {
 		}
 	}
 	c.mu.Unlock()
-	c.askGivenURLs()
+	if c.askGivenURLs(); mark == "" {
+		return fmt.Errorf("%w: %s names no index, as when it is still starting", ErrUnavailable, url)
+	}
 	return fmt.Errorf("%w: %s answered for another index", ErrUnavailable, url)
 }
 

@@ -347,3 +347,22 @@ func TestAClientThatRestsDoesNotForgetASecondIndex(t *testing.T) {
 		}
 	})
 }
+
+func TestAServerThatIsStartingIsNotCalledAnotherIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x := newFakeIndex(t)
+		x.noStreams.Store(true)
+		var starting atomic.Bool
+		c := clientOf(t, x, x.network.Serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !starting.Load() {
+				w.Header().Set(lookup.ClusterHeader, "a")
+			}
+			x.serve(w, r, 1)
+		})))
+		x.wantTruth(c, 1)
+		starting.Store(true)
+		if _, err := c.Find(t.Context(), hash(1)); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "still starting") {
+			t.Errorf("got %v", err)
+		}
+	})
+}

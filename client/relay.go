@@ -1,9 +1,7 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -47,7 +45,7 @@ type relay struct {
 	streams, updates *stream.SealedPool
 	// handshakes is nil without TLS, and for a transport that does not tell of its connections.
 	handshakes handshakes
-	// heard is set by any response, and probing while it is being found out whether the relay is down.
+	// heard is set by any response since it was last examined, and probing while it is being found out whether the relay is down.
 	heard, probing, down atomic.Bool
 	// plain is set if its last response to OPTIONS showed other software, which retries nothing and passes copies on.
 	plain  atomic.Bool
@@ -121,7 +119,7 @@ func (r *relay) suspect() {
 			if r.down.Load() {
 				sleep(life, downFor)
 			}
-			if r.probe() {
+			if (<-r.examine()).Val.(condition).up {
 				if r.client.pin == nil { // it may have been started again, for another index
 					r.askForPin(time.Now().Add(probeWait), make(chan offeredPin, 1))
 				}
@@ -139,70 +137,6 @@ func (r *relay) suspect() {
 func (r *relay) avoid() {
 	r.down.Store(true)
 	r.suspect()
-}
-
-func (r *relay) probe() (up bool) {
-	r.heard.Store(false)
-	status, _, err := r.options()
-	if err != nil {
-		return errors.Is(err, context.DeadlineExceeded) && r.heard.Load() // its answer may be behind others
-	}
-	return status < http.StatusBadGateway // which a balancer before a dead relay gives
-}
-
-// A condition is what a relay shows of itself, when a request through it is late or has lost its connection.
-type condition struct {
-	// gone is set if it refuses connections, or a balancer says that it does.
-	gone bool
-	// silent is set if it did not respond, and jammed if late answers were arriving meanwhile, which may be why.
-	silent, jammed bool
-	// evicting is set if it may have closed a connection because of the index's answers.
-	evicting bool
-}
-
-// examine returns a channel that gets a condition. Lookups share the request.
-func (r *relay) examine() <-chan singleflight.Result {
-	return r.asking.DoChan("", func() (any, error) {
-		asked := time.Now()
-		status, header, err := r.options()
-		if err != nil && !errors.Is(err, context.DeadlineExceeded) { // its own connection may have been evicted
-			status, header, err = r.options()
-		}
-		if err == nil && status < http.StatusBadGateway && status != http.StatusTooManyRequests {
-			r.plain.Store(header.Get(ohttp.RetriesHeader) == "")
-		}
-		silent := errors.Is(err, context.DeadlineExceeded)
-		return condition{
-			gone: err != nil && !silent || status >= http.StatusBadGateway, silent: silent, jammed: r.client.lag.Allowance(asked) >= probeWait,
-			evicting: silent || status == http.StatusTooManyRequests || header.Get(ohttp.EvictingHeader) != "",
-		}, nil
-	})
-}
-
-func (r *relay) mayHaveEvicted(ctx context.Context) bool {
-	select {
-	case found := <-r.examine():
-		return found.Val.(condition).evicting
-	case <-ctx.Done():
-		return true
-	}
-}
-
-// options asks the relay something that it answers by itself.
-func (r *relay) options() (status int, _ http.Header, _ error) {
-	ctx, cancel := context.WithTimeout(r.client.life, probeWait)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodOptions, r.url, nil)
-	if err != nil {
-		return 0, nil, err
-	}
-	request.Header = http.Header{"User-Agent": nil}
-	response, err := r.pool.RoundTrip(request)
-	if err != nil {
-		return 0, nil, cmp.Or(ctx.Err(), err)
-	}
-	response.Body.Close()
-	return response.StatusCode, response.Header, nil
 }
 
 func sleep(ctx context.Context, d time.Duration) {

@@ -194,3 +194,20 @@ func TestAStarvedConnectionShowsTheIndexNoRepeat(t *testing.T) {
 		}
 	}
 }
+
+// The index has answered at once, and so knows that the repeat comes from a reader whose link it has filled.
+func TestKnownIssueOtherRelaySoftwareShowsTheIndexARepeatFromAFullLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, now := newFakeGateway(t), time.Now()
+		g.manyServers = true
+		transport := &http.Transport{DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := g.network.Dial(ctx, network, addr)
+			return starvedConn{conn, now.Add(-time.Second), now.Add(1500 * time.Millisecond)}, err
+		}}
+		defer transport.CloseIdleConnections()
+		g.wantTruth(g.client(0, Options{Relay: g.network.Serve(g), Pin: g.pin(3, 8).String(), Transport: postsOnly{transport}}), 1)
+		if len(g.take()) == 1 {
+			t.Error("the bug is gone: take it out of the README's known issues and of docs/privacy.md")
+		}
+	})
+}

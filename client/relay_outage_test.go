@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -13,8 +14,11 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/ohttp/streamserver/streamtest"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 func TestALostRelayExtendsNoTimeout(t *testing.T) {
@@ -214,4 +218,64 @@ func (o thawedOnly) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	<-r.Context().Done()
 	return nil, r.Context().Err()
+}
+
+func TestSlowAnswersKeepNoLookupAtAFrozenRelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		g.respond = func(w http.ResponseWriter, _ *http.Request, _ int, queries []lookup.Query) {
+			time.Sleep(900 * time.Millisecond)
+			g.send(w, honest(queries))
+		}
+		sound := &http.Transport{DialContext: g.network.Dial}
+		defer sound.CloseIdleConnections()
+		c := g.client(0, Options{Relays: []string{"http://127.0.0.1/a", g.relay}, Pin: g.pin(3, 8).String(), Transport: thawedOnly{g.relay, sound}})
+		var looking sync.WaitGroup
+		for i := range 50 {
+			looking.Go(func() {
+				if _, err := c.Find(t.Context(), hash(i)); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(50 * time.Millisecond)
+		}
+		looking.Wait()
+	})
+}
+
+// The first try's answer is late, and the front refuses the copy, as through a relay of release 949f21bb.
+func TestACopyThatAPlainRelayPassedOnFailsNoLookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, from := newFakeGateway(t), time.Now().Add(time.Second)
+		var had sync.Map
+		plain := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodOptions {
+				return
+			}
+			sealed, _ := io.ReadAll(r.Body)
+			if _, again := had.LoadOrStore(string(sealed), true); again {
+				w.WriteHeader(http.StatusBadGateway)
+				return
+			}
+			r.Body = io.NopCloser(bytes.NewReader(sealed))
+			g.ServeHTTP(w, r)
+		})
+		relay := g.serveRelay(web.Config{MaxBody: ohttp.MaxRequestSize, Handler: func(r *web.Request) {
+			conn := r.Conn.NetConn()
+			streamtest.Web(plain, http.Header{ohttp.BindingHeader: {ohttp.Binding(conn, conn.RemoteAddr())}}).Handler(r)
+		}})
+		var dials atomic.Int32
+		dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := g.network.Dial(ctx, network, addr)
+			if dials.Add(1) == 1 {
+				conn = starvedConn{conn, from, from.Add(3 * time.Second)}
+			}
+			return conn, err
+		}
+		c := g.client(0, Options{Relay: "http://" + relay, Pin: g.pin(3, 8).String(), Transport: &http.Transport{DialContext: dial}})
+		g.wantTruth(c, 0)
+		time.Sleep(time.Until(from) + time.Millisecond)
+		g.wantTruth(c, 1)
+		time.Sleep(time.Minute) // for the connection's read
+	})
 }

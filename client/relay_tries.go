@@ -48,6 +48,8 @@ type tries struct {
 	order    []*relay
 	newest   sealing
 	sealings int
+	// copied is set once any has been sent twice.
+	copied bool
 	// left counts the tries that may still begin, and pending those that have not ended.
 	left, pending int
 	results       chan tried
@@ -106,7 +108,7 @@ func (t *tries) run(ctx context.Context) (_ *relay, err error) {
 			t.afterSilence(ctx)
 		case found := <-t.examined:
 			t.examined = nil
-			if c := found.Val.(condition); c.gone || c.silent && !c.jammed && len(t.order) > 1 {
+			if c := found.Val.(condition); c.gone || c.frozen && len(t.order) > 1 {
 				t.sealAnew(ctx)
 			}
 		case <-ctx.Done():
@@ -146,6 +148,7 @@ func (t *tries) afterSilence(ctx context.Context) {
 	if again.relay.plain.Load() || t.request.Path == records.Path { // the index knows which updates are one reader's anyway
 		t.sealAnew(ctx)
 	} else if again.isCopy = true; t.admitTry(max(len(t.order)-t.sealings, 0)) {
+		t.copied = true
 		t.start(ctx, again)
 	}
 }
@@ -202,12 +205,16 @@ func (t *tries) judge(ctx context.Context, got tried) (again bool, err error) {
 	default:
 		got.relay.suspect()
 		_, unsent := errors.AsType[ohttp.NotSentError](got.err)
-		again = !got.isCopy && (unsent || errors.Is(got.err, errNoStream) || !got.relay.mayHaveEvicted(ctx))
+		again = !got.isCopy && (unsent || errors.Is(got.err, errNoStream) || !got.relay.awaitCondition(ctx).evicting)
 		return again, fmt.Errorf("%w: through the relay %s: %w", ErrUnavailable, got.relay.url, got.err)
 	}
 	if got.streamed != nil && status == http.StatusServiceUnavailable {
 		got.relay.avoid()
 		return true, err
+	}
+	if got.streamed != nil && status == http.StatusBadGateway && t.copied { // a plain relay has passed both on, and a front has refused the second
+		got.relay.awaitCondition(ctx)
+		return got.relay.plain.Load(), err
 	}
 	return !got.retried && (errors.Is(err, ErrUnavailable) || errors.Is(err, ErrStalePin)), err
 }

@@ -16,11 +16,11 @@ Found by a model that did not write the code.
 
 **Cost.**
 
-- A frozen relay holds its lookups for about 3 s, where it took one. They fail if answers are also arriving slowly.
+- A frozen relay holds its lookups for about 3 s, where it took one. They fail if [the link is also full](bug-slow-answers-keep-frozen-relay.md).
 - A lookup fails if its connection goes silent for good after the relay has had it.
 - A POST now fails where a stream's lookup did: if the relay's only front, or its whole way to the index, is lost after it has forwarded the request, or if the connection closes within a minute of an eviction.
 - A relay takes 16 MiB more, and a lookup that is late costs it an `OPTIONS` and up to three small requests.
 
-**What is left.** Other relay software, and that of 949f21bb, passes repeats on. A reader with several relays that sees nothing arrive for 2 s must take its relay for frozen.
+**What is left.** Other relay software, and that of 949f21bb, passes repeats on, which `TestKnownIssueOtherRelaySoftwareShowsTheIndexARepeatFromAFullLink` shows. Only the reader can retry there, so the first two attempts above are all that it could do. A reader with several relays that sees nothing arrive for 2 s must take its relay for frozen.
 
 **Tests.** `TestFillingTheRelaysMemoryShowsNoReadersLookups`, `TestAJammedLinkMovesNoTryOfAPOST`, `TestAStarvedConnectionShowsTheIndexNoRepeat`, `TestABurstOfRelayedLookupsCrossesANarrowLink`, and the last four in `js/test/relay.test.ts`.

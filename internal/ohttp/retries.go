@@ -9,4 +9,6 @@ const (
 	RetriesHeader = "Hushdex-Retries"
 	// EvictingHeader comes with its response to OPTIONS, if it has closed a connection to free memory within the last minute.
 	EvictingHeader = "Hushdex-Evicting"
+	// LinkTestHeader asks it for a response to OPTIONS that is as long as a usual answer. A reader can so time its link without the index.
+	LinkTestHeader = "Hushdex-Link-Test"
 )

@@ -4,7 +4,9 @@ import { Lag } from './lag.js'
 import { hedgeAfterMs } from './retries.js'
 
 /** Holds a sealed response of the smallest size. */
-const usualResponseSize = 17 * 1024
+export const usualResponseSize = 17 * 1024
+/** Ask `hushdex relay` for a response to OPTIONS that is as long as a usual answer. */
+export const linkTestHeaders = { 'Hushdex-Link-Test': '1' }
 /** A test of the link ends just before the lookups beside it would be repeated. */
 const testMs = 0.9 * hedgeAfterMs
 
@@ -39,7 +41,7 @@ export class RelayLink {
       this.jammed.note(asked)
       over.abort()
     }, testMs)
-    const init = { method: 'OPTIONS', headers: { 'Hushdex-Link-Test': '1' }, signal: over.signal }
+    const init = { method: 'OPTIONS', headers: linkTestHeaders, signal: over.signal }
     const tests = relays.map((relay) => request(fetch, relay, init, usualResponseSize))
     const failed = Promise.all(tests.map((test) => test.catch(() => undefined)))
     await abortable(Promise.race(tests.map((test) => test.catch(() => failed))), over.signal).catch(() => undefined)

@@ -4,6 +4,7 @@ import { type Fetch, type Reply, request } from './http.js'
 import type { Lag } from './lag.js'
 import type { Pin } from './pin.js'
 import { RelayClusters, UnsureError } from './relay-clusters.js'
+import { linkTestHeaders, usualResponseSize } from './relay-link.js'
 import { type Offer, fetchPin, pinPollMs, withRelayPin } from './relay.js'
 
 /** How long a relay that is suspected has to show that it is there. */
@@ -14,7 +15,9 @@ const downMs = 3000
 const othersMs = 500
 /** Outlasts the 3 s for which a relay keeps a pin. */
 const agreementMs = 3500
-const maxProbeSize = 16 * 1024
+/** Leaves a lookup time to go to another relay within the default timeout. */
+const linkTestMs = 750
+const linkTestSize = 16 * 1024
 
 export interface Relay {
   readonly url: string
@@ -33,6 +36,8 @@ export const retriesHeader = 'Hushdex-Retries'
 
 /** What a relay shows of itself, when a request through it is late or has lost its connection. */
 interface Condition {
+  /** Set if it responded, or if its answers were arriving. */
+  up: boolean
   /** Set if it refuses connections, or if there are others and it is silent on a link that is not full. */
   lost: boolean
   /** Set if it may have closed a connection because of the index's answers. */
@@ -74,10 +79,7 @@ export class Relays {
   suspect(relay: Relay): void {
     if (this.all.length === 1 || relay.probing === true) return
     relay.probing = true
-    const asked = performance.now()
-    void this.#options(relay).then((reply) => {
-      // A balancer before a dead relay gives 502 or more. The probe's answer may be behind others, or be kept from a page.
-      const up = typeof reply === 'string' ? relay.heardAt >= asked : reply.status < 502
+    void this.examine(relay).then(({ up }) => {
       relay.probing = false
       relay.downAt = up ? undefined : performance.now()
       if (up && this.#needsPins) void this.#askForPin(relay) // it may have been started again, for another index
@@ -96,20 +98,37 @@ export class Relays {
     const asked = performance.now()
     let reply = await this.#options(relay)
     if (reply === 'failed') reply = await this.#options(relay) // its own connection may have been evicted
-    if (reply === 'silent') return { lost: this.all.length > 1 && this.lag.allowance(asked) < probeMs, evicting: true }
-    if (reply === 'failed' || reply.status >= 502) return { lost: true, evicting: false }
+    // The response may be behind answers, or be kept from a page.
+    const heard = (): boolean => relay.heardAt >= asked
+    if (reply === 'silent') {
+      const lost = this.all.length > 1 && (this.lag.allowance(asked) < probeMs || await this.#silentOnAClearLink(relay, heard))
+      return { up: heard(), lost, evicting: true }
+    }
+    if (reply === 'failed') return { up: heard(), lost: true, evicting: false }
+    if (reply.status >= 502) return { up: false, lost: true, evicting: false } // as from a balancer before a dead relay
     if (reply.status !== 429) relay.plain = !reply.headers.has(retriesHeader)
-    return { lost: false, evicting: reply.status === 429 || reply.headers.has('Hushdex-Evicting') }
+    return { up: true, lost: false, evicting: reply.status === 429 || reply.headers.has('Hushdex-Evicting') }
+  }
+
+  /**
+   * Tells whether answers are late because of the link, or only of the index.
+   * Returns whether a relay stays silent while another's own response, as long as an answer, gets through.
+   */
+  async #silentOnAClearLink(relay: Relay, heard: () => boolean): Promise<boolean> {
+    if (heard()) return false
+    const tests = this.all.filter((other) => other !== relay).map((other) => this.#options(other, linkTestMs, linkTestHeaders))
+    const [own, ...others] = await Promise.all([this.#options(relay, linkTestMs), ...tests])
+    return own === 'silent' && !heard() && others.some((reply) => typeof reply !== 'string' && reply.body.length >= linkTestSize)
   }
 
   /** Asks a relay something that it answers by itself. */
-  async #options(relay: Relay): Promise<Reply | 'silent' | 'failed'> {
+  async #options(relay: Relay, waitMs = probeMs, headers: Record<string, string> = {}): Promise<Reply | 'silent' | 'failed'> {
     const late = new AbortController()
     const timer = setTimeout(() => {
       late.abort()
-    }, probeMs)
+    }, waitMs)
     try {
-      return await abortable(request(this.fetch, relay.url, { method: 'OPTIONS', signal: late.signal }, maxProbeSize), late.signal)
+      return await abortable(request(this.fetch, relay.url, { method: 'OPTIONS', headers, signal: late.signal }, usualResponseSize), late.signal)
     } catch {
       return late.signal.aborted ? 'silent' : 'failed'
     } finally {

@@ -41,7 +41,8 @@ export class SameIndex {
   admit(url: string, mark: string | null): void {
     if (mark === this.#known?.mark) return
     this.#doubted = true
-    if (mark !== null) this.#agreeing.delete(url)
+    if (mark === null) throw new HushdexError('unavailable', `${url} names no index, as when it is still starting`)
+    this.#agreeing.delete(url)
     throw new HushdexError('unavailable', `${url} answered for another index`)
   }
 

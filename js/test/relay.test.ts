@@ -242,3 +242,16 @@ test('frozen relays are waited for together', async () => {
   const readers = Array.from({ length: 20 }, () => new Hushdex({ relay: ['https://frozen-1.test', 'https://frozen-2.test', relay], pin: pinOf(7), fetch }))
   for (const records of await Promise.all(readers.map((index) => index.find(multihash)))) assert.equal(records.length, 1)
 })
+
+test('slow answers keep no lookup at a frozen relay', async (t) => {
+  const behind = client(() => setTimeout(900, frames(compact('response'))))
+  const fetch = (url: string, init: RequestInit): Promise<Response> => {
+    if (url.includes('frozen')) return new Promise(() => undefined)
+    return init.method === 'OPTIONS' ? Promise.resolve(new Response(new Uint8Array(16 * 1024))) : behind.fetch(url, init)
+  }
+  const index = new Hushdex({ relay: ['https://frozen.test', relay], pin: pinOf(7), fetch })
+  const draws = [0, 0.5, 0.5, 0] // the first lookup begins at the frozen one, and the second at the other
+  t.mock.method(Math, 'random', () => draws.shift() ?? 0)
+  const lookups = [index.find(multihash), setTimeout(1500).then(() => index.find(multihash))]
+  for (const records of await Promise.all(lookups)) assert.equal(records.length, 1)
+})

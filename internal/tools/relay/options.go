@@ -10,9 +10,6 @@ import (
 	"github.com/hushdex/hushdex/internal/web"
 )
 
-// linkTestHeader asks for linkTest, which is as long as a usual answer. A reader can so time its link without the index.
-const linkTestHeader = "Hushdex-Link-Test"
-
 var linkTest = make([]byte, ohttp.PaddedSize(0))
 
 // serveOptions answers a browser's preflight, and a reader that asks about the relay itself.
@@ -21,13 +18,13 @@ func serveOptions(in *web.Request) {
 		return
 	}
 	fields := append(slices.Clip(commonFields), retriesField,
-		web.Field{Name: "Access-Control-Allow-Headers", Value: "Content-Type"},
+		web.Field{Name: "Access-Control-Allow-Headers", Value: "Content-Type, " + ohttp.LinkTestHeader},
 		web.Field{Name: "Access-Control-Allow-Methods", Value: http.MethodOptions},
 		web.Field{Name: "Access-Control-Max-Age", Value: "86400"})
 	if time.Since(in.Conn.LastEviction()) < time.Minute {
 		fields = append(fields, web.Field{Name: ohttp.EvictingHeader, Value: "1"})
 	}
-	if in.Header(strings.ToLower(linkTestHeader)) == "" {
+	if in.Header(strings.ToLower(ohttp.LinkTestHeader)) == "" {
 		in.Response.Send(web.NewHead(http.StatusNoContent, fields...), nil, true)
 	} else {
 		in.Response.Send(web.NewHead(http.StatusOK, append(fields, web.Field{Name: "Content-Type", Value: "application/octet-stream"})...), linkTest, true)

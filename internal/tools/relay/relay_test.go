@@ -90,7 +90,7 @@ func TestAReaderCanTimeItsLinkWithoutTheIndex(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		url, reader := start(t, func(http.ResponseWriter, *http.Request) { t.Error("the index was asked") })
 		test := must(http.NewRequest(http.MethodOptions, url, nil))
-		test.Header.Set(linkTestHeader, "1")
+		test.Header.Set(ohttp.LinkTestHeader, "1")
 		response, err := reader.Do(test)
 		if err != nil {
 			t.Fatal(err)

@@ -3,9 +3,11 @@
 import contextlib
 import itertools
 import json
+import queue
 import socket
 import subprocess
 import threading
+import time
 from collections.abc import Callable
 
 from common import World, get
@@ -15,7 +17,7 @@ Reader = Callable[[str], str]
 APP = """
 import { createInterface } from 'node:readline'
 import { Hushdex } from './dist/index.js'
-const { asBrowser, ...options } = JSON.parse(process.argv[1])
+const { asBrowser, apartMs = 0, ...options } = JSON.parse(process.argv[1])
 if (asBrowser) {
   options.fetch = (url, init) => {
     const headers = new Headers(init.headers)
@@ -24,14 +26,15 @@ if (asBrowser) {
   }
 }
 const index = new Hushdex(options)
-const ask = (cid) => index.find(cid).then((r) => (r.length ? 'found' : 'nobody'), () => 'error')
+const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms))
+const ask = (cid, i) => pause(i * apartMs).then(() => index.find(cid)).then((r) => (r.length ? 'found' : 'nobody'), () => 'error')
 console.log('ready')
 for await (const line of createInterface(process.stdin)) console.log((await Promise.all(line.split(' ').map(ask))).join(' '))
 """
 
 
 def app(w: World, js: str, options: dict[str, object]) -> Reader:
-    """Starts the TypeScript client, which looks up all CIDs of a line at once. With the option asBrowser, it cannot close connections."""
+    """Starts the TypeScript client, which looks up a line's CIDs side by side, apartMs apart. With asBrowser, it cannot close connections."""
     argv = ["node", "--input-type=module", "--eval", APP, json.dumps(options)]
     node = subprocess.Popen(argv, cwd=js, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
     w.children.append(node)
@@ -55,7 +58,9 @@ def gateway(w: World, port: int, *flags: str) -> Reader:
 
 
 class Balancer:
-    """A balancer of TCP."""
+    """A balancer of TCP. What it passes on, in either direction, takes delay seconds."""
+
+    delay = 0.0
 
     def __init__(self, port: int, *urls: str) -> None:
         self.url, self.listener, self.open = "http://127.0.0.1:%d" % port, socket.create_server(("127.0.0.1", port)), []
@@ -72,16 +77,26 @@ class Balancer:
     def serve(self) -> None:
         while True:
             near = self.listener.accept()[0]
-            if not (port := next(self.ports, 0)):
+            try:
+                far = socket.create_connection(("127.0.0.1", next(self.ports)))
+            except (StopIteration, OSError):
                 near.close()
                 continue
-            far = socket.create_connection(("127.0.0.1", port))
             self.open += [near, far]
             for ends in (near, far), (far, near):
                 threading.Thread(target=self.copy, args=ends, daemon=True).start()
 
     def copy(self, source: socket.socket, to: socket.socket) -> None:
+        parts = queue.SimpleQueue()
+        threading.Thread(target=self.deliver, args=(parts, to), daemon=True).start()
         with contextlib.suppress(OSError):
             while data := source.recv(65536):
+                parts.put((time.time() + self.delay, data))
+        parts.put(None)
+
+    def deliver(self, parts: queue.SimpleQueue, to: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            for due, data in iter(parts.get, None):
+                time.sleep(max(0, due - time.time()))
                 to.sendall(data)
             to.shutdown(socket.SHUT_WR)
