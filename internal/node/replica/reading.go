@@ -13,8 +13,10 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica/disk"
 	"github.com/hushdex/hushdex/internal/node/replica/lease"
 	"github.com/hushdex/hushdex/internal/node/replica/pace"
+	"github.com/hushdex/hushdex/internal/node/replica/recall"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 var (
@@ -45,6 +47,8 @@ type lookups struct {
 	pacer     pace.Pacer
 	estimator *disk.Estimator
 	crowding  crowding
+	// askForRemoval is the Replica's.
+	askForRemoval func(*Reading, []byte, recall.Moment) (replication.RemovedContext, error)
 
 	mu    sync.RWMutex
 	shown snapshot
@@ -180,7 +184,7 @@ func (v *Reading) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
 
 // Alias returns the visible context that has this alias, or had it until just now. It fails as Scan does, or with disk.ErrMustWait if it needs a call without a fetch.
 func (v *Reading) Alias(alias []byte, fetch *store.Fetch) (c index.Context, found bool, err error) {
-	if !v.at.Held.Covers(index.Exact(index.AliasKey(alias)).Span()) { // where a small context would be
+	if !v.at.Held.Covers(aliasSlot(alias)) {
 		return c, false, ErrNotHeld
 	}
 	if v.unbounded {
@@ -195,6 +199,11 @@ func (v *Reading) Alias(alias []byte, fetch *store.Fetch) (c index.Context, foun
 	if !found || hidden {
 		if c, found, err = v.formerAlias(alias, fetch); err != nil {
 			return c, false, v.failed(err)
+		}
+	}
+	if !found {
+		if c, found, err = v.earlierAlias(alias, fetch == nil); err != nil {
+			return c, false, err
 		}
 	}
 	for _, d := range v.at.Doubted {

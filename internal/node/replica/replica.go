@@ -1,7 +1,7 @@
 // Package replica is a node's copy of its group's shards. It gives lookups a linearizable view of them, called a reading.
 //
 // A Replica joins state machines that have packages of their own, and passes messages and ticks to them:
-// contact (the link to the catalog), lease, panel, readindex, probe, and disk, which in turn joins follow, repair and health.
+// contact (the link to the catalog), lease, panel, readindex, recall, probe, and disk, which in turn joins follow, repair and health.
 package replica
 
 import (
@@ -22,6 +22,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica/panel"
 	"github.com/hushdex/hushdex/internal/node/replica/probe"
 	"github.com/hushdex/hushdex/internal/node/replica/readindex"
+	"github.com/hushdex/hushdex/internal/node/replica/recall"
 	"github.com/hushdex/hushdex/internal/node/replica/repair"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -70,6 +71,9 @@ type Replica struct {
 	prober    *probe.Prober
 	coverage  *probe.Coverage
 	addresses addressBook
+	removals  *recall.Asker
+	// removalRequests counts those of other nodes that are being read.
+	removalRequests int
 	// front is nil in a node.
 	front  *frontRole
 	fronts knownFronts
@@ -101,6 +105,7 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 		cfg.Node.Name = manifest.FrontPrefix + cfg.Node.Name
 	}
 	r.cfg, r.lease, r.workers = cfg, lease.New(env), contact.NewWorkers(r.catalog, r.Map)
+	r.removals, r.lookups.askForRemoval = recall.NewAsker(env), r.askForRemoval
 	r.seat = panel.NewSeat(env, r.catalog)
 	r.asker = panel.NewAsker(env, r.catalog, r.seat)
 	r.readIndex = readindex.New(env, r.catalog, r.lease, func() index.Position { return r.disk.Manifest().Position() }, r.metrics.readIndexRequests)
@@ -196,6 +201,10 @@ func (r *Replica) receiveFromNode(from loop.Addr, m replication.Message) {
 		r.asker.OnQuery(from, m)
 	case replication.PanelList:
 		r.asker.OnList(m)
+	case replication.RemovalRequest:
+		r.onRemovalRequest(from, m)
+	case replication.RemovalReply:
+		r.removals.OnReply(m)
 	case replication.ReadyProbe:
 		r.onReadyProbe(from, m)
 	case replication.ReadIndexRequest:

@@ -95,6 +95,8 @@ const (
 	kindArchiveMessage
 	kindHoldingRequest
 	kindHolding
+	kindRemovalRequest
+	kindRemovalReply
 )
 
 var decoders = [...]func(*codec.Reader) Message{
@@ -114,6 +116,8 @@ var decoders = [...]func(*codec.Reader) Message{
 	kindDecline:          readDecline,
 	kindHoldingRequest:   readHoldingRequest,
 	kindHolding:          readHolding,
+	kindRemovalRequest:   readRemovalRequest,
+	kindRemovalReply:     readRemovalReply,
 	kindArchiveMessage:   readArchiveMessage,
 	kindFrontReport:      readFrontReport,
 	kindFrontList:        readFrontList,

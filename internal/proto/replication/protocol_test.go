@@ -51,6 +51,8 @@ var (
 		EntriesPage{1, Mark{2, 4}, 3, index.Page{Data: []byte("entries"), Next: index.Cursor{Key: index.Key{9}, Generation: 2}, Done: true}},
 		ArchiveMessage{1, []byte{2}},
 		Decline{1},
+		RemovalRequest{Request{1, 2, 3}, []byte("alias")},
+		RemovalReply{1, true, 2, 3, []string{"a", "b"}, RemovedContext{4, 5, []byte("sealed"), true}},
 		HoldingRequest{Request{1, 2, 3}},
 		Holding{1, index.Spans{{First: 2, Last: 3}}, "n"},
 		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing, []index.GroupID{2, 3}, []index.GroupID{4}},

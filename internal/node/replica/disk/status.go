@@ -7,6 +7,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica/changeset"
 	"github.com/hushdex/hushdex/internal/node/replica/manifest"
+	"github.com/hushdex/hushdex/internal/node/replica/recall"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/platform/diskio"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
@@ -115,6 +116,8 @@ type Snapshot struct {
 	View store.View
 	// FormerViews are the views from just before recent swaps and denials of providers. They last as View does.
 	FormerViews *FormerViews
+	// Tenure says which removals those and Disk.Removed can know of.
+	Tenure recall.Tenure
 	// Held, here, is only the slots that may be served.
 	manifest.Assignment
 	// Pending covers everything on disk past the view's position, through Durable.
@@ -145,7 +148,7 @@ func (d *Disk) Snapshot(bound index.Position) Snapshot {
 	m, history := &d.manifest, d.log.History()
 	s := Snapshot{
 		View: d.view, FormerViews: d.writer.former, Assignment: m.Assignment, Durable: d.log.Durable().Position, Bound: max(bound, m.Position()),
-		Recent: d.writer.recent, Records: RecordsVersion{Cluster: m.Cluster}, Suspecting: d.damage.Any(), Unfit: d.damage.Unfit(),
+		Tenure: d.writer.tenure, Recent: d.writer.recent, Records: RecordsVersion{Cluster: m.Cluster}, Suspecting: d.damage.Any(), Unfit: d.damage.Unfit(),
 	}
 	if s.Held = s.Held.Without(d.damage.Slots()); d.readWatch.Hung() {
 		s.Held, s.Suspecting, s.Unfit = nil, true, true

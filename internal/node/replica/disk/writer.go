@@ -7,6 +7,8 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica/changeset"
 	"github.com/hushdex/hushdex/internal/node/replica/follow"
 	"github.com/hushdex/hushdex/internal/node/replica/health"
+	"github.com/hushdex/hushdex/internal/node/replica/manifest"
+	"github.com/hushdex/hushdex/internal/node/replica/recall"
 	"github.com/hushdex/hushdex/internal/node/replica/repair"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/proto/replication"
@@ -38,6 +40,8 @@ type writer struct {
 	recent  changeset.Recent
 	removed removedContexts
 	former  *FormerViews
+	// tenure says of which slots and positions the last two know.
+	tenure recall.Tenure
 
 	busy bool
 	// retryAt is when to repeat a write to memory that failed, and saveAt one to the disk. They
@@ -64,6 +68,21 @@ type writer struct {
 func (w *writer) start() {
 	env := w.cfg.Env
 	w.flushed, w.changedAt, w.quietAfter = w.openedAt, env.Now(), quietAfter+time.Duration(env.Rand().Int64N(int64(quietSpread)))
+	w.noteSlots(false)
+}
+
+// keepsRemovals reports whether a store may be asked for the contexts that its next changes remove.
+func keepsRemovals(m *manifest.Manifest) bool {
+	return m.Map != nil && m.Map.Format == index.IPNI && len(m.Held)+len(m.Kept) > 0
+}
+
+// noteSlots brings the tenure in line with the manifest. The log alone makes slots whole only by the first shard map, which no removal precedes.
+func (w *writer) noteSlots(byFirstMap bool) {
+	now, from := w.cfg.Env.Now(), recall.Moment{}
+	if !byFirstMap {
+		from = recall.Moment{Position: w.manifest.Position(), Map: w.manifest.Map, Until: now + keepRemovedFor}
+	}
+	w.tenure = w.tenure.With(w.manifest.Whole(), from, now)
 }
 
 // write starts the most urgent write to the store, if there is one.
@@ -181,7 +200,7 @@ func (w *writer) apply(write repair.Write) {
 		if stale {
 			u.Changes = w.jobs.withoutRepeats(view, u.Changes)
 		}
-		if next.Map != nil && next.Map.Format == index.IPNI && (len(next.Held) > 0 || !w.removed.empty()) {
+		if keepsRemovals(&next) || !w.removed.empty() {
 			w.removed.note(view, u.Changes, now)
 			if maySpill { // On a disk that refuses this, the log fails too, which is reported and ends the removals.
 				_ = w.removed.spill(w.cfg.FS, w.cfg.FS.PathJoin(w.cfg.Dir, dataDir, scratchName))
@@ -208,11 +227,13 @@ func (w *writer) apply(write repair.Write) {
 		}
 		if err == nil {
 			former := w.former
-			if len(u.Changes) > 0 && next.Map != nil && next.Map.Format == index.IPNI && len(w.manifest.Held) > 0 {
+			if len(u.Changes) > 0 && keepsRemovals(&w.manifest) {
 				w.former = former.before(u.Changes, w.view, now)
 			}
 			w.countUnflushed(u)
+			firstMap := w.manifest.Map == nil
 			w.manifest = next
+			w.noteSlots(firstMap)
 			if w.takeView(write.Stored); w.former != former {
 				former.Release()
 			}

@@ -105,6 +105,7 @@ func (c *Catalog) await() {
 
 // A Node is a replica that follows a Catalog.
 type Node struct {
+	name       string
 	toOperator chan []byte
 	*replica.Replica
 	catalog *Catalog
@@ -122,7 +123,7 @@ func (c *Catalog) Start(name string) *Node { return c.StartOn(name, vfs.NewMem()
 // StartOn runs a node on the given files, and returns once it is ready.
 func (c *Catalog) StartOn(name string, fs vfs.FS, dir string) *Node {
 	c.t.Helper()
-	n := &Node{catalog: c, loop: loop.New(), toOperator: make(chan []byte, 1)}
+	n := &Node{name: name, catalog: c, loop: loop.New(), toOperator: make(chan []byte, 1)}
 	var err error
 	n.Replica, err = replica.Open(env{n.loop, n}, replica.Config{
 		Node: index.Node{Name: name}, Catalog: []loop.Addr{address},
@@ -141,14 +142,18 @@ func (c *Catalog) StartOn(name string, fs vfs.FS, dir string) *Node {
 		}
 	})
 	c.t.Cleanup(n.stop)
+	c.mu.Lock()
 	c.nodes = append(c.nodes, n)
+	c.mu.Unlock()
 	c.await()
 	return n
 }
 
 // Stop ends the node without flushing its store.
 func (n *Node) Stop() {
+	n.catalog.mu.Lock()
 	n.catalog.nodes = slices.DeleteFunc(n.catalog.nodes, func(other *Node) bool { return other == n })
+	n.catalog.mu.Unlock()
 	n.stop()
 }
 
@@ -199,8 +204,10 @@ func (n *Node) notify() {
 	})
 }
 
-func (n *Node) deliver(m replication.Message) {
-	message := loop.Message{From: address, Role: auth.Catalog, Payload: replication.Encode(m)}
+func (n *Node) deliver(m replication.Message) { n.deliverFrom(address, auth.Catalog, m) }
+
+func (n *Node) deliverFrom(from loop.Addr, role auth.Role, m replication.Message) {
+	message := loop.Message{From: from, Role: role, Payload: replication.Encode(m)}
 	n.loop.Post(func() { n.Receive(message) })
 }
 
@@ -209,7 +216,7 @@ type env struct {
 	node *Node
 }
 
-// Send is where the catalog receives a node's messages.
+// Send is where the catalog receives a node's messages. A node gets those that are sent to its name.
 func (e env) Send(to loop.Addr, _ loop.Lane, payload []byte) {
 	n, c := e.node, e.node.catalog
 	if to == operator {
@@ -220,11 +227,14 @@ func (e env) Send(to loop.Addr, _ loop.Lane, payload []byte) {
 	if err != nil {
 		c.t.Error(err)
 	}
-	if to != address {
-		return
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if to != address {
+		if i := slices.IndexFunc(c.nodes, func(other *Node) bool { return other.name == string(to) }); i >= 0 {
+			c.nodes[i].deliverFrom(loop.Addr(n.name), auth.Node, m)
+		}
+		return
+	}
 	switch m := m.(type) {
 	case replication.Report:
 		n.last = m

@@ -1,0 +1,95 @@
+package replica_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica/recall"
+	"github.com/hushdex/hushdex/internal/node/replica/replicatest"
+)
+
+// ownedBy returns a map of the groups 1, 2 and 3, which have the single nodes a, b and c.
+func ownedBy(version uint64, owner, target index.GroupID) *index.Map {
+	m := &index.Map{Version: version, Format: index.IPNI, Shards: []index.Shard{{Span: index.Everything, Owner: owner, MoveTarget: target}}}
+	for i, name := range []string{"a", "b", "c"} {
+		m.Groups = append(m.Groups, index.Group{ID: index.GroupID(i + 1), Nodes: []index.Node{{Name: name, Mesh: name}}})
+	}
+	return m
+}
+
+func sealedByAlias(n *replicatest.Node, alias string) (string, error) {
+	reading, err := n.Begin()
+	if err != nil {
+		return "", err
+	}
+	defer reading.Release()
+	c, found, err := reading.Alias([]byte(alias), nil)
+	if !found {
+		return "", err
+	}
+	return string(c.Sealed), err
+}
+
+func awaitAllSlots(t *testing.T, n *replicatest.Node) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if reading, err := n.Begin(); err == nil {
+			held := reading.Held().Covers(index.Everything)
+			if reading.Release(); held {
+				return
+			}
+		}
+	}
+	t.Fatal("the copy did not end")
+}
+
+func TestRemovalsAreRememberedAcrossMovesAndRestarts(t *testing.T) {
+	catalog, files := replicatest.NewWithMap(t, ownedBy(1, 1, 0)), vfs.NewMem()
+	a, b, c := catalog.Start("a"), catalog.Start("b"), catalog.Start("c")
+	record := func(g index.Generation, p index.ProviderNumber, alias string) index.Context {
+		return index.Context{Generation: g, Provider: p, Class: 1, Alias: []byte(alias), Sealed: []byte(alias)}
+	}
+	provider := func(n index.ProviderNumber, hidden bool) index.Change {
+		return index.Change{Providers: []index.Provider{{Number: n, Sealed: []byte("provider"), Hidden: hidden}}}
+	}
+	check := func(n *replicatest.Node, when string) {
+		t.Helper()
+		for alias, want := range map[string]string{"small": "small", "large": "large", "rebuilt": "rebuilt", "denied": "", "unknown": ""} {
+			if got, err := sealedByAlias(n, alias); got != want || err != nil {
+				t.Errorf("%s, %s leads to %q (%v), want %q", when, alias, got, err, want)
+			}
+		}
+	}
+	small := []index.Context{record(1, 1, "small")}
+	catalog.Publish(provider(1, false), provider(2, false), provider(3, false),
+		index.Change{Small: index.GenerationSet{{First: 1, Last: 1}}, Inline: small},
+		index.Change{Contexts: []index.Context{record(2, 1, "large"), record(3, 2, "rebuilt"), record(4, 3, "denied")}})
+	catalog.Publish(index.Change{Inline: small, Removed: []index.Generation{1, 2, 4}, RemovedProviders: []index.ProviderNumber{2}})
+	catalog.Publish(provider(3, true))
+
+	for i, n := range []*replicatest.Node{b, c} {
+		from, version := index.GroupID(i+1), uint64(2*i+2)
+		catalog.Publish(index.Change{Map: ownedBy(version, from, from+1)})
+		awaitAllSlots(t, n)
+		catalog.Publish(index.Change{Map: ownedBy(version+1, from+1, 0)})
+		check(n, "after a move")
+	}
+
+	d, grown := catalog.StartOn("d", files, "node"), ownedBy(6, 3, 0)
+	grown.Groups[2].Nodes = append(grown.Groups[2].Nodes, index.Node{Name: "d", Mesh: "d"})
+	catalog.Publish(index.Change{Map: grown})
+	awaitAllSlots(t, d)
+	check(d, "after a refill")
+	d.Stop()
+	d = catalog.StartOn("d", files, "node")
+	check(d, "after a restart")
+
+	a.Stop()
+	if got, err := sealedByAlias(d, "small"); !errors.Is(err, recall.ErrUnanswered) {
+		t.Errorf("without the only node that remembers, the alias leads to %q (%v)", got, err)
+	}
+}
