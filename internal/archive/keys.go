@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hkdf"
 	"crypto/sha256"
@@ -10,6 +11,7 @@ import (
 	"fmt"
 
 	"github.com/hushdex/hushdex/internal/archive/archivepb"
+	"github.com/hushdex/hushdex/internal/archive/objects"
 )
 
 // KeyPurpose is the label under which a Key is derived from the catalog's credential, for Unlock.
@@ -68,7 +70,13 @@ func (a Archive) Unlock(ctx context.Context, credential *Key) (Archive, error) {
 			return a, ErrEmpty
 		}
 		return a, fmt.Errorf("%w: no leader of this archive's catalog has run with these credentials, or the object is lost", err)
-	} else if err != nil {
+	}
+	if errors.Is(err, objects.ErrUnmarked) { // A folder that still has a copy is no bare mount point.
+		if _, noTail := a.Tail(ctx); errors.Is(noTail, ErrEmpty) {
+			err = cmp.Or(a.checkNoCopy(ctx), err)
+		}
+	}
+	if err != nil {
 		return a, err
 	}
 	if len(o.secret) != len(Key{}) {

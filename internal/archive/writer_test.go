@@ -263,3 +263,18 @@ func TestAWriteThatFindsTheNewestSegmentsLostLeavesNoGap(t *testing.T) {
 		t.Fatalf("the log ends at position %d", f.writer.Tail().Through())
 	}
 }
+
+func TestAFolderThatHasLostItsLogIsNotTakenForABareMountPoint(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.copyTable(nil)
+	check(f.StoreKey(f.ctx, new(Key)))
+	check(os.RemoveAll(filepath.Join(f.dir, logFolder)))
+	if _, err := f.Unlock(f.ctx, new(Key)); !IsDamage(err) || IsUnanswered(err) {
+		t.Errorf("with a copy left: %v", err)
+	}
+	check(errors.Join(os.RemoveAll(f.dir), os.Mkdir(f.dir, 0o700)))
+	if _, err := f.Unlock(f.ctx, new(Key)); IsDamage(err) || !IsUnanswered(err) {
+		t.Errorf("with nothing left: %v", err)
+	}
+}

@@ -64,7 +64,7 @@ func (l *leader) moveLeadToCentre() {
 func (l *leader) moveLeadToArchive() {
 	if better := l.archive.BetterLeader(); better != "" && l.env.Now() >= l.yieldAt {
 		l.yieldAt = l.env.Now() + 5*handOverWait
-		l.cfg.Log.Error("this member cannot write to the archive, so it hands over the lead to one that can", "member", better)
+		l.cfg.Log.Error("this member cannot write to the archive, so it hands over the lead", "member", better)
 		l.handOver(func() bool { return l.member.HandOverTo(better) }, func() {})
 	}
 }

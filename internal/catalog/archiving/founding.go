@@ -86,6 +86,25 @@ func (g *Gate) advanceFounding() error {
 	return nil
 }
 
+// A turn is one leader's try at beginning the log of one attach.
+type turn struct {
+	attachedAfter index.Position
+	leadingSince  time.Duration
+}
+
+// givesUpFounding reports whether this leader has failed to begin the log, and should let another try. No follower can prove
+// its access without a log. So each member gives up once for an attach, and the lead comes to rest if the store fails them all.
+func (g *Gate) givesUpFounding() bool {
+	if !g.founding() || g.progress().Tail.Number != 0 || g.Lag() < 2*handOverAfter {
+		return false
+	}
+	m, this := g.member, turn{g.member.After, g.log.Since}
+	if m.gaveUp == nil || m.gaveUp.attachedAfter != this.attachedAfter {
+		m.gaveUp = &this
+	}
+	return *m.gaveUp == this
+}
+
 // describeUnfound tells operators that the followers do not find what the leader has written, or returns "".
 func (g *Gate) describeUnfound() string {
 	if !g.founding() || g.run == nil || g.run.wroteAt == 0 || g.log.Now()-g.run.wroteAt < stuckAfter || g.searching() == nil {

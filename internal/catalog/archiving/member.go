@@ -35,6 +35,8 @@ type Member struct {
 	location Location
 	probe    probe
 	search   search
+	// gaveUp is the last turn in which it could not begin a log, or nil.
+	gaveUp *turn
 
 	attached, lag, problems, tableCopied, indexCopied prometheus.Gauge
 	appendTime                                        prometheus.Histogram

@@ -1,6 +1,7 @@
 package archiving
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
@@ -90,13 +91,23 @@ type heardAccess struct {
 	at time.Duration
 }
 
-// BetterLeader returns a member that can write to the archive, if changes wait for that and this one cannot. Otherwise it returns "".
+// BetterLeader returns the member to hand over to, if changes wait because this one cannot write to the archive. Otherwise it returns "".
 func (g *Gate) BetterLeader() loop.Addr {
 	if g.Lag() < handOverAfter || g.member.probe.works(g.cfg.Env.Now()) {
 		return ""
 	}
-	for _, addr := range g.log.Members() {
-		if heard := g.access[addr]; addr != g.cfg.Self && heard.Access == Writable && g.log.Now()-heard.at < probePeriod {
+	if better := g.nextWith(Writable); better != "" || !g.givesUpFounding() {
+		return better
+	}
+	return g.nextWith(Unproven)
+}
+
+// nextWith returns the first running member after this one that has at least some access, or "". So the lead goes round them all.
+func (g *Gate) nextWith(least Access) loop.Addr {
+	members := slices.Sorted(slices.Values(g.log.Members()))
+	next := slices.Index(members, g.cfg.Self) + 1
+	for _, addr := range slices.Concat(members[next:], members[:next]) {
+		if heard := g.access[addr]; addr != g.cfg.Self && heard.Access >= least && g.log.Now()-heard.at < probePeriod {
 			return addr
 		}
 	}
