@@ -54,7 +54,7 @@ func (u *underWay) follow(previous cid.Cid, contextID, target []byte, remove boo
 	}
 }
 
-// replacing returns the replacements of a context that are under way, oldest first. All but the last have emptied it.
+// replacing returns the replacements of a context that are under way, oldest first.
 func (u *underWay) replacing(target []byte) []replacement {
 	return slices.DeleteFunc(slices.Clone(u.replacements), func(r replacement) bool { return !bytes.Equal(r.Target, target) })
 }
