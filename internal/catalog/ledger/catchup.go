@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
 	"github.com/ipfs/go-cid"
@@ -20,7 +18,12 @@ type catchUp struct {
 	Unheard bool
 	// Awaited means that the index was opened by force meanwhile. Its silence then does not end the wait.
 	Awaited bool
-	// At is when it did.
+	// Missed means that it was Unheard when the index was opened without some worker, which may have read it.
+	Missed bool
+	// From is the chain's Sequence in the backup, and Changes are those that it has made since.
+	From    uint64
+	Changes changes
+	// At is when it caught up.
 	At index.Position
 	// Expected is an advertisement that the chain is known to have gone past, until it has again.
 	Expected cid.Cid
@@ -56,6 +59,9 @@ func (u *catchUp) code(c *coder) {
 		list(c, &u.Recalled, (*coder).cid)
 		list(c, &u.Passed, record)
 		list(c, &u.Told, number)
+		c.flag(&u.Missed)
+		number(c, &u.From)
+		u.Changes.code(c)
 	}
 }
 
@@ -122,23 +128,34 @@ func (x *tx) stopExpecting(provider peer.ID, ad string) {
 
 // recall takes a worker's note. The chain must come that far again, even if it may not be followed now.
 func (a *Announce) recall(x *tx) *Refusal {
-	u, digest := &x.editChain(a.Publisher).CatchUp, sha256.Sum256(encode(a))
-	told := binary.BigEndian.Uint64(digest[:])
+	u, told := &x.editChain(a.Publisher).CatchUp, shortDigest(encode(a))
 	if slices.Contains(u.Told, told) { // The operator may have accepted its loss since.
 		return nil
 	}
 	u.Told, _ = newestFirst([]uint64{told}, u.Told, x.rules().Announced)
-	if !a.Forked.IsZero() && !a.Forked.Equal(x.chain(a.Publisher).Forked) {
+	forked := !a.Forked.IsZero() && !a.Forked.Equal(x.chain(a.Publisher).Forked)
+	if forked {
 		u.Doubt = forkedSinceBackup
 	}
 	if contact, followed := x.contact(a.Publisher); followed && x.passed(a.Ad, a.Publisher) { // An announce would say that the head has gone back.
 		contact.Candidates, _ = newestFirst(a.Addrs, contact.Candidates, x.rules().Candidates)
 		x.notice(a.Publisher, x.unspent(a.Publisher, contact))
-		return nil
+	} else {
+		_ = a.take(x) // A refusal has changed nothing.
+		x.expect(a.Publisher, a.Ad)
 	}
-	_ = a.take(x) // A refusal has changed nothing.
-	x.expect(a.Publisher, a.Ad)
+	if forked || !x.passed(a.Ad, a.Publisher) && !x.forgotSinceBackup(a.Publisher) {
+		x.holdLate(a.Publisher)
+	}
 	return nil
+}
+
+// forgotSinceBackup reports whether an advertisement that a chain has passed since the backup may have lost its row.
+func (s *state) forgotSinceBackup(publisher peer.ID) bool {
+	return s.chain(publisher).Walked && slices.ContainsFunc(s.sharingWith(publisher), func(other peer.ID) bool {
+		ch := s.chain(other)
+		return ch.Horizon >= max(ch.CatchUp.From, 1)
+	})
 }
 
 // noteNarrowed marks the chains of a provider whose policy has lost something since the backup.
@@ -171,7 +188,7 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 	if u.UnderWay() && x.under(sixthVersion) && x.listOf == "" {
 		x.notePassed(publisher, ad.Previous)
 	}
-	if !u.UnderWay() || op.Action == Pass || op.Action == Defer || ad.Invalid != "" {
+	if x.noteChange(publisher, op); !u.UnderWay() || op.Action == Pass || op.Action == Defer || ad.Invalid != "" {
 		return
 	}
 	switch op.Action {
@@ -183,12 +200,21 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 		u.noteSkip(ad.CID, ad.Provider != "" && x.alteration(publisher, ad) == AltersNothing)
 	default:
 		p := x.editProvider(ad.Provider)
-		shown := x.under(sixthVersion) && p.Refill.Judged && !p.Refill.held() // A doubt would then only hold up the next reindex.
+		shown := x.shownSinceOpening(ad.Provider) // A doubt would then only hold up the next reindex.
 		if !shown && p.CaughtUpBy != "" && p.CaughtUpBy != publisher && !x.followsLast(publisher, ad) {
-			u.Doubt = "it and " + p.CaughtUpBy.String() + " have both advertised for provider " + ad.Provider.String() + " since the backup, and their order is not known"
+			u.Doubt = unknownOrder(p.CaughtUpBy, ad.Provider)
+		}
+		if rival := x.rival(publisher, op); rival != "" && (u.Missed || u.Behind && !shown) {
+			if u.Doubt = unknownOrder(rival, ad.Provider); u.Missed {
+				x.hold(ad.Provider)
+			}
 		}
 		p.CaughtUpBy, p.CaughtUpWith = publisher, ad.CID
 	}
+}
+
+func unknownOrder(other, provider peer.ID) string {
+	return "it and " + other.String() + " have both advertised for provider " + provider.String() + " since the backup, and their order is not known"
 }
 
 // notePassed is for the advertisement that a chain goes on from.

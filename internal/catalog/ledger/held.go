@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/ipfs/go-cid"
@@ -89,6 +90,32 @@ func (x *tx) hold(id peer.ID) {
 	}
 }
 
+// shownSinceOpening reports whether a restored provider has been let into answers.
+func (s *state) shownSinceOpening(id peer.ID) bool {
+	r := &s.provider(id).Refill
+	return s.under(sixthVersion) && r.Judged && !r.held()
+}
+
+// holdLate is for a chain that turns out to be short. If the index has been opened, it holds the providers that the opening would have.
+func (x *tx) holdLate(publisher peer.ID) {
+	if x.global.Sweep.Paused { // as it is until the opening
+		return
+	}
+	providers := x.spokenFor(publisher)
+	x.scan(key(policySpace), "", func(id string, policy []byte) bool {
+		if bytes.Contains(policy, []byte(publisher)) && slices.Contains(x.policy(peer.ID(id)).Revoked, publisher) {
+			providers = append(providers, peer.ID(id))
+			x.set(key(formerSpace, string(publisher), id))
+		}
+		return true
+	})
+	for _, id := range providers {
+		if x.provider(id).Number != 0 {
+			x.hold(id)
+		}
+	}
+}
+
 // holdBack is for a provider that is hidden, or new: opening the index need not have waited for its chains.
 func (x *tx) holdBack(id peer.ID) {
 	if !x.provider(id).Refill.Judged && slices.ContainsFunc(x.sources(id), func(publisher peer.ID) bool {
@@ -119,11 +146,13 @@ func (x *tx) noteOpened() {
 }
 
 // openByForce shows what is back of each provider whose chains have caught up, and holds the others.
-func (x *tx) openByForce() {
+// withoutWorker is whether some worker has not told its notes.
+func (x *tx) openByForce(withoutWorker bool) {
 	x.noteOpened()
 	x.scan(key(chainSpace), "", func(id string, _ []byte) bool {
 		if u := x.chain(peer.ID(id)).CatchUp; (u.Unheard || u.Lost != "") && x.showsAny(peer.ID(id)) {
-			u.Unheard, u.Lost = false, "" // the next restore starts without them
+			u.Missed = u.Missed || u.Unheard && withoutWorker && x.under(sixthVersion)
+			u.Unheard, u.Lost = u.Missed, "" // the next restore starts without them
 			x.editChain(peer.ID(id)).CatchUp = u
 		}
 		if x.chain(peer.ID(id)).CatchUp.Behind && x.followed(peer.ID(id)) && x.behind(peer.ID(id)) {

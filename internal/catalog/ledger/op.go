@@ -96,6 +96,7 @@ func (a *Advance) applyOp(x *tx, reading *Reading, op *Op) *Refusal {
 	if ad.Provider != "" || ad.Previous.Defined() {
 		x.goOnFrom(a.Publisher, ad.Previous)
 	}
+	op = x.unlessOutdated(a.Publisher, op)
 	if x.noteCatchingUp(a.Publisher, op, reason); x.rebuild != nil {
 		draft{x.state}.notePlace(a.Publisher, ad.CID)
 	}

@@ -146,6 +146,8 @@ type Order struct {
 	Others         []peer.ID
 	Succession     []peer.ID
 	SmallLimit     SmallLimit
+	// WithoutWorker says, for a Skip with no Peer, that some worker has not told its notes.
+	WithoutWorker bool
 }
 
 func (*Order) kind() uint8 { return orderKind }
@@ -164,6 +166,9 @@ func (o *Order) code(c *coder) {
 	list(c, &o.Others, text)
 	list(c, &o.Succession, text)
 	o.SmallLimit.code(c)
+	if c.has(sixthEncoding) && o.Verb == Skip && o.Peer == "" {
+		c.flag(&o.WithoutWorker)
+	}
 }
 
 func (o *Order) apply(x *tx) *Refusal {
@@ -179,7 +184,7 @@ func (o *Order) apply(x *tx) *Refusal {
 	case o.Verb == SetOnMissing:
 		return x.setOnMissing(o.Peer, o.OnMissing)
 	case o.Verb == Skip && o.Peer == "":
-		x.openByForce()
+		x.openByForce(o.WithoutWorker)
 		return nil
 	case o.Verb == Open:
 		x.noteOpened()

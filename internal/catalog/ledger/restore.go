@@ -35,6 +35,7 @@ func ForgetIngested(t table.Writer) error {
 		x.dropSpentAnnounces(peer.ID(publisher))
 		ch.CatchUp.Behind = ch.CatchUp.Behind || ch.known() || len(ch.Addrs) > 0
 		ch.Token, ch.Partial, ch.Drained, ch.ListClosedAt, ch.CatchUp.Passed, ch.CatchUp.Told = Token{}, Partial{}, 0, 0, nil, nil
+		ch.CatchUp.From, ch.CatchUp.Changes = ch.Sequence, changes{}
 		for _, l := range x.openLists(peer.ID(publisher)) {
 			x.readList(peer.ID(publisher), l.Provider, false)
 		}
