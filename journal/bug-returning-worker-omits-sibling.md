@@ -1,7 +1,11 @@
-# If one backup is reindexed twice, and `catalog open --force` does without a worker, content that was removed in between can stay listed
+# A worker that missed a forced opening left out what another reindex of the same backup had removed
 
 Found by a model that did not write the code.
 
-**Cause.** `recaller.tell` takes the first reindex's notes for a drill's, and they then count as told. Notes name a cluster by its count of ancestors, which two restores of one backup share. They need its ID.
+**How it showed.** One backup was reindexed twice, and a provider moved and removed content in between. Its worker was down at the second `catalog open --force`. The content stayed listed after it returned, and through the next reindex.
 
-**Open.** No fix has been tried. `operator/returning-worker-omits-sibling` shows it, and is expected to fail.
+**Cause.** Notes named a cluster by its count of ancestors, which two restores of one backup share. The worker took the first reindex for a drill.
+
+**Fix.** The roster and each note have the IDs of the cluster's ancestors. A note from another line of restores counts as lost. An opening also dates no note that it was not told. A note grows by about 20 bytes for each cluster.
+
+**Tests.** `TestNoBackupCoversTheNoteOfAnotherRestore`, `TestAnOpeningDatesNoNoteThatItWasNotTold`, `operator/returning-worker-omits-sibling`.

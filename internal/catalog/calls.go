@@ -137,6 +137,7 @@ func (l *leader) onJoin(from caller, worker control.Joining) {
 		roster.Sealing, roster.Memo = l.state.Sealing, l.orders.ReviewMemo(worker.Memo, l.answering)
 		roster.Cluster, roster.Origin, roster.Closed = uint64(l.state.Cluster), uint64(l.orders.Lineage().Origin), l.state.Closed
 		roster.ArchiveWriter, roster.Inherited = l.archiveState.Writer, l.orders.Lineage().Inherited()
+		roster.Ancestors = l.orders.Lineage().Ancestors()
 	}
 	if from.role == auth.Ingest && worker.Name != "" {
 		roster.Memo.Maps = l.rollback.NoteWorker(worker.Name, worker.Memo.Maps, l.trusted)

@@ -112,6 +112,14 @@ func (v Lineage) Inherited() []index.Position {
 	return heads
 }
 
+// Ancestors returns control.Roster.Ancestors.
+func (v Lineage) Ancestors() (ids []uint64) {
+	for refoundings := range v.Refoundings {
+		ids = append(ids, uint64(v.clusterAt(refoundings)))
+	}
+	return ids
+}
+
 // clusterAt returns the ID that the cluster had after so many refoundings, or 0 if that is not known.
 func (v Lineage) clusterAt(refoundings uint64) replication.ClusterID {
 	for _, k := range append(slices.Clip(v.ancestors), v) {

@@ -31,6 +31,8 @@ type chainNote struct {
 	// at is the position from which a backup needs no note, in the cluster that came after so many earlier ones of the index.
 	cluster uint
 	at      index.Position
+	// lineage has the IDs of those clusters and then of that one, since two restores of one backup have the same count.
+	lineage []uint64
 	// sent is when an undated step was. It is not stored.
 	sent time.Time
 }
@@ -45,8 +47,24 @@ func (n chainNote) ofOriginal(inherited []index.Position) bool {
 }
 
 // lostBy reports whether the note may be of a step that a restore has undone.
-func (n chainNote) lostBy(inherited []index.Position) bool {
-	return n.head.Defined() && !n.ofOriginal(inherited) && (n.cluster >= uint(len(inherited)) || n.at > inherited[n.cluster])
+func (n chainNote) lostBy(r *control.Roster) bool {
+	return n.head.Defined() && !n.ofOriginal(r.Inherited) && (n.cluster >= uint(len(r.Inherited)) || n.at > r.Inherited[n.cluster] || n.ofSibling(r))
+}
+
+func lineageOf(r *control.Roster) []uint64 {
+	ids := make([]uint64, len(r.Inherited), len(r.Inherited)+1)
+	copy(ids, r.Ancestors)
+	return append(ids, r.Cluster)
+}
+
+// ofSibling reports whether the note's position is in a cluster that is neither an ancestor of a roster's, nor that one, nor restored from it.
+func (n chainNote) ofSibling(r *control.Roster) bool {
+	for i, id := range lineageOf(r) {
+		if i < len(n.lineage) && id != n.lineage[i] && id != 0 && n.lineage[i] != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // publisherNotes has one publisher's notes, by the ID of the cluster that read its chain. A cluster's steps replace only its
@@ -56,7 +74,7 @@ type publisherNotes map[uint64]chainNote
 // lostBy returns those that a reindexed cluster must be told.
 func (p publisherNotes) lostBy(r control.Roster) (lost []chainNote) {
 	for by, n := range p {
-		if by != r.Cluster && n.lostBy(r.Inherited) {
+		if by != r.Cluster && n.lostBy(&r) {
 			lost = append(lost, n)
 		}
 	}
@@ -66,8 +84,8 @@ func (p publisherNotes) lostBy(r control.Roster) (lost []chainNote) {
 // with returns them with a new note of a cluster. One with a head makes up for those that the cluster has inherited.
 func (p publisherNotes) with(r *control.Roster, n chainNote) publisherNotes {
 	next := maps.Collect(maps.All(p))
-	maps.DeleteFunc(next, func(_ uint64, old chainNote) bool { return n.head.Defined() && !old.lostBy(r.Inherited) })
-	n.cluster = uint(len(r.Inherited))
+	maps.DeleteFunc(next, func(_ uint64, old chainNote) bool { return n.head.Defined() && !old.lostBy(r) })
+	n.cluster, n.lineage = uint(len(r.Inherited)), lineageOf(r)
 	next[r.Cluster] = n
 	return next
 }
@@ -76,11 +94,11 @@ func (p publisherNotes) with(r *control.Roster, n chainNote) publisherNotes {
 // Its later backups have all that it was told or has given up, and every step that has settled.
 func (p publisherNotes) dated(r control.Roster) (next publisherNotes) {
 	for by, n := range p {
-		due := n.cluster != uint(len(r.Inherited))
+		due := n.cluster != uint(len(r.Inherited)) || n.ofSibling(&r)
 		if by == r.Cluster {
 			due = n.head.Defined() && (due || n.at == undated && time.Since(n.sent) >= settlesIn)
 		} else {
-			due = n.lostBy(r.Inherited) && (due || n.at > r.Published)
+			due = n.lostBy(&r) && (due || n.at > r.Published)
 		}
 		if !due {
 			continue
@@ -88,7 +106,7 @@ func (p publisherNotes) dated(r control.Roster) (next publisherNotes) {
 		if next == nil {
 			next = maps.Clone(p)
 		}
-		n.cluster, n.at = uint(len(r.Inherited)), r.Published
+		n.cluster, n.lineage, n.at = uint(len(r.Inherited)), lineageOf(&r), r.Published
 		next[by] = n
 	}
 	return next

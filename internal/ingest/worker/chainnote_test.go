@@ -155,6 +155,7 @@ func TestAnOpeningSparesOnlyLaterBackupsItsNotes(t *testing.T) {
 			}
 			c := startNotes(t, fs, reindexed(2, 5))
 			c.Note(ledger.Progress{Head: oldHead}, 20)
+			c.w.ingested.told.Store(c.of.Cluster)
 			opened := *c.of
 			if opened.Closed, opened.Published = false, 30; down {
 				c = startNotes(t, fs, opened)
@@ -222,4 +223,27 @@ func TestANoteThatNoIndexHasBeenToldIsNotDated(t *testing.T) {
 		c.take(t, control.Roster{Origin: 1, Cluster: 2, Inherited: []index.Position{5}, Published: 30}, settlesIn)
 		c.wantRecalled(t, []index.Position{5, 30}, oldHead)
 	})
+}
+
+func TestAnOpeningDatesNoNoteThatItWasNotTold(t *testing.T) {
+	c, r := startNotes(t, vfs.NewMem(), founded), reindexed(2, 5)
+	c.Note(ledger.Progress{Head: oldHead}, 10)
+	c.take(t, r, 0)
+	r.Closed, r.Published = false, 30
+	c.take(t, r, 0)
+	c.wantRecalled(t, []index.Position{5, 30}, oldHead)
+}
+
+func TestNoBackupCoversTheNoteOfAnotherRestore(t *testing.T) {
+	fs, first := vfs.NewMem(), reindexed(2, 5)
+	c := startNotes(t, fs, first)
+	c.Note(ledger.Progress{Head: newHead}, 10)
+	c.take(t, first, 0)
+	for ancestor, want := range map[uint64]int{first.Cluster: 0, 3: 1} {
+		later := reindexed(4, 5, 30)
+		later.Ancestors = []uint64{1, ancestor}
+		if lost := startNotes(t, fs, later).w.ingested.notes[c.id.String()].lostBy(later); len(lost) != want {
+			t.Errorf("a reindex from cluster %d is told %v", ancestor, lost)
+		}
+	}
 }

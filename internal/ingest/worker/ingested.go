@@ -111,8 +111,9 @@ func (in *ingested) origins() []uint64 {
 func (w *Worker) keepIngested(r control.Roster) error {
 	in := &w.ingested
 	if r.Origin == in.origin && in.closed && !r.Closed {
-		w.dropUnlisted(r)
-		in.date(r)
+		if w.dropUnlisted(r); in.told.Load() == r.Cluster {
+			in.date(r)
+		}
 	} else if r.Origin == 0 || r.Origin != in.origin || r.Closed || r.Stalled != "" || in.told.Load() != r.Cluster {
 		in.workingSince = time.Time{}
 	} else if in.workingSince = cmp.Or(in.workingSince, time.Now()); time.Since(in.workingSince) >= settlesIn { // A catalog that its nodes refuse has stalled by then.

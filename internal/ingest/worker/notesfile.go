@@ -25,6 +25,9 @@ func (n chainNote) appendLine(file []byte, name string, by uint64) []byte {
 	file = append(file, name...)
 	if n.head.Defined() || by != 0 {
 		file = fmt.Appendf(file, "\t%s %d %d %s %d", n.head, n.cluster, n.at, n.forked.Format(time.RFC3339Nano), by)
+		for _, id := range n.lineage {
+			file = fmt.Appendf(file, "\t%d", id)
+		}
 		for _, addr := range n.addrs {
 			file = strconv.AppendQuote(append(file, '\t'), addr)
 		}
@@ -59,6 +62,8 @@ func decodeChainNote(fields []string) (n chainNote, by uint64) {
 	for _, field := range fields[1:] {
 		if addr, err := strconv.Unquote(field); err == nil {
 			n.addrs = append(n.addrs, addr)
+		} else if id, err := strconv.ParseUint(field, 10, 64); err == nil {
+			n.lineage = append(n.lineage, id)
 		}
 	}
 	return n, by

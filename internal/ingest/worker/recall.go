@@ -46,8 +46,8 @@ func (c *recaller) tell(ctx context.Context, notes map[string]publisherNotes, r 
 	telling.SetLimit(recallsInFlight)
 	for name, n := range notes {
 		if id, err := peer.Decode(name); err == nil { // A damaged line names nobody.
-			// An index that has opened without this worker hears only of its own ancestors, and not of a drill or a branch.
-			lost := slices.DeleteFunc(n.lostBy(r), func(n chainNote) bool { return !r.Closed && n.cluster >= uint(len(r.Inherited)) })
+			// An index that has opened without this worker does not hear of a drill or a branch that was made from it.
+			lost := slices.DeleteFunc(n.lostBy(r), func(n chainNote) bool { return !r.Closed && n.cluster >= uint(len(r.Inherited)) && !n.ofSibling(&r) })
 			telling.Go(func() error { return c.tellOf(ctx, id, lost) })
 		}
 	}

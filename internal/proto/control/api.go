@@ -106,6 +106,8 @@ type Roster struct {
 	Published, Acknowledged index.Position
 	// Inherited has a position for each earlier cluster of this index, oldest first: how much of its log the next was restored with.
 	Inherited []index.Position `json:",omitempty"`
+	// Ancestors has those clusters' IDs, with 0 for one that is not known.
+	Ancestors []uint64 `json:",omitempty"`
 	// ArchiveWriter changes when the catalog is restored from its archive, which may lack steps that were not yet published.
 	ArchiveWriter uint64 `json:",omitempty"`
 	// Workers are those heard from lately, by name. One whose steps are lost is left out, unless that is so of all.
