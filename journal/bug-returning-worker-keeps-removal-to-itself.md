@@ -8,6 +8,6 @@ Found by a model that did not write the code.
 
 **Fix.** A worker also tells an open index what the restores before it have lost, and dates nothing until it has. The chain then catches up at the noted address.
 
-**What remains.** The provider stays in answers meanwhile, and for good if no address serves the noted head. Only the next reindex then waits for it.
+Since [a later fix](bug-returning-worker-revives-removed.md), the provider is out of answers meanwhile.
 
 **Tests.** `TestANoteThatNoIndexHasBeenToldIsNotDated`, `operator/returning-worker-keeps-removal-to-itself`.

@@ -1,7 +1,15 @@
-# After `catalog open --force`, a second publisher's chain that turns up late is applied after its provider's later changes, and can revive or remove content
+# A chain that turned up after a forced opening revived or removed content
 
 Found by a model that did not write the code.
 
-**Cause.** The provider has been judged by then, so no doubt about the order holds it. In 949f21bb that took an announce (`MODE=announce`). Since [a returning worker tells an open index](bug-returning-worker-keeps-removal-to-itself.md), its return is enough (also `MODE=loss`). That fix stays, since its bug needed only one publisher.
+**How it showed.** `catalog open --force` did without the only worker that knew a second publisher's chain. When the worker returned, or the publisher announced, that chain was applied after its provider's later changes.
 
-**Open.** No fix has been tried. `operator/returning-worker-revives-removed` shows it, and is expected to fail.
+**Cause.** The provider was in answers by then, so no doubt about the order held it. Changes after a chain had caught up were not compared at all.
+
+**Fix.** Each chain of a provider with several publishers remembers which contexts it has changed since the restore. If a late chain changes one of those, the provider is held for their unknown order. An advertisement that a note shows to be from before the restore is superseded if its context was begun since. A note that comes after the opening holds its providers, as it would have before.
+
+**Cost.** The entries of such a superseded advertisement stay missing, even if no removal followed it. Up to 2.5 kB for such a chain. Past 256 digests, every context counts as changed. So a publisher that was allowed before an opening without a worker, and begins after it, may hold its provider until `provider accept-rollback`.
+
+**What remains.** A late note holds nobody once rows from after the backup have been swept, since its head may be among them. A chain that caught up at a stale address counts as late only once its worker returns.
+
+**Tests.** Those in `internal/ingest/chain/late_test.go`, `operator/returning-worker-revives-removed`.

@@ -61,15 +61,14 @@ func (x *tx) noteChange(publisher peer.ID, op *Op) {
 	}
 }
 
-// unlessOutdated returns op, or one without effect if it would remove a context that was begun after its advertisement was published.
+// unlessOutdated returns op, or one without effect if it would change a context that was begun after its advertisement was published.
 func (x *tx) unlessOutdated(publisher peer.ID, op *Op) *Op {
-	removes := op.Action == Supersede || op.Action.Changes() && op.Ad.Remove
-	if !removes || x.rebuild != nil || !x.chain(publisher).CatchUp.Behind || x.shownSinceOpening(op.Ad.Provider) || !x.unreached(publisher).Defined() {
+	if !op.Action.Changes() || x.rebuild != nil || !x.chain(publisher).CatchUp.Behind || x.shownSinceOpening(op.Ad.Provider) || !x.unreached(publisher).Defined() {
 		return op
 	}
 	for _, other := range x.everSpeakers(op.Ad.Provider) {
 		if other != publisher && slices.Contains(x.chain(other).CatchUp.Changes.Digests, begunDigest(&op.Ad)) && !x.followsOthers(publisher, &op.Ad) {
-			outdated := &Op{Action: Supersede, Ad: op.Ad, Reason: "it is from before the restore, and its context was begun anew since"}
+			outdated := &Op{Action: Supersede, Ad: op.Ad, Reason: "it is from before the restore, and its context was begun anew since", Continues: op.Continues, Resume: op.Resume}
 			outdated.Ad.Addrs = nil
 			return outdated
 		}
