@@ -195,3 +195,16 @@ func TestAnEmptyIndexOpensOnlyOnceEveryImportIsComplete(t *testing.T) {
 	ends(t, 1, "another import", "provider", "import", second, "--earlier", "none", "--dir", c.Dir)
 	ends(t, 0, "Ready for readers", "provider", "import", first+"/providers", "--earlier", "none", "--dir", c.Dir)
 }
+
+func TestAnImportClosesAnIndexWhoseTrialContentIsGone(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	trial, p := newProvider(t, "trial", c.URLs(auth.Ingest)[0]), newProvider(t, "p", c.URLs(auth.Ingest)[0])
+	trial.add("c", "m", trial.hashes(1))
+	trial.publish()
+	trial.remove("c")
+	trial.publish()
+	p.add("c", "m", p.hashes(1))
+	indexer := startIndexer(t, []model.ProviderInfo{listing(p, p)})
+	ends(t, 0, "Lookups are refused until.*Ready for readers", "provider", "import", indexer.URL, "--earlier", "none", "--dir", c.Dir)
+}

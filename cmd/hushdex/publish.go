@@ -68,7 +68,7 @@ one "hushdex publish --serve" running for as long as you provide the content.`,
 	flags.StringArrayVarP(&f.files, "file", "f", nil, "advertise a list of CIDs from `FILE`, or from standard input for -")
 	flags.BoolVar(&f.remove, "remove", false, "withdraw all of the context")
 	flags.BoolVar(&f.replace, "replace", false, "withdraw what else the context holds; content that stays is found throughout")
-	flags.BoolVar(&f.partial, "partial", false, "take a CARv1 that lacks blocks of its DAG, which is otherwise refused as cut short")
+	flags.BoolVar(&f.partial, "partial", false, "take a CAR file that lacks blocks of its DAG, and so may have been cut short")
 	flags.BoolVar(&f.shareChain, "share-chain", false, "agree that this index gets all that --dir has published to others, and they all that it publishes here")
 	flags.BoolVar(&f.list, "list", false, "list the contexts that the index holds for you, or for a peer ID")
 	flags.BoolVar(&f.json, "json", false, "with --list, print one line of JSON for each context")

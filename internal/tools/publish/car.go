@@ -25,8 +25,8 @@ import (
 	"github.com/multiformats/go-multihash"
 )
 
-// ErrIncomplete reports a CARv1 that lacks blocks of its DAG. That format has
-// no length, so nothing else shows that a file was cut between two blocks.
+// ErrIncomplete reports a CAR file that lacks blocks of its DAG. Nothing else shows that a CARv1,
+// which has no length, was cut between two blocks, or that zeros stand in place of a file's last blocks.
 var ErrIncomplete = errors.New("the CAR file was cut short, or holds only part of its DAG")
 
 var (
@@ -48,7 +48,7 @@ func ReadCAR(r io.Reader, partial bool) iter.Seq2[multihash.Multihash, error] {
 
 func readCAR(r *bufio.Reader, partial bool, yield func(multihash.Multihash) bool) error {
 	if start, _ := r.Peek(car.PragmaSize); !bytes.Equal(start, car.Pragma) { // an error comes again with the next read
-		return readPayload(r, !partial, yield)
+		return readPayload(r, !partial, false, yield)
 	}
 	var header car.Header
 	_, _ = r.Discard(car.PragmaSize) // it is in the buffer
@@ -59,7 +59,7 @@ func readCAR(r *bufio.Reader, partial bool, yield func(multihash.Multihash) bool
 		return fmt.Errorf("the CAR file ends before its blocks: %w", err)
 	}
 	payload := &io.LimitedReader{R: r, N: int64(header.DataSize)}
-	if err := readPayload(bufio.NewReader(payload), false, yield); err != nil {
+	if err := readPayload(bufio.NewReader(payload), !partial, true, yield); err != nil {
 		return err
 	}
 	if payload.N > 0 {
@@ -76,7 +76,8 @@ func readCAR(r *bufio.Reader, partial bool, yield func(multihash.Multihash) bool
 }
 
 // readPayload reads a CARv1 to the end of r. Filecoin pads a piece with zeros, which read as an empty section.
-func readPayload(r *bufio.Reader, wholeDAG bool, yield func(multihash.Multihash) bool) error {
+// If its size is known, and blocks fill all of that, it need not hold a whole DAG.
+func readPayload(r *bufio.Reader, wholeDAG, sized bool, yield func(multihash.Multihash) bool) error {
 	blocks, err := car.NewBlockReader(r)
 	if err != nil {
 		return fmt.Errorf("not a CAR file: %w", err)
@@ -89,7 +90,7 @@ func readPayload(r *bufio.Reader, wholeDAG bool, yield func(multihash.Multihash)
 	wholeDAG = wholeDAG && len(dag) > 0
 	for n := 1; ; n++ {
 		switch next, err := r.Peek(1); {
-		case errors.Is(err, io.EOF) && wholeDAG:
+		case errors.Is(err, io.EOF) && wholeDAG && !sized:
 			return dag.missing()
 		case errors.Is(err, io.EOF):
 			return nil

@@ -176,3 +176,15 @@ func FuzzReadCAR(f *testing.F) {
 		}
 	})
 }
+
+func TestAnUnfinishedDownloadOfFullLengthIsRefused(t *testing.T) {
+	dag := smallDAG()
+	for _, v1 := range []bool{false, true} {
+		data := writeCAR(t, dag[0].id, dag, car.WriteAsCarV1(v1))
+		for size := range data {
+			if got, err := hashesIn(slices.Concat(data[:size], make([]byte, len(data)-size)), false); err == nil && len(got) != len(dag) {
+				t.Errorf("version 1 is %t: %d bytes and then zeros passed, with %d blocks", v1, size, len(got))
+			}
+		}
+	}
+}
