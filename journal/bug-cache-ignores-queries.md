@@ -13,3 +13,5 @@
 **What no program can tell.** If the server refuses a POST, and no backup, order or note has a later head, the cache sends the same bytes as a publisher that has nothing new. To wait would keep every idle provider out (`TestKnownIssueACacheThatIgnoresQueriesGoesUnnoticedIfPOSTIsRefused`).
 
 **Tests.** `TestAHeadPassesACacheThatIgnoresQueries`, `TestAPOSTFollowsNoRedirect`, `chains/cache-ignores-queries`.
+
+**A later attempt** made a restored chain wait whenever its server refused the POST. `chains/rate-limit-blocks-open`, whose honest server refuses it, then gave no verdict in 100 s, and three other scripts held. Nothing ends that wait for an idle static publisher, so it was dropped.

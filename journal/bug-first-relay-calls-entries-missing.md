@@ -22,3 +22,10 @@
 **It missed two cases**, found by a model that did not write the code (`chains/own-address-is-never-asked`, `chains/full-copies-hide-own-address`). A relay's second address stopped the worker from asking new ones, and nine left no room to store the provider's. Every new address is now asked, and with no room left every announced one must agree (`TestARelayHidesThePublisherBehindNoNumberOfAddresses`).
 
 **Why the rest stays open** (`TestKnownIssueARelayThatCameFirstIsBelievedIfTheProviderNeverAnswers`). Nobody signs a 404 or an announce. So take a publisher that lacks a block and has announced one dead address, and a relay that withholds the block of a provider which this index cannot reach. The index gets the same bytes from both, and `skip-missing` must skip for the first. Counting every announced address would let one stranger's announce turn `skip-missing` off, and would not help a provider that never announced here.
+
+**Two later attempts were built and run.**
+
+| Attempt | Result |
+|---|---|
+| Believe a primary only if the advertisements list its host | No relay on another host is believed. But `skip-missing` never applies to an honest publisher on an unlisted host, and a deleted one that lacks a block never returns. 11 of the 25 scripts that we ran for those features stopped. |
+| Count an announced address that has never answered, until it has been silent for an hour and the chain has a new head | All 25 held. But the relay is still believed after that hour, or if the provider never announced here, and a stranger's announce of a dead address delays every skip. It was left out. |

@@ -22,3 +22,5 @@ A second model tried to refute this, allowing for waits. The field can stay behi
 What could be fixed is that the answer gave no sign. `/providers` now has `PassedOver` whenever the provider's chains have rejected or skipped anything. Without it, `LastAdvertisement` vouches for every earlier advertisement that was not withdrawn.
 
 **Test.** `TestAProviderSaysThatItsLastAdvertisementHasPassedOthers`, `TestTheLastAdvertisementIsNeverOneWhoseEntriesWereGivenUp`, `TestContentThatMovesThroughASupersededContextIsAlwaysFound`.
+
+**A later attempt** left the field empty once anything had been passed over. The variants `rejected` and `skipped` then held. But `TOLD=1`, which waits for the field to name a later, acknowledged advertisement as the docs allow, never saw that. No program can pass both, so it was dropped.
