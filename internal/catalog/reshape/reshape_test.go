@@ -146,3 +146,19 @@ func TestASpareThatCannotWriteGetsNoPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueElectionsPutOffAReplacement(t *testing.T) {
+	f := newFixture(1)
+	for range 10 {
+		f.Since = f.Clock
+		f.Planner = New(f.Leader, session.NewTable(f.Leader), f.cfg)
+		f.run(f.cfg.ReplaceAfter*3/4, "b1", "c1", "a9")
+	}
+	if f.InMap("a9") {
+		t.Fatal("the bug is gone: make this an ordinary test, and take it out of the README's known issues")
+	}
+	if f.run(f.cfg.ReplaceAfter, "b1", "c1", "a9"); !f.InMap("a9") {
+		t.Fatal("the node is not replaced under a lasting leader either")
+	}
+	t.Log("expected failure: a dead node keeps its place for as long as leaders change")
+}

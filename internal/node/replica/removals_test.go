@@ -93,3 +93,29 @@ func TestRemovalsAreRememberedAcrossMovesAndRestarts(t *testing.T) {
 		t.Errorf("without the only node that remembers, the alias leads to %q (%v)", got, err)
 	}
 }
+
+func TestKnownIssueARemovalIsForgottenIfAllItsNodesRestart(t *testing.T) {
+	t.Parallel()
+	catalog, files := replicatest.New(t, index.IPNI), vfs.NewMem()
+	n := catalog.StartOn(replicatest.Owner, files, "node")
+	context := func(g index.Generation, alias string) index.Context {
+		return index.Context{Generation: g, Provider: 1, Class: 1, Alias: []byte(alias), Sealed: []byte(alias)}
+	}
+	catalog.Publish(
+		index.Change{Providers: []index.Provider{{Number: 1, Sealed: []byte("provider")}}, Contexts: []index.Context{context(1, "removed"), context(2, "kept")}},
+		index.Change{Removed: []index.Generation{1}})
+	if got, err := sealedByAlias(n, "removed"); got != "removed" {
+		t.Fatalf("before the restart, the alias leads to %q (%v)", got, err)
+	}
+	// Until the store has been flushed, a restart applies the removal again.
+	for range 6 {
+		time.Sleep(5 * time.Second)
+		n.Stop()
+		n = catalog.StartOn(replicatest.Owner, files, "node")
+		if got, err := sealedByAlias(n, "removed"); got == "" && err == nil {
+			t.Log("expected failure: the removed context is forgotten before its 70 s are over")
+			return
+		}
+	}
+	t.Error("the bug is gone: make this an ordinary test, and take it out of the README's known issues")
+}
