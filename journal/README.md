@@ -278,7 +278,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [add-waits-for-the-index](bug-add-waits-for-the-index.md) | `Add` waited for the index, and past its deadline. |
 | [addresses-end-search](bug-addresses-end-search.md) | Some addresses kept Helia or Kubo from a provider that had the content. |
 | [after-the-conversion](bug-after-the-conversion.md) | An upgrade left a denial unsent, and restores mishandled the rebuilds that it starts. |
-| [aged-block-vouches-for-server](bug-aged-block-vouches-for-server.md) | Under `skip-missing`, a cache that ignores queries can vouch for a misrouted server, whose backlog is then skipped. |
+| [aged-block-vouches-for-server](bug-aged-block-vouches-for-server.md) | Under `skip-missing`, a cache that ignores queries vouched for a misrouted server. |
 | [aged-head-opens-reindex](bug-aged-head-opens-reindex.md) | A reindex opened at a cached head that showed its age. |
 | [allow-of-content-never-denied](bug-allow-of-content-never-denied.md) | `content allow` of a CID that was never denied exited with 0. |
 | [allow-rereads-everything](bug-allow-rereads-everything.md) | Widening the policy for one provider read a whole chain anew. |
@@ -288,7 +288,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [archive-restore-erases-worker-note](bug-archive-restore-erases-worker-note.md) | A restore from the archive erased a worker's note of a lost takedown. |
 | [attach-fails-while-it-succeeds](bug-attach-fails-while-it-succeeds.md) | `archive attach` exited with 2 while its copy was being made. |
 | [attach-hides-the-old-backup](bug-attach-hides-the-old-backup.md) | Attaching an archive again hid its old backup before there was a new one. |
-| [attach-stays-with-bad-leader](bug-attach-stays-with-bad-leader.md) | During an attach, a leader that alone cannot use the archive does not hand over. |
+| [attach-stays-with-bad-leader](bug-attach-stays-with-bad-leader.md) | During an attach, a leader that alone could not use the archive did not hand over. |
 | [avoided-relay-is-never-probed](bug-avoided-relay-is-never-probed.md) | A reader could leave a relay for good. |
 | [backlog-eats-reserve](bug-backlog-eats-reserve.md) | Advertisements that waited used up a full group's reserve before `group add` could relieve it. |
 | [backup-drops-error](bug-backup-drops-error.md) | A backup could take a refusal for its last page. |
@@ -417,6 +417,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [hung-worker-is-forgotten](bug-hung-worker-is-forgotten.md) | A hanging worker's URL was forgotten, and IPNI's own reader said "nobody". |
 | [idle-connections-pin-memory](bug-idle-connections-pin-memory.md) | One reader's idle connections made others' large lookups fail. |
 | [import-after-backup-is-forgotten](bug-import-after-backup-is-forgotten.md) | A reindex forgets an unfinished import that began after the backup, and opens without that content. |
+| [import-after-trial-answers-nobody](bug-import-after-trial-answers-nobody.md) | An import left an empty index open if it had ever had a provider. |
 | [import-answers-nobody](bug-import-answers-nobody.md) | Content that an import had not read yet looked as if nobody had it. |
 | [import-reads-out-of-order](bug-import-reads-out-of-order.md) | An import read a provider's publishers out of order. |
 | [import-ready-too-soon](bug-import-ready-too-soon.md) | An import said that it was ready although content was missing. |
@@ -471,7 +472,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [missing-log-file](bug-missing-log-file.md) | A missing log file stopped all trimming. |
 | [more-false-success](bug-more-false-success.md) | Four more commands reported a success that they had not had. |
 | [moved-nodes-wait-with-changes](bug-moved-nodes-wait-with-changes.md) | Nodes at new addresses got no lookups while changes waited. |
-| [moved-shard-forgets-removals](bug-moved-shard-forgets-removals.md) | Just after a shard moves, `/metadata` lacks the small contexts that were removed in the last 70 s, so go-libipni's reader can miss content that moved between contexts. |
+| [moved-shard-forgets-removals](bug-moved-shard-forgets-removals.md) | After a move, a refill or a restart, `/metadata` forgot recent removals. |
 | [narrow-uplink](bug-narrow-uplink.md) | A publisher on a narrow link never got through. |
 | [new-leader-forgets-hung-spare](bug-new-leader-forgets-hung-spare.md) | `credentials retire` succeeds beside a spare that hung before the members restarted. |
 | [new-leader-misses-spares](bug-new-leader-misses-spares.md) | A new leader refused `group add` with "0 are up", while spares ran. |
@@ -490,6 +491,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [old-head-cuts-reading-short](bug-old-head-cuts-reading-short.md) | An old head cut short the reading of a shared chain after `reset --forget`. |
 | [old-head-overwrites-noted-removal](bug-old-head-overwrites-noted-removal.md) | An old head overwrote the note of a removal. |
 | [old-pin-splits-the-padding](bug-old-pin-splits-the-padding.md) | With an outgrown pin, the relay saw two sizes of response. |
+| [old-relay-fails-copied-lookup](bug-old-relay-fails-copied-lookup.md) | An older relay failed lookups that a reader had repeated. |
 | [old-restore-fails-verify](bug-old-restore-fails-verify.md) | A sound archive was refused after a restore by an earlier release. |
 | [old-site-answers-after-reattach](bug-old-site-answers-after-reattach.md) | An old site answered again once its successor had detached and attached. |
 | [older-backup-wins](bug-older-backup-wins.md) | Of two backups to one file at once, the older could win. |
@@ -507,6 +509,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [orders-late-lost-or-twice](bug-orders-late-lost-or-twice.md) | An order could arrive late, be given twice, or go unnoted. |
 | [other-index-finishes-replacement](bug-other-index-finishes-replacement.md) | A service finished a replacement that another index was waiting at. |
 | [other-index-gets-chain](bug-other-index-gets-chain.md) | One index could get the chain that was meant for another. |
+| [other-index-gives-removed-content](bug-other-index-gives-removed-content.md) | A direct reader listed another index's providers. |
 | [other-worker-counts-as-other-index](bug-other-worker-counts-as-other-index.md) | Another worker of the same index was taken for another index. |
 | [outage-evicts-nodes](bug-outage-evicts-nodes.md) | The end of a long outage cost sound nodes their places. |
 | [outage-leaves-a-round-in-doubt](bug-outage-leaves-a-round-in-doubt.md) | An outage of the catalog left most lookups refused. |
@@ -599,10 +602,10 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [retries-link-lookups](bug-retries-link-lookups.md) | By holding back answers, the index could sort relayed lookups by reader. |
 | [retry-after-counts-as-silence](bug-retry-after-counts-as-silence.md) | A publisher that asked for a pause was hidden as silent. |
 | [retry-after-delays-hiding](bug-retry-after-delays-hiding.md) | A dead server that sent `Retry-After` took 60 times as long to be hidden. |
-| [returned-provider-stays-deleted](bug-returned-provider-stays-deleted.md) | A deleted provider that returns without some entries waits for `provider skip`, if its server answers 404 to every URL with a query. |
+| [returned-provider-stays-deleted](bug-returned-provider-stays-deleted.md) | A deleted provider that returned without some entries stayed out, if its server answered 404 to every URL with a query. |
 | [returning-worker-keeps-removal-to-itself](bug-returning-worker-keeps-removal-to-itself.md) | A worker that returned after a forced opening told nobody of a removal. |
-| [returning-worker-omits-sibling](bug-returning-worker-omits-sibling.md) | If one backup is reindexed twice, and `catalog open --force` does without a worker, content that was removed in between can stay listed. |
-| [returning-worker-revives-removed](bug-returning-worker-revives-removed.md) | After `catalog open --force`, a second publisher's chain that turns up late is applied after its provider's later changes, and can revive or remove content. |
+| [returning-worker-omits-sibling](bug-returning-worker-omits-sibling.md) | A worker that missed a forced opening left out what another reindex of the same backup had removed. |
+| [returning-worker-revives-removed](bug-returning-worker-revives-removed.md) | A chain that turned up after a forced opening revived or removed content. |
 | [reused-address-empties-stock-answers](bug-reused-address-empties-stock-answers.md) | A reused address made go-libipni's reader say "nobody" while a group was down. |
 | [revoked-mirror-catches-up](bug-revoked-mirror-catches-up.md) | A revoked mirror counted as caught up for its provider. |
 | [rollback-before-publication](bug-rollback-before-publication.md) | After a rollback of every member to just before a publication, nodes answered from the past. |
@@ -612,6 +615,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [second-denial-ends-wait](bug-second-denial-ends-wait.md) | A denial succeeded early if another followed it closely. |
 | [second-log-in-bare-mount](bug-second-log-in-bare-mount.md) | A new leader started a second archive in a bare mount point. |
 | [second-reindex-forgets-doubts](bug-second-reindex-forgets-doubts.md) | Repeating a reindex lost the doubts that had kept the first one closed. |
+| [second-replace-unlists-first](bug-second-replace-unlists-first.md) | A second replacement unlisted content that an interrupted one had added. |
 | [second-restore-revives-old-content](bug-second-restore-revives-old-content.md) | A folder that was restored twice advertised withdrawn content again. |
 | [second-restore-undoes-takedown](bug-second-restore-undoes-takedown.md) | A second restore undid takedowns that admin/orders knew of. |
 | [segment-outgrows-object](bug-segment-outgrows-object.md) | With millions of denials, `content allow` stopped all changes. |
@@ -627,6 +631,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [skip-of-missing-ad-hangs-runs](bug-skip-of-missing-ad-hangs-runs.md) | After `provider skip` of a missing advertisement, every `publish` run hung. |
 | [skip-undone-after-handover](bug-skip-undone-after-handover.md) | A skipped advertisement came back after another of its provider's chains had gone on. |
 | [skipped-pieces-lost-at-reset](bug-skipped-pieces-lost-at-reset.md) | The committed pieces of a skipped advertisement were lost at a reset or a reindex. |
+| [slow-answers-keep-frozen-relay](bug-slow-answers-keep-frozen-relay.md) | Slow answers kept lookups at a frozen relay. |
 | [slow-follower-copies](bug-slow-follower-copies.md) | A member whose link is slower than the log grows copied the table again and again. |
 | [slow-leader-stays](bug-slow-leader-stays.md) | A leader with a slow link or slow reads kept the lead. |
 | [slow-link-hedges](bug-slow-link-hedges.md) | On a slow link, clients crowded out their own answer. |
@@ -649,6 +654,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [stale-survivor-ignores-archive](bug-stale-survivor-ignores-archive.md) | A catalog answered although its archive showed that it had lost changes. |
 | [stall-alert-silent](bug-stall-alert-silent.md) | The alert for stalled acknowledgements stayed silent while the members could not write. |
 | [stalled-download-marks-a-gateway](bug-stalled-download-marks-a-gateway.md) | The index could set a gateway apart by stalling its first download. |
+| [starting-front-is-called-another-index](bug-starting-front-is-called-another-index.md) | A front that was starting was called another index. |
 | [status-hides-left-out-chain](bug-status-hides-left-out-chain.md) | Status was Healthy although going back in time had left a chain out. |
 | [status-of-what-is-in-force](bug-status-of-what-is-in-force.md) | Some advertisements had a status that was not true of them. |
 | [step-outgrows-small-reserve](bug-step-outgrows-small-reserve.md) | On disks of tens of MiB, one step could take the reserve, so `group add` did not relieve them. |
@@ -674,7 +680,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [unlisted-hash-function-is-refused](bug-unlisted-hash-function-is-refused.md) | The Go client refused a few valid CIDs. |
 | [unlisted-provider-returns](bug-unlisted-provider-returns.md) | An extended provider that was taken off a list returned when a forked chain was read anew. |
 | [unopened-index-notes-no-removal](bug-unopened-index-notes-no-removal.md) | A removal came back after a reindex that never opened. |
-| [unread-fork-keeps-abandoned-ad](bug-unread-fork-keeps-abandoned-ad.md) | If a fork's first advertisement is missing and is skipped, a late permission can apply a removal that the fork had abandoned. |
+| [unread-fork-keeps-abandoned-ad](bug-unread-fork-keeps-abandoned-ad.md) | A late permission applied a removal that an unseen fork had abandoned. |
 | [unreadable-log-stops-start](bug-unreadable-log-stops-start.md) | A node or member whose log had one unreadable block never started again. |
 | [unreadable-node-counts-as-emptied](bug-unreadable-node-counts-as-emptied.md) | Nodes that could not read their data for a moment left the cluster waiting for an operator. |
 | [unsynced-folder](bug-unsynced-folder.md) | A power cut could take a whole new folder. |
@@ -697,3 +703,4 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [wrong-folder](bug-wrong-folder.md) | A wrong --dir deleted other programs' files. |
 | [x-gzip-stops-chain](bug-x-gzip-stops-chain.md) | An answer compressed as `x-gzip` stopped its chain. |
 | [zero-prefix-cap](bug-zero-prefix-cap.md) | `--max-prefix-bits 0` sent 32 bits. |
+| [zeroed-car-replaces-content](bug-zeroed-car-replaces-content.md) | An unfinished CARv2 of full length passed as whole, and replaced content. |

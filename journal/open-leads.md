@@ -77,17 +77,17 @@ These are suspicions that no test shows yet, and ideas for speed. Those that cou
 Seen, and not traced:
 
 - After a move, two nodes with 7 MiB free had failing merges for 100 s, which repeats. A change to the store's plan cured it, but was left out, since `catalog/full-group-outruns-reserve` then failed once in three runs.
-- A gateway once gave 503 "answered for another index" just after its only front restarted.
 - The generator's world 1942012 once left a rebuild waiting, and 1941002 a provider held behind a mirror's empty chain. Neither has repeated.
 - `catalog/kept-log-outlasts-its-group` twice failed its set-up on a busy machine.
+- In an overload, `overload-stalls-ingestion` measures about 102,000 hashes a second, not 120,000, from the announce to the last acknowledgement. Credit in `Throttle.wait` for blocked time gave only 105,000, in one run.
+- Two relayed lookups were once refused just after `catalog replace`, while a node or worker was harmed too.
 
 From reading:
 
-- One slow answer makes a relay count as `jammed`, which keeps lookups at a frozen one. A reader learns that a relay is `plain` only after it has sent a copy.
-- `Throttle.wait` gives no credit for time that a chain spends blocked, which may be why an overload leaves 100,000 hashes a second.
+- If Chromium sends a POST again after a reset, the relay answers 409, and `js/src/relay-tries.ts` may fail the lookup with tries left.
+- The Go client's `identify` shares one deadline between the layout and its probes, so slow ones may leave no time to compare URLs.
 - Where every worker shares a completely full disk with nodes, removals wait for their notes.
 - Many rebuilds within 70 s each keep a view of a node's store, without limit.
-- Each election restarts the clock of `--replace-after`.
 - A lagging node in a degraded group may hold all rounds for about 20 s.
 - A hung node that a spare has replaced is not listed as a spare, so `credentials retire` may cut it off.
 - `findRemovals` may be quadratic in a very long list.
@@ -97,7 +97,8 @@ From reading:
 
 All are from reading.
 
-- A note that is told after a forced opening does not hide its provider, so removed content stays if no address serves that head.
+- A note that is told after a forced opening hides no provider once rows from after the backup have been swept. A second publisher that caught up at a stale address counts as late only once its worker returns.
+- `Client.Serves` trusts a new head, which a cache may have stored just before its server was misrouted.
 - Nobody tries the URL of a worker that loses large packets.
 - A bare mount point that most members share at an attach looks like an empty archive. A volume that is mounted inside the archive's folder is not checked.
 - A publisher's restored folder that replaces a context again can unlist content for a while, if the index is down then, or has only part of a lost second stage.
