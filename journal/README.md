@@ -348,6 +348,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [disk-errors-classified-apart](bug-disk-errors-classified-apart.md) | Three functions disagreed on what a disk's error shows. |
 | [doubt-outlasts-one-fault](bug-doubt-outlasts-one-fault.md) | One fault could keep changing answers in doubt for over a second. |
 | [drain-ends-pair](bug-drain-ends-pair.md) | A drain ended its group's pair. |
+| [drained-group-stalls-metadata](bug-drained-group-stalls-metadata.md) | `/metadata` gives no answer for unknown contexts if a drained group is stopped at once. |
 | [drill-blocks-real-restore](bug-drill-blocks-real-restore.md) | After a drill, a sound archive was refused. |
 | [dropped-rows](bug-dropped-rows.md) | Lists lost rows without a word. |
 | [election-restarts-table-copy](bug-election-restarts-table-copy.md) | Writing the table's copy to the archive starts again at each election. |
@@ -431,6 +432,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [large-lookups-outlive-reader](bug-large-lookups-outlive-reader.md) | Large lookups that waited took memory without bound, and outlived their reader. |
 | [large-slot-deadlock](bug-large-slot-deadlock.md) | Nodes waited for each other's slots for large lookups. |
 | [last-advertisement-vouches](bug-last-advertisement-vouches.md) | `LastAdvertisement` seemed to vouch for advertisements that had no effect. |
+| [late-chain-after-forced-open](bug-late-chain-after-forced-open.md) | After a forced opening, a late chain can lose its additions, or bring back old addresses. |
 | [late-instead-of-refused](bug-late-instead-of-refused.md) | In overload, a request could outlast its reader's timeout with neither an answer nor a refusal. |
 | [late-mirror-chokes-catalog](bug-late-mirror-chokes-catalog.md) | Late permission for a mirror choked every catalog member. |
 | [late-mirror-leaves-a-doubt](bug-late-mirror-leaves-a-doubt.md) | A mirror that caught up after the opening kept the next reindex closed. |
@@ -502,6 +504,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [one-url-two-indexes](bug-one-url-two-indexes.md) | One URL with two indexes behind it was followed to either. |
 | [only-member-cannot-be-replaced](bug-only-member-cannot-be-replaced.md) | `catalog replace` failed in a catalog of one member. |
 | [open-ignores-skip](bug-open-ignores-skip.md) | `catalog open` succeeded after a skip by hand had lost acknowledged advertisements. |
+| [open-list-misses-unseen-fork](bug-open-list-misses-unseen-fork.md) | A list that was open at a skip applied a removal that the chain had abandoned. |
 | [open-misses-late-publisher](bug-open-misses-late-publisher.md) | `catalog open` missed that a later publisher's order was unknown. |
 | [open-misses-new-publisher](bug-open-misses-new-publisher.md) | `catalog open` succeeded without a publisher that had first announced after the last saved orders. |
 | [open-proves-nothing](bug-open-proves-nothing.md) | `catalog open` and `provider allow` succeeded after a reindex although content was not back. |

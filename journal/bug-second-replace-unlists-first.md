@@ -6,10 +6,12 @@ Found by a model that did not write the code.
 
 **Cause.** A replacement began by removing the earlier one's temporary context, which was all that listed those files.
 
-**Fix.** The newest temporary context that the index holds stays until the new replacement's second stage. Any later one is removed after the new entries. So a context that is replaced all the time gathers no more of them.
+**Fix.** The newest temporary context that the index holds whole stays until the new replacement's second stage. The others go, so a context that is replaced all the time gathers no more of them.
+
+**A first version also kept one that the index held in part,** which filled the quota for good. Another model found that (`publish/replace-after-quota-refusal`, also `MODE=stuck`).
 
 **Cost.** The quota must fit that context too.
 
-**Limit.** If the index did not yet hold the earlier one, or could not be asked, and then passes over the new entries, the context is left with its content from before both.
+**Open.** If the index cannot be asked, or has yet to commit the earlier one, that is still removed first. We tried removing it after the new entries. But if it exceeds the quota, its part would then keep them out (`TestKnownIssueAReplacementThatCannotAskTheIndexUnlistsAnInterruptedOne`).
 
 **Tests.** `publish/second-replace-unlists-first` (also `MODE=quota`), `TestAnOverriddenReplacementStaysListedUntilItsSuccessorIs`.

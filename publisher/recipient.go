@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 // This file decides whether a chain may go to an index. A change is saved if the folder lists the index's URL.
@@ -43,6 +45,14 @@ type holdings struct {
 	temporaries []Context
 	// emptied is whether it has read another branch than the folder's, and holds nothing in that context.
 	emptied bool
+	// uncommitted is what the folder says of that context after the index's last commit, or nil if that is not known.
+	uncommitted *tail
+}
+
+// hasWhole reports whether the index has all of a replacement's first advertisement. It also lists one that it has in part.
+func (h holdings) hasWhole(r replacement) bool {
+	begins := func(ad *fetch.Advertisement) bool { return ad.Previous == r.After }
+	return lists(h.temporaries, r.Temporary) && h.uncommitted != nil && !slices.ContainsFunc(h.uncommitted.ads, begins)
 }
 
 func (c *chain) survey(ctx context.Context, index Index, target []byte) holdings {
@@ -54,9 +64,18 @@ func (c *chain) survey(ctx context.Context, index Index, target []byte) holdings
 	defer cancel()
 	held := holdings{index: index.name()}
 	held.temporaries, _ = index.temporaries(ctx, c.ID)
-	if seen, err := index.reading(ctx, c.ID); err == nil && !c.isOnlyBranch(seen) {
+	seen, err := index.reading(ctx, c.ID)
+	if err != nil {
+		return held
+	}
+	if !c.isOnlyBranch(seen) {
 		now, err := index.context(ctx, c.ID, target)
 		held.emptied = err == nil && now.ContextID == nil
+	}
+	if len(held.temporaries) > 0 && seen.Committed.Defined() && c.Has(seen.Committed) {
+		if t, err := c.partOfTail(ctx, seen.Committed, map[string]bool{tag(target): true}); err == nil {
+			held.uncommitted = t
+		}
 	}
 	return held
 }

@@ -161,35 +161,33 @@ func (u *underWay) drafts(change Change, entries cid.Cid, last *fetch.Advertisem
 		}
 		return append(ads, addition(id, entries, change.Metadata, nil))
 	}
-	before, after := u.override(id, last, held)
-	return slices.Concat(before, []draft{addition(newTemporaryID(id, held.index), entries, change.Metadata, id)}, after)
+	removals, notices := u.override(id, last, held)
+	return slices.Concat(removals, []draft{addition(newTemporaryID(id, held.index), entries, change.Metadata, id)}, notices)
 }
 
-// override returns what comes before and after the entries of a new replacement. An earlier one may be all that lists some of them.
-// So the newest that the index holds stays until the second stage, and those that it may yet get go only after the entries.
-func (u *underWay) override(target []byte, last *fetch.Advertisement, held holdings) (before, after []draft) {
-	earlier, newestHeld := u.replacing(target), -1
+// override returns what comes before and after the entries of a new replacement. An earlier one may be
+// all that lists some of them. So the newest that the index holds whole stays until the second stage.
+func (u *underWay) override(target []byte, last *fetch.Advertisement, held holdings) (removals, notices []draft) {
+	earlier, kept := u.replacing(target), -1
 	for i, r := range earlier {
-		if lists(held.temporaries, r.Temporary) {
-			newestHeld = i
+		if held.hasWhole(r) {
+			kept = i
 		}
 	}
 	// The index may be waiting at an earlier replacement's entries, and goes on if they are withdrawn.
-	notices := []draft{removal(fetch.Replacement(target))}
+	notices = []draft{removal(fetch.Replacement(target))}
 	for i, r := range earlier {
-		switch listed := lists(held.temporaries, r.Temporary); {
-		case r.Emptied, listed && held.emptied, i == newestHeld:
-			notices = append(notices, removal(fetch.Replacement(r.Temporary)))
-			if listed && (r.Emptied && !last.Remove || !r.Emptied && held.emptied) {
-				before = append(before, removal(target))
-			}
-		case i < newestHeld:
-			before = append(before, removal(r.Temporary))
-		default:
-			after = append(after, removal(r.Temporary))
+		listed := lists(held.temporaries, r.Temporary)
+		if !r.Emptied && (!held.emptied || !listed) && i != kept {
+			removals = append(removals, removal(r.Temporary))
+			continue
+		}
+		notices = append(notices, removal(fetch.Replacement(r.Temporary)))
+		if listed && (r.Emptied && !last.Remove || !r.Emptied && held.emptied) {
+			removals = append(removals, removal(target))
 		}
 	}
-	return before, append(after, notices...)
+	return removals, notices
 }
 
 func lists(contexts []Context, id []byte) bool {

@@ -5,17 +5,25 @@ import (
 	"testing"
 
 	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 func TestAnOverriddenReplacementStaysListedUntilItsSuccessorIs(t *testing.T) {
 	change := Change{ContextID: []byte("site"), Replace: true}
-	u := underWay{replacements: []replacement{{Temporary: []byte("a"), Target: change.ContextID}, {Temporary: []byte("b"), Target: change.ContextID}}}
+	stuckAfter := cid.NewCidV1(cid.Raw, hashOf(2))
+	u := underWay{replacements: []replacement{
+		{Temporary: []byte("a"), Target: change.ContextID},
+		{Temporary: []byte("b"), Target: change.ContextID},
+		{Temporary: []byte("c"), Target: change.ContextID, After: stuckAfter},
+	}}
 	for listed, want := range map[string][]string{
-		"":   {"add", "remove a", "remove b"},
-		"a":  {"add", "remove b"},
-		"ab": {"remove a", "add"},
+		"a":  {"remove b", "remove c", "add"},
+		"ab": {"remove a", "remove c", "add"},
+		"ac": {"remove b", "remove c", "add"},
+		"c":  {"remove a", "remove b", "remove c", "add"},
 	} {
-		var held holdings
+		held := holdings{uncommitted: &tail{ads: []*fetch.Advertisement{{Previous: stuckAfter}}}}
 		for _, id := range []byte(listed) {
 			held.temporaries = append(held.temporaries, Context{ContextID: []byte{id}})
 		}
@@ -30,5 +38,14 @@ func TestAnOverriddenReplacementStaysListedUntilItsSuccessorIs(t *testing.T) {
 		if !slices.Equal(got, want) {
 			t.Errorf("if the index lists %q: %q, want %q", listed, got, want)
 		}
+	}
+}
+
+// This test fails once the earlier temporary context outlasts the new entries.
+func TestKnownIssueAReplacementThatCannotAskTheIndexUnlistsAnInterruptedOne(t *testing.T) {
+	change := Change{ContextID: []byte("site"), Replace: true}
+	u := underWay{replacements: []replacement{{Temporary: []byte("a"), Target: change.ContextID}}}
+	if first := u.drafts(change, cid.NewCidV1(cid.Raw, hashOf(1)), nil, holdings{})[0]; !first.IsRm || string(first.ContextID) != "a" {
+		t.Fatalf("the first advertisement is for %q", first.ContextID)
 	}
 }

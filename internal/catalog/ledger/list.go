@@ -271,6 +271,10 @@ func (x *tx) abandonAfter(publisher peer.ID, last cid.Cid) {
 		kept.N = m.Sequence
 	}
 	x.set(key(abandonedSpace, string(publisher), ordered(ch.Sequence)), &kept)
+	x.readListsAgain(publisher)
+}
+
+func (x *tx) readListsAgain(publisher peer.ID) {
 	for _, l := range x.openLists(publisher) {
 		x.readList(publisher, l.Provider, false)
 	}

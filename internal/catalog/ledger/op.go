@@ -212,6 +212,9 @@ func (x *tx) giveUpAd(publisher peer.ID, ad cid.Cid, missing bool, m mark) {
 	} else if missing {
 		ch.Blind, ch.BlindStart, ch.MissedAt = ch.Sequence+1, ch.BlindStart || !ch.Cursor.Defined(), x.at
 		ch.Missed = ad
+		if x.under(sixthVersion) { // The chain may have forked there.
+			x.readListsAgain(publisher)
+		}
 	}
 	m.Kind = markSkipped
 	ch.Skips++

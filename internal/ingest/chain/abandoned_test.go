@@ -239,3 +239,26 @@ func TestWhatWasListedBeforeAMissingAdvertisementWaitsForTheOperator(t *testing.
 		w.wantFound(3, "new=m@")
 	}
 }
+
+func TestAListThatIsOpenAtASkipWaitsForTheOperatorToo(t *testing.T) {
+	w := newWorld(t)
+	p, provider := w.publisher("p"), peerID("provider")
+	w.allowPublisher(provider, p.id)
+	p.publishFor(provider, p.adding("kept", "m", 1))
+	p.sync()
+	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: provider, Publisher: p.id})
+	p.publishFor(provider, removing("kept"))
+	doubted := p.head
+	p.add("own", "m", 4)
+	p.sync()
+	w.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
+	w.failing[doubted] = fetch.ErrUnreachable
+	w.allowPublisher(provider, p.id)
+	w.failing[p.add("lost", "m", 2)] = fetch.ErrMissing
+	p.add("new", "m", 3)
+	_ = p.try()
+	delete(w.failing, doubted)
+	_ = p.try()
+	w.wantFound(1, "kept=m@")
+	w.wantState(ledger.Waiting, doubted)
+}
