@@ -475,6 +475,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [more-false-success](bug-more-false-success.md) | Four more commands reported a success that they had not had. |
 | [moved-nodes-wait-with-changes](bug-moved-nodes-wait-with-changes.md) | Nodes at new addresses got no lookups while changes waited. |
 | [moved-shard-forgets-removals](bug-moved-shard-forgets-removals.md) | After a move, a refill or a restart, `/metadata` forgot recent removals. |
+| [moves-outlast-fault-scenarios](bug-moves-outlast-fault-scenarios.md) | Two fault scenarios with a move ran out of time. |
 | [narrow-uplink](bug-narrow-uplink.md) | A publisher on a narrow link never got through. |
 | [new-leader-forgets-hung-spare](bug-new-leader-forgets-hung-spare.md) | `credentials retire` succeeds beside a spare that hung before the members restarted. |
 | [new-leader-misses-spares](bug-new-leader-misses-spares.md) | A new leader refused `group add` with "0 are up", while spares ran. |
