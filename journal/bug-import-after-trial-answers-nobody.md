@@ -6,6 +6,6 @@ Found from reading, by a model that did not write the code.
 
 **Cause.** Any provider's row counted as use, even without content.
 
-**Fix.** An index counts as empty unless some provider has a context that is not hidden, or that a reindex is bringing back.
+**Fix.** An index counts as empty unless some provider has a context, or is being brought back by a reindex.
 
 **Tests.** `operator/import-answers-nobody MODE=during TRIAL=1`, `TestAnImportClosesAnIndexWhoseTrialContentIsGone`.

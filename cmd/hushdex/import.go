@@ -165,12 +165,12 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 	return nil
 }
 
-// closeIfUnused keeps an index that shows no content from saying that nobody has what is still to be imported.
+// closeIfUnused keeps an index that holds no content from saying that nobody has what is still to be imported.
 func (f *importFlags) closeIfUnused(ctx context.Context, catalog *control.Client, out io.Writer) error {
 	providers, err := ledger.Client{Catalog: ledger.Blocking(catalog)}.Providers(ctx)
 	status, statusErr := ledger.Promise(catalog.Status)(ctx)
-	shows := func(p ledger.ProviderStatus) bool { return p.Restored || p.Contexts > 0 && !p.Hidden }
-	if err = cmp.Or(err, statusErr); err != nil || slices.ContainsFunc(providers, shows) && len(status.Importing) == 0 {
+	holds := func(p ledger.ProviderStatus) bool { return p.Restored || p.Contexts > 0 }
+	if err = cmp.Or(err, statusErr); err != nil || slices.ContainsFunc(providers, holds) && len(status.Importing) == 0 {
 		return err
 	}
 	fmt.Fprintln(out, "Lookups are refused until the import is complete, since the index was empty")
