@@ -79,7 +79,6 @@ Seen, and not traced:
 - After a move, two nodes with 7 MiB free had failing merges for 100 s, which repeats. A change to the store's plan cured it, but was left out, since `catalog/full-group-outruns-reserve` then failed once in three runs.
 - The generator's world 1942012 once left a rebuild waiting, and 1941002 a provider held behind a mirror's empty chain. Neither has repeated.
 - `catalog/kept-log-outlasts-its-group` twice failed its set-up on a busy machine.
-- `TestBenchmarksShareAFolder` and `TestATakedown` once failed together on one block of ports. The first probably gives up its reservation between its clusters.
 - At 72aa0441, on a shared machine, [two of the lab's scenarios failed once](bug-moves-outlast-fault-scenarios.md), with no wrong answer. Each passed one run by itself. In `flap-move` (seed 42), a node still said "overloaded" 60 s after the faults had ended, and may have hung. In `reset-move` (seed 40), the rebuilds of the two longest chains took over 60 s.
 - In an overload, `overload-stalls-ingestion` measures about 102,000 hashes a second, not 120,000, from the announce to the last acknowledgement. Credit in `Throttle.wait` for blocked time gave only 105,000, in one run.
 - Two relayed lookups were once refused just after `catalog replace`, while a node or worker was harmed too.

@@ -79,7 +79,6 @@ type Cluster struct {
 	options  Options
 	settings settings
 	lock     *os.File
-	ports    *Ports
 	trust    *tls.Config
 }
 
@@ -87,7 +86,7 @@ type Cluster struct {
 // Only the wait depends on ctx: the processes run until Close.
 func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	c := &Cluster{options: o, ports: new(Ports)}
+	c := &Cluster{options: o}
 	c.Dir, err = filepath.Abs(o.Dir)
 	if err != nil {
 		return nil, err
@@ -112,11 +111,11 @@ func (c *Cluster) start(ctx context.Context) error {
 		return err
 	}
 	if c.settings.BasePort == 0 {
-		ports, err := ReservePorts(c.settings.ports() + 2*spareNodes)
+		base, err := reserveForFolder(c.Dir, c.settings.ports()+2*spareNodes)
 		if err != nil {
 			return err
 		}
-		c.ports, c.settings.BasePort = ports, ports.Base
+		c.settings.BasePort = base
 	}
 	if err := process.TakeOver(ctx, "the ports", func() error { return checkFree(c.settings.BasePort, c.settings.ports()) }); err != nil {
 		return err
@@ -352,6 +351,5 @@ func (c *Cluster) Close() {
 		}
 		stopping.Wait()
 	}
-	c.ports.Release()
 	c.lock.Close()
 }

@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
+	"sync"
 	"syscall"
 )
 
@@ -42,6 +45,31 @@ func ReservePorts(n int) (*Ports, error) {
 		p.Release()
 	}
 	return nil, errors.New("found no free range of loopback ports")
+}
+
+// folderPorts holds the reservations of clusters that chose their own ports, by folder.
+var folderPorts = struct {
+	sync.Mutex
+	held map[string]*Ports
+}{held: map[string]*Ports{}}
+
+// reserveForFolder returns the first of n ports, which stay reserved until dir is removed or this process ends.
+// The folder remembers them, so they must not go to another cluster while its own is closed.
+func reserveForFolder(dir string, n int) (base int, _ error) {
+	folderPorts.Lock()
+	defer folderPorts.Unlock()
+	for folder, ports := range folderPorts.held {
+		if _, err := os.Stat(folder); folder == dir || errors.Is(err, fs.ErrNotExist) {
+			ports.Release()
+			delete(folderPorts.held, folder)
+		}
+	}
+	ports, err := ReservePorts(n)
+	if err != nil {
+		return 0, err
+	}
+	folderPorts.held[dir] = ports
+	return ports.Base, nil
 }
 
 // Release ends the reservation.
