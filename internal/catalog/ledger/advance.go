@@ -119,7 +119,7 @@ func (a *Advance) advanceChain(x *tx) *Refusal {
 	ch := x.chain(a.Publisher)
 	was, forked := ch.Reading, !a.Progress.Forked.Equal(ch.Forked)
 	x.noteProvisional(ch, &a.Progress)
-	if x.under(sixthVersion) && (a.Progress.Unfollowed != "" || a.Progress.Waiting != "") {
+	if a.Progress.Unfollowed != "" || a.Progress.Waiting != "" {
 		x.dropSpentAnnounces(a.Publisher)
 	}
 	if forked {

@@ -116,7 +116,7 @@ func (x *tx) stopExpecting(provider peer.ID, ad string) {
 	is := func(other cid.Cid) bool { return other.KeyString() == ad }
 	for _, publisher := range x.everSpeakers(provider) {
 		u := &x.chain(publisher).CatchUp
-		if !x.under(sixthVersion) || !is(u.Expected) && !slices.ContainsFunc(u.Recalled, is) {
+		if !is(u.Expected) && !slices.ContainsFunc(u.Recalled, is) {
 			continue
 		}
 		x.editChain(publisher)
@@ -172,7 +172,7 @@ func (x *tx) noteNarrowed(id peer.ID, old, now *Policy) {
 // noteNarrowedNow does so for an order that comes before some publishers' chains have caught up.
 func (x *tx) noteNarrowedNow(publishers []peer.ID) {
 	for _, publisher := range publishers {
-		if x.under(sixthVersion) && x.chain(publisher).CatchUp.Behind {
+		if x.chain(publisher).CatchUp.Behind {
 			x.editChain(publisher).CatchUp.Narrowed = true
 		}
 	}
@@ -185,7 +185,7 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 		u.Expected = cid.Undef
 	}
 	u.Recalled = slices.DeleteFunc(u.Recalled, ad.CID.Equals)
-	if u.UnderWay() && x.under(sixthVersion) && x.listOf == "" {
+	if u.UnderWay() && x.listOf == "" {
 		x.notePassed(publisher, ad.Previous)
 	}
 	if x.noteChange(publisher, op); !u.UnderWay() || op.Action == Pass || op.Action == Defer || ad.Invalid != "" {
@@ -233,7 +233,7 @@ func (s *state) followsLast(publisher peer.ID, ad *Ad) bool {
 	p := s.provider(ad.Provider)
 	if previous, _ := s.row(ad.Previous); previous.Publisher == p.CaughtUpBy {
 		return true
-	} else if !s.under(sixthVersion) || s.listOf != "" {
+	} else if s.listOf != "" {
 		return false
 	}
 	last, whole := s.applied(p.CaughtUpWith)

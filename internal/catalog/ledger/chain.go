@@ -229,9 +229,6 @@ type Chain struct {
 	Guess cid.Cid
 	// Settles is set once it has gone past an advertisement without applying it. Until then, no mark need be read to find that out.
 	Settles bool
-
-	// old is set if the row was an earlier release's. It is not stored.
-	old *oldChain
 }
 
 // known reports whether the publisher has ever served a chain. A reset by release 92966d8 has left Walked on some that never did.

@@ -157,7 +157,7 @@ func (x *tx) classify(p *provider, c *contextRecord) bool {
 
 // noisy reports whether a context's protocols may be noise, and so must leave half of the classes to others.
 func (x *tx) noisy(p *provider, c *contextRecord) bool {
-	return p.Opaque && x.under(sixthVersion) && !onlyTransports(c.Metadata)
+	return p.Opaque && !onlyTransports(c.Metadata)
 }
 
 // keepsClass reports whether a context is in its own class, and may stay there. Earlier rules let noise fill all classes.

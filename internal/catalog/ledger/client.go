@@ -95,7 +95,7 @@ func ask[T any, P pointerTo[T]](ctx context.Context, c Client, q *query) ([]T, e
 	var items []T
 	q.Scope = c.Scope
 	for p := (page{More: true}); p.More; q.After = p.Next {
-		answer, err := c.Catalog.Query(ctx, encode(q))
+		answer, err := c.Catalog.Query(ctx, encodeAs(queryEncoding, q))
 		if err != nil {
 			return nil, err
 		}

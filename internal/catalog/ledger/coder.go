@@ -15,14 +15,15 @@ import (
 // Every command, query, reply and stored record starts with the version of its encoding.
 const (
 	// firstEncoding is that of release 92966d8, secondEncoding that of 1f2b03a, thirdEncoding that of 202b94c, fourthEncoding that of f9691e9,
-	// and fifthEncoding that of 949f21bb. Rows stay in the table as they are until they next change.
-	firstEncoding  = 2
-	secondEncoding = 5
-	thirdEncoding  = 6
-	fourthEncoding = 7
-	fifthEncoding  = 8
-	sixthEncoding  = 9
-	newestEncoding = sixthEncoding
+	// fifthEncoding that of 949f21bb, and sixthEncoding that of ab2859b0. Rows stay in the table as they are until they next change.
+	firstEncoding   = 2
+	secondEncoding  = 5
+	thirdEncoding   = 6
+	fourthEncoding  = 7
+	fifthEncoding   = 8
+	sixthEncoding   = 9
+	seventhEncoding = 10
+	newestEncoding  = seventhEncoding
 )
 
 // A coder either writes or reads, so that one method per type lists its fields for both.

@@ -39,7 +39,7 @@ func countNear(places []uint64, place, reach uint64) (n uint64) {
 // countCopies is for a run that a context gets. A large one counts too if a conversion could make it small, since that sees no keys.
 func (x *tx) countCopies(p *provider, c *contextRecord, contextID []byte, run index.Run) {
 	r, u := x.rules(), &p.Copies
-	convertible := x.under(sixthVersion) && !c.Crowds && c.Distinct.Count <= MaxSmallLimit
+	convertible := !c.Crowds && c.Distinct.Count <= MaxSmallLimit
 	if !c.WithinLimit && !convertible || r.DenseKeys == 0 {
 		return
 	}

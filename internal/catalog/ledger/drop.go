@@ -60,7 +60,7 @@ func (x *tx) startDropping(p *provider) {
 	x.deleteAll(key(resendSpace, ordered(p.Number)))
 	old := p.Refill
 	p.Refill = refill{Stage: dropping, Unsent: old.Unsent, Owed: old.Owed, Behind: old.Behind, Judged: old.Judged, Deleted: old.Deleted, Returned: old.Returned}
-	if !old.pending() && x.under(sixthVersion) { // That return is over, and excuses nothing now.
+	if !old.pending() { // That return is over, and excuses nothing now.
 		p.Refill.Returned = false
 	}
 	if old.Stage == dropping {

@@ -45,7 +45,7 @@ func (s *state) shortOf(id peer.ID) (short Problem) {
 			} else {
 				problem.Reason += ": " + stuck
 			}
-		case (polled && s.behind(publisher) || u.Awaited && (ch.Presence >= Silent || s.under(sixthVersion))) && (s.mustCatchUp(publisher, id) || s.unreached(publisher).Defined()):
+		case (polled && s.behind(publisher) || u.Awaited) && (s.mustCatchUp(publisher, id) || s.unreached(publisher).Defined()):
 			stuck := ch.Problem()
 			problem.Reason, problem.Since = "has not been read to its head", stuck.Since
 			if stuck.State == "" {
@@ -72,12 +72,12 @@ func (s *state) shortOf(id peer.ID) (short Problem) {
 // has caught up, and never the other way round: equal heads may only show that the mirror has not moved.
 func (s *state) mustCatchUp(publisher, id peer.ID) bool {
 	ch := s.chain(publisher)
-	hadRight := s.speaksFor(publisher, id) || ch.CatchUp.Narrowed && s.under(sixthVersion)
+	hadRight := s.speaksFor(publisher, id) || ch.CatchUp.Narrowed
 	if publisher != s.provider(id).Publisher && (!hadRight || ch.known() && !ch.Tip.Defined()) {
 		return false
 	}
 	return !slices.ContainsFunc(s.served(id), func(other peer.ID) bool {
-		copied := other == id || publisher != id && other == s.provider(id).Publisher || !s.under(sixthVersion)
+		copied := other == id || publisher != id && other == s.provider(id).Publisher
 		return copied && s.speaksFor(other, id) && s.chain(other).Head == ch.Head && !s.behind(other) && !s.chain(other).CatchUp.Awaited // a revoked one catches up by rejecting
 	})
 }
@@ -93,7 +93,7 @@ func (x *tx) hold(id peer.ID) {
 // shownSinceOpening reports whether a restored provider has been let into answers.
 func (s *state) shownSinceOpening(id peer.ID) bool {
 	r := &s.provider(id).Refill
-	return s.under(sixthVersion) && r.Judged && !r.held()
+	return r.Judged && !r.held()
 }
 
 // holdLate is for a chain that turns out to be short. If the index has been opened, it holds the providers that the opening would have.
@@ -151,7 +151,7 @@ func (x *tx) openByForce(withoutWorker bool) {
 	x.noteOpened()
 	x.scan(key(chainSpace), "", func(id string, _ []byte) bool {
 		if u := x.chain(peer.ID(id)).CatchUp; (u.Unheard || u.Lost != "") && x.showsAny(peer.ID(id)) {
-			u.Missed = u.Missed || u.Unheard && withoutWorker && x.under(sixthVersion)
+			u.Missed = u.Missed || u.Unheard && withoutWorker
 			u.Unheard, u.Lost = u.Missed, "" // the next restore starts without them
 			x.editChain(peer.ID(id)).CatchUp = u
 		}

@@ -46,7 +46,7 @@ func begunDigest(ad *Ad) uint64   { return ^changedDigest(ad) }
 
 // noteChange is for an op that is about to be applied.
 func (x *tx) noteChange(publisher peer.ID, op *Op) {
-	if x.rebuild != nil || !x.under(sixthVersion) || op.Action != Apply && op.Action != Reuse {
+	if x.rebuild != nil || op.Action != Apply && op.Action != Reuse {
 		return
 	}
 	u, ad, p := &x.chain(publisher).CatchUp, &op.Ad, x.provider(op.Ad.Provider)

@@ -10,7 +10,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger/legacy"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rules6"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -138,9 +138,12 @@ func (s *stamped) code(c *coder) {
 
 // Apply implements control.Ledger. The reply is empty, or a Refusal.
 func (Ledger) Apply(t table.Writer, sealing control.Sealing, at index.Position, by auth.Role, step control.Step) control.Outcome {
-	live, current := newState(t), readable(step.Command) && step.Command[0] >= fifthEncoding
-	if live.unconverted() && !current {
-		return legacy.ApplyStep(t, sealing, at, by, step)
+	live := newState(t)
+	switch {
+	case live.frozen() && readable(step.Command) && step.Command[0] > sixthEncoding:
+		return control.Outcome{Reply: encode(refuse(Outdated, awaitsUpgrade))}
+	case live.frozen():
+		return rules6.Ledger{}.Apply(t, sealing, at, by, step)
 	}
 	x, refusal := applyStep(live, seal.New(sealing.Format, sealing.Secret), at, by, step)
 	if refusal != nil {
@@ -149,12 +152,12 @@ func (Ledger) Apply(t table.Writer, sealing control.Sealing, at index.Position, 
 	return x.commit()
 }
 
-// awaitsUpgrade is why nothing is decided under the rules of an earlier release. A member that still runs it refuses those steps too.
+// awaitsUpgrade is why a step in today's encoding is refused under the rules of an earlier release. A member that still runs it refuses those steps too.
 const awaitsUpgrade = "this must wait until every catalog member runs the new release: start a missing member, or remove it"
 
 func applyStep(live *state, sealer seal.Sealer, at index.Position, by auth.Role, step control.Step) (*tx, *Refusal) {
 	var s stamped
-	if err := decodeAtLeast(live.encoding(), step.Command, &s); err != nil {
+	if err := decodeAtLeast(newestEncoding, step.Command, &s); err != nil {
 		return nil, refuse(Invalid, "command: %v", err)
 	}
 	order, _ := s.Command.(*Order)
@@ -162,8 +165,6 @@ func applyStep(live *state, sealer seal.Sealer, at index.Position, by auth.Role,
 	switch needed := senders[s.Command.kind()]; {
 	case by != needed:
 		return nil, refuse(Forbidden, "this takes a credential of role %s", needed)
-	case live.unconverted(), step.Command[0] > live.encoding():
-		return nil, refuse(Outdated, awaitsUpgrade)
 	case len(s.Reason) > MaxReason:
 		return nil, refuse(Invalid, "a reason may take %d bytes", MaxReason)
 	case s.Scope != Scope{} && s.Command.kind() != advanceKind && (order == nil || order.Verb != Skip && order.Verb != Accept || !order.Ad.Defined()):

@@ -56,7 +56,7 @@ func LeaveOut(t table.Writer, l LeftOut) {
 // reviewLeftOut is for a publisher that has announced, or whose chain may have moved.
 func (x *tx) reviewLeftOut(publisher peer.ID, announced bool) {
 	var l LeftOut
-	if !x.under(sixthVersion) || !x.load(leftOutKey(publisher), &l) {
+	if !x.load(leftOutKey(publisher), &l) {
 		return
 	}
 	if l.Announced = l.Announced || announced; x.passed(l.Head, publisher) {

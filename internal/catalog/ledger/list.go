@@ -135,9 +135,7 @@ func (x *tx) readList(publisher, provider peer.ID, search bool) {
 			}
 		}
 	}
-	if x.under(sixthVersion) {
-		l.Blind = x.chain(publisher).Blind
-	}
+	l.Blind = x.chain(publisher).Blind
 	x.setList(publisher, provider, l)
 	x.wake(publisher)
 }

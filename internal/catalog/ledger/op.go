@@ -212,9 +212,7 @@ func (x *tx) giveUpAd(publisher peer.ID, ad cid.Cid, missing bool, m mark) {
 	} else if missing {
 		ch.Blind, ch.BlindStart, ch.MissedAt = ch.Sequence+1, ch.BlindStart || !ch.Cursor.Defined(), x.at
 		ch.Missed = ad
-		if x.under(sixthVersion) { // The chain may have forked there.
-			x.readListsAgain(publisher)
-		}
+		x.readListsAgain(publisher) // The chain may have forked there.
 	}
 	m.Kind = markSkipped
 	ch.Skips++
@@ -264,7 +262,7 @@ func (a *Advance) change(x *tx, reading *Reading, op *Op) *Refusal {
 		return refusal
 	}
 	// These do not become the provider's last advertisement, but may change what /providers says of it.
-	if (op.Resume != nil || op.Action == Supersede) && (ad.Extends && !op.Continues || !slices.Equal(addrs, p.Addrs)) && x.under(sixthVersion) {
+	if (op.Resume != nil || op.Action == Supersede) && (ad.Extends && !op.Continues || !slices.Equal(addrs, p.Addrs)) {
 		p.trimHistory(x.published, x.acknowledged)
 		p.touch(x.at, x.now)
 	}

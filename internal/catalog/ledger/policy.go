@@ -296,11 +296,11 @@ func (x *tx) skip(publisher peer.ID, ad cid.Cid, dropEarlier bool) *Refusal {
 	if reading == nil || !ad.Defined() || reading.Blocked != ad {
 		return refuse(Invalid, "the chain of publisher %s is not waiting at that advertisement", publisher)
 	}
-	if reading.Walking && x.listOf == "" && !dropEarlier && x.under(sixthVersion) {
+	if reading.Walking && x.listOf == "" && !dropEarlier {
 		return refuse(Forbidden, "advertisement %s cannot be read, and only it leads to those before it; "+
 			"skipping it would lose all of those that are not applied yet, including removals: add --drop-earlier to do so", ad)
 	}
-	if jump := reading.Jump; jump.Ad == ad && jump.Previous != reading.Cursor && x.listOf == "" && x.under(sixthVersion) {
+	if jump := reading.Jump; jump.Ad == ad && jump.Previous != reading.Cursor && x.listOf == "" {
 		x.placeAfter(publisher, jump.Previous)
 		x.goOnFrom(publisher, jump.Previous)
 	}

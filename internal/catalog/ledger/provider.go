@@ -78,9 +78,6 @@ type provider struct {
 	// Guessed are its publishers whose cursors an upgrade had to guess, until it is rebuilt.
 	Guessed []peer.ID
 	Lacking lackingContexts
-
-	// old is set if the row was an earlier release's. It is not stored.
-	old *oldProvider
 }
 
 // incomplete reports whether the provider is out of answers because it lacks content that it should have.

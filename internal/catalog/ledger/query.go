@@ -7,6 +7,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rules6"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 )
@@ -44,6 +45,9 @@ const (
 	leftOutQuery
 	neverDeniedQuery
 )
+
+// queryEncoding is the last that changed a query's fields. Queries are sent in it, so members of that release answer them too.
+const queryEncoding = sixthEncoding
 
 // A query holds the arguments of every kind of query.
 type query struct {
@@ -112,19 +116,21 @@ func (p *page) fill(s *state, prefix []byte, after string, add func(rest string)
 
 // Query implements control.Ledger.
 func (Ledger) Query(t table.Reader, published, acknowledged index.Position, data []byte) ([]byte, error) {
+	live := newState(t)
+	if live.frozen() {
+		return rules6.Ledger{}.Query(t, published, acknowledged, data)
+	}
 	var q query
-	if err := decodeAtLeast(newestEncoding, data, &q); err != nil {
+	if err := decodeAtLeast(queryEncoding, data, &q); err != nil {
 		return nil, fmt.Errorf("the query: %w", err)
 	}
-	s := newState(t).in(q.Scope)
+	s := live.in(q.Scope)
 	var p page
 	switch over := s == nil || s.rebuild != nil && s.rebuild.part(q.Peer) == nil; {
 	case over && q.Kind == publisherQuery:
 		return encode(&p), nil
 	case over:
 		return nil, errors.New("the rebuild has ended or started again")
-	case q.Kind == publisherQuery && s.onlyReplays(): // or its worker would miss what the conversion has for it to do
-		return nil, errors.New(awaitsUpgrade)
 	}
 	addProvider := func(id string) {
 		if s.provider(peer.ID(id)).Number != 0 {

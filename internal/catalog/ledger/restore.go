@@ -24,7 +24,7 @@ func ForgetIngested(t table.Writer) error {
 	if err := New().Check(t); err != nil {
 		return err
 	}
-	if newState(t).onlyReplays() {
+	if newState(t).frozen() {
 		if err := New().Adopt(t, New().Rules()); err != nil {
 			return err
 		}

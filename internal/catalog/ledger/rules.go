@@ -2,11 +2,8 @@ package ledger
 
 import (
 	"fmt"
-	"unicode/utf8"
 
-	"github.com/libp2p/go-libp2p/core/peer"
-
-	"github.com/hushdex/hushdex/internal/catalog/ledger/legacy"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rules6"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -17,14 +14,8 @@ import (
 // in the log, and any change to what a step does waits for a new version of them.
 //
 // newestVersion is the newest that this program can follow. Raise it with any change to NewestRules or to an
-// outcome, unless no release has it yet. Package legacy follows the versions before fifthVersion.
-const newestVersion = sixthVersion
-
-const (
-	// fifthVersion is that of release 949f21bb.
-	fifthVersion = 5
-	sixthVersion = 6
-)
+// outcome, unless no release has it yet. This package follows no other: package rules6 follows the earlier ones.
+const newestVersion = 7
 
 // A RuleSet is the version of the ledger's logic, and every limit that decides an outcome.
 type RuleSet struct {
@@ -137,33 +128,17 @@ func (r *RuleSet) code(c *coder) {
 	}
 }
 
-// rules returns those in force. Release 92966d8 wrote none, and a query under it takes today's limits.
+// rules returns those in force. Their Version is 0 if the table has none.
 func (s *state) rules() *RuleSet {
 	if s.inForce == nil {
-		s.inForce = new(NewestRules())
-		s.inForce.Version = 1
-		s.inForce.SharedFrom, s.inForce.SharedWeight = 0, 0 // which earlier rules do not store
+		s.inForce = new(RuleSet)
 		s.load(key(rulesSpace), s.inForce)
 	}
 	return s.inForce
 }
 
-// under reports whether a version of the rules, or a later one, is in force.
-func (s *state) under(version uint64) bool { return s.rules().Version >= version }
-
-// unconverted reports whether the table is still as package legacy keeps it.
-func (s *state) unconverted() bool { return !s.under(fifthVersion) }
-
-// onlyReplays reports whether the table is still under the rules of an earlier release, so that only that release's steps count.
-func (s *state) onlyReplays() bool { return !s.under(control.OldestDecidingRules) }
-
-// encoding returns that of commands and rows under the rules in force. A row's size can decide an outcome.
-func (s *state) encoding() byte {
-	if s.under(sixthVersion) {
-		return sixthEncoding
-	}
-	return fifthEncoding
-}
+// frozen reports whether the table is under the rules of an earlier release. Package rules6 then takes its steps and queries.
+func (s *state) frozen() bool { return s.rules().Version <= rules6.Version }
 
 // Rules implements control.Ledger.
 func (Ledger) Rules() control.Rules { return NewestRules().Encode() }
@@ -173,42 +148,21 @@ func (r RuleSet) Encode() control.Rules { return control.Rules{Version: r.Versio
 
 // Adopt implements control.Ledger.
 func (Ledger) Adopt(t table.Writer, next control.Rules) error {
-	if next.Version <= legacy.Version {
-		return legacy.Adopt(t, next)
+	old := rules6.Ledger{}
+	if next.Version <= rules6.Version {
+		return old.Adopt(t, next)
 	}
-	var r RuleSet
-	if err := decode(next.Limits, &r); err != nil {
+	if err := decode(next.Limits, new(RuleSet)); err != nil {
 		return fmt.Errorf("the limits of version %d of the rules: %w", next.Version, err)
 	}
-	if newState(t).unconverted() {
-		if err := convert(t, &r); err != nil {
+	rises := newState(t).frozen()
+	if newState(t).rules().Version < rules6.Version {
+		if err := old.Adopt(t, old.Rules()); err != nil {
 			return err
 		}
 	}
-	refreshes := next.Version >= sixthVersion && !newState(t).under(sixthVersion)
-	if t.Set(key(rulesSpace), next.Limits); refreshes {
-		forgetDensest(t)
-		refreshForSixthRules(t)
+	if t.Set(key(rulesSpace), next.Limits); rises {
+		rise(t)
 	}
 	return nil
-}
-
-// refreshForSixthRules has a refresh mark the contexts that mislead IPNI's own reader, and free the classes that noise has filled, if there may be any.
-func refreshForSixthRules(t table.Writer) {
-	x, found := restoring(t), false
-	x.scan(key(extensionSpace), "", func(rest string, _ []byte) bool {
-		found = !utf8.ValidString(rest[orderedSize:])
-		return !found
-	})
-	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
-		if p := x.provider(peer.ID(id)); p.Opaque && p.Classes.live() > x.rules().Classes/2 {
-			x.editProvider(peer.ID(id)).Merged, found = true, true
-		}
-		return true
-	})
-	if !found {
-		return
-	}
-	x.global.Refresh.restart(x.at)
-	x.commit()
 }

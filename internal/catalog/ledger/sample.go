@@ -90,9 +90,7 @@ func (x *tx) sample(p *provider, c *contextRecord, contextID []byte, run index.R
 		p.Sampled.Samples++
 		place, reach := leading(run, i), x.rules().reach(p.Sampled.Samples)
 		near := append(x.samplesNear(sampleSpace, p.Number, place, reach), binary.BigEndian.Uint64(run.Entry(i)))
-		if x.under(sixthVersion) {
-			p.Copies.noteSample(place, near, reach, x.rules())
-		}
+		p.Copies.noteSample(place, near, reach, x.rules())
 		weight := x.rules().weigh(near)
 		if all := uint64(len(near)); all > max(weight, x.rules().DenseKeys) && p.Sampled.Samples%fullCheckEvery == 0 && x.bucketIsFull(place) {
 			weight = all

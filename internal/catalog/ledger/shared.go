@@ -5,9 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/libp2p/go-libp2p/core/peer"
-
-	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -87,18 +84,4 @@ func (s *state) nextSampled(after index.ProviderNumber) (next index.ProviderNumb
 		return false
 	})
 	return next
-}
-
-// forgetDensest frees the providers that the fifth rules have stopped for a shared block. The next sample of a crowded bucket finds it again.
-func forgetDensest(t table.Writer) {
-	x := restoring(t)
-	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
-		if x.provider(peer.ID(id)).Sampled.Densest > 0 {
-			x.editProvider(peer.ID(id)).Sampled.Densest = 0
-		}
-		return true
-	})
-	if len(x.oldProviders) > 0 {
-		x.commit()
-	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rules6"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -92,7 +93,7 @@ func (d *description) plain(id []byte) seal.Context {
 }
 
 func (x *tx) misleadsStock(id []byte, d *description) bool {
-	return x.under(sixthVersion) && x.sealer.MisleadsStock(d.plain(id))
+	return x.sealer.MisleadsStock(d.plain(id))
 }
 
 // sealed returns the record of a context, as d describes it.
@@ -226,6 +227,9 @@ func (s *state) smallStatus() *SmallStatus {
 // SmallContexts implements control.Ledger.
 func (Ledger) SmallContexts(t table.Reader) control.SmallContexts {
 	s := newState(t)
+	if s.frozen() {
+		return rules6.Ledger{}.SmallContexts(t)
+	}
 	status, growth := s.smallStatus(), s.globals().Growth
 	return control.SmallContexts{
 		Entries: status.Limit.Entries, RecordSize: s.rules().SmallRecord,

@@ -55,10 +55,9 @@ func (u *usage) spread(run index.Run, c *contextRecord, r *RuleSet, secret sampl
 		}
 		var p *peak
 		if n > share {
-			if p = c.peakIn(uint8(region)); r.Version >= sixthVersion {
-				keys = p.newKeys(keys)
-				n = uint64(len(keys) / 2)
-			}
+			p = c.peakIn(uint8(region))
+			keys = p.newKeys(keys)
+			n = uint64(len(keys) / 2)
 		}
 		if isCrowded {
 			n = u.countUnshared(uint8(region), keys)

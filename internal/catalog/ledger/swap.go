@@ -74,7 +74,7 @@ func (x *tx) swapProvider(id peer.ID, d draft) {
 	p.Hidden, p.HiddenAt = old.Hidden, old.HiddenAt
 	x.oldProviders[id] = *p // which is what nodes have under its number
 	p.Draft, p.SwappedAt = false, x.at
-	if p.ExtendedBytes > 0 && x.under(sixthVersion) { // the draft may have records from earlier rules
+	if p.ExtendedBytes > 0 { // the draft may have records from earlier rules
 		x.global.Refresh.restart(x.at)
 	}
 	// Turns that have no effect now may have one once a fork has abandoned what came after them.

@@ -109,9 +109,7 @@ func (t *Takedown) apply(x *tx) *Refusal {
 		default:
 			x.delete(k)
 			x.global.Denials.Count--
-			if x.under(sixthVersion) {
-				x.set(key(undeniedSpace, string(h.Key[:])))
-			}
+			x.set(key(undeniedSpace, string(h.Key[:])))
 		}
 		changed = append(changed, h.Key)
 	}

@@ -85,7 +85,7 @@ func newTx(s *state, sealer seal.Sealer, at index.Position, now time.Time, runs 
 }
 
 // set stores v under k, or an empty value if there is no v.
-func (x *tx) set(k []byte, v ...coded) { x.setRaw(k, encodeAs(x.encoding(), v...)) }
+func (x *tx) set(k []byte, v ...coded) { x.setRaw(k, encode(v...)) }
 
 func (x *tx) setRaw(k, value []byte) {
 	x.writes = append(x.writes, func(t table.Writer) { t.Set(k, value) })

@@ -6,6 +6,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/address"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rules6"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/seal"
@@ -47,8 +48,11 @@ func (u *upkeep) apply(x *tx) *Refusal {
 // Upkeep implements control.Ledger.
 func (Ledger) Upkeep(t table.Reader, settled index.Position, mayConvert bool) (command []byte, urgent bool) {
 	s := newState(t)
+	if s.frozen() {
+		return rules6.Ledger{}.Upkeep(t, settled, mayConvert)
+	}
 	g := s.globals()
-	if urgent = g.Refresh.Pending || g.Merging != 0; s.onlyReplays() || !urgent && (!g.Sizing.Pending || !mayConvert) && !g.Sweep.due(settled) {
+	if urgent = g.Refresh.Pending || g.Merging != 0; !urgent && (!g.Sizing.Pending || !mayConvert) && !g.Sweep.due(settled) {
 		return nil, false
 	}
 	return encode(&stamped{Command: &upkeep{settled, mayConvert}}), urgent

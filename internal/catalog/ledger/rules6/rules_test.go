@@ -1,4 +1,4 @@
-package ledger
+package rules6
 
 import (
 	"testing"

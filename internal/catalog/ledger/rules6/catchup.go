@@ -1,0 +1,235 @@
+package rules6
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// A catchUp is what a restored chain must do before the index can be opened. It may have gone on after the backup.
+type catchUp struct {
+	// Behind is set until the chain has reached a head that it follows.
+	Behind bool
+	// Unheard stands in for Behind if the policy allows the chain, and nothing else is known of it. It may never come.
+	Unheard bool
+	// Awaited means that the index was opened by force meanwhile. Its silence then does not end the wait.
+	Awaited bool
+	// Missed means that it was Unheard when the index was opened without some worker, which may have read it.
+	Missed bool
+	// From is the chain's Sequence in the backup, and Changes are those that it has made since.
+	From    uint64
+	Changes changes
+	// At is when it caught up.
+	At index.Position
+	// Expected is an advertisement that the chain is known to have gone past, until it has again.
+	Expected cid.Cid
+	// Recalled are more of those, from the workers' notes.
+	Recalled []cid.Cid
+	// Told has a digest of each such note since the last reindex. A worker that restarts tells them again.
+	Told []uint64
+	// Passed has the furthest advertisement that it has gone past of those that each other chain has applied.
+	Passed []lastAd
+	// Narrowed means that the policy for one of its providers has become stricter since the backup.
+	Narrowed bool
+	// Doubt says why catching up may have ended otherwise than it did before, or is empty.
+	Doubt string
+	// Rejected is such a doubt that judging the chain again settles.
+	Rejected string
+	// Lost is such a doubt that holds no provider out of answers: missing entries, or a rebuild that was under way.
+	Lost string
+}
+
+func (u *catchUp) code(c *coder) {
+	c.flag(&u.Behind)
+	c.flag(&u.Unheard)
+	number(c, &u.At)
+	c.cid(&u.Expected)
+	c.flag(&u.Narrowed)
+	text(c, &u.Doubt)
+	text(c, &u.Rejected)
+	if c.has(fifthEncoding) {
+		text(c, &u.Lost)
+		c.flag(&u.Awaited)
+	}
+	if c.has(sixthEncoding) {
+		list(c, &u.Recalled, (*coder).cid)
+		list(c, &u.Passed, record)
+		list(c, &u.Told, number)
+		c.flag(&u.Missed)
+		number(c, &u.From)
+		u.Changes.code(c)
+	}
+}
+
+// UnderWay reports whether the chain has yet to catch up.
+func (u *catchUp) UnderWay() bool { return u.Behind || u.Unheard }
+
+// Doubted returns why the chain may have caught up otherwise than it had before the restore, or "".
+func (u *catchUp) Doubted() string { return cmp.Or(u.mayLackRemovals(), u.Lost) }
+
+// mayLackRemovals is Doubted for the doubts that hold the chain's providers out of answers.
+func (u *catchUp) mayLackRemovals() string { return cmp.Or(u.Doubt, u.Rejected) }
+
+// noteSkip is for an advertisement that the chain gives up. onlyEntries is whether nothing but its entries is lost by that.
+func (u *catchUp) noteSkip(ad cid.Cid, onlyEntries bool) {
+	switch {
+	case !u.UnderWay():
+	case onlyEntries:
+		u.Lost = "advertisement " + ad.String() + " is now skipped, and may have been applied after the backup"
+	default:
+		u.Doubt = "advertisement " + ad.String() + " is now skipped, and it or others before it may have been applied after the backup"
+	}
+}
+
+// passed reports whether nothing is left to do for ad on publisher's chain.
+func (s *state) passed(ad cid.Cid, publisher peer.ID) bool {
+	_, applied := s.applied(ad)
+	return !ad.Defined() || applied || ad == s.chain(publisher).Cursor || s.settled(ad, publisher)
+}
+
+// unreached returns an advertisement that a chain had gone past before the restore, and has not again, or cid.Undef.
+func (s *state) unreached(publisher peer.ID) cid.Cid {
+	u := &s.chain(publisher).CatchUp
+	for _, ad := range append([]cid.Cid{u.Expected}, u.Recalled...) {
+		if !s.passed(ad, publisher) {
+			return ad
+		}
+	}
+	return cid.Undef
+}
+
+// expect adds to the advertisements that a chain must pass again.
+func (x *tx) expect(publisher peer.ID, ads ...cid.Cid) {
+	if ads = slices.DeleteFunc(slices.Clone(ads), func(ad cid.Cid) bool { return x.passed(ad, publisher) }); len(ads) > 0 {
+		u := &x.editChain(publisher).CatchUp
+		u.Behind = true
+		u.Recalled, _ = newestFirst(ads, u.Recalled, x.rules().Announced)
+	}
+}
+
+// stopExpecting is for the key of an advertisement that is applied, and whose row is dropped. A mirror may never have come to it.
+func (x *tx) stopExpecting(provider peer.ID, ad string) {
+	is := func(other cid.Cid) bool { return other.KeyString() == ad }
+	for _, publisher := range x.everSpeakers(provider) {
+		u := &x.chain(publisher).CatchUp
+		if !x.under(sixthVersion) || !is(u.Expected) && !slices.ContainsFunc(u.Recalled, is) {
+			continue
+		}
+		x.editChain(publisher)
+		if u.Recalled = slices.DeleteFunc(u.Recalled, is); is(u.Expected) {
+			u.Expected = cid.Undef
+		}
+	}
+}
+
+// recall takes a worker's note. The chain must come that far again, even if it may not be followed now.
+func (a *Announce) recall(x *tx) *Refusal {
+	u, told := &x.editChain(a.Publisher).CatchUp, shortDigest(encode(a))
+	if slices.Contains(u.Told, told) { // The operator may have accepted its loss since.
+		return nil
+	}
+	u.Told, _ = newestFirst([]uint64{told}, u.Told, x.rules().Announced)
+	forked := !a.Forked.IsZero() && !a.Forked.Equal(x.chain(a.Publisher).Forked)
+	if forked {
+		u.Doubt = forkedSinceBackup
+	}
+	if contact, followed := x.contact(a.Publisher); followed && x.passed(a.Ad, a.Publisher) { // An announce would say that the head has gone back.
+		contact.Candidates, _ = newestFirst(a.Addrs, contact.Candidates, x.rules().Candidates)
+		x.notice(a.Publisher, x.unspent(a.Publisher, contact))
+	} else {
+		_ = a.take(x) // A refusal has changed nothing.
+		x.expect(a.Publisher, a.Ad)
+	}
+	if forked || !x.passed(a.Ad, a.Publisher) && !x.forgotSinceBackup(a.Publisher) {
+		x.holdLate(a.Publisher)
+	}
+	return nil
+}
+
+// forgotSinceBackup reports whether an advertisement that a chain has passed since the backup may have lost its row.
+func (s *state) forgotSinceBackup(publisher peer.ID) bool {
+	return s.chain(publisher).Walked && slices.ContainsFunc(s.sharingWith(publisher), func(other peer.ID) bool {
+		ch := s.chain(other)
+		return ch.Horizon >= max(ch.CatchUp.From, 1)
+	})
+}
+
+// noteNarrowedNow does so for an order that comes before some publishers' chains have caught up.
+func (x *tx) noteNarrowedNow(publishers []peer.ID) {
+	for _, publisher := range publishers {
+		if x.under(sixthVersion) && x.chain(publisher).CatchUp.Behind {
+			x.editChain(publisher).CatchUp.Narrowed = true
+		}
+	}
+}
+
+// noteCatchingUp notes an op whose outcome may differ from the one that it had after the backup.
+func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
+	u, ad := &x.chain(publisher).CatchUp, &op.Ad
+	if ad.CID == u.Expected {
+		u.Expected = cid.Undef
+	}
+	u.Recalled = slices.DeleteFunc(u.Recalled, ad.CID.Equals)
+	if u.UnderWay() && x.under(sixthVersion) && x.listOf == "" {
+		x.notePassed(publisher, ad.Previous)
+	}
+	if x.noteChange(publisher, op); !u.UnderWay() || op.Action == Pass || op.Action == Defer || ad.Invalid != "" {
+		return
+	}
+	switch op.Action {
+	case Reject:
+		if u.Narrowed && x.policy(ad.Provider).Standing != Denied {
+			u.Rejected = "advertisement " + ad.CID.String() + " may have been applied before the policy changed, and is now rejected: " + reason
+		}
+	case SkipMissing:
+		u.noteSkip(ad.CID, ad.Provider != "" && x.alteration(publisher, ad) == AltersNothing)
+	default:
+		p := x.editProvider(ad.Provider)
+		shown := x.shownSinceOpening(ad.Provider) // A doubt would then only hold up the next reindex.
+		if !shown && p.CaughtUpBy != "" && p.CaughtUpBy != publisher && !x.followsLast(publisher, ad) {
+			u.Doubt = unknownOrder(p.CaughtUpBy, ad.Provider)
+		}
+		if rival := x.rival(publisher, op); rival != "" && (u.Missed || u.Behind && !shown) {
+			if u.Doubt = unknownOrder(rival, ad.Provider); u.Missed {
+				x.hold(ad.Provider)
+			}
+		}
+		p.CaughtUpBy, p.CaughtUpWith = publisher, ad.CID
+	}
+}
+
+func unknownOrder(other, provider peer.ID) string {
+	return "it and " + other.String() + " have both advertised for provider " + provider.String() + " since the backup, and their order is not known"
+}
+
+// notePassed is for the advertisement that a chain goes on from.
+func (x *tx) notePassed(publisher peer.ID, ad cid.Cid) {
+	u := &x.chain(publisher).CatchUp
+	if ad != x.chain(publisher).Cursor { // It may be on another branch.
+		u.Passed = nil
+	}
+	if row, found := x.applied(ad); found && row.Publisher != publisher {
+		u.Passed = append(slices.DeleteFunc(u.Passed, func(l lastAd) bool { return l.Publisher == row.Publisher }), lastAd{row.Publisher, ad, row.Sequence, row.Position})
+	}
+}
+
+// followsLast reports whether an advertisement on a publisher's chain is known to be no older than the last with which another has caught its provider up.
+func (s *state) followsLast(publisher peer.ID, ad *Ad) bool {
+	p := s.provider(ad.Provider)
+	if previous, _ := s.row(ad.Previous); previous.Publisher == p.CaughtUpBy {
+		return true
+	} else if !s.under(sixthVersion) || s.listOf != "" {
+		return false
+	}
+	last, whole := s.applied(p.CaughtUpWith)
+	if m := s.markFor(p.CaughtUpWith, p.CaughtUpBy); !whole {
+		last.Position, last.Sequence = m.Position, m.Sequence+1
+	}
+	return ad.CID == p.CaughtUpWith || s.settled(p.CaughtUpWith, publisher) || slices.ContainsFunc(s.chain(publisher).CatchUp.Passed, func(l lastAd) bool {
+		return l.Publisher == p.CaughtUpBy && l.Sequence >= last.Sequence && l.At >= last.Position && last.Position != 0
+	})
+}

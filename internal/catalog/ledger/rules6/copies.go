@@ -1,0 +1,110 @@
+package rules6
+
+import (
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// The crowding quota counts entries, and one with a copy of its record may be nearly forty times as large. So a provider
+// gets only about 2,000 such copies in a bucket. Any further context with an entry or its alias there is large, and
+// nothing is refused. A finer sample than that of sample.go finds those buckets.
+
+// crowdedPlaces is how many of them a provider's row lists. One that has dropped out is found again with its next sample.
+const crowdedPlaces = 1024
+
+// A copyUsage is what that sample has shown of one provider.
+type copyUsage struct {
+	// Samples counts those of its live contexts.
+	Samples uint64
+	// Crowded has a key's leading bits for each bucket that has all its copies, oldest first.
+	Crowded []uint64
+}
+
+func (u *copyUsage) code(c *coder) {
+	number(c, &u.Samples)
+	list(c, &u.Crowded, number)
+}
+
+// countNear counts the places within reach of one.
+func countNear(places []uint64, place, reach uint64) (n uint64) {
+	for _, other := range places {
+		if max(place, other)-min(place, other) <= reach {
+			n++
+		}
+	}
+	return n
+}
+
+// countCopies is for a run that a context gets. A large one counts too if a conversion could make it small, since that sees no keys.
+func (x *tx) countCopies(p *provider, c *contextRecord, contextID []byte, run index.Run) {
+	r, u := x.rules(), &p.Copies
+	convertible := x.under(sixthVersion) && !c.Crowds && c.Distinct.Count <= MaxSmallLimit
+	if !c.WithinLimit && !convertible || r.DenseKeys == 0 {
+		return
+	}
+	s, reach := x.sampler(copySampleSpace, c, r.CopySampleBits), r.reach(u.Samples)
+	if !c.WithinLimit && c.Distinct.Count > 1<<r.CopySampleBits { // Its samples would take over a row, so only the coarser sample has it.
+		s.bits, reach = 0, r.reach(max(u.Samples, p.Sampled.Samples))
+	}
+	for i := range run.Len() {
+		place := leading(run, i)
+		if countNear(u.Crowded, place, reach) > 0 {
+			c.WithinLimit, c.Crowds = false, true
+			return
+		}
+		if !s.picks(run.Entry(i)) || !x.keepSample(copySampleSpace, p, c, contextID, run.Entry(i)) {
+			continue
+		}
+		c.CopySamples++
+		u.Samples++
+		x.newCopySamples[p.Number] = append(x.newCopySamples[p.Number], place)
+		if countNear(x.newCopySamples[p.Number], place, reach)+uint64(len(x.samplesNear(copySampleSpace, p.Number, place, reach))) >= r.DenseKeys {
+			u.noteCrowded(place)
+		}
+	}
+}
+
+func (u *copyUsage) noteCrowded(place uint64) {
+	u.Crowded = append(u.Crowded[max(len(u.Crowded)+1-crowdedPlaces, 0):], place)
+}
+
+// closeSamples of the coarser sample lie DenseFactor times closer than its reach by chance only once in 100 million.
+const closeSamples = 4
+
+// noteSample takes a new sample of sample.go, and the keys of all those within reach of it.
+func (u *copyUsage) noteSample(place uint64, near []uint64, reach uint64, r *RuleSet) {
+	places := make([]uint64, len(near))
+	for i, k := range near {
+		places[i] = k >> tailBits
+	}
+	if reach /= r.DenseFactor; countNear(places, place, reach) >= closeSamples && countNear(u.Crowded, place, reach) == 0 {
+		u.noteCrowded(place)
+	}
+}
+
+// countAlias is for a context's first entries, or its first since they were counted afresh. In format ipni, a small one has one more entry.
+func (x *tx) countAlias(p *provider, c *contextRecord, ad *Ad) {
+	if alias := x.sealer.Alias(ad.Provider, ad.ContextID); alias != nil {
+		k := index.AliasKey(alias)
+		x.countCopies(p, c, ad.ContextID, index.Run{Data: k[:]})
+	}
+}
+
+// crowdedRegions returns those in which a provider may have more entries in one bucket than it gets copies.
+// That also covers the contexts which came before a sample had found the bucket.
+func (s *state) crowdedRegions(p *provider) (crowded []uint8) {
+	total := p.total()
+	for region, n := range p.Spread {
+		if uint64(n) > 2*total/regions+s.rules().DenseKeys<<s.rules().CopySampleBits {
+			crowded = append(crowded, uint8(region))
+		}
+	}
+	return crowded
+}
+
+// mayCrowd reports whether a large context must stay so, given its provider's crowdedRegions.
+func (r *contextRecord) mayCrowd(crowded []uint8) bool {
+	unknown := len(r.Peaks) == 0 || r.Distinct.Count >= regions/2 // A single entry then makes no peak.
+	return r.Crowds || len(crowded) > 0 && unknown || slices.ContainsFunc(r.Peaks, func(p peak) bool { return slices.Contains(crowded, p.Region) })
+}

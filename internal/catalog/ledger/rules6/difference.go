@@ -1,0 +1,123 @@
+package rules6
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+)
+
+// A rebuild reads each chain whole. If publishers took turns, an old removal by one may then defeat a later addition by another.
+// That can only affect contexts which the rebuild has touched. So each step compares those that it changes with the live ones.
+
+// A difference is the row of a context that differs.
+type difference struct {
+	// OtherEntries means that the draft's context has an entries link which the live one lacked.
+	OtherEntries bool
+	// Dropped means that a removal in the draft may have taken a link which the live one has.
+	Dropped bool
+}
+
+func (d *difference) code(c *coder) {
+	c.flag(&d.OtherEntries)
+	c.flag(&d.Dropped)
+}
+
+func differenceKey(provider peer.ID, contextID []byte) []byte {
+	return key(differenceSpace, string(provider), string(contextID))
+}
+
+func (s *state) liveContext(provider peer.ID, id []byte) *contextRecord {
+	return s.live.context(s.live.provider(provider).Number, id)
+}
+
+// compares reports whether the step is that of a rebuild with more than one publisher.
+func (x *tx) compares() bool { return x.rebuild != nil && len(x.rebuild.Parts) > 1 }
+
+// difference returns a context's, as the step has left it.
+func (x *tx) difference(provider peer.ID, id []byte) *difference {
+	return cached(x.state, x.compared, differenceSpace, string(provider)+string(id))
+}
+
+// compareLink is for entries that a draft's context gets.
+func (x *tx) compareLink(provider peer.ID, id []byte, link cid.Cid) {
+	if x.compares() && !x.isLive(provider, id, link) {
+		x.difference(provider, id).OtherEntries = true
+	}
+}
+
+// compareRemoval is for a draft's context that is about to be removed. It reads only the first links, so any others count as live.
+func (x *tx) compareRemoval(provider peer.ID, id []byte, c *contextRecord) {
+	if x.compares() {
+		d, live := x.difference(provider, id), func(link cid.Cid) bool { return x.isLive(provider, id, link) }
+		*d = difference{Dropped: d.Dropped || len(c.Links) == inlineLinks || slices.ContainsFunc(c.Links, live)}
+	}
+}
+
+// isLive reports whether a live context has ingested a link, or its first pieces.
+func (s *state) isLive(provider peer.ID, id []byte, link cid.Cid) bool {
+	number, c := s.live.provider(provider).Number, s.liveContext(provider, id)
+	return s.hasLink(number, c, link) || c.Owed+c.Cuts > 0 && s.load(debtKey(debtSpace, number, c.life(), link.KeyString()), &debt{})
+}
+
+// compareContext notes whether a context that the step has changed now differs.
+func (x *tx) compareContext(provider peer.ID, id []byte, c *contextRecord) {
+	if !x.compares() {
+		return
+	}
+	k, d := differenceKey(provider, id), x.difference(provider, id)
+	if d.describe(x.liveContext(provider, id), c) != "" {
+		x.set(k, d)
+	} else if _, differed := x.t.Get(k); differed {
+		x.delete(k)
+	}
+}
+
+// describe says what the swap would do to a context, or returns "".
+func (d *difference) describe(live, next *contextRecord) string {
+	fewer := uint64(len(next.Links))+next.Cuts < uint64(len(live.Links))+live.Cuts+live.Owed || len(next.Links) == inlineLinks && (d.Dropped || next.Cuts < live.Cuts)
+	switch {
+	case live.life() != 0 && next.life() == 0:
+		return "would be removed"
+	case live.life() == 0 && next.life() != 0:
+		return "would be added"
+	case d.OtherEntries || fewer:
+		return "would have other entries"
+	case !bytes.Equal(live.Metadata, next.Metadata):
+		return "would have other metadata"
+	case !bytes.Equal(encode(&live.Extension), encode(&next.Extension)):
+		return "would have other extended providers"
+	}
+	return ""
+}
+
+// differences describes up to limit of the ways in which the swap would change what the rebuild has touched, of the providers whose publishers took turns.
+func (d draft) differences(limit int) (found []string) {
+	if d.rebuild.OrderInDoubt != "" {
+		found = append(found, fmt.Sprintf("%s may differ in any context: lookups show too little to compare with", d.rebuild.OrderInDoubt))
+	}
+	for _, id := range d.rebuild.TookTurns {
+		live, next := d.live.provider(id), d.provider(id)
+		if len(next.Addrs) > 0 && !slices.Equal(live.Addrs, next.Addrs) {
+			found = append(found, fmt.Sprintf("%s would have the addresses %q", id, next.Addrs))
+		}
+		if next.ExtendedBy.Defined() && !bytes.Equal(encode(&Extension{Providers: live.Extended}), encode(&Extension{Providers: next.Extended})) {
+			found = append(found, fmt.Sprintf("%s would have other extended providers", id))
+		}
+		d.scan(differenceKey(id, nil), "", func(contextID string, value []byte) bool {
+			var row difference
+			mustDecode(value, &row)
+			liveContext := d.liveContext(id, []byte(contextID))
+			if d.rebuild.Converted && liveContext.life() == 0 {
+				return true // which is what it is there for
+			}
+			what := row.describe(liveContext, d.context(next.Number, []byte(contextID)))
+			found = append(found, fmt.Sprintf("%s context %q: %s", id, contextID, cmp.Or(what, "has changed since it was compared")))
+			return len(found) < limit
+		})
+	}
+	return found[:min(len(found), limit)]
+}

@@ -1,0 +1,207 @@
+package rules6
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+)
+
+// A restored index may open before some chains have caught up: by force, or because their providers are hidden. Those chains
+// may have removed content since the backup. So their providers are held out of answers until they have caught up, or
+// until the operator accepts one's old state by name.
+
+// held reports whether the provider waits for its chains. accepted reports whether the operator has ended that wait.
+func (r *refill) held() bool     { return r.Behind && !r.GivenUp }
+func (r *refill) accepted() bool { return r.Behind && r.GivenUp }
+
+// awaitsAnnounce reports whether a publisher's chain was read before the restore, and nothing says where it is served.
+func (s *state) awaitsAnnounce(publisher peer.ID) bool {
+	ch := s.chain(publisher)
+	return ch.CatchUp.Behind && !ch.known() && len(ch.Addrs) == 0 && !s.followed(publisher)
+}
+
+// await is for a publisher that only a worker remembers.
+func (x *tx) await(publisher peer.ID) {
+	if !x.chain(publisher).known() {
+		x.editChain(publisher).CatchUp.Behind = true
+	}
+}
+
+// shortOf returns why a provider's chains may lack something that they had before the restore, or a zero Problem.
+// Its State is InProgress if they only need time.
+func (s *state) shortOf(id peer.ID) (short Problem) {
+	for _, publisher := range s.sources(id) {
+		ch, problem := s.chain(publisher), Problem{State: Waiting}
+		polled := s.followed(publisher) && ch.Presence != Gone // the table does not show that this very step forgets it
+		switch u := &ch.CatchUp; {
+		case s.awaitsAnnounce(publisher) && s.speaksFor(publisher, id):
+			problem.Reason = "must announce again"
+		case polled && s.openList(publisher, id) != nil:
+			problem.Reason = "has yet to apply what an earlier policy had rejected"
+			if stuck := s.openList(publisher, id).Waiting; stuck == "" {
+				problem.State = InProgress
+			} else {
+				problem.Reason += ": " + stuck
+			}
+		case (polled && s.behind(publisher) || u.Awaited && (ch.Presence >= Silent || s.under(sixthVersion))) && (s.mustCatchUp(publisher, id) || s.unreached(publisher).Defined()):
+			stuck := ch.Problem()
+			problem.Reason, problem.Since = "has not been read to its head", stuck.Since
+			if stuck.State == "" {
+				problem.State = InProgress
+			} else {
+				problem.Reason += ": " + stuck.Reason
+			}
+		case s.unreached(publisher).Defined():
+			problem.Reason = "had reached " + s.unreached(publisher).String() + ", and has not again"
+		case u.mayLackRemovals() != "":
+			problem.Reason = "is in doubt: " + u.mayLackRemovals()
+		default:
+			continue
+		}
+		if problem.Reason = "publisher " + publisher.String() + " " + problem.Reason; short.State != Waiting {
+			short = problem
+		}
+	}
+	return short
+}
+
+// mustCatchUp reports whether a publisher may have advertisements of a provider that no other has brought since the backup.
+// That is so of the last one that spoke, and of any with a chain of its own. A mirror is excused once the chain that it copies
+// has caught up, and never the other way round: equal heads may only show that the mirror has not moved.
+func (s *state) mustCatchUp(publisher, id peer.ID) bool {
+	ch := s.chain(publisher)
+	hadRight := s.speaksFor(publisher, id) || ch.CatchUp.Narrowed && s.under(sixthVersion)
+	if publisher != s.provider(id).Publisher && (!hadRight || ch.known() && !ch.Tip.Defined()) {
+		return false
+	}
+	return !slices.ContainsFunc(s.served(id), func(other peer.ID) bool {
+		copied := other == id || publisher != id && other == s.provider(id).Publisher || !s.under(sixthVersion)
+		return copied && s.speaksFor(other, id) && s.chain(other).Head == ch.Head && !s.behind(other) && !s.chain(other).CatchUp.Awaited // a revoked one catches up by rejecting
+	})
+}
+
+// hold keeps a provider out of answers, also if its entries were given up.
+func (x *tx) hold(id peer.ID) {
+	if !x.provider(id).Refill.Behind {
+		r := &x.editProvider(id).Refill
+		r.Behind, r.GivenUp = true, false
+	}
+}
+
+// shownSinceOpening reports whether a restored provider has been let into answers.
+func (s *state) shownSinceOpening(id peer.ID) bool {
+	r := &s.provider(id).Refill
+	return s.under(sixthVersion) && r.Judged && !r.held()
+}
+
+// holdLate is for a chain that turns out to be short. If the index has been opened, it holds the providers that the opening would have.
+func (x *tx) holdLate(publisher peer.ID) {
+	if x.global.Sweep.Paused { // as it is until the opening
+		return
+	}
+	providers := x.spokenFor(publisher)
+	x.scan(key(policySpace), "", func(id string, policy []byte) bool {
+		if bytes.Contains(policy, []byte(publisher)) && slices.Contains(x.policy(peer.ID(id)).Revoked, publisher) {
+			providers = append(providers, peer.ID(id))
+			x.set(key(formerSpace, string(publisher), id))
+		}
+		return true
+	})
+	for _, id := range providers {
+		if x.provider(id).Number != 0 {
+			x.hold(id)
+		}
+	}
+}
+
+// holdBack is for a provider that is hidden, or new: opening the index need not have waited for its chains.
+func (x *tx) holdBack(id peer.ID) {
+	if !x.provider(id).Refill.Judged && slices.ContainsFunc(x.sources(id), func(publisher peer.ID) bool {
+		u := &x.chain(publisher).CatchUp
+		return u.Behind || x.unreached(publisher).Defined() || u.mayLackRemovals() != ""
+	}) {
+		x.hold(id)
+	}
+}
+
+// noteCaughtUp lets a provider that was held into answers, unless its chains are still short.
+func (x *tx) noteCaughtUp(id peer.ID) {
+	if p := x.provider(id); p.Refill.Behind && !p.Hidden && x.shortOf(id).State == "" {
+		x.editProvider(id).Refill.Behind = false
+		x.endRefill(id)
+	}
+}
+
+// noteOpened is for the opening of a restored index, which judges every provider that is not hidden.
+func (x *tx) noteOpened() {
+	x.global.Sweep.Paused = false
+	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
+		if p := x.provider(peer.ID(id)); p.Number != 0 && !p.Hidden {
+			x.editProvider(peer.ID(id)).Refill.Judged = true
+		}
+		return true
+	})
+}
+
+// openByForce shows what is back of each provider whose chains have caught up, and holds the others.
+// withoutWorker is whether some worker has not told its notes.
+func (x *tx) openByForce(withoutWorker bool) {
+	x.noteOpened()
+	x.scan(key(chainSpace), "", func(id string, _ []byte) bool {
+		if u := x.chain(peer.ID(id)).CatchUp; (u.Unheard || u.Lost != "") && x.showsAny(peer.ID(id)) {
+			u.Missed = u.Missed || u.Unheard && withoutWorker && x.under(sixthVersion)
+			u.Unheard, u.Lost = u.Missed, "" // the next restore starts without them
+			x.editChain(peer.ID(id)).CatchUp = u
+		}
+		if x.chain(peer.ID(id)).CatchUp.Behind && x.followed(peer.ID(id)) && x.behind(peer.ID(id)) {
+			x.editChain(peer.ID(id)).CatchUp.Awaited = true
+		}
+		return true
+	})
+	x.scan(key(providerSpace), "", func(name string, _ []byte) bool {
+		switch id := peer.ID(name); {
+		case x.provider(id).Number == 0 || x.provider(id).Hidden:
+		case x.shortOf(id).State != "":
+			x.hold(id)
+		default:
+			if x.noteCaughtUp(id); x.provider(id).Refill.pending() {
+				x.giveUp(id)
+			}
+		}
+		return true
+	})
+}
+
+// acceptRollback is the operator's order to show what is back of a provider, whatever its chains lack.
+func (x *tx) acceptRollback(id peer.ID) *Refusal {
+	if p := x.provider(id); p.Number == 0 || !p.Refill.Behind && x.shortOf(id).State == "" {
+		return refuse(Invalid, "no restore has left the chains of provider %s short of where they had been", id)
+	}
+	x.hold(id)
+	x.giveUp(id)
+	// A chain's doubts are kept for its other providers. Once none is left, the next restore starts without them.
+	for _, publisher := range x.sources(id) {
+		if slices.ContainsFunc(x.spokenFor(publisher), func(other peer.ID) bool { return x.provider(other).Number != 0 && !x.provider(other).Refill.accepted() }) {
+			continue
+		}
+		if u := x.chain(publisher).CatchUp; u.Doubted() != "" || u.Expected.Defined() || len(u.Recalled) > 0 || u.Awaited {
+			x.withdrawAnnounces(publisher, u.Recalled)
+			u.Doubt, u.Rejected, u.Lost, u.Expected, u.Recalled, u.Awaited = "", "", "", cid.Undef, nil, false
+			x.editChain(publisher).CatchUp = u
+		}
+	}
+	return nil
+}
+
+// heldProblem returns why a held provider stays out of answers, unless it only needs time.
+func (s *state) heldProblem(id peer.ID) Problem {
+	problem := s.shortOf(id)
+	if problem.State != Waiting {
+		return Problem{}
+	}
+	problem.Reason = "the provider is out of answers since the restore, because it may have removed content: " + problem.Reason +
+		"; `hushdex provider accept-rollback " + id.String() + "` shows it all the same"
+	return problem
+}

@@ -1,0 +1,445 @@
+package rules6
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// A chain goes past an advertisement that it rejects for want of a right, and puts it on a list: one for each publisher and
+// provider, in chain order. An order that gives a right opens the lists that it may concern. The publisher's worker then
+// fetches what is listed, and applies it in the list's own Scope. Meanwhile the chain adds that provider's new advertisements
+// to the list, and goes on with the others'.
+
+// A right is what a key needs to speak for a provider.
+type right struct{ Speaker, Provider peer.ID }
+
+func (r *right) code(c *coder) {
+	text(c, &r.Speaker)
+	text(c, &r.Provider)
+}
+
+// A listItem is an advertisement on a list. It counts while its mark does.
+type listItem struct {
+	Ad cid.Cid
+	// Signers are the rights that its signatures need, so that it is not fetched while one is lacking.
+	Signers []right
+}
+
+func (i *listItem) code(c *coder) {
+	c.cid(&i.Ad)
+	list(c, &i.Signers, record)
+}
+
+// An OpenList is a list that is being read.
+type OpenList struct {
+	Provider peer.ID
+	Reading
+	// Through is the Sequence up to which it has been read.
+	Through uint64
+	// Search means that its start must be found by following the chain back, since earlier releases kept only marks.
+	Search bool
+	// OvertakenAt is when another chain had last gone on with the provider, at the time of the order that opened the list.
+	OvertakenAt index.Position
+	// Passed is the Sequence up to which its items are deleted, because another chain has applied that one.
+	Passed uint64
+	// Blind is the chain's, at the time of that order, or 0 once the operator has accepted what is listed before it.
+	Blind uint64
+}
+
+// overtakes reports whether a marked advertisement was rejected before that, and so could undo later ones.
+func (l *OpenList) overtakes(m *mark) bool { return m.Reason != "" && m.Position < l.OvertakenAt }
+
+func (l *OpenList) code(c *coder) {
+	text(c, &l.Provider)
+	l.Reading.code(c)
+	number(c, &l.Through)
+	c.flag(&l.Search)
+	number(c, &l.OvertakenAt)
+	if c.has(sixthEncoding) {
+		number(c, &l.Passed)
+		number(c, &l.Blind)
+	}
+}
+
+func listName(publisher, provider peer.ID) string { return string(publisher) + string(provider) }
+
+func listKey(publisher, provider peer.ID, sequence uint64) []byte {
+	return key(listSpace, listName(publisher, provider), ordered(sequence))
+}
+
+// openList returns one, or nil if that list is closed. A rebuild opens none.
+func (s *state) openList(publisher, provider peer.ID) *OpenList {
+	if s.rebuild != nil || !s.chain(publisher).Gaps {
+		return nil
+	}
+	name := listName(publisher, provider)
+	l, known := s.lists[name]
+	if stored := new(OpenList); !known && s.load(key(openListSpace, name), stored) {
+		l = stored
+	}
+	s.lists[name] = l
+	return l
+}
+
+// openLists returns a publisher's, with those that this step has opened.
+func (s *state) openLists(publisher peer.ID) (lists []OpenList) {
+	s.scan(key(openListSpace, string(publisher)), "", func(provider string, _ []byte) bool {
+		s.openList(publisher, peer.ID(provider))
+		return true
+	})
+	for name, l := range s.lists {
+		if l != nil && name == listName(publisher, l.Provider) {
+			lists = append(lists, *l)
+		}
+	}
+	slices.SortFunc(lists, func(a, b OpenList) int { return cmp.Compare(a.Provider, b.Provider) })
+	return lists
+}
+
+// setList closes it if l is nil.
+func (x *tx) setList(publisher, provider peer.ID, l *OpenList) {
+	name := listName(publisher, provider)
+	x.lists[name], x.editedLists[name] = l, true
+}
+
+func (x *tx) commitLists() {
+	for _, name := range slices.Sorted(maps.Keys(x.editedLists)) {
+		if l := x.lists[name]; l != nil {
+			x.set(key(openListSpace, name), l)
+		} else {
+			x.delete(key(openListSpace, name))
+		}
+	}
+}
+
+// readList has a list read from its start. Steps that were planned for it before now fail.
+func (x *tx) readList(publisher, provider peer.ID, search bool) {
+	l := &OpenList{Provider: provider, Reading: Reading{Token: Token{Step: uint64(x.at)}}, Search: search}
+	if open := x.openList(publisher, provider); open != nil {
+		l.Search, l.OvertakenAt = search || open.Search, open.OvertakenAt
+	} else {
+		for _, last := range x.provider(provider).Furthest {
+			// A mirror that has applied part of the list has overtaken only that part.
+			if last.Publisher != publisher && !x.settled(last.Ad, publisher) {
+				l.OvertakenAt = max(l.OvertakenAt, last.At)
+			}
+		}
+	}
+	if x.under(sixthVersion) {
+		l.Blind = x.chain(publisher).Blind
+	}
+	x.setList(publisher, provider, l)
+	x.wake(publisher)
+}
+
+// reconsider opens the lists that may hold advertisements which a provider's wider policy admits.
+// signers are keys that have just been allowed for it. They may have signed for it as another's extended provider.
+func (x *tx) reconsider(id peer.ID, signers ...peer.ID) {
+	open := func(publisher, provider peer.ID, search bool) {
+		if x.chain(publisher).Gaps && x.policy(provider).Standing != Denied && (search || x.listsAny(publisher, provider, 0)) {
+			x.readList(publisher, provider, search)
+		}
+	}
+	for _, provider := range append([]peer.ID{id}, signers...) {
+		for _, publisher := range x.speakers(provider) {
+			open(publisher, provider, x.chain(publisher).OldRejections && (provider == id || x.provider(provider).Number != 0))
+		}
+	}
+	for _, signer := range signers {
+		x.scan(key(signerSpace, string(signer), string(id)), "", func(rest string, _ []byte) bool {
+			publisher, provider := cutPeer(rest)
+			open(publisher, peer.ID(provider), false)
+			return true
+		})
+	}
+}
+
+// scanList visits a list's items after a Sequence, but for those that a later advertisement of the provider has overtaken.
+func (s *state) scanList(publisher, provider peer.ID, after uint64, visit func(sequence uint64, item listItem) bool) {
+	after = max(after, s.provider(provider).furthestOn(publisher).Sequence)
+	s.scan(key(listSpace, listName(publisher, provider)), ordered(after), func(rest string, value []byte) bool {
+		var item listItem
+		mustDecode(value, &item)
+		return visit(binary.BigEndian.Uint64([]byte(rest)), item)
+	})
+}
+
+func (s *state) listsAny(publisher, provider peer.ID, after uint64) (found bool) {
+	s.scanList(publisher, provider, after, func(uint64, listItem) bool {
+		found = true
+		return false
+	})
+	return found
+}
+
+// enlist puts the advertisement that a chain goes past at the end of its provider's list. An empty reason means that it only awaits its turn.
+func (x *tx) enlist(publisher peer.ID, ad *Ad, reason string) {
+	ch, item := x.chain(publisher), listItem{Ad: ad.CID, Signers: []right{{ad.Signer, ad.Provider}}}
+	for i, signer := range ad.ExtendedSigners[:min(len(ad.ExtendedSigners), len(ad.Extension.Providers))] {
+		item.Signers = append(item.Signers, right{signer, ad.Extension.Providers[i].ID})
+	}
+	item.Signers = slices.DeleteFunc(item.Signers, func(r right) bool { return r.Speaker == r.Provider })
+	for _, r := range item.Signers {
+		if r.Provider != ad.Provider && !x.speaksFor(r.Speaker, r.Provider) {
+			x.set(key(signerSpace, string(r.Speaker), string(r.Provider), listName(publisher, ad.Provider)))
+		}
+	}
+	ch.Gaps, ch.Sequence = true, ch.Sequence+1
+	x.mark(ad.CID, publisher, mark{Kind: markRejected, Reason: reason, Provider: ad.Provider, Foreign: !x.speaksFor(publisher, ad.Provider)})
+	name, k := listName(publisher, ad.Provider), listKey(publisher, ad.Provider, ch.Sequence)
+	x.set(k, &item)
+	x.listed[name] = append(x.listed[name], k)
+	if reason == "" && x.rebuild == nil && x.openList(publisher, ad.Provider) == nil { // it has closed since the verdict
+		x.readList(publisher, ad.Provider, false)
+	}
+}
+
+// onList returns the mark of an advertisement that publisher's chain would apply if it had the right.
+func (s *state) onList(ad cid.Cid, publisher peer.ID) (m mark, found bool) {
+	m, found = s.markOf(ad, publisher)
+	found = found && m.Kind == markRejected && m.Reason != Overtaken && m.holds(s.chain(publisher))
+	return m, found && (m.Provider == "" || !s.abandoned(publisher, m.Sequence))
+}
+
+// provider returns whose rejected advertisement a mark is of, if it says. An earlier release kept only the words.
+func (m *mark) provider() peer.ID { return cmp.Or(m.Provider, Refused{Reason: m.Reason}.Provider()) }
+
+// reason returns why a marked advertisement has no effect. The want of a right is no longer that if a right has come too late.
+func (s *state) reason(publisher peer.ID, m *mark) string {
+	if m.Kind != markRejected || m.Reason == "" || m.Position > s.policy(m.provider()).WidenedAt {
+		return m.Reason
+	}
+	overtaken := slices.ContainsFunc(s.provider(m.provider()).Furthest, func(l lastAd) bool {
+		return l.Publisher == publisher && l.Sequence > m.Sequence || l.Publisher != publisher && l.At > m.Position
+	})
+	if overtaken && s.speaksFor(publisher, m.provider()) && s.standing(m.provider()) != Denied {
+		return Overtaken
+	}
+	return m.Reason
+}
+
+// emptyList is for a chain that passes an advertisement of the provider which another chain has applied.
+func (x *tx) emptyList(publisher, provider peer.ID) {
+	name := listName(publisher, provider)
+	emptied, checked := x.emptiedLists[name]
+	if emptied {
+		for _, k := range x.listed[name] {
+			x.delete(k)
+		}
+	} else if x.chain(publisher).Gaps {
+		if x.emptiedLists[name] = len(x.listed[name]) > 0 || !checked && x.listsAny(publisher, provider, 0); x.emptiedLists[name] {
+			x.deleteAll(key(listSpace, name))
+		}
+	}
+	delete(x.listed, name)
+	if x.openList(publisher, provider) != nil {
+		x.setList(publisher, provider, nil)
+	}
+}
+
+// dropLists drops all of a publisher's.
+func (x *tx) dropLists(publisher peer.ID) {
+	for _, l := range x.openLists(publisher) {
+		x.setList(publisher, l.Provider, nil)
+	}
+	if x.chain(publisher).Gaps {
+		x.deleteAll(key(listSpace, string(publisher)))
+		x.deleteAll(key(abandonedSpace, string(publisher)))
+	}
+}
+
+// abandonAfter takes off a chain's lists what follows the advertisement that it now forks from.
+func (x *tx) abandonAfter(publisher peer.ID, last cid.Cid) {
+	ch := x.chain(publisher)
+	if !ch.Gaps {
+		return
+	}
+	var kept count
+	if row, found := x.applied(last); found && row.Publisher == publisher {
+		kept.N = row.place()
+	} else if m, _ := x.markOf(last, publisher); x.settled(last, publisher) {
+		kept.N = m.Sequence
+	}
+	x.set(key(abandonedSpace, string(publisher), ordered(ch.Sequence)), &kept)
+	x.readListsAgain(publisher)
+}
+
+func (x *tx) readListsAgain(publisher peer.ID) {
+	for _, l := range x.openLists(publisher) {
+		x.readList(publisher, l.Provider, false)
+	}
+}
+
+// abandoned reports whether what a chain listed at a Sequence is off its present branch. It follows the forks back from the last.
+func (s *state) abandoned(publisher peer.ID, sequence uint64) bool {
+	type fork struct{ at, from uint64 }
+	var forks []fork
+	s.scanFrom(key(abandonedSpace, string(publisher)), ordered(sequence), func(at string, value []byte) bool {
+		var from count
+		mustDecode(value, &from)
+		forks = append(forks, fork{binary.BigEndian.Uint64([]byte(at)), from.N})
+		return true
+	})
+	onBranch := uint64(math.MaxUint64)
+	for _, f := range slices.Backward(forks) {
+		if f.at < onBranch {
+			onBranch = f.from
+		}
+	}
+	return sequence > onBranch
+}
+
+// mayBeAbandoned reports whether the list that is being read had rejected ad before its chain skipped a missing advertisement.
+// Only that one's link could show that the chain has not forked from before ad.
+func (s *state) mayBeAbandoned(publisher peer.ID, ad cid.Cid) bool {
+	if s.listOf == "" {
+		return false
+	}
+	m := s.markFor(ad, publisher)
+	return m.Provider != "" && m.Reason != "" && m.Sequence < s.openList(publisher, s.listOf).Blind
+}
+
+// advanceList applies a step in the Scope of a list.
+func (a *Advance) advanceList(x *tx) *Refusal {
+	l := x.openList(a.Publisher, x.listOf)
+	a.dropPassed(x, l)
+	if refusal := a.applyOps(x); refusal != nil {
+		return refusal
+	}
+	if len(a.Ops) > 0 || a.AtHead {
+		x.wakeOtherLists(a.Publisher)
+	}
+	if !a.AtHead {
+		return nil
+	}
+	if l.Through, l.Search = a.Through, false; !x.listsAny(a.Publisher, l.Provider, a.Through) {
+		x.setList(a.Publisher, l.Provider, nil)
+		ch := x.chain(a.Publisher)
+		if ch.ListClosedAt = x.at; ch.Rejections.Count == 0 {
+			ch.CatchUp.Rejected = ""
+		}
+		x.noteCaughtUp(l.Provider)
+	}
+	return nil
+}
+
+// dropPassed deletes a list's items up to the last that the step passes, which has overtaken them.
+func (a *Advance) dropPassed(x *tx, l *OpenList) {
+	before := l.Passed
+	for i := range a.Ops {
+		if op := &a.Ops[i]; op.Action == Pass {
+			m, _ := x.markOf(op.Ad.CID, a.Publisher)
+			l.Passed = max(l.Passed, m.Sequence)
+		}
+	}
+	if l.Passed == before {
+		return
+	}
+	// The fifth rules store no Passed, so the range starts at the first item that is left.
+	end := listKey(a.Publisher, l.Provider, l.Passed+1)
+	x.t.Scan(listKey(a.Publisher, l.Provider, before), end, func(first, _ []byte) bool {
+		x.deleteRange(bytes.Clone(first), end)
+		return false
+	})
+}
+
+// delist takes an advertisement off the list that is being read.
+func (x *tx) delist(publisher peer.ID, ad cid.Cid) {
+	m, _ := x.markOf(ad, publisher)
+	if m.Provider != "" {
+		x.delete(listKey(publisher, m.Provider, m.Sequence))
+	}
+	x.uncountRejection(publisher, ad, &m)
+}
+
+// uncountRejection is for a marked advertisement that leaves its list.
+func (x *tx) uncountRejection(publisher peer.ID, ad cid.Cid, m *mark) {
+	if r := &x.chain(publisher).Rejections; m.Reason != "" {
+		if r.Count -= min(r.Count, 1); r.Count == 0 {
+			*r = Rejections{}
+		} else if r.Last == ad {
+			*r = Rejections{Count: r.Count}
+		}
+	}
+}
+
+// sweepListItem drops one that can never count again. A chain may return to an abandoned branch.
+func (x *tx) sweepListItem(rest string, value []byte) (dropped bool) {
+	var item listItem
+	mustDecode(value, &item)
+	publisher, _ := cutPeer(rest)
+	m, _ := x.markOf(item.Ad, publisher)
+	if m.Provider != "" && m.holds(x.chain(publisher)) && ordered(m.Sequence) == rest[len(rest)-orderedSize:] && m.Sequence > x.provider(m.Provider).furthestOn(publisher).Sequence {
+		return false
+	}
+	x.delete(key(listSpace, rest))
+	return true
+}
+
+// sweepSigner drops a row of signerSpace whose list is empty. A rebuild's list is not in sight.
+func (x *tx) sweepSigner(rest string) (dropped bool) {
+	_, name := cutPeer(rest)
+	_, name = cutPeer(name)
+	publisher, provider := cutPeer(name)
+	if x.listsAny(publisher, peer.ID(provider), 0) || len(x.rebuildsReading(publisher)) > 0 {
+		return false
+	}
+	x.delete(key(signerSpace, rest))
+	return true
+}
+
+// itemsPerPage bounds the work of one query.
+const itemsPerPage = 1024
+
+// A ListPage is a stretch of a list.
+type ListPage struct {
+	// Ads are those that now have every right that they need, in chain order.
+	Ads []cid.Cid
+	// Through is the Sequence at which the page ends. More is set unless the list does too.
+	Through uint64
+	More    bool
+}
+
+func (p *ListPage) code(c *coder) {
+	list(c, &p.Ads, (*coder).cid)
+	number(c, &p.Through)
+	c.flag(&p.More)
+}
+
+// admits reports whether a listed advertisement has every right that it needs.
+func (s *state) admits(publisher, provider peer.ID, item *listItem, open bool) bool {
+	return s.speaksFor(publisher, provider) && s.bars(provider, open) == "" &&
+		!slices.ContainsFunc(item.Signers, func(r right) bool { return !s.speaksFor(r.Speaker, r.Provider) })
+}
+
+// due reports whether an open list is to apply its item at a Sequence, and returns that one's mark.
+func (s *state) due(publisher peer.ID, l *OpenList, sequence uint64, item *listItem, open bool) (mark, bool) {
+	m, found := s.onList(item.Ad, publisher)
+	return m, found && m.Sequence == sequence && !l.overtakes(&m) && s.admits(publisher, l.Provider, item, open)
+}
+
+func (s *state) listPage(publisher peer.ID, after uint64, open bool) *ListPage {
+	page, read := &ListPage{Through: after}, 0
+	l := s.openList(publisher, s.listOf)
+	if l == nil {
+		return page
+	}
+	s.scanList(publisher, s.listOf, max(after, l.Passed), func(sequence uint64, item listItem) bool {
+		if _, due := s.due(publisher, l, sequence, &item, open); due {
+			page.Ads = append(page.Ads, item.Ad)
+		}
+		read++
+		page.Through, page.More = sequence, read == itemsPerPage
+		return !page.More
+	})
+	return page
+}

@@ -1,0 +1,74 @@
+package rules6
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+)
+
+// OnMissing is the operator's standing order for an advertisement, or entries, that the publisher says it does not have.
+type OnMissing uint8
+
+const (
+	// MissingUnset leaves it to the order for all, which leaves it at MissingWaits.
+	MissingUnset OnMissing = iota
+	// MissingWaits keeps chain order: the chain stops there.
+	MissingWaits
+	// MissingIsSkipped is what Boost and Curio mean by a 404.
+	MissingIsSkipped
+)
+
+func (m OnMissing) String() string {
+	return map[OnMissing]string{MissingUnset: "as for all", MissingWaits: "wait", MissingIsSkipped: "skip"}[m]
+}
+
+// skipsMissing takes the provider's order, or else the publisher's, or else that for all. Provider may be empty.
+// A rebuild heeds none if it could drop content that lookups show.
+func (s *state) skipsMissing(publisher, provider peer.ID) bool {
+	if s.rebuild != nil && slices.ContainsFunc(s.rebuild.Providers, func(id peer.ID) bool { return !s.live.provider(id).Erased }) {
+		return false
+	}
+	return cmp.Or(s.policy(provider).OnMissing, s.policy(publisher).OnMissing, s.globals().OnMissing) == MissingIsSkipped
+}
+
+// skippedLive reports whether a rebuild reads ad, which was given up before, and which no lookup shows. It loses nothing by giving it up again.
+func (s *state) skippedLive(ad *Ad) bool {
+	if s.rebuild == nil || ad.Provider == "" {
+		return false
+	}
+	skipped := slices.ContainsFunc(s.everSpeakers(ad.Provider), func(publisher peer.ID) bool {
+		return s.live.settled(ad.CID, publisher) && s.live.markFor(ad.CID, publisher).Kind == markSkipped
+	})
+	_, applied := s.live.applied(ad.CID)
+	return skipped && !applied
+}
+
+// setOnMissing needs no fence, since each op that relies on the order is checked against it.
+func (x *tx) setOnMissing(id peer.ID, order OnMissing) *Refusal {
+	if order > MissingIsSkipped {
+		return refuse(Invalid, "the order is unknown or incomplete")
+	}
+	var concerned []peer.ID
+	if id == "" {
+		x.global.OnMissing = order
+		x.scan(key(contactSpace), "", func(publisher string, _ []byte) bool {
+			concerned = append(concerned, peer.ID(publisher))
+			return true
+		})
+	} else {
+		x.policy(id).OnMissing = order
+		x.set(key(policySpace, string(id)), x.policy(id))
+		concerned = x.speakers(id)
+	}
+	for _, publisher := range concerned {
+		if ch := x.chain(publisher); ch.Blocked.Defined() || ch.Unfilled != "" || len(x.openLists(publisher)) > 0 {
+			x.wake(publisher)
+		}
+	}
+	return nil
+}
+
+type yesOrNo bool
+
+func (b *yesOrNo) code(c *coder) { c.flag((*bool)(b)) }

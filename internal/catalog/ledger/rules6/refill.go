@@ -1,0 +1,414 @@
+package rules6
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// A refill fetches a provider's entries again, and keeps all that was decided: its chains stay where they are, and its contexts
+// keep their metadata and extended providers. Each entries link that a context has ingested becomes a debt. Links name their
+// content, so any publisher can pay a debt, in any order and under any policy.
+//
+// After a reindex or a deletion for silence, nodes lack the entries, and the provider is out of answers until they are back.
+// After a reset they still have them. Those debts are called resends, and nothing waits for them.
+type refill struct {
+	// Stage is the pass that must end first. It goes on at this Context, after this Link.
+	Stage         stage
+	Context, Link string
+	// Restored is set if it was a reindex.
+	Restored bool
+	// Deleted is set from a deletion for silence until a publisher is back, and Returned from then on.
+	Deleted, Returned bool
+	// Unsent is set while the nodes of a restored cluster have yet to hear of the provider.
+	Unsent bool
+	// Owed counts the debts whose entries nodes lack, and Resends the others.
+	Owed, Resends uint64
+	// Behind is set for a provider that was hidden or new during a reindex, until its chain has caught up.
+	Behind bool
+	// Judged is set once opening the index has shown or held it, so that hiding it later holds it no more.
+	Judged bool
+	// Lacking are the publishers that have none of what is owed, and need not.
+	Lacking []peer.ID
+	// GivenUp lets the provider into answers although something is owed.
+	GivenUp bool
+	// WholeAt is when the refill last ceased to be pending.
+	WholeAt index.Position
+}
+
+func (r *refill) code(c *coder) {
+	number(c, &r.Stage)
+	text(c, &r.Context)
+	text(c, &r.Link)
+	c.flag(&r.Restored)
+	c.flag(&r.Deleted)
+	c.flag(&r.Returned)
+	c.flag(&r.Unsent)
+	number(c, &r.Owed)
+	number(c, &r.Resends)
+	c.flag(&r.Behind)
+	c.flag(&r.Judged)
+	list(c, &r.Lacking, text)
+	c.flag(&r.GivenUp)
+	number(c, &r.WholeAt)
+}
+
+// emptied reports whether the provider's contexts may lack generations, so that nothing can be added to them.
+func (r *refill) emptied() bool { return r.Stage.empties() || r.Deleted }
+
+// pending reports whether the provider is out of every answer. Debts are paid in any order, so it would show states that its chain never had.
+func (r *refill) pending() bool { return r.emptied() || (r.Owed > 0 || r.Behind) && !r.GivenUp }
+
+// wants reports whether any entries are to be fetched again.
+func (r *refill) wants() bool { return r.Stage != noStage || r.Owed+r.Resends > 0 }
+
+// lacks reports whether lookups at a position lack entries that the context has ingested.
+func (c *contextRecord) lacks(acknowledged index.Position) bool {
+	return c.Owed > 0 || c.PaidAt > acknowledged
+}
+
+// A debt is an entries link that a context has ingested, and that is to be fetched again. If it has ingested only
+// the first pieces, no list of links has it. Its debt then stays on record, paid, for when the context is next emptied.
+type debt struct {
+	ContextID []byte
+	// Cut is how many hashes those pieces have, or 0 for the whole link.
+	Cut uint64
+	// The pieces before Resume, with Back hashes, are in this generation of the context.
+	Generation index.Generation
+	Resume     []byte
+	Back       uint64
+}
+
+func (d *debt) code(c *coder) {
+	c.bytes(&d.ContextID)
+	number(c, &d.Cut)
+	number(c, &d.Generation)
+	c.bytes(&d.Resume)
+	number(c, &d.Back)
+}
+
+// from returns where the next piece starts, and how many hashes come before it.
+func (d *debt) from(c *contextRecord) (resume []byte, back uint64) {
+	if d.Generation != c.Generation {
+		return nil, 0
+	}
+	return d.Resume, d.Back
+}
+
+func (d *debt) paid(c *contextRecord) bool {
+	return d.Cut > 0 && c.Generation != 0 && d.Generation == c.Generation && len(d.Resume) == 0
+}
+
+// debt returns the one under a key as this step has left it, or nil.
+func (x *tx) debt(k []byte) *debt {
+	d, written := x.debts[string(k)]
+	if stored := new(debt); !written && x.load(k, stored) {
+		return stored
+	}
+	return d
+}
+
+// setDebt deletes it if d is nil.
+func (x *tx) setDebt(k []byte, d *debt) {
+	if x.debts[string(k)] = d; d == nil {
+		x.delete(k)
+	} else {
+		x.set(k, d)
+	}
+}
+
+// notePieces records that a context has the first hashes of an advertisement, which may never get further.
+func (x *tx) notePieces(ad *Ad, c *contextRecord, hashes uint64) {
+	k := debtKey(debtSpace, x.provider(ad.Provider).Number, c.life(), ad.Entries.KeyString())
+	d := x.debt(k)
+	if hashes == 0 || d != nil && (d.Cut == 0 || d.Cut > hashes) || x.hasIngested(ad) {
+		return
+	}
+	if d == nil || !d.paid(c) {
+		c.Cuts++
+	}
+	if d != nil && !d.paid(c) {
+		x.release(ad.Provider, c, 1)
+	}
+	x.setDebt(k, &debt{ContextID: ad.ContextID, Cut: hashes, Generation: c.Generation})
+}
+
+// debtKey sorts a provider's debts, in debtSpace or resendSpace, by the age of their contexts.
+func debtKey(space byte, number index.ProviderNumber, life index.Generation, link string) []byte {
+	return key(space, ordered(number), ordered(life), link)
+}
+
+// owes reports whether a context is owed the whole of a link.
+func (s *state) owes(number index.ProviderNumber, c *contextRecord, link cid.Cid) bool {
+	var d debt
+	return c.Owed > 0 && s.load(debtKey(debtSpace, number, c.life(), link.KeyString()), &d) && d.Cut == 0
+}
+
+// sources returns the publishers that may have a provider's entries. Some may repeat.
+func (s *state) sources(id peer.ID) []peer.ID {
+	return append(s.everSpeakers(id), cmp.Or(s.provider(id).Publisher, id))
+}
+
+// served returns those sources that are followed, and have served a head.
+func (s *state) served(id peer.ID) []peer.ID {
+	return slices.DeleteFunc(s.sources(id), func(publisher peer.ID) bool { return !s.followed(publisher) || !s.chain(publisher).known() })
+}
+
+// refill applies an op that pays a debt, or a piece of one. It is no advertisement, so no policy or quota judges it.
+func (a *Advance) refill(x *tx, op *Op) *Refusal {
+	ad := &op.Ad
+	p, c := x.editProvider(ad.Provider), x.editContext(ad.Provider, ad.ContextID)
+	k := debtKey(debtSpace, p.Number, c.life(), ad.Entries.KeyString())
+	d := x.debt(k)
+	resend := d == nil
+	if resend {
+		k = debtKey(resendSpace, p.Number, c.life(), ad.Entries.KeyString())
+		d = x.debt(k)
+	}
+	from, back := cmp.Or(d, &debt{}).from(c)
+	if p.Refill.emptied() || d == nil || d.paid(c) || !bytes.Equal(from, op.From) {
+		return refuse(Outdated, "entries %s were removed or fetched again meanwhile", ad.Entries)
+	}
+	refusal := x.addEntries(p, c, op, op.Resume == nil && d.Cut == 0)
+	switch {
+	case op.Resume != nil || d.Cut > 0:
+		x.setDebt(k, &debt{ad.ContextID, d.Cut, c.Generation, op.Resume, back + op.Hashes})
+	case resend:
+		x.setDebt(k, nil)
+		c.Resends, p.Refill.Resends = c.Resends-1, p.Refill.Resends-1
+	}
+	if op.Resume == nil && d.Cut > 0 {
+		c.Cuts++
+		x.release(ad.Provider, c, 1)
+	}
+	if !resend {
+		x.classify(p, c) // without room for a class, it is in every answer
+	}
+	return refusal
+}
+
+// pay ends the debt for a link that a context has just ingested, if there is one.
+func (x *tx) pay(id peer.ID, c *contextRecord, link cid.Cid) {
+	if c.Owed+c.Cuts == 0 {
+		return
+	}
+	k := debtKey(debtSpace, x.provider(id).Number, c.life(), link.KeyString())
+	switch d := x.debt(k); {
+	case d == nil:
+		return
+	case d.paid(c):
+		c.Cuts--
+	default:
+		x.release(id, c, 1)
+	}
+	x.setDebt(k, nil)
+}
+
+// cancelDebts ends those of a context that is removed.
+func (x *tx) cancelDebts(id peer.ID, c *contextRecord) {
+	if c.Owed+c.Cuts > 0 {
+		x.deleteAll(debtKey(debtSpace, x.provider(id).Number, c.life(), ""))
+	}
+	if c.Owed > 0 {
+		x.release(id, c, c.Owed)
+	}
+	if p := x.provider(id); c.Resends > 0 {
+		x.deleteAll(debtKey(resendSpace, p.Number, c.life(), ""))
+		p.Refill.Resends -= c.Resends
+	}
+}
+
+func (x *tx) release(id peer.ID, c *contextRecord, debts uint64) {
+	r := &x.provider(id).Refill
+	c.Owed, r.Owed = c.Owed-debts, r.Owed-debts
+	if r.GivenUp {
+		c.PaidAt = x.at
+	} else if r.Owed == 0 {
+		x.endRefill(id)
+	}
+}
+
+func (x *tx) endRefill(id peer.ID) {
+	p := x.editProvider(id)
+	p.Refill.WholeAt = x.at
+	p.touch(x.at, x.now)
+}
+
+// excusable reports whether publisher may lack a provider's entries: under a standing order, once its chain has left a branch, or after a long silence.
+func (s *state) excusable(publisher, id peer.ID) bool {
+	return s.skipsMissing(publisher, id) || !s.chain(publisher).Forked.IsZero() || s.provider(id).Refill.Returned
+}
+
+// noteLacking notes that publisher has none of what a provider is owed. The refill is given up once that is so, and excusable, for all its publishers.
+func (x *tx) noteLacking(publisher, id peer.ID) {
+	r := &x.provider(id).Refill
+	if !r.pending() || r.emptied() || r.Behind || !x.excusable(publisher, id) {
+		return
+	}
+	if !slices.Contains(r.Lacking, publisher) {
+		x.editProvider(id).Refill.Lacking = append(r.Lacking, publisher)
+	}
+	mayHave := func(source peer.ID) bool {
+		ch := x.chain(source)
+		return !slices.Contains(r.Lacking, source) && (!r.Returned || ch.Presence == Present && ch.Silence == 0)
+	}
+	if !slices.ContainsFunc(x.served(id), mayHave) {
+		x.giveUp(id)
+	}
+}
+
+func (x *tx) giveUp(id peer.ID) {
+	x.editProvider(id).Refill.GivenUp = true
+	x.endRefill(id)
+}
+
+// skipDebts is the operator's order to wait no longer for what publisher cannot give again.
+func (x *tx) skipDebts(publisher peer.ID) *Refusal {
+	refusal := refuse(Invalid, "the chain of publisher %s is not waiting for entries that are to be fetched again", publisher)
+	ch := x.chain(publisher)
+	for _, d := range x.debtors(publisher) {
+		switch held := x.provider(d.Provider).Refill.held(); {
+		case held && refusal != nil:
+			refusal = refuse(Invalid, "provider %s is out of answers until its chains have caught up, or until `hushdex provider accept-rollback %[1]s`", d.Provider)
+		case !held && !d.Preparing && !d.Optional && (ch.Waiting != "" || ch.Unfilled != "" || ch.Unfollowed != ""):
+			x.giveUp(d.Provider)
+			refusal = nil
+		}
+	}
+	return refusal
+}
+
+// A Debtor is a provider whose entries a publisher's worker should try to fetch again.
+type Debtor struct {
+	Provider peer.ID
+	// Preparing means that its debts are not yet known. Deleted means that they wait for the ledger to hear that the publisher is back.
+	Preparing, Deleted bool
+	// Optional means that nothing waits for them.
+	Optional bool
+	// Excusable means that the ledger wants to hear it if the publisher lacks all that is owed.
+	Excusable bool
+	// Returned means that they are from a deletion for silence.
+	Returned bool
+}
+
+func (d *Debtor) code(c *coder) {
+	text(c, &d.Provider)
+	c.flag(&d.Preparing)
+	c.flag(&d.Deleted)
+	c.flag(&d.Optional)
+	c.flag(&d.Excusable)
+	if c.has(sixthEncoding) {
+		c.flag(&d.Returned)
+	}
+}
+
+// debtors returns them in order. A denied provider's entries stay out until it is allowed.
+func (s *state) debtors(publisher peer.ID) (debtors []Debtor) {
+	providers := s.spokenFor(publisher)
+	s.scan(key(formerSpace, string(publisher)), "", func(id string, _ []byte) bool {
+		providers = append(providers, peer.ID(id))
+		return true
+	})
+	slices.Sort(providers)
+	for _, id := range slices.Compact(providers) {
+		if r := &s.provider(id).Refill; (r.pending() || r.wants()) && s.policy(id).Standing != Denied {
+			excusable := r.pending() && s.excusable(publisher, id) && (r.Returned || !slices.Contains(r.Lacking, publisher))
+			debtors = append(debtors, Debtor{id, r.Stage != noStage || r.Deleted, r.Deleted, !r.pending(), excusable, r.Returned && !r.Restored})
+		}
+	}
+	return debtors
+}
+
+// refillProblem returns why a pending refill gets nowhere, unless some publisher may still be serving it.
+func (s *state) refillProblem(id peer.ID) (problem Problem) {
+	if r := &s.provider(id).Refill; !r.pending() || r.emptied() {
+		return Problem{}
+	}
+	if r := &s.provider(id).Refill; r.Behind {
+		if problem = s.heldProblem(id); problem.State != "" || r.Owed == 0 {
+			return problem
+		}
+	}
+	problem = Problem{State: Waiting, Reason: "no publisher is followed that could give them"}
+	for _, publisher := range s.served(id) {
+		ch := s.chain(publisher)
+		if ch.Unfilled == "" && ch.Waiting == "" {
+			return Problem{}
+		}
+		problem.Reason, problem.Since = cmp.Or(ch.Unfilled, ch.Waiting), ch.WaitingSince
+	}
+	problem.Reason = "the provider's entries must be fetched again: " + problem.Reason
+	return problem
+}
+
+// refillStatus changes the status of an advertisement that would be acknowledged, if its provider's entries are not all back.
+func (s *state) refillStatus(row *applied, status *AdStatus, acknowledged index.Position) {
+	p := s.provider(row.Provider)
+	switch r := &p.Refill; {
+	case p.Erased:
+		status.State, status.Reason = InProgress, "its provider is being rebuilt, since an earlier release had dropped its content"
+	case r.pending() || r.WholeAt > acknowledged:
+		status.State, status.Reason = InProgress, "its provider's entries are being fetched again"
+		if problem := s.refillProblem(row.Provider); problem.State != "" {
+			status.State, status.Reason = Waiting, problem.Reason
+		}
+	case !r.GivenUp || row.Position > r.WholeAt:
+	case row.Sequence == 0 && r.Owed > 0, row.Generation != 0 && s.context(p.Number, row.ContextID).lacks(acknowledged):
+		status.State, status.Reason = Skipped, "entries of its context could not be fetched again, and were given up"
+	}
+}
+
+// debtsPerPage bounds one query, and what a worker has under way for a refill.
+const debtsPerPage = 1024
+
+// A Debt is entries that are to be fetched again.
+type Debt struct {
+	ContextID []byte
+	Entries   cid.Cid
+	// From is the Resume of the last piece that is back.
+	From []byte
+	// Left is how many hashes are owed from there on, or 0 for all.
+	Left uint64
+	// Bookmark asks for the debts after this one.
+	Bookmark string
+}
+
+func (d *Debt) code(c *coder) {
+	c.bytes(&d.ContextID)
+	c.cid(&d.Entries)
+	c.bytes(&d.From)
+	number(c, &d.Left)
+	text(c, &d.Bookmark)
+}
+
+// listDebts adds the debts whose entries nodes lack and then, once nothing waits for those, the resends. A bookmark starts with its space.
+func (p *page) listDebts(s *state, id peer.ID, bookmark string) {
+	provider := s.provider(id)
+	for _, space := range []byte{debtSpace, resendSpace} {
+		after, here := strings.CutPrefix(bookmark, string(space))
+		if !here && bookmark != "" || len(p.Items) > 0 || space == resendSpace && provider.Refill.pending() {
+			continue
+		}
+		bookmark = ""
+		s.scan(key(space, ordered(provider.Number)), after, func(rest string, value []byte) bool {
+			var d debt
+			mustDecode(value, &d)
+			link, err := cid.Cast([]byte(rest[orderedSize:]))
+			if err != nil {
+				panic(fmt.Sprint("the ledger holds a debt whose key is not a CID: ", err))
+			}
+			if c := s.context(provider.Number, d.ContextID); !d.paid(c) {
+				from, back := d.from(c)
+				p.add(&Debt{d.ContextID, link, from, d.Cut - min(back, d.Cut), string(space) + rest})
+			}
+			return len(p.Items) < debtsPerPage
+		})
+	}
+}

@@ -1,0 +1,324 @@
+package rules6
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+)
+
+// The second byte of a key says what it holds, and what follows in the key.
+// CIDs and peer IDs state their own length, so none is a prefix of another.
+const (
+	globalsSpace    = 'g' // globals
+	rulesSpace      = 'r' // rules
+	policySpace     = 'o' // provider: Policy
+	rightSpace      = 's' // publisher, provider: nothing; mirrors Policy.Publishers
+	contactSpace    = 't' // publisher: Contact
+	noticeSpace     = 'n' // Contact.Position, publisher: nothing
+	overflowSpace   = 'v' // publisher, place in a ring: overflow
+	chainSpace      = 'c' // publisher: Chain
+	waypointSpace   = 'w' // publisher, position, advertisement: nothing
+	markSpace       = 'm' // advertisement, publisher: mark
+	appliedSpace    = 'a' // advertisement: applied
+	providerSpace   = 'p' // provider: provider
+	contextSpace    = 'x' // provider number, context ID: contextRecord
+	extensionSpace  = 'y' // provider number, context ID: nothing; the context has an Extension
+	removalSpace    = 'h' // provider, generation: removal
+	unlistedSpace   = 'u' // provider, extended provider, context ID: nothing; an earlier release saw it taken off that list
+	linkSpace       = 'e' // provider number, generation, entries link: nothing; past inlineLinks
+	debtSpace       = 'f' // provider number, a context's life, entries link: debt
+	formerSpace     = 'q' // publisher, provider: nothing; it may have entries, and has lost its right
+	sampleSpace     = 'k' // provider number, a key's leading bits, generation: sampleRow
+	copySampleSpace = 'i' // as sampleSpace, for the entries that have a copy of their record
+	denialSpace     = 'd' // key: denialRow
+	undeniedSpace   = 'W' // key: nothing; it has been denied, and allowed again
+	slotSpace       = 'b' // slot: slotRow
+	orderSpace      = 'l' // number: PastOrder
+	resendSpace     = 'F' // as debtSpace
+	listSpace       = 'L' // publisher, provider, Sequence: listItem
+	openListSpace   = 'O' // publisher, provider: OpenList
+	abandonedSpace  = 'A' // publisher, its Sequence at a fork: the Sequence that it forked from
+	signerSpace     = 'S' // signer, extended provider, publisher, provider: nothing; that list has an item that lacks that right
+	leftOutSpace    = 'U' // publisher: LeftOut
+	rebuildSpace    = 'R' // RebuildID: rebuild
+	draftSpace      = 'D' // RebuildID, a key of another space: the rebuild's own row
+	// Only a draft has these.
+	ignoredSpace    = 'I' // advertisement, publisher: nothing
+	differenceSpace = 'X' // provider, context ID: difference
+)
+
+func key(space byte, parts ...string) []byte {
+	size := 2
+	for _, part := range parts {
+		size += len(part)
+	}
+	k := append(make([]byte, 0, size), table.LedgerSpace, space)
+	for _, part := range parts {
+		k = append(k, part...)
+	}
+	return k
+}
+
+// cutPeer splits the rest of a key after the peer ID that it starts with.
+func cutPeer(rest string) (peer.ID, string) {
+	size, _, err := multihash.MHFromBytes([]byte(rest))
+	if err != nil {
+		panic("the ledger holds a key without a peer ID: " + err.Error())
+	}
+	return peer.ID(rest[:size]), rest[size:]
+}
+
+const orderedSize = 8
+
+// ordered returns a part of a key that sorts as v does.
+func ordered[T codec.Unsigned](v T) string {
+	return string(binary.BigEndian.AppendUint64(nil, uint64(v)))
+}
+
+// A state reads the table for one step or query. What it returns by pointer it
+// returns again, so a step sees its own changes before they are written.
+type state struct {
+	t table.Reader
+	// rebuild is set if t is its draft. live is the state under that, or else this one.
+	rebuild *rebuild
+	live    *state
+	// listOf is the provider whose list the step or query is about, if any.
+	listOf peer.ID
+
+	inForce   *RuleSet
+	stored    *globals
+	policies  map[peer.ID]*Policy
+	chains    map[peer.ID]*Chain
+	providers map[peer.ID]*provider
+	contexts  map[string]*contextRecord
+	// lists and rebuilds hold nil for one that does not exist.
+	lists    map[string]*OpenList
+	rebuilds map[RebuildID]*rebuild
+	// listHeads are as the table has them.
+	listHeads map[string]listHead
+	// lastMark is the one read last, since a verdict asks about it twice.
+	lastMark markRow
+	// read counts the bytes of the keys that were scanned, and of the chains and providers that were loaded.
+	// Other rows are small, and members may hold them in different encodings.
+	read uint64
+}
+
+type markRow struct {
+	ad        cid.Cid
+	publisher peer.ID
+	mark      mark
+	found     bool
+}
+
+// newState returns the live state of a table.
+func newState(t table.Reader) *state {
+	s := stateOf(t)
+	if id := s.globals().Merging; id != 0 {
+		s.t = mergingTable{t, draftTable{t, id}}
+	}
+	return s
+}
+
+func stateOf(t table.Reader) *state {
+	s := &state{
+		t: t, policies: map[peer.ID]*Policy{}, chains: map[peer.ID]*Chain{}, providers: map[peer.ID]*provider{},
+		contexts: map[string]*contextRecord{}, lists: map[string]*OpenList{}, rebuilds: map[RebuildID]*rebuild{}, listHeads: map[string]listHead{},
+	}
+	s.live = s
+	return s
+}
+
+// load fills v from the table, or leaves it alone and returns false.
+func (s *state) load(k []byte, v coded) bool {
+	data, found := s.t.Get(k)
+	if found {
+		if k[1] == chainSpace || k[1] == providerSpace {
+			s.read += uint64(len(data))
+		}
+		mustDecode(data, v)
+	}
+	return found
+}
+
+// mustDecode reads a row of a table that has passed Check. Rows are checksummed, so a failure is a bug.
+func mustDecode(stored []byte, v coded) {
+	if err := decode(stored, v); err != nil {
+		panic(fmt.Sprintf("the ledger holds a %T that it cannot read: %v", v, err))
+	}
+}
+
+// scan visits, in order, the keys that start with prefix and go on with more than after.
+// Visit gets the rest of the key, and may keep its arguments.
+func (s *state) scan(prefix []byte, after string, visit func(rest string, value []byte) bool) {
+	if after != "" {
+		after += "\x00"
+	}
+	s.scanFrom(prefix, after, visit)
+}
+
+// scanFrom is scan for the keys that go on with from, or more.
+func (s *state) scanFrom(prefix []byte, from string, visit func(rest string, value []byte) bool) {
+	s.t.Scan(append(bytes.Clone(prefix), from...), table.PrefixEnd(prefix), func(k, value []byte) bool {
+		s.read += uint64(len(k))
+		return visit(string(k[len(prefix):]), bytes.Clone(value))
+	})
+}
+
+// cached returns the record under k, which is the zero value if there is none.
+func cached[K ~string, T any, P pointerTo[T]](s *state, cache map[K]P, space byte, k K) P {
+	v, ok := cache[k]
+	if !ok {
+		v = new(T)
+		s.load(key(space, string(k)), v)
+		cache[k] = v
+	}
+	return v
+}
+
+func (s *state) policy(id peer.ID) *Policy     { return cached(s, s.policies, policySpace, id) }
+func (s *state) provider(id peer.ID) *provider { return cached(s, s.providers, providerSpace, id) }
+
+func (s *state) chain(id peer.ID) *Chain { return cached(s, s.chains, chainSpace, id) }
+
+func (s *state) context(number index.ProviderNumber, id []byte) *contextRecord {
+	name := append(binary.BigEndian.AppendUint64(make([]byte, 0, 96), uint64(number)), id...)
+	if c := s.contexts[string(name)]; c != nil { // which allocates nothing
+		return c
+	}
+	return cached(s, s.contexts, contextSpace, contextName(number, id))
+}
+
+func contextName(number index.ProviderNumber, id []byte) string { return ordered(number) + string(id) }
+
+func (s *state) contact(publisher peer.ID) (contact Contact, found bool) {
+	found = s.load(key(contactSpace, string(publisher)), &contact)
+	return contact, found
+}
+
+// applied returns the record of an advertisement that has had its effect. A rebuild of its provider undoes that.
+func (s *state) applied(ad cid.Cid) (a applied, ok bool) {
+	a, ok = s.row(ad)
+	return a, ok && !s.void(&a)
+}
+
+func markKey(ad cid.Cid, publisher peer.ID) []byte {
+	return key(markSpace, ad.KeyString(), string(publisher))
+}
+
+func (s *state) markOf(ad cid.Cid, publisher peer.ID) (m mark, found bool) {
+	last := &s.lastMark
+	if last.ad != ad || last.publisher != publisher {
+		*last = markRow{ad: ad, publisher: publisher}
+		last.found = s.load(markKey(ad, publisher), &last.mark)
+	}
+	return last.mark, last.found
+}
+
+// markFor is markOf where the zero mark will do for none.
+func (s *state) markFor(ad cid.Cid, publisher peer.ID) *mark {
+	m, _ := s.markOf(ad, publisher)
+	return &m
+}
+
+// settled reports whether publisher's chain has gone past ad without applying it.
+func (s *state) settled(ad cid.Cid, publisher peer.ID) bool {
+	if !s.chain(publisher).Settles {
+		return false
+	}
+	m, found := s.markOf(ad, publisher)
+	return found && m.Kind >= markRejected && m.holds(s.chain(publisher))
+}
+
+// spokenFor returns the providers that publisher may publish for, itself included.
+func (s *state) spokenFor(publisher peer.ID) []peer.ID {
+	providers := []peer.ID{publisher}
+	s.scan(key(rightSpace, string(publisher)), "", func(id string, _ []byte) bool {
+		providers = append(providers, peer.ID(id))
+		return true
+	})
+	return providers
+}
+
+// speakers returns the publishers that may publish for provider, itself included.
+func (s *state) speakers(provider peer.ID) []peer.ID {
+	return append([]peer.ID{provider}, s.policy(provider).Publishers...)
+}
+
+// everSpeakers returns the publishers that may publish for provider, or once could.
+func (s *state) everSpeakers(provider peer.ID) []peer.ID {
+	return append(s.speakers(provider), s.policy(provider).Revoked...)
+}
+
+// sharingWith returns the publishers that have a provider in common with publisher, itself included. Some may repeat.
+func (s *state) sharingWith(publisher peer.ID) (publishers []peer.ID) {
+	for _, provider := range s.spokenFor(publisher) {
+		publishers = append(publishers, s.everSpeakers(provider)...)
+	}
+	return publishers
+}
+
+// globals is the one record that belongs to no peer.
+type globals struct {
+	LastGeneration index.Generation
+	LastProvider   index.ProviderNumber
+	Contacts       uint64
+	Quota          Quota
+	OnMissing      OnMissing
+	Refresh        refresh
+	Sweep          sweep
+	// Inherited and InheritedProviders are the last generation and provider number that were begun under the first rules.
+	Inherited          index.Generation
+	InheritedProviders index.ProviderNumber
+	Denials            denials
+	LastOrder          uint64
+	// Merging is the rebuild whose draft has been swapped in and still has rows, or 0.
+	LastRebuild, Merging RebuildID
+	// Contexts counts the live ones of all providers, but not those of drafts.
+	Contexts   uint64
+	SmallLimit SmallLimit
+	Sizing     sizing
+	Growth     growth
+}
+
+func (g *globals) code(c *coder) {
+	number(c, &g.LastGeneration)
+	number(c, &g.LastProvider)
+	number(c, &g.Contacts)
+	g.Quota.code(c)
+	if c.has(secondEncoding) {
+		number(c, &g.OnMissing)
+		g.Refresh.code(c)
+		g.Sweep.code(c)
+		number(c, &g.Inherited)
+		number(c, &g.InheritedProviders)
+	}
+	if c.has(thirdEncoding) {
+		g.Denials.code(c)
+		number(c, &g.LastOrder)
+	}
+	if c.has(fifthEncoding) {
+		number(c, &g.LastRebuild)
+		number(c, &g.Merging)
+		number(c, &g.Contexts)
+		g.SmallLimit.code(c)
+		g.Sizing.code(c)
+		g.Growth.code(c)
+	}
+}
+
+// globals returns them as the table has them.
+func (s *state) globals() globals {
+	if s.stored == nil {
+		s.stored = new(globals)
+		s.load(key(globalsSpace), s.stored)
+	}
+	return *s.stored
+}
