@@ -131,6 +131,7 @@ func (l *leader) onAwaitPublication(from caller, body []byte) {
 
 func (l *leader) onJoin(from caller, worker control.Joining) {
 	roster := control.Roster{Sealing: control.Sealing{Format: l.state.Sealing.Format}, Published: l.state.Published, Acknowledged: l.state.Acknowledged(), Stalled: l.stalled()}
+	roster.ClusterVersion = l.state.Rules
 	roster.Lookups, roster.SlowLookups = l.nodes.Lookups()
 	roster.StepEntries = l.steps.LimitEntries(l.rounds.MaxEntries())
 	if from.role == auth.Ingest {

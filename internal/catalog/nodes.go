@@ -96,7 +96,7 @@ func (l *leader) answerReport(s *session.Session, decision replication.LeaseDeci
 	l.review()
 	l.replies = append(l.replies, func() {
 		notice := l.rounds.Notice(s)
-		notice.Authoritative = l.answering()
+		notice.Authoritative, notice.ClusterVersion = l.answering(), l.state.Rules
 		l.panels.FillReply(s, &notice)
 		if m := l.state.PublishedMap(); m != nil {
 			notice.MapVersion, notice.KeyIDs = m.Version, m.OHTTP.IDs()

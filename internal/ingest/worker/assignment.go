@@ -12,6 +12,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // Workers tell each other, through the roster, which publishers they fail to fetch from. It takes
@@ -111,7 +112,7 @@ func (r ranking) failing() (names []string) {
 
 // joining returns this worker's heartbeat.
 func (w *Worker) joining() control.Joining {
-	j := control.Joining{Worker: w.Self, FailuresVersion: w.roster.Load().FailuresVersion, StandsInFor: map[string]int{}, Probing: true}
+	j := control.Joining{Worker: w.Self, Program: version.Program, FailuresVersion: w.roster.Load().FailuresVersion, StandsInFor: map[string]int{}, Probing: true}
 	if tried := w.absentURLs.Load(); tried != nil {
 		j.Hanging, j.Harmless, j.Probing = tried.hanging, tried.prompt, false
 	}

@@ -62,6 +62,9 @@ func (r *Replica) addressed(m *index.Map) *index.Map {
 // Published returns the newest position that the node knows to be published.
 func (r *Replica) Published() index.Position { return index.Position(r.published.Load()) }
 
+// ClusterVersion returns the one that the catalog has told of, or 0. Package version says what it allows.
+func (r *Replica) ClusterVersion() uint64 { return r.catalog.ClusterVersion() }
+
 // Ready returns nil if the node answers for all of its group's shards or, if it
 // has none, can forward.
 func (r *Replica) Ready() error {

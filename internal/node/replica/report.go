@@ -4,6 +4,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica/probe"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/replication"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // SetVitals gives what later reports say. Any goroutine may call it.
@@ -58,6 +59,7 @@ func (r *Replica) report(request replication.LeaseRequest) {
 	d.Describe(&m)
 	m.Node, m.HostLocks, m.Fronts, m.Panel = r.cfg.Node, r.cfg.HostLocks, r.fronts.digest, r.seat.Describe()
 	r.latest.Describe(&m.Panel)
+	m.Program = version.Program
 	m.Cluster, m.Published = r.catalog.Cluster(), max(r.catalog.Published(), d.Manifest().Position())
 	m.Lookups, m.SlowLookups = r.lookups.pacer.TakeCounts()
 	if v := r.vitals.Load(); v != nil {

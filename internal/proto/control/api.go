@@ -63,6 +63,8 @@ type Worker struct {
 // A Joining is a worker's heartbeat.
 type Joining struct {
 	Worker
+	// Program is its version.Program, or 0 for a release that does not tell.
+	Program uint64 `json:",omitempty"`
 	// Stopping is set in the last one of a worker that stops in good order.
 	Stopping bool `json:",omitempty"`
 	// Failures lists the publishers that it cannot fetch from. It is for the other workers to read.
@@ -104,6 +106,8 @@ type Roster struct {
 	Cluster, Origin         uint64
 	Sealing                 Sealing
 	Published, Acknowledged index.Position
+	// ClusterVersion is as in package version. It is 0 from a leader of release ab2859b0.
+	ClusterVersion uint64 `json:",omitempty"`
 	// Inherited has a position for each earlier cluster of this index, oldest first: how much of its log the next was restored with.
 	Inherited []index.Position `json:",omitempty"`
 	// Ancestors has those clusters' IDs, with 0 for one that is not known.

@@ -6,6 +6,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/replication/panelpb"
 )
 
 // A LeaseRequest is what a report asks of the leader.
@@ -80,6 +81,7 @@ type Report struct {
 	LogFull bool
 	// StoreID is drawn whenever the node starts with empty data.
 	StoreID uint64
+	ReportExtension
 }
 
 func (m Report) append(dst []byte) []byte { return m.appendFields(append(dst, kindReport)) }
@@ -96,19 +98,20 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = m.HostLocks.Append(dst)
 	dst = codec.AppendUint(codec.AppendBool(m.Vitals.append(dst), m.Full), m.Backlog)
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Spare), m.Overrides)
-	dst = m.Panel.append(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Prepared))
+	dst = m.Panel.append(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Prepared), m.ReportExtension.proto())
 	dst = codec.AppendBool(codec.AppendBool(m.Whole.Append(dst), m.NoRoom), m.WritesFail)
 	return codec.AppendUint(codec.AppendBool(dst, m.LogFull), m.StoreID)
 }
 
 func readReport(r *codec.Reader) Message {
+	panel := new(panelpb.PanelReport)
 	return Report{
 		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
 		r.Uint64(), r.Uint64(), ReadHostLocks(r), readVitals(r),
-		r.Bool(), r.Uint64(), r.Uint64(), r.Uint64(), codec.Uint[index.Position](r), codec.Uint[index.Position](r), readPanelReport(r),
-		index.ReadSpans(r), r.Bool(), r.Bool(), r.Bool(), r.Uint64(),
+		r.Bool(), r.Uint64(), r.Uint64(), r.Uint64(), codec.Uint[index.Position](r), codec.Uint[index.Position](r), panelReportOf(codec.Proto(r, panel)),
+		index.ReadSpans(r), r.Bool(), r.Bool(), r.Bool(), r.Uint64(), reportExtensionOf(panel),
 	}
 }
 
@@ -165,6 +168,7 @@ type Notice struct {
 	OutsideCopies []OutsideCopy
 	// Indirect is set in any notice that comes through a follower.
 	Indirect bool
+	NoticeExtension
 }
 
 // Grace returns how long after Sent a grant lets the node go by Prepared.
@@ -180,18 +184,19 @@ func (m Notice) append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.Sent)), m.LeaseDecision)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Target), m.TargetDigest)
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, m.Prepared), m.Prepare), m.Authoritative)
-	dst = codec.AppendList(m.Panel.append(codec.AppendBool(dst, m.ShortGrace)), m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
+	dst = loop.AppendAddrs(m.Panel.append(codec.AppendBool(dst, m.ShortGrace), m.NoticeExtension.proto()), m.Members)
 	dst = codec.AppendBool(codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs), m.Degraded)
 	return codec.AppendBool(codec.AppendList(dst, m.OutsideCopies, OutsideCopy.append), m.Indirect)
 }
 
 func readNotice(r *codec.Reader) Message {
+	panel := new(panelpb.PanelNotice)
 	return Notice{
 		codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(), time.Duration(r.Uint64()), codec.Uint[LeaseDecision](r),
 		codec.Uint[index.Position](r), codec.Uint[index.Position](r), codec.Uint[Digest](r),
-		codec.Uint[index.Position](r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(), readPanelNotice(r),
+		codec.Uint[index.Position](r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(), panelNoticeOf(codec.Proto(r, panel)),
 		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }), r.Uint64(), r.Text(), r.Bool(),
-		codec.List(r, readOutsideCopy), r.Bool(),
+		codec.List(r, readOutsideCopy), r.Bool(), noticeExtensionOf(panel),
 	}
 }
 

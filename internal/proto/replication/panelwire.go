@@ -73,9 +73,10 @@ func boundOf(m *panelpb.Bound) Bound {
 	return Bound{Mark{index.Position(m.GetPosition()), Epoch(m.GetEpoch())}, Digest(m.GetDigest())}
 }
 
-func (m PanelReport) append(dst []byte) []byte {
+func (m PanelReport) append(dst []byte, extension *panelpb.ReportExtension) []byte {
 	return codec.AppendProto(dst, &panelpb.PanelReport{
-		Process: uint64(m.Process), Roster: uint64(m.Roster), Bound: m.Bound.proto(), Cleared: uint64(m.Cleared),
+		Extension: extension,
+		Process:   uint64(m.Process), Roster: uint64(m.Roster), Bound: m.Bound.proto(), Cleared: uint64(m.Cleared),
 		Granting: m.Granting, Away: m.Away, Stopping: m.Stopping, Latest: m.Latest.Proto(), LatestStored: m.LatestStored,
 		Panels: each(m.Panels, func(p KnownPanel) *panelpb.KnownPanel {
 			return &panelpb.KnownPanel{Id: uint64(p.ID), Number: p.Number, Outlast: int64(p.Outlast), Seated: p.Seated}
@@ -83,8 +84,7 @@ func (m PanelReport) append(dst []byte) []byte {
 	})
 }
 
-func readPanelReport(r *codec.Reader) PanelReport {
-	m := codec.Proto(r, new(panelpb.PanelReport))
+func panelReportOf(m *panelpb.PanelReport) PanelReport {
 	return PanelReport{
 		Process: ProcessID(m.Process), Roster: RosterID(m.Roster), Bound: boundOf(m.Bound), Cleared: index.Position(m.Cleared),
 		Granting: m.Granting, Away: m.Away, Stopping: m.Stopping, Latest: LatestPanelOf(m.Latest), LatestStored: m.LatestStored,
@@ -94,15 +94,14 @@ func readPanelReport(r *codec.Reader) PanelReport {
 	}
 }
 
-func (m PanelNotice) append(dst []byte) []byte {
+func (m PanelNotice) append(dst []byte, extension *panelpb.NoticeExtension) []byte {
 	return codec.AppendProto(dst, &panelpb.PanelNotice{
 		Bound: m.Bound.proto(), Raise: m.Raise, Roster: uint64(m.Roster), Listed: m.Listed, Panels: each(m.Panels, Panel.Proto), Renewed: numbers[uint64](m.Renewed),
-		Latest: m.Latest.Proto(),
+		Latest: m.Latest.Proto(), Extension: extension,
 	})
 }
 
-func readPanelNotice(r *codec.Reader) PanelNotice {
-	m := codec.Proto(r, new(panelpb.PanelNotice))
+func panelNoticeOf(m *panelpb.PanelNotice) PanelNotice {
 	return PanelNotice{boundOf(m.Bound), m.Raise, RosterID(m.Roster), m.Listed, each(m.Panels, PanelOf), numbers[PanelID](m.Renewed), LatestPanelOf(m.Latest)}
 }
 

@@ -34,9 +34,9 @@ var (
 	samples = []Message{
 		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, 11, true, true, 7, true, true, 8, 9, "full", 10, 12, 13, 14, 15, HostLocks{18, 19},
 			Vitals{SlowDisk, 18, []string{"n"}, []Outgrown{{19, 20}}, 21, true}, true, 22, 1 << 30, 77, 23, 24,
-			PanelReport{1, 2, []KnownPanel{{3, 4, 5, true}}, someBound, 6, true, true, true, LatestPanel{1, 2, 3, 4}, true}, index.Spans{{First: 1, Last: 2}}, false, true, true, 25},
+			PanelReport{1, 2, []KnownPanel{{3, 4, 5, true}}, someBound, 6, true, true, true, LatestPanel{1, 2, 3, 4}, true}, index.Spans{{First: 1, Last: 2}}, false, true, true, 25, ReportExtension{Program: 7}},
 		Notice{1, 2, 6, 3, Lagging, 4, 5, 9, 7, 8, true, true, PanelNotice{someBound, true, 1, true, []Panel{somePanel}, []PanelID{2}, LatestPanel{1, 2, 3, 4}}, []loop.Addr{"a:1", "b:2"}, 11, "\x01\x02", true,
-			[]OutsideCopy{{"c:3", index.Spans{{First: 1, Last: 2}}}}, true},
+			[]OutsideCopy{{"c:3", index.Spans{{First: 1, Last: 2}}}}, true, NoticeExtension{ClusterVersion: 7}},
 		CutFeed{index.Spans{{First: 7, Last: 8}}, someFeed},
 		Redirect{"a:1"},
 		ReadIndexRequest{1, true},

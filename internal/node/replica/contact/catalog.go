@@ -5,6 +5,7 @@ package contact
 import (
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -54,6 +55,8 @@ type Catalog struct {
 	// mapVersion and outsideCopies are from a leader's last reply.
 	mapVersion    uint64
 	outsideCopies []replication.OutsideCopy
+	// clusterVersion is the highest that a leader of this cluster has told of.
+	clusterVersion atomic.Uint64
 }
 
 // New takes some or all of the catalog's members.
@@ -63,6 +66,9 @@ func New(env loop.Env, members []loop.Addr, log *slog.Logger) *Catalog {
 
 // Cluster returns the cluster that the node belongs to, or 0 if it does not know yet.
 func (c *Catalog) Cluster() replication.ClusterID { return c.cluster }
+
+// ClusterVersion is as in package version. Any goroutine may call it.
+func (c *Catalog) ClusterVersion() uint64 { return c.clusterVersion.Load() }
 
 // Published returns the newest position that is known to be published.
 func (c *Catalog) Published() index.Position { return c.published }
@@ -103,6 +109,7 @@ func (c *Catalog) Join(cluster replication.ClusterID) { c.cluster = cluster }
 // Forget drops all that was said of the log.
 func (c *Catalog) Forget() {
 	c.cluster, c.published, c.target, c.targetDigest, c.mapVersion = 0, 0, 0, 0, 0
+	c.clusterVersion.Store(0)
 }
 
 // Learn takes positions that a leader has given out, to this node or to a peer.
@@ -131,6 +138,7 @@ func (c *Catalog) OnNotice(from loop.Addr, m replication.Notice) (agrees bool) {
 	}
 	c.cluster, c.contradicted, c.heardUntil = m.Cluster, false, now+replication.Lease
 	c.Learn(m.Published, m.Target, m.TargetDigest)
+	c.clusterVersion.Store(max(c.ClusterVersion(), m.ClusterVersion))
 	if m.Authoritative {
 		c.answeredUntil = now + Silence
 	}

@@ -1,0 +1,39 @@
+package replication
+
+import "github.com/hushdex/hushdex/internal/proto/replication/panelpb"
+
+// A ReportExtension has the fields that a Report has gained since its layout was fixed. A release that lacks one skips it, and sends it as zero.
+type ReportExtension struct {
+	// Program is the sender's version.Program.
+	Program uint64
+}
+
+// A NoticeExtension is the same for a Notice.
+type NoticeExtension struct {
+	// ClusterVersion is as in package version. It is set only in a reply.
+	ClusterVersion uint64
+}
+
+func (e ReportExtension) proto() *panelpb.ReportExtension {
+	if e == (ReportExtension{}) {
+		return nil
+	}
+	return &panelpb.ReportExtension{Program: e.Program}
+}
+
+func reportExtensionOf(carrier *panelpb.PanelReport) ReportExtension {
+	m := carrier.GetExtension()
+	return ReportExtension{Program: m.GetProgram()}
+}
+
+func (e NoticeExtension) proto() *panelpb.NoticeExtension {
+	if e == (NoticeExtension{}) {
+		return nil
+	}
+	return &panelpb.NoticeExtension{ClusterVersion: e.ClusterVersion}
+}
+
+func noticeExtensionOf(carrier *panelpb.PanelNotice) NoticeExtension {
+	m := carrier.GetExtension()
+	return NoticeExtension{ClusterVersion: m.GetClusterVersion()}
+}
