@@ -77,6 +77,10 @@ type Options struct {
 	// Pin is the index's key and prefix length, as `hushdex status` prints them. It keeps the index
 	// from giving this reader a key or a length of its own. Without it, the relay or the index chooses them.
 	Pin string
+	// Expect is the index's name, as `hushdex status` prints it. A Pin that starts with hdx2 has it too. The client accepts no other
+	// index's answers, and needs only one of its URLs to be up. Without it, the client takes the name that over half of its URLs give,
+	// and all its lookups fail with ErrMixedIndexes once any gives another.
+	Expect string
 	// Candidates is about how many stored hashes a lookup hides among.
 	Candidates int
 	// MaxPrefixBits caps the prefix. The index says how large it is, and one that
@@ -120,7 +124,7 @@ type Client struct {
 	lag        route.Lag
 	maxTimeout time.Duration
 
-	// router has no table until the index has described itself. keys is set before it, and routed after, while the URLs are known to lead to one index.
+	// router has no table until the index has described itself. keys is set before it, and routed after.
 	router *route.Router[lookup.Query]
 	keys   atomic.Uint64
 	routed atomic.Bool
@@ -134,16 +138,12 @@ type Client struct {
 	refreshed  atomic.Int64
 	mapVersion atomic.Uint64
 
-	// identity is set before the router's first table.
-	identity atomic.Pointer[identity]
-	// watermark is the newest position that the identity's cluster is known to have published.
+	// tally knows the index. cluster is set before the router's first table, and watermark is the newest position that it is known to have published.
+	tally     *lookup.Tally
+	cluster   atomic.Pointer[cluster]
 	watermark lookup.Watermark
-	// alternation watches the given URLs.
-	alternation lookup.Alternation
 
-	mu sync.Mutex
-	// clusters has the cluster that each given URL was last seen to lead to, or "".
-	clusters []string
+	mu       sync.Mutex
 	parked   []*call // waiting for the first layout
 	fetching bool
 	// direct is set once the client follows the layout.
@@ -203,7 +203,13 @@ func New(urls []string, o Options) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.pin = &pin
+		if c.pin = &pin; pin.Name != "" && cmp.Or(o.Expect, pin.Name) != pin.Name {
+			return nil, fmt.Errorf("the pin is of the index %s, and %q is expected", pin.Name, o.Expect)
+		}
+		o.Expect = cmp.Or(o.Expect, pin.Name)
+	}
+	if err := lookup.CheckName(o.Expect); o.Expect != "" && err != nil {
+		return nil, err
 	}
 	if relayed {
 		var err error
@@ -220,7 +226,14 @@ func New(urls []string, o Options) (*Client, error) {
 		}
 		c.given = append(c.given, strings.TrimRight(raw, "/"))
 	}
-	c.clusters = make([]string, len(c.given))
+	switch {
+	case !relayed:
+		c.tally = lookup.NewTally(c.given, o.Expect)
+	case c.pin == nil:
+		c.tally = lookup.NewTally(o.Relays, o.Expect)
+	default:
+		c.tally = lookup.NewTally([]string{anyRelay}, o.Expect)
+	}
 	c.connect()
 	c.life, c.end = context.WithCancel(context.Background())
 	if o.RecordsBytes > 0 && relayed {
@@ -305,6 +318,8 @@ func (c *Client) begin(l *call) {
 		l.finish(nil, ErrClientBusy)
 	case c.relays != nil:
 		go l.viaRelay()
+	case c.stopped() != nil:
+		l.finish(nil, c.stopped())
 	case c.routed.Load() || !c.park(l):
 		l.start(l.begun)
 	}

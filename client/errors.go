@@ -29,7 +29,7 @@ var (
 	ErrBadAnswer = stream.ErrMalformed
 	// ErrStalePin means that the index has retired the key in Options.Pin, or never had it.
 	ErrStalePin = errors.New("the index does not have the pin's key: get its present pin")
-	// ErrMixedIndexes means that the URLs given to New lead to more than one index. Each needs a client of its own.
+	// ErrMixedIndexes means that the URLs given to New have led to more than one index. It lasts: make a new client, with Options.Expect.
 	ErrMixedIndexes = lookup.ErrMixedIndexes
 	// ErrNotMultihash means that the bytes to look up are something else, such as a whole CID or a bare digest.
 	ErrNotMultihash = seal.ErrNotMultihash

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -107,7 +108,7 @@ func (c *Client) learn(h lookup.Header, from string, now time.Time) {
 		c.keys.Store(h.Keys)
 	}
 	age := now.Sub(c.refreshedAt())
-	if age.Abs() > maxLayoutAge || age > refreshEvery && (h.MapVersion > c.mapVersion.Load() || c.alternation.Err() != nil) {
+	if age.Abs() > maxLayoutAge || age > refreshEvery && h.MapVersion > c.mapVersion.Load() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.refresh([]string{from})
@@ -132,31 +133,19 @@ func (c *Client) refresh(sources []string) {
 	}
 	c.fetching = true
 	go func() {
-		begun := time.Now()
-		layout, err := c.firstLayout(sources)
-		before := c.identity.Load()
-		if err == nil && !slices.Contains(c.given, layout.source) && layout.Cluster != before.cluster {
-			layout, err = c.firstLayout(c.given) // only those say which index is meant
-		}
-		c.alternation.Check(c.probe)
-		var found *identity
-		if err == nil {
-			found, err = c.identify(layout, begun)
-		}
+		layout, err := c.ownLayout(sources)
 		c.mu.Lock()
 		if err == nil {
-			if before == nil || before.cluster != found.cluster {
+			if before := c.cluster.Load(); before == nil || before.id != layout.Cluster {
 				c.keys.Store(layout.Keys)
 				c.watermark.Reset()
 			}
 			c.keys.CompareAndSwap(0, layout.Keys)
-			c.identity.Store(found)
+			c.cluster.Store(clusterOf(layout))
 			c.mapVersion.Store(layout.MapVersion)
 			c.router.SetTable(c.newTable(layout))
 			c.routed.Store(true)
 			c.streams.ConnectAhead()
-		} else if errors.Is(err, ErrMixedIndexes) || errors.Is(err, errUnsure) {
-			c.routed.Store(false)
 		}
 		parked := c.parked
 		c.parked, c.fetching = nil, false
@@ -172,16 +161,29 @@ func (c *Client) refresh(sources []string) {
 	}()
 }
 
-func (c *Client) probe(url string) (mark string) {
+// ownLayout returns a layout of the client's index, once it is known which that is.
+func (c *Client) ownLayout(sources []string) (fetchedLayout, error) {
 	ctx, cancel := c.withDeadline(time.Now())
 	defer cancel()
-	return lookup.Probe(ctx, c.options.Transport, url+lookup.LayoutPath)
+	layout, err := c.firstLayout(ctx, sources)
+	if !slices.Equal(sources, c.given) && (err != nil || layout.Cluster != c.cluster.Load().id) {
+		layout, err = c.firstLayout(ctx, c.given) // only those say which cluster is meant
+	}
+	if err != nil {
+		return layout, cmp.Or(c.stopped(), err)
+	}
+	err = c.tally.Settle(ctx, func(url string) {
+		ctx, cancel := c.withDeadline(time.Now())
+		defer cancel()
+		_, _ = c.firstLayout(ctx, []string{url}) // the tally says what is lacking
+	})
+	return layout, asLookupError(cmp.Or(err, c.tally.Check(layout.source, layout.Identity)))
 }
 
 // firstLayout returns the first layout that any of the sources gives. Few sources
 // are asked again, since behind a load balancer the same URL may lead to another node.
-func (c *Client) firstLayout(sources []string) (fetchedLayout, error) {
-	ctx, cancel := c.withDeadline(time.Now())
+func (c *Client) firstLayout(ctx context.Context, sources []string) (fetchedLayout, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
 		layout fetchedLayout
@@ -216,10 +218,10 @@ func (c *Client) firstLayout(sources []string) (fetchedLayout, error) {
 	}
 }
 
-// A fetchedLayout is a layout with the URL that gave it, and the mark of its response.
+// A fetchedLayout is a layout with the URL that gave it, and the lookup.ClusterHeader of its response.
 type fetchedLayout struct {
 	lookup.Layout
-	source, mark string
+	source, header string
 }
 
 func (c *Client) fetchLayout(ctx context.Context, url string) (layout fetchedLayout, err error) {
@@ -233,6 +235,7 @@ func (c *Client) fetchLayout(ctx context.Context, url string) (layout fetchedLay
 	if err != nil {
 		return layout, fmt.Errorf("%w: is %s a find URL? Its layout: %w", ErrBadAnswer, url, err)
 	}
-	layout.source, layout.mark = url, header.Get(lookup.ClusterHeader)
+	c.tally.Note(url, layout.Identity)
+	layout.source, layout.header = url, header.Get(lookup.ClusterHeader)
 	return layout, nil
 }

@@ -82,11 +82,7 @@ func (l *call) send(routed *route.Call[lookup.Query], q lookup.Query, now time.T
 // open ends the lookup with its bucket. An entry that does not open is final:
 // a retry would tell a server that damages one candidate which one was wanted.
 func (l *call) open(found *candidates, room *[]lookup.Entry) {
-	records, err := l.records(found, room)
-	if mixed := l.client.alternation.Err(); mixed != nil {
-		records, err = nil, mixed
-	}
-	l.finish(records, err)
+	l.finish(l.records(found, room))
 }
 
 func (l *call) records(found *candidates, room *[]lookup.Entry) ([]Record, error) {
@@ -128,6 +124,9 @@ func (l *call) Fail(err error) {
 }
 
 func (l *call) finish(records []Record, err error) {
+	if mixed := l.client.stopped(); mixed != nil && !errors.Is(err, ErrClosed) {
+		records, err = nil, mixed
+	}
 	if l.mayBeDigest && err == nil && len(records) == 0 {
 		err = seal.ErrBareDigest
 	}

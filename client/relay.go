@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/stream"
 )
 
@@ -30,8 +31,7 @@ type relays struct {
 	client *Client
 	all    []*relay
 	// offered holds the relays' pin, for a reader that gave none.
-	offered  ohttp.PinCache
-	clusters relayClusters
+	offered ohttp.PinCache
 	// turns has a value for each lookup that is under way, posting for each that is using POSTs, and abandoned for each whose POSTs outlast it.
 	turns, posting, abandoned chan struct{}
 }
@@ -50,14 +50,15 @@ type relay struct {
 	// plain is set if its last response to OPTIONS showed other software, which retries nothing and passes copies on.
 	plain  atomic.Bool
 	asking singleflight.Group
-	// seen belongs to relayClusters.
-	seen sighting
+	// offer is what came with its last pin, and offering is closed when the newest request for one has ended. Both are nil at first.
+	offer    atomic.Pointer[lookup.Identity]
+	offering atomic.Pointer[chan struct{}]
 }
 
 func newRelays(c *Client, urls []string) (*relays, error) {
 	o := &c.options
 	rs := &relays{client: c, turns: make(chan struct{}, maxRelayed), posting: make(chan struct{}, maxPosting), abandoned: make(chan struct{}, maxPosting)}
-	rs.offered.Fetch, rs.clusters.changed = rs.fetchPin, make(chan struct{})
+	rs.offered.Fetch = rs.fetchPin
 	dialer, dials := stream.DialerOf(o.Transport)
 	for _, raw := range urls {
 		u, err := url.Parse(raw)
@@ -67,7 +68,7 @@ func newRelays(c *Client, urls []string) (*relays, error) {
 		if err := ohttp.CheckHop(raw); err != nil && !o.AllowPlainHTTP {
 			return nil, fmt.Errorf("relay %w: use https, or allow it with --allow-plain-http or Options.AllowPlainHTTP", err)
 		}
-		r := &relay{client: c, url: raw, pool: ohttp.NewPool(o.Transport), seen: sighting{url: raw}}
+		r := &relay{client: c, url: raw, pool: ohttp.NewPool(o.Transport)}
 		if _, standard := o.Transport.(*http.Transport); standard && u.Scheme == "https" {
 			r.handshakes = newHandshakes()
 		}
@@ -77,7 +78,7 @@ func newRelays(c *Client, urls []string) (*relays, error) {
 			config.SlowBodies = true
 			r.updates = stream.NewSealedPool(config)
 		}
-		rs.all, rs.clusters.all = append(rs.all, r), append(rs.clusters.all, &r.seen)
+		rs.all = append(rs.all, r)
 	}
 	return rs, nil
 }
@@ -100,7 +101,7 @@ func (rs *relays) order() (order []*relay, up int) {
 	order = slices.Clone(rs.all)
 	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 	for i, r := range order {
-		if !r.down.Load() {
+		if !r.down.Load() && !r.offersAnotherIndex() {
 			order[up], order[i] = r, order[up]
 			up++
 		}

@@ -55,7 +55,7 @@ func (c boxedConn) Read(p []byte) (int, error) {
 func (g *fakeGateway) readerBehind(first, second *middlebox, http2 bool, pin string) *Client {
 	toIndex := relayserver.NewTransport(nil)
 	toIndex.Proxy, toIndex.DialContext = nil, second.dial
-	handler, err := relayserver.New([]string{g.url}, toIndex, nil)
+	handler, err := relayserver.New([]string{g.url}, "", toIndex, nil)
 	if err != nil {
 		g.Fatal(err)
 	}

@@ -35,14 +35,17 @@ func (l *call) viaRelay() {
 		protocol, read, kept = lookup.Protocol5, namedBucket, c.records.Recent()
 	}
 	var found relayedAnswer
+	var via *relay
+	var from lookup.Identity
 	take := func(r *relay, response ohttp.Response) (err error) {
 		if response.ContentType != lookup.ContentType {
 			return statusError("the index behind "+r.url, response.Status)
 		}
 		found, err = read(response.Body)
+		via, from = r, response.From
 		return err
 	}
-	err := c.relays.withPin(ctx, func(pin ohttp.Pin) (*relay, error) {
+	err := c.relays.withPin(ctx, func(pin ohttp.Pin) error {
 		body := lookup.AppendSealedRequest(nil, protocol, l.query(c.prefixBitsFor(pinnedKeys(pin))))
 		t := tries{
 			relays: c.relays, key: pin.Key, request: ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: body},
@@ -50,7 +53,10 @@ func (l *call) viaRelay() {
 		}
 		return t.run(ctx)
 	})
-	if <-c.relays.turns; err != nil {
+	if <-c.relays.turns; err == nil {
+		err = asLookupError(via.admit(ctx, from))
+	}
+	if err != nil {
 		l.Fail(err)
 		return
 	}
@@ -146,7 +152,7 @@ func (rs *relays) fetchRecords(ctx context.Context, request []byte) (update []by
 		}
 		return nil
 	}
-	err := rs.withPin(ctx, func(pin ohttp.Pin) (*relay, error) {
+	err := rs.withPin(ctx, func(pin ohttp.Pin) error {
 		t := tries{relays: rs, key: pin.Key, request: ohttp.Request{Method: http.MethodPost, Path: records.Path, Body: request}, last: end, end: end, take: take, arrived: arrived}
 		return t.run(ctx)
 	})

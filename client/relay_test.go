@@ -62,7 +62,7 @@ func newFakeGateway(t *testing.T) *fakeGateway {
 // newRelay returns the URL of another relay, and a count of the lookups that it has answered.
 func (g *fakeGateway) newRelay(toIndex func(context.Context, string, string) (net.Conn, error)) (url string, answered func() float64) {
 	metrics := prometheus.NewRegistry()
-	handler, err := relayserver.New([]string{g.url}, &http.Transport{DialContext: toIndex, DisableCompression: true}, metrics)
+	handler, err := relayserver.New([]string{g.url}, "", &http.Transport{DialContext: toIndex, DisableCompression: true}, metrics)
 	if err != nil {
 		g.Fatal(err)
 	}

@@ -83,8 +83,8 @@ type tried struct {
 	err      error
 }
 
-// run returns the relay whose response was taken, or else the error of the last try.
-func (t *tries) run(ctx context.Context) (_ *relay, err error) {
+// run returns nil once a response was taken, or else the error of the last try.
+func (t *tries) run(ctx context.Context) (err error) {
 	t.order, _ = t.relays.order()
 	t.left = relayTries + max(len(t.order)-2, 0)
 	t.results, t.next = make(chan tried, t.left), time.NewTimer(ohttp.HedgeAfter)
@@ -102,7 +102,7 @@ func (t *tries) run(ctx context.Context) (_ *relay, err error) {
 			if again, err = t.judge(ctx, got); again && ctx.Err() == nil {
 				t.sealAnew(ctx)
 			} else if got.retried || got.err == nil {
-				return got.relay, err
+				return err
 			}
 		case <-t.next.C:
 			t.afterSilence(ctx)
@@ -112,10 +112,10 @@ func (t *tries) run(ctx context.Context) (_ *relay, err error) {
 				t.sealAnew(ctx)
 			}
 		case <-ctx.Done():
-			return nil, late(t.order[0])
+			return late(t.order[0])
 		}
 	}
-	return nil, cmp.Or(err, late(t.order[0]))
+	return cmp.Or(err, late(t.order[0]))
 }
 
 // sealAnew starts a try at the next relay, if there may be one.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -39,7 +38,7 @@ var receivers = sync.Pool{New: func() any { return new(receiver) }}
 // newRequest returns a request of protocol 4, or of 2 for an index that lacks that. held may be nil.
 func (c *Client) newRequest(queries []lookup.Query, held *records.Version) lookup.Request {
 	request := lookup.Request{Protocol: lookup.Protocol2, Held: held.Held(), Queries: queries}
-	if id := c.identity.Load(); id.positions {
+	if id := c.cluster.Load(); id.positions {
 		if mark := request.Held.Mark; mark.Cluster == id.number {
 			c.watermark.Follow(mark.Position)
 		}
@@ -84,7 +83,7 @@ func (in *receiver) exchange(ctx context.Context) error {
 	if response.Header.Get("Content-Type") != lookup.ContentType {
 		return statusError(url, response.StatusCode)
 	}
-	if err := in.client.admit(url, response.Header.Get(lookup.ClusterHeader)); err != nil {
+	if err := in.client.admit(url, lookup.IdentityIn(response.Header)); err != nil {
 		return err
 	}
 	watchBody(response, func(int) { r.Receiving() })
@@ -192,6 +191,12 @@ func (c *Client) fetch(ctx context.Context, method, url, path, contentType strin
 	if response.StatusCode != http.StatusOK {
 		return nil, nil, statusError(url, response.StatusCode)
 	}
+	// A body that is left unread ends its connection, so that the next try may reach the right index through a balancer.
+	if from := lookup.IdentityIn(response.Header); c.tally.Expects() && (from.Name() != "" || path == lookup.LayoutPath) {
+		if err := c.tally.Check(url, from); err != nil {
+			return nil, nil, asLookupError(err)
+		}
+	}
 	watchBody(response, func(int) { c.lag.Note(asked, time.Now()); arrived() })
 	body, err := io.ReadAll(io.LimitReader(response.Body, limit))
 	if err != nil {
@@ -208,21 +213,11 @@ func (c *Client) roundTrip(ctx context.Context, method, url, path, contentType s
 	}
 	// An empty Idempotency-Key is not sent, but lets net/http retry on a connection that has gone stale.
 	r.Header = http.Header{"Content-Type": {contentType}, "User-Agent": {""}, "Idempotency-Key": nil}
-	// Behind a balancer of TCP, a kept connection may lead to an index that the URL has left.
-	r.Close = path == lookup.LayoutPath && c.alternation.Err() != nil
-	asked := time.Now()
 	response, err := c.options.Transport.RoundTrip(r)
 	if err != nil {
 		return nil, unreachable(url, err)
 	}
-	c.noteMark(url, response.Header.Get(lookup.ClusterHeader), asked)
 	return response, nil
-}
-
-func (c *Client) noteMark(url, mark string, asked time.Time) {
-	if slices.Contains(c.given, url) {
-		c.alternation.Note(url, mark, asked)
-	}
 }
 
 // unreachable hides the cause from errors.Is: a timeout here is not the caller's context ending.

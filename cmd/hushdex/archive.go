@@ -240,7 +240,7 @@ func restoreFromArchive(cmd *cobra.Command, f restoreFlags) error {
 		return errors.New("an archive has the keys and the policy, so --keep goes only with --reindex")
 	}
 	return withArchive(cmd, f.archive, f.credentials, func(restore admin.ArchiveRestore) (err error) {
-		restore.Reindex, restore.AcceptRollback, restore.NodesStopped = f.reindex, f.rollback, f.nodesStopped
+		restore.Mode, restore.AcceptRollback, restore.NodesStopped = f.mode(), f.rollback, f.nodesStopped
 		if len(f.keep) > 0 {
 			if restore.Keep, err = admin.ReadNewestOrders(f.keep); err != nil {
 				return err
@@ -259,6 +259,7 @@ func restoreFromArchive(cmd *cobra.Command, f restoreFlags) error {
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Restored the catalog up to position %d, archived at %s.\nStart this member, and the others with empty folders, all with %s.\n",
 			tail.Through(), tail.Written().Format(time.RFC3339), next)
+		f.describeName(cmd)
 		return nil
 	})
 }

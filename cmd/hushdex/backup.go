@@ -109,6 +109,21 @@ type restoreFlags struct {
 	until, into                     string
 	keep                            []string
 	reindex, rollback, nodesStopped bool
+	sameIndex                       bool
+}
+
+func (f restoreFlags) mode() admin.Mode {
+	return admin.Mode{Reindex: f.reindex, SameIndex: f.sameIndex}
+}
+
+// describeName ends a restore that has made a new cluster.
+func (f restoreFlags) describeName(cmd *cobra.Command) {
+	if f.sameIndex {
+		cmd.PrintErrln("It keeps the index's name, so readers will accept it. Let none of them reach both it and the old cluster.")
+	} else if f.reindex || f.until != "" {
+		cmd.PrintErrln("It gets a name of its own, so running readers and relays will refuse it. If it is to take the old index's place, " +
+			"restore again into an empty folder, with --same-index.")
+	}
 }
 
 func restoreCommand() *cobra.Command {
@@ -146,6 +161,7 @@ chain is ingested again. Lookups are refused until "hushdex catalog open".`,
 	set.StringVar(&f.archive, "archive", "", "restore from the archive at this `URL`: "+archiveURLs)
 	set.StringVar(&f.credentials, "credentials", "", "with --archive: the `folder` that holds the subfolder catalog made by 'hushdex credentials'")
 	set.BoolVar(&f.reindex, "reindex", false, "start with empty nodes, and ingest every chain again")
+	set.BoolVar(&f.sameIndex, "same-index", false, "with --reindex or --until: keep the index's name, so that readers accept the new cluster in place of the old; never for a drill")
 	set.StringArrayVar(&f.keep, "keep", nil, "take the keys and the policy from this `file`: admin/orders, or a newer backup; of several, the newest counts")
 	set.BoolVar(&f.rollback, "accept-rollback", false, "restore what the backup or archive has, undoing any later change, also of keys or policy")
 	set.BoolVar(&f.nodesStopped, "nodes-stopped", false, "wait neither those 10 or 40 s nor for a longer --outlast: you confirm that no node is running, not even one that is cut off")
@@ -157,6 +173,8 @@ chain is ingested again. Lookups are refused until "hushdex catalog open".`,
 	cmd.MarkFlagsMutuallyExclusive("keep", "accept-rollback")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		switch {
+		case f.sameIndex && !f.reindex && !set.Changed("until"):
+			return errors.New("--same-index goes with --reindex or --until: any other restore keeps the name anyway")
 		case set.Changed("until") && len(args) == 0 && f.archive != "":
 			return restoreUntil(cmd, f)
 		case set.Changed("until") || set.Changed("into"):
@@ -197,7 +215,7 @@ func restoreFromBackup(cmd *cobra.Command, path string, f restoreFlags) error {
 	if f.nodesStopped {
 		ready = nil
 	}
-	if err := admin.Restore(vfs.Default, f.dir, backup, f.reindex, orders, ready); err != nil {
+	if err := admin.Restore(vfs.Default, f.dir, backup, f.mode(), orders, ready); err != nil {
 		return err
 	}
 	if info, err := os.Stat(source); err == nil {
@@ -207,5 +225,6 @@ func restoreFromBackup(cmd *cobra.Command, path string, f restoreFlags) error {
 	if f.reindex {
 		fmt.Fprintln(cmd.OutOrStdout(), "This creates a new cluster, so any --archive must be an empty place. Then start empty nodes and fronts, and run `hushdex catalog open`.")
 	}
+	f.describeName(cmd)
 	return nil
 }

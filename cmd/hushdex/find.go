@@ -65,6 +65,8 @@ on any error. An error never means that nobody has the content.`,
 	root.AddCommand(cmd)
 }
 
+const expectUsage = "accept only the index of this `NAME`, as 'hushdex status' prints it; one URL that is up is then enough"
+
 // indexFlags say which index to ask, and how.
 type indexFlags struct {
 	urls    []string
@@ -74,6 +76,7 @@ type indexFlags struct {
 func (f *indexFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.urls, "index", nil, "find `URL` of the index; give several to survive the loss of one")
+	flags.StringVar(&f.options.Expect, "expect", "", expectUsage)
 	flags.BoolVar(&f.options.Exact, "exact", false, "send the whole second hash: cheaper, but an index that knows the CID can recognise it")
 	flags.IntVar(&f.options.Candidates, "candidates", client.DefaultCandidates, "hide each lookup among about this many stored hashes")
 	flags.IntVar(&f.options.MaxPrefixBits, "max-prefix-bits", 0,
@@ -99,7 +102,7 @@ func (f *indexFlags) add(cmd *cobra.Command) {
 		case o.Timeout == 0 && cmd.Flags().Changed("timeout"):
 			return errors.New("--timeout must be positive")
 		}
-		return cli.RefuseEmpty(cmd, "pin")
+		return cli.RefuseEmpty(cmd, "pin", "expect")
 	}
 }
 

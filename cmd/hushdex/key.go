@@ -52,7 +52,8 @@ func init() {
 				if err != nil {
 					return fmt.Errorf("the keys have changed, but %w", err)
 				}
-				fmt.Fprintln(cmd.OutOrStdout(), pin)
+				fmt.Fprintln(cmd.OutOrStdout(), pin.Plain())
+				cmd.PrintErrln("Readers of this release or a later one should use the named pin:", pin)
 				return nil
 			})
 		}

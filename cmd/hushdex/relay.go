@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/platform/cli"
 	"github.com/hushdex/hushdex/internal/platform/logqueue"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/tools/relay"
@@ -33,6 +34,7 @@ trust the relay not to put in its own key. It needs no credential or disk.`,
 	}
 	flags := cmd.Flags()
 	urls := flags.StringSlice("index", nil, "find `URL` of the index; give several to survive the loss of one")
+	expect := flags.String("expect", "", expectUsage)
 	listen := flags.String("listen", "127.0.0.1:7380", "`HOST:PORT` to serve on")
 	certFile := flags.String("tls-cert", "", "PEM certificate `file`: serve HTTPS; read again when it changes, and on SIGHUP")
 	keyFile := flags.String("tls-key", "", "PEM key `file` for --tls-cert")
@@ -41,9 +43,12 @@ trust the relay not to put in its own key. It needs no credential or disk.`,
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	cobra.CheckErr(cmd.MarkFlagRequired("index"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := cli.RefuseEmpty(cmd, "expect"); err != nil {
+			return err
+		}
 		process.SurviveHangup()
 		metrics := prometheus.NewRegistry()
-		r, err := relay.New(*urls, relay.NewTransport(nil), metrics)
+		r, err := relay.New(*urls, *expect, relay.NewTransport(nil), metrics)
 		if err != nil {
 			return err
 		}

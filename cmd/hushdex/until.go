@@ -78,11 +78,12 @@ func restoreUntil(cmd *cobra.Command, f restoreFlags) error {
 		if err := process.ClaimCatalogFolder(f.dir); err != nil {
 			return err
 		}
-		restore.AcceptRollback = f.rollback
+		restore.Mode, restore.AcceptRollback = f.mode(), f.rollback
 		branch, err := restore.RunUntil(cmd.Context(), vfs.Default, f.dir, until, archive.New(into))
 		if err != nil {
 			return fmt.Errorf("nothing was restored: %w", err)
 		}
+		defer f.describeName(cmd)
 		return describeBranch(cmd.OutOrStdout(), branch)
 	})
 }

@@ -9,14 +9,18 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/objects"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/status"
 )
@@ -106,6 +110,9 @@ func up(cmd *cobra.Command, o local.Options, cache cacheSize, demo bool) (err er
 	} else {
 		fmt.Fprintf(out, "  lookups    %s (or any other node)\n", nodes[0])
 	}
+	if name, err := indexName(ctx, cluster.Admin()); err == nil && name != "" { // status says it too
+		fmt.Fprintf(out, "  name       %s\n", name)
+	}
 	fmt.Fprintf(out, "  announces  %s\n", strings.Join(cluster.URLs(auth.Ingest), " or "))
 	fmt.Fprintf(out, "  status     http://%s/\n", page.Addr())
 	fmt.Fprintf(out, "  logs       %s\n", filepath.Join(o.Dir, "logs"))
@@ -120,6 +127,18 @@ func up(cmd *cobra.Command, o local.Options, cache cacheSize, demo bool) (err er
 	}
 	fmt.Fprintln(out, "Stopping.")
 	return nil
+}
+
+// indexName asks the catalog, and does not wait long for a leader.
+func indexName(ctx context.Context, cluster *process.AdminFlags) (name string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	err := withCatalog(ctx, cluster, func(ctx context.Context, catalog *control.Client) error {
+		status, err := ledger.Promise(catalog.Status)(ctx)
+		name = status.Name
+		return err
+	})
+	return name, err
 }
 
 // checkArchiveFor refuses an archive that a new cluster would wait for without end.

@@ -25,6 +25,8 @@ type Branch struct {
 	Ledger  control.Ledger
 	Cluster replication.ClusterID
 	Epoch   replication.Epoch
+	// Inherited is zero, unless the branch is to take the original's place.
+	Inherited Inheritance
 	// Archive is given each new entry.
 	Archive func(*archive.Entry) error
 
@@ -136,6 +138,7 @@ func (b *Branch) Publish(draft raftlog.Draft) error {
 			g.Leavers[i].Mesh, g.Leavers[i].URL = "", ""
 		}
 	}
+	shards.Name = b.Inherited.Name
 	result, err := b.append(draft, logstate.Remap{Epoch: b.Epoch, Map: placement.WithKeys(shards, newest.keys)}.Encode())
 	if head := result.checkpoint; err == nil {
 		_, err = b.append(draft, logstate.Publication{Published: head.At, Oldest: head.At, Digest: head.Digest}.Encode())
@@ -168,6 +171,7 @@ func (b *Branch) Separate(t table.Writer, acceptLoss bool) (err error) {
 	}
 	original.Head, s.Cluster = max(original.Head, b.originalEnd), b.Cluster
 	original.Branch(t, acceptLoss)
+	b.Inherited.applyURLs(t)
 	t.Set(logstate.StateKey, s.Encode())
 	return cmp.Or(err, lineageErr, stateErr, unsettledErr, unsettled.KeepLost(t))
 }

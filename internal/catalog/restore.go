@@ -6,7 +6,6 @@ import (
 	"errors"
 
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
-	"github.com/hushdex/hushdex/internal/catalog/fronts"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/table"
@@ -31,11 +30,12 @@ func ReadKeys(t table.Reader) (index.OHTTPKeys, error) {
 }
 
 // refoundedKeys name the rows that Refound keeps. The shard map is there only for its keys, which readers have pinned.
-var refoundedKeys = [][]byte{logstate.MapKey, workers.ExpectedKey, fronts.KnownURLsKey, archiving.PausedKey}
+var refoundedKeys = [][]byte{logstate.MapKey, workers.ExpectedKey, archiving.PausedKey}
 
 // Refound makes a restored table found a new cluster of the same format, for empty nodes, with the Oblivious HTTP keys of
 // newest. That cluster is closed, since it would deny content that was acknowledged. If newest is nil, the keys
 // are t's own, and the operator accepts that later orders are undone. The caller must make the ledger start over.
+// It is a separate index, unless the caller then applies an Inheritance.
 func Refound(t table.Writer, newest table.Reader) error {
 	rolledBack := newest == nil
 	if rolledBack {
@@ -62,7 +62,7 @@ func Refound(t table.Writer, newest table.Reader) error {
 	}
 	v.Refound(t, rolledBack)
 	t.Set(logstate.StateKey, (&logstate.State{Founding: logstate.Founding{Sealing: control.Sealing{Format: old.Sealing.Format}}, Closed: true, Imports: unsettled.Imports}).Encode())
-	return cmp.Or(err, stateErr, unsettledErr, unsettled.KeepLost(t))
+	return cmp.Or(err, stateErr, unsettledErr, unsettled.KeepLost(t), Inheritance{}.Apply(t))
 }
 
 // resumedHeadKey has the head of the backup. The old catalog may have gone on to publish all of it, so nothing is answered until this one has.

@@ -9,6 +9,8 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
 	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 // writableRows is a table from which nothing is deleted.
@@ -31,13 +33,34 @@ func TestARestoreAcknowledgesWhatWaitedForAGroupOnlyIfThatHadComeBack(t *testing
 	}
 }
 
-func TestAReindexKeepsTheKnownURLsAndThePause(t *testing.T) {
-	urls, pause := string(fronts.KnownURLsKey), string(archiving.PausedKey)
-	for want, newest := range map[string]table.Reader{"the backup's": nil, "newer": table.Rows{urls: []byte("newer"), pause: nil}, "resumed": table.Rows{urls: []byte("resumed")}} {
-		rows := logtest.Rows{Rows: table.Rows{urls: []byte("the backup's"), pause: nil}}
+func TestAReindexKeepsThePause(t *testing.T) {
+	pause := string(archiving.PausedKey)
+	for name, newest := range map[string]table.Reader{"the backup's": nil, "newer": table.Rows{pause: nil}, "resumed": table.Rows{}} {
+		rows := logtest.Rows{Rows: table.Rows{pause: nil}}
 		err := Refound(rows, newest)
-		if _, paused := rows.Rows[pause]; err != nil || paused == (want == "resumed") || string(rows.Rows[urls]) != want {
-			t.Errorf("it is paused: %v, and its URLs are %q, want %q; error %v", paused, rows.Rows[urls], want, err)
+		if _, paused := rows.Rows[pause]; err != nil || paused == (name == "resumed") {
+			t.Errorf("%s: it is paused: %v; error %v", name, paused, err)
+		}
+	}
+}
+
+func TestOnlyAnInheritanceKeepsTheNameAndTheURLs(t *testing.T) {
+	shards := &index.Map{Version: 1, Format: index.Compact, Groups: []index.Group{{ID: 1, Nodes: make([]index.Node, 1)}}}
+	shards.Shards = []index.Shard{{Span: index.Span{Last: index.Slots - 1}, Owner: 1}}
+	rows := logtest.Rows{Rows: table.Rows{string(logstate.MapKey): shards.Append(nil), string(fronts.KnownURLsKey): []byte("urls")}}
+	for i, step := range []struct {
+		same bool
+		// The cluster is founded with the ID i+1, and then has these.
+		name index.Name
+		urls string
+	}{{true, 1, "urls"}, {true, 1, "urls"}, {false, 1, "urls"}, {true, 4, ""}, {true, 4, ""}} {
+		rows.Set(logstate.StateKey, (&logstate.State{Founding: logstate.Founding{Cluster: replication.ClusterID(i + 1)}}).Encode())
+		inherited, err := ReadInheritance(rows)
+		if err = errors.Join(err, Refound(rows, nil)); step.same {
+			err = errors.Join(err, inherited.Apply(rows))
+		}
+		if err != nil || inherited.Name != step.name || string(inherited.urls) != step.urls {
+			t.Errorf("cluster %d has %+v: %v", i+1, inherited, err)
 		}
 	}
 }

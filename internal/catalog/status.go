@@ -13,6 +13,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 // Published returns the newest position that this member knows to be published.
@@ -31,7 +32,7 @@ func (c *Catalog) State() *logstate.View { return &c.state }
 func (c *Catalog) localStatus() control.Status {
 	s := &c.state
 	status := control.Status{
-		Format: s.Sealing.Format, Committed: s.Head, Published: s.Published, Closed: s.Closed, Importing: s.Imports.Sources(), Rules: s.Rules,
+		Name: lookup.FormatName(uint64(nameOf(s.Cluster, s.Shards))), Format: s.Sealing.Format, Committed: s.Head, Published: s.Published, Closed: s.Closed, Importing: s.Imports.Sources(), Rules: s.Rules,
 		Map: s.Shards, Moving: s.Shards != nil && (placement.Moving(s.Shards) || s.MapAt > s.Published), Archive: c.archiveState.LocalStatus(),
 		Panel: control.PanelStatus{Outlast: c.panelState.Outlast()}, Acknowledged: s.Acknowledged(), Degraded: c.degradedStatus(),
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/proto/replication"
@@ -11,21 +12,20 @@ import (
 	"github.com/hushdex/hushdex/internal/web"
 )
 
-// An identity is how a server tells askers which cluster its answers are of. Addresses change hands, and another index's answer looks like any other.
+// An identity is how a server tells askers which index its answers are of. Addresses change hands, and another index's answer looks like any other.
 type identity struct {
-	// cluster is empty while this process has not heard from one.
-	cluster     string
+	lookup.Identity
 	lookupHeads map[headKind]*web.Head
 	sealedHead  *web.Head
 	wrongKey    response
 }
 
-var anonymous = newIdentity(0)
+var anonymous = newIdentity(0, 0)
 
-func newIdentity(cluster replication.ClusterID) *identity {
+func newIdentity(cluster replication.ClusterID, name index.Name) *identity {
 	id := &identity{lookupHeads: map[headKind]*web.Head{}}
 	if cluster != 0 {
-		id.cluster = fmt.Sprintf("%016x", uint64(cluster))
+		id.Identity = lookup.Identity{Cluster: lookup.FormatName(uint64(cluster)), Index: lookup.FormatName(uint64(name))}
 	}
 	id.sealedHead = newHead(http.StatusOK, ohttp.ResponseType, id.fields()...)
 	id.wrongKey = response{newHead(http.StatusBadRequest, ohttp.ProblemType, id.fields()...), []byte(ohttp.KeyProblem)}
@@ -48,10 +48,13 @@ func newIdentity(cluster replication.ClusterID) *identity {
 
 // fields returns names and values in turn.
 func (id *identity) fields() []string {
-	if id.cluster == "" {
+	switch {
+	case id.Cluster == "":
 		return nil
+	case id.Index == "":
+		return []string{lookup.ClusterHeader, id.Cluster, "Access-Control-Expose-Headers", lookup.ClusterHeader}
 	}
-	return []string{lookup.ClusterHeader, id.cluster, "Access-Control-Expose-Headers", lookup.ClusterHeader}
+	return []string{lookup.ClusterHeader, id.Cluster, lookup.IndexHeader, id.Index, "Access-Control-Expose-Headers", lookup.ClusterHeader + ", " + lookup.IndexHeader}
 }
 
 // identity returns that of the placement.
@@ -63,8 +66,8 @@ func (s *Server) identity() *identity {
 }
 
 // admit refuses the answers of a node that has this cluster's credentials and another's data.
-func (s *Server) admit(url, cluster string) error {
-	if cluster != s.identity().cluster {
+func (s *Server) admit(url string, from lookup.Identity) error {
+	if from.Cluster != s.identity().Cluster {
 		return fmt.Errorf("%w: %s answered for another index", route.ErrUnavailable, url)
 	}
 	return nil

@@ -31,7 +31,7 @@ func (s *Server) layout() response {
 	if layout.Keys == 0 {
 		s.estimateOwed.Store(true)
 	}
-	layout.Cluster, layout.Protocol = p.identity.cluster, lookup.Protocol4
+	layout.Identity, layout.Protocol = p.identity.Identity, lookup.Protocol4
 	var servers []index.Node
 	for _, g := range p.Groups {
 		servers = append(servers, g.Nodes...)

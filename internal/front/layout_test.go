@@ -1,10 +1,8 @@
 package front
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -132,15 +130,13 @@ func TestAPrefixIsCalledTooShortOnlyWithAnEstimateForALongerOne(t *testing.T) {
 	})
 }
 
-func TestAFrontVouchesForTheNodesWithoutNamingThem(t *testing.T) {
+func TestAFrontListsTheNodesForOlderReadersWithoutNamingThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, index.Compact)
 		front := c.start(&testNode{fronts: []index.Node{{URL: "http://front"}}}, false)
 		layout := front.layout()
-		urls := []string{"http://front", c.nodes[4].url}
-		sure, err := lookup.CompareURLs(t.Context(), lookup.CompareWait, urls, make([]string, 2), layout, urls[0], func(context.Context, string) (string, error) { return "", io.EOF })
-		if !sure || err != nil || slices.Contains(slices.Concat(layout.Groups...), urls[1]) {
-			t.Errorf("got %v, %v from %+v", sure, err, layout)
+		if node := c.nodes[4].url; !slices.Contains(layout.Away, lookup.URLDigest(node)) || slices.Contains(slices.Concat(layout.Groups...), node) {
+			t.Errorf("got %+v", layout)
 		}
 	})
 }

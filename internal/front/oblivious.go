@@ -233,6 +233,7 @@ func (l *sealedLookup) sealAnswer(plain ohttp.Response, named bool) {
 // seal ends a request with a sealed response.
 func (l *sealedLookup) seal(plain ohttp.Response, paddedSize func(int) int) {
 	l.conn.Hold(-exchangeSize - len(l.request))
+	plain.From = l.server.identity().Identity
 	buffer := bodies.Get().(*[fullFrame]byte)
 	l.reply.sendSealed(plain.Status, l.exchange.AppendPadded(buffer[:0], plain, paddedSize))
 	bodies.Put(buffer)

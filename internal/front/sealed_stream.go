@@ -18,12 +18,10 @@ func (s *Server) sealedStream(r *web.Request) {
 		return
 	}
 	s.place()
-	cluster, header := s.identity().cluster, http.Header{}
-	if cluster != "" {
-		header.Set(lookup.ClusterHeader, cluster)
-	}
+	identity, header := s.identity().Identity, http.Header{}
+	identity.AddTo(header)
 	streamserver.Accept(r, header, func(stream *streamserver.Stream, requests []ohttp.StreamRequest, arrived time.Time) bool {
-		if s.place(); s.identity().cluster != cluster || s.turnsAway(conn) {
+		if s.place(); s.identity().Identity != identity || s.turnsAway(conn) {
 			return false // the relay opens another, and learns whose answers those are
 		}
 		keys := s.keyring()

@@ -209,7 +209,7 @@ func (s *Server) place() *placement {
 		return last
 	}
 	s.forwarder.follow(m)
-	next := &placement{Map: m, identity: newIdentity(s.replica.Cluster()), group: m.GroupOf(s.name), keyring: sync.OnceValue(func() *ohttp.Keyring {
+	next := &placement{Map: m, identity: newIdentity(s.replica.Cluster(), m.Name), group: m.GroupOf(s.name), keyring: sync.OnceValue(func() *ohttp.Keyring {
 		keys, err := ohttp.NewKeyring(s.ohttpSecrets, m.OHTTP)
 		if err != nil {
 			s.warn("could not derive the Oblivious HTTP keys", err)

@@ -20,9 +20,9 @@ const maxOpen = 2 * route.MaxOpen
 type readerStream struct {
 	output
 	socket *web.Stream
-	// cluster is the one that was named when the stream opened.
-	cluster string
-	readers admission.Names
+	// identity is the one that was given when the stream opened.
+	identity lookup.Identity
+	readers  admission.Names
 	// Each request is parsed into inner if the asker is of the cluster, and otherwise into public.
 	public lookup.Request
 	inner  forward.Request
@@ -43,11 +43,9 @@ func (s *Server) stream(r *web.Request) {
 		return
 	}
 	s.place()
-	st, header := &readerStream{cluster: s.identity().cluster, readers: admission.Names{Crowd: r.Reader}}, http.Header{}
+	st, header := &readerStream{identity: s.identity().Identity, readers: admission.Names{Crowd: r.Reader}}, http.Header{}
 	st.output = output{server: s, conn: conn, protocol: lookup.Protocol3, carrier: st}
-	if st.cluster != "" {
-		header.Set(lookup.ClusterHeader, st.cluster)
-	}
+	st.identity.AddTo(header)
 	limit := lookup.StreamOverhead + lookup.MaxRequestSize
 	if conn.Peer() {
 		limit += route.MaxBatch * forward.MaxQuerySize
@@ -62,7 +60,7 @@ func (s *Server) stream(r *web.Request) {
 // receive is a web.Receiver.
 func (st *readerStream) receive(message []byte, arrived time.Time) (open bool) {
 	s, conn, public, inner := st.server, st.conn, &st.public, &st.inner
-	if s.place(); s.identity().cluster != st.cluster || s.turnsAway(conn) {
+	if s.place(); s.identity().Identity != st.identity || s.turnsAway(conn) {
 		return false // the asker opens another, and learns whose answers those are
 	}
 	firstID, request, err := lookup.CutStreamRequest(message)

@@ -48,6 +48,9 @@ type Shard struct {
 	FormerOwner GroupID `json:"former_owner,omitempty"`
 }
 
+// A Name is what readers know an index by. At first it is the ID of its cluster.
+type Name uint64
+
 // A Map says which nodes hold which keys. It is never changed once shared.
 type Map struct {
 	// Version counts the cluster's maps, from 1.
@@ -57,6 +60,8 @@ type Map struct {
 	Shards  []Shard `json:"shards"` // in order, covering every slot once
 	// OHTTP is here because every node and front follows the map.
 	OHTTP OHTTPKeys `json:"ohttp,omitzero"`
+	// Name is 0, unless the cluster has taken over the name of an earlier one. It is the same in all of a cluster's maps.
+	Name Name `json:"-"`
 }
 
 // Overlapping returns the shards that hold a part of s.
@@ -164,12 +169,18 @@ func ReadNode(r *codec.Reader) Node { return Node{r.Text(), r.Text(), r.Text(), 
 // withKeys starts a map that lists Oblivious HTTP keys. Any other starts with its version, which is never 0.
 const withKeys = 0
 
+// withName stands in place of the format in a map that has a Name. The name and the format follow it.
+const withName = "named"
+
 // Append encodes m.
 func (m *Map) Append(dst []byte) []byte {
 	if len(m.OHTTP.Keys) > 0 {
 		dst = m.OHTTP.append(append(dst, withKeys))
 	}
-	dst = codec.AppendBytes(codec.AppendUint(dst, m.Version), m.Format)
+	if dst = codec.AppendUint(dst, m.Version); m.Name != 0 {
+		dst = codec.AppendUint(codec.AppendBytes(dst, withName), m.Name)
+	}
+	dst = codec.AppendBytes(dst, m.Format)
 	dst = codec.AppendList(dst, m.Groups, Group.append)
 	return codec.AppendList(dst, m.Shards, func(s Shard, dst []byte) []byte {
 		return codec.AppendUint(codec.AppendUint(s.Append(dst), s.Owner), uint64(s.FormerOwner)<<32|uint64(s.MoveTarget))
@@ -183,10 +194,16 @@ func ReadMap(r *codec.Reader) *Map {
 	if version == withKeys {
 		keys, version = readOHTTPKeys(r), r.Uint64()
 	}
+	var name Name
+	format := r.Text()
+	if format == withName {
+		name, format = codec.Uint[Name](r), r.Text()
+	}
 	m := &Map{
+		Name:    name,
 		Version: version,
 		OHTTP:   keys,
-		Format:  Format(r.Text()),
+		Format:  Format(format),
 		Groups:  codec.List(r, readGroup),
 		Shards: codec.List(r, func(r *codec.Reader) Shard {
 			span, owner, others := ReadSpan(r), codec.Uint[GroupID](r), r.Uint64()

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/quic-go/quic-go/quicvarint"
+
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 // The first number of a Binary HTTP message is one of these, plus indeterminate
@@ -19,6 +21,9 @@ const (
 
 // authority is in every request, so that readers who know the index by different names look alike.
 const authority = "hushdex.invalid"
+
+// These are lookup.ClusterHeader and lookup.IndexHeader in lower case.
+const clusterField, indexField = "hushdex-cluster", "hushdex-index"
 
 // ErrMalformed reports a message that was sealed properly, and is not Binary HTTP.
 var ErrMalformed = errors.New("the sealed message is not valid Binary HTTP")
@@ -34,7 +39,9 @@ type Response struct {
 	Status int
 	// ContentType and RetryAfter are the fields of those names, if not empty.
 	ContentType, RetryAfter string
-	Body                    []byte
+	// From has two more fields. It is zero in the response of a server that is too old to name its index there.
+	From lookup.Identity
+	Body []byte
 }
 
 func appendSized[T string | []byte](dst []byte, v T) []byte {
@@ -51,12 +58,11 @@ func (r Request) append(dst []byte) []byte {
 
 // appendHead appends all that comes before the body's first byte.
 func (r Response) appendHead(dst []byte) []byte {
-	fields := make([]byte, 0, 128)
-	if r.ContentType != "" {
-		fields = appendSized(appendSized(fields, "content-type"), r.ContentType)
-	}
-	if r.RetryAfter != "" {
-		fields = appendSized(appendSized(fields, "retry-after"), r.RetryAfter)
+	fields := make([]byte, 0, 160)
+	for _, f := range [...][2]string{{"content-type", r.ContentType}, {"retry-after", r.RetryAfter}, {clusterField, r.From.Cluster}, {indexField, r.From.Index}} {
+		if f[1] != "" {
+			fields = appendSized(appendSized(fields, f[0]), f[1])
+		}
 	}
 	dst = appendSized(quicvarint.Append(append(dst, responseFraming), uint64(r.Status)), fields)
 	return quicvarint.Append(dst, uint64(len(r.Body)))
@@ -167,6 +173,10 @@ func parseResponse(message []byte) (Response, error) {
 			r.ContentType = string(value)
 		case "retry-after":
 			r.RetryAfter = string(value)
+		case clusterField:
+			r.From.Cluster = string(value)
+		case indexField:
+			r.From.Index = string(value)
 		}
 	})
 	var err error

@@ -16,6 +16,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 	_ "github.com/hushdex/hushdex/internal/platform/seeded"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 func must[T any](v T, err error) T {
@@ -44,7 +45,7 @@ func TestARequestAndItsResponseGetThrough(t *testing.T) {
 			t.Fatalf("opened %+v: %v", got, err)
 		}
 		size := rapid.SampledFrom([]int{1, 16 << 10, 64 << 10}).Draw(t, "near") + rapid.IntRange(-80, 80).Draw(t, "off")
-		answer := Response{429, "text/plain", "1", bytes.Repeat([]byte{7}, max(size, 1))}
+		answer := Response{429, "text/plain", "1", lookup.Identity{Cluster: "c", Index: "i"}, bytes.Repeat([]byte{7}, max(size, 1))}
 		back := gateway.AppendResponse([]byte("kept"), answer)
 		if padded := len(back) - len("kept") - responseNonceSize - tagSize; padded != 16<<10 && padded != 64<<10 && padded != 256<<10 {
 			t.Fatalf("a body of %d bytes is padded to %d", size, padded)
@@ -124,13 +125,13 @@ func TestRotation(t *testing.T) {
 // Readers have pinned the keys that a release derived, so the derivation must never change.
 func TestKeysStayTheSame(t *testing.T) {
 	keys := must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{Keys: []index.OHTTPKey{{ID: 2, Salt: [16]byte{3}}}}))
-	if got := (Pin{keys.Offered, 22}).String(); got != "hdx1.22.AuERXGlqt0U5b_v6VY2HDOJ3VDH-rjfj-IE1gGT_z9ZF" {
+	if got := (Pin{Key: keys.Offered, PrefixBits: 22}).String(); got != "hdx1.22.AuERXGlqt0U5b_v6VY2HDOJ3VDH-rjfj-IE1gGT_z9ZF" {
 		t.Fatal(got)
 	}
 }
 
 func TestPins(t *testing.T) {
-	pin := Pin{must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{})).Offered, 22}
+	pin := Pin{Key: must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{})).Offered, PrefixBits: 22}
 	text := pin.String()
 	if must(ParsePin(" "+text+"\n")) != pin || must(ParseKeys(pin.Key.Keys())) != pin.Key {
 		t.Fatal("the pin changed")
@@ -163,12 +164,12 @@ func TestEveryFramingOfARequest(t *testing.T) {
 
 func FuzzDecoders(f *testing.F) {
 	f.Add(someLookup.append(nil))
-	f.Add(append(Response{200, "a", "1", []byte("b")}.appendHead(nil), 'b'))
+	f.Add(append(Response{200, "a", "1", lookup.Identity{Cluster: "c"}, []byte("b")}.appendHead(nil), 'b'))
 	f.Add(KeyConfig{ID: 1}.Keys())
 	keys := must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{}))
 	sealed, _, _ := keys.Offered.Seal(someLookup)
 	f.Add(sealed)
-	f.Add([]byte(Pin{keys.Offered, 22}.String()))
+	f.Add([]byte(Pin{Key: keys.Offered, PrefixBits: 22}.String()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		defer fuzzing.Bound(t, len(data))()
 		if r, err := ParseRequest(data); err == nil {

@@ -27,7 +27,8 @@ const PinCandidates = 16
 // PinCapacity is about the most keys in a bucket that a relayed lookup is still given.
 const PinCapacity = 1000
 
-const pinVersion = "hdx1"
+// A pin starts with one of these.
+const plainPin, namedPin = "hdx1", "hdx2"
 
 // maxKeysSize leaves room for a gateway that lists post-quantum keys too.
 const maxKeysSize = 16 << 10
@@ -37,20 +38,31 @@ const maxKeysSize = 16 << 10
 type Pin struct {
 	Key        KeyConfig
 	PrefixBits uint8
+	// Name is the index's, or empty. It reaches no request. The key alone does not name an index, since a restored copy has the same.
+	Name string
 }
 
-// String returns the pin as it is published: the version, the prefix length, and the key after its ID.
+// String returns the pin as it is published: the version, the prefix length, the key after its ID, and any name.
 func (p Pin) String() string {
 	key := base64.RawURLEncoding.EncodeToString(append([]byte{p.Key.ID}, p.Key.Public[:]...))
-	return fmt.Sprintf("%s.%d.%s", pinVersion, p.PrefixBits, key)
+	if p.Name != "" {
+		return fmt.Sprintf("%s.%d.%s.%s", namedPin, p.PrefixBits, key, p.Name)
+	}
+	return fmt.Sprintf("%s.%d.%s", plainPin, p.PrefixBits, key)
 }
 
-var errBadPin = errors.New("a pin looks like hdx1.22. and then 44 characters, as `hushdex status` prints it")
+// Plain returns the pin without its name, as readers of release ab2859b0 and earlier need it.
+func (p Pin) Plain() Pin { return Pin{Key: p.Key, PrefixBits: p.PrefixBits} }
+
+var errBadPin = errors.New("a pin looks like hdx2.22.KEY.NAME or hdx1.22.KEY, with a key of 44 characters, as `hushdex status` prints it")
 
 // ParsePin reads what Pin.String wrote.
 func ParsePin(text string) (Pin, error) {
 	parts := strings.Split(strings.TrimSpace(text), ".")
-	if len(parts) != 3 || parts[0] != pinVersion {
+	var name string
+	if len(parts) == 4 && parts[0] == namedPin && lookup.CheckName(parts[3]) == nil {
+		name = parts[3]
+	} else if len(parts) != 3 || parts[0] != plainPin {
 		return Pin{}, errBadPin
 	}
 	bits, ok := parseBits(parts[1])
@@ -58,7 +70,7 @@ func ParsePin(text string) (Pin, error) {
 	if !ok || err != nil || len(key) != 1+publicSize {
 		return Pin{}, errBadPin
 	}
-	return Pin{KeyConfig{key[0], [publicSize]byte(key[1:])}, bits}, nil
+	return Pin{KeyConfig{key[0], [publicSize]byte(key[1:])}, bits, name}, nil
 }
 
 func parseBits(text string) (bits uint8, ok bool) {
@@ -70,8 +82,7 @@ func parseBits(text string) (bits uint8, ok bool) {
 type Offer struct {
 	// Lifetime is how long the pin may be kept.
 	Lifetime time.Duration
-	// Cluster is the lookup.ClusterHeader, if there was one.
-	Cluster string
+	From     lookup.Identity
 }
 
 // FetchPin asks a gateway, or a relay that passes on the gateway's key, for the present pin.
@@ -101,11 +112,11 @@ func FetchPin(ctx context.Context, transport http.RoundTripper, url string) (Pin
 	key, err := ParseKeys(body)
 	// A value that is missing or has other directives gives 0.
 	seconds, _ := strconv.ParseUint(strings.TrimPrefix(response.Header.Get("Cache-Control"), "max-age="), 10, 16)
-	offer := Offer{time.Duration(seconds) * time.Second, response.Header.Get(lookup.ClusterHeader)}
+	offer := Offer{time.Duration(seconds) * time.Second, lookup.IdentityIn(response.Header)}
 	if ms, malformed := strconv.ParseUint(response.Header.Get(LifetimeHeader), 10, 16); malformed == nil {
 		offer.Lifetime = time.Duration(ms) * time.Millisecond
 	}
-	return Pin{key, bits}, offer, err
+	return Pin{Key: key, PrefixBits: bits}, offer, err
 }
 
 // IsType reports whether the value of a Content-Type field names a media type.

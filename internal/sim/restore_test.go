@@ -24,7 +24,7 @@ import (
 func (c *cluster) restored(backup []byte, reindex bool) world.Image {
 	var err error
 	restorer := c.w.Add("restorer", auth.Admin, func(_ loop.Env, fs vfs.FS, _ *slog.Logger) (world.Program, error) {
-		err = admin.Restore(fs, "catalog", bytes.NewReader(backup), reindex, nil, func(table.Reader) error { return nil })
+		err = admin.Restore(fs, "catalog", bytes.NewReader(backup), admin.Mode{Reindex: reindex}, nil, func(table.Reader) error { return nil })
 		return nil, errors.Join(err, context.Canceled)
 	})
 	if restorer.Start(); err != nil {

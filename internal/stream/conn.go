@@ -30,8 +30,8 @@ type conn[Q comparable, K any] struct {
 	link   *link[Q, K]
 	socket *socket.Conn
 	ws     *websocket.Conn
-	// cluster is the one that the target named when the stream was opened.
-	cluster string
+	// identity is the one that the target gave when the stream was opened.
+	identity lookup.Identity
 	// arrived is when the last bytes came, and heard is set by any.
 	arrived time.Time
 	heard   atomic.Bool
@@ -140,7 +140,7 @@ func (c *conn[Q, K]) read() (why error) {
 			return c.link.unreachable(err)
 		}
 		if config.Admit != nil {
-			if err := config.Admit(c.link.target.Addr, c.cluster); err != nil {
+			if err := config.Admit(c.link.target.Addr, c.identity); err != nil {
 				return err
 			}
 		}

@@ -57,10 +57,10 @@ type Config[Q comparable, K any] struct {
 	Silence time.Duration
 	// Fallback is set if the User has another way for what is unsent. Requests then wait only for a stream that is likely to work.
 	Fallback bool
-	// Admit, if set, is asked before each frame whether a stream that was opened with this lookup.ClusterHeader may go on.
-	Admit func(url, cluster string) error
-	// Opened, if set, is told that header of each new stream, and when its dial began.
-	Opened func(url, cluster string, asked time.Time)
+	// Admit, if set, is asked before each frame whether a stream that was opened with this identity may go on.
+	Admit func(url string, from lookup.Identity) error
+	// Opened, if set, is told that of each new stream.
+	Opened func(url string, from lookup.Identity)
 	// Watermark, if set, is told of each frame and reply.
 	Watermark *lookup.Watermark
 	// LastStatus is the highest that targets may send.
@@ -257,14 +257,13 @@ func (l *link[Q, K]) dial() (*conn[Q, K], error) {
 	deadline := time.Now().Add(dialTimeout)
 	ctx, cancel := context.WithDeadline(l.pool.life, deadline)
 	defer cancel()
-	asked := time.Now()
 	o, stop, err := Dialer{config.Dial, config.Proxy, config.TLS}.open(ctx, l.target.Addr+lookup.StreamPath, c, 1<<10)
 	c.socket, c.unready = o.socket, o.status == http.StatusServiceUnavailable
 	if err == nil {
 		o.ws.SetReadLimit(lookup.MaxFrameSize + 2*lookup.StreamOverhead)
-		c.ws, c.cluster = o.ws, o.header.Get(lookup.ClusterHeader)
+		c.ws, c.identity = o.ws, lookup.IdentityIn(o.header)
 		if config.Opened != nil {
-			config.Opened(l.target.Addr, c.cluster, asked)
+			config.Opened(l.target.Addr, c.identity)
 		}
 		err = c.probe()
 	}

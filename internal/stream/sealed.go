@@ -41,8 +41,6 @@ type Flusher interface{ Flush() }
 // Sealed is the asking end of one stream of sealed requests. It is safe for concurrent use.
 type Sealed struct {
 	opening
-	// Asked is when its dial began.
-	Asked    time.Time
 	pool     *SealedPool
 	spacer   spacing.Spacer
 	patience int // in looks

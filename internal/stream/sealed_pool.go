@@ -134,14 +134,14 @@ func (p *SealedPool) sleep(d time.Duration) {
 func (p *SealedPool) dial() (_ *Sealed, declined bool) {
 	ctx, cancel := context.WithTimeout(p.life, dialTimeout)
 	defer cancel()
-	s := &Sealed{Asked: time.Now(), pool: p, sinks: map[uint64]Sink{}}
+	asked, s := time.Now(), &Sealed{pool: p, sinks: map[uint64]Sink{}}
 	s.spacer.Gap, s.spacer.Send = p.Spacing, s.flushNow
 	o, keep, err := p.Dialer.open(ctx, p.URL, s, 32<<10, ohttp.StreamProtocol)
 	if !keep() || err != nil {
 		passing := o.status == 0 || o.status == http.StatusTooManyRequests || o.status >= http.StatusBadGateway
 		return nil, !passing
 	}
-	s.opening, s.patience = o, silentLooks+int(time.Since(s.Asked)/lookEvery)
+	s.opening, s.patience = o, silentLooks+int(time.Since(asked)/lookEvery)
 	if o.ws.Subprotocol() != ohttp.StreamProtocol || p.Admit != nil && !p.Admit(s) {
 		s.Abort()
 		return nil, true

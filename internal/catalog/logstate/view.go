@@ -14,8 +14,9 @@ type View struct {
 	// Shards is the newest shard map, or nil before the first.
 	Shards     *index.Map
 	superseded []supersededMap // oldest first
-	// RestoredKeys are those of the cluster that a restore replaced. They go into the first shard map.
+	// RestoredKeys and any RestoredName are those of the cluster that a restore replaced. They go into the first shard map.
 	RestoredKeys index.OHTTPKeys
+	RestoredName index.Name
 	Degraded     Degraded
 	intent       Intent
 

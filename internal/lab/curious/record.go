@@ -133,7 +133,7 @@ func (r *recorder) read(header http.Header, sealed, sealedResponse []byte) (exch
 
 // record plays each session through a relay, and fills in its exchanges. An app has one session, and the gateways share them.
 func (r *recorder) record(ctx context.Context, sessions [][]*session) error {
-	handler, err := relay.New([]string{r.Find}, r, nil)
+	handler, err := relay.New([]string{r.Find}, "", r, nil)
 	if err != nil {
 		return err
 	}

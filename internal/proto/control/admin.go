@@ -15,6 +15,8 @@ type Status struct {
 	LeaderURL string         `json:"leader_url"`
 	Members   []MemberStatus `json:"members"`
 	Format    index.Format   `json:"format"`
+	// Name is what readers know the index by. A member of release ab2859b0 gives none.
+	Name string `json:"name,omitempty"`
 	// Committed is the position of the newest change, and Published of the newest that lookups show.
 	// Acknowledged is behind that while some group has no node serving it.
 	Committed    index.Position `json:"committed"`

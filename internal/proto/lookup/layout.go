@@ -18,8 +18,7 @@ const LayoutPath = "/hushdex/v1/layout"
 // prefix and whom to ask. An old one costs time, never a wrong answer, because
 // any node answers any lookup in full or refuses it.
 type Layout struct {
-	// Cluster is the same on every server of one index.
-	Cluster    string       `json:"cluster,omitempty"`
+	Identity
 	Format     index.Format `json:"format"`
 	Keys       uint64       `json:"keys"`
 	MapVersion uint64       `json:"map_version"`
@@ -28,7 +27,7 @@ type Layout struct {
 	// Groups holds the find URLs of each group's replicas.
 	Groups [][]string `json:"groups"`
 	Shards []Shard    `json:"shards"`
-	// Away has the URLDigest of each of the index's fronts and nodes that Groups lacks, such as a front that is down.
+	// Away has the URLDigest of each of the index's fronts and nodes that Groups lacks, such as a spare.
 	Away []string `json:"away,omitempty"`
 	// Zones has the URLs of Groups, zone by zone, if the operator wants readers to keep to their own.
 	Zones [][]string `json:"zones,omitempty"`

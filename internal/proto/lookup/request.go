@@ -30,9 +30,7 @@ const (
 	LookupPath = "/hushdex/v1/lookup"
 	// BehindHeader marks the response of a replica that forwards much or all, for lack of a lease or of entries.
 	BehindHeader = "Hushdex-Behind"
-	// ClusterHeader has Layout.Cluster, on a layout, on a response with frames and on the opening of a stream.
-	ClusterHeader = "Hushdex-Cluster"
-	ContentType   = "application/vnd.hushdex.lookup"
+	ContentType  = "application/vnd.hushdex.lookup"
 )
 
 const (

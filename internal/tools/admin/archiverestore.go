@@ -36,8 +36,8 @@ type ArchiveRestore struct {
 	Archive archive.Archive
 	// Credentials are tried in turn to unlock it, since no leader may have run with the newest yet.
 	Credentials []*archive.Key
-	// Reindex founds a new cluster for empty nodes. Keep goes with it. That or AcceptRollback is needed for an archive that lacks changes.
-	Reindex        bool
+	Mode
+	// Keep goes with Reindex. That or AcceptRollback is needed for an archive that lacks changes.
 	Keep           *Orders
 	AcceptRollback bool
 	// OrdersFile is this machine's admin/orders. If it exists, it may show that the cluster has left the archive, or that this lacks an order.
@@ -286,7 +286,7 @@ func (r *restoreAttempt) resumeOrRefound(t table.Writer, restored lineage.Lineag
 	lost := r.known.checkNothingLost(r.tail, restored, last)
 	switch later := r.known.laterThan(restored); {
 	case r.Reindex && (r.Keep != nil || r.AcceptRollback):
-		return editRestored(t, true, r.Keep)
+		return editRestored(t, r.Mode, r.Keep)
 	case left != "":
 		return fmt.Errorf("%s. So it is only an old backup, and restoring it takes --reindex, with --keep or --accept-rollback", left)
 	case r.Reindex && later != nil: // Without the nodes, nothing shows whether those orders had been published.
@@ -294,7 +294,7 @@ func (r *restoreAttempt) resumeOrRefound(t table.Writer, restored lineage.Lineag
 	case r.Reindex && lost != nil:
 		return fmt.Errorf("%w. Keep that file's keys and policy with --keep, or add --accept-rollback", lost)
 	case r.Reindex:
-		return cmp.Or(catalog.Refound(t, t), ledger.ForgetIngested(t))
+		return r.refound(t, t)
 	case lost != nil && !r.AcceptRollback: // If the nodes are lost too, none is left to refuse the restored catalog.
 		return fmt.Errorf("%w. A restore would undo those changes: use the archive that has them, put the lost objects back, or add --accept-rollback", lost)
 	}

@@ -130,7 +130,7 @@ func TestBackupOfAnEmptyTableIsNotRestored(t *testing.T) {
 	if err := errors.Join(err, readErr); err != nil {
 		t.Fatal(err)
 	}
-	if err := Restore(vfs.NewMem(), "catalog", bytes.NewReader(backup), true, nil, nil); err == nil || !strings.Contains(err.Error(), "empty catalog") {
+	if err := Restore(vfs.NewMem(), "catalog", bytes.NewReader(backup), Mode{Reindex: true}, nil, nil); err == nil || !strings.Contains(err.Error(), "empty catalog") {
 		t.Fatal(err)
 	}
 }

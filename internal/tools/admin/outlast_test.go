@@ -40,13 +40,13 @@ func TestRestoreThatIsInterruptedAsItWaitsStartsNoMember(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	disk := vfs.NewMem()
-	if err := Restore(disk, "catalog", bytes.NewReader(backup.Bytes()), false, nil, OutlastOldNodes(ctx, io.Discard)); !errors.Is(err, context.Canceled) {
+	if err := Restore(disk, "catalog", bytes.NewReader(backup.Bytes()), Mode{}, nil, OutlastOldNodes(ctx, io.Discard)); !errors.Is(err, context.Canceled) {
 		t.Fatal(err)
 	}
 	if _, err := raftlog.Open(nil, raftlog.Config{Self: "a", Peers: []loop.Addr{"a"}, FS: disk, Dir: "catalog"}, nil); err == nil || !strings.Contains(err.Error(), "cut short") {
 		t.Fatal(err)
 	}
-	if err := Restore(disk, "catalog", &backup, false, nil, func(table.Reader) error { return nil }); err != nil {
+	if err := Restore(disk, "catalog", &backup, Mode{}, nil, func(table.Reader) error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -18,14 +18,20 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/table"
 )
 
-// Restore makes a member's folder from a backup. With reindex it founds a new cluster for empty nodes. Without, the
+// A Mode says what kind of cluster a restore makes.
+type Mode struct {
+	// Reindex founds a new cluster for empty nodes. With SameIndex, that or a branch keeps the index's name, so that readers accept it.
+	Reindex, SameIndex bool
+}
+
+// Restore makes a member's folder from a backup. Unless the mode is Reindex, the
 // catalog is exactly as it was, and suits only nodes that have not moved on. If keep is nil, keys and policy are the backup's.
 // ready is called once nothing speaks against the restore, which is not whole until it has returned nil.
 // A nil ready is the operator's word that no node is running.
-func Restore(fs vfs.FS, dir string, backup io.Reader, reindex bool, keep *Orders, ready func(restored table.Reader) error) error {
+func Restore(fs vfs.FS, dir string, backup io.Reader, mode Mode, keep *Orders, ready func(restored table.Reader) error) error {
 	return raftlog.Restore(fs, dir, backup, func(t table.Writer) error {
-		nodes := panel.Restore{NewCluster: reindex, NodesStopped: ready == nil}
-		if err := keepingPanels(t, nodes, keep, func() error { return editRestored(t, reindex, keep) }); err != nil || ready == nil {
+		nodes := panel.Restore{NewCluster: mode.Reindex, NodesStopped: ready == nil}
+		if err := keepingPanels(t, nodes, keep, func() error { return editRestored(t, mode, keep) }); err != nil || ready == nil {
 			return err
 		}
 		return ready(t)
@@ -46,28 +52,39 @@ func keepingPanels(t table.Writer, nodes panel.Restore, keep *Orders, edit func(
 	return nil
 }
 
-func editRestored(t table.Writer, reindex bool, keep *Orders) error {
+func editRestored(t table.Writer, mode Mode, keep *Orders) error {
 	if v, err := lineage.Read(t); err != nil || v.Origin == 0 {
 		return cmp.Or(err, errors.New("the backup is of an empty catalog: use an earlier one"))
 	}
 	var newest table.Reader
 	if keep != nil {
-		if err := keep.checkAgainst(t, reindex); err != nil {
+		if err := keep.checkAgainst(t, mode.Reindex); err != nil {
 			return err
 		}
 		newest = keep.rows
 	}
-	if !reindex {
+	if !mode.Reindex {
 		lineage.Resume(t, keep == nil)
 		return cmp.Or(catalog.Resume(t), keep.noteUnsaved(t))
 	}
-	if err := cmp.Or(catalog.Refound(t, newest), ledger.ForgetIngested(t)); err != nil {
+	if err := mode.refound(t, newest); err != nil {
 		return err
 	}
 	if keep != nil {
 		ledger.KeepPolicy(t, newest)
 	}
 	return keep.noteUnsaved(t)
+}
+
+// refound is catalog.Refound with a ledger that starts over. Readers know the name that the newest rows have.
+func (m Mode) refound(t table.Writer, newest table.Reader) (err error) {
+	var inherited catalog.Inheritance
+	if m.SameIndex && newest != nil {
+		inherited, err = catalog.ReadInheritance(newest)
+	} else if m.SameIndex {
+		inherited, err = catalog.ReadInheritance(t)
+	}
+	return cmp.Or(err, catalog.Refound(t, newest), inherited.Apply(t), ledger.ForgetIngested(t))
 }
 
 // noteUnsaved tells a restored table of any command that was cut short. The nodes may be unable to show that it is lost. o may be nil.

@@ -49,7 +49,7 @@ func reindexed(t *testing.T, backup table.Rows, keep ...string) table.Rows {
 		orders, err = ReadNewestOrders(keep)
 	}
 	restored := logtest.Rows{Rows: maps.Clone(backup)}
-	if err := errors.Join(err, editRestored(restored, true, orders)); err != nil {
+	if err := errors.Join(err, editRestored(restored, Mode{Reindex: true}, orders)); err != nil {
 		t.Fatal(err)
 	}
 	return restored.Rows
@@ -70,7 +70,7 @@ func TestAReindexKnowsOfAnOrderThatAKilledCommandDidNotSave(t *testing.T) {
 	closed := inState(t, reindexed(t, backup, laptop), logstate.State{Founding: logstate.Founding{Cluster: 2}})
 	accepted := inState(t, reindexed(t, closed), logstate.State{Founding: logstate.Founding{Cluster: 3}})
 	resumed := logtest.Rows{Rows: maps.Clone(backup)}
-	if keep, err := ReadOrders(laptop); err != nil || editRestored(resumed, false, keep) != nil {
+	if keep, err := ReadOrders(laptop); err != nil || editRestored(resumed, Mode{}, keep) != nil {
 		t.Fatal("no restore without a reindex", err)
 	}
 	for name, restored := range map[string]table.Rows{

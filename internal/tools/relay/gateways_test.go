@@ -13,6 +13,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/memnet"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 // twoFronts is an index whose front "bad" has a fault while that is set.
@@ -23,6 +24,7 @@ type twoFronts struct {
 
 func (f *twoFronts) RoundTrip(r *http.Request) (*http.Response, error) {
 	w := httptest.NewRecorder()
+	w.Header().Set(lookup.ClusterHeader, nameA)
 	switch fault := f.fault.Load(); {
 	case fault != nil && r.URL.Host == "bad":
 		(*fault)(w, r)
@@ -48,7 +50,7 @@ func frozen(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
 func relayTo(fault http.HandlerFunc) (*Relay, *twoFronts) {
 	index := new(twoFronts)
 	index.fault.Store(&fault)
-	return must(New([]string{"http://bad", "http://good"}, index, nil)), index
+	return must(New([]string{"http://bad", "http://good"}, nameA, index, nil)), index
 }
 
 // asker returns a function that sends a sealed request, which may stay under way.

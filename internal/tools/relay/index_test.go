@@ -39,7 +39,7 @@ func (h *hosts) RoundTrip(r *http.Request) (*http.Response, error) {
 	case r.URL.Path == lookup.LayoutPath && h.hidesLayout:
 		w.WriteHeader(http.StatusNotFound)
 	case r.URL.Path == lookup.LayoutPath:
-		w.Body.Write(must(json.Marshal(lookup.Layout{Cluster: cluster, Groups: [][]string{{"http://node"}}, Shards: []lookup.Shard{{Last: index.Slots - 1}}})))
+		w.Body.Write(must(json.Marshal(lookup.Layout{Identity: lookup.Identity{Cluster: cluster}, Groups: [][]string{{"http://node"}}, Shards: []lookup.Shard{{Last: index.Slots - 1}}})))
 	case r.Method == http.MethodPost:
 		w.Header().Set("Content-Type", ohttp.ResponseType)
 		fmt.Fprint(w, "answer")
@@ -51,46 +51,68 @@ func (h *hosts) RoundTrip(r *http.Request) (*http.Response, error) {
 	return w.Result(), nil
 }
 
-func TestARelayServesOnlyWhileItsURLsAreKnownToLeadToOneIndex(t *testing.T) {
-	for _, hidesLayout := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			h := &hosts{hidesLayout: hidesLayout}
-			r := must(New([]string{"http://first", "http://second"}, h, nil))
-			answeredAtOnce := asker(t, r)
-			for _, step := range []struct {
-				first, second string
-				serves        bool
-			}{
-				{"", "b", false}, {"a", "b", false}, {"a", "a", true}, {"a", "", true}, {"a", "b", false}, {"", "b", false}, {"b", "b", true},
-			} {
-				h.Store("first", step.first)
-				h.Store("second", step.second)
-				answers := 0
-				for i := range 200 { // a change shows when its URL is next used
-					if time.Sleep(100 * time.Millisecond); answeredAtOnce() && i >= 100 {
-						answers++
+const nameA, nameB = "aaaaaaaaaaaaaaaa", "bbbbbbbbbbbbbbbb"
+
+func TestARelayKeepsOneIndexForLife(t *testing.T) {
+	type step struct {
+		first, second string
+		serves        bool
+	}
+	const a, b = nameA, nameB
+	for _, test := range []struct {
+		expect string
+		steps  []step
+	}{
+		{"", []step{{"", b, false}, {a, b, false}, {a, a, false}}},
+		{"", []step{{"", a, false}, {a, a, true}, {a, "", true}, {a, b, false}, {"", b, false}, {b, b, false}, {a, a, false}}},
+		{a, []step{{"", b, false}, {a, "", true}, {b, b, false}, {"", a, true}}},
+	} {
+		for _, hidesLayout := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				h := &hosts{hidesLayout: hidesLayout}
+				r := must(New([]string{"http://first", "http://second"}, test.expect, h, nil))
+				answeredAtOnce := asker(t, r)
+				for _, step := range test.steps {
+					h.Store("first", step.first)
+					h.Store("second", step.second)
+					answers := 0
+					for i := range 200 { // a change shows when its URL is next used
+						if time.Sleep(100 * time.Millisecond); answeredAtOnce() && i >= 100 {
+							answers++
+						}
+					}
+					err := r.Ready(t.Context())
+					if step.serves != (err == nil) || step.serves && answers != 100 || !step.serves && answers != 0 {
+						t.Errorf("%+v: %d of 100 were answered, and /ready says %v", step, answers, err)
+					} else if step.first == a && step.second == b && !errors.Is(err, lookup.ErrMixedIndexes) {
+						t.Errorf("/ready says %v", err)
 					}
 				}
-				err := r.Ready(t.Context())
-				if step.serves != (err == nil) || step.serves && answers != 100 || !step.serves && answers != 0 {
-					t.Errorf("%+v: %d of 100 were answered, and /ready says %v", step, answers, err)
-				} else if step.first == "a" && step.second == "b" && !strings.Contains(err.Error(), "different indexes") {
-					t.Errorf("/ready says %v", err)
-				}
-			}
-		})
+			})
+		}
 	}
 }
 
+func TestARelaySaysByItselfWhichIndexItServes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		url, reader := start(t, http.NotFound)
+		response := must(reader.Do(must(http.NewRequestWithContext(t.Context(), http.MethodOptions, url, nil))))
+		defer response.Body.Close()
+		if name := lookup.IdentityIn(response.Header).Name(); name != "00000000000000c1" {
+			t.Errorf("it names %q", name)
+		}
+	})
+}
+
 func TestAnotherIndexDoesNotMakeAPinLookStale(t *testing.T) {
-	for cluster, want := range map[string]error{"a": nil, "b": errOtherIndex} {
-		x := oneIndex{urls: []string{"http://first", "http://second"}, clusters: []string{"a", "a"}, agreed: true, mark: "a", next: wrongKey(cluster)}
+	for _, cluster := range []string{nameA, nameB} {
+		x := oneIndex{tally: lookup.NewTally([]string{"http://first", "http://second"}, nameA), next: wrongKey(cluster)}
 		response, err := x.RoundTrip(httptest.NewRequest(http.MethodPost, "http://second"+ohttp.GatewayPath, nil))
 		if err == nil {
 			response.Body.Close()
 		}
-		if !errors.Is(err, want) {
-			t.Errorf("the refusal of index %s gives %v, want %v", cluster, err, want)
+		if (err == nil) != (cluster == nameA) {
+			t.Errorf("the refusal of index %s gives %v", cluster, err)
 		}
 	}
 }
@@ -106,12 +128,12 @@ func (cluster wrongKey) RoundTrip(*http.Request) (*http.Response, error) {
 func TestARelayPassesOnNothingOfAURLThatAnswersForTwoIndexesInTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := new(hosts)
-		r := must(New([]string{"http://balancer"}, h, nil))
+		r := must(New([]string{"http://balancer"}, "", h, nil))
 		answeredAtOnce := asker(t, r)
 		for _, step := range []struct {
 			inTurn  string
 			answers int
-		}{{"a", 100}, {"b", 99}, {"ccd", 2}, {"d", 70}} {
+		}{{"a", 100}, {"aab", 2}, {"b", 0}, {"a", 0}} {
 			answers := 0
 			for i := range 100 {
 				h.Store("balancer", string(step.inTurn[i%len(step.inTurn)]))
@@ -119,7 +141,7 @@ func TestARelayPassesOnNothingOfAURLThatAnswersForTwoIndexesInTurn(t *testing.T)
 					answers++
 				}
 			}
-			if err := r.Ready(t.Context()); answers > step.answers || answers < step.answers-2 || (err == nil) != (len(step.inTurn) == 1) {
+			if err := r.Ready(t.Context()); answers > step.answers || answers < step.answers-2 || (err == nil) != (step.answers == 100) {
 				t.Errorf("%+v: %d of 100 were answered, and /ready says %v", step, answers, err)
 			}
 		}
@@ -145,7 +167,7 @@ func TestARelayBehindABalancerOfTCPDoesNotSettleOnOneOfTwoIndexes(t *testing.T) 
 			return network.Dial(ctx, kind, backends[dials.Add(1)/2%inUse.Load()])
 		}}
 		defer transport.CloseIdleConnections()
-		answeredAtOnce := asker(t, must(New([]string{"http://balancer"}, transport, nil)))
+		answeredAtOnce := asker(t, must(New([]string{"http://balancer"}, "", transport, nil)))
 		answers := func(asks int, pause time.Duration) (n int) {
 			for range asks {
 				if time.Sleep(pause); answeredAtOnce() {
@@ -161,11 +183,11 @@ func TestARelayBehindABalancerOfTCPDoesNotSettleOnOneOfTwoIndexes(t *testing.T) 
 				t.Errorf("after it met a second index, %d were answered", n)
 			}
 		}
-		if n := answers(10, lookup.AlternationLasts+time.Second) + answers(100, time.Second); n > 0 {
+		if n := answers(10, time.Minute) + answers(100, time.Second); n > 0 {
 			t.Errorf("later, %d were answered", n)
 		}
 		inUse.Store(1)
-		if n := answers(100, time.Second); n < 65 {
+		if n := answers(100, time.Second); n > 0 {
 			t.Errorf("with one index left, %d of 100 were answered", n)
 		}
 	})

@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/web"
 )
 
 var linkTest = make([]byte, ohttp.PaddedSize(0))
 
 // serveOptions answers a browser's preflight, and a reader that asks about the relay itself.
-func serveOptions(in *web.Request) {
+func (r *Relay) serveOptions(in *web.Request) {
 	if !in.Turn(2 * web.RequestCost) {
 		return
 	}
@@ -21,6 +22,9 @@ func serveOptions(in *web.Request) {
 		web.Field{Name: "Access-Control-Allow-Headers", Value: "Content-Type, " + ohttp.LinkTestHeader},
 		web.Field{Name: "Access-Control-Allow-Methods", Value: http.MethodOptions},
 		web.Field{Name: "Access-Control-Max-Age", Value: "86400"})
+	if name, _ := r.index.tally.Name(); name != "" {
+		fields = append(fields, web.Field{Name: lookup.IndexHeader, Value: name})
+	}
 	if time.Since(in.Conn.LastEviction()) < time.Minute {
 		fields = append(fields, web.Field{Name: ohttp.EvictingHeader, Value: "1"})
 	}

@@ -46,8 +46,8 @@ func (r *Relay) reachesIndex() bool {
 	for _, g := range r.gateways {
 		asking.Go(func() { note(g.probe(ctx, r.transport)) })
 		asking.Go(func() {
-			_, _, err := r.index.get(ctx, g.url)
-			note(err == nil)
+			_, answered := r.index.get(ctx, g.url)
+			note(answered)
 		})
 	}
 	asking.Wait()

@@ -5,7 +5,6 @@ package relay
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -47,8 +46,8 @@ type Relay struct {
 	answered, streamed, posted, repeated prometheus.Counter
 	// taken has the repeatable requests.
 	taken ohttp.Replays
-	// cluster is the one whose pin is given out.
-	cluster atomic.Value
+	// offered is where the pin that is given out has come from.
+	offered atomic.Pointer[lookup.Identity]
 	// describe answers all but POST.
 	describe web.Handler
 	outage   outage
@@ -56,17 +55,21 @@ type Relay struct {
 	end      context.CancelFunc
 }
 
-// New returns a relay to the index at the given find URLs. It must be closed.
+// New returns a relay to the index at the given find URLs. It must be closed. expect is the index's name, or "" to learn that from the URLs.
 // It keeps streams to them if the transport is one of NewTransport or allows that by stream.DialerOf, and otherwise sends only POSTs.
-func New(urls []string, transport http.RoundTripper, metrics prometheus.Registerer) (*Relay, error) {
+func New(urls []string, expect string, transport http.RoundTripper, metrics prometheus.Registerer) (*Relay, error) {
 	if len(urls) == 0 {
 		return nil, errors.New("no find URL was given")
+	}
+	if err := lookup.CheckName(expect); expect != "" && err != nil {
+		return nil, err
 	}
 	dialer, dials := stream.DialerOf(transport)
 	if own, ok := transport.(*Transport); ok {
 		transport, dialer, dials = own.Transport, own.dialer(), true
 	}
 	r := &Relay{transport: ohttp.NewPool(transport)}
+	var bases []string
 	for _, raw := range urls {
 		g, err := newGateway(raw)
 		if err != nil {
@@ -75,9 +78,9 @@ func New(urls []string, transport http.RoundTripper, metrics prometheus.Register
 		if dials {
 			g.streams = stream.NewSealedPool(stream.SealedConfig{Dialer: dialer, URL: g.base + lookup.StreamPath, Streams: maxStreams})
 		}
-		r.gateways, r.index.urls = append(r.gateways, g), append(r.index.urls, g.base)
+		r.gateways, bases = append(r.gateways, g), append(bases, g.base)
 	}
-	r.index.next, r.index.clusters = r.transport, make([]string, len(urls))
+	r.index.next, r.index.tally = r.transport, lookup.NewTally(bases, expect)
 	r.pins.Fetch, r.describe = r.fetchPin, web.Standard(http.HandlerFunc(r.serveOthers), 2*web.RequestCost)
 	r.responses = promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "hushdex_relay_responses_total", Help: "Responses to sealed requests, by HTTP status.",
@@ -108,7 +111,7 @@ func (r *Relay) Close() {
 var commonFields = []web.Field{
 	{Name: "Access-Control-Allow-Origin", Value: "*"},
 	{Name: "Access-Control-Expose-Headers", Value: ohttp.PrefixBitsHeader + ", " + ohttp.LifetimeHeader + ", " + lookup.ClusterHeader + ", " +
-		ohttp.RetriesHeader + ", " + ohttp.EvictingHeader + ", Retry-After"},
+		lookup.IndexHeader + ", " + ohttp.RetriesHeader + ", " + ohttp.EvictingHeader + ", Retry-After"},
 }
 
 func newHead(status int, contentType string, more ...web.Field) *web.Head {
@@ -129,7 +132,7 @@ func (r *Relay) handle(in *web.Request) {
 	case streamserver.Wanted(in):
 		r.openStream(in)
 	case in.Method == http.MethodOptions:
-		serveOptions(in)
+		r.serveOptions(in)
 	case in.Method != http.MethodPost:
 		r.describe(in)
 	case !in.Turn(postCost):
@@ -180,7 +183,7 @@ func (r *Relay) fetchPin(ctx context.Context) (pin ohttp.Pin, lifetime time.Dura
 		pin, offer, err = ohttp.FetchPin(try, &r.index, g.url)
 		cancel()
 		if err == nil {
-			r.cluster.Store(offer.Cluster)
+			r.offered.Store(&offer.From)
 			break
 		}
 	}
@@ -192,7 +195,7 @@ func (r *Relay) Ready(ctx context.Context) error {
 	if _, _, err := r.pins.Get(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(r.index.check(), r.index.alternation.Err())
+	return r.index.check()
 }
 
 func (r *Relay) servePin(w http.ResponseWriter, request *http.Request) {
@@ -205,9 +208,7 @@ func (r *Relay) servePin(w http.ResponseWriter, request *http.Request) {
 	left := max(time.Until(expires), 0)
 	w.Header().Set("Cache-Control", "max-age="+strconv.Itoa(int(left.Seconds())))
 	w.Header().Set(ohttp.LifetimeHeader, strconv.FormatInt(left.Milliseconds(), 10))
-	if cluster, _ := r.cluster.Load().(string); cluster != "" {
-		w.Header().Set(lookup.ClusterHeader, cluster)
-	}
+	r.offered.Load().AddTo(w.Header())
 	w.Header().Set(ohttp.PrefixBitsHeader, strconv.Itoa(int(pin.PrefixBits)))
 	w.Write(pin.Key.Keys())
 }

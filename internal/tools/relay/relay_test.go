@@ -2,7 +2,6 @@ package relay
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -34,16 +33,13 @@ func start(t *testing.T, index http.HandlerFunc) (url string, reader *http.Clien
 	routes.Handle("/", index)
 	routes.Handle(lookup.StreamPath, http.NotFoundHandler())
 	routes.HandleFunc("GET /ready", func(http.ResponseWriter, *http.Request) {})
-	routes.HandleFunc("GET "+lookup.LayoutPath, func(w http.ResponseWriter, _ *http.Request) {
-		w.Write(must(json.Marshal(lookup.Layout{Cluster: cluster, Away: []string{lookup.URLDigest(dead)}})))
-	})
 	marked := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(lookup.ClusterHeader, cluster)
 		routes.ServeHTTP(w, r)
 	})
 	network, transport := memnet.New(t), NewTransport(nil)
 	transport.Proxy, transport.DialContext = nil, network.Dial
-	return serve(t, network, must(New([]string{dead, network.Serve(marked)}, transport, nil))), &http.Client{Transport: network.Transport()}
+	return serve(t, network, must(New([]string{dead, network.Serve(marked)}, cluster, transport, nil))), &http.Client{Transport: network.Transport()}
 }
 
 func serve(t *testing.T, network *memnet.Network, r *Relay) (url string) {

@@ -131,7 +131,7 @@ func TestARequestIsNeverSentTwice(t *testing.T) {
 		})
 		network, transport := memnet.New(t), NewTransport(nil)
 		transport.Proxy, transport.DialContext = nil, network.Dial
-		url := serve(t, network, must(New([]string{network.Serve(index), network.Serve(index)}, transport, nil)))
+		url := serve(t, network, must(New([]string{network.Serve(index), network.Serve(index)}, "", transport, nil)))
 		var idle sync.WaitGroup // leaves many kept connections to each find URL
 		for range 50 {
 			idle.Go(func() { post(t, network.Transport(), url, "answered") })

@@ -48,7 +48,7 @@ func startStreaming(t *testing.T, answer func(front int, sealed string, r *http.
 		serving.Go(func() { _ = web.Serve(t.Context(), listener, config, 0) }) // requests fail if it does
 		urls = append(urls, "http://"+listener.Addr().String())
 	}
-	return streaming{t, network, serve(t, network, must(New(urls, network.Transport(), nil)))}
+	return streaming{t, network, serve(t, network, must(New(urls, "", network.Transport(), nil)))}
 }
 
 type textSink chan string

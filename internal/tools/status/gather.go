@@ -55,9 +55,10 @@ func Gather(ctx context.Context, catalog *control.Client, nodes *Nodes) (Report,
 	if silent > 0 {
 		report.Notices = append(report.Notices, fmt.Sprintf("%d of the nodes did not answer at their mesh address, so a provider that crowds their buckets is not named", silent))
 	}
-	report.Pin, err = Pin(ctx, cluster)
-	if err != nil {
+	if pin, err := Pin(ctx, cluster); err != nil {
 		report.NoPin = err.Error()
+	} else {
+		report.Name, report.Pin, report.NamedPin = pin.Name, pin.Plain().String(), pin.String()
 	}
 	report.Notices = append(report.Notices, outgrownCap(report.Pin)...)
 	report.PinWarning = unsizedPin(report.Pin, cluster)

@@ -21,8 +21,8 @@ const (
 	pinTries   = 3
 )
 
-// Pin asks a node for the index's pin. The catalog has neither the key nor the index's size.
-func Pin(ctx context.Context, cluster control.Status) (string, error) {
+// Pin asks a node for the index's pin, with its name. The catalog has neither the key nor the index's size.
+func Pin(ctx context.Context, cluster control.Status) (ohttp.Pin, error) {
 	err, tries := errors.New("none is serving"), 0
 	for _, n := range cluster.Nodes {
 		if !n.Up || !n.Leased || !n.Complete || n.Group == 0 || tries == pinTries {
@@ -30,18 +30,21 @@ func Pin(ctx context.Context, cluster control.Status) (string, error) {
 		}
 		tries++
 		var pin ohttp.Pin
+		var offer ohttp.Offer
 		asking, cancel := context.WithTimeout(ctx, pinTimeout)
-		pin, _, err = ohttp.FetchPin(asking, http.DefaultTransport, n.URL+ohttp.GatewayPath)
+		pin, offer, err = ohttp.FetchPin(asking, http.DefaultTransport, n.URL+ohttp.GatewayPath)
 		cancel()
-		if err == nil && pin.Key.ID != cluster.Map.OHTTP.Offered().ID {
+		if pin.Name = offer.From.Name(); err == nil && cluster.Name != "" && pin.Name != cluster.Name {
+			err = fmt.Errorf("the URL of %s leads to another index", n.Name)
+		} else if err == nil && pin.Key.ID != cluster.Map.OHTTP.Offered().ID {
 			err = fmt.Errorf("%s still offers key %d", n.Name, pin.Key.ID)
 		}
 		if err == nil {
 			pin.PrefixBits = max(pin.PrefixBits, cluster.Map.OHTTP.PlannedBits) // the node may be a moment behind
-			return pin.String(), nil
+			return pin, nil
 		}
 	}
-	return "", fmt.Errorf("no node gave the pin: %w", err)
+	return ohttp.Pin{}, fmt.Errorf("no node gave the pin: %w", err)
 }
 
 // pinCapacity says at what size of index a pin stops working.

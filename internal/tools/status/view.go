@@ -39,9 +39,9 @@ func splitCode(text string) (spans []span) {
 // A view is all that the page can show. It does not change once stored.
 type view struct {
 	// At is when Summary, Pin and the tables were true.
-	At                       time.Time
-	Summary, Pin, PinWarning string
-	Problems, Notices        []string
+	At                                       time.Time
+	Summary, Name, Pin, NamedPin, PinWarning string
+	Problems, Notices                        []string
 	// Unread counts the processes that are missing from the charts.
 	Unread int
 	Span   time.Duration
@@ -55,12 +55,13 @@ func newView(r Report, err error, last *view) *view {
 	if err != nil {
 		v := &view{At: time.Now(), Problems: []string{printable(err.Error(), maxProblem) + ": start its members, and read their /ready"}}
 		if last != nil && last.tables != nil {
-			v.At, v.Summary, v.Pin, v.tables = last.At, last.Summary, last.Pin, last.tables
+			v.At, v.Summary, v.Name, v.Pin, v.NamedPin, v.tables = last.At, last.Summary, last.Name, last.Pin, last.NamedPin, last.tables
 			v.Problems = append(v.Problems, "the tables are out of date")
 		}
 		return v
 	}
-	v := &view{At: time.Now(), Summary: r.summary(), Pin: r.pin(), PinWarning: r.PinWarning, Notices: r.Notices, tables: r.tables()}
+	v := &view{At: time.Now(), Summary: r.summary(), Name: r.Name, Pin: r.pin(), NamedPin: r.NamedPin,
+		PinWarning: r.PinWarning, Notices: r.Notices, tables: r.tables()}
 	for _, problem := range r.Problems {
 		v.Problems = append(v.Problems, printable(problem, maxProblem))
 	}
