@@ -24,7 +24,8 @@ type Report struct {
 	Notices []string `json:"notices,omitempty"`
 	// Providers has those that wait first, then those that lag.
 	Providers []admin.Summary `json:"providers"`
-	// Pin is for readers. If it is empty, NoPin says why.
+	// NamedPin is for readers, and Pin for those of releases that know no name. If they are empty, NoPin says why.
+	NamedPin   string `json:"named_pin,omitempty"`
 	Pin        string `json:"pin,omitempty"`
 	NoPin      string `json:"no_pin,omitempty"`
 	PinWarning string `json:"pin_warning,omitempty"`
@@ -97,6 +98,12 @@ func (r Report) WriteText(out io.Writer) error {
 		fmt.Fprintln(w, "Problem:", printable(problem, maxProblem))
 	}
 	fmt.Fprintln(w, r.summary())
+	if r.Name != "" {
+		fmt.Fprintln(w, "Name:", printable(r.Name, maxCell))
+	}
+	if r.NamedPin != "" {
+		fmt.Fprintln(w, "Named pin:", printable(r.NamedPin, maxProblem))
+	}
 	fmt.Fprintln(w, "Pin:", r.pin())
 	if r.PinWarning != "" {
 		fmt.Fprintln(w, "    ", r.PinWarning)
