@@ -194,7 +194,7 @@ func (x *tx) reachHead(publisher peer.ID) {
 		ch.Restart = restart{}
 	}
 	if u := &ch.CatchUp; u.UnderWay() && ch.Unfollowed == "" {
-		u.Behind, u.Unheard, u.Awaited, u.Missed, u.Narrowed, u.At = false, false, false, false, false, x.at
+		u.Behind, u.Unheard, u.Awaited, u.Narrowed, u.At = false, false, false, false, x.at
 	}
 }
 

@@ -45,7 +45,7 @@ func (a *afterSkip) drop(publisher peer.ID) {
 	a.Past, a.Separate = slices.DeleteFunc(a.Past, same), slices.DeleteFunc(a.Separate, same)
 }
 
-// trackPlace notes what an op shows of where its chain is, relative to its providers' skips.
+// trackPlace notes what an op shows of where its chain is, relative to its providers' skips and latest advertisements.
 func (x *tx) trackPlace(publisher peer.ID, op *Op) {
 	ch, ad := x.chain(publisher), &op.Ad
 	// The cursor does not move between the pieces of an advertisement, and an invalid one may lack all its fields.
@@ -53,6 +53,9 @@ func (x *tx) trackPlace(publisher peer.ID, op *Op) {
 	branches := !ch.Cursor.Defined() || (ad.Provider != "" || ad.Previous.Defined()) && ad.Previous != ch.Cursor
 	if branches && x.listOf == "" && !op.Continues {
 		x.placeAfter(publisher, ad.Previous)
+	}
+	if op.Action == Pass && x.provider(ad.Provider).follows(ad.CID, &applied{}) {
+		x.placeAt(publisher, ad.Provider, ad.CID, &applied{})
 	}
 	if op.Action == Pass && x.provider(ad.Provider).AfterSkip.Position != 0 {
 		x.comeThrough(publisher, ad.CID)
@@ -71,7 +74,7 @@ func (x *tx) trackPlace(publisher peer.ID, op *Op) {
 func (x *tx) placeAfter(publisher peer.ID, previous cid.Cid) {
 	from, _ := x.applied(previous)
 	for _, id := range x.spokenFor(publisher) {
-		if !x.provider(id).AfterSkip.covers(&from) {
+		if x.placeAt(publisher, id, previous, &from); !x.provider(id).AfterSkip.covers(&from) {
 			x.editProvider(id).AfterSkip.drop(publisher)
 		}
 	}

@@ -40,7 +40,7 @@ func (d draft) othersMayHaveLeft(publisher peer.ID) bool {
 
 // absent reports whether a part has served no head to the rebuild. The others are read meanwhile, since one may contain it.
 func (d draft) absent(p *part) bool {
-	return !d.rebuild.Converted && !p.Named && !p.Goal.Chosen && (!d.followed(p.Publisher) || d.live.chain(p.Publisher).Silence > 0)
+	return !d.rebuild.Converted && !p.Named && !p.Older && !p.Goal.Chosen && (!d.followed(p.Publisher) || d.live.chain(p.Publisher).Silence > 0)
 }
 
 // noteReturn starts the rebuilds again that need a publisher's chain after all, and have read a later one in its absence.

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/ipfs/go-cid"
@@ -18,11 +20,6 @@ type catchUp struct {
 	Unheard bool
 	// Awaited means that the index was opened by force meanwhile. Its silence then does not end the wait.
 	Awaited bool
-	// Missed means that it was Unheard when the index was opened without some worker, which may have read it.
-	Missed bool
-	// From is the chain's Sequence in the backup, and Changes are those that it has made since.
-	From    uint64
-	Changes changes
 	// At is when it caught up.
 	At index.Position
 	// Expected is an advertisement that the chain is known to have gone past, until it has again.
@@ -31,8 +28,8 @@ type catchUp struct {
 	Recalled []cid.Cid
 	// Told has a digest of each such note since the last reindex. A worker that restarts tells them again.
 	Told []uint64
-	// Passed has the furthest advertisement that it has gone past of those that each other chain has applied.
-	Passed []lastAd
+	// Accepted is the advertisement at which the operator has last accepted the chain as newer than its provider's others.
+	Accepted cid.Cid
 	// Narrowed means that the policy for one of its providers has become stricter since the backup.
 	Narrowed bool
 	// Doubt says why catching up may have ended otherwise than it did before, or is empty.
@@ -55,13 +52,12 @@ func (u *catchUp) code(c *coder) {
 		text(c, &u.Lost)
 		c.flag(&u.Awaited)
 	}
-	if c.has(sixthEncoding) {
+	if c.has(seventhEncoding) {
 		list(c, &u.Recalled, (*coder).cid)
-		list(c, &u.Passed, record)
 		list(c, &u.Told, number)
-		c.flag(&u.Missed)
-		number(c, &u.From)
-		u.Changes.code(c)
+		c.cid(&u.Accepted)
+	} else if c.has(sixthEncoding) {
+		u.codeSixth(c)
 	}
 }
 
@@ -128,7 +124,8 @@ func (x *tx) stopExpecting(provider peer.ID, ad string) {
 
 // recall takes a worker's note. The chain must come that far again, even if it may not be followed now.
 func (a *Announce) recall(x *tx) *Refusal {
-	u, told := &x.editChain(a.Publisher).CatchUp, shortDigest(encode(a))
+	sum := sha256.Sum256(encodeAs(sixthEncoding, a)) // in one encoding, so that an upgrade makes no note new
+	u, told := &x.editChain(a.Publisher).CatchUp, binary.BigEndian.Uint64(sum[:])
 	if slices.Contains(u.Told, told) { // The operator may have accepted its loss since.
 		return nil
 	}
@@ -144,18 +141,10 @@ func (a *Announce) recall(x *tx) *Refusal {
 		_ = a.take(x) // A refusal has changed nothing.
 		x.expect(a.Publisher, a.Ad)
 	}
-	if forked || !x.passed(a.Ad, a.Publisher) && !x.forgotSinceBackup(a.Publisher) {
+	if forked || !x.passed(a.Ad, a.Publisher) {
 		x.holdLate(a.Publisher)
 	}
 	return nil
-}
-
-// forgotSinceBackup reports whether an advertisement that a chain has passed since the backup may have lost its row.
-func (s *state) forgotSinceBackup(publisher peer.ID) bool {
-	return s.chain(publisher).Walked && slices.ContainsFunc(s.sharingWith(publisher), func(other peer.ID) bool {
-		ch := s.chain(other)
-		return ch.Horizon >= max(ch.CatchUp.From, 1)
-	})
 }
 
 // noteNarrowed marks the chains of a provider whose policy has lost something since the backup.
@@ -185,10 +174,7 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 		u.Expected = cid.Undef
 	}
 	u.Recalled = slices.DeleteFunc(u.Recalled, ad.CID.Equals)
-	if u.UnderWay() && x.listOf == "" {
-		x.notePassed(publisher, ad.Previous)
-	}
-	if x.noteChange(publisher, op); !u.UnderWay() || op.Action == Pass || op.Action == Defer || ad.Invalid != "" {
+	if !u.UnderWay() || ad.Invalid != "" {
 		return
 	}
 	switch op.Action {
@@ -198,49 +184,5 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 		}
 	case SkipMissing:
 		u.noteSkip(ad.CID, ad.Provider != "" && x.alteration(publisher, ad) == AltersNothing)
-	default:
-		p := x.editProvider(ad.Provider)
-		shown := x.shownSinceOpening(ad.Provider) // A doubt would then only hold up the next reindex.
-		if !shown && p.CaughtUpBy != "" && p.CaughtUpBy != publisher && !x.followsLast(publisher, ad) {
-			u.Doubt = unknownOrder(p.CaughtUpBy, ad.Provider)
-		}
-		if rival := x.rival(publisher, op); rival != "" && (u.Missed || u.Behind && !shown) {
-			if u.Doubt = unknownOrder(rival, ad.Provider); u.Missed {
-				x.hold(ad.Provider)
-			}
-		}
-		p.CaughtUpBy, p.CaughtUpWith = publisher, ad.CID
 	}
-}
-
-func unknownOrder(other, provider peer.ID) string {
-	return "it and " + other.String() + " have both advertised for provider " + provider.String() + " since the backup, and their order is not known"
-}
-
-// notePassed is for the advertisement that a chain goes on from.
-func (x *tx) notePassed(publisher peer.ID, ad cid.Cid) {
-	u := &x.chain(publisher).CatchUp
-	if ad != x.chain(publisher).Cursor { // It may be on another branch.
-		u.Passed = nil
-	}
-	if row, found := x.applied(ad); found && row.Publisher != publisher {
-		u.Passed = append(slices.DeleteFunc(u.Passed, func(l lastAd) bool { return l.Publisher == row.Publisher }), lastAd{row.Publisher, ad, row.Sequence, row.Position})
-	}
-}
-
-// followsLast reports whether an advertisement on a publisher's chain is known to be no older than the last with which another has caught its provider up.
-func (s *state) followsLast(publisher peer.ID, ad *Ad) bool {
-	p := s.provider(ad.Provider)
-	if previous, _ := s.row(ad.Previous); previous.Publisher == p.CaughtUpBy {
-		return true
-	} else if s.listOf != "" {
-		return false
-	}
-	last, whole := s.applied(p.CaughtUpWith)
-	if m := s.markFor(p.CaughtUpWith, p.CaughtUpBy); !whole {
-		last.Position, last.Sequence = m.Position, m.Sequence+1
-	}
-	return ad.CID == p.CaughtUpWith || s.settled(p.CaughtUpWith, publisher) || slices.ContainsFunc(s.chain(publisher).CatchUp.Passed, func(l lastAd) bool {
-		return l.Publisher == p.CaughtUpBy && l.Sequence >= last.Sequence && l.At >= last.Position && last.Position != 0
-	})
 }

@@ -15,6 +15,8 @@ const (
 	MayPrecedeSkip
 	// MayExposeGap means that it removes content which may still be in a superseded context.
 	MayExposeGap
+	// MayBeOlder means that it may be older than what another chain has applied, since a restore has lost their order.
+	MayBeOlder
 )
 
 // An Acceptance is the operator's order to apply an advertisement in spite of a doubt.
@@ -35,6 +37,8 @@ func (x *tx) accept(publisher peer.ID, ad cid.Cid) *Refusal {
 	switch {
 	case named && reading.Doubt == MayPrecedeSkip && reading.Blocked == ad && x.mayBeAbandoned(publisher, ad):
 		x.openList(publisher, x.listOf).Blind = 0
+	case named && reading.Doubt == MayBeOlder && reading.Blocked == ad:
+		x.acceptOrder(publisher, ad)
 	case named && reading.Doubt != NoDoubt && reading.Blocked == ad:
 		x.chain(publisher).Accepted = Acceptance{ad, reading.Doubt}
 	case named && reading.Unconfirmed.Defined() && (reading.Unconfirmed == ad || x.heardOf(ad, publisher)):
@@ -68,5 +72,8 @@ func (x *tx) checkHarmless(publisher peer.ID, op *Op) *Refusal {
 	if refusal := x.checkProvisional(publisher, &op.Ad); refusal != nil {
 		return refusal
 	}
-	return x.checkAfterSkip(publisher, &op.Ad)
+	if refusal := x.checkAfterSkip(publisher, &op.Ad); refusal != nil {
+		return refusal
+	}
+	return x.checkAfterRestore(publisher, &op.Ad)
 }

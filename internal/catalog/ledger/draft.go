@@ -38,10 +38,19 @@ func (s *state) ignored(ad cid.Cid, publisher peer.ID) (found bool) {
 // goal returns a part's, with the live cursor as it is now.
 func (d draft) goal(p *part) Goal {
 	goal := p.Goal
-	if goal.Cursor = d.live.chain(p.Publisher).Cursor; !goal.Replaces {
+	switch goal.Cursor = d.live.chain(p.Publisher).Cursor; {
+	case d.goesAhead(p) && !goal.Chosen:
+		goal.Head = d.live.chain(p.Publisher).Head
+	case !goal.Replaces:
 		goal.Head = goal.Cursor
 	}
 	return goal
+}
+
+// goesAhead reports whether a part is to be read beyond the live cursor, which cannot move. The swap then replaces the live chain.
+func (d draft) goesAhead(p *part) bool {
+	live := d.live.chain(p.Publisher)
+	return p.Older && (p.Goal.Replaces || live.Lag > 0)
 }
 
 // caughtUp reports whether the draft has all that a part has to give.
@@ -80,7 +89,7 @@ func (d draft) comesLast(p *part) bool {
 	if d.absent(p) {
 		return true
 	}
-	if p.Named || !live.Cursor.Defined() || live.Tip.Defined() || live.Sequence == 0 && live.Skips > 0 { // pieces make no tip
+	if p.Named || p.Older || !live.Cursor.Defined() || live.Tip.Defined() || live.Sequence == 0 && live.Skips > 0 { // pieces make no tip
 		return false
 	}
 	return d.stuck(p) || !slices.ContainsFunc(d.rebuild.Parts, func(other part) bool {
@@ -114,8 +123,11 @@ func (d draft) unnamed(p *part) string {
 	if !p.Goal.Replaces || len(others) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("publisher %s no longer serves the chain that was applied, which also has content of %s; "+
-		"name those providers too in `hushdex provider reset --forget`", p.Publisher, others)
+	why := "no longer serves the chain that was applied, which"
+	if p.Older {
+		why = "has a chain that must be read anew, and that"
+	}
+	return fmt.Sprintf("publisher %s %s also has content of %s; name those providers too in `hushdex provider reset --forget`", p.Publisher, why, others)
 }
 
 // barred returns why a part is not read, or "".

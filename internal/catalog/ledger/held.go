@@ -73,7 +73,8 @@ func (s *state) shortOf(id peer.ID) (short Problem) {
 func (s *state) mustCatchUp(publisher, id peer.ID) bool {
 	ch := s.chain(publisher)
 	hadRight := s.speaksFor(publisher, id) || ch.CatchUp.Narrowed
-	if publisher != s.provider(id).Publisher && (!hadRight || ch.known() && !ch.Tip.Defined()) {
+	mirror := ch.known() && !ch.Tip.Defined() && (ch.Lag == 0 || s.inOrder(publisher, id))
+	if publisher != s.provider(id).Publisher && (!hadRight || mirror) {
 		return false
 	}
 	return !slices.ContainsFunc(s.served(id), func(other peer.ID) bool {
@@ -90,12 +91,6 @@ func (x *tx) hold(id peer.ID) {
 	}
 }
 
-// shownSinceOpening reports whether a restored provider has been let into answers.
-func (s *state) shownSinceOpening(id peer.ID) bool {
-	r := &s.provider(id).Refill
-	return r.Judged && !r.held()
-}
-
 // holdLate is for a chain that turns out to be short. If the index has been opened, it holds the providers that the opening would have.
 func (x *tx) holdLate(publisher peer.ID) {
 	if x.global.Sweep.Paused { // as it is until the opening
@@ -110,8 +105,12 @@ func (x *tx) holdLate(publisher peer.ID) {
 		return true
 	})
 	for _, id := range providers {
+		if x.hasSeveralPublishers(id) {
+			x.guard(id)
+		}
 		if x.provider(id).Number != 0 {
-			x.hold(id)
+			r := &x.editProvider(id).Refill
+			r.Behind, r.GivenUp = true, false // also if the operator has accepted another loss
 		}
 	}
 }
@@ -146,13 +145,12 @@ func (x *tx) noteOpened() {
 }
 
 // openByForce shows what is back of each provider whose chains have caught up, and holds the others.
-// withoutWorker is whether some worker has not told its notes.
-func (x *tx) openByForce(withoutWorker bool) {
+func (x *tx) openByForce() {
 	x.noteOpened()
 	x.scan(key(chainSpace), "", func(id string, _ []byte) bool {
 		if u := x.chain(peer.ID(id)).CatchUp; (u.Unheard || u.Lost != "") && x.showsAny(peer.ID(id)) {
-			u.Missed = u.Missed || u.Unheard && withoutWorker
-			u.Unheard, u.Lost = u.Missed, "" // the next restore starts without them
+			u.Behind = u.Behind || u.Unheard && x.chain(peer.ID(id)).known()
+			u.Unheard, u.Lost = false, "" // the next restore starts without them
 			x.editChain(peer.ID(id)).CatchUp = u
 		}
 		if x.chain(peer.ID(id)).CatchUp.Behind && x.followed(peer.ID(id)) && x.behind(peer.ID(id)) {

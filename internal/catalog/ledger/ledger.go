@@ -48,6 +48,8 @@ const (
 	OverLimit
 	// InDoubt: the step may undo later advertisements, and the ledger cannot tell.
 	InDoubt
+	// Unordered: the step may be older than another chain's, and a restore has lost their order.
+	Unordered
 )
 
 // A Refusal is the reply to a step that changed nothing.

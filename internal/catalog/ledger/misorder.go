@@ -26,7 +26,9 @@ func (d draft) checkOrder(ad cid.Cid, publisher, id peer.ID) {
 		at = live.Position
 	case !r.Converted:
 		if listed := d.live.listedAt(ad, id); listed != 0 {
-			at = afterAllApplied + listed
+			if at = afterAllApplied + listed; !d.live.inOrder(publisher, id) {
+				r.OrderInDoubt = id
+			}
 		}
 	}
 	if !r.Converted {
@@ -44,7 +46,7 @@ func (d draft) checkOrder(ad cid.Cid, publisher, id peer.ID) {
 		if (later || d.live.provider(id).TookTurns) && !slices.Contains(r.TookTurns, id) {
 			r.TookTurns = append(r.TookTurns, id)
 		}
-		if other.Undated || later && *r.latest(other, id) > afterAllApplied {
+		if other.Undated && (p.Older || !other.Older) || later && *r.latest(other, id) > afterAllApplied {
 			r.OrderInDoubt = id
 		}
 	}

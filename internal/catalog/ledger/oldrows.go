@@ -106,9 +106,20 @@ func (p *provider) readOld(c *coder) {
 	c.cid(&p.AddrsBy)
 	c.cid(&p.ExtendedBy)
 	c.skipNumbers(2)
-	text(c, &p.CaughtUpBy)
+	text(c, new(peer.ID))
 	c.flag(&p.Opaque)
 	c.skipNumbers(4)
 	c.flag(&p.Merged)
 	number(c, &p.UnclassedBytes)
+}
+
+// codeSixth has the fields that the sixth encoding added. Most served to order two chains, and are dropped.
+func (u *catchUp) codeSixth(c *coder) {
+	list(c, &u.Recalled, (*coder).cid)
+	list(c, new([]lastAd), record)
+	list(c, &u.Told, number)
+	c.flag(new(bool))
+	number(c, new(uint64))
+	list(c, new([]uint64), number)
+	c.flag(new(bool))
 }

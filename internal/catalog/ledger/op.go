@@ -96,7 +96,6 @@ func (a *Advance) applyOp(x *tx, reading *Reading, op *Op) *Refusal {
 	if ad.Provider != "" || ad.Previous.Defined() {
 		x.goOnFrom(a.Publisher, ad.Previous)
 	}
-	op = x.unlessOutdated(a.Publisher, op)
 	if x.noteCatchingUp(a.Publisher, op, reason); x.rebuild != nil {
 		draft{x.state}.notePlace(a.Publisher, ad.CID)
 	}
@@ -249,10 +248,7 @@ func (a *Advance) change(x *tx, reading *Reading, op *Op) *Refusal {
 	if op.Continues && op.Action != Supersede && (reading.Partial.Ad != ad.CID || !x.resumable(reading.Partial)) {
 		return refuse(Outdated, "the first pieces of advertisement %s were removed meanwhile", ad.CID)
 	}
-	sequence := x.chain(a.Publisher).Sequence + 1
-	if x.listOf != "" {
-		sequence = x.markFor(ad.CID, a.Publisher).Sequence // it keeps its place in the chain
-	}
+	sequence := x.sequenceOf(a.Publisher, ad.CID)
 	firstOfRun, addrs := x.startsRun(op), x.provider(ad.Provider).Addrs
 	p, refusal := x.effect(a.Publisher, op, sequence)
 	if refusal == nil && firstOfRun {
@@ -289,6 +285,14 @@ func (a *Advance) change(x *tx, reading *Reading, op *Op) *Refusal {
 	}
 	x.recordApplied(a.Publisher, p, op, sequence)
 	return nil
+}
+
+// sequenceOf returns the Sequence that the next advertisement of a reading gets. A listed one keeps its place in the chain.
+func (s *state) sequenceOf(publisher peer.ID, ad cid.Cid) uint64 {
+	if s.listOf != "" {
+		return s.markFor(ad, publisher).Sequence
+	}
+	return s.chain(publisher).Sequence + 1
 }
 
 func (x *tx) startsRun(op *Op) bool {

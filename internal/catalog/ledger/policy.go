@@ -146,8 +146,6 @@ type Order struct {
 	Others         []peer.ID
 	Succession     []peer.ID
 	SmallLimit     SmallLimit
-	// WithoutWorker says, for a Skip with no Peer, that some worker has not told its notes.
-	WithoutWorker bool
 }
 
 func (*Order) kind() uint8 { return orderKind }
@@ -166,8 +164,8 @@ func (o *Order) code(c *coder) {
 	list(c, &o.Others, text)
 	list(c, &o.Succession, text)
 	o.SmallLimit.code(c)
-	if c.has(sixthEncoding) && o.Verb == Skip && o.Peer == "" {
-		c.flag(&o.WithoutWorker)
+	if c.encoding == sixthEncoding && o.Verb == Skip && o.Peer == "" {
+		c.flag(new(true)) // which tells rules 6 that a worker may be missing
 	}
 }
 
@@ -184,7 +182,7 @@ func (o *Order) apply(x *tx) *Refusal {
 	case o.Verb == SetOnMissing:
 		return x.setOnMissing(o.Peer, o.OnMissing)
 	case o.Verb == Skip && o.Peer == "":
-		x.openByForce(o.WithoutWorker)
+		x.openByForce()
 		return nil
 	case o.Verb == Open:
 		x.noteOpened()
@@ -243,6 +241,7 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 			concerned = append(concerned, x.sharingWith(o.Publisher)...)
 			policy.Revoked = slices.DeleteFunc(policy.Revoked, func(id peer.ID) bool { return id == o.Publisher })
 			x.set(right)
+			x.guardIfRepeated(o.Publisher, o.Peer)
 		}
 	case o.Verb == RevokePublisher:
 		// The provider's own key keeps its right, but nothing waits for its chain any more.

@@ -57,9 +57,6 @@ type provider struct {
 	TookTurns bool
 	// AddrsBy and ExtendedBy are the advertisements that gave Addrs and Extended.
 	AddrsBy, ExtendedBy cid.Cid
-	// CaughtUpBy is the last publisher that advertised for it while catching up after a restore, and CaughtUpWith that advertisement.
-	CaughtUpBy   peer.ID
-	CaughtUpWith cid.Cid
 	// Opaque is set once a context of it has had metadata that cannot be read to its end.
 	Opaque bool
 	// Merged is set until a refresh has classed again the contexts that may share a class under earlier rules only.
@@ -67,6 +64,7 @@ type provider struct {
 	// UnclassedBytes is the sum of its contexts'.
 	UnclassedBytes uint64
 	AfterSkip      afterSkip
+	AfterRestore   afterRestore
 	// Rebuild is the one under way for it, or 0. SwappedAt is when one last ended, or 0.
 	Rebuild   RebuildID
 	SwappedAt index.Position
@@ -112,7 +110,11 @@ func (p *provider) code(c *coder) {
 	c.flag(&p.TookTurns)
 	c.cid(&p.AddrsBy)
 	c.cid(&p.ExtendedBy)
-	text(c, &p.CaughtUpBy)
+	if c.has(seventhEncoding) {
+		p.AfterRestore.code(c)
+	} else {
+		text(c, new(peer.ID))
+	}
 	c.flag(&p.Opaque)
 	c.flag(&p.Merged)
 	number(c, &p.UnclassedBytes)
@@ -125,7 +127,9 @@ func (p *provider) code(c *coder) {
 	list(c, &p.Guessed, text)
 	if c.has(sixthEncoding) {
 		p.Lacking.code(c)
-		c.cid(&p.CaughtUpWith)
+		if !c.has(seventhEncoding) {
+			c.cid(new(cid.Cid))
+		}
 	}
 }
 

@@ -52,7 +52,9 @@ func (r *rebuild) code(c *coder) {
 type part struct {
 	Publisher peer.ID
 	// Named means that the operator has given it its place in the order.
-	Named   bool
+	Named bool
+	// Older means that its chain waited for its order when the operator ordered the rebuild. It is read first, and as far as it has been followed.
+	Older   bool
 	Goal    Goal
 	Checked headCheck
 	// Latest is, for each of the rebuild's Providers, the last position at which a live chain applied something of it that this part has applied.
@@ -71,6 +73,9 @@ func (p *part) code(c *coder) {
 	list(c, &p.Latest, number)
 	c.flag(&p.Undated)
 	number(c, &p.Place)
+	if c.has(seventhEncoding) {
+		c.flag(&p.Older)
+	}
 }
 
 // A Goal says how far a rebuild reads one chain.
@@ -178,6 +183,7 @@ func (x *tx) orderRebuild(providers []peer.ID, accepted bool) *Refusal {
 		x.startRebuild(r)
 		x.countForgets(r, 1)
 	}
+	r = x.putWaitingFirst(r)
 	r.Accepted = r.Accepted || accepted
 	x.saveRebuild(r)
 	x.swapIfReady(r)
@@ -285,7 +291,7 @@ func (x *tx) restartRebuild(r *rebuild) *rebuild {
 	x.discardRebuild(r)
 	next := &rebuild{Providers: r.Providers, Without: r.Without, Accepted: r.Accepted, Converted: r.Converted}
 	for _, p := range r.Parts {
-		next.Parts = append(next.Parts, part{Publisher: p.Publisher, Named: p.Named})
+		next.Parts = append(next.Parts, part{Publisher: p.Publisher, Named: p.Named, Older: p.Older})
 	}
 	x.startRebuild(next)
 	return next

@@ -50,7 +50,7 @@ func (s *state) providerShortfall(id peer.ID) *Shortfall {
 func (s *state) behind(publisher peer.ID) bool {
 	ch, barred := s.chain(publisher), s.barred(publisher, false)
 	// A restore by release 92966d8 leaves a chain nothing but the addresses that have served it.
-	unread := ch.CatchUp.Behind || ch.restarting() || len(s.openLists(publisher)) > 0 || len(ch.Addrs) > 0 && (ch.Drained == 0 || !ch.known())
+	unread := ch.CatchUp.Behind || ch.CatchUp.Unheard && ch.known() || ch.restarting() || len(s.openLists(publisher)) > 0 || len(ch.Addrs) > 0 && (ch.Drained == 0 || !ch.known())
 	return unread && ch.Presence != Silent && (barred == "" || ch.Waiting != barred)
 }
 
@@ -73,7 +73,7 @@ func (s *state) chainShortfall(publisher peer.ID) *Shortfall {
 		f.Reason = u.Doubted()
 		return f
 	}
-	if problem := ch.Problem(); f.Reason != "" && problem.State != "" {
+	if problem := (&Publisher{Chain: *ch, Lists: s.openLists(publisher)}).Problem(); f.Reason != "" && problem.State != "" {
 		f.Reason += ": " + problem.Reason
 	}
 	return f

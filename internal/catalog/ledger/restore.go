@@ -34,8 +34,7 @@ func ForgetIngested(t table.Writer) error {
 		ch := x.editChain(peer.ID(publisher))
 		x.dropSpentAnnounces(peer.ID(publisher))
 		ch.CatchUp.Behind = ch.CatchUp.Behind || ch.known() || len(ch.Addrs) > 0
-		ch.Token, ch.Partial, ch.Drained, ch.ListClosedAt, ch.CatchUp.Passed, ch.CatchUp.Told = Token{}, Partial{}, 0, 0, nil, nil
-		ch.CatchUp.From, ch.CatchUp.Changes = ch.Sequence, changes{}
+		ch.Token, ch.Partial, ch.Drained, ch.ListClosedAt, ch.CatchUp.Told = Token{}, Partial{}, 0, 0, nil
 		for _, l := range x.openLists(peer.ID(publisher)) {
 			x.readList(peer.ID(publisher), l.Provider, false)
 		}
@@ -58,7 +57,7 @@ func ForgetIngested(t table.Writer) error {
 			p.Refill.Unsent = true
 			x.startDropping(p)
 			p.StillShown = false
-			p.Refill.Restored, p.Refill.Judged, p.CaughtUpBy = true, false, ""
+			p.Refill.Restored, p.Refill.Judged = true, false
 		}
 		return true
 	})
@@ -125,8 +124,9 @@ func (x *tx) keepChains(newer *state) {
 	})
 }
 
-// awaitUnheard marks the publishers that the policy allows, and of which no chain is known.
+// awaitUnheard marks the publishers that the policy allows, and of which no chain is known. Any of them may have spoken since the backup.
 func (x *tx) awaitUnheard() {
+	x.guardAll()
 	x.scan(key(policySpace), "", func(id string, _ []byte) bool {
 		for _, publisher := range x.everSpeakers(peer.ID(id)) {
 			if !x.chain(publisher).CatchUp.Behind {

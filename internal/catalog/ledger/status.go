@@ -272,6 +272,9 @@ func (s *state) providerStatus(id peer.ID, published, acknowledged index.Positio
 		status.Problem = problem
 	}
 	for _, publisher := range s.speakers(id) {
+		if other := s.chain(publisher); s.waitsForOrder(&other.Reading, publisher, id) {
+			status.Problem = Problem{Waiting, "publisher " + publisher.String() + " waits: " + other.Waiting, other.WaitingSince}
+		}
 		if l := s.openList(publisher, id); l != nil && (l.Lag > 0 || publisher == p.Publisher) {
 			if status.Lag += max(l.Lag, 1); l.Waiting != "" {
 				status.Problem = Problem{Waiting, l.Waiting, l.WaitingSince}

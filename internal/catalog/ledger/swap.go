@@ -87,7 +87,13 @@ func (x *tx) swapProvider(id peer.ID, d draft) {
 	}
 	// The draft has come only as far as the live chains, so what a restore holds back stays so.
 	p.Refill = refill{Restored: old.Refill.Restored, Judged: old.Refill.Judged && p.Number != 0, Behind: old.Refill.Behind, GivenUp: old.Refill.Behind && old.Refill.GivenUp}
-	if p.CaughtUpBy, p.CaughtUpWith = old.CaughtUpBy, old.CaughtUpWith; old.Erased || old.Refill.pending() {
+	p.AfterRestore = old.AfterRestore
+	if p.AfterRestore.Current = old.current(); len(old.current()) > 0 {
+		if _, kept := d.applied(old.current()[0].Ad); !kept {
+			p.AfterRestore.Current = nil // the draft's latest takes its place
+		}
+	}
+	if old.Erased || old.Refill.pending() {
 		p.Refill.WholeAt = x.at
 	}
 	if old.Number == 0 && p.Number != 0 {
@@ -127,8 +133,10 @@ func (x *tx) swapChain(d draft, p *part) {
 		x.dropLists(publisher)
 		ch.Cursor, ch.Partial, ch.Epoch, ch.Ads, ch.Restart = p.Goal.Head, Partial{}, read.Epoch, read.Ads, restart{}
 		ch.Progress = Progress{Addrs: ch.Addrs, Copies: ch.Copies, ManyAddrs: ch.ManyAddrs, Head: p.Goal.Head, Served: ch.Served, Presence: ch.Presence, Silence: ch.Silence}
-		ch.Gaps, ch.OldRejections, ch.CatchUp.Expected, ch.Forgotten, ch.AcceptedHead = false, false, cid.Undef, 0, cid.Undef
-		ch.CatchUp.Recalled = nil
+		ch.Gaps, ch.OldRejections, ch.Forgotten, ch.AcceptedHead = false, false, 0, cid.Undef
+		if !p.Older { // which may yet come further
+			ch.CatchUp.Expected, ch.CatchUp.Recalled = cid.Undef, nil
+		}
 	}
 	ch.Gaps = ch.Gaps || read.Gaps
 	for _, id := range x.spokenFor(publisher) {

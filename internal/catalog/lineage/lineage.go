@@ -52,6 +52,12 @@ func Read(t table.Reader) (v Lineage, err error) {
 	return v.at(&s), err
 }
 
+// Refounded reports whether a table comes from a reindex, or from going back in time.
+func Refounded(t table.Reader) bool {
+	_, found := t.Get(lineageKey)
+	return found
+}
+
 // at completes the lineage of a row.
 func (v Lineage) at(s *logstate.State) Lineage {
 	return Lineage{cmp.Or(v.Origin, s.Cluster), v.Refoundings, max(v.Head, s.Head), cmp.Or(s.Cluster, v.Cluster), v.ancestors, v.originals, v.orders}

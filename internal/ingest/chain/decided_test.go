@@ -103,11 +103,11 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 				}
 				if heads[s] = append(heads[s], s.head); lost {
 					s.publishFor(p.id, ledger.Ad{}) // or a mirror could still apply it in order
-					_ = s.try()
+					_ = s.tryAsNewer()
 					delete(w.failing, ad.Entries)
 				}
 			}
-			if err := s.try(); err != nil {
+			if err := s.tryAsNewer(); err != nil {
 				t.Fatal(err)
 			}
 			changing = nil
@@ -153,7 +153,7 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 				if rapid.Bool().Draw(t, "the mirror is first") {
 					_ = mirror.round()
 				}
-				shared.sync()
+				shared.syncAsNewer()
 				changing = nil
 			},
 			"refill": func(t *rapid.T) {
@@ -165,11 +165,11 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 		for _, p := range tenants {
 			changing, p.denied = p, false
 			w.setStanding(p.id, ledger.Allowed)
-			shared.sync()
-			p.own.sync()
+			shared.syncAsNewer()
+			p.own.syncAsNewer()
 			if mirror.head.Defined() {
 				mirror.head = shared.head
-				mirror.sync()
+				mirror.syncAsNewer()
 			}
 			changing = nil
 			if strings.Contains(w.provider(p.id).Problem.Reason, "is in doubt") { // which after a reindex takes the operator's word

@@ -13,16 +13,19 @@ func doubtOf(err error) ledger.Doubt {
 	if errors.Is(err, errExposes) {
 		return ledger.MayExposeGap
 	}
-	if refusal, refused := errors.AsType[*ledger.Refusal](err); refused && refusal.Cause == ledger.InDoubt {
+	switch refusal, refused := errors.AsType[*ledger.Refusal](err); {
+	case refused && refusal.Cause == ledger.InDoubt:
 		return ledger.MayPrecedeSkip
+	case refused && refusal.Cause == ledger.Unordered:
+		return ledger.MayBeOlder
 	}
 	return ledger.NoDoubt
 }
 
-// dropDoubtedBacklog makes a chain that may precede a skip walk again, once for each head. Only a walk
-// from the head can find an advertisement that was applied after the skip, and so reject those before it.
+// dropDoubtedBacklog makes a chain that may be older than what is applied walk again, once for each head.
+// Only a walk from the head can find an advertisement that was applied later, and so reject those before it.
 func (r *round) dropDoubtedBacklog(head cid.Cid) {
-	if r.progress.Doubt != ledger.MayPrecedeSkip {
+	if r.progress.Doubt != ledger.MayPrecedeSkip && r.progress.Doubt != ledger.MayBeOlder {
 		r.doubtedHead = cid.Undef
 	} else if r.doubtedHead != head {
 		r.doubtedHead = head

@@ -86,14 +86,14 @@ var shortChains = map[string]func(r *restoral) (mend func()){
 		r.other.sync()
 		r.other.down = true
 		r.restore()
-		return func() { r.other.down = false }
+		return func() { r.other.down = false; r.other.wantUnordered(); r.other.acceptOrder() }
 	},
 	"a publisher that only a worker knows has not announced": func(r *restoral) func() {
 		r.restore()
 		r.other.publishFor(r.p.id, removing("gone"))
 		r.order(ledger.Order{Verb: ledger.Await, Peer: r.other.id})
 		r.sweep()
-		return func() { r.other.sync() }
+		return func() { r.other.wantUnordered(); r.other.acceptOrder() }
 	},
 }
 
@@ -212,7 +212,9 @@ func TestAProviderStaysOutUntilWhatAWiderPolicyLetInIsBack(t *testing.T) {
 	r.wantFound(1)
 	wantText(t, r.provider(r.p.id).Problem.Reason, "accept-rollback")
 	clear(r.failing)
-	r.other.sync()
+	r.other.wantUnordered()
+	r.wantShown()
+	r.other.acceptOrder()
 	r.wantFound(1)
 	r.wantFound(3, "x=m@")
 }
@@ -260,8 +262,9 @@ func TestDroppingASilentPublisherEndsNoDoubtAboutItsChain(t *testing.T) {
 		r.p.sync()
 		r.wantFound(1)
 		wantText(t, r.provider(r.p.id).Problem.Reason, "accept-rollback")
-		r.other.sync()
+		r.other.syncAsNewer()
 		r.wantWhole()
+		r.wantShown()
 	}
 }
 

@@ -119,6 +119,10 @@ func (r *round) hasLeft(goal ledger.Goal) bool {
 
 func (r *round) chooseGoal(live *round, inUse cid.Cid) (ledger.Goal, error) {
 	goal, announced := ledger.Goal{Chosen: true, Cursor: r.chain.Goal.Cursor, InUse: inUse}, lastAnnounced(&live.chain)
+	if r.chain.GoesAhead {
+		goal.Replaces, goal.Head = true, live.progress.Head
+		return goal, nil
+	}
 	if inUse == goal.Cursor {
 		return goal, nil
 	}

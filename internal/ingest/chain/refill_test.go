@@ -360,16 +360,18 @@ func TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup(t *testing.T) {
 		// during changes what the publishers serve after the restore.
 		during func(p, other *source)
 		want   string
+		// accepted means that the other chain waits for the operator's word on its order.
+		accepted bool
 	}{
 		"a later publisher": {after: func(_, other *source) { other.add("b", "m", 2); other.sync() }},
 		"a later publisher that is down": {
-			func(_, other *source) { other.add("b", "m", 2); other.sync() }, func(_, other *source) { other.down = true }, "has not been read to its head",
+			after: func(_, other *source) { other.add("b", "m", 2); other.sync() }, during: func(_, other *source) { other.down = true }, want: "has not been read to its head",
 		},
 		"a later removal by another publisher": {after: func(p, other *source) {
 			p.allowPublisher(p.id, other.id)
 			other.publishFor(p.id, removing("a"))
 			other.sync()
-		}},
+		}, accepted: true},
 		"an allowed provider without a chain": {
 			after: func(p, other *source) {
 				p.order(ledger.Order{Verb: ledger.SetStanding, Peer: other.id, Standing: ledger.Allowed})
@@ -377,7 +379,7 @@ func TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup(t *testing.T) {
 		},
 		"an allowed publisher without a chain": {after: func(p, other *source) { p.allowPublisher(p.id, other.id) }, want: "it may publish for"},
 		"a stale copy": {
-			func(p, _ *source) { p.remove("a"); p.sync() }, func(p, _ *source) { p.head = p.ads[p.head].previous }, "its chain had reached",
+			after: func(p, _ *source) { p.remove("a"); p.sync() }, during: func(p, _ *source) { p.head = p.ads[p.head].previous }, want: "its chain had reached",
 		},
 		"a later fork": {after: func(p, _ *source) {
 			base := p.head
@@ -391,7 +393,7 @@ func TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup(t *testing.T) {
 			p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
 			p.sync()
 		}, want: "undoes a rebuild"},
-		"an empty head": {func(_, _ *source) {}, func(p, _ *source) { p.head = p.ads[p.head].previous }, "its chain is empty"},
+		"an empty head": {after: func(_, _ *source) {}, during: func(p, _ *source) { p.head = p.ads[p.head].previous }, want: "its chain is empty"},
 		"a signer that was revoked later": {after: func(p, _ *source) {
 			p.allowPublisher(p.id, signer)
 			p.publish(ledger.Ad{ContextID: []byte("a"), Remove: true, Signer: signer})
@@ -428,6 +430,11 @@ func TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup(t *testing.T) {
 			for _, s := range []*source{p, other} {
 				s.restart()
 				_ = s.settle()
+			}
+			if test.accepted {
+				other.wantUnordered()
+				wantText(t, w.shortfalls(), "their order is not known")
+				other.acceptOrder()
 			}
 			if test.want != "" {
 				wantText(t, w.shortfalls(), test.want)

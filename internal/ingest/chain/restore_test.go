@@ -57,6 +57,8 @@ func TestARestoreKeepsWhatAWiderPolicyLetIn(t *testing.T) {
 		r.other.sync()
 		before := r.answers(3)
 		r.restore()
+		wantText(t, r.shortfalls(), "their order is not known")
+		r.other.acceptOrder()
 		if r.wantWhole(); slices.Equal(rejected, before) || !slices.Equal(before, r.answers(3)) {
 			t.Fatalf("lookups gave %q, then %q, and now give %q", rejected, before, r.answers(3))
 		}
@@ -93,7 +95,7 @@ func TestAPublisherThatTheOrdersOnlyAllowIsOrderedToo(t *testing.T) {
 	r.p.remove("b") // after the addition below, which the index hears of late
 	r.restore()
 	r.other.publishFor(r.p.id, r.p.adding("b", "m", 2))
-	r.other.sync()
+	r.other.wantUnordered()
 	wantText(t, r.shortfalls(), "their order is not known")
 }
 

@@ -57,8 +57,12 @@ func TestAnUpgradeFinishesWhatAnEarlierReleaseBegan(t *testing.T) {
 							t.Fatalf("lookups give %v on the way to %v", shown, want)
 						}
 					})
-					p.syncAll()
-					if p.wantShown(want...); reindex && name != "forgetting two publishers" { // whose order that release had forgotten
+					if p.syncAll(); reindex && name == "forgetting two publishers" { // whose order that release had forgotten
+						p.wantUnordered()
+						p.acceptOrder()
+						p.syncAll()
+					}
+					if p.wantShown(want...); reindex {
 						p.wantWhole()
 					}
 					p.wantNoRebuild()

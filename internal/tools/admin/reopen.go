@@ -52,7 +52,7 @@ func CheckReindexed(ctx context.Context, catalog *control.Client, force, acceptR
 	case !force:
 		return 0, fmt.Errorf("the content of some providers is not back yet, as listed above, such as that of %s; wait, or open without it with --force", missing[0].Peer)
 	}
-	return openByForce(ctx, c, unknown, len(workers.IngestedUnknown) > 0, out)
+	return openByForce(ctx, c, unknown, out)
 }
 
 // awaitWorkersNotes returns the roster once every running worker has given its notes, which even a forced opening must heed.
@@ -72,13 +72,13 @@ func awaitWorkersNotes(ctx context.Context, catalog *control.Client) (control.Ro
 }
 
 // openByForce lets into answers what is back of each provider whose chains have caught up, and names the others.
-func openByForce(ctx context.Context, c ledger.Client, unknown []ledger.Shortfall, withoutWorker bool, out io.Writer) (index.Position, error) {
+func openByForce(ctx context.Context, c ledger.Client, unknown []ledger.Shortfall, out io.Writer) (index.Position, error) {
 	for _, f := range unknown {
 		if _, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Await, Peer: f.Peer})(ctx); err != nil {
 			return 0, err
 		}
 	}
-	at, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Skip, WithoutWorker: withoutWorker})(ctx)
+	at, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Skip})(ctx)
 	if err != nil {
 		return 0, err
 	}

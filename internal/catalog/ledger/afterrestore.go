@@ -1,0 +1,171 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
+)
+
+// Only the log says in which order two chains spoke for one provider, and a restore loses the end of the log. Nothing shows later whether
+// a chain still has advertisements from before the restore, since an old address serves what looks like a whole chain. So a restore
+// guards each provider that has several publishers, for good: a chain may change it only if it has applied, or come through, its latest
+// advertisement. Any other waits for the operator. journal/order-after-a-restore.md has the designs that failed.
+
+// afterRestore says which chains may change a provider.
+type afterRestore struct {
+	Guarded bool
+	// Current has the provider's latest advertisement on the chain that applied it, and then on each that has come through it.
+	// A chain's rows from that Sequence on follow it. It is kept once the provider has several publishers, ready for a restore.
+	Current []lastAd
+	// Accepted are the publishers whose chains the operator has taken for newer, since the last restore.
+	Accepted []peer.ID
+}
+
+func (a *afterRestore) code(c *coder) {
+	c.flag(&a.Guarded)
+	list(c, &a.Current, record)
+	list(c, &a.Accepted, text)
+}
+
+// current returns AfterRestore.Current, also if that has not been kept.
+func (p *provider) current() []lastAd {
+	if len(p.AfterRestore.Current) > 0 || p.Publisher == "" {
+		return p.AfterRestore.Current
+	}
+	last := p.furthestOn(p.Publisher)
+	last.Publisher = p.Publisher
+	return []lastAd{last}
+}
+
+func (s *state) hasSeveralPublishers(id peer.ID) bool {
+	return len(s.policy(id).Publishers)+len(s.policy(id).Revoked) > 0
+}
+
+// GuardOrder guards the providers of a restored table that have had several publishers, and others that are known to get them.
+func GuardOrder(t table.Writer, others []peer.ID) {
+	x := restoring(t)
+	x.guardAll()
+	for _, id := range others {
+		x.guard(id)
+	}
+	x.commit()
+}
+
+// guardAll is for a restore. The operator's acceptances were about other advertisements than those that it has lost.
+func (x *tx) guardAll() {
+	x.scan(key(policySpace), "", func(name string, _ []byte) bool {
+		if id := peer.ID(name); x.hasSeveralPublishers(id) {
+			x.guard(id)
+			x.provider(id).AfterRestore.Accepted = nil
+			for _, publisher := range x.everSpeakers(id) {
+				if x.chain(publisher).CatchUp.Accepted.Defined() {
+					x.editChain(publisher).CatchUp.Accepted = cid.Undef
+				}
+			}
+		}
+		return true
+	})
+}
+
+func (x *tx) guard(id peer.ID) { x.editProvider(id).AfterRestore.Guarded = true }
+
+// guardIfRepeated is for a publisher that has just been allowed. The order may repeat one that a restore has lost.
+func (x *tx) guardIfRepeated(publisher, id peer.ID) {
+	u := &x.chain(publisher).CatchUp
+	if x.global.Sweep.Paused || u.Behind || u.At != 0 && x.listsAny(publisher, id, 0) {
+		x.guard(id)
+	}
+}
+
+// inOrder reports whether a publisher's chain is known to be no older than what a provider has, or the operator has said so.
+func (s *state) inOrder(publisher, id peer.ID) bool {
+	p := s.provider(id)
+	if !p.AfterRestore.Guarded || len(p.current()) == 0 || slices.Contains(p.AfterRestore.Accepted, publisher) {
+		return true
+	}
+	latest, named := p.current()[0], s.policy(id).Succession
+	succeeds := p.furthestOn(publisher).Publisher == "" && slices.Contains(named[:max(slices.Index(named, publisher), 0)], latest.Publisher)
+	return succeeds || s.settled(latest.Ad, publisher) || slices.ContainsFunc(p.current(), func(l lastAd) bool { return l.Publisher == publisher })
+}
+
+// waitsForOrder reports whether a reading of a publisher's chain waits for the operator's word, which it needs for this provider.
+func (s *state) waitsForOrder(r *Reading, publisher, id peer.ID) bool {
+	return r.Doubt == MayBeOlder && !s.inOrder(publisher, id)
+}
+
+// follows reports whether an advertisement, which may have this row, is the provider's latest or is known to come after it.
+func (p *provider) follows(ad cid.Cid, row *applied) bool {
+	return ad.Defined() && slices.ContainsFunc(p.current(), func(l lastAd) bool {
+		return l.Ad == ad || l.Publisher == row.Publisher && l.Sequence != 0 && row.place() >= l.Sequence
+	})
+}
+
+// placeAt notes that a publisher's chain has come to an advertisement, and so may have come through a provider's latest, or left it.
+func (x *tx) placeAt(publisher, id peer.ID, ad cid.Cid, row *applied) {
+	if x.rebuild != nil || !x.hasSeveralPublishers(id) || !slices.Contains(x.everSpeakers(id), publisher) {
+		return
+	}
+	current := slices.Clone(x.provider(id).current())
+	switch i, follows := slices.IndexFunc(current, func(l lastAd) bool { return l.Publisher == publisher }), x.provider(id).follows(ad, row); {
+	case i < 0 && follows:
+		x.editProvider(id).AfterRestore.Current = append(current, lastAd{Publisher: publisher, Ad: current[0].Ad, Sequence: x.chain(publisher).Sequence + 1})
+	case i > 0 && !follows:
+		x.editProvider(id).AfterRestore.Current = slices.Delete(current, i, i+1)
+	}
+}
+
+// checkAfterRestore is for an advertisement that is about to have its effect.
+func (x *tx) checkAfterRestore(publisher peer.ID, ad *Ad) *Refusal {
+	if x.rebuild != nil || !x.hasSeveralPublishers(ad.Provider) {
+		return nil
+	}
+	p, ch := x.editProvider(ad.Provider), x.chain(publisher)
+	if !x.inOrder(publisher, ad.Provider) {
+		previous, _ := x.applied(ad.Previous)
+		switch latest := p.current()[0]; {
+		case ch.CatchUp.Accepted == ad.CID:
+			p.AfterRestore.Accepted = append(p.AfterRestore.Accepted, publisher)
+		case ad.CID != latest.Ad && !p.follows(ad.Previous, &previous): // another chain may have begun this same advertisement
+			return refuse(Unordered, "this chain and that of %s have both advertised for provider %s, and since a restore their order is not known; "+
+				"if this one is newer, run `hushdex provider accept %s`; if it is older, run `hushdex provider reset --forget %[2]s`", latest.Publisher, ad.Provider, publisher)
+		}
+	}
+	p.AfterRestore.Current = []lastAd{{Publisher: publisher, Ad: ad.CID, Sequence: x.sequenceOf(publisher, ad.CID)}}
+	return nil
+}
+
+// acceptOrder is the operator's word that a chain which waits at ad is the newer one. It overrules an earlier word to rebuild with that chain first.
+func (x *tx) acceptOrder(publisher peer.ID, ad cid.Cid) {
+	x.chain(publisher).CatchUp.Accepted = ad
+	for _, r := range x.rebuildsReading(publisher) {
+		if r.part(publisher).Older {
+			r.Parts = nil
+			x.restartRebuild(r)
+		}
+	}
+}
+
+// putWaitingFirst is for the operator's order to rebuild, which says that the chains that wait are the older ones.
+func (x *tx) putWaitingFirst(r *rebuild) *rebuild {
+	var older, others []part
+	for _, p := range r.Parts {
+		waits := slices.ContainsFunc(r.Providers, func(id peer.ID) bool {
+			l := x.openList(p.Publisher, id)
+			return x.waitsForOrder(&x.chain(p.Publisher).Reading, p.Publisher, id) || l != nil && x.waitsForOrder(&l.Reading, p.Publisher, id)
+		})
+		if waits && !p.Older {
+			p.Older = true
+			older = append(older, p)
+		} else {
+			others = append(others, p)
+		}
+	}
+	if len(older) == 0 {
+		return r
+	}
+	r.Parts = append(older, others...)
+	return x.restartRebuild(r)
+}
