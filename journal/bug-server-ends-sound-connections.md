@@ -12,6 +12,8 @@
 
 **Fix.** The socket says whether the server is waiting for the client, and only that time counts. Out of descriptors, only quiet connections are closed. At the limit, new connections wait unless one is idle, or an address has over eight. Such an address loses its idle connections first, then those that have had an answer, on which clients repeat a GET, and its first requests last.
 
+**A fourth cause,** found later by noting each failed request's error. One run in four gave 85 "nobody", all from resets of connections that had had no answer. A starved client takes over a second between its dial and its request, so the connection counted as idle, and went first. Such a connection now goes after all of its address's that have had an answer. Four runs then had no failed request, with 5,600 to 6,800 connections closed in each. That is too few runs to show a rate, and the test pins the order.
+
 **What is left.** One address that fills the server with first requests still loses some. Making it wait would stall the listener for everyone, since the kernel has one queue for all addresses.
 
 **Cost.** One system call for each connection, each time that a full server makes room.

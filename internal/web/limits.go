@@ -127,10 +127,12 @@ func (cs *connections) close() {
 type loss int
 
 const (
-	// nothing is lost with a connection for whose client the server waits.
+	// nothing is lost with a connection that has had an answer, and for whose client the server waits.
 	nothing loss = iota
 	// A laterRequest follows an answer. Clients expect such a connection to close at any time, and repeat a GET (RFC 9112, section 9.3.1).
 	laterRequest
+	// A connection that has been silent since it opened may be a slow client's, which would not repeat its first request.
+	possibleRequest
 	// A connection that has just opened is likely to have its first request on the way.
 	likelyRequest
 	firstRequest
@@ -142,10 +144,12 @@ func (c *Conn) loss(now time.Time) loss {
 		return laterRequest
 	case waits:
 		return firstRequest
-	case !served && c.unused(now) < quietAfter:
+	case served:
+		return nothing
+	case c.unused(now) < quietAfter:
 		return likelyRequest
 	}
-	return nothing
+	return possibleRequest
 }
 
 // A candidate is a connection that may be closed to make room.
@@ -161,11 +165,14 @@ func (a candidate) compare(b candidate) int {
 	return cmp.Or(cmp.Compare(a.loss, b.loss), cmp.Compare(b.unused, a.unused))
 }
 
+// idle reports whether the server has been waiting for the client.
+func (a candidate) idle() bool { return a.loss == nothing || a.loss == possibleRequest }
+
 // quiet lets a connection go that is not in use.
-func (a candidate) quiet() bool { return a.loss == nothing && a.unused >= quietAfter }
+func (a candidate) quiet() bool { return a.idle() && a.unused >= quietAfter }
 
 // dispensable lets one go under a request only if its address has many, since that could otherwise shut all others out.
-func (a candidate) dispensable() bool { return a.loss == nothing || a.dearer >= fewConnections }
+func (a candidate) dispensable() bool { return a.idle() || a.dearer >= fewConnections }
 
 // closeIdlest closes up to a hundredth of the connections: those that may go and are missed least, from the addresses that have the most.
 func (cs *connections) closeIdlest(mayGo func(candidate) bool) {

@@ -85,3 +85,18 @@ func TestTheServersOwnDelayDoesNotCountAgainstARequest(t *testing.T) {
 		c.want(t, "3:204|end|1:200|POST /p? body|end")
 	})
 }
+
+// A client repeats a request only on a connection that has had an answer.
+func TestAFullServerWaitsForASlowClientsFirstRequestWhileItsAddressHasOtherConnections(t *testing.T) {
+	run(t, false, func(_ *testing.T, s *testServer) {
+		s.conns.limit = 50
+		slow := s.dial()
+		time.Sleep(2 * quietAfter)
+		for range s.conns.limit + 20 {
+			c := s.dial()
+			c.send(get("/p")).want(200, "GET /p? ")
+			c.send(get("/after?5000"))
+		}
+		slow.send(get("/p")).want(200, "GET /p? ")
+	})
+}
