@@ -58,7 +58,7 @@ idle connections without naming the last stream. Resetting a stream after a 413,
 
 **Left as it is.** A flood of pings from a client that does not read is bounded only by the memory of all, and is then the first
 to be closed. A limit of its own would be a second mechanism. A panic in a handler of net/http is a 500, as it was. One on the lookup path stops the
-process, since it may hold the queue's state. The fast paths send no `Date`: their answers may not be stored, or give their own age.
+process, since it may hold the queue's state. The fast paths send no `Date`: their answers may not be stored, or give their own age. (They now copy one that is encoded once a second, since RFC 9110 requires it.)
 
 ## The gateway
 

@@ -7,12 +7,14 @@ import (
 	"io"
 	"iter"
 	"net"
+	"net/http"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/hushdex/hushdex/internal/platform/contain"
 )
@@ -20,7 +22,12 @@ import (
 // maxStrayLines is how many empty lines are skipped between requests. More count towards the size and the time of the next header.
 const maxStrayLines = 4
 
-var errFraming = errors.New("the request could be framed in more than one way")
+var (
+	errFraming    = errors.New("the request could be framed in more than one way")
+	errHost       = errors.New("the request's Host is no host")
+	errVersion    = errors.New("the request is not of HTTP/1")
+	errLongTarget = errors.New("the request's first line is too long")
+)
 
 // An http1Conn serves HTTP/1.1, and is the Response to its one request at a time.
 type http1Conn struct {
@@ -41,8 +48,8 @@ type http1Request struct {
 	conn   *http1Conn
 	in     *bufio.Reader
 	parsed fasthttp.Request
-	// method, target and value, of the last field asked for, are often the same in the next request.
-	method, target, value string
+	// method, target, host and value, of the last field asked for, are often the same in the next request.
+	method, target, host, value string
 }
 
 var http1Requests = sync.Pool{New: func() any { return &http1Request{in: bufio.NewReaderSize(nil, maxHeader)} }}
@@ -142,6 +149,10 @@ func (c *http1Conn) refuse(err error) (answered bool) {
 	switch {
 	case gone || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
 		return false
+	case errors.Is(err, errVersion):
+		c.server.fail(c, http.StatusHTTPVersionNotSupported, "This connection speaks HTTP/1.1.")
+	case errors.Is(err, errLongTarget):
+		c.server.failLongTarget(c)
 	case errors.Is(err, bufio.ErrBufferFull):
 		c.server.failLongHeader(c)
 	case errors.Is(err, fasthttp.ErrBodyTooLarge):
@@ -166,6 +177,10 @@ func (r *http1Request) read() (err error) {
 	size := h.ContentLength()
 	chunked := size == -1
 	switch {
+	case !h.IsHTTP11() && !bytes.HasPrefix(h.Protocol(), []byte("HTTP/1.")):
+		return errVersion
+	case !httpguts.ValidHostHeader(reuse(&r.host, h.Host())):
+		return errHost
 	case !plainlyFramed(h.RawHeaders(), chunked):
 		return errFraming
 	case size > limit:
@@ -200,6 +215,9 @@ func (r *http1Request) read() (err error) {
 func awaitLines(in *bufio.Reader, requestLine bool) error {
 	for start, seen := 0, 0; ; {
 		if _, err := in.Peek(seen + 1); err != nil {
+			if requestLine && seen-start > maxHeader/2 && errors.Is(err, bufio.ErrBufferFull) {
+				return errLongTarget
+			}
 			return err
 		}
 		text, _ := in.Peek(in.Buffered())
@@ -259,7 +277,7 @@ func (c *http1Conn) Send(head *Head, body []byte, last bool) {
 	buffer := buffers.Get().(*[]byte)
 	out, whole := (*buffer)[:0], head != nil && last
 	if head != nil {
-		out, c.bodiless = append(out, head.http1...), c.bodiless || !head.allowsBody()
+		out, c.bodiless = append(append(out, head.http1...), c.server.date.Load().http1...), c.bodiless || !head.allowsBody()
 		if c.closes = c.closes || c.server.stopping.Load(); c.closes {
 			out = append(out, "Connection: close\r\n"...)
 		}

@@ -347,6 +347,8 @@ func (c *http2Conn) takeHeaders(id uint32, h *http2Header, ended bool) error {
 	}
 	c.beginReading()
 	switch {
+	case h.truncated && h.path == "":
+		c.refuse(s, c.server.failLongTarget)
 	case h.truncated:
 		c.refuse(s, c.server.failLongHeader)
 	case !h.wellFormed:

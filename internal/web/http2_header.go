@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 )
 
@@ -44,6 +45,8 @@ func newHTTP2Header(frame *http2.MetaHeadersFrame) *http2Header {
 			scheme = f.Value
 		case ":path":
 			h.path = f.Value
+		case ":authority":
+			h.wellFormed = h.wellFormed && httpguts.ValidHostHeader(f.Value)
 		case "content-length":
 			length, err := strconv.ParseUint(f.Value, 10, 62)
 			h.wellFormed, h.length = h.wellFormed && err == nil && h.length < 0, int(length)

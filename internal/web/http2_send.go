@@ -127,8 +127,9 @@ func (s *http2Stream) appendHeaders(dst []byte, head *Head, size int, whole bool
 	if s.conn.tableShrunk { // to 0, since it is never used (RFC 7541, section 4.2)
 		update, s.conn.tableShrunk = "\x20", false
 	}
-	dst = s.appendFrameHeader(dst, http2.FrameHeaders, http2.FlagHeadersEndHeaders, len(update)+len(head.http2)+len(length))
-	return append(append(append(dst, update...), head.http2...), length...)
+	date := s.conn.server.date.Load().http2
+	dst = s.appendFrameHeader(dst, http2.FrameHeaders, http2.FlagHeadersEndHeaders, len(update)+len(head.http2)+len(date)+len(length))
+	return append(append(append(append(dst, update...), head.http2...), date...), length...)
 }
 
 // appendData appends as much of a body as flow control allows, and with all of the last the stream's end. It writes dst out when that grows long.

@@ -113,7 +113,7 @@ type Response interface {
 // A Field is one line of a header.
 type Field struct{ Name, Value string }
 
-// A Head is a response's status and header, without the length of its body. Make the usual ones once.
+// A Head is a response's status and header, without its date and the length of its body. Make the usual ones once.
 type Head struct {
 	code         int
 	http1, http2 []byte
@@ -145,8 +145,8 @@ func (h *Head) allowsBody() bool {
 const TextType = "text/plain; charset=utf-8"
 
 // fail answers with an error, whose text must never quote the request.
-func (s *Server) fail(to Response, code int, text string) {
-	fields := append(slices.Clip(s.config.Fields), Field{"Content-Type", TextType})
+func (s *Server) fail(to Response, code int, text string, more ...Field) {
+	fields := append(slices.Concat(s.config.Fields, more), Field{"Content-Type", TextType})
 	if code == http.StatusTooManyRequests {
 		fields = append(fields, Field{"Retry-After", "1"})
 	}
@@ -155,6 +155,10 @@ func (s *Server) fail(to Response, code int, text string) {
 
 func (s *Server) failMalformed(to Response) {
 	s.fail(to, http.StatusBadRequest, "The request is malformed.")
+}
+
+func (s *Server) failLongTarget(to Response) {
+	s.fail(to, http.StatusRequestURITooLong, "A request's target may take 8 KiB.")
 }
 
 func (s *Server) failLongHeader(to Response) {

@@ -81,6 +81,7 @@ type Server struct {
 	networks *admission.Networks
 	shared   []*admission.Network // by config.Shares
 	conns    connections
+	date     date
 	poller   *socket.Poller
 	stopping atomic.Bool
 
@@ -106,7 +107,8 @@ func NewServer(c Config) *Server {
 	s.conns.init(c.Metrics)
 	s.life, s.end = context.WithCancel(context.Background())
 	s.work, s.endWork = context.WithCancel(context.Background())
-	s.serving.Go(func() { s.conns.watch(s.work) })
+	s.date.set(time.Now())
+	s.serving.Go(s.watch)
 	return s
 }
 

@@ -119,9 +119,8 @@ func (w *recorder) head() *Head {
 	if w.header.Get("Content-Type") == "" && w.body.Len() > 0 {
 		w.header.Set("Content-Type", http.DetectContentType(w.body.Bytes()))
 	}
-	w.header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
-	for _, framing := range []string{"Content-Length", "Transfer-Encoding", "Connection"} {
-		w.header.Del(framing)
+	for _, own := range []string{"Content-Length", "Transfer-Encoding", "Connection", "Date"} {
+		w.header.Del(own)
 	}
 	var fields []Field
 	for name, values := range w.header {

@@ -1,9 +1,6 @@
 package web
 
-import (
-	"context"
-	"time"
-)
+import "time"
 
 const watchEvery = time.Second
 
@@ -24,17 +21,18 @@ func (w *waitClock) tick(since int64, clientsTurn bool) time.Duration {
 	return w.waited
 }
 
-// watch closes the connections that have run out of time. It spares each request the setting of deadlines.
-func (cs *connections) watch(life context.Context) {
+// watch closes the connections that have run out of time, and keeps the date. It spares each request the setting of deadlines.
+func (s *Server) watch() {
 	ticker := time.NewTicker(watchEvery)
 	defer ticker.Stop()
 	for {
 		select {
-		case <-life.Done():
+		case <-s.work.Done():
 			return
 		case <-ticker.C:
+			s.date.set(time.Now())
 		}
-		for _, c := range cs.list() {
+		for _, c := range s.conns.list() {
 			if c.requestIsOverdue() || c.answersAreOverdue() && !c.dropOverdueAnswers() {
 				c.Abort()
 			} else {

@@ -47,7 +47,7 @@ func (r *Request) Upgrade(maxMessage int, header http.Header, receive Receiver) 
 	}
 	if socket == nil {
 		if !isHTTP1 || !c.upgraded {
-			r.Conn.server.fail(r.Response, http.StatusBadRequest, "This path takes a WebSocket, over HTTP/1.1.")
+			r.Conn.server.fail(r.Response, http.StatusBadRequest, "This path takes a WebSocket, over HTTP/1.1.", Field{"Sec-WebSocket-Version", "13"})
 		}
 		return nil
 	}
@@ -115,7 +115,11 @@ func (s *Stream) hangUp(error) { s.conn.finish() }
 func (s *Stream) read(buffer *bytes.Buffer) bool {
 	c := s.conn
 	kind, message, err := s.socket.NextReader()
-	if err != nil || kind != websocket.BinaryMessage {
+	if err != nil {
+		return false
+	}
+	if kind != websocket.BinaryMessage {
+		s.sendClose(websocket.CloseUnsupportedData, "only binary messages are taken")
 		return false
 	}
 	c.begun.Store(c.arrived.UnixNano())
@@ -142,6 +146,8 @@ func (s *Stream) Send(message []byte) {
 }
 
 // Reject ends the stream, and tells the client why.
-func (s *Stream) Reject(why string) {
-	_ = s.socket.WriteControl(websocket.CloseMessage, websocket.FormatCloseMessage(websocket.CloseProtocolError, why), time.Time{}) // it ends anyway
+func (s *Stream) Reject(why string) { s.sendClose(websocket.CloseProtocolError, why) }
+
+func (s *Stream) sendClose(code int, why string) {
+	_ = s.socket.WriteControl(websocket.CloseMessage, websocket.FormatCloseMessage(code, why), time.Time{}) // it ends anyway
 }

@@ -12,6 +12,7 @@ const names = new Map([
   [bitswap, 'transport-bitswap'],
   [graphsync, 'transport-graphsync-filecoinv1'],
   [0x920, 'transport-ipfs-gateway-http'],
+  [0x922, 'transport-filecoin-piece-acl'],
   [0x930, 'transport-filecoin-piece-http'],
 ])
 

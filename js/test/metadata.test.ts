@@ -8,3 +8,7 @@ test('the HTTP protocols may have no payload', () => {
     assert.deepEqual(protocolsOf(hex(`${metadata}8080c00100`)), ['transport-ipfs-gateway-http', 'transport-filecoin-piece-http', '0x300000'])
   }
 })
+
+test('transport-filecoin-piece-acl has its name', () => {
+  assert.deepEqual(protocolsOf(hex('8012a21200')), ['transport-bitswap', 'transport-filecoin-piece-acl'])
+})

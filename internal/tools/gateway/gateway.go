@@ -105,6 +105,8 @@ func (g Gateway) parse(r request) (q query, _ response) {
 		return q, response{status: http.StatusNoContent}
 	case !reads && (q.routing || r.path == "/routing/v1/providers"):
 		return q, text(http.StatusNotImplemented, onlyFinds)
+	case r.method == http.MethodPost && strings.TrimSuffix(r.path, "/") == "/multihash": // which IPNI's own servers have dropped
+		return q, text(http.StatusNotImplemented, "Ask for each hash by itself, with GET /multihash/{hash}.")
 	case q.dir == closestDir || ofPeer && g.Fallback == nil:
 		return q, text(http.StatusNotImplemented, served)
 	case !q.routing && !ofPeer && q.dir != "/cid/" && q.dir != "/multihash/" && !slices.Contains([]string{"/health", "/ready", "/metrics"}, r.path):

@@ -102,7 +102,7 @@ func send(t *testing.T, method, url, accept string) reply {
 		t.Fatal(err)
 	}
 	defer resp.Body.Close()
-	if h := resp.Header; h.Get("Cache-Control") != "no-store" || h.Get("Access-Control-Allow-Origin") != "*" || h.Get("Access-Control-Allow-Methods") != allowedMethods {
+	if h := resp.Header; h.Get("Cache-Control") != "no-store" || h.Get("Vary") != "Accept" || h.Get("Access-Control-Allow-Origin") != "*" || h.Get("Access-Control-Allow-Methods") != allowedMethods {
 		t.Errorf("%s %s has headers %v", method, url, h)
 	}
 	return reply{resp.StatusCode, resp.Header, string(must(io.ReadAll(resp.Body)))}
@@ -251,6 +251,7 @@ func TestStatusesAndTypes(t *testing.T) {
 		{"GET", "/routing/v2/providers/" + content.String(), "", 400, textType},
 		{"GET", found + "/more", "", 400, textType},
 		{"GET", found, strings.Repeat("a", 8<<10), 431, textType},
+		{"POST", "/multihash", "", 501, textType},
 		{"POST", "/cid/" + content.String(), "", 405, textType},
 		{"GET", "/routing/v1/providers/nonsense", "", 422, textType},
 		{"GET", "/routing/v1/peers/" + alice.String(), "", 501, textType},

@@ -33,6 +33,7 @@ const (
 // show one advertisement's effect without an earlier one's, so none may be stored.
 var commonFields = []web.Field{
 	{Name: "Cache-Control", Value: "no-store"},
+	{Name: "Vary", Value: "Accept"},
 	{Name: "Access-Control-Allow-Origin", Value: "*"},
 	{Name: "Access-Control-Allow-Methods", Value: allowedMethods},
 	{Name: "X-Content-Type-Options", Value: "nosniff"},
