@@ -105,6 +105,7 @@ type Options struct {
 	Timeout time.Duration
 	// Transport carries the requests. Set it for a private certificate authority, say. A busy client keeps a WebSocket to each
 	// node, made with the DialContext, Proxy and TLSClientConfig of an *http.Transport. Any other kind gets a request for each batch.
+	// Where an *http.Transport would use no proxy, the client uses that of HTTPS_PROXY, HTTP_PROXY or ALL_PROXY. Any other kind must do so itself.
 	Transport http.RoundTripper
 }
 
@@ -188,7 +189,7 @@ func New(urls []string, o Options) (*Client, error) {
 	if o.Transport == nil {
 		// HTTP/1.1 costs both ends less than HTTP/2, and a large answer holds up no other request.
 		c.ownPool = &http.Transport{
-			Proxy: http.ProxyFromEnvironment, DisableCompression: true, Protocols: new(http.Protocols),
+			DisableCompression: true, Protocols: new(http.Protocols),
 			MaxIdleConns: maxIdle, MaxIdleConnsPerHost: maxIdlePerHost, MaxConnsPerHost: maxPerHost, IdleConnTimeout: time.Minute,
 		}
 		c.ownPool.Protocols.SetHTTP1(true)
@@ -197,6 +198,9 @@ func New(urls []string, o Options) (*Client, error) {
 			c.ownPool.MaxIdleConnsPerHost, c.ownPool.MaxConnsPerHost = maxPosting, maxPosting*relayTries
 		}
 		c.options.Transport = c.ownPool
+	}
+	if err := c.useProxy(); err != nil {
+		return nil, err
 	}
 	if o.Pin != "" {
 		pin, err := ohttp.ParsePin(o.Pin)

@@ -18,6 +18,7 @@ A new entry needs a row here. An empty last column means that the decision still
 | [read-path-profiles](read-path-profiles.md) | Why apps, relayed and lone lookups miss their targets: sockets, TLS and waking take most of each budget. A refusal costs half an answer, which bounds an overload. | |
 | [idle-connections](idle-connections.md) | Idle connections wait in one epoll set, and a loop runs the same blocking code for those that are ready. One costs a collection 2.5 µs, from 11. nbio cost more than goroutines. | |
 | [one-server](one-server.md) | One bounded HTTP server behind every listener. Beside 8,000 handshakes, readers' p99 went from 761 to 14 ms. | |
+| [readers-proxy](readers-proxy.md) | Any proxy variable covers every connection of a reader, and one that cannot be followed is an error. The gateway resolves no `/dnsaddr`. | |
 | [native-protocol](native-protocol.md) | Lookups travel in batches, and answers in frames: 259,000 exact lookups a second per core, against 10,400 stock ones. Only a POST was built. | Partly: streams and the rule for batching, by [one-hop](one-hop.md); the sharing of records, by [named-records](named-records.md). |
 | [named-records](named-records.md) | A node names the records that the asker holds. An answer of 16 candidates went from 8.2 kB to 837 bytes. | |
 | [lookup-cost](lookup-cost.md) | A bit for each generation, and buckets written straight from their rows: 1.8 µs for a scan. Most of the rest was requests. | Partly: the pace of requests, by [one-hop](one-hop.md); cold reads, by [disk-reads](disk-reads.md). |

@@ -14,6 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/cli"
 	"github.com/hushdex/hushdex/internal/platform/logqueue"
 	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/platform/proxy"
 	"github.com/hushdex/hushdex/internal/tools/relay"
 	"github.com/hushdex/hushdex/internal/web"
 )
@@ -47,6 +48,9 @@ trust the relay not to put in its own key. It needs no credential or disk.`,
 			return err
 		}
 		process.SurviveHangup()
+		if _, err := proxy.FromEnvironment(); err != nil {
+			return err
+		}
 		metrics := prometheus.NewRegistry()
 		r, err := relay.New(*urls, *expect, relay.NewTransport(nil), metrics)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
+	"github.com/hushdex/hushdex/internal/platform/proxy"
 	"github.com/hushdex/hushdex/internal/platform/socket"
 )
 
@@ -47,13 +48,30 @@ type opening struct {
 
 var writeBuffers sync.Pool
 
+// connect dials the address of a URL, through the proxy if there is one for it. Package websocket knows too few kinds.
+func (d Dialer) connect(ctx context.Context, url, addr string) (net.Conn, error) {
+	if d.Proxy != nil {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+		if err != nil {
+			return nil, err
+		}
+		switch through, err := d.Proxy(request); {
+		case err != nil:
+			return nil, err
+		case through != nil:
+			return proxy.Dial(ctx, through, d.Dial, d.TLS, addr)
+		}
+	}
+	return d.Dial(ctx, "tcp", addr)
+}
+
 // open dials an http or https URL. The socket is aborted when ctx ends, until keep is called.
 func (d Dialer) open(ctx context.Context, url string, owner socket.Owner, readBuffer int, protocols ...string) (o opening, keep func() bool, err error) {
 	keep = func() bool { return true }
 	dialer := websocket.Dialer{
-		Proxy: d.Proxy, TLSClientConfig: d.TLS, Subprotocols: protocols, ReadBufferSize: readBuffer, WriteBufferSize: 16 << 10, WriteBufferPool: &writeBuffers,
-		NetDialContext: func(_ context.Context, network, addr string) (net.Conn, error) {
-			raw, err := d.Dial(ctx, network, addr)
+		TLSClientConfig: d.TLS, Subprotocols: protocols, ReadBufferSize: readBuffer, WriteBufferSize: 16 << 10, WriteBufferPool: &writeBuffers,
+		NetDialContext: func(_ context.Context, _, addr string) (net.Conn, error) {
+			raw, err := d.connect(ctx, url, addr)
 			if err != nil {
 				return nil, err
 			}

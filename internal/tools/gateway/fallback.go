@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/platform/proxy"
 	"github.com/hushdex/hushdex/internal/web"
 )
 
@@ -46,6 +47,9 @@ func NewFallback(raw string) (*Fallback, error) {
 		return nil, errors.New("the URL must look like https://host[:port][/path]")
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
+	if transport.Proxy, err = proxy.FromEnvironment(); err != nil {
+		return nil, err
+	}
 	transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = transport.MaxIdleConns, 16<<10
 	return &Fallback{
 		base: strings.TrimSuffix(strings.TrimRight(raw, "/"), "/routing/v1"),

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/platform/proxy"
 	"github.com/hushdex/hushdex/internal/stream"
 )
 
@@ -32,9 +33,10 @@ func (t *Transport) dialer() stream.Dialer {
 func NewTransport(config *tls.Config) *Transport {
 	plain := &net.Dialer{Timeout: dialTimeout}
 	secure := tls.Dialer{NetDialer: plain, Config: config}
-	var turns sync.Map // a channel for each address
+	through, _ := proxy.FromEnvironment() // which then fails every request
+	var turns sync.Map                    // a channel for each address
 	return &Transport{&http.Transport{
-		Proxy: http.ProxyFromEnvironment, TLSClientConfig: config, DialContext: plain.DialContext,
+		Proxy: through, TLSClientConfig: config, DialContext: plain.DialContext,
 		// A request that waits here takes any connection that comes free meanwhile.
 		DialTLSContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, 2*dialTimeout)
