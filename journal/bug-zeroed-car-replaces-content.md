@@ -11,3 +11,5 @@ Found from reading, by a model that did not write the code.
 **Cost.** A CARv2's links are now decoded too, and its hashes are kept in memory.
 
 **Tests.** `publish/zeroed-car-replaces-content`, `TestAnUnfinishedDownloadOfFullLengthIsRefused`.
+
+**Again, without a root.** A shard's empty root shows nothing missing (`publish/zeroed-shard-replaces-content`). Trying every place for the zeros to begin showed two more ways: after a whole DAG but before unlinked blocks, and at the length of a block's digest, since an empty digest matches any data. Zeros after blocks now pass only in a file of a Filecoin piece's size that holds its root's whole DAG. An index that ends in zeros is refused too, unless they begin within its last offset.

@@ -11,6 +11,7 @@ import (
 	"io"
 	"iter"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/ipfs/go-cid"
@@ -25,13 +26,14 @@ import (
 	"github.com/multiformats/go-multihash"
 )
 
-// ErrIncomplete reports a CAR file that lacks blocks of its DAG. Nothing else shows that a CARv1,
-// which has no length, was cut between two blocks, or that zeros stand in place of a file's last blocks.
+// ErrIncomplete reports a CAR file that may lack blocks. Only its DAG shows that a CARv1, which has no length,
+// was cut between two blocks. And an unfinished download of full length has zeros in place of its last blocks.
 var ErrIncomplete = errors.New("the CAR file was cut short, or holds only part of its DAG")
 
 var (
 	errStopped      = errors.New("the caller stopped reading")
 	errUnknownIndex = errors.New("the index is of an unknown format")
+	errZeroedIndex  = errors.New("it ends in zeros")
 )
 
 // ReadCAR yields the hash of each block in a CAR file of version 1 or 2, after
@@ -59,7 +61,7 @@ func readCAR(r *bufio.Reader, partial bool, yield func(multihash.Multihash) bool
 		return fmt.Errorf("the CAR file ends before its blocks: %w", err)
 	}
 	payload := &io.LimitedReader{R: r, N: int64(header.DataSize)}
-	if err := readPayload(bufio.NewReader(payload), !partial, true, yield); err != nil {
+	if err := readPayload(payload, !partial, true, yield); err != nil {
 		return err
 	}
 	if payload.N > 0 {
@@ -75,9 +77,11 @@ func readCAR(r *bufio.Reader, partial bool, yield func(multihash.Multihash) bool
 	return skipPadding(r, "its blocks and index")
 }
 
-// readPayload reads a CARv1 to the end of r. Filecoin pads a piece with zeros, which read as an empty section.
-// If its size is known, and blocks fill all of that, it need not hold a whole DAG.
-func readPayload(r *bufio.Reader, wholeDAG, sized bool, yield func(multihash.Multihash) bool) error {
+// readPayload reads all of a CARv1. If its size is known, and blocks fill all of that, it need not hold a whole DAG.
+// Zeros after the blocks count as Filecoin's padding only if they fill a piece, and the DAG shows that no block is missing.
+func readPayload(payload io.Reader, wholeDAG, sized bool, yield func(multihash.Multihash) bool) error {
+	unread := &io.LimitedReader{R: payload, N: math.MaxInt64}
+	r := bufio.NewReader(unread)
 	blocks, err := car.NewBlockReader(r)
 	if err != nil {
 		return fmt.Errorf("not a CAR file: %w", err)
@@ -87,10 +91,10 @@ func readPayload(r *bufio.Reader, wholeDAG, sized bool, yield func(multihash.Mul
 		dag.want(root)
 	}
 	// Tools that split a DAG into many files give each an empty root.
-	wholeDAG = wholeDAG && len(dag) > 0
+	rooted := len(dag) > 0
 	for n := 1; ; n++ {
 		switch next, err := r.Peek(1); {
-		case errors.Is(err, io.EOF) && wholeDAG && !sized:
+		case errors.Is(err, io.EOF) && wholeDAG && rooted && !sized:
 			return dag.missing()
 		case errors.Is(err, io.EOF):
 			return nil
@@ -99,6 +103,8 @@ func readPayload(r *bufio.Reader, wholeDAG, sized bool, yield func(multihash.Mul
 		case next[0] == 0:
 			if err := skipPadding(r, fmt.Sprint("the zeros that follow block ", n-1)); err != nil || !wholeDAG {
 				return err
+			} else if !rooted || !isPieceSize(uint64(math.MaxInt64-unread.N)) {
+				return fmt.Errorf("%w: it has zeros after block %d, which may stand in place of more", ErrIncomplete, n-1)
 			}
 			return dag.missing()
 		}
@@ -107,14 +113,21 @@ func readPayload(r *bufio.Reader, wholeDAG, sized bool, yield func(multihash.Mul
 			return fmt.Errorf("the CAR file was cut short, in block %d", n)
 		} else if err != nil {
 			return fmt.Errorf("block %d of the CAR file: %w", n, err)
+		} else if hash := block.Cid().Prefix(); hash.MhLength == 0 && hash.MhType != multihash.IDENTITY { // which any data would match
+			return fmt.Errorf("block %d of the CAR file has no digest: the file is damaged, or ends in zeros", n)
 		}
-		if wholeDAG {
+		if wholeDAG && rooted {
 			dag.add(block.Cid(), block.RawData())
 		}
 		if !yield(block.Cid().Hash()) {
 			return errStopped
 		}
 	}
+}
+
+// isPieceSize reports whether a Filecoin piece has that many bytes, with or without the 1 in 128 that sealing adds.
+func isPieceSize(n uint64) bool {
+	return bits.OnesCount64(n) == 1 || n%127 == 0 && bits.OnesCount64(n/127) == 1
 }
 
 func skipPadding(r io.Reader, after string) error {
@@ -171,14 +184,19 @@ func skipIndex(r *bufio.Reader, padding uint64) error {
 			}
 			return skipEach(r, skipBucket)
 		})
-	default:
-		return cmp.Or(err, errUnknownIndex)
 	}
+	if format < 0x80 { // every format's code has a second byte
+		return cmp.Or(err, errZeroedIndex)
+	}
+	return cmp.Or(err, errUnknownIndex)
 }
 
 func skipEach(r io.Reader, skipOne func(io.Reader) error) error {
 	var count uint32
 	err := binary.Read(r, binary.LittleEndian, &count)
+	if err == nil && count == 0 {
+		return errZeroedIndex
+	}
 	for ; err == nil && count > 0; count-- {
 		err = skipOne(r)
 	}
@@ -193,7 +211,16 @@ func skipBucket(r io.Reader) error {
 	if err := binary.Read(r, binary.LittleEndian, &bucket); err != nil {
 		return err
 	}
-	return skip(r, bucket.Size)
+	// Each record ends in its block's offset, which is never 0, since the header comes first.
+	var lastOffset uint64
+	if bucket.Size < 8 {
+		return errZeroedIndex
+	} else if err := skip(r, bucket.Size-8); err != nil {
+		return err
+	} else if err := binary.Read(r, binary.LittleEndian, &lastOffset); err != nil || lastOffset > 0 {
+		return err
+	}
+	return errZeroedIndex
 }
 
 // A dagCheck holds the multihash of each block that was seen or linked to, and whether it was seen.

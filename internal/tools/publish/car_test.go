@@ -78,7 +78,7 @@ func TestACARIsReadWholeOrRefused(t *testing.T) {
 		"with padding": {dag, []car.Option{car.UseDataPadding(13), car.UseIndexPadding(7), car.UseIndexCodec(multicodec.CarIndexSorted)}},
 	} {
 		data := writeCAR(t, dag[0].id, tc.blocks, tc.options...)
-		for _, zeros := range []int{0, 1, 100_000} {
+		for _, zeros := range []int{0, 127<<4 - len(data), 127<<10 - len(data), 1<<17 - len(data)} {
 			got, err := hashesIn(append(slices.Clone(data), make([]byte, zeros)...), false)
 			if err != nil || !slices.EqualFunc(got, tc.blocks, func(h multihash.Multihash, b block) bool { return bytes.Equal(h, b.id.Hash()) }) {
 				t.Errorf("%s and %d zeros: got %v, %v", name, zeros, got, err)
@@ -179,12 +179,31 @@ func FuzzReadCAR(f *testing.F) {
 
 func TestAnUnfinishedDownloadOfFullLengthIsRefused(t *testing.T) {
 	dag := smallDAG()
-	for _, v1 := range []bool{false, true} {
-		data := writeCAR(t, dag[0].id, dag, car.WriteAsCarV1(v1))
-		for size := range data {
-			if got, err := hashesIn(slices.Concat(data[:size], make([]byte, len(data)-size)), false); err == nil && len(got) != len(dag) {
-				t.Errorf("version 1 is %t: %d bytes and then zeros passed, with %d blocks", v1, size, len(got))
+	blocks := append(slices.Clone(dag), newBlock(cid.Raw, []byte("unlinked")))
+	for _, root := range []cid.Cid{dag[0].id, dag[2].id, cid.MustParse("bafkqaaa")} {
+		for form, option := range []car.Option{car.WriteAsCarV1(true), car.UseIndexCodec(multicodec.CarIndexSorted), car.UseIndexPadding(7)} {
+			data := writeCAR(t, root, blocks, option)
+			must(hashesIn(data, false))
+			// Nothing shows zeros in the last offset of an index but their place, and they cost no block.
+			for size := range len(bytes.TrimRight(data, "\x00")) - map[int]int{1: 1, 2: 1}[form] {
+				if got, err := hashesIn(slices.Concat(data[:size], make([]byte, len(data)-size)), false); err == nil {
+					t.Errorf("form %d under %s: %d of %d bytes and then zeros passed, with %d blocks", form, root, size, len(data), len(got))
+				}
 			}
+		}
+	}
+}
+
+func TestAPieceThatEndsInZerosMustHoldAWholeDAG(t *testing.T) {
+	dag := smallDAG()
+	for _, root := range []cid.Cid{dag[0].id, cid.MustParse("bafkqaaa")} {
+		data := writeCAR(t, root, dag[:2], car.WriteAsCarV1(true))
+		piece := append(data, make([]byte, 1016-len(data))...)
+		if _, err := hashesIn(piece, false); !errors.Is(err, ErrIncomplete) {
+			t.Errorf("under %s: got %v", root, err)
+		}
+		if got, err := hashesIn(piece, true); len(got) != 2 || err != nil {
+			t.Errorf("under %s, meant as a part: got %v, %v", root, got, err)
 		}
 	}
 }
