@@ -26,6 +26,8 @@ type Status struct {
 	Indexed bool
 	// Provider is set once the index has committed all of it.
 	Provider string `json:",omitempty"`
+	// Publisher is set once an announce or a chain has named it.
+	Publisher string `json:",omitempty"`
 	// State and Reason are text from the index. Other indexers send IPNI's states or none, and a reason only as SkipReason.
 	State, Reason string
 	SkipReason    string `json:",omitempty"`
@@ -49,6 +51,20 @@ func (s Status) verdict() bool { return s.Indexed || s.passedOver() }
 
 // underWay reports that the index is getting to the advertisement, and needs no further announce.
 func (s Status) underWay() bool { return s.State == "queued" || s.State == "in-progress" }
+
+const notTakenUp = "it was announced, and the index has yet to take that up"
+
+// whileAnnounced returns what to show for an advertisement that has been announced, or is under one that has. The
+// index learns of an earlier one only as it reads the chain, and its advice on a CID that nobody has named does not apply.
+func (s Status) whileAnnounced(ofLater Status) Status {
+	if s.State == "unknown" && !ofLater.verdict() {
+		s = ofLater
+	}
+	if s.State == "unknown" && s.Publisher == "" {
+		s.Reason = notTakenUp
+	}
+	return s
+}
 
 var gonePast = Status{State: "skipped", Reason: "the index has gone past it, and does not know it"}
 
@@ -121,7 +137,7 @@ func (c *chain) Await(ctx context.Context, index Index, addr multiaddr.Multiaddr
 			ads = index.pastIndexed(ctx, ads[1:], report)
 			continue
 		}
-		report(status)
+		report(status.whileAnnounced(ofLater))
 		if status.passedOver() {
 			return &NotAppliedError{status, ads[0]}
 		}

@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -294,6 +295,25 @@ func TestAwait(t *testing.T) {
 		index.Close()
 		if shown.String() != tc.shown || (err == nil) != (tc.err == "") || !strings.Contains(fmt.Sprint(err), tc.err) {
 			t.Errorf("%s: showed %q and returned %v", name, &shown, err)
+		}
+	}
+}
+
+func TestAnAdvertisementThatIsOnItsWayIsNotCalledUnheardOf(t *testing.T) {
+	c, earlier, head := open(t.TempDir()), cid.NewCidV0(hashOf(0)), cid.NewCidV0(hashOf(1))
+	const unheard, unfollowed = `{"State":"unknown","Reason":"never named"}`, `{"State":"unknown","Reason":"not under the head","Publisher":"p"}`
+	for ofHead, want := range map[string]string{`{"State":"in-progress"}`: "in-progress ", unheard: "unknown " + notTakenUp, unfollowed: "unknown not under the head"} {
+		index := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.WriteString(w, cmp.Or(map[string]string{earlier.String(): unheard, head.String(): ofHead}[filepath.Base(r.URL.Path)], "null"))
+		}))
+		ctx, cancel := context.WithCancel(t.Context())
+		var shown string
+		_ = c.Await(ctx, Index{must(url.Parse(index.URL))}, multiaddr.StringCast("/dns4/a.example/https"), []cid.Cid{earlier, head}, func(s Status) {
+			shown = s.State + " " + s.Reason
+			cancel()
+		})
+		if index.Close(); shown != want {
+			t.Errorf("with a head that is %s, it showed %q", ofHead, shown)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,13 +66,22 @@ func ownKey(dir string) (crypto.PrivKey, error) {
 	return key, wal.WriteFile(path, data)
 }
 
+// Providers returns the peer IDs of those who have a chain in dir.
+func Providers(dir string) (ids []string, _ error) {
+	heads, err := fs.Glob(os.DirFS(dir), "v1/*/head")
+	for _, head := range heads {
+		ids = append(ids, path.Base(path.Dir(head)))
+	}
+	return ids, err
+}
+
 // FolderKey returns the key that dir keeps, which it makes the first time, and the other providers
 // that have a chain there. It refuses a folder that holds only others' chains, since whoever
 // asks for that has most likely forgotten to name their key.
 func FolderKey(dir string) (_ crypto.PrivKey, others []string, err error) {
 	var own peer.ID
 	// The chains are listed first: another run writes its key before its head.
-	heads, err := fs.Glob(os.DirFS(dir), "v1/*/head")
+	others, err = Providers(dir)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -82,12 +92,9 @@ func FolderKey(dir string) (_ crypto.PrivKey, others []string, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
 	}
-	for _, head := range heads {
-		if id := path.Base(path.Dir(head)); id != own.String() {
-			others = append(others, id)
-		}
-	}
-	if len(others) > 0 && len(others) == len(heads) {
+	if i := slices.Index(others, own.String()); i >= 0 {
+		others = slices.Delete(others, i, i+1)
+	} else if len(others) > 0 {
 		return nil, nil, fmt.Errorf("%s holds the chain of provider %s: give its --key again, or another --dir to publish as a new provider",
 			dir, strings.Join(others, " and "))
 	}

@@ -89,6 +89,9 @@ func Open(cfg Config) (*Publisher, error) {
 	if p.opened, err = p.Head(); err != nil {
 		return nil, err
 	}
+	if held, _ := Providers(cfg.Dir); len(held) > 0 && !slices.Contains(held, p.ID().String()) {
+		cfg.Log.Warn("the folder holds only other providers' chains, so this key would start a new one", "provider", p.ID(), "others", held)
+	}
 	return p, nil
 }
 

@@ -16,12 +16,16 @@ import (
 	"github.com/ipni/go-libipni/dagsync/ipnisync/head"
 	"github.com/ipni/go-libipni/maurl"
 	"github.com/multiformats/go-multiaddr"
+	"github.com/multiformats/go-multihash"
 	"golang.org/x/time/rate"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/outside"
 	"github.com/hushdex/hushdex/ipnibatch"
 )
+
+// cachedForGood is for a block, whose CID names its bytes.
+const cachedForGood = "public, max-age=29030400, immutable"
 
 // Handler serves the chain as it is on disk.
 // With each head it vouches for the address that the index which asks was given under base.
@@ -60,12 +64,15 @@ func (c *chain) Handler(base url.URL) http.Handler {
 			http.Error(w, "not a CID", http.StatusBadRequest)
 			return
 		}
-		data, err := c.get(link)
+		w.Header().Set("Cache-Control", "no-store")
+		data, err := c.blockOrInlined(link)
 		if errors.Is(err, fs.ErrNotExist) {
 			http.NotFound(w, r)
 			return
 		} else if err != nil {
 			report(err)
+		} else {
+			w.Header().Set("Cache-Control", cachedForGood)
 		}
 		// A damaged file is served as it is. The index then sees that it is wrong, and lets a replacement pass it.
 		if data == nil {
@@ -73,9 +80,18 @@ func (c *chain) Handler(base url.URL) http.Handler {
 			return
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("X-Content-Type-Options", "nosniff") // whoever asks chooses the bytes of an inlined block
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
 	})
 	return ipnibatch.WrapSource(mux, batchSource{c})
+}
+
+// blockOrInlined is get, but also takes a CID that holds its own data.
+func (c *chain) blockOrInlined(link cid.Cid) ([]byte, error) {
+	if hash, err := multihash.Decode(link.Hash()); err == nil && hash.Code == multihash.IDENTITY {
+		return append([]byte{}, hash.Digest...), nil
+	}
+	return c.get(link)
 }
 
 // A batchSource gives a chain's blocks to package ipnibatch. It leaves out what it cannot read, which an index then asks for by itself.

@@ -87,6 +87,7 @@ func TestPublishSaysWhatItDoesWithAMistake(t *testing.T) {
 	c := localtest.Start(t, local.Options{Nodes: 3})
 	keys, first, second := t.TempDir(), t.TempDir(), t.TempDir()
 	makeKey(keys)
+	makeKey(second)
 	key, table := filepath.Join(keys, "key"), filepath.Join(keys, "table.csv")
 	check(os.WriteFile(table, []byte("name,cid\na.txt,n/a\nb.txt,\nc.txt,"+exampleCID+"\n"), 0o600))
 	for _, step := range []struct {
@@ -98,6 +99,9 @@ func TestPublishSaysWhatItDoesWithAMistake(t *testing.T) {
 		{[]string{"--dir", first, "--key", key, "--context", "c", "--file", table}, 2, `line 2: no CID in "a.txt,n/a"`, false},
 		{[]string{"--dir", first, "--key", key, "--context", "c", exampleCID}, 0, "Hashes added", true},
 		{[]string{"--dir", first, "--context", "c", "--remove"}, 2, "give its --key again", true},
+		{[]string{"--dir", first, "--key", filepath.Join(second, "key"), "--context", "c", exampleCID}, 2, "nothing was published.*--new-provider", true},
+		{[]string{"--dir", first, "--key", filepath.Join(second, "key"), "--new-provider", "--context", "d", letters("d")[0]}, 0, "Hashes added", true},
+		{[]string{"--dir", first, "--key", filepath.Join(second, "key"), "--context", "d", "--remove"}, 0, `^Provider `, true},
 		{[]string{"--dir", first, "--key", key, "--context", "typo", "--remove"}, 2, "nothing was removed", true},
 		{[]string{"--dir", second, "--key", key, "--context", "c", "--remove"}, 0, `(?s)forks from.*Removing context "c"`, false},
 		{[]string{"--dir", second, "--key", key, "--context", "c", "--remove"}, 0, `^Provider `, false},

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/outside"
@@ -35,7 +36,7 @@ type publishFlags struct {
 	ingest, dir, key, context, listen, url      string
 	cars, files, addrs, protocols               []string
 	remove, replace, partial, serve, list, json bool
-	shareChain                                  bool
+	shareChain, newProvider                     bool
 	timeout                                     time.Duration
 }
 
@@ -70,6 +71,7 @@ one "hushdex publish --serve" running for as long as you provide the content.`,
 	flags.BoolVar(&f.replace, "replace", false, "withdraw what else the context holds; content that stays is found throughout")
 	flags.BoolVar(&f.partial, "partial", false, "take a CAR file that lacks blocks of its DAG, and so may have been cut short")
 	flags.BoolVar(&f.shareChain, "share-chain", false, "agree that this index gets all that --dir has published to others, and they all that it publishes here")
+	flags.BoolVar(&f.newProvider, "new-provider", false, "let --key start a chain in a --dir that holds another provider's")
 	flags.BoolVar(&f.list, "list", false, "list the contexts that the index holds for you, or for a peer ID")
 	flags.BoolVar(&f.json, "json", false, "with --list, print one line of JSON for each context")
 	flags.StringArrayVar(&f.addrs, "addr", nil, "`MULTIADDR` at which readers get the content; if given, they replace those of earlier runs")
@@ -115,6 +117,9 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	}
 	chain, err := publisher.Open(publisher.Config{Dir: f.dir, Key: key, Ingest: f.ingest, URL: base.String(), ShareChain: f.shareChain})
 	if err != nil {
+		return err
+	}
+	if err := f.refuseSecondProvider(chain.ID()); err != nil {
 		return err
 	}
 	added, err := f.advertise(cmd, chain, index, args)
@@ -169,6 +174,16 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	return context.Cause(ctx)
+}
+
+// refuseSecondProvider keeps a wrong --key from leaving the folder's content as it was, and listing the change under another name.
+func (f *publishFlags) refuseSecondProvider(id peer.ID) error {
+	held, err := publisher.Providers(f.dir)
+	if err != nil || f.newProvider || len(held) == 0 || slices.Contains(held, id.String()) {
+		return err
+	}
+	return fmt.Errorf("nothing was published: %s holds the chain of provider %s, and this key is that of %s. Check --key and --dir, or add --new-provider to publish as both",
+		f.dir, strings.Join(held, " and "), id)
 }
 
 // onlyServes reports whether the run has --serve and asks for no change.
