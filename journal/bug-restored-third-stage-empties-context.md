@@ -1,6 +1,6 @@
 # A folder that was copied during a replacement removed the only copy of content
 
-Found by a model that did not write the code.
+Found by a model that did not write the code. What a new replacement keeps of an earlier one is [now decided otherwise](overridden-replacements.md).
 
 **How it showed.** In three ways, content that no change had withdrawn vanished after such a copy was restored (`publish/restored-third-stage-empties-context`).
 

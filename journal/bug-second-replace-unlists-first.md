@@ -1,6 +1,6 @@
 # A second replacement unlisted content that an interrupted one had added
 
-Found by a model that did not write the code.
+Found by a model that did not write the code. What a new replacement keeps of an earlier one is [now decided otherwise](overridden-replacements.md).
 
 **How it showed.** A `--replace` was cut short after the index had acknowledged its first stage. The next had the same files, and more. Readers were told "nobody" for them until its entries were in, and for good if those exceeded the quota.
 

@@ -102,4 +102,3 @@ All are from reading.
 - `Client.Serves` trusts a new head, which a cache may have stored just before its server was misrouted.
 - Nobody tries the URL of a worker that loses large packets.
 - A bare mount point that most members share at an attach looks like an empty archive. A volume that is mounted inside the archive's folder is not checked.
-- A publisher's restored folder that replaces a context again can unlist content for a while, if the index is down then, or has only part of a lost second stage.

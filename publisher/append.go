@@ -23,7 +23,8 @@ type request struct {
 	receipts []Receipt
 	// chunks are still to be saved.
 	chunks []block
-	held   holdings
+	// temporaries are those that the index listed before a removal.
+	temporaries []Context
 }
 
 // Append adds the advertisements of at least one change, for a recipient, which may be nil.
@@ -49,8 +50,8 @@ func (c *chain) Append(ctx context.Context, to *recipient, changes ...Change) ([
 	}
 	first := changes[0]
 	// Changes that share a write do not wait for the index.
-	if to != nil && first.readsChain() && (first.Replace || first.Remove) {
-		r.held = c.survey(ctx, to.index, first.ContextID)
+	if to != nil && first.readsChain() && first.Remove {
+		r.temporaries = c.survey(ctx, to.index)
 	}
 	for {
 		switch err := c.tryAppend(ctx, r); {
@@ -69,25 +70,18 @@ func (c *chain) Append(ctx context.Context, to *recipient, changes ...Change) ([
 
 func (c *chain) tryAppend(ctx context.Context, r *request) (err error) {
 	changes := slices.Clone(r.changes)
-	var last *fetch.Advertisement
-	w := &write{chunks: r.chunks, sign: func(e *extension) error { return c.signChanges(ctx, e, r, changes, last) }}
+	w := &write{chunks: r.chunks, sign: func(e *extension) error { return c.signChanges(ctx, e, r, changes) }}
 	change := &changes[0]
 	if !change.readsChain() {
 		return c.submit(ctx, w)
 	}
-	if w.basis, err = c.Head(); err == nil && change.Replace {
-		last, _, err = c.last(ctx, change.ContextID, false, cid.Undef)
-	}
-	if err == nil && change.Prepare != nil {
+	if w.basis, err = c.Head(); err == nil && change.Prepare != nil {
 		err = change.Prepare(change)
 	}
 	if err != nil {
 		return err
 	}
 	w.see = func(ad *fetch.Advertisement) error {
-		if bytes.Equal(ad.ContextID, change.ContextID) {
-			last = ad
-		}
 		if change.Prepare != nil && familyOf(ad.ContextID) == familyOf(change.ContextID) && (ad.Remove || !bytes.Equal(ad.Metadata, change.Metadata)) {
 			return errOvertaken
 		}
@@ -97,8 +91,10 @@ func (c *chain) tryAppend(ctx context.Context, r *request) (err error) {
 }
 
 // signChanges drafts each change from the chain as those before it leave it, and lists its advertisements in its receipt.
-func (c *chain) signChanges(ctx context.Context, e *extension, r *request, changes []Change, last *fetch.Advertisement) (err error) {
+func (c *chain) signChanges(ctx context.Context, e *extension, r *request, changes []Change) (err error) {
+	var index string
 	if r.to != nil {
+		index = r.to.index.name()
 		if err := c.enrol(r.to, e.head); err != nil {
 			return err
 		}
@@ -107,16 +103,19 @@ func (c *chain) signChanges(ctx context.Context, e *extension, r *request, chang
 		if err := cmp.Or(decide(&change), context.Cause(ctx)); err != nil {
 			return err
 		}
+		if change.Replace && len(e.replacing(change.ContextID)) >= maxUnfinished {
+			return ErrTooManyReplacements
+		}
 		receipt, entries := &r.receipts[i], cid.Undef
 		if len(receipt.Chunks) > 0 {
 			entries = receipt.Chunks[len(receipt.Chunks)-1]
 		}
-		drafts := e.drafts(change, entries, last, r.held)
+		drafts := e.drafts(change, entries, index, r.temporaries)
 		if receipt.Ads, err = c.extend(e, drafts, change.Addrs); err != nil {
 			return err
 		}
 		if change.Replace {
-			receipt.notices = len(drafts) - 1 - slices.IndexFunc(drafts, func(d draft) bool { return !d.IsRm })
+			receipt.notices = len(drafts) - 1
 		}
 	}
 	return nil

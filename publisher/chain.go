@@ -59,7 +59,7 @@ func (c *chain) Metadata(ctx context.Context, index Index, contextID []byte) (me
 	if c.lacks(seen) {
 		reached = m.Settled
 	}
-	last, read, err := c.last(ctx, contextID, true, reached)
+	last, read, err := c.last(ctx, contextID, reached)
 	if err != nil {
 		return nil, true, err
 	}
@@ -112,19 +112,19 @@ func (c *chain) lacks(seen reading) bool {
 	return slices.ContainsFunc([]cid.Cid{seen.Head, seen.Committed, seen.Blocked}, func(ad cid.Cid) bool { return ad.Defined() && !c.Has(ad) })
 }
 
-// last returns the newest advertisement of a context or, with replacing, of a replacement of it that is under way. It may be nil.
-// Marked is whether it is one of marks, or comes before one.
-func (c *chain) last(ctx context.Context, contextID []byte, replacing bool, marks ...cid.Cid) (_ *fetch.Advertisement, marked bool, _ error) {
+// last returns the newest advertisement of a context, or of a replacement of it that is under way. It may be nil.
+// Marked is whether it is mark, or comes before that.
+func (c *chain) last(ctx context.Context, contextID []byte, mark cid.Cid) (_ *fetch.Advertisement, marked bool, _ error) {
 	removed, prefix := map[string]bool{}, fetch.Replacement(contextID)
 	for ad, err := range c.advertisements() {
 		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
 			return nil, false, err
 		}
-		marked = marked || slices.Contains(marks, ad.CID)
+		marked = marked || ad.CID == mark
 		if bytes.Equal(ad.ContextID, contextID) {
 			return ad, marked, nil
 		}
-		if replacing && bytes.HasPrefix(ad.ContextID, prefix) {
+		if bytes.HasPrefix(ad.ContextID, prefix) {
 			if ad.Remove {
 				removed[string(ad.ContextID)] = true
 			} else if !removed[string(ad.ContextID)] {

@@ -1,7 +1,6 @@
 package publisher
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -61,7 +60,7 @@ func (f *finisher) publishAddrs(ctx context.Context) error {
 func (f *finisher) finishReplacements(ctx context.Context) error {
 	open, others, err := f.chain.unfinishedFor(ctx, f.index)
 	f.noteLeft(others, time.Now())
-	unchanged := slices.EqualFunc(open, f.stuck, func(a, b replacement) bool { return bytes.Equal(a.Temporary, b.Temporary) })
+	unchanged := slices.EqualFunc(open, f.stuck, replacement.is)
 	if err != nil || len(open) == 0 || unchanged && time.Since(f.stuckAt) < stuckInterval {
 		return err
 	}
@@ -117,10 +116,10 @@ func (c *chain) owedTo(index Index, open []replacement) ([]replacement, error) {
 	known, err := c.readAudience()
 	u, own := underWay{replacements: open}, known[index.name()].Name
 	return slices.DeleteFunc(slices.Clone(open), func(r replacement) (others bool) {
-		all := u.replacing(r.Target)
+		newest, _ := u.newest(r.Target)
 		for url, m := range known {
 			other := url != index.name() && !m.Unreached && (own == "" || m.Name != own)
-			if all[len(all)-1].wasBegunFor(url) {
+			if newest.wasBegunFor(url) {
 				return other
 			}
 			others = others || other
@@ -137,7 +136,7 @@ func (s *settling) confineTo(open []replacement) {
 // confineToNewest also leaves out the replacements that have ended or been overridden, and reports whether any is left.
 // Their successors are for Run's next try, or a context that is replaced all the time would keep it from all others.
 func (s *settling) confineToNewest(t *tail, mine []replacement) bool {
-	left := slices.DeleteFunc(slices.Clone(mine), func(r replacement) bool { return len(t.replacing(r.Target)) == 0 || !t.isNewest(r) })
+	left := slices.DeleteFunc(slices.Clone(mine), func(r replacement) bool { return !t.isNewest(r) })
 	s.families = familiesOf(left)
 	return len(left) > 0
 }

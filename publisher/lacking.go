@@ -16,7 +16,7 @@ import (
 )
 
 // errLacksAdditions is the verdict on a replacement that the folder cannot finish without dropping content.
-var errLacksAdditions = fmt.Errorf("%w: it lacks content that was added during a replacement", ErrOlderCopy)
+var errLacksAdditions = fmt.Errorf("%w: it lacks changes that were made during a replacement", ErrOlderCopy)
 
 // safeStage returns a replacement's next stage, once the last is in force. After a lost branch, only the index knows what
 // the two contexts hold. That branch may have added to both, or emptied the target once more, and the stage must not remove such content.
@@ -53,6 +53,20 @@ func (s *settling) safeStage(ctx context.Context, t *tail, r replacement, tempor
 		ads = t.nextStage(r)
 	}
 	return ads, nil
+}
+
+// mayBeNeeded reports whether a replacement that seems to have ended on a lost branch may still hold content that nothing else does.
+// That branch may have kept an earlier one in its place, or have sent a superseded first stage again and then emptied the target.
+func (s *settling) mayBeNeeded(ctx context.Context, t *tail, r replacement, temporaries []Context) (bool, error) {
+	if slices.ContainsFunc(t.overriddenBy(r), func(old replacement) bool { return lists(temporaries, old.Temporary) }) {
+		return true, nil
+	}
+	i := slices.IndexFunc(temporaries, func(held Context) bool { return bytes.Equal(held.ContextID, r.Temporary) })
+	if i < 0 {
+		return false, nil
+	}
+	given, _, err := s.countGiven(ctx, r, t.head)
+	return temporaries[i].Hashes >= given || temporaries[i].Recounting, err
 }
 
 // countGiven counts the hashes that the folder has given a temporary context by the last of some advertisements, and by now.

@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"github.com/ipfs/go-cid"
-
-	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 // This file decides whether a chain may go to an index. A change is saved if the folder lists the index's URL.
@@ -38,46 +36,16 @@ type recipient struct {
 	outrun map[string]bool
 }
 
-// holdings are what an index has said before a context is replaced or removed. If it has not, the folder's word counts.
-type holdings struct {
-	// index is its name.
-	index       string
-	temporaries []Context
-	// emptied is whether it has read another branch than the folder's, and holds nothing in that context.
-	emptied bool
-	// uncommitted is what the folder says of that context after the index's last commit, or nil if that is not known.
-	uncommitted *tail
-}
-
-// hasWhole reports whether the index has all of a replacement's first advertisement. It also lists one that it has in part.
-func (h holdings) hasWhole(r replacement) bool {
-	begins := func(ad *fetch.Advertisement) bool { return ad.Previous == r.After }
-	return lists(h.temporaries, r.Temporary) && h.uncommitted != nil && !slices.ContainsFunc(h.uncommitted.ads, begins)
-}
-
-func (c *chain) survey(ctx context.Context, index Index, target []byte) holdings {
+// survey returns the temporary contexts that an index lists, if it answers soon.
+func (c *chain) survey(ctx context.Context, index Index) []Context {
 	timeout := surveyTimeout
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = min(timeout, time.Until(deadline)/4)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	held := holdings{index: index.name()}
-	held.temporaries, _ = index.temporaries(ctx, c.ID)
-	seen, err := index.reading(ctx, c.ID)
-	if err != nil {
-		return held
-	}
-	if !c.isOnlyBranch(seen) {
-		now, err := index.context(ctx, c.ID, target)
-		held.emptied = err == nil && now.ContextID == nil
-	}
-	if len(held.temporaries) > 0 && seen.Committed.Defined() && c.Has(seen.Committed) {
-		if t, err := c.partOfTail(ctx, seen.Committed, map[string]bool{tag(target): true}); err == nil {
-			held.uncommitted = t
-		}
-	}
-	return held
+	temporaries, _ := index.temporaries(ctx, c.ID) // a sweep finds them later
+	return temporaries
 }
 
 // enrol lets a change follow head, from what the folder and the user say. The caller holds

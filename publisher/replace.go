@@ -24,7 +24,8 @@ import (
 //  2. The target is removed, and gets the same entries.
 //  3. The temporary context is removed.
 //
-// The chain alone says how far it has come, so any run can continue it.
+// The chain alone says how far it has come, so any run can continue it. The first stage removes nothing, not even
+// what is left of an earlier replacement: only the index knows what that holds. See overridden.go.
 
 const temporaryPrefix = fetch.ReplacementPrefix
 
@@ -142,52 +143,35 @@ func (t *tail) apply(ad *fetch.Advertisement) {
 	t.live[id] = append(earlier, ad)
 }
 
-// drafts returns the advertisements that start a change. For a replacement, last is the context's last advertisement, or nil.
-func (u *underWay) drafts(change Change, entries cid.Cid, last *fetch.Advertisement, held holdings) (ads []draft) {
+// notice lets an index go past the advertisements of a context at which it is stuck.
+func notice(contextID []byte) draft { return removal(fetch.Replacement(contextID)) }
+
+// drafts returns the advertisements that start a change for the index of that name, which has listed some temporary contexts.
+func (u *underWay) drafts(change Change, entries cid.Cid, index string, temporaries []Context) (ads []draft) {
 	id := change.ContextID
+	earlier, replacing := u.newest(id)
 	switch {
 	case len(id) == 0:
 		return []draft{addressesOnly()}
 	case change.Remove:
-		ads = u.removeStrays(id, held.temporaries)
-		for _, r := range u.replacing(id) {
-			ads = append(ads, removal(r.Temporary))
+		return slices.Concat(u.removeStrays(id, temporaries), removeTemporaries(u.replacing(id)), []draft{removal(id)})
+	case change.Replace:
+		ads = []draft{addition(newTemporaryID(id, index), entries, change.Metadata, id), notice(id)}
+		if replacing {
+			ads = append(ads, notice(earlier.Temporary))
 		}
-		return append(ads, removal(id))
-	case !change.Replace:
-		// An addition comes after the replacements that are under way, so it must outlast them.
-		for _, r := range u.replacing(id) {
-			ads = append(ads, addition(r.Temporary, entries, change.Metadata, id))
-		}
-		return append(ads, addition(id, entries, change.Metadata, nil))
+		return ads
+	case replacing: // the addition comes after that replacement, so it must outlast it
+		ads = []draft{addition(earlier.Temporary, entries, change.Metadata, id)}
 	}
-	removals, notices := u.override(id, last, held)
-	return slices.Concat(removals, []draft{addition(newTemporaryID(id, held.index), entries, change.Metadata, id)}, notices)
+	return append(ads, addition(id, entries, change.Metadata, nil))
 }
 
-// override returns what comes before and after the entries of a new replacement. An earlier one may be
-// all that lists some of them. So the newest that the index holds whole stays until the second stage.
-func (u *underWay) override(target []byte, last *fetch.Advertisement, held holdings) (removals, notices []draft) {
-	earlier, kept := u.replacing(target), -1
-	for i, r := range earlier {
-		if held.hasWhole(r) {
-			kept = i
-		}
+func removeTemporaries(ended []replacement) (ads []draft) {
+	for _, r := range ended {
+		ads = append(ads, removal(r.Temporary))
 	}
-	// The index may be waiting at an earlier replacement's entries, and goes on if they are withdrawn.
-	notices = []draft{removal(fetch.Replacement(target))}
-	for i, r := range earlier {
-		listed := lists(held.temporaries, r.Temporary)
-		if !r.Emptied && (!held.emptied || !listed) && i != kept {
-			removals = append(removals, removal(r.Temporary))
-			continue
-		}
-		notices = append(notices, removal(fetch.Replacement(r.Temporary)))
-		if listed && (r.Emptied && !last.Remove || !r.Emptied && held.emptied) {
-			removals = append(removals, removal(target))
-		}
-	}
-	return removals, notices
+	return ads
 }
 
 func lists(contexts []Context, id []byte) bool {
@@ -200,17 +184,11 @@ func (t *tail) nextStage(r replacement) (ads []draft) {
 	missing := slices.ContainsFunc(sent, func(ad *fetch.Advertisement) bool {
 		return !slices.ContainsFunc(t.live[string(r.Target)], func(other *fetch.Advertisement) bool { return other.Entries == ad.Entries })
 	})
-	switch {
-	case r.Emptied && !missing:
-		return []draft{removal(r.Temporary)}
-	case r.Emptied: // a copy of the folder has only a part of the second stage
-	default:
-		for _, earlier := range t.replacing(r.Target) {
-			if !bytes.Equal(earlier.Temporary, r.Temporary) {
-				ads = append(ads, removal(earlier.Temporary))
-			}
-		}
+	switch ads = removeTemporaries(t.overriddenBy(r)); {
+	case !r.Emptied:
 		ads = append(ads, removal(r.Target))
+	case !missing:
+		return append(ads, removal(r.Temporary))
 	}
 	for _, ad := range sent {
 		ads = append(ads, addition(r.Target, ad.Entries, ad.Metadata, nil))

@@ -174,7 +174,7 @@ func (s *settling) await(ctx context.Context, t *tail) error {
 	for len(ads) > 0 {
 		err := s.Await(ctx, s.index, s.addr, ads, func(status Status) {
 			s.observe(ctx, status)
-			if len(t.replacements) > 0 && status.heldBack() && time.Since(looked) >= blockInterval {
+			if len(t.replacements) > 0 && status.State == "waiting" && time.Since(looked) >= blockInterval {
 				if err := s.unblock(ctx); err != nil {
 					stop(err)
 				}
@@ -242,12 +242,16 @@ func (s *settling) failure(t, next *tail) (failure error, overtaken bool) {
 		if err == nil || !slices.ContainsFunc(t.live[string(id)], same) {
 			continue
 		}
-		if !slices.ContainsFunc(next.live[string(id)], same) {
+		target := targetOf(ad)
+		if target != nil {
+			id = target
+		}
+		was, _ := t.newest(id)
+		if now, replacing := next.newest(id); replacing && !now.is(was) || !slices.ContainsFunc(next.live[string(ad.ContextID)], same) {
 			overtaken = true
 			continue
-		}
-		if target := targetOf(ad); target != nil {
-			id = target
+		} else if target != nil && !bytes.Equal(ad.ContextID, was.Temporary) && replacing {
+			continue // it is overridden, and its successor's outcome counts
 		}
 		if len(id) == 0 {
 			err = fmt.Errorf("%w. Give --addr again", err)
@@ -263,7 +267,7 @@ func (s *settling) failure(t, next *tail) (failure error, overtaken bool) {
 // It reports whether the chain has moved on, by that or by a change that came first.
 func (s *settling) appendStages(ctx context.Context, t *tail, families map[string]bool, temporaries []Context, listed bool) (moved bool, err error) {
 	var ads []draft
-	var staged, lapsed []replacement
+	var staged, lapsed, inForce []replacement
 	owed := s.sweep.withdrawals.pending()
 	for _, r := range t.replacements {
 		if !t.isNewest(r) || !families[familyOf(r.Temporary)] {
@@ -274,7 +278,13 @@ func (s *settling) appendStages(ctx context.Context, t *tail, families map[strin
 		switch {
 		case s.withdrawn[string(r.Temporary)], s.outrun[string(r.Temporary)], listed && s.inForce(sent) && !lists(temporaries, r.Temporary):
 			// A lost branch has ended the replacement, and may have changed the target since.
-			ads, lapsed = append(ads, removal(r.Temporary)), append(lapsed, r)
+			if needed, err := s.mayBeNeeded(ctx, t, r, temporaries); err != nil {
+				return false, err
+			} else if needed {
+				s.verdicts[sent[0].CID] = errLacksAdditions
+			} else {
+				ads, lapsed = append(ads, removeTemporaries(t.replacing(r.Target))...), append(lapsed, r)
+			}
 		case s.inForce(sent) && (!r.Emptied || s.inForce(t.live[string(r.Target)])):
 			stage, err := s.safeStage(ctx, t, r, temporaries)
 			if err != nil {
@@ -283,7 +293,9 @@ func (s *settling) appendStages(ctx context.Context, t *tail, families map[strin
 			if _, own := owed[tag(r.Target)]; own && len(stage) > 0 { // first, or the quota would have to fit them too
 				ads = append(ads, t.removeStrays(r.Target, temporaries)...)
 			}
-			ads = append(ads, stage...)
+			if ads = append(ads, stage...); len(stage) > 0 && len(t.overriddenBy(r)) > 0 {
+				inForce = append(inForce, r)
+			}
 		}
 	}
 	if len(ads) == 0 {
@@ -291,6 +303,9 @@ func (s *settling) appendStages(ctx context.Context, t *tail, families map[strin
 	}
 	if ads, err = s.commit(ctx, t.head, ads, s.missedAddrs(ctx, t), staged...); errors.Is(err, errOvertaken) {
 		err = nil
+	}
+	if err == nil && len(inForce) > 0 { // a newer replacement may have kept the stage out
+		err = s.dropOverridden(ctx, inForce)
 	}
 	for _, r := range lapsed {
 		if slices.ContainsFunc(ads, func(d draft) bool { return bytes.Equal(d.ContextID, r.Temporary) }) {

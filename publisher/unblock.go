@@ -11,9 +11,11 @@ const blockInterval = time.Second
 
 var errUnblocked = errors.New("the chain has a new head")
 
-// unblock handles an index that has committed a first stage, and shows nothing of the provider until it has fetched earlier entries
-// again. If the folder has lost those of the target, only their removal ends that. The first stage can no longer be passed
-// over, so the second is appended, and errUnblocked is returned.
+// unblock appends what frees an index that waits during a replacement, and then returns errUnblocked.
+//
+// It may have committed a first stage, and show nothing of the provider until it has fetched earlier entries again. If the
+// folder has lost those of the target, only their removal ends that. The first stage can no longer be passed over, so the second
+// is appended. Or it may be short of room for the first stage.
 func (s *settling) unblock(ctx context.Context) error {
 	t, err := s.readTail(ctx)
 	if err != nil {
@@ -21,8 +23,12 @@ func (s *settling) unblock(ctx context.Context) error {
 	}
 	var ads []draft
 	for _, r := range t.replacements {
-		if !r.Emptied && t.isNewest(r) && s.committed(ctx, t, r) {
+		switch {
+		case !t.isNewest(r):
+		case !r.Emptied && s.committed(ctx, t, r):
 			ads = append(ads, t.nextStage(r)...)
+		default:
+			ads = append(ads, s.makeRoom(ctx, t, r)...)
 		}
 	}
 	if len(ads) == 0 {

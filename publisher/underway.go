@@ -18,11 +18,13 @@ import (
 // A replacement is one whose temporary context the chain has not removed.
 type replacement struct {
 	Temporary, Target []byte
-	// Emptied is set from the second stage on.
+	// Emptied is set once the target has been removed, as the second stage does.
 	Emptied bool
 	// After is the head at which it began.
 	After cid.Cid `json:",omitzero"`
 }
+
+func (r replacement) is(other replacement) bool { return bytes.Equal(r.Temporary, other.Temporary) }
 
 // underWay follows the replacements through a chain. Every change depends on them.
 type underWay struct {
@@ -59,9 +61,25 @@ func (u *underWay) replacing(target []byte) []replacement {
 	return slices.DeleteFunc(slices.Clone(u.replacements), func(r replacement) bool { return !bytes.Equal(r.Target, target) })
 }
 
+// newest returns the last of those, which overrides the others.
+func (u *underWay) newest(target []byte) (_ replacement, found bool) {
+	for _, r := range slices.Backward(u.replacements) {
+		if bytes.Equal(r.Target, target) {
+			return r, true
+		}
+	}
+	return replacement{}, false
+}
+
 func (u *underWay) isNewest(r replacement) bool {
+	newest, _ := u.newest(r.Target)
+	return r.is(newest)
+}
+
+// overriddenBy returns those that came before r, or none if that has ended.
+func (u *underWay) overriddenBy(r replacement) []replacement {
 	all := u.replacing(r.Target)
-	return bytes.Equal(r.Temporary, all[len(all)-1].Temporary)
+	return all[:max(0, slices.IndexFunc(all, r.is))]
 }
 
 // checkpointFile holds a checkpoint's CRC-32, and then its JSON. It only saves reading the chain, so it is not synced.

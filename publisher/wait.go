@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -59,18 +60,24 @@ func (p *Publisher) waitForStrays(ctx context.Context, status Status, target []b
 // waitForReplacement follows the entries of a first stage into the target, until their temporary context is removed.
 func (p *Publisher) waitForReplacement(ctx context.Context, first *fetch.Advertisement, target []byte) (err error) {
 	var stages []*fetch.Advertisement
+	var successor cid.Cid
 	for read, emptied, moved := first.Previous, false, false; ; {
 		if stages, read, err = p.chain.stagesAfter(ctx, read, first, target); err != nil {
 			return err
 		}
 		for i, ad := range stages {
 			moves := func(later *fetch.Advertisement) bool { return !later.Remove && bytes.Equal(later.ContextID, target) }
+			if targetOf(ad) != nil && !bytes.Equal(ad.ContextID, first.ContextID) {
+				successor = ad.CID
+			}
 			// A second stage proves that the index took the first, which it may have forgotten since.
 			if targetOf(ad) != nil && (ad.CID != first.CID || slices.ContainsFunc(stages, moves)) {
 				continue
 			}
 			status, err := p.waitFor(ctx, ad.CID)
-			if err != nil && (!ad.Remove || !p.chain.isForgotten(err)) {
+			if _, passed := errors.AsType[*NotAppliedError](err); passed && ad.CID == first.CID {
+				return p.waitForRepeat(ctx, first, target, err)
+			} else if err != nil && (!ad.Remove || !p.chain.isForgotten(err)) {
 				return err
 			}
 			switch {
@@ -80,9 +87,11 @@ func (p *Publisher) waitForReplacement(ctx context.Context, first *fetch.Adverti
 				emptied = true
 			case moved:
 				return p.waitForStrays(ctx, status, target)
+			case successor.Defined(): // which withdraws the old content in this one's place
+				return p.Wait(ctx, successor)
 			case i+1 == len(stages):
 				return &NotAppliedError{Status{State: "superseded", Reason: "advertisements that the folder lacks have ended the replacement"}, first.CID}
-			default: // a later change has overridden the replacement, and withdraws the old content in its place
+			default: // so does a removal of the target
 				return p.Wait(ctx, stages[i+1].CID)
 			}
 		}
@@ -92,6 +101,17 @@ func (p *Publisher) waitForReplacement(ctx context.Context, first *fetch.Adverti
 		case <-time.After(pollInterval):
 		}
 	}
+}
+
+// waitForRepeat goes on with a first stage that was passed over and sent again. If it was not, it returns passed.
+func (p *Publisher) waitForRepeat(ctx context.Context, first *fetch.Advertisement, target []byte, passed error) error {
+	repeats, err := p.chain.after(ctx, first.CID, func(ad *fetch.Advertisement) bool {
+		return bytes.Equal(ad.ContextID, first.ContextID) && !ad.Remove && ad.Entries == first.Entries
+	})
+	if err != nil || len(repeats) == 0 {
+		return cmp.Or(err, passed)
+	}
+	return p.waitForReplacement(ctx, repeats[0], target)
 }
 
 // stagesAfter returns the head and, of the advertisements after mark, a replacement's own, and those that may override it.
