@@ -70,6 +70,7 @@ name, value, unit and wrong to standard output.`,
 	flags.DurationVar(&o.Duration, "duration", 0, "length of a run that counts (default 20s; with --quick, 10s or 3s)")
 	flags.StringVar(&o.Dir, "dir", "", "keep the cluster in this `folder`; a later run with the same size, seed, format and nodes skips the loading")
 	flags.StringVar(&o.Binary, "binary", "", "`path` of hushdex (default: the one beside this program, or else built from the current checkout)")
+	flags.StringVar(&o.OldBinary, "old-binary", "", "`path` of the earlier release's hushdex, which upgrade begins with")
 	flags.StringVar(&o.Profiles, "profiles", "", "write a CPU profile of each server and of the generator to this `folder`")
 	flags.StringSliceVar(&o.Other.Find, "find", nil, "measure another IPNI index on this machine: `URLs` of its encrypted lookups")
 	flags.StringSliceVar(&o.Other.Ingest, "ingest", nil, "with --find: `URLs` that take announces and serve /sync/status/ad")

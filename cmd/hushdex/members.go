@@ -41,7 +41,7 @@ func init() {
 			func(addrs []string) control.Order { return control.Order{AddMember: loop.Addr(addrs[0])} }),
 		memberCommand("remove OLD", "Remove a member", 1, updateAfter,
 			func(addrs []string) control.Order { return control.Order{RemoveMember: loop.Addr(addrs[0])} }),
-		backupCommand(), restoreCommand(), openCommand(), endedCommand(), trustCommand(),
+		backupCommand(), restoreCommand(), openCommand(), endedCommand(), trustCommand(), raiseVersionCommand(),
 	)
 }
 

@@ -165,7 +165,7 @@ func (f *nodeFlags) run(ctx context.Context) error {
 		raising.Go(func() { process.RaisePriority(ctx, p.Queue.HasLookups, p.Log) })
 		return process.LimitGarbage(ctx)
 	}
-	err = p.Serve(ctx, process.Service{Public: public, MetricsFor: audience, Ready: ready, Work: tune, Drain: func(ctx context.Context) {
+	err = p.Serve(ctx, process.Service{Public: public, MetricsFor: audience, Ready: ready, Work: tune, ClusterVersion: shards.ClusterVersion, Drain: func(ctx context.Context) {
 		p.Loop.Post(shards.Resign)
 		awaitUnlisted(ctx, shards)
 		time.Sleep(resignGrace)

@@ -130,6 +130,12 @@ func (l *leader) onAwaitPublication(from caller, body []byte) {
 }
 
 func (l *leader) onJoin(from caller, worker control.Joining) {
+	if from.role == auth.Ingest && worker.Name != "" {
+		if err := l.admitProgram(control.Process{Role: control.WorkerRole, Name: worker.Name}, worker.Program); err != nil {
+			l.refuse(from, err.Error())
+			return
+		}
+	}
 	roster := control.Roster{Sealing: control.Sealing{Format: l.state.Sealing.Format}, Published: l.state.Published, Acknowledged: l.state.Acknowledged(), Stalled: l.stalled()}
 	roster.ClusterVersion = l.state.Rules
 	roster.Lookups, roster.SlowLookups = l.nodes.Lookups()

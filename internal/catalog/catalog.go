@@ -224,6 +224,9 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 		c.drop(m, err)
 		return
 	}
+	if c.turnsAway(m, decoded) {
+		return
+	}
 	if fetch, isFetch := decoded.(replication.Fetch); isFetch {
 		c.feeder.Fetch(m.From, fetch)
 		return

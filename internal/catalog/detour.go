@@ -45,6 +45,9 @@ func (c *Catalog) passOnFromNode(m loop.Message, decoded replication.Message) {
 
 func (l *leader) receiveByDetour(way detour, payload []byte) {
 	decoded, _ := replication.Decode(payload) // as the follower has
+	if l.turnsAway(loop.Message{From: way.node, Role: auth.Node, Payload: payload}, decoded) {
+		return
+	}
 	switch m := decoded.(type) {
 	case replication.Report:
 		addr := loop.Addr(m.Node.Mesh)

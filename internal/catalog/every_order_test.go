@@ -64,6 +64,7 @@ var everyOrder = map[string]tabledOrder{
 	"catalog add":               {order: control.Order{AddMember: "m4"}},
 	"catalog ended":             {order: control.Order{Ended: []string{"a"}, AllEnded: true}},
 	"catalog trust":             {order: control.Order{Trust: true}},
+	"catalog raise-version":     {order: control.Order{RaiseVersion: true}},
 	"group add":                 {order: control.Order{AddGroups: 1, ShareZones: true}, spares: true},
 	"group replace":             {order: control.Order{ReplaceNode: "a"}, spares: true},
 	"group drain":               {order: control.Order{DrainGroup: 1}},

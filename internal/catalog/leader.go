@@ -18,6 +18,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/rollback"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/catalog/spares"
+	"github.com/hushdex/hushdex/internal/catalog/upgrade"
 	"github.com/hushdex/hushdex/internal/catalog/upkeep"
 	"github.com/hushdex/hushdex/internal/catalog/workers"
 	"github.com/hushdex/hushdex/internal/index"
@@ -37,6 +38,7 @@ type leader struct {
 	panels    *panel.Keeper
 	steps     *admission.Queue
 	agreement *agreement.Tracker
+	upgrade   *upgrade.Tracker
 	rounds    *publish.Rounds
 	planner   *reshape.Planner
 	spares    *spares.Roster
@@ -90,7 +92,8 @@ func newLeader(c *Catalog) *leader {
 	l.steps = admission.New(log, l.nodes, c.member, c.cfg.LogBudget, c.cfg.Ledger.Updates, admission.Metrics{
 		Bytes: c.metrics.stepBytes, TurnedAway: c.metrics.busy, AcknowledgeTime: c.metrics.acknowledgeTime,
 	})
-	l.agreement = agreement.NewTracker(log, c.cfg.Self, c.rules)
+	l.agreement = agreement.NewTracker(log, c.cfg.Self)
+	l.upgrade = upgrade.NewTracker(log, upgrade.Config{Self: string(c.cfg.Self), Rules: c.rules, Expected: c.expectedProcesses})
 	l.archive = archiving.NewGate(log, c.archiveState, archiving.Config{
 		Env: c.env, Self: c.cfg.Self, Log: c.member, Nodes: l.nodes, Fetched: l.fetched, Wake: l.review,
 	})
@@ -206,7 +209,7 @@ func (l *leader) tick() {
 	l.fronts.Tick()
 	l.workers.Tick()
 	l.orders.Tick()
-	l.agreement.ProposeRules()
+	l.upgrade.Tick()
 	l.archive.Tick()
 	if l.planner.TakeBack(l.rounds.Proposed(), l.rounds.Target()) {
 		l.rounds.NoteCancel(l.planner.ChangedAt())

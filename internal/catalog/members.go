@@ -13,6 +13,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/proto/replication/panelpb"
 )
@@ -32,8 +33,10 @@ const (
 
 // A memberReport goes from a follower to the leader.
 type memberReport struct {
-	from     loop.Addr
-	outcomes agreement.Report
+	from loop.Addr
+	// rules is the newest version that the member can follow, and newest its last checkpoint.
+	rules  uint64
+	newest logstate.Checkpoint
 	// outlast is the member's Config.Outlast.
 	outlast time.Duration
 	archive archiving.Access
@@ -46,8 +49,8 @@ type memberReport struct {
 }
 
 func (m memberReport) encode() []byte {
-	dst := codec.AppendUint(codec.AppendBytes([]byte{loop.CatalogProtocol, outcomesReport}, m.from), m.outcomes.Rules)
-	dst = codec.AppendUint(codec.AppendUint(dst, m.outcomes.Newest.At), m.outcomes.Newest.Digest)
+	dst := codec.AppendUint(codec.AppendBytes([]byte{loop.CatalogProtocol, outcomesReport}, m.from), m.rules)
+	dst = codec.AppendUint(codec.AppendUint(dst, m.newest.At), m.newest.Digest)
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.outlast)), m.shortage)
 	dst = codec.AppendUint(codec.AppendUint(dst, m.archive), m.foundLog)
 	return m.trust.append(codec.AppendUint(dst, m.joinedAt))
@@ -55,7 +58,7 @@ func (m memberReport) encode() []byte {
 
 func decodeMemberReport(body []byte) (memberReport, error) {
 	r := codec.NewReader(body)
-	m := memberReport{from: loop.Addr(r.Text()), outcomes: agreement.Report{Rules: r.Uint64(), Newest: logstate.ReadCheckpoint(r)}}
+	m := memberReport{from: loop.Addr(r.Text()), rules: r.Uint64(), newest: logstate.ReadCheckpoint(r)}
 	m.outlast, m.shortage = time.Duration(r.Uint64()), codec.Uint[admission.Shortage](r)
 	m.archive, m.foundLog = codec.Uint[archiving.Access](r), r.Uint64()
 	m.joinedAt, m.trust = codec.Uint[index.Position](r), readTrust(r)
@@ -67,7 +70,7 @@ func (c *Catalog) reportToLeader() {
 	c.reportDue = false
 	if leader := c.member.Leader(); leader != "" && leader != c.cfg.Self {
 		c.env.Send(leader, loop.Control, memberReport{
-			from: c.cfg.Self, outcomes: agreement.Report{Rules: c.rules.Version, Newest: c.state.Checkpoints.Newest()},
+			from: c.cfg.Self, rules: c.rules.Version, newest: c.state.Checkpoints.Newest(),
 			outlast: c.cfg.Outlast, archive: c.archiveState.Access(c.env.Now()), foundLog: c.archiveState.Found(),
 			joinedAt: index.Position(c.member.JoinedAt()), shortage: c.shortage, trust: c.trust,
 		}.encode())
@@ -146,7 +149,9 @@ func (l *leader) onMemberReport(report memberReport) {
 		l.rollback.NoteMember(l.cfg.Self, index.Position(l.member.JoinedAt()))
 		l.rollback.NoteMember(report.from, report.joinedAt)
 	}
-	if l.agreement.NoteReport(report.from, report.outcomes) {
+	l.upgrade.Note(control.Process{Role: control.MemberRole, Name: string(report.from)}, report.rules)
+	l.upgrade.Rise()
+	if l.agreement.NoteReport(report.from, report.newest) {
 		l.review()
 	}
 }

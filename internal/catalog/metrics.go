@@ -14,7 +14,7 @@ type metrics struct {
 	stepBytes, busy, fed, withdrawn                                                      prometheus.Counter
 	leading, published, oldest, logBytes, unpublished, held, nodesDown, fronts, roundAge prometheus.Gauge
 	dropped                                                                              prometheus.Counter
-	rules, mismatch                                                                      prometheus.Gauge
+	rules, upgradeAwaited, mismatch                                                      prometheus.Gauge
 	awaited, groupsDown, frontsDown, nodesSlow                                           prometheus.Gauge
 	outlast, seats, quorum, panelWait                                                    prometheus.Gauge
 	acknowledged, degraded, unserved, logRoom                                            prometheus.Gauge
@@ -38,7 +38,8 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		busy:            counter("steps_turned_away_total", "Steps refused because too much was unacknowledged."),
 		fed:             counter("fed_bytes_total", "Bytes of the log sent to nodes."),
 		dropped:         counter("dropped_messages_total", "Messages that were malformed or not for the catalog. The log has one a second."),
-		rules:           gauge("rules_version", "The version in force of the rules that decide outcomes."),
+		rules:           gauge("rules_version", "The cluster version, which is that of the rules in force."),
+		upgradeAwaited:  gauge("upgrade_awaited", "Processes for which the rise of the cluster version waits. Leader only."),
 		mismatch:        gauge("outcome_mismatch", "1 while this member knows that some member or node has had other outcomes than the rest."),
 		withdrawn:       counter("prepares_withdrawn_total", "Times that a node failed to prepare in time, so that the leader withdrew the prepare."),
 		leading:         gauge("leading", "1 if this member leads."),
@@ -77,13 +78,14 @@ func (m *metrics) observe(c *Catalog) {
 	}
 	m.oldest.Set(float64(c.state.Oldest))
 	m.logBytes.Set(float64(c.member.BytesSince(uint64(c.state.Oldest))))
-	var leading, unpublished, held, down, groupsDown, slow, serving, frontsDown, roundAge float64
+	var leading, unpublished, held, down, groupsDown, slow, serving, frontsDown, roundAge, awaited float64
 	var archive control.ArchiveStatus
 	var panel control.PanelStatus
 	var degraded, unserved float64
 	kept := c.degradedStatus()
 	if l := c.lead; l != nil {
 		degraded, unserved = float64(len(kept.Groups)), float64(len(kept.Unserved))
+		awaited = float64(len(l.upgrade.Awaited()))
 		unpublishedBytes, heldBytes := l.steps.Bytes()
 		leading, unpublished, held = 1, float64(unpublishedBytes), float64(heldBytes)
 		for _, g := range c.state.Groups() {
@@ -105,6 +107,7 @@ func (m *metrics) observe(c *Catalog) {
 	}
 	c.archiveState.Observe(archive)
 	m.leading.Set(leading)
+	m.upgradeAwaited.Set(awaited)
 	m.acknowledged.Set(float64(c.state.Acknowledged()))
 	m.degraded.Set(degraded)
 	m.unserved.Set(unserved)

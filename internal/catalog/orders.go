@@ -29,6 +29,8 @@ func (l *leader) onOrder(from caller, order control.Order) {
 		l.onEnded(from, order.Ended)
 	case order.Trust:
 		l.onTrust(from)
+	case order.RaiseVersion:
+		l.onRaiseVersion(from)
 	case order.Open:
 		l.onOpen(from, order.AcceptRollback)
 	case order.Import != nil:

@@ -17,6 +17,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
+	"github.com/hushdex/hushdex/internal/proto/version"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -81,6 +82,7 @@ func newStageOf(t *testing.T, nodes ...string) *stage {
 func (s *stage) startNode(name string) *fakeNode {
 	n := &fakeNode{stage: s, report: replication.Report{
 		Node: index.Node{Name: name}, Incarnation: replication.Incarnation(len(s.nodes) + 1), HoldsOwned: true,
+		ReportExtension: replication.ReportExtension{Program: version.Program},
 	}}
 	id := uint64(n.report.Incarnation)
 	n.report.Panel.Process, n.report.HostLocks = replication.ProcessID(id), replication.HostLocks{id, uint64(name[0])}

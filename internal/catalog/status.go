@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -82,6 +83,8 @@ func (l *leader) status() control.Status {
 		}
 	}
 	l.workers.FillStatus(&status, clash)
+	status.Upgrade = l.upgrade.Status()
+	maps.DeleteFunc(status.Unfetched, func(worker string, _ int) bool { return l.upgrade.Waits(worker) })
 	if l.cfg.Holders != nil {
 		status.Credentials = l.cfg.Holders()
 	}
@@ -93,7 +96,7 @@ func (l *leader) stalled() string {
 	if l.rollback.Disputed() {
 		return l.rollback.DescribeDispute()
 	}
-	if reason := cmp.Or(l.describeOtherIndex(), l.mismatch(), l.agreement.DescribeStall(publish.StallAfter)); reason != "" {
+	if reason := cmp.Or(l.describeOtherIndex(), l.mismatch(), l.upgrade.DescribeStall(), l.agreement.DescribeStall(publish.StallAfter)); reason != "" {
 		return reason
 	}
 	if l.state.Shards == nil {

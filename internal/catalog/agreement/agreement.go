@@ -1,8 +1,8 @@
-// Package agreement checks that the members get the same outcomes from the same steps, and starts new rules once all can follow them.
+// Package agreement checks that the members get the same outcomes from the same steps.
 //
 // Raft makes the members agree on the steps, but each works out their outcomes by itself, and feeds nodes from that.
-// So followers tell the leader which rules they can follow and the digest of their outcomes. A round's target is a
-// position on which a majority agrees, and its digest goes with every fetch, report and publication.
+// So followers tell the leader the digest of their outcomes. A round's target is a position on which a majority
+// agrees, and its digest goes with every fetch, report and publication.
 package agreement
 
 import (
@@ -13,7 +13,6 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
-	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // memberTimeout is how long after its last report a member's mismatch stops counting.
@@ -21,30 +20,19 @@ const memberTimeout = 2 * time.Second
 
 const cure = "stop it, empty its folder, and start it with the same program as the others"
 
-// A Report is what a follower says of its rules and outcomes.
-type Report struct {
-	// Rules is the newest version that the member can follow.
-	Rules  uint64
-	Newest logstate.Checkpoint
-}
-
-// A Tracker is what one leader knows of the other members' rules and outcomes.
+// A Tracker is what one leader knows of the other members' outcomes.
 type Tracker struct {
 	log  *logstate.Leader
 	self loop.Addr
-	// rules are the newest that this program can follow.
-	rules control.Rules
 
 	peers  map[loop.Addr]*peer
 	agreed index.Position
 	// agreedAt is when agreed last moved, or last was the head of the log.
 	agreedAt time.Duration
-	// rulesAt is the position of the last rules proposed.
-	rulesAt index.Position
 }
 
 type peer struct {
-	Report  // the newest
+	newest  logstate.Checkpoint
 	heardAt time.Duration
 	// unchecked is the oldest checkpoint that the leader has yet to apply. Keeping
 	// it lets a leader that is always behind its followers still compare some.
@@ -54,32 +42,31 @@ type peer struct {
 }
 
 // NewTracker starts from the published position.
-func NewTracker(log *logstate.Leader, self loop.Addr, rules control.Rules) *Tracker {
-	return &Tracker{log: log, self: self, rules: rules, peers: map[loop.Addr]*peer{}, agreed: log.Published, agreedAt: log.Since}
+func NewTracker(log *logstate.Leader, self loop.Addr) *Tracker {
+	return &Tracker{log: log, self: self, peers: map[loop.Addr]*peer{}, agreed: log.Published, agreedAt: log.Since}
 }
 
-// NoteReport takes a follower's report, and reports whether it has a new checkpoint for Compare.
-func (t *Tracker) NoteReport(from loop.Addr, report Report) (moved bool) {
+// NoteReport takes a follower's newest checkpoint, and reports whether that is a new one for Compare.
+func (t *Tracker) NoteReport(from loop.Addr, newest logstate.Checkpoint) (moved bool) {
 	p := t.peers[from]
 	if p == nil {
 		p = &peer{}
 		t.peers[from] = p
 	}
-	moved = report.Newest != p.Newest
-	if report.Newest.At < p.mismatched {
+	moved = newest != p.newest
+	if newest.At < p.mismatched {
 		p.mismatched = 0 // it has started again, and is judged afresh
 	}
-	p.Report, p.heardAt = report, t.log.Now()
+	p.newest, p.heardAt = newest, t.log.Now()
 	if p.unchecked.At == 0 {
-		p.unchecked = report.Newest
+		p.unchecked = newest
 	}
-	t.ProposeRules()
 	return moved
 }
 
 // compare checks what a member has reported against the leader's own outcomes.
 func (p *peer) compare(own logstate.Checkpoints) {
-	for _, theirs := range [...]logstate.Checkpoint{p.unchecked, p.Newest} {
+	for _, theirs := range [...]logstate.Checkpoint{p.unchecked, p.newest} {
 		if own.Contradict(theirs) && p.mismatched == 0 {
 			p.mismatched = theirs.At
 		} else if theirs.At <= own.Newest().At && own.DigestAt(theirs.At) == theirs.Digest {
@@ -150,32 +137,8 @@ func (t *Tracker) Mismatch() string {
 	return fmt.Sprintf("the outcomes of catalog member %s differ from %s by position %d: %s", odd, others, t.peers[differing[0]].mismatched, cure)
 }
 
-// ProposeRules starts this program's rules, once every member has said that it can follow them.
-func (t *Tracker) ProposeRules() {
-	if t.log.Cluster != 0 && t.log.Rules < t.rules.Version && t.rulesAt <= t.log.Committed && t.holdout() == "" {
-		if at, ok := t.log.Propose(logstate.EncodeRules(t.rules)); ok {
-			t.rulesAt = at
-			t.log.Log.Info("starting new rules", "version", t.rules.Version)
-		}
-	}
-}
-
-// holdout returns a member that is not known to be able to follow this program's rules, or "".
-func (t *Tracker) holdout() loop.Addr {
-	for _, addr := range t.log.Members() {
-		if p := t.peers[addr]; addr != t.self && (p == nil || p.Rules < t.rules.Version) {
-			return addr
-		}
-	}
-	return ""
-}
-
-// DescribeStall tells operators why the members have kept steps from being admitted or published for so long, or returns "".
+// DescribeStall tells operators why the members have kept steps from being published for so long, or returns "".
 func (t *Tracker) DescribeStall(after time.Duration) string {
-	if holdout := t.holdout(); t.log.Rules < min(t.rules.Version, control.OldestDecidingRules) && holdout != "" && t.log.Age() >= after {
-		return fmt.Sprintf("version %d of the rules starts once catalog member %s can follow it: "+
-			"start it with this release, or run `hushdex catalog remove %[2]s`", t.rules.Version, holdout)
-	}
 	if t.Waited() >= after {
 		return fmt.Sprintf("waiting for the leader and a majority of the catalog's members to apply the steps past position %d", t.agreed)
 	}

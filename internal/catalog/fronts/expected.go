@@ -11,6 +11,14 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
+// Names returns those of the expected fronts.
+func (s *State) Names() (names []string) {
+	for _, n := range s.expected {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
 func (r *Roster) down(n index.Node) bool {
 	return !slices.ContainsFunc(r.fronts, func(f *front) bool { return f.Node.Name == n.Name })
 }

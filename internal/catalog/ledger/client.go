@@ -69,7 +69,7 @@ type Client struct {
 // Send commits a command, sent at wall time now, with the runs that it names.
 // Wait returns the step's position, or an error that may be a *Refusal.
 func (c Client) Send(now time.Time, command Command, runs ...index.Run) (wait func(context.Context) (index.Position, error)) {
-	step := control.Step{Source: "operator", Command: encode(&stamped{now, command, c.Reason, c.Scope}), Runs: runs}
+	step := control.Step{Source: "operator", Command: EncodeLogged(Logged{now, command, c.Reason, c.Scope}), Runs: runs}
 	switch command := command.(type) {
 	case *Announce, *Sampled:
 		step.Source = "announces"
@@ -81,6 +81,9 @@ func (c Client) Send(now time.Time, command Command, runs ...index.Run) (wait fu
 		receipt, err := committed(ctx)
 		if err != nil || len(receipt.Reply) == 0 {
 			return receipt.Position, err
+		}
+		if step.Command[0] > sixthEncoding && receipt.Reply[0] <= sixthEncoding { // The leader's release could not read it.
+			return 0, refuse(Outdated, awaitsUpgrade)
 		}
 		var refusal Refusal
 		if err := decode(receipt.Reply, &refusal); err != nil {

@@ -155,12 +155,14 @@ func (Ledger) Apply(t table.Writer, sealing control.Sealing, at index.Position, 
 }
 
 // awaitsUpgrade is why a step in today's encoding is refused under the rules of an earlier release. A member that still runs it refuses those steps too.
-const awaitsUpgrade = "this must wait until every catalog member runs the new release: start a missing member, or remove it"
+const awaitsUpgrade = "this must wait until the cluster has been upgraded to this release: `hushdex status` says what that waits for"
 
 func applyStep(live *state, sealer seal.Sealer, at index.Position, by auth.Role, step control.Step) (*tx, *Refusal) {
 	var s stamped
-	if err := decodeAtLeast(newestEncoding, step.Command, &s); err != nil {
+	if err := decodeAtLeast(sixthEncoding, step.Command, &s); err != nil {
 		return nil, refuse(Invalid, "command: %v", err)
+	} else if step.Command[0] < newestEncoding && !meansTheSame(s.Command) {
+		return nil, refuse(Outdated, "the step was planned before the cluster version rose, or by an earlier release")
 	}
 	order, _ := s.Command.(*Order)
 	view := live.in(s.Scope)

@@ -46,6 +46,9 @@ func (s *State) Commit(record any) {
 	}
 }
 
+// Names returns those of the spares. The caller must not change the slice.
+func (s *State) Names() []string { return s.names }
+
 // A Roster keeps the list for one leader.
 type Roster struct {
 	log   *logstate.Leader

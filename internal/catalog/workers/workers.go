@@ -47,6 +47,9 @@ func NewRoster(log *logstate.Leader, state *State) *Roster {
 	return &Roster{log: log, state: state}
 }
 
+// Names returns those of the expected workers, and of those that have stopped and were neither replaced nor forgotten.
+func (s *State) Names() []string { return s.all() }
+
 // UntilComplete returns how much is left of the JoinWindow.
 func (r *Roster) UntilComplete() time.Duration { return max(JoinWindow-r.log.Age(), 0) }
 

@@ -23,6 +23,8 @@ const (
 	NoBlocks
 	// NoHead means that it gets no signed head.
 	NoHead
+	// Waits means that it follows no chain until the cluster version rises. An earlier release takes that for the worst of failures.
+	Waits
 )
 
 // slowGrace is how long a publisher may keep a worker waiting before another tries. It outlasts the longest wait for a block.

@@ -62,6 +62,9 @@ func (r *roster) next(received control.Roster) *roster {
 	return next
 }
 
+// risen reports whether the ledger takes this program's steps. Until then, workers of the earlier release follow all chains.
+func (r *roster) risen() bool { return r.ClusterVersion >= version.Program }
+
 // A candidate is a worker, as one publisher's chain sees it.
 type candidate struct {
 	control.Worker
@@ -112,7 +115,7 @@ func (r ranking) failing() (names []string) {
 
 // joining returns this worker's heartbeat.
 func (w *Worker) joining() control.Joining {
-	j := control.Joining{Worker: w.Self, Program: version.Program, FailuresVersion: w.roster.Load().FailuresVersion, StandsInFor: map[string]int{}, Probing: true}
+	j := control.Joining{Worker: w.Self, FailuresVersion: w.roster.Load().FailuresVersion, StandsInFor: map[string]int{}, Probing: true}
 	if tried := w.absentURLs.Load(); tried != nil {
 		j.Hanging, j.Harmless, j.Probing = tried.hanging, tried.prompt, false
 	}
@@ -122,8 +125,13 @@ func (w *Worker) joining() control.Joining {
 	var records [][]byte
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, c := range w.chains {
+	waits := !w.roster.Load().risen()
+	for id, c := range w.chains {
 		if c == nil {
+			if waits {
+				t := tagOf(id)
+				records = append(records, append(t[:], byte(claimOf(chain.Waits, false))))
+			}
 			continue
 		}
 		if c.reach != chain.Reaches {

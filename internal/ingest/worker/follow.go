@@ -62,6 +62,9 @@ func (w *Worker) reassign(ctx context.Context, r *roster) {
 // assign starts or stops following a publisher. It returns the chain if this worker was following it and still is.
 func (w *Worker) assign(ctx context.Context, r *roster, id peer.ID) *followed {
 	c, ranked, self := w.chains[id], r.rank(id), w.Self.Name
+	if !r.risen() {
+		ranked = nil
+	}
 	switch concerned := ranked.concerns(self); {
 	case c != nil && slices.Equal(ranked, c.ranking):
 		return c

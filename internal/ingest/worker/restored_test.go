@@ -14,6 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // A round can be answered by a restored catalog before the heartbeat has told of the restore.
@@ -27,7 +28,7 @@ func TestAPublisherThatTheCatalogLacksStaysIngested(t *testing.T) {
 	late := peer.ID("late")
 	w.ingested.noteRead(late, &control.Roster{})
 	w.mu.Lock()
-	w.assign(t.Context(), &roster{Roster: control.Roster{Sealing: control.Sealing{Format: index.Compact}, Workers: []control.Worker{self}}}, late)
+	w.assign(t.Context(), &roster{Roster: control.Roster{ClusterVersion: version.Program, Sealing: control.Sealing{Format: index.Compact}, Workers: []control.Worker{self}}}, late)
 	w.mu.Unlock()
 	w.running.Wait()
 	_, noted := w.ingested.notes[late.String()]

@@ -131,6 +131,9 @@ func (w *Worker) Ready() error {
 	return *w.joinErr.Load()
 }
 
+// ClusterVersion returns the one that the catalog has last told of, or 0. Any goroutine may call it.
+func (w *Worker) ClusterVersion() uint64 { return w.roster.Load().ClusterVersion }
+
 // Receive takes a message from another worker. The only one there is says to read the ledger's notices now.
 func (w *Worker) Receive(loop.Message) { signal(w.nudged) }
 
@@ -186,7 +189,7 @@ func (w *Worker) Run(ctx context.Context) error {
 		if !slices.Equal(last.Workers, now.Workers) {
 			w.Log.Info("sharing publishers", "workers", len(now.Workers))
 		}
-		if !slices.Equal(last.Workers, now.Workers) || last.FailuresVersion != now.FailuresVersion {
+		if !slices.Equal(last.Workers, now.Workers) || last.FailuresVersion != now.FailuresVersion || last.risen() != now.risen() {
 			w.reassign(ctx, now)
 		}
 		if now.Published < last.Published {

@@ -82,6 +82,7 @@ var All = []Benchmark{
 	{Name: "pause", Unit: "lookups refused", About: "all readers stand still for a second and then send what was due, at half the held rate", apps: mixed, cold: true, run: pause},
 	{Name: "slow-disk", Unit: "ms", About: "worst one-second p99 while a node's disk gives a tenth of the reads that it needs; then all give half", apps: mixed, cold: true, run: slowDisk},
 	{Name: "crowded", Unit: "ms", About: "p99 of other lookups while a hash in 26,000 contexts is asked for, at half the held rate", apps: mixed, quick: window, cold: true, run: crowded},
+	{Name: "upgrade", Unit: "lookups not answered", About: "every process in turn goes from --old-binary to the new program, at half the held rate", fronts: 2, apps: mixed, cold: true, cores: 2 * coldCores, run: upgrade},
 	{Name: "start-up", Unit: "seconds", About: "until a loaded cluster serves again after every process is killed", run: startUp},
 	{Name: "catch-up", Unit: "seconds", About: "until a node that lost its disk serves again, at half the held rate", apps: mixed, cold: true, run: catchUp},
 	{Name: "privacy", Unit: "points above a blind guess", About: "how often a curious operator or relay names a lookup", hashes: 1 << 24, run: privacy},
@@ -152,6 +153,8 @@ type Options struct {
 	// Dir keeps the cluster, and a later benchmark of the same size goes on from it.
 	Dir    string
 	Binary string
+	// OldBinary is the program that upgrade begins with.
+	OldBinary string
 	// Profiles is a folder for CPU profiles of the last measured run.
 	Profiles string
 	// Other, if it has URLs, is measured instead of a cluster.

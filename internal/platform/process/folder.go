@@ -17,6 +17,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/diskio"
 	"github.com/hushdex/hushdex/internal/platform/wal"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // markPrefix starts the name of an empty file that says whose a folder is. The role follows. A front
@@ -70,7 +71,9 @@ func markFolder(dir string, role auth.Role) error {
 		return err
 	}
 	for _, mark := range marks {
-		if mark != markPrefix+string(role) {
+		if needed := markedVersion(mark, role); needed > version.Program {
+			return fmt.Errorf("--dir %s is of a cluster at version %d, and this program knows versions up to %d: run the release that the catalog's members run", dir, needed, version.Program)
+		} else if needed == 0 && mark != markPrefix+string(role) {
 			return fmt.Errorf("--dir %s belongs to a process of role %q: give this one a folder of its own", dir, strings.TrimPrefix(mark, markPrefix))
 		}
 	}
@@ -82,10 +85,15 @@ func markFolder(dir string, role auth.Role) error {
 	} else if name != "" {
 		return fmt.Errorf("--dir %s holds %q, which is not this role's: give it an empty folder, since it deletes files there", dir, name)
 	}
-	f, err := os.OpenFile(filepath.Join(dir, markPrefix+string(role)), os.O_WRONLY|os.O_CREATE, 0o600)
-	if diskio.Classify(err) == diskio.NoRoom {
-		return nil // a process must start on a full disk, and the next start marks it
-	} else if err != nil {
+	if err := createMark(dir, markPrefix+string(role)); diskio.Classify(err) != diskio.NoRoom {
+		return err
+	}
+	return nil // a process must start on a full disk, and the next start marks it
+}
+
+func createMark(dir, name string) error {
+	f, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
 		return err
 	}
 	return errors.Join(f.Sync(), f.Close(), wal.SyncDir(vfs.Default, dir))

@@ -13,12 +13,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/logqueue"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // An Endpoint is a loop that talks to a cluster.
@@ -111,6 +113,7 @@ type Process struct {
 	// TLS is nil unless the public listener serves HTTPS.
 	TLS *tls.Config
 
+	role                    auth.Role
 	certificate             *Certificate
 	lock                    *os.File
 	peers, public, profiles net.Listener
@@ -129,9 +132,10 @@ func (f *Flags) Start(ctx context.Context) (*Process, error) {
 	log := slog.New(slog.NewTextHandler(logqueue.Stderr, &slog.HandlerOptions{Level: level}))
 	slog.SetDefault(log)
 
-	p := &Process{Name: f.name, Dir: f.dir, Metrics: prometheus.NewRegistry()}
+	p := &Process{Name: f.name, Dir: f.dir, Metrics: prometheus.NewRegistry(), role: f.role}
 	p.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewBuildInfoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	measureDisk(p.Metrics, f.dir)
+	promauto.With(p.Metrics).NewGauge(prometheus.GaugeOpts{Name: "hushdex_program_version", Help: "The newest cluster version that this program knows."}).Set(version.Program)
 	var err error
 	p.Endpoint, err = newEndpoint(f.role, f.credentials, f.catalog, log, p.Metrics)
 	if err != nil {

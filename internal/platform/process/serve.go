@@ -30,6 +30,8 @@ type Service struct {
 	Work func(context.Context) error
 	// Drain runs first when the process is told to stop, while everything else still works.
 	Drain func(context.Context)
+	// ClusterVersion is for a role whose files do not keep earlier releases out by themselves. Any goroutine may call it.
+	ClusterVersion func() uint64
 }
 
 // Serve runs the process until ctx ends or something fails. It stops in this
@@ -51,6 +53,9 @@ func (p *Process) Serve(ctx context.Context, s Service) error {
 				}
 				return nil
 			})
+		}
+		if s.ClusterVersion != nil {
+			go p.markOnceRisen(working, s.ClusterVersion)
 		}
 		if p.certificate != nil {
 			tasks.Go(func() error {

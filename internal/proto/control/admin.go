@@ -23,8 +23,10 @@ type Status struct {
 	Published    index.Position `json:"published"`
 	Acknowledged index.Position `json:"acknowledged"`
 	Degraded     DegradedStatus `json:"degraded"`
-	// Rules is the version in force of the rules that decide outcomes, or 0 before the log has named any.
+	// Rules is the cluster version, which is that of the rules that decide outcomes, or 0 before the log has named any.
 	Rules uint64 `json:"rules"`
+	// Upgrade is nil without a leader, or with one of release ab2859b0.
+	Upgrade *UpgradeStatus `json:"upgrade,omitempty"`
 	// Stalled says why nothing is being acknowledged, or is empty.
 	Stalled string `json:"stalled,omitempty"`
 	// Closed is set while lookups are refused, because the index is being rebuilt after a restore.
@@ -216,6 +218,8 @@ type Order struct {
 	AllEnded bool     `json:"all_ended,omitempty"`
 	// Trust is the operator's word that the members have lost nothing of the log. It can be repeated.
 	Trust bool `json:"trust,omitempty"`
+	// RaiseVersion ends an upgrade without the processes that are down. It can be repeated.
+	RaiseVersion bool `json:"raise_version,omitempty"`
 	// SnapshotArchive is for Client.SnapshotArchive.
 	SnapshotArchive *uint64 `json:"snapshot_archive,omitempty"`
 	// ResumeIngestion ends the pause that follows a restore to an earlier point. It can be repeated.

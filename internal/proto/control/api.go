@@ -63,7 +63,7 @@ type Worker struct {
 // A Joining is a worker's heartbeat.
 type Joining struct {
 	Worker
-	// Program is its version.Program, or 0 for a release that does not tell.
+	// Program is set by the Client to version.Program. Release ab2859b0 sends none.
 	Program uint64 `json:",omitempty"`
 	// Stopping is set in the last one of a worker that stops in good order.
 	Stopping bool `json:",omitempty"`

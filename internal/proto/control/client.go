@@ -11,6 +11,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 const (
@@ -120,7 +121,7 @@ func asAnswer(done func(Answer, error)) func([]byte, error) {
 // Join keeps a worker on the roster for the next few seconds. The zero Joining only reads
 // the roster. Only a worker's credential gets the sealing secret.
 func (c *Client) Join(j Joining, done func(Roster, error)) {
-	j.StepsLost = c.detour.stuck.Load()
+	j.Program, j.StepsLost = version.Program, c.detour.stuck.Load()
 	callJSON(c, Join, j, done)
 }
 

@@ -65,6 +65,9 @@ func (p *Process) SetFlags(pairs ...string) {
 	}
 }
 
+// SetBinary gives a process of a cluster another hushdex for the next Start.
+func (p *Process) SetBinary(path string) { p.Argv[slices.Index(p.Argv, string(p.Role))-1] = path }
+
 // Attached describes a process of no cluster, which writes to the standard error of this one and ends with it.
 func Attached(argv []string) *Process {
 	return &Process{Name: argv[0], Log: os.Stderr.Name(), Argv: argv, log: slog.Default()}

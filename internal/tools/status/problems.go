@@ -65,6 +65,7 @@ func problems(s control.Status) []string {
 		found.add("nothing is being acknowledged: %s", s.Stalled)
 	}
 	found.addAlike(MoveObstacles(s), "moves wait for their groups")
+	found.addAlike(turnedAway(s), "processes run an earlier release")
 	found.addAlike(s.Clashes, "names are in use twice")
 	if len(s.Workers) == 0 {
 		found.add("no worker is running, or none reaches the catalog, so nothing is ingested: start one")
@@ -87,7 +88,7 @@ func problems(s control.Status) []string {
 		found.add("worker %s has a disk that hangs, so it drops no repeats and leaves long chains to others: repair the disk, or start it with another folder", name)
 	}
 	for _, w := range s.Workers {
-		if n := s.Unfetched[w.Name]; n > 0 {
+		if n := s.Unfetched[w.Name]; n > 0 && !ledByEarlierRelease(s) {
 			found.add("worker %s cannot fetch from %d publishers that answer other workers, which have taken their chains: check its network and its flags", w.Name, n)
 		}
 	}

@@ -40,7 +40,7 @@ func newReport(cluster control.Status, providers []admin.Summary) Report {
 	return Report{
 		Status: cluster, Providers: providers,
 		Problems: append(problems(cluster), slices.Concat(expired, allSlow, crowding(cluster, providers))...),
-		Notices:  slices.Concat(slow, outgrownPins(cluster), expiring, rotation(cluster), conversion(cluster.Conversion), fallingBehind(providers), silence(providers)),
+		Notices:  slices.Concat(slow, outgrownPins(cluster), expiring, rotation(cluster), upgradeNotices(cluster), conversion(cluster.Conversion), fallingBehind(providers), silence(providers)),
 	}
 }
 
@@ -48,7 +48,8 @@ func (r Report) summary() string {
 	if r.Leader == "" && r.Format == "" {
 		return "No member that answers has a log yet. A new cluster starts once all its members are up."
 	}
-	return fmt.Sprintf("Format %s. Committed to position %d, acknowledged to %d. %s%s", r.Format, r.Committed, r.Acknowledged, r.describeArchive(), r.describePanel())
+	return fmt.Sprintf("Format %s. Committed to position %d, acknowledged to %d. %s%s%s",
+		r.Format, r.Committed, r.Acknowledged, r.describeArchive(), r.describePanel(), r.describeVersion())
 }
 
 func (r Report) describePanel() string {

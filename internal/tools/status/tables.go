@@ -53,7 +53,7 @@ func printable(text string, limit int) string {
 func (r Report) tables() []table { return []table{r.processTable(), r.nodeTable(), r.providerTable()} }
 
 func (r Report) processTable() table {
-	t := table{Name: "processes", Title: "Catalog, workers and fronts", Columns: []string{"Role", "Name", "State", "URL"}}
+	t := table{Name: "processes", Title: "Catalog, workers and fronts", Columns: []string{"Role", "Name", "State", "URL", "Version"}}
 	for _, m := range r.Members {
 		state := "following"
 		switch {
@@ -64,29 +64,29 @@ func (r Report) processTable() table {
 		case m.Trouble != "":
 			state = "not ready"
 		}
-		t.add(!m.Up || m.Trouble != "", state, "catalog", m.Addr, state, m.URL)
+		t.add(!m.Up || m.Trouble != "", state, "catalog", m.Addr, state, m.URL, r.versionOf(control.MemberRole, string(m.Addr)))
 	}
 	for _, w := range r.Workers {
-		t.add(false, "ingesting", "ingest", w.Name, "ingesting", w.URL)
+		t.add(false, "ingesting", "ingest", w.Name, "ingesting", w.URL, r.versionOf(control.WorkerRole, w.Name))
 	}
 	for _, f := range r.Fronts {
-		t.add(f.Trouble != "" || f.Vitals.Slowness != "", f.State, "front", f.Name, f.State+slowDetail(f.Vitals), f.URL)
+		t.add(f.Trouble != "" || f.Vitals.Slowness != "", f.State, "front", f.Name, f.State+slowDetail(f.Vitals), f.URL, r.versionOf(control.FrontRole, f.Name))
 	}
 	for _, f := range r.FrontsDown {
-		t.add(true, "down", "front", f.Name, "down", f.URL)
+		t.add(true, "down", "front", f.Name, "down", f.URL, r.versionOf(control.FrontRole, f.Name))
 	}
 	return t
 }
 
 func (r Report) nodeTable() table {
-	t := table{Name: "nodes", Title: "Nodes", Columns: []string{"Group", "Share", "Node", "Zone", "State", "Position", "Entries", "Disk", "URL"}}
+	t := table{Name: "nodes", Title: "Nodes", Columns: []string{"Group", "Share", "Node", "Zone", "State", "Position", "Entries", "Disk", "URL", "Version"}}
 	for _, n := range r.Nodes {
 		group, share := "", ""
 		if n.Group != 0 {
 			group, share = fmt.Sprint(n.Group), r.share(n.Group)
 		}
 		if r.Leader == "" {
-			t.add(false, "unknown", group, share, n.Name, n.Zone, "unknown", "", "", "", n.URL)
+			t.add(false, "unknown", group, share, n.Name, n.Zone, "unknown", "", "", "", n.URL, "")
 			continue
 		}
 		state, detail := nodeState(n), slowDetail(n.Vitals)
@@ -94,7 +94,7 @@ func (r Report) nodeTable() table {
 			detail = " for " + n.Silent.Round(time.Second).String()
 		}
 		t.add(!n.Up || n.Trouble != "" || detail != "", state, group, share, n.Name, n.Zone, state+detail, n.Position, n.Entries,
-			fmt.Sprintf("%.1f MiB", float64(n.DiskBytes)/(1<<20)), n.URL)
+			fmt.Sprintf("%.1f MiB", float64(n.DiskBytes)/(1<<20)), n.URL, r.versionOf(control.NodeRole, n.Name))
 	}
 	return t
 }

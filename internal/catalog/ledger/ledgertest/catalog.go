@@ -17,6 +17,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/version"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
@@ -198,7 +199,7 @@ func (c Conn) Join(j control.Joining, done func(control.Roster, error)) {
 	defer c.mu.Unlock()
 	c.workers[j.Name] = j
 	c.joins++
-	roster := control.Roster{Sealing: c.Sealing, Published: c.published, Acknowledged: c.published, Failures: map[string][]byte{}, FailuresVersion: c.joins}
+	roster := control.Roster{ClusterVersion: version.Program, Sealing: c.Sealing, Published: c.published, Acknowledged: c.published, Failures: map[string][]byte{}, FailuresVersion: c.joins}
 	for _, name := range slices.Sorted(maps.Keys(c.workers)) {
 		roster.Workers, roster.Failures[name] = append(roster.Workers, c.workers[name].Worker), c.workers[name].Failures
 	}
