@@ -84,7 +84,7 @@ func init() {
 	changesPolicy(addAwaited("deny ID...", "Stop ingesting providers, and leave them out of answers", some, standing(ledger.Denied))).
 		Flags().BoolVar(&unseen, "unseen", false, "accept IDs that the index has never heard of")
 	changesPolicy(addAwaited("unlist ID...", "Undo allow or deny", some, standing(ledger.Unlisted)))
-	changesPolicy(add("allow-publisher PROVIDER PUBLISHER", "Let a publisher publish and sign for a provider", two, allowPublisher))
+	parent.AddCommand(changesPolicy(allowPublisherCommand(cluster)))
 	changesPolicy(add("revoke-publisher PROVIDER PUBLISHER", "Undo allow-publisher; what was ingested stays", two, admin.Revoke))
 	var ad cid.Cid
 	readAd := func(text string) (err error) {
@@ -181,10 +181,6 @@ func withPeers(cmd *cobra.Command, cluster *process.AdminFlags, args []string, r
 func order(ctx context.Context, c ledger.Client, o ledger.Order) error {
 	_, err := c.Send(time.Now(), &o)(ctx)
 	return err
-}
-
-func allowPublisher(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
-	return order(ctx, c, ledger.Order{Verb: ledger.AllowPublisher, Peer: ids[0], Publisher: ids[1]})
 }
 
 func setOnMissing(ctx context.Context, c ledger.Client, ids []peer.ID, all, off bool) error {

@@ -188,7 +188,7 @@ func (x *tx) enlist(publisher peer.ID, ad *Ad, reason string) {
 	}
 	item.Signers = slices.DeleteFunc(item.Signers, func(r right) bool { return r.Speaker == r.Provider })
 	for _, r := range item.Signers {
-		if r.Provider != ad.Provider && !x.speaksFor(r.Speaker, r.Provider) {
+		if r.Provider != ad.Provider && !x.signsFor(r.Speaker, r.Provider) {
 			x.set(key(signerSpace, string(r.Speaker), string(r.Provider), listName(publisher, ad.Provider)))
 		}
 	}
@@ -417,7 +417,7 @@ func (p *ListPage) code(c *coder) {
 // admits reports whether a listed advertisement has every right that it needs.
 func (s *state) admits(publisher, provider peer.ID, item *listItem, open bool) bool {
 	return s.speaksFor(publisher, provider) && s.bars(provider, open) == "" &&
-		!slices.ContainsFunc(item.Signers, func(r right) bool { return !s.speaksFor(r.Speaker, r.Provider) })
+		!slices.ContainsFunc(item.Signers, func(r right) bool { return !s.signsFor(r.Speaker, r.Provider) })
 }
 
 // due reports whether an open list is to apply its item at a Sequence, and returns that one's mark.

@@ -90,6 +90,7 @@ func Restricting(t table.Reader, o, defaults *Order) Command {
 	s := newState(t)
 	switch {
 	case o.Verb == SetStanding && (o.Standing == Denied || o.Standing == Unlisted && s.policy(o.Peer).Standing != Denied),
+		o.Verb == AllowServing && o.Publisher != o.Peer && s.signsFor(o.Publisher, o.Peer),
 		o.Verb == RevokePublisher, o.Verb == SetOnMissing && o.OnMissing == MissingWaits:
 		return o
 	case o.Verb == SetQuota || o.Verb == AmendQuota:

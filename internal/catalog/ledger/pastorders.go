@@ -86,6 +86,8 @@ func (o *Order) String() string {
 		text = map[Standing]string{Unlisted: "unlist ", Allowed: "allow ", Denied: "deny "}[o.Standing] + id
 	case AllowPublisher:
 		text = "allow-publisher " + id + " " + o.Publisher.String()
+	case AllowServing:
+		text = "allow-publisher " + id + " " + o.Publisher.String() + " --serve-only"
 	case RevokePublisher:
 		text = "revoke-publisher " + id + " " + o.Publisher.String()
 	case SetQuota, AmendQuota:

@@ -30,10 +30,10 @@ func (s Standing) String() string {
 // A Policy is what the operator has decided about one provider.
 type Policy struct {
 	Standing Standing
-	// Publishers may publish and sign for the provider, as it may itself.
-	Publishers []peer.ID
-	Quota      Quota
-	OnMissing  OnMissing
+	// Publishers may serve the provider's advertisements, as it may itself. All but those in ServeOnly may sign them too.
+	Publishers, ServeOnly []peer.ID
+	Quota                 Quota
+	OnMissing             OnMissing
 	// Revoked were among Publishers once. They may return, so what their chains know of the provider's past is kept true.
 	Revoked []peer.ID
 	// Succession is the order in which its publishers spoke, if the operator has named it.
@@ -59,6 +59,9 @@ func (p *Policy) code(c *coder) {
 	}
 	if c.has(fifthEncoding) {
 		number(c, &p.WidenedAt)
+	}
+	if c.has(seventhEncoding) {
+		list(c, &p.ServeOnly, text)
 	}
 }
 
@@ -98,9 +101,9 @@ type Verb uint8
 const (
 	// SetStanding puts Peer on a list, or takes it off.
 	SetStanding Verb = 1 + iota
-	// AllowPublisher lets Publisher publish and sign for Peer.
+	// AllowPublisher lets Publisher serve the advertisements of Peer, and sign them.
 	AllowPublisher
-	// RevokePublisher undoes AllowPublisher. What was applied stays.
+	// RevokePublisher undoes AllowPublisher and AllowServing. What was applied stays.
 	RevokePublisher
 	// SetQuota sets the quota of Peer or, with no Peer, the default.
 	SetQuota
@@ -128,7 +131,12 @@ const (
 	Open
 	// AmendQuota is SetQuota for only the limits that are not 0.
 	AmendQuota
+	// AllowServing lets Publisher serve the advertisements of Peer, and takes away any right to sign them.
+	AllowServing
 )
+
+// AllowsPublisher reports whether it leaves a publisher free to serve a provider's advertisements.
+func (v Verb) AllowsPublisher() bool { return v == AllowPublisher || v == AllowServing }
 
 // An Order is the operator's. Each Verb reads only the fields that it names.
 type Order struct {
@@ -223,6 +231,8 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	right := key(rightSpace, string(o.Publisher), string(o.Peer))
 	listed := slices.Index(policy.Publishers, o.Publisher)
 	before, was, widened := encode(policy), policy.Standing, false
+	signed := listed >= 0 && x.signsFor(o.Publisher, o.Peer)
+	isPublisher := func(id peer.ID) bool { return id == o.Publisher }
 	var signers []peer.ID
 	switch {
 	case o.Verb == SetQuota:
@@ -234,18 +244,24 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	case o.Verb == SetStanding && o.Standing <= Denied:
 		widened = o.Standing != was && o.Standing != Denied
 		policy.Standing = o.Standing
-	case o.Verb == AllowPublisher && o.Publisher != "":
+	case o.Verb == AllowServing && o.Publisher == o.Peer:
+		return refuse(Invalid, "a provider's own key always signs for it")
+	case o.Verb.AllowsPublisher() && o.Publisher != "":
 		if widened = !x.speaksFor(o.Publisher, o.Peer); widened {
-			policy.Publishers, signers = append(policy.Publishers, o.Publisher), []peer.ID{o.Publisher}
-			// It may have signed for Peer as an extended provider, in any of their chains.
-			concerned = append(concerned, x.sharingWith(o.Publisher)...)
-			policy.Revoked = slices.DeleteFunc(policy.Revoked, func(id peer.ID) bool { return id == o.Publisher })
+			policy.Publishers, policy.Revoked = append(policy.Publishers, o.Publisher), slices.DeleteFunc(policy.Revoked, isPublisher)
 			x.set(right)
 			x.guardIfRepeated(o.Publisher, o.Peer)
 		}
+		if o.Verb == AllowServing && (signed || widened) {
+			policy.ServeOnly = append(policy.ServeOnly, o.Publisher)
+		} else if o.Verb == AllowPublisher && !signed && o.Publisher != o.Peer {
+			policy.ServeOnly, signers, widened = slices.DeleteFunc(policy.ServeOnly, isPublisher), []peer.ID{o.Publisher}, true
+			// It may have signed for Peer as an extended provider, in any of their chains.
+			concerned = append(concerned, x.sharingWith(o.Publisher)...)
+		}
 	case o.Verb == RevokePublisher:
 		// The provider's own key keeps its right, but nothing waits for its chain any more.
-		policy.Succession = slices.DeleteFunc(policy.Succession, func(id peer.ID) bool { return id == o.Publisher })
+		policy.Succession, policy.ServeOnly = slices.DeleteFunc(policy.Succession, isPublisher), slices.DeleteFunc(policy.ServeOnly, isPublisher)
 		if listed >= 0 {
 			policy.Publishers, policy.Revoked = slices.Delete(policy.Publishers, listed, listed+1), append(policy.Revoked, o.Publisher)
 			x.delete(right)
@@ -258,7 +274,7 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	}
 	if bytes.Equal(before, encode(policy)) { // a fence would cost the chain its walk
 		if r := x.rebuildOf(o.Peer); r != nil && o.Publisher == o.Peer && (o.Verb == AllowPublisher) == (r.part(o.Peer) == nil) {
-			x.notePolicy(o, false, false)
+			x.notePolicy(o, false, false, false)
 		}
 		return nil
 	}
@@ -266,7 +282,8 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 		policy.Widenings, policy.WidenedAt = policy.Widenings+1, x.at
 		x.reconsider(o.Peer, signers...)
 	}
-	if o.Verb == RevokePublisher && listed >= 0 || was == Allowed && policy.Standing == Unlisted {
+	stopsSigning := o.Verb == AllowServing && signed
+	if o.Verb == RevokePublisher && listed >= 0 || stopsSigning || was == Allowed && policy.Standing == Unlisted {
 		policy.Narrowings++
 		x.noteNarrowedNow(concerned)
 	}
@@ -283,7 +300,7 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	x.review(o.Peer, false)
 	x.noteCaughtUp(o.Peer)
 	denialChanged := (was == Denied) != (policy.Standing == Denied)
-	if x.notePolicy(o, widened, denialChanged); denialChanged {
+	if x.notePolicy(o, widened, stopsSigning, denialChanged); denialChanged {
 		x.global.Refresh.restart(x.at) // others may list it as an extended provider
 		x.refresh()
 	}

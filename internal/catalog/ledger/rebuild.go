@@ -329,7 +329,7 @@ func (x *tx) noteMoved(publisher peer.ID, forked bool) {
 }
 
 // notePolicy brings the rebuilds in line with an order that has changed a policy. One starts again if it might have decided otherwise.
-func (x *tx) notePolicy(o *Order, widened, denialChanged bool) {
+func (x *tx) notePolicy(o *Order, widened, stopsSigning, denialChanged bool) {
 	for _, r := range x.allRebuilds() {
 		if x.rebuilds[r.ID] == nil {
 			continue // another's swap has restarted it
@@ -338,7 +338,7 @@ func (x *tx) notePolicy(o *Order, widened, denialChanged bool) {
 		revoked := named && o.Verb == RevokePublisher
 		if revoked && o.Publisher == o.Peer {
 			r.Without = append(r.Without, o.Publisher)
-		} else if named && o.Verb == AllowPublisher {
+		} else if named && o.Verb.AllowsPublisher() {
 			r.Without = slices.DeleteFunc(r.Without, func(id peer.ID) bool { return id == o.Publisher })
 		}
 		rejected := slices.ContainsFunc(r.Parts, func(p part) bool { return d.chain(p.Publisher).Gaps })
@@ -348,7 +348,7 @@ func (x *tx) notePolicy(o *Order, widened, denialChanged bool) {
 		case named && o.Verb == SetSuccession:
 			r.Parts = nil
 			r = x.restartRebuild(r)
-		case revoked, widened && rejected && (named || o.Verb == AllowPublisher), denialChanged && extended:
+		case revoked, named && stopsSigning, widened && rejected && (named || o.Verb == AllowPublisher), denialChanged && extended:
 			r = x.restartRebuild(r)
 		case named:
 			x.addParts(r)

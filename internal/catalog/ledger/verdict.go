@@ -113,7 +113,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 	case v.Action == Apply && ad.Entries.Defined() && s.ingested(ad):
 		v.Action = Reuse
 	case v.Action == Reject:
-		v.Unsound = s.flaw(ad) != "" || !s.speaksFor(ad.Signer, ad.Provider)
+		v.Unsound = s.flaw(ad) != "" || !s.signsFor(ad.Signer, ad.Provider)
 	}
 	if v.Action == Pass || v.Action == Ignore || ad.Provider == "" {
 		return v

@@ -200,6 +200,9 @@ func Show(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) er
 	state, lag, progress := v.summary()
 	fmt.Fprintf(w, "State\t%s\nLag\t%d advertisements\n", state, lag)
 	fmt.Fprintf(w, "Policy\t%s\nAllowed publishers\t%s\n", v.policy.Standing, v.policy.Publishers)
+	if len(v.policy.ServeOnly) > 0 {
+		fmt.Fprintf(w, "Not allowed to sign\t%s\n", v.policy.ServeOnly)
+	}
 	if p := v.provider; p.ID != "" {
 		fmt.Fprintf(w, "Addresses\t%q\nPublisher\t%s\n", p.Addrs, p.Publisher)
 		fmt.Fprintf(w, "Contexts\t%d of %d\nHashes\t%d of %d\n", p.Contexts, p.Quota.Contexts, p.Hashes, p.Quota.Hashes)

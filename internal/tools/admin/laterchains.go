@@ -40,7 +40,7 @@ func newLaterChains() laterChains {
 func (l laterChains) take(logged ledger.Logged) {
 	if order, is := logged.Command.(*ledger.Order); is && order.Verb == ledger.Skip {
 		l.irregular[order.Peer] = true
-	} else if is && order.Verb == ledger.AllowPublisher {
+	} else if is && order.Verb.AllowsPublisher() {
 		l.shared[order.Peer] = true
 	}
 	step, advances := logged.Command.(*ledger.Advance)

@@ -51,7 +51,9 @@ func markPolicy(orders []*LaterOrder, restored table.Reader) {
 		verb                ledger.Verb
 		provider, publisher peer.ID
 	}
-	sameAs := map[ledger.Verb]ledger.Verb{ledger.RevokePublisher: ledger.AllowPublisher, ledger.AmendQuota: ledger.SetQuota}
+	sameAs := map[ledger.Verb]ledger.Verb{
+		ledger.RevokePublisher: ledger.AllowPublisher, ledger.AllowServing: ledger.AllowPublisher, ledger.AmendQuota: ledger.SetQuota,
+	}
 	last, effects := map[setting]*LaterOrder{}, map[setting]*ledger.Order{}
 	for _, o := range orders {
 		effect, isOrder := o.Command.(*ledger.Order)

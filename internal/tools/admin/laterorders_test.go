@@ -27,6 +27,9 @@ func TestOnlyRestrictionsThatStillHoldAreKept(t *testing.T) {
 		{&ledger.Order{Verb: ledger.RevokePublisher, Peer: "p", Publisher: "stolen"}, true},
 		{&ledger.Order{Verb: ledger.RevokePublisher, Peer: "p", Publisher: "back"}, false},
 		{&ledger.Order{Verb: ledger.AllowPublisher, Peer: "p", Publisher: "back"}, false},
+		{&ledger.Order{Verb: ledger.RevokePublisher, Peer: "p", Publisher: "signer"}, false},
+		{&ledger.Order{Verb: ledger.AllowServing, Peer: "p", Publisher: "signer"}, true},
+		{&ledger.Order{Verb: ledger.AllowServing, Peer: "p", Publisher: "new"}, false},
 		{&ledger.Order{Verb: ledger.SetStanding, Peer: "p", Standing: ledger.Denied}, false},
 		{&ledger.Order{Verb: ledger.SetStanding, Peer: "p", Standing: ledger.Allowed}, false},
 		{&ledger.Order{Verb: ledger.SetStanding, Peer: "q", Standing: ledger.Denied}, true},
@@ -43,7 +46,8 @@ func TestOnlyRestrictionsThatStillHoldAreKept(t *testing.T) {
 	for _, c := range cases {
 		orders = append(orders, &LaterOrder{Logged: ledger.Logged{Command: c.command}})
 	}
-	markRestrictions(orders, tableAfter(t, &ledger.Order{Verb: ledger.SetStanding, Peer: "denied before", Standing: ledger.Denied}))
+	markRestrictions(orders, tableAfter(t, &ledger.Order{Verb: ledger.SetStanding, Peer: "denied before", Standing: ledger.Denied},
+		&ledger.Order{Verb: ledger.AllowPublisher, Peer: "p", Publisher: "signer"}))
 	for i, c := range cases {
 		if orders[i].Kept() != c.kept {
 			t.Errorf("order %d, %v: kept is %v", i, c.command, !c.kept)
@@ -94,11 +98,13 @@ func TestNoAnnounceIsAwaitedFromAPublisherThatWasAllowedAndRevokedLater(t *testi
 	}
 }
 
-func tableAfter(t *testing.T, o *ledger.Order) table.Reader {
+func tableAfter(t *testing.T, orders ...*ledger.Order) table.Reader {
 	restored, rules := logtest.Rows{Rows: table.Rows{}}, ledger.New()
 	if err := rules.Adopt(restored, rules.Rules()); err != nil {
 		t.Fatal(err)
 	}
-	rules.Apply(restored, control.Sealing{Format: index.Compact}, 2, auth.Admin, control.Step{Command: ledger.EncodeLogged(ledger.Logged{Command: o})})
+	for i, o := range orders {
+		rules.Apply(restored, control.Sealing{Format: index.Compact}, index.Position(2+i), auth.Admin, control.Step{Command: ledger.EncodeLogged(ledger.Logged{Command: o})})
+	}
 	return restored
 }

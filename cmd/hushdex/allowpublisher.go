@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	clusterversion "github.com/hushdex/hushdex/internal/proto/version"
+)
+
+func allowPublisherCommand(cluster *process.AdminFlags) *cobra.Command {
+	cmd := &cobra.Command{Use: "allow-publisher PROVIDER PUBLISHER", Short: "Let a publisher serve a provider's advertisements, and sign them", Args: cobra.ExactArgs(2)}
+	serveOnly := cmd.Flags().Bool("serve-only", false, "do not let it sign them, and take that right away if it has it")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return withPeers(cmd, cluster, args, func(ctx context.Context, catalog *control.Client, ids []peer.ID) error {
+			o := ledger.Order{Verb: ledger.AllowPublisher, Peer: ids[0], Publisher: ids[1]}
+			if *serveOnly {
+				if err := checkServeOnlyIsKnown(ctx, catalog); err != nil {
+					return err
+				}
+				o.Verb = ledger.AllowServing
+			}
+			return order(ctx, ledgerFor(cmd, catalog), o)
+		})
+	}
+	return cmd
+}
+
+// checkServeOnlyIsKnown keeps that order from a cluster that could still go back to a release without it.
+func checkServeOnlyIsKnown(ctx context.Context, catalog *control.Client) error {
+	status, err := ledger.Promise(catalog.Status)(ctx)
+	if err == nil && status.Rules < clusterversion.Seventh {
+		return errors.New("nothing was changed: a publisher can be kept from signing only once the cluster's upgrade is complete; `hushdex status` says what that waits for")
+	}
+	return err
+}
