@@ -148,7 +148,7 @@ func (x *tx) acceptOrder(publisher peer.ID, ad cid.Cid) {
 	}
 }
 
-// putWaitingFirst is for the operator's order to rebuild, which says that the chains that wait are the older ones.
+// putWaitingFirst is for the operator's order to rebuild. It takes the chains that wait for the older ones, and its swap needs acceptance.
 func (x *tx) putWaitingFirst(r *rebuild) *rebuild {
 	var older, others []part
 	for _, p := range r.Parts {

@@ -96,6 +96,11 @@ func (d *difference) describe(live, next *contextRecord) string {
 
 // differences describes up to limit of the ways in which the swap would change what the rebuild has touched, of the providers whose publishers took turns.
 func (d draft) differences(limit int) (found []string) {
+	for _, p := range d.rebuild.Parts {
+		if p.Older { // The operator may have ordered the rebuild for another reason.
+			found = append(found, fmt.Sprintf("the waiting chain of publisher %s would count as older than the others", p.Publisher))
+		}
+	}
 	if d.rebuild.OrderInDoubt != "" {
 		found = append(found, fmt.Sprintf("%s may differ in any context: lookups show too little to compare with", d.rebuild.OrderInDoubt))
 	}

@@ -58,6 +58,8 @@ func (s *state) rebuildStatus(id peer.ID, published index.Position) *RebuildStat
 		status.Reason = "its publishers alternated, and reading their chains one after another changes some answers"
 		if r.OrderInDoubt != "" {
 			status.Reason = "its publishers may have alternated, so reading their chains one after another may let an old advertisement undo a newer one"
+		} else if r.Parts[0].Older {
+			status.Reason = "it has read a waiting chain first, which is right only if that chain is the older one"
 		}
 		status.Reason += "; `hushdex provider reset --forget --accept` swaps all the same" + s.adviseCancel(r)
 	}

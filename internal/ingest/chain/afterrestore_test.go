@@ -72,6 +72,12 @@ func (s *source) syncAsNewer() {
 	}
 }
 
+func (r *restoral) acceptSwap() {
+	r.order(ledger.Order{Verb: ledger.Reset, Peer: r.p.id, Forget: true, Accept: true})
+	r.syncAll()
+	r.wantNoRebuild()
+}
+
 func addedThenRemovedByProvider(p, helper *source) {
 	helper.publishFor(p.id, p.adding("gone", "m", 2))
 	helper.publishFor(p.id, p.adding("helper's", "m", 3))
@@ -114,7 +120,9 @@ func TestARebuildReadsAWaitingChainFirst(t *testing.T) {
 		r.other.wantUnordered()
 		r.forget(r.p.id)
 		r.syncAll()
-		r.wantNoRebuild()
+		r.wantRebuild(r.p.id, ledger.NeedsAcceptance, "only if that chain is the older one")
+		r.wantFound(3)
+		r.acceptSwap()
 		r.wantShown(1, 3, 5)
 		r.wantState(ledger.Acknowledged, r.other.head)
 		r.wantWhole()
@@ -159,7 +167,7 @@ func TestARebuildDoesNotStandInForANotedAdvertisement(t *testing.T) {
 	r.other.wantUnordered()
 	r.forget(r.p.id)
 	r.syncAll()
-	r.wantNoRebuild()
+	r.acceptSwap()
 	r.wantShown()
 }
 
@@ -319,13 +327,16 @@ func TestANoteAfterTheOpeningHoldsItsProviderUntilTheChainHasCaughtUp(t *testing
 		r := openedWithoutWorker(t, func(_, _ *source) {})
 		if swept {
 			r.forgetful(3)
+			r.p.follower.Positions = allAcknowledged
 			for range 10 {
 				r.p.add("passing", "m", 3)
 				r.p.sync()
 				r.p.remove("passing")
 				r.p.sync()
 			}
-			r.sweep()
+			if r.sweep(); r.p.chain().Horizon == 0 {
+				t.Fatal("no row was dropped")
+			}
 		}
 		r.p.add("new", "m", 2)
 		r.p.recall(r.p.remove("kept"))
