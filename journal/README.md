@@ -191,6 +191,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [overridden-replacements](overridden-replacements.md) | A replacement removes an earlier one only on the index's final word, and sends its first stage again if that needs the room. | |
 | [staged-replacement](staged-replacement.md) | `publish --replace` has three stages, which any run reads from the chain and continues. | |
 | [forced-open](forced-open.md) | `catalog open --force` leaves out providers whose chains are short, until they catch up or the operator names them. | |
+| [order-after-a-restore](order-after-a-restore.md) | After a restore, a chain that has not come through its provider's latest advertisement waits for the operator. Six guesses at the order are deleted. | |
 | [archive](archive.md) | An archive that nothing is published without: formats, keys, fencing, the three restores, and why a folder does not use gocloud.dev. | |
 | [testing-the-archive](testing-the-archive.md) | What trying to break the archive found, and what held. | |
 | [bug-archive-forks-and-lost-ends](bug-archive-forks-and-lost-ends.md) | Copied members could end the real archive, and a restore could miss a lost end or take an acknowledgement back. | |

@@ -1,5 +1,7 @@
 # After a forced opening, a late chain can lose its additions, or bring back old addresses
 
+**Superseded** by [the rule for the order after a restore](order-after-a-restore.md): such a chain now waits, and a mirror does not.
+
 Found by a model that did not write the code.
 
 **Cause.** [A late chain](bug-returning-worker-revives-removed.md) raises a doubt about the order only if another publisher has changed the same context. Addresses belong to no context.

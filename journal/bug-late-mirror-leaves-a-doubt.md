@@ -1,5 +1,7 @@
 # A mirror that caught up after the opening kept the next reindex closed
 
+**Superseded** by [the rule for the order after a restore](order-after-a-restore.md): such a chain now waits, and a mirror does not.
+
 Found by a model that did not write the code, from reading.
 
 **How it showed.** A mirror was down when a reindexed cluster opened. It later applied a new advertisement of a provider that had long been in answers, and the next `catalog open` refused for a doubt about their order.

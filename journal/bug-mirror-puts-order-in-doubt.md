@@ -1,5 +1,7 @@
 # A reindex doubted the order of a publisher and its own mirror
 
+**Superseded** by [the rule for the order after a restore](order-after-a-restore.md): such a chain now waits, and a mirror does not.
+
 **Found by** the chain generator, once it stopped accepting every doubt that `catalog open` named.
 
 **How it showed.** After a reindex, a publisher and its mirror each applied a part of their one chain. `catalog open` said that their order was not known, and `--force` left the provider out of answers.

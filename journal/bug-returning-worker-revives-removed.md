@@ -1,5 +1,7 @@
 # A chain that turned up after a forced opening revived or removed content
 
+**Superseded** by [the rule for the order after a restore](order-after-a-restore.md): such a chain now waits, and a mirror does not.
+
 Found by a model that did not write the code.
 
 **How it showed.** `catalog open --force` did without the only worker that knew a second publisher's chain. When the worker returned, or the publisher announced, that chain was applied after its provider's later changes.

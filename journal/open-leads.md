@@ -98,7 +98,6 @@ From reading:
 
 All are from reading.
 
-- A note that is told after a forced opening hides no provider once rows from after the backup have been swept. A second publisher that caught up at a stale address counts as late only once its worker returns.
 - `Client.Serves` trusts a new head, which a cache may have stored just before its server was misrouted.
 - Nobody tries the URL of a worker that loses large packets.
 - A bare mount point that most members share at an attach looks like an empty archive. A volume that is mounted inside the archive's folder is not checked.

@@ -87,6 +87,23 @@ class Publisher:
         self.cluster.await_state(ad, "acknowledged")
         return ad
 
+    def await_unordered(self, provider):
+        """Waits until the chain waits for the operator's word on its order. Returns what is wrong with that, or ""."""
+        c, command = self.cluster, "`hushdex provider accept %s`" % self.id
+        said = lambda: c.admin("provider", "status", self.id, must=False, quiet=True).stdout
+        if not until(lambda: command in said(), 20, 0.2):
+            return "the chain's status does not name the command: " + said()
+        if command not in str([p.get("last_error") for p in c.status()["providers"] if p["id"] == provider.id]):
+            return "the provider's status does not name the command"
+        return "" if c.state(text(self.head)) == "waiting" else "the chain's head is " + c.state(text(self.head))
+
+    def take_for_older(self, *providers):
+        """Gives the operator's word that this waiting chain is older than the others. All providers that it has content of must be named."""
+        ids = [p.id for p in providers]
+        if self.cluster.admin("provider", "reset", "--forget", *ids, must=False).returncode == 0:
+            raise SetupFailed("the rebuild ordered the chains without acceptance")
+        self.cluster.admin("provider", "reset", "--forget", "--accept", *ids)
+
 
 class Proc(Process):
     def __init__(self, cluster, role, name, flags):

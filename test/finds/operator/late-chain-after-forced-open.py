@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
-"""A helper's chain that turns up after a forced opening loses its acknowledged addition, or brings back an old address.
+"""A helper's chain that turns up after a forced opening must neither lose its acknowledged addition, nor bring back an old address.
 
 After the backup, a helper adds to a context for a provider. The reindex is opened by force, without the worker.
-MODE=addition (default): the provider adds more to that context, and the worker returns. Nobody ever removed anything, but the helper's hashes stay absent (O14).
-Cause: tx.unlessOutdated (ledger/late.go) supersedes additions too, and takes the provider's first addition for a new beginning.
-MODE=address: the provider moves to a new address, and the helper announces again. Lookups give the old address (C1, I3).
-Cause: state.rival compares only contexts, so noteCatchingUp raises no doubt, and the older advertisement's addresses are applied last.
-CONTROL=1: the helper's chain is read before the provider's change.
+MODE=addition (default): the provider adds more to that context, and the worker returns with its note, which hides the provider (O14).
+MODE=address: the provider moves to a new address, and the helper announces again (C1, I3).
+The helper's chain must wait unapplied, and the answers must be right once the operator has said that it is the older one.
+CONTROL=1: the operator accepts the helper's chain before the provider's change, and then the provider's.
 """
 
 from rig import *
@@ -32,18 +31,24 @@ def test() -> tuple[bool, str]:
     if not c.open(8):
         c.admin("catalog", "open", "--force")
     turn_up = helper.announce if ADDRESS else c.start
-    if CONTROL:
-        turn_up()
-        wait("the helper's content", lambda: c.count(early, p) == {"found": 20})
-    p.publish("other" if ADDRESS else "site", late, addr=NEW)
+    old_address = lambda: "/dns4/example.org" in c.plain("find", "--json", "--index", c.nodes[0].url, input=cids(late)[0]).stdout
+    for publisher in (helper, p) if CONTROL else (p,):
+        if publisher is p:
+            p.add("other" if ADDRESS else "site", late, addr=NEW)
+        p.announce() if publisher is p else turn_up()
+        if CONTROL:
+            wait("the operator's word", lambda: c.admin("provider", "accept", publisher.id, must=False, quiet=True).returncode == 0)
+        c.await_state(text(publisher.head), "acknowledged")
     turn_up()
     time.sleep(15)
-    say(c.count(early, p), c.count(late, p), c.state(ad), c.status().get("problems"))
-    if ADDRESS:
-        got = c.plain("find", "--json", "--index", c.nodes[0].url, input=cids(late)[0]).stdout
-        return "/dns4/example.org" in got, "%s; problems: %s" % (got, c.status().get("problems"))
-    got = c.count(early, p)
-    return "absent" in got, "the helper's hashes: %s (%s); the provider's: %s; problems: %s" % (got, c.state(ad), c.count(late, p), c.status().get("problems"))
+    if not CONTROL:
+        got, wrong = (c.count(early, p), c.count(late, p)), helper.await_unordered(p)
+        if wrong or old_address() or got != ({"absent": 20}, {"found" if ADDRESS else "absent": 20}):
+            return True, "the helper's hashes and the provider's: %s; the old address is given: %s; %s" % (got, old_address(), wrong)
+        helper.take_for_older(p)
+    until(lambda: c.count(early + late, p) == {"found": 40}, 20)
+    got = c.count(early + late, p), c.state(ad), old_address()
+    return got != ({"found": 40}, "acknowledged", False), "the 40 hashes of both: %s; the helper's are %s; the old address is given: %s" % got
 
 
 main(test)

@@ -1,14 +1,12 @@
 #!/usr/bin/env python3
-"""A worker that returns after a forced opening brings removed content back into answers.
+"""A worker that returns after a forced opening must not bring removed content back into answers.
 
 Trigger: after the backup, a helper publishes a context for a provider, who then removes it on its own chain. In the reindex the worker
 is down, another stands in, and the operator forces the opening. The context is rightly absent. Then the first worker returns.
-MODE=loss: the helper removes a context, and after the opening the provider fills it anew. That acknowledged content goes (B1).
+MODE=loss: the helper removes a context, and after the opening the provider fills it anew. That acknowledged content must stay (B1).
 MODE=announce: the worker stays away, and the helper announces again.
-CONTROL=1: the worker returns before the opening.
-Promises O16, B4. Nobody runs `ingest forget` or `accept-rollback`.
-Cause: the worker now tells an open index of the helper's chain, which is then applied after the removal. The provider is Judged,
-so noteCatchingUp raises no doubt about their order, and nothing holds it out of answers.
+CONTROL=1: the worker returns before the opening, which then holds the provider.
+Promises O16, B4. The helper's chain must wait unapplied, and the answers must be right once the operator has said that it is the older one.
 """
 
 from rig import *
@@ -36,15 +34,22 @@ def test() -> tuple[bool, str]:
     if not c.open(8):
         c.admin("catalog", "open", "--force")
     if loss:
-        p.publish("removed", removed)
+        ad = p.add("removed", removed)
+        p.announce()
+        c.await_state(ad, "waiting" if CONTROL else "acknowledged")
     before = c.count(removed, p)
     if os.environ.get("MODE") == "announce":
         helper.announce()
     else:
         c.start()
     time.sleep(15)
-    got, problems = c.count(removed, p), c.status().get("problems")
-    return ("absent" if loss else "found") in got, "20 hashes: %s at the opening, then %s; problems: %s" % (before, got, str(problems)[:100])
+    got, wrong = c.count(removed, p), helper.await_unordered(p)
+    if wrong or "found" in got:  # With MODE=loss, the note hides the provider.
+        return True, "20 hashes: %s at the opening, then %s; %s" % (before, got, wrong)
+    helper.take_for_older(p)
+    wait("the provider", lambda: c.count(hashes("kept", 5), p) == {"found": 5})
+    after = c.count(removed, p)
+    return after != {"found" if loss else "absent": 20}, "20 hashes: %s at the opening, then %s, and after the operator's word %s" % (before, got, after)
 
 
 main(test)

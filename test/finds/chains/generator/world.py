@@ -284,7 +284,6 @@ class World:
         causes = {
             "is now skipped": any(ad.lost and str(ad.cid) in doubt for ad in pub.made),
             "undoes a rebuild": "forget" in recent,
-            "order is not known": pub.mirror and (pub.earlier or "fork" in recent) or pub.earlier and recent & {"handover", "turn", "allow"},
             "has forked since the backup": "fork" in recent or is_mirror and (self.forked or pub.earlier),
         }
         return "reindex" in recent and any(cause for text, cause in causes.items() if text in doubt)
@@ -302,6 +301,14 @@ class World:
             elif ad and ad.lost and ad.lost in reason and (reason in orders or not self.skip_missing or self.pub.old_addresses):
                 for id in [id for id, status in chains.items() if status.get("Reason") == reason or reason in orders and "publisher " + id in reason]:
                     stats["skip"] += self.c.admin("provider", "skip", id, "--ad", str(ad.cid), check=False).returncode == 0
+
+    def accept_newer_chains(self, chains):
+        """Each round settles before the next, so a chain that waits for its order is the newer one. A chain and its faithful mirror never wait."""
+        said = [status.get("Reason", "") for status in chains.values()]
+        for id in set(re.findall(r"their order is not known; if this one is newer, run `hushdex provider accept (\w+)", str(said))):
+            if not stats["reindex"] or not (self.pub.earlier or self.pub.mirror and self.forked):
+                raise Mismatch("publisher %s waits for its order without cause: %s" % (id, said))
+            stats["accept"] += self.c.admin("provider", "accept", id, check=False).returncode == 0
 
     def unfinished_orders(self):
         """Returns what `provider status` says of resets that have yet to end."""
@@ -324,6 +331,7 @@ class World:
                 end, requests = time.time() + PATIENCE, fetched
                 seen.add(place)
             self.free_what_waits(chains, providers, orders)
+            self.accept_newer_chains(chains)
             # The backup is from just before the reindex, so whatever is in doubt has lost nothing.
             for publisher, doubt, id in set(re.findall(r"publisher (\w+) is in doubt: (.*?)provider accept-rollback (\w+)", json.dumps([providers, chains]))):
                 if not self.explains(publisher, doubt):
