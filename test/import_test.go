@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
 	"github.com/ipni/go-libipni/find/model"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
@@ -207,4 +208,43 @@ func TestAnImportClosesAnIndexWhoseTrialContentIsGone(t *testing.T) {
 	p.add("c", "m", p.hashes(1))
 	indexer := startIndexer(t, []model.ProviderInfo{listing(p, p)})
 	ends(t, 0, "Lookups are refused until.*Ready for readers", "provider", "import", indexer.URL, "--earlier", "none", "--dir", c.Dir)
+}
+
+func TestAnImportLetsAPublisherSignOnlyWhereItHasSigned(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	named := func(name string) *provider { return newProvider(t, name, c.URLs(auth.Ingest)[0]) }
+	host, signed, mixed, own, late := named("host"), named("signed"), named("mixed"), named("own"), named("late")
+	hashes, forged := host.hashes(10), host.hashes(10)
+	var list []model.ProviderInfo
+	host.addFor(mixed, host, "first", hashes)
+	for _, by := range [][2]*provider{{signed, host}, {mixed, mixed}, {own, own}, {late, late}} {
+		host.addFor(by[0], by[1], "c", hashes)
+		list = append(list, listing(by[0], host))
+	}
+	unreadable := host.head
+	host.addFor(own, host, "after the list", forged)
+	host.faults.Store(cidlink.Link{Cid: unreadable}, func() error { return errors.New("disk failure") })
+	indexer := startIndexer(t, list)
+	args := []string{"provider", "import", indexer.URL, "--dir", c.Dir, "--earlier", "none", "--stuck-after", "20s", "--enough", "75"}
+	ends(t, 0, fmt.Sprintf("for %s, and to sign.*for %s, and to sign.*for %s, but not to sign.*Check %s: the chain of %s cannot be read",
+		signed.id, mixed.id, own.id, late.id, host.id), append(args, "--dry-run")...)
+
+	run := startDaemon(t, append([]string{localtest.Binary(t)}, args...)...)
+	run.await("providers complete")
+	host.faults.Delete(cidlink.Link{Cid: unreadable})
+	host.announce()
+	run.await(fmt.Sprintf("(?s)Waiting %s: [^\n]*not allowed to sign.*Ready for readers, by --enough", own.id))
+	r := readerOf(t, c)
+	r.expect(hashes, signed.record("c", "m"), mixed.record("first", "m"), mixed.record("c", "m"), own.record("c", "m"), late.record("c", "m"))
+	r.expect(forged)
+	for p, signs := range map[*provider]bool{signed: true, mixed: true, own: false, late: false} {
+		if status := succeed(t, "provider", "status", p.id.String(), "--dir", c.Dir); strings.Contains(status, "Not allowed to sign") == signs {
+			t.Errorf("the host may sign: %t, and the status is:\n%s", signs, status)
+		}
+	}
+
+	succeed(t, "provider", "allow-publisher", signed.id.String(), host.id.String(), "--serve-only", "--dir", c.Dir)
+	ends(t, 0, "Ready for readers", args...)
+	ends(t, 0, "Not allowed to sign", "provider", "status", signed.id.String(), "--dir", c.Dir)
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/spf13/cobra"
@@ -10,7 +9,6 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
-	clusterversion "github.com/hushdex/hushdex/internal/proto/version"
 )
 
 func allowPublisherCommand(cluster *process.AdminFlags) *cobra.Command {
@@ -20,22 +18,10 @@ func allowPublisherCommand(cluster *process.AdminFlags) *cobra.Command {
 		return withPeers(cmd, cluster, args, func(ctx context.Context, catalog *control.Client, ids []peer.ID) error {
 			o := ledger.Order{Verb: ledger.AllowPublisher, Peer: ids[0], Publisher: ids[1]}
 			if *serveOnly {
-				if err := checkServeOnlyIsKnown(ctx, catalog); err != nil {
-					return err
-				}
 				o.Verb = ledger.AllowServing
 			}
 			return order(ctx, ledgerFor(cmd, catalog), o)
 		})
 	}
 	return cmd
-}
-
-// checkServeOnlyIsKnown keeps that order from a cluster that could still go back to a release without it.
-func checkServeOnlyIsKnown(ctx context.Context, catalog *control.Client) error {
-	status, err := ledger.Promise(catalog.Status)(ctx)
-	if err == nil && status.Rules < clusterversion.Seventh {
-		return errors.New("nothing was changed: a publisher can be kept from signing only once the cluster's upgrade is complete; `hushdex status` says what that waits for")
-	}
-	return err
 }

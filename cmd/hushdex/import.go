@@ -31,6 +31,7 @@ type importFlags struct {
 	cluster          *process.AdminFlags
 	earlier          []string
 	dryRun, inactive bool
+	allowPrivate     bool
 	enough           float64
 	stuckAfter       time.Duration
 	// source is the same for every way to write the other indexer's URL.
@@ -46,6 +47,7 @@ func importCommand(cluster *process.AdminFlags) *cobra.Command {
 
 Only the list comes from that indexer. The content comes from the publishers.
 The list decides who may publish for whom, so look at it first with --dry-run.
+A publisher may sign for a provider only if its chain shows that it has done so.
 Providers that the indexer blocks are denied here. It does not list a provider's
 earlier publishers: name them with --earlier, in the first run.
 
@@ -63,6 +65,7 @@ Ingestion goes on if the command is stopped, and it can be run again at any time
 			if f.enough <= 0 || f.enough > 100 {
 				return errors.New("--enough is a percentage above 0")
 			}
+			f.allowPrivate = f.allowPrivate || importer.IsPrivate(source)
 			f.source = source.Host + strings.TrimSuffix(strings.TrimSuffix(source.EscapedPath(), "/"), "/providers")
 			return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *control.Client) error {
 				list, err := importer.List(ctx, source)
@@ -76,6 +79,7 @@ Ingestion goes on if the command is stopped, and it can be run again at any time
 	flags := cmd.Flags()
 	flags.BoolVar(&f.dryRun, "dry-run", false, "only print who would be allowed")
 	flags.BoolVar(&f.inactive, "inactive", false, "also take the providers that the other indexer leaves out of its answers")
+	flags.BoolVar(&f.allowPrivate, "allow-private", false, "also read listed chains at private addresses, as it does if the URL is one")
 	flags.StringArrayVar(&f.earlier, "earlier", nil, "`PROVIDER=PUBLISHER` that once published or signed for it, as a peer ID or a multiaddr that ends in one; repeat it, oldest first, or give \"none\"")
 	flags.Float64Var(&f.enough, "enough", 100, "`percent` of the providers that must have caught up")
 	flags.DurationVar(&f.stuckAfter, "stuck-after", 2*time.Minute, "stop once all providers that are left have waited for this long")
@@ -96,6 +100,7 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 	if err := f.addEarlier(ctx, c, plan, list); err != nil {
 		return err
 	}
+	plan.Examine(ctx, f.allowPrivate)
 	printNotes("Left out", plan.LeftOut)
 	printNotes("Check", plan.Doubts)
 	for _, id := range plan.Denials {
@@ -105,13 +110,7 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 			fmt.Fprintf(out, "Denying %s: the other indexer blocks it\n", id)
 		}
 	}
-	for _, p := range slices.Concat(plan.Earlier, plan.Providers) {
-		if f.dryRun {
-			fmt.Fprintf(out, "Would allow %s, published by %s at %s\n", p.ID, p.Publisher, asText(fmt.Sprint(p.Addrs)))
-		} else if p.Publisher != p.ID {
-			fmt.Fprintf(out, "Allowing %s to publish for %s\n", p.Publisher, p.ID)
-		}
-	}
+	f.printPermissions(out, plan)
 	if len(plan.Providers) == 0 {
 		return errors.New("no provider is left to import")
 	} else if f.dryRun {
@@ -163,6 +162,24 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 	}
 	fmt.Fprintln(out, "Ask providers to announce here too. Until they do, their changes come with each poll.")
 	return nil
+}
+
+func (f *importFlags) printPermissions(out io.Writer, plan *importer.Plan) {
+	verb := "Allowing"
+	if f.dryRun {
+		verb = "Would allow"
+		for _, p := range slices.Concat(plan.Earlier, plan.Providers) {
+			fmt.Fprintf(out, "Would allow %s, published by %s at %s\n", p.ID, p.Publisher, asText(fmt.Sprint(p.Addrs)))
+		}
+	}
+	for _, g := range plan.Grants {
+		fmt.Fprintf(out, "%s %s to publish for %s, %s\n", verb, g.Publisher, g.Provider, map[bool]string{true: "and to sign for it", false: "but not to sign for it"}[g.Signs])
+	}
+	for _, p := range plan.Providers {
+		if why := plan.Unread(p); why != "" {
+			fmt.Fprintf(out, "Check %s: %s\n", p.ID, asText(why))
+		}
+	}
 }
 
 // closeIfUnused keeps an index that holds no content from saying that nobody has what is still to be imported.

@@ -49,7 +49,7 @@ func publicOnly(to netip.AddrPort) error {
 	}
 	isSpecial := slices.ContainsFunc(special, func(p netip.Prefix) bool { return p.Contains(ip) })
 	if isSpecial || !ip.Is4() && !globalUnicast6.Contains(ip) {
-		return fmt.Errorf("%s is not a public address, and the worker was started without --allow-private", to.Addr())
+		return fmt.Errorf("%s is not a public address, and so needs --allow-private", to.Addr())
 	}
 	return nil
 }

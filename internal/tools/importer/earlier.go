@@ -35,7 +35,7 @@ func ParseEarlier(text string) (p Provider, err error) {
 	if err != nil {
 		return p, fmt.Errorf("%q is not a multiaddr that ends in /p2p/ID: %w", publisher, err)
 	}
-	p.Publisher, p.Addrs = info.ID, info.Addrs
+	p.Publisher, p.Addrs, p.named = info.ID, info.Addrs, len(info.Addrs) > 0
 	return p, nil
 }
 

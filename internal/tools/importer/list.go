@@ -43,6 +43,8 @@ type Provider struct {
 	Inactive bool
 	// Blocked providers are left out too, by its operator's order.
 	Blocked bool
+	// named is set if Addrs are the operator's own word.
+	named bool
 }
 
 func (p Provider) followable() bool { return p.LastAd.Defined() && len(p.Addrs) > 0 }

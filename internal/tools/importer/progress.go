@@ -82,7 +82,9 @@ func (p *Plan) Progress(ctx context.Context, c ledger.Client) (Progress, error) 
 		if done && cut != "" {
 			done, obstacle = false, fmt.Sprintf("%s lacks an advertisement, which was skipped, so what came before it is missing, removals too", cut)
 		}
-		if earlier := p.awaited(provider.ID, provider.Publisher, chains); earlier != "" {
+		if unread := p.Unread(provider); unread != "" {
+			done, obstacle = false, unread
+		} else if earlier := p.awaited(provider.ID, provider.Publisher, chains); earlier != "" {
 			done, obstacle = false, awaiting(earlier, chains[earlier])
 		} else if !done && slices.ContainsFunc(p.unfollowed, func(q Provider) bool { return q.Publisher == provider.Publisher }) {
 			obstacle = "its publisher's chain is read after the chain of an earlier publisher"
@@ -154,7 +156,7 @@ func (p *Plan) Audit(ctx context.Context, c ledger.Client, progress *Progress) e
 	}
 	for _, provider := range progress.done {
 		if r := cmp.Or(byProvider[provider.ID], byPublisher[provider.Publisher]); r.Publisher != "" {
-			cure := "If that peer did publish for it, name it with --earlier"
+			cure := "If that peer did publish or sign for it, name it with --earlier or, if it is its publisher, use `hushdex provider allow-publisher`"
 			if r.Reason == ledger.Overtaken {
 				cure = "`hushdex provider reset --forget` reads the chain again in order"
 			}

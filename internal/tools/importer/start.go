@@ -23,6 +23,8 @@ type Plan struct {
 	Earlier []Provider
 	// Denials are those that the other indexer blocks and the policy here says nothing of. An open index would take them unless they are denied.
 	Denials []peer.ID
+	// Grants are the permissions that Examine has found grounds for.
+	Grants  []Grant
 	LeftOut []Note
 	// Doubts are about providers that are taken or left as they are, and that the operator should look at.
 	Doubts []Note
@@ -33,6 +35,12 @@ type Plan struct {
 	blocked  map[peer.ID]bool
 	// unfollowed are the chains that have yet to be started.
 	unfollowed []Provider
+	// unread has why a publisher's chain has yet to show which permission it is to get. It was last tried at searchedAt.
+	unread     map[link]error
+	searchedAt time.Time
+	// late are the grants that a later try has found, until the ledger shows them.
+	late         []Grant
+	allowPrivate bool
 	// passed holds the providers whose listed advertisement has been seen applied. The ledger may forget it later.
 	passed map[peer.ID]bool
 }
@@ -49,7 +57,7 @@ func NewPlan(ctx context.Context, c ledger.Client, list []Provider, inactive boo
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{policies: map[peer.ID]ledger.Policy{}, blocked: map[peer.ID]bool{}, passed: map[peer.ID]bool{}}
+	plan := &Plan{policies: map[peer.ID]ledger.Policy{}, blocked: map[peer.ID]bool{}, passed: map[peer.ID]bool{}, unread: map[link]error{}}
 	for _, rule := range rules {
 		plan.policies[rule.Peer] = rule.Policy
 	}
@@ -83,20 +91,18 @@ func NewPlan(ctx context.Context, c ledger.Client, list []Provider, inactive boo
 	return plan, nil
 }
 
-// Start allows the providers and their publishers, and has the chains followed that need wait for no earlier one. It can be repeated.
+// Start allows the providers, gives the Grants, and has the chains followed that need wait for no earlier one. It can be repeated.
 func (p *Plan) Start(ctx context.Context, c ledger.Client) error {
 	var rights []ledger.Order
 	for _, provider := range p.Providers {
 		rights = append(rights, ledger.Order{Verb: ledger.SetStanding, Peer: provider.ID, Standing: ledger.Allowed})
 	}
 	for _, provider := range slices.Concat(p.Earlier, p.Providers) {
-		if provider.Publisher != provider.ID {
-			rights = append(rights, ledger.Order{Verb: ledger.AllowPublisher, Peer: provider.ID, Publisher: provider.Publisher})
-		}
 		if provider.followable() {
 			p.unfollowed = append(p.unfollowed, provider)
 		}
 	}
+	rights = append(rights, ordersFor(p.Grants)...)
 	if err := give(ctx, c, p.successions()); err != nil {
 		return err
 	}
@@ -112,6 +118,9 @@ func (p *Plan) Follow(ctx context.Context, c ledger.Client) error {
 	if len(p.unfollowed) == 0 {
 		return nil
 	}
+	if err := p.searchAgain(ctx, c); err != nil {
+		return err
+	}
 	chains, err := chainsOf(ctx, c)
 	if err != nil {
 		return err
@@ -120,16 +129,17 @@ func (p *Plan) Follow(ctx context.Context, c ledger.Client) error {
 	for _, provider := range p.unfollowed {
 		held[provider.Publisher] = held[provider.Publisher] || p.awaited(provider.ID, provider.Publisher, chains) != ""
 	}
+	due := func(provider Provider) bool { return !held[provider.Publisher] && p.unread[provider.link()] == nil }
 	var follows []ledger.Order
 	for _, provider := range p.unfollowed {
-		if !held[provider.Publisher] {
+		if due(provider) {
 			follows = append(follows, ledger.Order{Verb: ledger.Follow, Peer: provider.Publisher, Ad: provider.LastAd, Addrs: chain.Texts(provider.Addrs)})
 		}
 	}
 	if err := give(ctx, c, follows); err != nil {
 		return err
 	}
-	p.unfollowed = slices.DeleteFunc(p.unfollowed, func(provider Provider) bool { return !held[provider.Publisher] })
+	p.unfollowed = slices.DeleteFunc(p.unfollowed, due)
 	return nil
 }
 
