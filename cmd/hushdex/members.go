@@ -135,7 +135,7 @@ func insist(ctx context.Context, client administrator, order control.Order, out 
 	}
 }
 
-// awaitOpen says that the index is open once every shard has a node that may answer.
+// awaitOpen says that the index is open once every shard has a node that may answer, and no node has yet to hear of that.
 func awaitOpen(ctx context.Context, client *control.Client, out io.Writer) error {
 	const timeout = 30 * time.Second
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
@@ -146,7 +146,8 @@ func awaitOpen(ctx context.Context, client *control.Client, out io.Writer) error
 		unserved := func(s index.Shard) bool {
 			return !slices.ContainsFunc(status.Nodes, func(n control.NodeStatus) bool { return n.Group == s.Owner && n.Leased && n.Complete })
 		}
-		if status.Map != nil && !slices.ContainsFunc(status.Map.Shards, unserved) {
+		refusing := slices.ContainsFunc(status.Nodes, func(n control.NodeStatus) bool { return n.Refusing })
+		if status.Map != nil && !refusing && !slices.ContainsFunc(status.Map.Shards, unserved) {
 			_, err = fmt.Fprintln(out, "the index is open for lookups")
 			return err
 		}

@@ -81,6 +81,7 @@ func (l *leader) decideLease(s *session.Session) replication.LeaseDecision {
 	case s.Contradicted:
 		return replication.Contradicted
 	case l.outOfDate(), l.state.Imports != "":
+		s.NoteRefusal()
 		return replication.Disputed
 	case !l.answering() || s.LeaseRequest != replication.RequestLease || l.rounds.Behind(s):
 		return replication.NoDecision
@@ -97,6 +98,7 @@ func (l *leader) answerReport(s *session.Session, decision replication.LeaseDeci
 	l.replies = append(l.replies, func() {
 		notice := l.rounds.Notice(s)
 		notice.Authoritative, notice.ClusterVersion = l.answering(), l.state.Rules
+		notice.Importing = l.state.Imports != "" && !l.outOfDate()
 		l.panels.FillReply(s, &notice)
 		if m := l.state.PublishedMap(); m != nil {
 			notice.MapVersion, notice.KeyIDs = m.Version, m.OHTTP.IDs()

@@ -26,6 +26,16 @@ type Session struct {
 	slowDisk bool
 	// failingSince is when its writes began to fail, and stuckSince when it stopped short of the published position. Each is otherwise 0.
 	failingSince, stuckSince time.Duration
+	// refusedAt is the serial of the last report whose reply forbade it to answer, or 0.
+	refusedAt uint64
+}
+
+// NoteRefusal is for a reply to the newest report that forbids the node to answer.
+func (s *Session) NoteRefusal() { s.refusedAt = s.Serial }
+
+// refusing reports whether such a reply may still be in force. The next report gets another, and only the one after shows its effect.
+func (s *Session) refusing(granted bool) bool {
+	return s.refusedAt != 0 && (s.Serial <= s.refusedAt+1 || granted && !s.Leased)
 }
 
 // DescribeTrouble tells operators what is wrong with the process, or returns "".

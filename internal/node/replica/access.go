@@ -76,6 +76,8 @@ func (r *Replica) Ready() error {
 		return errors.New("some of this node's files are damaged, or cannot be read")
 	case r.front != nil:
 		return r.front.ready(at)
+	case at.disputed && r.catalog.Importing():
+		return errors.New("no node answers until `hushdex provider import` finds the index ready for readers")
 	case at.disputed:
 		return errors.New("another node, or a worker, holds changes that the catalog lacks, so none answers; `hushdex status` says what to do")
 	case len(at.Owned) == 0 && !r.prober.InTouch(at.heardUntil):

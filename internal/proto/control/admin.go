@@ -140,6 +140,8 @@ type NodeStatus struct {
 	Entries   uint64         `json:"entries"`
 	DiskBytes uint64         `json:"disk_bytes"`
 	Trouble   string         `json:"trouble,omitempty"`
+	// Refusing is set from when the catalog forbids it to answer, as during an import, until it has heard otherwise.
+	Refusing bool `json:"refusing,omitempty"`
 	// CannotWrite is set while its disk is full, or refuses writes.
 	CannotWrite bool `json:"cannot_write,omitempty"`
 	// WriteTime is how long the node usually takes to write and sync a round, or 0 if it is idle.

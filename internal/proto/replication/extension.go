@@ -12,6 +12,8 @@ type ReportExtension struct {
 type NoticeExtension struct {
 	// ClusterVersion is as in package version. It is set only in a reply.
 	ClusterVersion uint64
+	// Importing says that a Disputed reply is for an unfinished import, and that nothing is wrong.
+	Importing bool
 }
 
 func (e ReportExtension) proto() *panelpb.ReportExtension {
@@ -30,10 +32,10 @@ func (e NoticeExtension) proto() *panelpb.NoticeExtension {
 	if e == (NoticeExtension{}) {
 		return nil
 	}
-	return &panelpb.NoticeExtension{ClusterVersion: e.ClusterVersion}
+	return &panelpb.NoticeExtension{ClusterVersion: e.ClusterVersion, Importing: e.Importing}
 }
 
 func noticeExtensionOf(carrier *panelpb.PanelNotice) NoticeExtension {
 	m := carrier.GetExtension()
-	return NoticeExtension{ClusterVersion: m.GetClusterVersion()}
+	return NoticeExtension{ClusterVersion: m.GetClusterVersion(), Importing: m.GetImporting()}
 }

@@ -52,6 +52,7 @@ type Catalog struct {
 	published, target      index.Position
 	targetDigest           replication.Digest
 	contradicted, disputed bool
+	importing              atomic.Bool
 	// mapVersion and outsideCopies are from a leader's last reply.
 	mapVersion    uint64
 	outsideCopies []replication.OutsideCopy
@@ -87,6 +88,9 @@ func (c *Catalog) Contradicted() bool { return c.contradicted }
 
 // Disputed reports whether the leader has said that another process contradicts its log.
 func (c *Catalog) Disputed() bool { return c.disputed }
+
+// Importing reports whether the leader last said so only to keep an unfinished import from readers. Any goroutine may call it.
+func (c *Catalog) Importing() bool { return c.importing.Load() }
 
 // HeardUntil returns one lease past the last notice.
 func (c *Catalog) HeardUntil() time.Duration { return c.heardUntil }
@@ -144,6 +148,9 @@ func (c *Catalog) OnNotice(from loop.Addr, m replication.Notice) (agrees bool) {
 	}
 	if isReply {
 		c.disputed, c.mapVersion, c.outsideCopies = m.LeaseDecision == replication.Disputed, m.MapVersion, m.OutsideCopies
+		if c.disputed {
+			c.importing.Store(m.Importing)
+		}
 	}
 	return true
 }

@@ -855,6 +855,7 @@ func (x *ReportExtension) GetProgram() uint64 {
 type NoticeExtension struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ClusterVersion uint64                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Importing      bool                   `protobuf:"varint,2,opt,name=importing,proto3" json:"importing,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -894,6 +895,13 @@ func (x *NoticeExtension) GetClusterVersion() uint64 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *NoticeExtension) GetImporting() bool {
+	if x != nil {
+		return x.Importing
+	}
+	return false
 }
 
 type Renewal struct {
@@ -1435,9 +1443,10 @@ const file_panel_proto_rawDesc = "" +
 	"\x06latest\x18\a \x01(\v2\x1a.hushdex.panel.LatestPanelR\x06latest\x12<\n" +
 	"\textension\x18\b \x01(\v2\x1e.hushdex.panel.NoticeExtensionR\textension\"+\n" +
 	"\x0fReportExtension\x12\x18\n" +
-	"\aprogram\x18\x01 \x01(\x04R\aprogram\":\n" +
+	"\aprogram\x18\x01 \x01(\x04R\aprogram\"X\n" +
 	"\x0fNoticeExtension\x12'\n" +
-	"\x0fcluster_version\x18\x01 \x01(\x04R\x0eclusterVersion\"O\n" +
+	"\x0fcluster_version\x18\x01 \x01(\x04R\x0eclusterVersion\x12\x1c\n" +
+	"\timporting\x18\x02 \x01(\bR\timporting\"O\n" +
 	"\aRenewal\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
