@@ -56,6 +56,12 @@ type Provider struct {
 	Sealed []byte
 }
 
+// RetiredProvider returns the record of a number that a rebuild has replaced. It is hidden, but its contexts still answer by alias.
+func RetiredProvider(n ProviderNumber) Provider { return Provider{Number: n, Hidden: true} }
+
+// Retired reports whether p is such a record.
+func (p Provider) Retired() bool { return p.Hidden && len(p.Sealed) == 0 }
+
 // Append encodes p.
 func (p Provider) Append(dst []byte) []byte {
 	return codec.AppendBytes(codec.AppendBool(codec.AppendUint(dst, p.Number), p.Hidden), p.Sealed)

@@ -35,6 +35,9 @@ type Sealer struct {
 // New returns the Sealer of a cluster, given its format and sealing secret.
 func New(format index.Format, secret [32]byte) Sealer { return Sealer{format, secret} }
 
+// Format returns that of the index.
+func (s Sealer) Format() index.Format { return s.format }
+
 // An EntrySealer seals the entries of one context. It is safe for concurrent use.
 type EntrySealer struct {
 	format index.Format

@@ -230,7 +230,7 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op, whole bool) *Refu
 
 // deleteStored deletes the rows that are kept under a provider's number.
 func (x *tx) deleteStored(number index.ProviderNumber) {
-	for _, space := range []byte{contextSpace, extensionSpace, linkSpace, debtSpace, resendSpace, sampleSpace, copySampleSpace} {
+	for _, space := range []byte{contextSpace, extensionSpace, linkSpace, debtSpace, resendSpace, sampleSpace, copySampleSpace, tombstoneSpace} {
 		x.deleteAll(key(space, ordered(number)))
 	}
 }

@@ -80,14 +80,6 @@ func (x *tx) sendContext(old *oldContext, c *contextRecord, change *index.Change
 	return changed && c.Small
 }
 
-// sendRemoval adds that of a generation to the change. Its alias answers a little longer, and a node cannot find a small one's by itself.
-func (x *tx) sendRemoval(old *oldContext, change *index.Change) {
-	change.Removed = append(change.Removed, old.Generation)
-	if old.Small && x.sealer.Alias(old.provider, old.id) != nil {
-		change.Inline = append(change.Inline, x.sealed(old, &old.description))
-	}
-}
-
 func (d *description) plain(id []byte) seal.Context {
 	return seal.Context{ID: id, Metadata: d.Metadata, Extended: without(d.Extension.Providers, d.Withheld), Override: d.Extension.Override}
 }

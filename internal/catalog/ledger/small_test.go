@@ -95,9 +95,13 @@ func TestWhatNodesAreSentOfASmallContext(t *testing.T) {
 		u.expect("short metadata again", u.advertise("a", 0, 0), strings.TrimSpace("record small "+alias))
 		u.expect("one entry too many", u.advertise("a", 16, 17), "record")
 		u.expect("entries of a large one", u.advertise("a", 0, 1), "")
-		u.expect("the removal of a large one", u.advertise("a", 0, 0, removal), "removed")
-		u.expect("its return", u.advertise("a", 0, 16), "small inline")
-		u.expect("the removal of a small one", u.advertise("a", 0, 0, removal), alias+"removed")
+		tombstone, dropped := "", ""
+		if format == index.IPNI {
+			tombstone, dropped = "small inline ", " removed"
+		}
+		u.expect("the removal of a large one", u.advertise("a", 0, 0, removal), tombstone+"removed")
+		u.expect("its return", u.advertise("a", 0, 16), "small inline"+dropped)
+		u.expect("the removal of a small one", u.advertise("a", 0, 0, removal), tombstone+"removed")
 		u.expect("a new large one", u.advertise("b", 0, 17), "record")
 	}
 }

@@ -50,6 +50,8 @@ const (
 	leftOutSpace    = 'U' // publisher: LeftOut
 	rebuildSpace    = 'R' // RebuildID: rebuild
 	draftSpace      = 'D' // RebuildID, a key of another space: the rebuild's own row
+	tombstoneSpace  = 'T' // provider number, context ID; or 0, provider, a retired number: tombstone
+	expirySpace     = 'Z' // position: tombstoneNames
 	// Only a draft has these.
 	ignoredSpace    = 'I' // advertisement, publisher: nothing
 	differenceSpace = 'X' // provider, context ID: difference
@@ -286,6 +288,8 @@ type globals struct {
 	SmallLimit SmallLimit
 	Sizing     sizing
 	Growth     growth
+	// OldestTombstone is the first position in expirySpace, or 0.
+	OldestTombstone index.Position
 }
 
 func (g *globals) code(c *coder) {
@@ -311,6 +315,9 @@ func (g *globals) code(c *coder) {
 		g.SmallLimit.code(c)
 		g.Sizing.code(c)
 		g.Growth.code(c)
+	}
+	if c.has(seventhEncoding) {
+		number(c, &g.OldestTombstone)
 	}
 }
 

@@ -65,7 +65,6 @@ func (x *tx) swapProvider(id peer.ID, d draft) {
 	if p.Number != 0 {
 		x.deleteStored(p.Number)
 		x.noteRows(p.milestoneAt(x.at).Count)
-		x.change.RemovedProviders = append(x.change.RemovedProviders, p.Number)
 	}
 	x.dropRecordsOfErasure(id)
 	old, last := *p, next.milestoneAt(x.at)
@@ -106,6 +105,9 @@ func (x *tx) swapProvider(id peer.ID, d draft) {
 	p.History = append(p.History, milestone{x.at, last.Ad, p.Clock, old.milestoneAt(x.at).Count})
 	x.review(id, false)
 	x.noteCaughtUp(id)
+	if old.Number != 0 {
+		x.retire(id, &old)
+	}
 }
 
 // swapChain gives a live chain what a part has learnt of its past.

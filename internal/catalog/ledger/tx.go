@@ -44,6 +44,8 @@ type tx struct {
 	editedChains map[peer.ID]bool
 	// newLinks holds the keys that this step adds to linkSpace.
 	newLinks map[string]bool
+	// newTombstones holds those that it adds to tombstoneSpace.
+	newTombstones tombstoneNames
 	// newCopySamples holds the places that it adds to copySampleSpace.
 	newCopySamples map[index.ProviderNumber][]uint64
 	// checkedBucket is whether it has called bucketIsFull.
@@ -151,6 +153,7 @@ func (x *tx) commit() control.Outcome {
 		x.commitProvider(id, &change)
 	}
 	x.commitContexts(&change)
+	x.commitTombstones()
 	x.set(key(globalsSpace), &x.global)
 	for _, write := range x.writes {
 		write(t)
@@ -178,14 +181,25 @@ func (x *tx) commitProvider(id peer.ID, change *index.Change) {
 	if sent := p.sent(); p.Number != 0 && !p.Refill.Unsent && (old.Refill.Unsent || !bytes.Equal(encode(old.sent()), encode(sent))) {
 		sealed := x.sealer.Provider(seal.Provider{ID: id, Addrs: p.Addrs, Extended: without(p.Extended, p.Withheld)})
 		change.Providers = append(change.Providers, index.Provider{Number: p.Number, Hidden: sent.Hidden, Sealed: sealed})
+		if sent.Hidden && !p.Draft {
+			x.dropRetired(id, change)
+		}
 	}
 }
 
 func (x *tx) commitContexts(change *index.Change) {
 	var small []index.Generation
 	for _, name := range slices.Sorted(maps.Keys(x.oldContexts)) {
-		if x.commitContext(name, change) {
-			small = append(small, x.contexts[name].Generation)
+		old, c := x.oldContexts[name], x.contexts[name]
+		if x.commitContext(name, &old, c, change) {
+			small = append(small, c.Generation)
+		}
+		if old.Generation == 0 && c.Generation != 0 {
+			x.dropTombstone(name, anyPosition, change)
+		} else if old.Generation != 0 && c.Generation == 0 {
+			if g, left := x.leaveTombstone(name, &old, change); left {
+				small = append(small, g)
+			}
 		}
 	}
 	slices.Sort(small)
@@ -198,11 +212,10 @@ func (x *tx) commitContexts(change *index.Change) {
 }
 
 // commitContext reports whether the change must list the context as small.
-func (x *tx) commitContext(name string, change *index.Change) (small bool) {
-	old, c := x.oldContexts[name], x.contexts[name]
+func (x *tx) commitContext(name string, old *oldContext, c *contextRecord, change *index.Change) (small bool) {
 	c.Withheld = x.denied(c.Extension.Providers)
 	// A restore or a conversion has no sealer, and sends nothing.
-	small = c.Generation != 0 && x.sealer != seal.Sealer{} && x.sendContext(&old, c, change)
+	small = c.Generation != 0 && x.sealer != seal.Sealer{} && x.sendContext(old, c, change)
 	extended := !c.Extension.empty()
 	x.compareContext(old.provider, old.id, c)
 	if c.life() != 0 || extended {
@@ -216,7 +229,7 @@ func (x *tx) commitContext(name string, change *index.Change) (small bool) {
 		x.delete(key(extensionSpace, name))
 	}
 	if old.Generation != 0 && old.Generation != c.Generation && !x.oldProviders[old.provider].Refill.Unsent {
-		x.sendRemoval(&old, change)
+		change.Removed = append(change.Removed, old.Generation)
 	}
 	return small
 }

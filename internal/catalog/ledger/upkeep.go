@@ -37,6 +37,8 @@ func (u *upkeep) apply(x *tx) *Refusal {
 		x.refresh()
 	} else if x.global.Merging != 0 {
 		x.merge()
+	} else if x.global.tombstonesDue(u.Settled) {
+		x.expireTombstones(u.Settled)
 	} else if x.global.Sizing.Pending && u.MayConvert {
 		x.judgeSizes()
 	} else if x.global.Sweep.due(u.Settled) {
@@ -52,7 +54,7 @@ func (Ledger) Upkeep(t table.Reader, settled index.Position, mayConvert bool) (c
 		return rules6.Ledger{}.Upkeep(t, settled, mayConvert)
 	}
 	g := s.globals()
-	if urgent = g.Refresh.Pending || g.Merging != 0; !urgent && (!g.Sizing.Pending || !mayConvert) && !g.Sweep.due(settled) {
+	if urgent = g.Refresh.Pending || g.Merging != 0 || g.tombstonesDue(settled); !urgent && (!g.Sizing.Pending || !mayConvert) && !g.Sweep.due(settled) {
 		return nil, false
 	}
 	return encode(&stamped{Command: &upkeep{settled, mayConvert}}), urgent

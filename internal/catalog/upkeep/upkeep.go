@@ -10,12 +10,14 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/forward"
 )
 
 const (
 	queue loop.Queue = "upkeep"
 	// settleTime is how long a position must have been acknowledged before the ledger may forget what happened there.
-	settleTime = time.Minute
+	// That includes the metadata of a removed context.
+	settleTime = forward.RemovalMemory
 	// Gap separates steps that are not urgent, which keeps a sweep under a hundredth of a core. After busyCommands
 	// bytes of other commands, about 25 advertisements, busyGap is enough, so that upkeep keeps up with them.
 	Gap          = time.Second
@@ -96,11 +98,14 @@ func (s *Scheduler) Tick() {
 		return
 	}
 	s.asking = true
-	settled, mayConvert := s.settled, s.small.Converting && s.obstacle() == ""
+	settled, ingesting, mayConvert := s.settled, s.ingesting, s.small.Converting && s.obstacle() == ""
+	if !ingesting { // or time alone would make a step urgent
+		settled = 0
+	}
 	var answer Answer
 	s.work(queue, func() { answer = s.ask(settled, mayConvert) }, func() {
 		s.asking, s.small = false, answer.Small
-		if answer.Command != nil && (answer.Urgent || s.ingesting && !s.diskFull && s.rested()) {
+		if answer.Command != nil && s.ingesting == ingesting && (answer.Urgent || s.ingesting && !s.diskFull && s.rested()) {
 			s.lastTime, s.commandBytes = s.log.Now(), 0
 			s.lastAt, _ = s.log.Propose(logstate.EncodeStep(s.log.Epoch, auth.Catalog, control.Step{Command: answer.Command}.Append(nil)))
 			if mayConvert {

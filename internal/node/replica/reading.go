@@ -182,7 +182,7 @@ func (v *Reading) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
 	v.at.View.Fetch(fetches, done)
 }
 
-// Alias returns the visible context that has this alias, or had it until just now. It fails as Scan does, or with disk.ErrMustWait if it needs a call without a fetch.
+// Alias returns the visible context that has this alias, or its tombstone. It fails as Scan does, or with disk.ErrMustWait if it needs a call without a fetch.
 func (v *Reading) Alias(alias []byte, fetch *store.Fetch) (c index.Context, found bool, err error) {
 	if !v.at.Held.Covers(aliasSlot(alias)) {
 		return c, false, ErrNotHeld
@@ -195,8 +195,9 @@ func (v *Reading) Alias(alias []byte, fetch *store.Fetch) (c index.Context, foun
 		return c, false, v.failed(err)
 	}
 	// Several hidden providers may have the alias, and any of them may be the one that is being shown.
+	p, _ := v.at.View.Provider(c.Provider)
 	hidden := found && !disk.Shows(v.at.View, c.Provider)
-	if !found || hidden {
+	if !found || hidden && !p.Retired() {
 		if c, found, err = v.formerAlias(alias, fetch); err != nil {
 			return c, false, v.failed(err)
 		}

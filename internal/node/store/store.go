@@ -115,7 +115,7 @@ type View interface {
 	// Dedup returns run without the entries whose twin is stored. It leaves run's memory alone.
 	// It may leave in twins that are not in memory, if they are a small part of the run or too many to read.
 	Dedup(run index.Run) (index.Run, error)
-	// Alias returns a live context that has this alias: one whose provider is not hidden, if there is such.
+	// Alias returns a live context that has this alias: one whose provider is not hidden, or else the last retired, if there is such.
 	// It finds a small context only if the store has the alias's slot. The fetch, which may be nil, is as in a Buffer.
 	Alias(alias []byte, fetch *Fetch) (c index.Context, found bool, err error)
 	// Contexts returns up to limit live, large contexts that follow a generation, in order.

@@ -31,8 +31,11 @@ type Query struct {
 	Published index.Position
 }
 
-// AliasTimeout is how long a query ByAlias may wait for its answer. A node remembers removed contexts for that much longer.
+// AliasTimeout is how long a query ByAlias may wait for its answer.
 const AliasTimeout = time.Minute
+
+// RemovalMemory is how long a removed context still answers by its alias, at least. It outlasts a lookup that has waited out an overload.
+const RemovalMemory = AliasTimeout + 10*time.Second
 
 // ExpectedKeys returns how many keys q probably finds in an index of so many.
 func (q *Query) ExpectedKeys(keys uint64) uint64 { return keys >> q.Bits }

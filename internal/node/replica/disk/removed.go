@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	// keepRemovedFor outlasts a lookup by IPNI's own reader that has waited out an overload.
-	keepRemovedFor = 10*time.Second + forward.AliasTimeout
+	keepRemovedFor = forward.RemovalMemory
 	// batchSpan is how long one batch takes records, and maxBuffered how many of their bytes it keeps in memory. So all keep about 32 MiB.
 	batchSpan, maxBuffered = 10 * time.Second, 4 << 20
 )
@@ -30,6 +29,7 @@ var (
 // removedContexts keeps every context for a while after its removal, by alias. IPNI's own reader asks for each context's metadata
 // after it has the entries, and leaves out any that has gone: content that moved between contexts would be nobody's.
 //
+// Only rules 6 need this, since later ones leave tombstones in the log.
 // What is kept under an alias is the last record of its provider that had it. So it was live at some instant since any lookup found its entries.
 //
 // The store's writer calls note, add and spill. Any goroutine may call the rest.

@@ -148,7 +148,10 @@ func (d *Disk) Snapshot(bound index.Position) Snapshot {
 	m, history := &d.manifest, d.log.History()
 	s := Snapshot{
 		View: d.view, FormerViews: d.writer.former, Assignment: m.Assignment, Durable: d.log.Durable().Position, Bound: max(bound, m.Position()),
-		Tenure: d.writer.tenure, Recent: d.writer.recent, Records: RecordsVersion{Cluster: m.Cluster}, Suspecting: d.damage.Any(), Unfit: d.damage.Unfit(),
+		Recent: d.writer.recent, Records: RecordsVersion{Cluster: m.Cluster}, Suspecting: d.damage.Any(), Unfit: d.damage.Unfit(),
+	}
+	if d.writer.lacksTombstones() {
+		s.Tenure = d.writer.tenure
 	}
 	if s.Held = s.Held.Without(d.damage.Slots()); d.readWatch.Hung() {
 		s.Held, s.Suspecting, s.Unfit = nil, true, true

@@ -52,10 +52,15 @@ func (v *view) Alias(alias []byte, fetch *store.Fetch) (c index.Context, found b
 	defer aliasBatches.Put(b)
 	b.reader = reader{purpose: forLookup, fetch: fetchOf(fetch)}
 	defer func() { b.fetch.ended(err) }()
-	shown := false
+	shown, retired := false, index.ProviderNumber(0)
 	take := func(holder index.Context) (more bool) {
 		p, _ := v.Provider(holder.Provider)
-		c, found, shown = holder, true, !p.Hidden
+		if p.Retired() {
+			retired = max(retired, holder.Provider)
+		}
+		if shown = !p.Hidden; shown || retired == 0 || retired == holder.Provider {
+			c, found = holder, true
+		}
 		return !shown
 	}
 	if err = v.largeByAlias(b, alias, take); err == nil && !shown {

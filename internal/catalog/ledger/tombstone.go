@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// IPNI's own reader asks for each context's metadata after it has the entries, and leaves out any that has gone. Content that
+// moved between contexts meanwhile would be nobody's. So in format ipni a removal leaves a tombstone, which answers by alias and
+// shows in no bucket, until upkeep finds the removal settled. To nodes it is data like any other. See journal/tombstones.md.
+
+// A tombstone is a small generation without entries, for a removed context, or the retired number of a provider that was rebuilt.
+type tombstone struct {
+	At         index.Position
+	Generation index.Generation
+	Number     index.ProviderNumber
+}
+
+func (t *tombstone) code(c *coder) {
+	number(c, &t.At)
+	number(c, &t.Generation)
+	number(c, &t.Number)
+}
+
+// tombstoneNames are the keys, in tombstoneSpace, that one step has written.
+type tombstoneNames []string
+
+func (n *tombstoneNames) code(c *coder) { list(c, (*[]string)(n), text) }
+
+// retiredName starts the names of a provider's retired numbers. A context's starts with its provider's number, which is never 0.
+func retiredName(id peer.ID) string { return ordered(index.ProviderNumber(0)) + string(id) }
+
+func (x *tx) keepsTombstones() bool { return x.sealer.Format() == index.IPNI }
+
+// leaveTombstone is for a context that this step removes. A provider that lookups do not show needs none.
+func (x *tx) leaveTombstone(name string, old *oldContext, change *index.Change) (_ index.Generation, left bool) {
+	if before := x.oldProviders[old.provider]; !x.keepsTombstones() || before.sent().Hidden || x.provider(old.provider).sent().Hidden {
+		return 0, false
+	}
+	record := x.sealed(old, &description{Generation: x.global.LastGeneration + 1, Metadata: old.Metadata, Class: old.Class})
+	if len(record.Sealed) > index.MaxSmallRecordSize { // which takes more metadata than IPNI allows
+		return 0, false
+	}
+	x.global.LastGeneration++
+	change.Inline = append(change.Inline, record)
+	x.addTombstone(name, tombstone{Generation: record.Generation})
+	return record.Generation, true
+}
+
+// retire takes a number that a rebuild has replaced out of lookups. Its contexts may be too many for a tombstone each.
+func (x *tx) retire(id peer.ID, old *provider) {
+	if !x.keepsTombstones() || old.sent().Hidden || x.provider(id).sent().Hidden {
+		x.change.RemovedProviders = append(x.change.RemovedProviders, old.Number)
+		return
+	}
+	x.change.Providers = append(x.change.Providers, index.RetiredProvider(old.Number))
+	x.addTombstone(retiredName(id)+ordered(old.Number), tombstone{Number: old.Number})
+}
+
+func (x *tx) addTombstone(name string, t tombstone) {
+	t.At = x.at
+	x.set(key(tombstoneSpace, name), &t)
+	x.newTombstones = append(x.newTombstones, name)
+}
+
+// commitTombstones queues those of this step.
+func (x *tx) commitTombstones() {
+	if len(x.newTombstones) == 0 {
+		return
+	}
+	x.set(key(expirySpace, ordered(x.at)), &x.newTombstones)
+	if g := &x.global; g.OldestTombstone == 0 || x.at < g.OldestTombstone { // as it can be in a restored table
+		g.OldestTombstone = x.at
+	}
+}
+
+// dropTombstone removes the one of this name, if it is from no later than a position.
+func (x *tx) dropTombstone(name string, through index.Position, change *index.Change) {
+	var t tombstone
+	if x.global.OldestTombstone == 0 || !x.load(key(tombstoneSpace, name), &t) || t.At > through {
+		return
+	}
+	if x.delete(key(tombstoneSpace, name)); t.Number != 0 {
+		change.RemovedProviders = append(change.RemovedProviders, t.Number)
+	} else {
+		change.Removed = append(change.Removed, t.Generation)
+	}
+}
+
+// anyPosition is no earlier than any tombstone.
+const anyPosition = ^index.Position(0)
+
+// dropRetired is for a provider that is hidden. Nodes do not know which numbers were its own.
+func (x *tx) dropRetired(id peer.ID, change *index.Change) {
+	if x.global.OldestTombstone == 0 {
+		return
+	}
+	x.scanFrom(key(tombstoneSpace, retiredName(id)), "", func(number string, _ []byte) bool {
+		x.dropTombstone(retiredName(id)+number, anyPosition, change)
+		return true
+	})
+}
+
+func (g *globals) tombstonesDue(settled index.Position) bool {
+	return g.OldestTombstone != 0 && g.OldestTombstone <= settled
+}
+
+// expireTombstones drops some of those that are settled.
+func (x *tx) expireTombstones(settled index.Position) {
+	left, next := int(x.rules().RefreshRows), index.Position(0)
+	x.scanFrom(key(expirySpace), ordered(x.global.OldestTombstone), func(position string, value []byte) bool {
+		at := index.Position(binary.BigEndian.Uint64([]byte(position)))
+		if at > settled || left <= 0 {
+			next = at
+			return false
+		}
+		var names tombstoneNames
+		mustDecode(value, &names)
+		for _, name := range names {
+			x.dropTombstone(name, at, &x.change) // unless the context has come and gone again
+		}
+		x.delete(key(expirySpace, position))
+		left -= len(names)
+		return true
+	})
+	x.global.OldestTombstone = next
+}
