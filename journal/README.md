@@ -189,6 +189,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [balancers](balancers.md) | nginx and HAProxy must repeat failed requests. With a bare `proxy_pass`, a rolling restart failed 39% of lookups. Streams must be counted apart, or a slow front gets every request. | |
 | [first-use](first-use.md) | Following the docs found two faults. `publish` now signs with a nonce, and a publisher gets longer than 10 s for a block. | Partly: the growing wait, by [untidy-publishers](untidy-publishers.md). |
 | [overridden-replacements](overridden-replacements.md) | A replacement removes an earlier one only on the index's final word, and sends its first stage again if that needs the room. | |
+| [serving-and-signing](serving-and-signing.md) | Serving a provider's advertisements and signing them are two permissions. An import gives the second only if the chain shows it. | |
 | [staged-replacement](staged-replacement.md) | `publish --replace` has three stages, which any run reads from the chain and continues. | |
 | [forced-open](forced-open.md) | `catalog open --force` leaves out providers whose chains are short, until they catch up or the operator names them. | |
 | [order-after-a-restore](order-after-a-restore.md) | After a restore, a chain that has not come through its provider's latest advertisement waits for the operator. Six guesses at the order are deleted. | |
