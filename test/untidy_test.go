@@ -199,9 +199,19 @@ func standingOrder(t *testing.T, r *reader, c *local.Cluster) {
 	}
 	p.add("kept", "m", hashes)
 	p.announce()
-	if reason := p.await(p.head, "waiting").Reason; !strings.Contains(reason, "`hushdex provider skip-missing "+p.id.String()+"`") {
-		t.Errorf("the reason does not name the order: %s", reason)
+	awaitAdvice := func(order string) {
+		localtest.Eventually(t, func() error {
+			if reason := p.await(p.head, "waiting").Reason; !strings.Contains(reason, "`hushdex provider "+order+"`") {
+				return fmt.Errorf("the reason does not name the order: %s", reason)
+			}
+			return nil
+		})
 	}
+	awaitAdvice("skip " + p.id.String() + " --drop-earlier")
+	if out := hushdex(t, "provider", "skip", "--dir", c.Dir, "--drop-earlier", p.id.String(), p.id.String()); out.code != 0 {
+		t.Fatalf("%+v", out)
+	}
+	awaitAdvice("skip-missing " + p.id.String())
 	if out := hushdex(t, "provider", "skip-missing", "--dir", c.Dir); out.code == 0 || !strings.Contains(out.stderr, "--all") {
 		t.Errorf("an order for nobody: %+v", out)
 	}

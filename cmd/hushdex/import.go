@@ -139,6 +139,10 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 	}
 	printNotes("Incomplete", progress.Gaps)
 	printNotes("Waiting", progress.Stuck)
+	if len(progress.Pruned) > 0 {
+		fmt.Fprintf(out, "These chains are pruned. This frees them, and loses all unapplied advertisements before the missing ones, including removals:\n"+
+			"  hushdex provider skip --drop-earlier %s\n", strings.Trim(fmt.Sprint(progress.Pruned), "[]"))
+	}
 	missing := progress.Total() - progress.Done
 	switch {
 	case !f.isEnough(progress):

@@ -26,15 +26,18 @@ const skipHelp = `Give up the first of these that a publisher is stuck at:
 3. An advertisement in a rebuild.
 
 Any parts of an advertisement that are already committed stay. If the advertisement
-itself cannot be read, the command refuses without --drop-earlier.`
+itself cannot be read, the command refuses without --drop-earlier.
 
-const skipMissingHelp = `Skip a block, other than the head, that has answered only 404, 410 or 204 for 2 s
-while its publisher serves others. The most specific setting wins.
+With --drop-earlier, the command takes several publishers or providers. It then frees
+only those of their chains that are pruned: they wait at an advertisement, other than
+the head, for which the answer is 404, 410 or 204.`
 
-For a provider, this covers only missing entries. For a publisher, or with --all, it
-also covers a missing advertisement, at an address that may replace the chain. That
-loses all unapplied advertisements before it, including removals. A provider that
-publishes for itself is a publisher too. A rebuild ignores this setting.`
+const skipMissingHelp = `Let a chain go on without an advertisement's entries, once they have failed for 2 s
+and the answer is 404, 410 or 204. The rest of the advertisement is applied. Its entries
+are asked for until they come or its context is removed, and until then it is not
+acknowledged. The most specific setting wins. A rebuild ignores this setting.
+
+An advertisement that is missing itself is never skipped this way: see "provider skip".`
 
 // A providerAction is one subcommand of `hushdex provider`. Its arguments are all peer IDs.
 type providerAction func(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error
@@ -94,9 +97,15 @@ func init() {
 		return nil
 	}
 	var dropEarlier bool
-	skipCmd := add("skip PUBLISHER", "Give up the advertisement that a chain is waiting at, or the entries that cannot be fetched again", one,
+	skipCmd := add("skip PUBLISHER...", "Give up the advertisement that a chain is waiting at, or the entries that cannot be fetched again", some,
 		func(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error {
-			return admin.Skip(ctx, c, out, ids[0], ad, dropEarlier)
+			switch {
+			case len(ids) == 1:
+				return admin.Skip(ctx, c, out, ids[0], ad, dropEarlier)
+			case !dropEarlier || ad.Defined():
+				return errors.New("only --drop-earlier, without --ad, takes several IDs")
+			}
+			return admin.SkipPruned(ctx, c, out, ids)
 		})
 	skipCmd.Long = skipHelp
 	skip := skipCmd.Flags()
@@ -128,7 +137,7 @@ func init() {
 	reset.Flags().BoolVar(&cancel, "cancel", false, "discard the rebuild that --forget has begun")
 
 	var all, off bool
-	skipMissingCmd := changesPolicy(add("skip-missing {ID... | --all}", "Skip what a publisher keeps saying that it does not have", cobra.ArbitraryArgs,
+	skipMissingCmd := changesPolicy(add("skip-missing {ID... | --all}", "Postpone entries that a publisher does not have, and let its chain go on", cobra.ArbitraryArgs,
 		func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
 			return setOnMissing(ctx, c, ids, all, off)
 		}))

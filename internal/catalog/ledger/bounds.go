@@ -30,7 +30,7 @@ func (op *Op) checkSizes(r *RuleSet) *Refusal {
 	switch ad := &op.Ad; {
 	case r.longLink(ad.CID, ad.Entries, ad.Previous) || r.longName(max(len(ad.Provider), len(ad.Signer), len(ad.ContextID))):
 		return refuse(OverLimit, "a link, a peer ID or a context ID may take %d bytes", r.NameSize)
-	case r.longText(op.Reason, ad.Invalid, string(op.Resume), string(op.From)):
+	case r.longText(op.Reason, ad.Invalid, string(op.Resume), string(op.From), op.Debt):
 		return refuse(OverLimit, "a reason or a place in the entries may take %d bytes", r.TextSize)
 	case uint64(ad.Size()) > MaxAdSize+r.TextSize: // Fit does not count the previous link
 		return refuse(OverLimit, "its fields are past the limit of %d KiB", MaxAdSize>>10)

@@ -174,15 +174,7 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 		u.Expected = cid.Undef
 	}
 	u.Recalled = slices.DeleteFunc(u.Recalled, ad.CID.Equals)
-	if !u.UnderWay() || ad.Invalid != "" {
-		return
-	}
-	switch op.Action {
-	case Reject:
-		if u.Narrowed && x.policy(ad.Provider).Standing != Denied {
-			u.Rejected = "advertisement " + ad.CID.String() + " may have been applied before the policy changed, and is now rejected: " + reason
-		}
-	case SkipMissing:
-		u.noteSkip(ad.CID, ad.Provider != "" && x.alteration(publisher, ad) == AltersNothing)
+	if op.Action == Reject && u.UnderWay() && u.Narrowed && ad.Invalid == "" && x.policy(ad.Provider).Standing != Denied {
+		u.Rejected = "advertisement " + ad.CID.String() + " may have been applied before the policy changed, and is now rejected: " + reason
 	}
 }

@@ -64,6 +64,8 @@ type Progress struct {
 	Blocked cid.Cid
 	// Walking means that Blocked itself cannot be fetched.
 	Walking bool
+	// Pruned means that the publisher says that it lacks Blocked, and serves later ones.
+	Pruned bool
 	// Jump has the link of Blocked, at least if that does not lead to the cursor. A Skip order has none of its own.
 	Jump Link
 	// Forked is when the chain last left the branch that had been applied.
@@ -127,6 +129,9 @@ func (p *Progress) code(c *coder) {
 		c.cid(&p.Unconfirmed)
 		c.cid(&p.Jump.Ad)
 		c.cid(&p.Jump.Previous)
+	}
+	if c.has(seventhEncoding) {
+		c.flag(&p.Pruned)
 	}
 }
 

@@ -66,6 +66,8 @@ type contextRecord struct {
 	Crowds bool
 	// MisleadsStock is whether nodes have it marked so.
 	MisleadsStock bool
+	// Postponed counts its advertisements whose entries are.
+	Postponed uint64
 }
 
 // life names the context from its first entries until its removal, also if it is emptied on the way. It is 0 before and after.
@@ -97,6 +99,9 @@ func (r *contextRecord) code(c *coder) {
 		number(c, &r.CopySamples)
 		if c.has(sixthEncoding) {
 			c.flag(&r.MisleadsStock)
+		}
+		if c.has(seventhEncoding) {
+			number(c, &r.Postponed)
 		}
 		return
 	}
@@ -140,12 +145,13 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 			x.deleteAll(linkKey(p.Number, c.Generation, cid.Undef))
 		}
 		x.cancelDebts(ad.Provider, c)
+		p.Postponed -= c.Postponed
 		p.release(c)
 		p.level(c)
 		p.declass(c)
 		p.Sampled.Samples -= c.Samples
 		p.Copies.Samples -= min(c.CopySamples, p.Copies.Samples)
-		x.noteRows(c.Samples + c.CopySamples)
+		x.noteRows(c.Samples + c.CopySamples + c.Postponed)
 		x.compareRemoval(ad.Provider, ad.ContextID, c)
 		*c = contextRecord{}
 		return nil
@@ -157,7 +163,7 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 		c.Extension, c.ExtendedBy = extension, ad.CID
 	}
 	if ad.Entries.Defined() {
-		if refusal := x.addEntries(p, c, op, op.Resume == nil); refusal != nil {
+		if refusal := x.addEntries(p, c, op, op.Resume == nil && op.Action != Postpone); refusal != nil {
 			return refusal
 		}
 	}
@@ -182,7 +188,9 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op, whole bool) *Refu
 		c.Generation = x.global.LastGeneration
 	}
 	known := x.hasIngested(ad)
-	x.compareLink(ad.Provider, ad.ContextID, ad.Entries)
+	if op.Action != Postpone {
+		x.compareLink(ad.Provider, ad.ContextID, ad.Entries)
+	}
 	switch {
 	case op.Action == Reuse && !known:
 		return refuse(Outdated, "the context of advertisement %s no longer has its entries", ad.CID)
@@ -230,7 +238,7 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op, whole bool) *Refu
 
 // deleteStored deletes the rows that are kept under a provider's number.
 func (x *tx) deleteStored(number index.ProviderNumber) {
-	for _, space := range []byte{contextSpace, extensionSpace, linkSpace, debtSpace, resendSpace, sampleSpace, copySampleSpace, tombstoneSpace} {
+	for _, space := range []byte{contextSpace, extensionSpace, linkSpace, debtSpace, resendSpace, postponedSpace, sampleSpace, copySampleSpace, tombstoneSpace} {
 		x.deleteAll(key(space, ordered(number)))
 	}
 }

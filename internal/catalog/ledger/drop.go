@@ -178,6 +178,9 @@ func (x *tx) listContext(p *provider, c *contextRecord, id []byte, left *allowan
 	if len(c.Links) == inlineLinks {
 		x.deleteAll(spilled)
 	}
+	if c.Postponed > 0 { // It may have no debt here, and still needs its turn in the numbering, which drops this row.
+		x.set(debtKey(debtSpace, p.Number, c.life(), ""), &debt{ContextID: id})
+	}
 	c.Owed, r.Owed, c.Cuts, c.Resends = c.Owed+c.Cuts, r.Owed+c.Cuts, 0, 0
 	p.declass(c)
 	c.Origin, c.Generation, c.Links, c.Stamp = c.life(), 0, nil, Token{}
@@ -193,6 +196,9 @@ func (x *tx) number(id peer.ID, left *allowance) (finished bool) {
 		var d debt
 		mustDecode(value, &d)
 		p.Refill.Link, finished = rest, left.takeRow()
+		if finished && len(rest) == orderedSize {
+			x.delete(key(debtSpace, ordered(p.Number), rest))
+		}
 		if finished && x.context(p.Number, d.ContextID).Generation == 0 {
 			c := x.editContext(id, d.ContextID)
 			x.global.LastGeneration++

@@ -30,7 +30,7 @@ func (l *lackingContexts) note(op *Op) {
 	switch {
 	case op.Ad.Remove:
 		l.IDs = slices.DeleteFunc(l.IDs, func(other string) bool { return other == id })
-	case op.Action != Supersede || !l.Known || slices.Contains(l.IDs, id):
+	case op.Action != Supersede && !op.Noticed || !l.Known || slices.Contains(l.IDs, id):
 	case len(l.IDs) == mostLacking:
 		*l = lackingContexts{}
 	default:

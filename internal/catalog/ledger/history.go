@@ -42,6 +42,9 @@ type applied struct {
 	ShownAt index.Position
 	// Place is then the Sequence that the live chain had there, for the sake of other providers' lists.
 	Place uint64
+	// Postponed means that its entries were, without a notice. Their payment clears Superseded, at PaidAt.
+	Postponed bool
+	PaidAt    index.Position
 
 	// old is set if the row was an earlier release's, and rank to when release f9691e9 first applied the advertisement. Neither is stored.
 	old  bool
@@ -73,6 +76,10 @@ func (a *applied) code(c *coder) {
 	if c.has(fourthEncoding) {
 		number(c, &a.Opening)
 		c.flag(&a.Retired)
+	}
+	if c.has(seventhEncoding) {
+		c.flag(&a.Postponed)
+		number(c, &a.PaidAt)
 	}
 }
 
@@ -267,6 +274,7 @@ func (x *tx) recordApplied(publisher peer.ID, p *provider, op *Op, sequence uint
 	row := applied{
 		Publisher: publisher, Provider: ad.Provider, Number: p.Number, Position: x.at, Time: x.now, Superseded: op.Reason,
 		Sequence: max(sequence, 1), Generation: x.context(p.Number, ad.ContextID).life(), Gap: x.reading(publisher).Gap.End,
+		Postponed: op.Action == Postpone && !op.Noticed,
 	}
 	if row.Generation != 0 || ad.Extends {
 		row.ContextID = ad.ContextID

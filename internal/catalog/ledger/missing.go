@@ -8,7 +8,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 )
 
-// OnMissing is the operator's standing order for an advertisement, or entries, that the publisher says it does not have.
+// OnMissing is the operator's standing order for entries that the publisher says it does not have.
 type OnMissing uint8
 
 const (
@@ -16,7 +16,7 @@ const (
 	MissingUnset OnMissing = iota
 	// MissingWaits keeps chain order: the chain stops there.
 	MissingWaits
-	// MissingIsSkipped is what Boost and Curio mean by a 404.
+	// MissingIsSkipped postpones them, and lets the chain go on. Boost and Curio expect that.
 	MissingIsSkipped
 )
 
@@ -24,7 +24,7 @@ func (m OnMissing) String() string {
 	return map[OnMissing]string{MissingUnset: "as for all", MissingWaits: "wait", MissingIsSkipped: "skip"}[m]
 }
 
-// skipsMissing takes the provider's order, or else the publisher's, or else that for all. Provider may be empty.
+// skipsMissing takes the provider's order, or else the publisher's, or else that for all.
 // A rebuild heeds none if it could drop content that lookups show.
 func (s *state) skipsMissing(publisher, provider peer.ID) bool {
 	if s.rebuild != nil && slices.ContainsFunc(s.rebuild.Providers, func(id peer.ID) bool { return !s.live.provider(id).Erased }) {
@@ -43,6 +43,12 @@ func (s *state) skippedLive(ad *Ad) bool {
 	})
 	_, applied := s.live.applied(ad.CID)
 	return skipped && !applied
+}
+
+// postponedLive is skippedLive for an advertisement whose postponed entries have not come.
+func (s *state) postponedLive(ad *Ad) bool {
+	row, applied := s.live.applied(ad.CID)
+	return s.rebuild != nil && applied && row.Postponed && row.Superseded != ""
 }
 
 // setOnMissing needs no fence, since each op that relies on the order is checked against it.
@@ -74,8 +80,7 @@ type yesOrNo bool
 
 func (b *yesOrNo) code(c *coder) { c.flag((*bool)(b)) }
 
-// SkipsMissing reports whether publisher's chain may skip what is missing of provider.
-// Provider is empty for an advertisement that is missing itself.
+// SkipsMissing reports whether publisher's chain may postpone the missing entries of provider.
 func (c Client) SkipsMissing(ctx context.Context, publisher, provider peer.ID) (bool, error) {
 	skips, err := askOne[yesOrNo](ctx, c, &query{Kind: missingQuery, Peer: publisher, Ads: Ads{{Provider: provider}}})
 	return bool(skips), err

@@ -23,7 +23,7 @@ const (
 	Reject
 	// Pass goes past an advertisement that is applied already.
 	Pass
-	// SkipMissing gives up an advertisement that, or whose entries, the publisher does not have. It takes a standing order.
+	// SkipMissing repeats in a rebuild the operator's skip of an advertisement whose entries are still missing.
 	SkipMissing
 	// Refill pays a Debt. Its Ad has only a provider, a context ID and entries.
 	Refill
@@ -31,16 +31,18 @@ const (
 	Defer
 	// Ignore takes a rebuild past another provider's advertisement.
 	Ignore
+	// Postpone is Apply for an advertisement whose entries are missing. They become a debt. It takes a standing order, or a notice.
+	Postpone
 )
 
 // Changes reports whether the action lets its advertisement change the provider now.
-func (a Action) Changes() bool { return a == Apply || a == Reuse || a == Supersede }
+func (a Action) Changes() bool { return a == Apply || a == Reuse || a == Supersede || a == Postpone }
 
 // An Op is one advertisement, or one piece of a large one.
 type Op struct {
 	Action Action
 	Ad     Ad
-	// Reason says why, for Supersede and SkipMissing.
+	// Reason says why, for Supersede and Postpone.
 	Reason string
 	// Run is 1 more than the index of the run that holds the op's entries, or 0.
 	// Ops of one generation share a run.
@@ -53,6 +55,10 @@ type Op struct {
 	Resume []byte
 	// From is the Resume of the piece before, for Refill.
 	From []byte
+	// Debt is the Bookmark of the postponed entries that a Refill brings, or is empty.
+	Debt string
+	// Noticed means, for Postpone, that a later advertisement gives notice that the context is being replaced.
+	Noticed bool
 }
 
 func (op *Op) code(c *coder) {
@@ -64,7 +70,13 @@ func (op *Op) code(c *coder) {
 	c.flag(&op.Continues)
 	c.bytes(&op.Resume)
 	c.bytes(&op.From)
+	if c.has(seventhEncoding) {
+		text(c, &op.Debt)
+		c.flag(&op.Noticed)
+	}
 }
+
+func (op *Op) lacksEntries() bool { return op.Action == Supersede || op.Action == Postpone }
 
 // applyOps applies the step's ops, and moves its reading on.
 func (a *Advance) applyOps(x *tx) *Refusal {
@@ -105,11 +117,7 @@ func (a *Advance) applyOp(x *tx, reading *Reading, op *Op) *Refusal {
 	case Ignore:
 		x.set(ignoredKey(ad.CID, a.Publisher))
 	case SkipMissing:
-		why := "skipped by the operator's standing order: "
-		if x.skippedLive(ad) {
-			why = "skipped by the operator, and still missing in a rebuild: "
-		}
-		x.giveUpAd(a.Publisher, ad.CID, ad.Provider == "", mark{Reason: why + op.Reason, Foreign: ad.Provider == ""})
+		x.giveUpAd(a.Publisher, ad.CID, false, "skipped by the operator, and still missing in a rebuild: "+op.Reason)
 	case Defer:
 		x.enlist(a.Publisher, ad, "")
 	case Reject:
@@ -136,8 +144,10 @@ func (x *tx) goOnFrom(publisher peer.ID, previous cid.Cid) {
 // checkOp refuses an op that the state no longer calls for. Otherwise it returns why its advertisement is rejected, if it is.
 func (a *Advance) checkOp(x *tx, op *Op) (reason string, _ *Refusal) {
 	ad := &op.Ad
-	if !ad.CID.Defined() || op.Action > Ignore || op.Action == Refill {
+	if !ad.CID.Defined() || op.Action > Postpone || op.Action == Refill {
 		return "", refuse(Invalid, "an op needs an advertisement and an action")
+	} else if op.Action == Postpone && (ad.Remove || !ad.Entries.Defined() || op.Reason == "" || op.Resume != nil) {
+		return "", refuse(Invalid, "an op that postpones needs entries and a reason")
 	}
 	if x.listOf != "" {
 		if _, listed := x.onList(ad.CID, a.Publisher); !listed || ad.Provider != "" && ad.Provider != x.listOf || op.Action == Defer {
@@ -148,11 +158,11 @@ func (a *Advance) checkOp(x *tx, op *Op) (reason string, _ *Refusal) {
 	}
 	due, reason := x.decide(a.Publisher, ad, a.Open)
 	switch {
-	case op.Action == SkipMissing && !x.skipsMissing(a.Publisher, ad.Provider) && !x.skippedLive(ad):
+	case op.Action == SkipMissing && !x.skippedLive(ad), op.Action == Postpone && !op.Noticed && !x.skipsMissing(a.Publisher, ad.Provider) && !x.postponedLive(ad):
 		return "", refuse(Outdated, "the order to skip advertisement %s was withdrawn meanwhile", ad.CID)
 	case op.Action.Changes() && x.provider(ad.Provider).Refill.emptied():
 		return "", refuse(Outdated, "the entries of provider %s are being dropped", ad.Provider)
-	case op.Action == due, op.Action.Changes() && due == Apply, op.Action == SkipMissing && (due == Reject || due.Changes()):
+	case op.Action == due, op.Action.Changes() && due == Apply, op.Action == SkipMissing && due.Changes():
 		return reason, nil
 	case op.Action == Defer && due == Apply && x.rebuild == nil: // its list has closed meanwhile, and opens again
 		return reason, nil
@@ -204,7 +214,7 @@ func (x *tx) pass(publisher peer.ID, ad *Ad) {
 }
 
 // giveUpAd marks an advertisement as skipped. If it is missing itself, so are all between it and the cursor.
-func (x *tx) giveUpAd(publisher peer.ID, ad cid.Cid, missing bool, m mark) {
+func (x *tx) giveUpAd(publisher peer.ID, ad cid.Cid, missing bool, reason string) {
 	ch := x.chain(publisher)
 	if x.listOf != "" {
 		x.delist(publisher, ad)
@@ -213,9 +223,8 @@ func (x *tx) giveUpAd(publisher peer.ID, ad cid.Cid, missing bool, m mark) {
 		ch.Missed = ad
 		x.readListsAgain(publisher) // The chain may have forked there.
 	}
-	m.Kind = markSkipped
 	ch.Skips++
-	x.mark(ad, publisher, m)
+	x.mark(ad, publisher, mark{Kind: markSkipped, Reason: reason})
 }
 
 func (x *tx) reject(publisher peer.ID, ad *Ad, reason string) {
@@ -258,7 +267,7 @@ func (a *Advance) change(x *tx, reading *Reading, op *Op) *Refusal {
 		return refusal
 	}
 	// These do not become the provider's last advertisement, but may change what /providers says of it.
-	if (op.Resume != nil || op.Action == Supersede) && (ad.Extends && !op.Continues || !slices.Equal(addrs, p.Addrs)) {
+	if (op.Resume != nil || op.lacksEntries()) && (ad.Extends && !op.Continues || !slices.Equal(addrs, p.Addrs)) {
 		p.trimHistory(x.published, x.acknowledged)
 		p.touch(x.at, x.now)
 	}
@@ -277,7 +286,10 @@ func (a *Advance) change(x *tx, reading *Reading, op *Op) *Refusal {
 		}
 		return nil
 	}
-	if op.Action != Supersede {
+	if op.Action == Postpone {
+		x.postpone(a.Publisher, p, ad, reading.Partial)
+	}
+	if !op.lacksEntries() {
 		p.trimHistory(x.published, x.acknowledged)
 		if refusal := p.note(ad.CID, x.at, x.now, x.rules().History); refusal != nil {
 			return refusal

@@ -320,7 +320,7 @@ func (x *tx) skip(publisher peer.ID, ad cid.Cid, dropEarlier bool) *Refusal {
 		x.placeAfter(publisher, jump.Previous)
 		x.goOnFrom(publisher, jump.Previous)
 	}
-	x.giveUpAd(publisher, ad, reading.Walking, mark{Reason: "skipped by the operator while waiting: " + reading.Waiting})
+	x.giveUpAd(publisher, ad, reading.Walking, "skipped by the operator while waiting: "+reading.Waiting)
 	x.chain(publisher).CatchUp.noteSkip(ad, !reading.Walking && reading.Doubt == NoDoubt && x.listOf == "")
 	x.moveCursor(publisher, ad)
 	reading.Blocked, reading.Waiting, reading.Doubt = cid.Undef, "", NoDoubt

@@ -76,6 +76,9 @@ type provider struct {
 	// Guessed are its publishers whose cursors an upgrade had to guess, until it is rebuilt.
 	Guessed []peer.ID
 	Lacking lackingContexts
+	// Postponed is the sum of its contexts'. PostponedAt is when that last grew.
+	Postponed   uint64
+	PostponedAt time.Time
 }
 
 // incomplete reports whether the provider is out of answers because it lacks content that it should have.
@@ -130,6 +133,10 @@ func (p *provider) code(c *coder) {
 		if !c.has(seventhEncoding) {
 			c.cid(new(cid.Cid))
 		}
+	}
+	if c.has(seventhEncoding) {
+		number(c, &p.Postponed)
+		c.time(&p.PostponedAt)
 	}
 }
 

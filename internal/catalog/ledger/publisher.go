@@ -22,12 +22,12 @@ type Publisher struct {
 	Chain
 	// CursorAge is for a walk that ends at the chain's Cursor.
 	CursorAge Age
-	// AfterSkip means that some chain of one of its providers has skipped a missing advertisement, and never seen those before it.
-	AfterSkip bool
 	// Unpublished is set until the step with which the chain reached its head is acknowledged.
 	Unpublished bool
 	// Debtors are the providers whose entries it may be able to give again.
 	Debtors []Debtor
+	// Postponers are those for which it may be able to give postponed entries.
+	Postponers []Postponer
 	// Held is why a restore keeps one of those out of answers, if that needs more than time.
 	Held Problem
 	// Provider is that of the advertisement at the Cursor, if that was applied.
@@ -61,7 +61,9 @@ func (p *Publisher) code(c *coder) {
 	p.Contact.code(c)
 	p.Chain.code(c)
 	number(c, &p.CursorAge)
-	c.flag(&p.AfterSkip)
+	if !c.has(seventhEncoding) {
+		c.flag(new(bool))
+	}
 	c.flag(&p.Unpublished)
 	list(c, &p.Debtors, record)
 	p.Held.code(c)
@@ -76,6 +78,7 @@ func (p *Publisher) code(c *coder) {
 	number(c, &p.SmallLimit)
 	if c.has(seventhEncoding) {
 		c.flag(&p.GoesAhead)
+		list(c, &p.Postponers, record)
 	}
 }
 
@@ -95,7 +98,6 @@ func (s *state) publisher(id peer.ID, open bool, acknowledged index.Position) *P
 
 func (s *state) livePublisher(id peer.ID, open bool, acknowledged index.Position) *Publisher {
 	p := &Publisher{ID: id, Barred: s.barred(id, open), Chain: *s.chain(id)}
-	p.AfterSkip = slices.ContainsFunc(s.sharingWith(id), func(other peer.ID) bool { return s.chain(other).Blind > 0 })
 	if p.Barred == "" {
 		p.Barred = s.awaited(id)
 		p.Awaits = p.Barred != ""
@@ -105,6 +107,7 @@ func (s *state) livePublisher(id peer.ID, open bool, acknowledged index.Position
 		p.NoRoom = s.noRoom(id, s.globals().Contacts)
 	}
 	p.Debtors, p.Lists, p.Rebuilds = s.debtors(id), s.openLists(id), s.rebuildTasks(id)
+	p.Postponers = s.postponers(id, open)
 	for _, d := range p.Debtors {
 		if p.Held.State == "" && s.provider(d.Provider).Refill.held() {
 			p.Held = s.heldProblem(d.Provider)

@@ -164,6 +164,9 @@ func (s *state) served(id peer.ID) []peer.ID {
 
 // refill applies an op that pays a debt, or a piece of one. It is no advertisement, so no policy or quota judges it.
 func (a *Advance) refill(x *tx, op *Op) *Refusal {
+	if op.Debt != "" {
+		return a.payPostponed(x, op)
+	}
 	ad := &op.Ad
 	p, c := x.editProvider(ad.Provider), x.editContext(ad.Provider, ad.ContextID)
 	k := debtKey(debtSpace, p.Number, c.life(), ad.Entries.KeyString())
@@ -295,8 +298,6 @@ type Debtor struct {
 	Optional bool
 	// Excusable means that the ledger wants to hear it if the publisher lacks all that is owed.
 	Excusable bool
-	// Returned means that they are from a deletion for silence.
-	Returned bool
 }
 
 func (d *Debtor) code(c *coder) {
@@ -305,8 +306,8 @@ func (d *Debtor) code(c *coder) {
 	c.flag(&d.Deleted)
 	c.flag(&d.Optional)
 	c.flag(&d.Excusable)
-	if c.has(sixthEncoding) {
-		c.flag(&d.Returned)
+	if c.encoding == sixthEncoding {
+		c.flag(new(bool))
 	}
 }
 
@@ -321,7 +322,7 @@ func (s *state) debtors(publisher peer.ID) (debtors []Debtor) {
 	for _, id := range slices.Compact(providers) {
 		if r := &s.provider(id).Refill; (r.pending() || r.wants()) && s.policy(id).Standing != Denied {
 			excusable := r.pending() && s.excusable(publisher, id) && (r.Returned || !slices.Contains(r.Lacking, publisher))
-			debtors = append(debtors, Debtor{id, r.Stage != noStage || r.Deleted, r.Deleted, !r.pending(), excusable, r.Returned && !r.Restored})
+			debtors = append(debtors, Debtor{id, r.Stage != noStage || r.Deleted, r.Deleted, !r.pending(), excusable})
 		}
 	}
 	return debtors
@@ -392,6 +393,12 @@ func (d *Debt) code(c *coder) {
 // listDebts adds the debts whose entries nodes lack and then, once nothing waits for those, the resends. A bookmark starts with its space.
 func (p *page) listDebts(s *state, id peer.ID, bookmark string) {
 	provider := s.provider(id)
+	if IsPostponed(bookmark) {
+		p.listPostponed(s, id, bookmark)
+		return
+	} else if provider.Refill.emptied() {
+		return
+	}
 	for _, space := range []byte{debtSpace, resendSpace} {
 		after, here := strings.CutPrefix(bookmark, string(space))
 		if !here && bookmark != "" || len(p.Items) > 0 || space == resendSpace && provider.Refill.pending() {
@@ -415,6 +422,7 @@ func (p *page) listDebts(s *state, id peer.ID, bookmark string) {
 }
 
 // Debts returns some of a provider's debts, from after a bookmark on, or none at the end. The empty bookmark is the start.
+// Postponed entries come only after a bookmark from PostponedSince.
 func (c Client) Debts(ctx context.Context, provider peer.ID, bookmark string) ([]Debt, error) {
 	return ask[Debt](ctx, c, &query{Kind: debtsQuery, Peer: provider, After: bookmark})
 }

@@ -43,6 +43,7 @@ const (
 	slotSpace       = 'b' // slot: slotRow
 	orderSpace      = 'l' // number: PastOrder
 	resendSpace     = 'F' // as debtSpace
+	postponedSpace  = 'P' // provider number, time, position, advertisement: postponement
 	listSpace       = 'L' // publisher, provider, Sequence: listItem
 	openListSpace   = 'O' // publisher, provider: OpenList
 	abandonedSpace  = 'A' // publisher, its Sequence at a fork: the Sequence that it forked from

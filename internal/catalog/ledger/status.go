@@ -21,7 +21,7 @@ const (
 	Unknown State = "unknown"
 	// Rejected advertisements have no effect.
 	Rejected State = "rejected"
-	// Skipped advertisements were given up by the operator.
+	// Skipped advertisements were given up by the operator, or lack entries that are still asked for.
 	Skipped State = "skipped"
 	// Waiting advertisements are at, or behind, something that cannot be done now.
 	Waiting State = "waiting"
@@ -76,8 +76,8 @@ func (s *state) adStatus(ad cid.Cid, published, acknowledged index.Position) *Ad
 		switch p, ch := s.provider(a.Provider), s.chain(a.Publisher); {
 		case a.shownAt(p) > acknowledged:
 			status.State = InProgress
-		case a.Superseded != "":
-			status.State, status.Reason = Superseded, a.Superseded
+		case a.Superseded != "" || a.PaidAt > acknowledged:
+			status.State, status.Reason = s.withoutEntries(&a)
 		case p.HiddenAt > published:
 			status.State = InProgress
 		case p.Hidden && s.policy(a.Provider).Standing == Denied && p.Refill.pending():
@@ -138,9 +138,6 @@ func (s *state) markedStatus(ad cid.Cid) *AdStatus {
 	}
 	return slices.MaxFunc(statuses, func(a, b *AdStatus) int { return slices.Index(byProgress, a.State) - slices.Index(byProgress, b.State) })
 }
-
-// NoSuchAd is why an advertisement that is missing itself is skipped.
-const NoSuchAd = "the publisher does not have it, and nothing leads to the advertisements before it"
 
 func (s *state) markStatus(ad cid.Cid, publisher peer.ID, m *mark) *AdStatus {
 	ch := s.chain(publisher)
@@ -226,6 +223,8 @@ type ProviderStatus struct {
 	Held bool
 	// PassedOver counts the advertisements that its publishers' chains have rejected or skipped, whoever they were for.
 	PassedOver uint64
+	// Postponed counts its advertisements whose entries are.
+	Postponed uint64
 }
 
 func (p *ProviderStatus) code(c *coder) {
@@ -253,6 +252,9 @@ func (p *ProviderStatus) code(c *coder) {
 	c.flag(&p.Recounting)
 	c.flag(&p.Held)
 	number(c, &p.PassedOver)
+	if c.has(seventhEncoding) {
+		number(c, &p.Postponed)
+	}
 }
 
 func (s *state) providerStatus(id peer.ID, published, acknowledged index.Position) *ProviderStatus {
@@ -266,7 +268,7 @@ func (s *state) providerStatus(id peer.ID, published, acknowledged index.Positio
 		LastAd: last.Ad, LastAdTime: last.Time,
 		Lag:    progress.Outstanding() + committed.Count - last.Count,
 		Hashes: p.Hashes, Contexts: p.Contexts, Quota: s.quotaUnder(id, s.globals()),
-		Publisher: p.Publisher, Progress: progress,
+		Publisher: p.Publisher, Progress: progress, Postponed: p.Postponed, PassedOver: p.Postponed,
 	}
 	if problem := ch.Problem(); problem.State != Rejected || ch.Rejections.Provider == "" || ch.Rejections.Provider == id {
 		status.Problem = problem

@@ -48,7 +48,7 @@ func (x *tx) noteRows(n uint64) {
 }
 
 // sweptSpaces has marks before chains, since a mark is read against its chain.
-var sweptSpaces = [...]byte{appliedSpace, markSpace, chainSpace, sampleSpace, listSpace, signerSpace, copySampleSpace}
+var sweptSpaces = [...]byte{appliedSpace, markSpace, chainSpace, sampleSpace, listSpace, signerSpace, copySampleSpace, postponedSpace}
 
 // sweep takes the pass a step further, within one space.
 func (x *tx) sweep(settled index.Position) {
@@ -76,6 +76,8 @@ func (x *tx) sweep(settled index.Position) {
 			dropped = x.sweepSample(space, rest, value)
 		case signerSpace:
 			dropped = x.sweepSigner(rest)
+		case postponedSpace:
+			dropped = x.sweepPostponed(rest, value)
 		case listSpace:
 			dropped = x.sweepListItem(rest, value)
 		}

@@ -31,8 +31,8 @@ type Verdict struct {
 	Stored bool
 	// Continued means that it is applied, and that some chain has gone on from it.
 	Continued bool
-	// Live tells a rebuild that a live chain has applied it, and Skipped that one has given it up instead.
-	Live, Skipped bool
+	// Live tells a rebuild that a live chain has applied it, Skipped that one has given it up instead, and Postponed that one lacks its entries.
+	Live, Skipped, Postponed bool
 	// InDraft tells a rebuild that it has read that far, on any chain. It is set only if nothing but the CID was given.
 	InDraft bool
 	// Gap is the End of the gap that chain By was in after it, or 0. It is not known for a provider that this chain does not speak for.
@@ -73,6 +73,9 @@ func (v *Verdict) code(c *coder) {
 	c.cid(&v.Present)
 	c.flag(&v.MayFollowLeftOut)
 	c.flag(&v.Unsound)
+	if c.has(seventhEncoding) {
+		c.flag(&v.Postponed)
+	}
 }
 
 func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
@@ -124,7 +127,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 	}
 	if s.rebuild != nil {
 		live, found := s.live.row(ad.CID)
-		v.Live, v.Skipped = found && live.Superseded == "", s.skippedLive(ad)
+		v.Live, v.Skipped, v.Postponed = found && live.Superseded == "", s.skippedLive(ad), s.postponedLive(ad)
 	}
 	return v
 }

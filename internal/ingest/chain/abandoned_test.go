@@ -224,7 +224,7 @@ func TestWhatWasListedBeforeAMissingAdvertisementWaitsForTheOperator(t *testing.
 		w.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
 		w.failing[p.add("lost", "m", 2)] = fetch.ErrMissing
 		p.publishFor(provider, p.adding("new", "m", 3))
-		p.sync()
+		p.syncPruned()
 		w.allowPublisher(provider, p.id)
 		_ = p.try()
 		w.wantState(ledger.Waiting, doubted)
@@ -256,6 +256,8 @@ func TestAListThatIsOpenAtASkipWaitsForTheOperatorToo(t *testing.T) {
 	w.allowPublisher(provider, p.id)
 	w.failing[p.add("lost", "m", 2)] = fetch.ErrMissing
 	p.add("new", "m", 3)
+	_ = p.try()
+	p.skipStuck()
 	_ = p.try()
 	delete(w.failing, doubted)
 	_ = p.try()

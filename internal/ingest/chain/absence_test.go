@@ -120,20 +120,3 @@ func TestAnOutageOfTheWholeServerBreaksAnAbsence(t *testing.T) {
 		p.wantShown(0, 1, 2)
 	}
 }
-
-func TestFailuresThatRetriesGetPastOnlyStopTheClock(t *testing.T) {
-	p := skippingPublisher(t)
-	ad := p.add("gone", "m", 1)
-	entries := p.link([]int{1})
-	p.fault = func(block cid.Cid) error {
-		if block != entries {
-			return nil
-		}
-		p.now = p.now.Add(time.Second)
-		return &fetch.RetriedError{Err: fetch.ErrMissing, For: time.Second}
-	}
-	p.failFor(cid.Undef, nil, 3*failureGrace)
-	p.wantState(ledger.Waiting, ad)
-	p.failFor(cid.Undef, nil, time.Minute)
-	p.wantState(ledger.Skipped, ad)
-}

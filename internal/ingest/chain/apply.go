@@ -3,7 +3,6 @@ package chain
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/ipfs/go-cid"
@@ -25,10 +24,8 @@ type job struct {
 	place uint32
 	// stamp is the context's, by the verdict.
 	stamp ledger.Token
-	// live is whether a rebuild reads it, and a live chain has applied it. skipped is whether one has given it up instead.
-	live, skipped bool
-	// staysMissing is whether the piece that it last asked for has been missing for failureGrace.
-	staysMissing bool
+	// live is whether a rebuild reads it, and a live chain has applied it. skipped and postponed are as in the verdict.
+	live, skipped, postponed bool
 	// theirs is set if another chain has applied it, and the ledger tells of that chain's gap.
 	theirs theirGap
 	// The next piece to use is the one at cursor, less its first used hashes.
@@ -229,13 +226,6 @@ func (a *applier) applyBatch() error {
 				return err
 			}
 		}
-		if a.jobs[0].op.Action == ledger.SkipMissing {
-			if skips, err := a.skipsMissing(""); err != nil {
-				return err
-			} else if !skips {
-				return a.discardBacklog(errors.New("the command to skip a missing advertisement was withdrawn"))
-			}
-		}
 		if err := a.leaveOutOfGap(a.jobs[0]); err != nil {
 			return err
 		}
@@ -282,12 +272,8 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 			continue
 		}
 		j := &job{op: ledger.Op{Action: verdicts[i].Action, Ad: ad}, context: keyOf(&ad), place: a.placed, stamp: verdicts[i].Stamp, live: verdicts[i].Live, skipped: verdicts[i].Skipped}
-		j.theirs = a.gapOf(verdicts[i])
+		j.theirs, j.postponed = a.gapOf(verdicts[i]), verdicts[i].Postponed
 		a.jobs = append(a.jobs, j)
-		if isMissing(&ad) && j.op.Action != ledger.Pass {
-			j.op.Action, j.op.Reason = ledger.SkipMissing, ledger.NoSuchAd
-			continue
-		}
 		if j.op.Action == ledger.Supersede {
 			j.op.Reason = "its context was removed, before an earlier release dropped its provider's content"
 			continue

@@ -37,7 +37,7 @@ func (w *world) answersOf(id peer.ID) (all []string) {
 	return all
 }
 
-// TestWhatWasDecidedStaysSo runs two providers with a shared chain, a mirror of it and a chain each, through skips, rejections, denials,
+// TestWhatWasDecidedStaysSo runs two providers with a shared chain, a mirror of it and a chain each, through postponed entries, rejections, denials,
 // resets, reindexing, replays, failures and a ledger that forgets quickly. A provider is either out of all answers, or exactly as in the model.
 func TestWhatWasDecidedStaysSo(t *testing.T) {
 	t.Parallel()
@@ -63,6 +63,8 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 		// changing is the provider whose new advertisements are being applied, and links counts the entries made.
 		var changing *tenant
 		var links int
+		missing := map[cid.Cid]error{}
+		w.fault = func(block cid.Cid) error { return missing[block] }
 		check := func() {
 			for _, p := range tenants {
 				got := w.answersOf(p.id)
@@ -95,16 +97,21 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 				case kind == 8:
 					ad.Signer = peerID("stranger")
 				case kind == 9 && !p.denied:
-					lost, w.failing[ad.Entries] = true, fetch.ErrMissing
+					lost, missing[ad.Entries] = true, fetch.ErrMissing
+					if w.provider(p.id).Refilling || rapid.Bool().Draw(t, "for good") {
+						hashes = nil
+					}
 				}
 				ad.Addrs = addrs
-				if s.publishFor(p.id, ad, addrs...); ad.Signer == "" && !lost {
+				if s.publishFor(p.id, ad, addrs...); ad.Signer == "" {
 					p.model = p.model.after(ad, hashes)
 				}
 				if heads[s] = append(heads[s], s.head); lost {
-					s.publishFor(p.id, ledger.Ad{}) // or a mirror could still apply it in order
 					_ = s.tryAsNewer()
-					delete(w.failing, ad.Entries)
+					if hashes != nil {
+						delete(missing, ad.Entries)
+						s.followFor(DefaultTiming.Poll)
+					}
 				}
 			}
 			if err := s.tryAsNewer(); err != nil {

@@ -18,20 +18,13 @@ func (a *applier) open(j *job) error {
 	if err != nil {
 		return blockedAt(j.op.Ad.CID, "sealing advertisement %s: %w", j.op.Ad.CID, err)
 	}
-	d, effort := &download{ad: j.op.Ad.CID, sealer: sealer}, fetch.Retry
+	d, effort := &download{sealer: sealer}, fetch.Retry
 	if j.op.Action == ledger.Refill && a.givingUp {
 		effort = fetch.Once
-	} else if j.op.Action != ledger.Refill && (a.givingUp || a.lasted(a.failedEntries)) {
+	} else if j.op.Action != ledger.Refill && (a.givingUp || a.lasted(a.failedEntries.since)) {
 		// A publisher that has dropped one context's entries has often dropped thousands.
-		removed, err := a.removedLater(j, j.context)
-		if removed = removed && err == nil; removed { // failed meets the error again
+		if removed, err := a.removedLater(j, j.context); removed && err == nil { // failed meets the error again
 			effort = fetch.Once
-		}
-		if !removed || a.unfit != nil {
-			if d.confirms, err = a.skipsMissing(j.op.Ad.Provider); err != nil {
-				return err
-			}
-			d.confirms = d.confirms || j.skipped
 		}
 	}
 	d.read, j.download = a.Source.Entries(j.op.Ad.Entries, effort), d
@@ -80,11 +73,9 @@ func (a *applier) ingest(j *job) error {
 		if err := cmp.Or(err, a.ctx.Err()); err != nil {
 			return err
 		}
-		_, wasMissing := a.missingEntries[j.op.Ad.CID]
-		j.staysMissing = j.op.Action != ledger.Refill && a.missingEntries.note(j.op.Ad.CID, p.at, p.attempt)
 		if a.fitWindow(p); p.err != nil {
 			a.consume(j)
-			return a.failed(j, p, wasMissing)
+			return a.failed(j, p)
 		}
 		if err := a.addPiece(j, p); err != nil {
 			return err
@@ -151,42 +142,48 @@ func (a *applier) await(j *job) (*piece, error) {
 }
 
 // failed decides what becomes of an advertisement whose next piece could not be read.
-func (a *applier) failed(j *job, p *piece, wasMissing bool) error {
+func (a *applier) failed(j *job, p *piece) error {
 	ad, err := j.op.Ad.CID, p.err
 	switch {
 	case j.op.Action == ledger.Refill:
 		return unfilledError{fmt.Errorf("fetching entries %s of context %q of %s again: %w", ad, j.op.Ad.ContextID, j.op.Ad.Provider, err)}
 	case (errors.Is(err, fetch.ErrMalformed) || errors.Is(err, fetch.ErrLimit)) && !j.op.Continues:
 		return a.giveUp(j, ledger.Op{Action: ledger.Reject, Ad: ledger.Ad{CID: ad, Previous: j.op.Ad.Previous, Invalid: reason(fmt.Errorf("entries: %w", err))}})
-	case a.givingUp || a.failedEntries.is(ad, p.at) && a.lasted(a.failedEntries):
-		a.failedEntries.note(ad, p.at, p.asked)
-		why := fmt.Errorf("its entries cannot be had: %w", err)
-		skips := p.missing && j.staysMissing && !a.list.cutShort
-		if done, err := a.supersede(j, why, skips); done || err != nil {
+	}
+	if a.failedEntries.note(ad, p); a.givingUp || a.lasted(a.failedEntries.since) {
+		if done, err := a.goOnWithout(j, fmt.Errorf("its entries cannot be had: %w", err)); done || err != nil {
 			a.givingUp = true
 			return err
 		}
-		if skips {
-			a.givingUp = true
-			return a.giveUp(j, ledger.Op{Action: ledger.SkipMissing, Ad: j.op.Ad, Reason: reason(fmt.Errorf("entries: %w", err))})
-		}
-	}
-	a.failedEntries.note(ad, p.at, p.asked)
-	if !errors.Is(err, fetch.ErrMissing) {
-		a.missingEntries = nil // the later ones are not asked for meanwhile
-	} else if !wasMissing {
-		if skips, _ := a.skipsMissing(j.op.Ad.Provider); skips || j.skipped || a.givingUp { // an error comes again with the round's report
-			a.findMoreMissing()
-		}
 	}
 	return blockedAt(ad, "fetching the entries of advertisement %s: %w", ad, a.withCure(err, j.op.Ad.Provider))
+}
+
+// goOnWithout supersedes j, or else postpones its entries, if it may do either.
+func (a *applier) goOnWithout(j *job, why error) (done bool, err error) {
+	var postpones bool
+	// A publisher that lacks one block often lacks thousands, so only the first gets time to come.
+	if errors.Is(why, fetch.ErrMissing) && (a.postponedNow || a.lasted(a.failedEntries.missingSince)) {
+		if postpones, err = a.skipsMissing(j.op.Ad.Provider); err != nil {
+			return false, err
+		}
+		postpones = postpones || j.skipped || j.postponed
+	}
+	if done, err := a.supersede(j, why, postpones); done || err != nil || !postpones {
+		return done, err
+	}
+	op := ledger.Op{Action: ledger.Postpone, Ad: j.op.Ad, Reason: reason(why)}
+	if j.skipped {
+		op.Action = ledger.SkipMissing
+	}
+	return true, a.giveUp(j, op)
 }
 
 // giveUp finishes j with op, in place of its entries.
 func (a *applier) giveUp(j *job, op ledger.Op) error {
 	a.unplan(j)
 	a.failedEntries.clear(j.op.Ad.CID)
-	j.op = op
+	j.op, a.postponedNow = op, a.postponedNow || op.Action == ledger.Postpone || op.Action == ledger.SkipMissing
 	a.widen()
 	return a.add(j, index.Run{}, nil)
 }
@@ -220,10 +217,10 @@ func (a *applier) removedLater(j *job, context contextKey) (bool, error) {
 	return !a.kept[context], nil
 }
 
-// heedsNotice reports whether a notice is enough to give up j for a reason. The removal may never follow,
-// so j must never have been applied, and its failure must be none that passes by itself.
+// heedsNotice reports whether a notice is enough to go on without j's entries, for a reason.
+// The removal may never follow, so j must never have been applied, and its failure must be none that passes by itself.
 func (j *job) heedsNotice(why error) bool {
-	passes := errors.Is(why, fetch.ErrUnreachable) || errors.Is(why, fetch.ErrRefused) && !j.staysMissing
+	passes := errors.Is(why, fetch.ErrUnreachable) || errors.Is(why, fetch.ErrRefused) && !errors.Is(why, fetch.ErrMissing)
 	return !j.live && !passes
 }
 

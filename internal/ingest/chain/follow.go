@@ -49,8 +49,6 @@ type Source interface {
 	// OtherHeads returns the signed heads at the addresses that are not in use.
 	OtherHeads(ctx context.Context, expected cid.Cid) []cid.Cid
 	Advertisement(ctx context.Context, id cid.Cid) (Link, error)
-	// Serves returns nil if the publisher still serves an advertisement. Only a block that it lacks before and after that is missing.
-	Serves(ctx context.Context, ad cid.Cid) error
 	Entries(root cid.Cid, effort fetch.Effort) ReadEntries
 }
 
@@ -170,6 +168,7 @@ type Follower struct {
 	// repeatedHead is the last expected head that turned out to be an old one.
 	repeatedHead cid.Cid
 	refilling    refilling
+	postponed    map[peer.ID]*postponedPass
 	// sides are the followers of the publisher's open lists and rebuilds. The fields after sidesMade belong to such a one.
 	sides     map[ledger.Scope]*Follower
 	sidesMade uint64
@@ -188,8 +187,7 @@ type Follower struct {
 	// sharedGap is the last chain that was seen to be in the same gap as this one.
 	sharedGap theirGap
 	// failedEntries is where the backlog last failed.
-	failedEntries              failure
-	missingEntries, missingAds absences
+	failedEntries failure
 
 	// retryingSince is when rounds last got anywhere, if they have fallen short since.
 	retryingSince time.Time
@@ -237,8 +235,7 @@ func (f *Follower) startOver() {
 	f.backlog.clear()
 	f.dropWalk()
 	f.dropAside()
-	f.refilling, f.list, f.firstStretch = refilling{}, listReader{}, 0
-	f.missingEntries, f.missingAds = nil, nil
+	f.refilling, f.postponed, f.list, f.firstStretch = refilling{}, nil, listReader{}, 0
 }
 
 // firstRetry is the least wait after a failure. Later ones are a quarter of the time since the chain last advanced.
@@ -275,11 +272,11 @@ func (f *Follower) Round(ctx context.Context) (again time.Duration, err error) {
 	case complete:
 		f.retryingSince = time.Time{}
 		// Sessions are random, which keeps publishers from being polled all at once.
-		return f.Timing.Poll - f.Timing.Poll/1024*time.Duration(f.Session%256), nil
+		return min(f.Timing.Poll-f.Timing.Poll/1024*time.Duration(f.Session%256), r.nextAsk), nil
 	case errors.Is(err, errReplan), errors.Is(err, errPaused):
 		return 0, err
 	}
-	return f.retryAfter(now), err
+	return min(f.retryAfter(now), r.nextAsk), err
 }
 
 func (f *Follower) retryAfter(now time.Time) time.Duration {

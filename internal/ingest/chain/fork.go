@@ -50,7 +50,7 @@ func (r *round) admitFork(w *walk) error {
 // The chain's own cursor is short of that, and so shows no fork.
 func (r *round) leavesMirrored(w *walk) (bool, error) {
 	head := r.progress.Head
-	if !w.news || w.found.skips || !head.Defined() || head == w.followed || head == w.next {
+	if !w.news || !head.Defined() || head == w.followed || head == w.next {
 		return false, nil
 	} else if !w.next.Defined() {
 		return true, nil

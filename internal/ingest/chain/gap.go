@@ -215,8 +215,11 @@ func (a *applier) supersede(j *job, why error, otherwise bool) (done bool, err e
 		a.progress.Gap.End, a.sharedGap = closer, theirGap{}
 	}
 	a.abandon(j)
-	why = fmt.Errorf("a later advertisement removes its context, and %w", why)
-	return true, a.giveUp(j, ledger.Op{Action: ledger.Supersede, Ad: j.op.Ad, Reason: reason(why)})
+	op := ledger.Op{Action: ledger.Supersede, Ad: j.op.Ad, Reason: reason(fmt.Errorf("a later advertisement removes its context, and %w", why))}
+	if key != j.context && unfetched(why) { // After a notice the removal may never come, and the entries still may.
+		op.Action, op.Noticed = ledger.Postpone, true
+	}
+	return true, a.giveUp(j, op)
 }
 
 // openSpan makes j and the rest of its gap one step.

@@ -116,7 +116,7 @@ func TestTheChainWaitsBeforeAGapThatIsTooWide(t *testing.T) {
 		},
 		"skip-missing": func(p *source, _ cid.Cid) ledger.State {
 			p.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
-			return ledger.Skipped
+			return ledger.Superseded
 		},
 	} {
 		t.Run(cure, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/ipfs/go-cid"
 
@@ -18,8 +19,8 @@ func (f *Follower) askHead(ctx context.Context, chain *ledger.Publisher) (cid.Ci
 	if head.Defined() && f.Workers != nil {
 		f.Workers.Heard()
 	}
-	if !head.Defined() {
-		f.forgetAbsences()
+	if !head.Defined() { // A server that returns may be slow to bring its blocks back.
+		f.failedEntries.missingSince = time.Time{}
 	}
 	return head, err
 }

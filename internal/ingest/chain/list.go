@@ -23,8 +23,6 @@ type listReader struct {
 	unfetched []cid.Cid
 	// unnamed counts those that follow, up to Sequence counted.
 	unnamed, counted uint64
-	// cutShort is set while the backlog lacks some only because time has run out.
-	cutShort bool
 	// searched is set once the search for an earlier release's rejections is over.
 	searched bool
 }
@@ -42,7 +40,8 @@ func (r *round) readList() error {
 		return err
 	}
 	stuck := r.fetchListed()
-	if r.list.cutShort = errors.Is(stuck, errPaused); stuck != nil && !isBlocking(stuck) && !r.list.cutShort {
+	cutShort := errors.Is(stuck, errPaused)
+	if stuck != nil && !isBlocking(stuck) && !cutShort {
 		return stuck
 	}
 	if stuck != nil {
@@ -51,7 +50,7 @@ func (r *round) readList() error {
 		}
 	}
 	r.progress.Lag = r.backlog.ads + r.list.left()
-	if r.list.cutShort {
+	if cutShort {
 		return r.applyPartOfList()
 	}
 	if err := cmp.Or(r.applyBacklog(false), stuck); err != nil {
@@ -175,7 +174,7 @@ func (r *round) addListed(ads ledger.Ads) error {
 	return nil
 }
 
-// unlistOrWait is for a listed advertisement that cannot be fetched. The list goes on only if it need not be, or under a standing order.
+// unlistOrWait is for a listed advertisement that cannot be fetched. The list goes on only if it need not be.
 func (r *round) unlistOrWait(id cid.Cid, cause error) error {
 	verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: id}})
 	if err != nil || verdicts[0].Done {
@@ -184,22 +183,11 @@ func (r *round) unlistOrWait(id cid.Cid, cause error) error {
 	if verdicts[0].By != "" {
 		return r.addListed(ledger.Ads{{CID: id}})
 	}
-	if r.adStaysMissing(id, cause) {
-		skips, err := r.skipsMissing("")
-		if err != nil {
-			return err
-		}
-		if skips && r.Source.Serves(r.ctx, r.chain.Goal.Cursor) == nil {
-			if _, again := r.fetchAd(id); r.adStaysMissing(id, again) {
-				return r.addListed(ledger.Ads{{CID: id}})
-			}
-		}
-	}
-	return blockedAt(id, "fetching advertisement %s, which was rejected before: %w", id, r.withCure(cause, ""))
+	return blockedAt(id, "fetching advertisement %s, which was rejected before: %w; if it is gone for good, `hushdex provider skip %s` leaves it out", id, cause, r.Publisher)
 }
 
 // search finds the start of a list that an earlier release began, which left only a mark on each advertisement.
-// It follows the chain back from the live cursor, to the provider's last applied advertisement or to one that is missing.
+// It follows the chain back from the live cursor, to the provider's last applied advertisement or to one that was skipped unread.
 func (r *round) search() error {
 	if !r.chain.Lists[0].Search || r.list.searched {
 		return nil
@@ -229,7 +217,7 @@ func (r *round) searchStretch(w *walk) error {
 		var ad ledger.Ad
 		if ad, stuck = r.fetchAd(next); stuck == nil {
 			ads, next = append(ads, ad), ad.Previous
-		} else if r.adStaysMissing(next, stuck) && r.Source.Serves(r.ctx, r.chain.Goal.Cursor) == nil {
+		} else if next == r.chain.Cursor || next == r.chain.Missed {
 			next, stuck = cid.Undef, nil
 		}
 	}
@@ -257,7 +245,7 @@ func (r *round) searchStretch(w *walk) error {
 		}
 	}
 	if w.next = next; stuck != nil {
-		return blockedAt(cid.Undef, "fetching advertisement %s, in search of those that were rejected before: %w", next, stuck)
+		return blockedAt(next, "fetching advertisement %s, in search of those that were rejected before: %w; `hushdex provider skip %s` ends the search there", next, stuck, r.Publisher)
 	}
 	return nil
 }

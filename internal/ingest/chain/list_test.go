@@ -74,9 +74,8 @@ func TestAllowingAProviderLeavesSkipsAsTheyWere(t *testing.T) {
 	skipped := shared.head
 	w.setStanding(b, ledger.Denied)
 	shared.publishFor(b, shared.adding("late", "m", 2))
-	shared.sync()
+	shared.syncPruned()
 
-	delete(w.failing, w.link([]int{1}))
 	w.order(ledger.Order{Verb: ledger.SetOnMissing, Peer: shared.id, OnMissing: ledger.MissingWaits})
 	w.setStanding(b, ledger.Allowed)
 	shared.sync()
@@ -156,7 +155,7 @@ func TestWhatWasPassedOverStaysSoForMirrorsAndReplays(t *testing.T) {
 					p.sync() // or they would be superseded
 				}
 				p.remove("c")
-				p.sync()
+				map[bool]func(){true: p.sync, false: p.syncPruned}[lost == "entries"]()
 				clear(w.failing)
 
 				s := p
@@ -183,7 +182,7 @@ func TestAMirrorsSkipEndsNoOtherWalk(t *testing.T) {
 	w.failing[shared.head] = fetch.ErrMissing
 	shared.publishFor(a, shared.adding("2", "m", 3))
 	mirror.head = shared.head
-	mirror.sync()
+	mirror.syncPruned()
 	clear(w.failing)
 	shared.sync()
 	w.wantFound(1, "b=m@")

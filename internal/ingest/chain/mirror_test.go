@@ -136,7 +136,7 @@ func afterSkip(t *testing.T, first string, unseen, later func(*source) ledger.Ad
 	unseenAd, missing = p.publish(unseen(p)), p.add("lost", "m", 9)
 	p.publish(later(p))
 	w.failing[missing] = fetch.ErrMissing
-	p.sync()
+	p.syncPruned()
 	clear(w.failing)
 	return p, mirror, unseenAd, missing
 }
@@ -190,7 +190,7 @@ func TestABacklogThatASkipHasOvertakenIsNotApplied(t *testing.T) {
 	_ = mirror.mirrorAt(p.add("kept", "m", 3))
 	w.failing[missing] = fetch.ErrMissing
 	p.remove("deal")
-	p.sync()
+	p.syncPruned()
 	clear(w.failing)
 	_ = mirror.settle()
 	w.wantFound(1)
@@ -282,7 +282,7 @@ func TestAStaleHeadThatLeadsToAnotherMissingAdvertisementWaits(t *testing.T) {
 		_ = p.try()
 		_ = p.mirrorAt(stale)
 		delete(w.failing, w.link([]int{2}))
-		wantText(t, fmt.Sprint(p.try()), "cannot be told from an old one")
+		wantText(t, fmt.Sprint(p.try()), "is its newest head")
 		w.wantFound(1)
 	}
 }

@@ -80,8 +80,8 @@ func TestMirrorsKeepChainOrderAroundMissingAdvertisements(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := drawMirrored(t)
-		m.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
 		var before []int
+		var skipped bool
 		m.afterEachStep(func() {
 			for _, i := range m.applied() {
 				if !slices.Contains(before, i) {
@@ -103,7 +103,10 @@ func TestMirrorsKeepChainOrderAroundMissingAdvertisements(t *testing.T) {
 			default:
 				m.failing[fault] = fetch.ErrMissing
 			}
-			_ = s.mirrorAt(m.ads[head])
+			if _ = s.mirrorAt(m.ads[head]); s.chain().Pruned && s.chain().Blocked == fault && !skipped { // A second could be from a stale head.
+				s.skipStuck()
+				_, skipped = s.try(), true
+			}
 			clear(m.failing)
 			t.Log(m.applied(), s.chain().Waiting)
 		}

@@ -3,6 +3,7 @@ package chain
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
@@ -32,7 +33,10 @@ func TestTheCommittedPiecesOfASkippedAdvertisementAreFetchedAgain(t *testing.T) 
 					}
 				}
 				same()
-				clear(w.failing) // the rest stays out all the same
+				if clear(w.failing); order == ledger.SetOnMissing { // which has only postponed the rest
+					p.followFor(time.Minute)
+					w.wantFound(4, "a=m@")
+				}
 				same()
 				p.publish(ad)
 				p.sync()

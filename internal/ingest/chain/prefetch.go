@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -39,11 +38,10 @@ type piece struct {
 	// The fields below are the task's until done is set or wait returns.
 	done atomic.Bool
 	// entries returns them sealed, in the publisher's order.
-	entries func() index.Run
-	next    fetch.Cursor
-	attempt
-	// missing is whether the publisher said twice that it does not have the piece, and served another block in between.
-	missing bool
+	entries         func() index.Run
+	next            fetch.Cursor
+	err             error
+	asked, answered time.Time
 	// following is the piece at next, if it has been started.
 	following *piece
 	// charge is what the piece counts for in the budget.
@@ -53,11 +51,8 @@ type piece struct {
 // A download is the reading of one advertisement's entries. A piece's task starts the
 // next piece while the budget has room. If it has none, the applier does so later.
 type download struct {
-	ad     cid.Cid
 	read   ReadEntries
 	sealer seal.EntrySealer
-	// confirms is whether a missing piece could be skipped, and so is worth confirming.
-	confirms bool
 	// readsOnce is whether no piece may be read again.
 	readsOnce bool
 	// first is the piece to use next, and last is the newest that the applier has seen. Both are nil if none is started.
@@ -74,14 +69,10 @@ func (a *applier) startPiece(d *download, at fetch.Cursor) *piece {
 	}
 	d.pieces.Add(1)
 	room.sure = room.sure || d.readsOnce
-	p := &piece{at: at, attempt: attempt{asked: a.Runtime.Now()}}
+	p := &piece{at: at, asked: a.Runtime.Now()}
 	p.wait = a.Runtime.Start(func() {
 		defer p.done.Store(true)
 		got, err := d.read(a.fetching, at)
-		if d.confirms && errors.Is(err, fetch.ErrMissing) && !fetch.NewlyMissing(err) && a.Source.Serves(a.fetching, d.ad) == nil {
-			got, err = d.read(a.fetching, at)
-			p.missing = errors.Is(err, fetch.ErrMissing)
-		}
 		p.next, p.err, p.answered = got.Next, err, a.Runtime.Now()
 		p.charge = max(len(got.Hashes)*(index.KeySize+int(d.sealer.ValueSize())), leastPiece)
 		if !a.budget.settle(room, p.charge) {

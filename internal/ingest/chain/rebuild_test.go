@@ -80,6 +80,9 @@ func (w *world) syncAll() {
 // skipStuck gives the order of `hushdex provider skip`.
 func (s *source) skipStuck() {
 	s.t.Helper()
+	if s.recalling {
+		return
+	}
 	_, stuck := new(s.chain()).Stuck(cid.Undef)
 	if err := admin.Skip(context.Background(), s.Client(auth.Admin), io.Discard, s.id, cid.Undef, stuck.Walking); err != nil {
 		s.t.Fatal(err)
@@ -474,7 +477,10 @@ func TestTheSkipThatARebuildAdvisesGivesUpNothingLive(t *testing.T) {
 	if err := admin.Skip(t.Context(), w.Client(auth.Admin), io.Discard, p.id, lost, false); err != nil {
 		t.Fatal(err)
 	}
-	wantText(t, fmt.Sprint(admin.Skip(t.Context(), w.Client(auth.Admin), io.Discard, p.id, lost, false)), "is not waiting at")
+	if err := admin.Skip(t.Context(), w.Client(auth.Admin), io.Discard, p.id, lost, false); err != nil { // which changes nothing
+		t.Fatal(err)
+	}
+	wantText(t, fmt.Sprint(admin.Skip(t.Context(), w.Client(auth.Admin), io.Discard, p.id, name("other"), false)), "is not waiting at")
 	clear(w.failing)
 	p.sync()
 	w.wantShown(0, 2)

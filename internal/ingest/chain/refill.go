@@ -24,11 +24,8 @@ const (
 	refillTurn = 5 * time.Second
 	// mostFailures in a row end a round's refilling, unless the publisher says that it lacks the blocks.
 	mostFailures = 8
-	// optionalRetry is the time between passes over debts that nothing waits for, and that the publisher lacks.
+	// optionalRetry is the longest time between passes over debts that nothing waits for, and that the publisher lacks.
 	optionalRetry = time.Hour
-	// doubtfulGrace is failureGrace for a deleted provider whose server cannot be told from a misrouted one.
-	// To wait would keep all its content out of answers, and what is given up is still asked for.
-	doubtfulGrace = 30 * time.Second
 )
 
 // refilling is a follower's passes over the debts of its providers, which take turns.
@@ -47,8 +44,8 @@ type pass struct {
 	unsure  bool
 	// lacked is when a turn last ended with a missing block. lackingSince is when passes began to find nothing but missing blocks, or zero.
 	lacked, lackingSince time.Time
-	// doubtedSince is lackingSince as of the last pass at which the server may have been misrouted, or zero.
-	doubtedSince time.Time
+	// firstLacked is when a turn first did.
+	firstLacked time.Time
 	// lackedAt are the addresses that were then in use.
 	lackedAt []string
 	// pageEnds are the positions of the last two pages' last steps, older first.
@@ -56,7 +53,7 @@ type pass struct {
 }
 
 // rest returns how long debts that nothing waits for are left alone, once the publisher has lacked them.
-func (p *pass) rest() time.Duration { return min(optionalRetry, p.lacked.Sub(p.doubtedSince)/4) }
+func (p *pass) rest() time.Duration { return min(optionalRetry, p.lacked.Sub(p.firstLacked)/4) }
 
 // errAheadOfNodes means that a refill which nothing waits for has stopped until more of it is published.
 var errAheadOfNodes = errors.New("the nodes have yet to take the entries that were sent again")
@@ -83,12 +80,18 @@ func (r *round) reportReturn() error {
 func (r *round) refill(err error) error {
 	if len(r.chain.Debtors) == 0 {
 		r.refilling = refilling{}
-		return err
 	}
 	if err != nil && (!isBlocking(err) || !r.head.Defined() && r.chain.Barred == "") {
 		return err
 	}
-	if r.chain.Barred != "" {
+	if r.chain.Barred == "" {
+		if failed := r.askForPostponed(); failed != nil {
+			return failed
+		}
+	}
+	if len(r.chain.Debtors) == 0 {
+		return err
+	} else if r.chain.Barred != "" {
 		_, _ = r.askHead(r.ctx, &r.chain) // which finds an address that answers
 	}
 	failed := r.takeTurns()
@@ -134,6 +137,8 @@ func (r *round) takeTurns() error {
 		}
 		if errors.Is(err, fetch.ErrMissing) {
 			p.lacked, p.lackedAt = r.Runtime.Now(), inUse
+			p.firstLacked = cmp.Or(p.firstLacked, p.lacked)
+			r.askAgainIn(p.rest())
 		}
 		if !d.Optional {
 			f.waitsFor = cmp.Or(f.waitsFor, err)
@@ -156,30 +161,24 @@ func (r *round) takeTurn(d ledger.Debtor, p *pass, began time.Time) (err error) 
 				return cmp.Or(err, errAheadOfNodes)
 			}
 		}
-		if more, err = r.refillPage(d.Provider, p); err != nil {
+		if more, err = r.refillPage(d.Provider, p, r.Runtime.Now().Add(refillTurn)); err != nil {
 			return err
 		}
 		p.pageEnds = [2]index.Position{p.pageEnds[1], r.committedAt}
 	}
 	ended := *p
-	*p = pass{doubtedSince: p.doubtedSince}
+	*p = pass{firstLacked: p.firstLacked}
 	if ended.failure == nil || ended.unsure || !d.Excusable {
 		return ended.failure
 	}
-	grace, since := failureGrace, cmp.Or(ended.lackingSince, r.Runtime.Now())
-	if doubt := r.Source.Serves(r.ctx, r.progress.Head); d.Returned && errors.Is(doubt, fetch.ErrMayBeCached) {
-		grace, p.doubtedSince = doubtfulGrace, since
-	} else if doubt != nil {
-		return ended.failure
-	}
-	if p.lackingSince = since; r.began.Sub(since) >= grace {
+	if p.lackingSince = cmp.Or(ended.lackingSince, r.Runtime.Now()); r.lasted(p.lackingSince) {
 		err = r.commit(&step{Advance: ledger.Advance{Lacks: d.Provider}})
 	}
 	return cmp.Or(err, ended.failure)
 }
 
-// refillPage fetches what it can of a provider's next debts, and reports whether there were any.
-func (r *round) refillPage(provider peer.ID, p *pass) (more bool, err error) {
+// refillPage fetches what it can of a provider's next debts until a time, and reports whether there were any.
+func (r *round) refillPage(provider peer.ID, p *pass, until time.Time) (more bool, err error) {
 	debts, err := r.Ledger.Debts(r.ctx, provider, p.bookmark)
 	if err != nil || len(debts) == 0 {
 		return false, err
@@ -194,16 +193,21 @@ func (r *round) refillPage(provider peer.ID, p *pass) (more bool, err error) {
 			j.op.Continues = true
 			j.used, j.cursor = readResume(d.From)
 		}
-		a.jobs, roots = append(a.jobs, j), append(roots, d.Entries)
+		if ledger.IsPostponed(d.Bookmark) {
+			j.op.Debt = d.Bookmark
+		}
+		if a.jobs = append(a.jobs, j); j.fetches() {
+			roots = append(roots, d.Entries)
+		}
 	}
 	if a.bundles() {
 		if err := a.useBundles(a.startBundles(roots)); err != nil {
 			return false, err
 		}
 	}
-	failures, began := 0, r.Runtime.Now()
-	for more = true; more; more = len(a.jobs) > 0 && failures < mostFailures && r.Runtime.Now().Sub(began) <= refillTurn {
-		err := a.ingest(a.jobs[0])
+	failures := 0
+	for more = true; more; more = len(a.jobs) > 0 && failures < mostFailures && !r.Runtime.Now().After(until) {
+		err := a.pay(a.jobs[0])
 		switch {
 		case err == nil:
 			failures = 0
@@ -225,4 +229,19 @@ func (r *round) refillPage(provider peer.ID, p *pass) (more bool, err error) {
 		return false, p.failure
 	}
 	return true, nil
+}
+
+// pay fetches one debt. Postponed entries have steps of their own, so that no others are refused with them for a limit.
+func (a *applier) pay(j *job) error {
+	if j.op.Debt == "" {
+		return a.ingest(j)
+	} else if !j.fetches() {
+		return nil
+	}
+	err := a.ingest(j)
+	if err == nil || isUnfilled(err) {
+		err = cmp.Or(a.flushOps(), a.awaitSteps(0), err)
+	}
+	a.abandon(j)
+	return err
 }

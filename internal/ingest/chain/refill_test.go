@@ -87,11 +87,12 @@ func removing(context string) ledger.Ad { return ledger.Ad{ContextID: []byte(con
 // pasts give provider p a history, and return its other publishers.
 var pasts = map[string]func(p *source) []*source{
 	"skipped entries": func(p *source) []*source {
-		p.skipMissing(p.id)
 		p.publish(listing(p.adding("a", "m", 1), peerID("kept")))
 		p.publishFor(p.id, listing(p.adding("a", "m", 2), peerID("never")), "/dns4/never/tcp/1")
 		p.failing[p.link([]int{2})] = fetch.ErrMissing
 		p.add("c", "m", 3)
+		_ = p.try()
+		p.skipStuck()
 		p.sync()
 		clear(p.failing)
 		return nil
@@ -102,7 +103,7 @@ var pasts = map[string]func(p *source) []*source{
 		p.sync()
 		p.failing[p.add("b", "m", 2)] = fetch.ErrMissing
 		p.add("c", "m", 3)
-		p.sync()
+		p.syncPruned()
 		return nil
 	},
 	"a rejected address": func(p *source) []*source {
@@ -575,22 +576,21 @@ func TestAResetStaysCloseToWhatIsPublished(t *testing.T) {
 	}
 }
 
-func TestOnlyADeletedProviderGoesOnWithoutEntriesThatAMisroutedServerMayHave(t *testing.T) {
-	for cause, want := range map[string]ledger.State{"expiry": ledger.Acknowledged, "reindex": ledger.Waiting} {
+func TestEntriesThatARefillHasGivenUpAreAskedForAgainSoon(t *testing.T) {
+	for _, cause := range []string{"expiry", "reindex"} {
 		w := newWorld(t)
 		p := w.publisher("p")
-		p.add("lost", "m", 1)
+		lost := p.add("lost", "m", 1)
 		kept := p.add("kept", "m", 2)
 		p.sync()
 		w.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
 		rereadings[cause](p)
-		p.lacks, p.blocksCached = w.link([]int{1}), fetch.ErrMayBeCached
-		p.followFor(doubtfulGrace / 2)
-		w.wantFound(2)
-		p.followFor(doubtfulGrace)
-		w.wantState(want, kept)
+		p.lacks = w.link([]int{1})
+		p.followFor(15 * time.Second)
+		w.wantState(ledger.Acknowledged, kept)
+		w.wantState(ledger.Skipped, lost)
 		p.lacks = name("nothing")
-		p.followFor(DefaultTiming.Poll)
+		p.followFor(10 * time.Second)
 		w.wantFound(1, "lost=m@")
 	}
 }

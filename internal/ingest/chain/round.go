@@ -23,7 +23,9 @@ type blockingError struct {
 	ad cid.Cid
 	// unconfirmed is the head that the operator could accept, if there is one.
 	unconfirmed cid.Cid
-	err         error
+	// pruned is for ledger.Progress.
+	pruned bool
+	err    error
 }
 
 func (h *blockingError) Error() string { return h.err.Error() }
@@ -72,6 +74,9 @@ type round struct {
 	advanced, applied bool
 	// deferred is whether it has put any on a list, which is then open.
 	deferred bool
+	// postponedNow is whether it has gone on without any missing entries. nextAsk is how soon debts call for another round.
+	postponedNow bool
+	nextAsk      time.Duration
 	// progressed is whether it has committed anything that it fetched.
 	progressed bool
 	// awaitsAnnounced is whether the publisher has yet to serve the head last announced.
@@ -88,7 +93,7 @@ type round struct {
 
 func (f *Follower) newRound(ctx context.Context) *round {
 	ctx, cancel := context.WithCancel(ctx)
-	return &round{Follower: f, ctx: ctx, cancel: cancel, began: f.Runtime.Now(), skips: map[peer.ID]bool{}, repeats: repeatFilter{files: f.Keys}}
+	return &round{Follower: f, ctx: ctx, cancel: cancel, began: f.Runtime.Now(), nextAsk: f.Timing.Poll, skips: map[peer.ID]bool{}, repeats: repeatFilter{files: f.Keys}}
 }
 
 // run loads the state of the follower's reading, calls read, and puts on the record how that has ended.
@@ -221,7 +226,7 @@ func (r *round) wait(h *blockingError) {
 		p.WaitingSince = r.Runtime.Now()
 	}
 	p.Waiting, p.Blocked, p.Doubt, p.Unconfirmed = reason(h), h.ad, doubtOf(h), h.unconfirmed
-	p.Walking = r.unfinished != nil && r.unfinished.next == h.ad
+	p.Walking, p.Pruned = r.unfinished != nil && r.unfinished.next == h.ad, h.pruned
 }
 
 func (r *round) resume() {
@@ -231,7 +236,6 @@ func (r *round) resume() {
 // reachHead notes that everything announced before the round began is dealt with.
 func (r *round) reachHead() {
 	r.resume()
-	r.missingEntries, r.missingAds = nil, nil
 	r.progress.Lag, r.progress.Served = 0, r.chain.Contact.Position
 	r.progress.Gap.EndUnseen = r.progress.Gap.End != 0
 }
@@ -246,7 +250,7 @@ func (r *round) report(atHead bool) error {
 	inUse, copies := r.Source.Addrs()
 	unwalked, behind := r.early.Lag(atHead)
 	if !forget && r.token == r.chain.Token && slices.Equal(inUse, old.Addrs) && slices.Equal(copies, old.Copies) &&
-		r.Source.ManyAddrs() == old.ManyAddrs && p.Unconfirmed == old.Unconfirmed &&
+		r.Source.ManyAddrs() == old.ManyAddrs && p.Unconfirmed == old.Unconfirmed && p.Pruned == old.Pruned &&
 		p.Waiting == old.Waiting && p.Blocked == old.Blocked && p.Lag == old.Lag && p.Head == old.Head && p.Unfollowed == old.Unfollowed && p.Repeat == old.Repeat &&
 		p.Served == old.Served && p.Presence == old.Presence && p.Silence == old.Silence && unwalked == old.Unwalked && behind == old.FallsBehind {
 		return nil

@@ -87,6 +87,9 @@ func (r *round) readInScope(scope ledger.Scope, sharing int) error {
 		side.caughtUpAt = r.Runtime.Now()
 	}
 	side.early.End(err == nil)
+	if side.postponedNow {
+		r.askAgainIn(time.Second)
+	}
 	if r.applied = r.applied || side.applied; errors.Is(err, ErrForgotten) || errors.Is(err, errReplan) {
 		return errPaused
 	}

@@ -137,8 +137,6 @@ type backlog struct {
 	segments []segment // oldest first
 	ads      uint64
 	spool    *spool
-	// skips is whether it has, or had, an advertisement that is missing.
-	skips bool
 }
 
 func (b *backlog) clear() {
@@ -183,7 +181,7 @@ func (b *backlog) extend(newer *backlog) error {
 			return err
 		}
 	}
-	b.head, b.skips = newer.head, b.skips || newer.skips
+	b.head = newer.head
 	return nil
 }
 

@@ -279,7 +279,10 @@ func (r *round) aborted(s *step, err error) error {
 			r.barrier = s.Ops[i].Ad.CID
 		}
 	}
-	if !ok || s.refills() {
+	if ok && s.refills() && refusal.Cause == ledger.OverLimit {
+		r.token = s.From
+		return unfilledError{err}
+	} else if !ok || s.refills() {
 		return err
 	}
 	if s.span == nil && (refusal.Op > 0 || len(s.Ops) > 1 && refusal.Cause == ledger.OverLimit) {

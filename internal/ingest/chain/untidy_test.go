@@ -204,10 +204,11 @@ func TestStandingOrderToSkip(t *testing.T) {
 					w.order(ledger.Order{Verb: ledger.SetOnMissing, Peer: id, OnMissing: order})
 				}
 				_ = p.try()
-				w.wantState(test.want, lost)
+				want := map[string]ledger.State{"entries": test.want, "advertisement": ledger.Waiting}[block]
+				w.wantState(want, lost)
 				w.wantFound(1, "a=m@")
 				w.wantFound(2)
-				if test.want == ledger.Waiting {
+				if want == ledger.Waiting {
 					w.wantFound(3)
 					return
 				}
@@ -231,16 +232,14 @@ func TestStandingOrderSkipsNothingThatMayBeThere(t *testing.T) {
 	_ = p.try()
 	w.wantState(ledger.Waiting, head)
 
-	t.Log("entries that are late, and then a server that has no block at all")
+	t.Log("entries that are late")
 	clear(w.failing)
 	w.failing[w.ads[first].Entries] = fetch.ErrMissing
 	_, _ = p.round(), p.round()
-	w.fault = func(cid.Cid) error { return fetch.ErrMissing }
-	_ = p.try()
 	w.wantState(ledger.Waiting, first, head)
 
 	t.Log("an order that is withdrawn while the step is on its way")
-	w.fault = nil
+	w.now = w.now.Add(failureGrace)
 	w.Intercept = func(_ control.Step, apply func() control.Receipt) (control.Receipt, error) {
 		w.Intercept = nil
 		w.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingWaits})

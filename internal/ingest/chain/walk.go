@@ -261,16 +261,10 @@ func (r *round) walk(w *walk) error {
 			}
 			w.over, w.forks = verdicts[0].Done, verdicts[0].Own
 			w.meet(verdicts[0].Age)
-			if !w.over {
-				err = r.skipMissing(w, s.fetchErr)
+			if w.over {
+				return nil
 			}
-			if err != nil || w.over {
-				return err
-			}
-			if w.found.ads > 0 {
-				s.fetchErr = r.withCure(s.fetchErr, "")
-			}
-			return blockedAt(next, "fetching advertisement %s: %w", next, s.fetchErr)
+			return r.blockedInWalk(w, s.fetchErr)
 		}
 		if len(unsettled) == 0 && r.timeIsUp() {
 			return cmp.Or(r.awaitSteps(0), errPaused)
@@ -318,7 +312,7 @@ func (r *round) settle(w *walk, c *stretch) error {
 		if ads[i].CID == lastAnnounced(&r.chain) {
 			r.overAnnounced = [2]cid.Cid{w.found.head, ads[i].CID}
 		}
-		if delete(r.missingAds, ads[i].CID); ads[i].CID == r.progress.Blocked {
+		if ads[i].CID == r.progress.Blocked {
 			r.resume()
 		}
 		if c.verdicts[i].Action != ledger.Pass && !c.marked {

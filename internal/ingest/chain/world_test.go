@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -187,8 +186,6 @@ type source struct {
 	paused bool
 	// othersCached is what Uncached says of otherHeads.
 	othersCached error
-	// blocksCached is what Serves says of an advertisement that it has.
-	blocksCached error
 	// lacks is a block that only other publishers serve.
 	lacks cid.Cid
 	// blame is what the other workers say, and reach what they were last told.
@@ -349,9 +346,4 @@ func (s *source) Entries(root cid.Cid, _ fetch.Effort) ReadEntries {
 		}
 		return piece, nil
 	}
-}
-
-func (s *source) Serves(ctx context.Context, ad cid.Cid) error {
-	_, err := s.Advertisement(ctx, ad)
-	return cmp.Or(err, s.blocksCached)
 }

@@ -342,7 +342,6 @@ func (c *Client) block(ctx context.Context, r request) (body, error) {
 	}
 	first := c.first()
 	var taken atomic.Bool
-	var lacking []*candidate // c.mu covers it
 	block, from, err := fetch(ctx, c, first, false, func(ctx context.Context, from *candidate, client *http.Client, base string) (body, error) {
 		r := r
 		r.client, r.url, r.mayDetach, r.toStranger = client, base+"/"+link.String(), from == first || c.hasPursued(from), c.isStranger(from)
@@ -350,10 +349,6 @@ func (c *Client) block(ctx context.Context, r request) (body, error) {
 		if err == nil && taken.Swap(true) {
 			block.release()
 			return body{}, errOutrun
-		} else if errors.Is(err, ErrMissing) {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			lacking = append(lacking, from)
 		}
 		return block, err
 	})
@@ -362,7 +357,7 @@ func (c *Client) block(ctx context.Context, r request) (body, error) {
 		c.mu.Lock()
 		c.lead = from
 		c.mu.Unlock()
-	case errors.Is(err, ErrMissing) && !c.speaks(first, lacking):
+	case errors.Is(err, ErrMissing) && !c.speaks(first):
 		err = fmt.Errorf("%w: an untrusted address lacks the block (%s); if that address is the publisher's own, it can list it in its advertisements, "+
 			"or the operator can run `hushdex provider skip %s`", ErrRefused, err.Error(), c.id)
 	}

@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -31,8 +30,8 @@ type gathering struct {
 	next  place
 	keys  []multihash.Multihash
 	bytes int
-	// left is how many more nodes it may take, and leftAtFailure was that when it last failed.
-	left, leftAtFailure int
+	// left is how many more nodes it may take.
+	left int
 }
 
 func (g *gathering) add(keys []multihash.Multihash) {
@@ -98,10 +97,7 @@ func (r *EntryReader) readHAMT(ctx context.Context, g *gathering) (Piece, error)
 	for ; g.next.path != nil && g.left > 0 && g.next.blocks < MaxEntryBlocks && len(g.keys) < pieceHashes && g.bytes < pieceBytes; g.left-- {
 		keys, err := r.visit(ctx, g.next.path)
 		if err != nil {
-			if errors.Is(err, ErrMissing) && g.left < g.leftAtFailure {
-				err = fmt.Errorf("%w, %w", err, errAfterFailure)
-			}
-			if g.leftAtFailure = g.left; g.left < pieceNodes {
+			if g.left < pieceNodes {
 				r.client.interrupted.keep(g)
 			}
 			return Piece{}, err

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -20,20 +19,6 @@ func TestKnownIssueACacheThatIgnoresQueriesGoesUnnoticedIfPOSTIsRefused(t *testi
 		s.set(0, c.behindBlindCache(status(http.StatusMethodNotAllowed)))
 		c.extend()
 		if head, _ := s.Head(t.Context(), cid.Undef); head != old || s.Uncached(old) != nil {
-			t.Fatal(issueIsGone)
-		}
-	})
-}
-
-// Under skip-missing, entries that the provider has are then skipped. A publisher with one dead address sends the same bytes.
-func TestKnownIssueARelayThatCameFirstIsBelievedIfTheProviderNeverAnswers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newChain(cid.DagJSON)
-		c.extend()
-		s := newSites(t, c, 2)
-		s.set(1, down)
-		s.follow(c.head)
-		if _, err := s.Advertisement(t.Context(), linkFor(false)); !errors.Is(err, ErrMissing) {
 			t.Fatal(issueIsGone)
 		}
 	})

@@ -110,11 +110,6 @@ var (
 	ErrPaused = fmt.Errorf("%w: it asked for no request", ErrUnreachable)
 )
 
-var errAfterFailure = errors.New("just after another failure")
-
-// NewlyMissing reports whether err is an ErrMissing at a later node of a HAMT than the one that failed last.
-func NewlyMissing(err error) bool { return errors.Is(err, errAfterFailure) }
-
 // MayCome reports whether err is from a publisher that keeps its caller waiting: by a rate limit, or with an answer that is slow or still awaited.
 func MayCome(err error) bool {
 	status, ok := errors.AsType[*statusError](err)

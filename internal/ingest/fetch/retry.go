@@ -32,15 +32,6 @@ const (
 	maxDetached = 4
 )
 
-// A RetriedError is an ErrMissing that came only after the request had failed in other ways for some time.
-type RetriedError struct {
-	Err error
-	For time.Duration
-}
-
-func (e *RetriedError) Error() string { return e.Err.Error() }
-func (e *RetriedError) Unwrap() error { return e.Err }
-
 // get returns the body of a 200 from a.
 func (a *candidate) get(ctx context.Context, r request) (body, error) {
 	n, place, proven := a.client.network, a.pacer.ticket(), a.proven()
@@ -52,7 +43,6 @@ func (a *candidate) get(ctx context.Context, r request) (body, error) {
 		wait = min(max(4*time.Duration(a.slowest.Load()), n.timeout/10), n.timeout)
 	}
 	var firstFailure time.Time
-	var broken bool
 	for {
 		given, err := a.pacer.acquire(ctx, place, longest)
 		if err != nil {
@@ -73,12 +63,9 @@ func (a *candidate) get(ctx context.Context, r request) (body, error) {
 		} else {
 			a.pacer.release()
 		}
-		if broken && errors.Is(err, ErrMissing) {
-			return got, &RetriedError{err, time.Since(firstFailure)}
-		} else if !passing {
+		if !passing {
 			return got, err
 		}
-		broken = broken || !limited && !silent
 
 		if firstFailure.IsZero() {
 			firstFailure = time.Now()

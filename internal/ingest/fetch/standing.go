@@ -15,8 +15,7 @@ import (
 //   - home, which is the first address that served a head, and
 //   - one that the publisher's key vouches for: by libp2p's handshake, by naming it in the head's advertisement, or with VouchHeader.
 //
-// Home may be a stranger's relay, so it may replace the chain on its own only while no other address has ever served a head,
-// and a block is missing only if the others lack it too.
+// Home may be a stranger's relay, so it may replace the chain on its own only while no other address has ever served a head.
 // Home passes at once to a vouched address that has the chain's head when home has not, or is not named as that is. It passes to any other slowly.
 const (
 	// timeoutsToFork is how long its rivals must have served no head before an address on the publisher's machine may replace the chain: 30 s.
@@ -226,24 +225,10 @@ func (c *Client) FromStranger(head cid.Cid) bool {
 }
 
 // speaks reports whether a's word counts for the blocks being asked for. A copy that was left behind lacks those under a newer head.
-// It takes all the addresses that say that they lack a block.
-func (c *Client) speaks(a *candidate, lacking []*candidate) bool {
+func (c *Client) speaks(a *candidate) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return (a.vouched() || a == c.home() && c.othersAgree(a, lacking)) && (!c.pursued.Defined() || a.served(c.pursued))
-}
-
-// othersAgree needs c.mu. It reports whether each address that may be the publisher's, if home is a relay, is up and among those lacking a block.
-func (c *Client) othersAgree(home *candidate, lacking []*candidate) bool {
-	agree, crowdedOut := true, len(c.copies) == maxCopies // The publisher's own may then have found no room.
-	for _, b := range c.candidates {
-		mayBeOwn := b != home && (c.hasServed(b) || crowdedOut) && (!home.hostNamed || sameHost(b.addr, home.addr))
-		if mayBeOwn && (!b.answers() || !slices.Contains(lacking, b)) {
-			agree = false
-			c.awaitHead(b) // A chain that waits may have no other reason to ask it.
-		}
-	}
-	return agree
+	return (a.vouched() || a == c.home()) && (!c.pursued.Defined() || a.served(c.pursued))
 }
 
 // hasServed needs c.mu. It reports whether a has served a head, to this worker or another, and has not been retired since.

@@ -453,23 +453,6 @@ func TestAHeadSaysWhetherItPassedCaches(t *testing.T) {
 	}
 }
 
-func TestABlockThatHasJustFailedOtherwiseSaysSo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newChain(cid.DagJSON)
-		c.extend()
-		s := newSites(t, c, 1)
-		s.set(0, func(w http.ResponseWriter, _ *http.Request) {
-			s.set(0, c.at(adPath))
-			w.WriteHeader(http.StatusServiceUnavailable)
-		})
-		for _, want := range []bool{true, false} {
-			if _, err := s.Advertisement(t.Context(), linkFor(false)); !errors.Is(err, ErrMissing) || errors.As(err, new(*RetriedError)) != want {
-				t.Fatal(err)
-			}
-		}
-	})
-}
-
 func TestASlowAddressIsHeardBesideAStaleHome(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newChain(cid.DagJSON)
@@ -562,73 +545,4 @@ func TestASlowServerBehindAQuickCacheIsHeard(t *testing.T) {
 			t.Fatalf("the other heads are %v", heads)
 		}
 	})
-}
-
-// relayedFirst returns sites whose home is a relay of the second.
-func relayedFirst(t *testing.T) (*chain, *sites) {
-	c := newChain(cid.DagJSON)
-	c.extend()
-	s := newSites(t, c, 2)
-	s.set(1, c.at(adPath))
-	s.follow(c.head)
-	return c, s
-}
-
-func TestARelayThatCameFirstCannotCallABlockMissingAlone(t *testing.T) {
-	for name, outage := range map[string]http.HandlerFunc{"down": down, "behind a proxy": status(http.StatusNotFound)} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c, s := relayedFirst(t)
-				s.wantAbsence(ErrMissing)
-				s.set(1, outage)
-				c.extend()
-				for range 2 {
-					s.follow(c.head)
-					s.wantAbsence(ErrRefused)
-					time.Sleep(24 * time.Hour)
-				}
-				next := &sites{t: t, Client: s.network.Client(c.id)}
-				next.Recall(s.Addrs()...)
-				next.RecallCopies(s.Copies()...)
-				next.follow(c.head)
-				next.wantAbsence(ErrRefused)
-			})
-		})
-	}
-}
-
-func TestAnAddressThatIsGoneKeepsNoBlockFromBeingMissingForLong(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, s := relayedFirst(t)
-		s.set(1, down)
-		s.poll()
-		time.Sleep(time.Hour)
-		s.follow(c.extend())
-		s.wantAbsence(ErrMissing)
-	})
-}
-
-func TestARelayHidesThePublisherBehindNoNumberOfAddresses(t *testing.T) {
-	for _, relays := range []int{2, 1 + maxCopies} {
-		synctest.Test(t, func(t *testing.T) {
-			c := newChain(cid.DagJSON)
-			c.extend()
-			all := newSites(t, c, relays+1)
-			s := all.network.Client(c.id)
-			for i, addr := range all.addrs {
-				all.set(i, c.at(adPath))
-				s.Offer(addr)
-				for range 2 { // as on a busy chain, which asks for no other heads
-					s.Follow(must(s.Head(t.Context(), c.extend())), true)
-					synctest.Wait()
-				}
-			}
-			all.set(relays, down)
-			next := &sites{t: t, Client: s.network.Client(c.id, all.addrs[relays])}
-			next.Recall(s.Addrs()...)
-			next.RecallCopies(s.Copies()...)
-			next.follow(c.head)
-			next.wantAbsence(ErrRefused)
-		})
-	}
 }

@@ -81,6 +81,7 @@ func newMetrics(w *Worker) *metrics {
 			ledger.Reuse:       ads.WithLabelValues("reused"),
 			ledger.Supersede:   ads.WithLabelValues("superseded"),
 			ledger.Reject:      ads.WithLabelValues("rejected"),
+			ledger.Postpone:    ads.WithLabelValues("skipped"),
 			ledger.SkipMissing: ads.WithLabelValues("skipped"),
 			ledger.Pass:        ads.WithLabelValues("passed"),
 		},

@@ -209,6 +209,9 @@ func Show(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) er
 		if p.Owed > 0 {
 			fmt.Fprintf(w, "To be fetched again\tthe entries of %d advertisements\n", p.Owed)
 		}
+		if p.Postponed > 0 {
+			fmt.Fprintf(w, "Postponed\tthe entries of %d advertisements\n", p.Postponed)
+		}
 		if p.Resends > 0 || p.Recounting {
 			fmt.Fprintf(w, "To be sent again\tthe entries of %d advertisements%s\n", p.Resends, map[bool]string{true: " so far"}[p.Recounting])
 		}

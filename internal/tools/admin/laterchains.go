@@ -48,7 +48,7 @@ func (l laterChains) take(logged ledger.Logged) {
 		return
 	}
 	for _, op := range step.Ops {
-		if op.Action == ledger.SkipMissing {
+		if op.Action == ledger.SkipMissing || op.Action == ledger.Postpone {
 			l.irregular[step.Publisher] = true
 		}
 		if id := op.Ad.Provider; id != "" && !slices.Contains(l.speakers[id], step.Publisher) {

@@ -3,8 +3,11 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -29,6 +32,11 @@ func Accept(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.
 		}
 		waitsAt = stuck.Unconfirmed
 	}
+	if ad.Defined() && ad != waitsAt {
+		if repeated, err := sayIfRepeated(ctx, c, out, &ledger.Order{Verb: ledger.Accept, Peer: p.ID, Ad: ad}); repeated || err != nil {
+			return err
+		}
+	}
 	if !waitsAt.Defined() {
 		return fmt.Errorf("the chain of publisher %s is not waiting for an advertisement to be accepted", p.ID)
 	}
@@ -47,8 +55,14 @@ func Skip(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.ID
 	if err != nil {
 		return err
 	}
+	if dropEarlier && !ad.Defined() && p.Contact.Position == 0 { // It may be a provider.
+		return SkipPruned(ctx, c, out, []peer.ID{publisher})
+	}
 	scope, stuck := p.Stuck(ad)
 	if ad.Defined() && !stuck.Blocked.Defined() {
+		if repeated, err := sayIfRepeated(ctx, c, out, &ledger.Order{Verb: ledger.Skip, Peer: p.ID, Ad: ad}); repeated || err != nil {
+			return err
+		}
 		return fmt.Errorf("publisher %s is not waiting at advertisement %s", publisher, ad)
 	}
 	// Live content comes before a rebuild.
@@ -67,4 +81,49 @@ func Skip(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.ID
 	}
 	_, err = fmt.Fprintf(out, "skipped %s, which waited for %q\n", stuck.Blocked, stuck.Waiting)
 	return err
+}
+
+// sayIfRepeated is for an order that no chain is waiting for. It reports whether the ledger has taken the same one before.
+func sayIfRepeated(ctx context.Context, c ledger.Client, out io.Writer, o *ledger.Order) (bool, error) {
+	repeated, err := c.WasOrdered(ctx, o.String())
+	if repeated && err == nil {
+		_, err = fmt.Fprintf(out, "`%s` was ordered before, and nothing waits for it\n", o)
+	}
+	return repeated, err
+}
+
+// SkipPruned frees the chains of some publishers or providers, where they wait at an advertisement that their publisher says it lacks.
+// That loses all unapplied ones before it. A chain that waits for anything else is left alone.
+func SkipPruned(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error {
+	rules, err := c.Rules(ctx)
+	if err != nil {
+		return err
+	}
+	named := map[peer.ID]bool{}
+	for _, id := range ids {
+		named[id] = true
+	}
+	for _, rule := range rules {
+		if slices.Contains(ids, rule.Peer) {
+			for _, publisher := range rule.Publishers {
+				named[publisher] = true
+			}
+		}
+	}
+	var failures []error
+	for _, id := range slices.Sorted(maps.Keys(named)) {
+		p, err := c.Publisher(ctx, id, true)
+		switch {
+		case err != nil:
+			return err
+		case p.Blocked.Defined() && p.Pruned:
+			err = Skip(ctx, c, out, id, p.Blocked, true)
+		case p.Contact.Position != 0:
+			_, err = fmt.Fprintf(out, "left %s alone: its chain is not waiting at a missing advertisement\n", id)
+		case !slices.ContainsFunc(rules, func(r ledger.Rule) bool { return r.Peer == id || slices.Contains(r.Publishers, id) }):
+			err = fmt.Errorf("%s is unknown: it has not been announced, and no policy names it", id)
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
 }

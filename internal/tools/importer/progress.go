@@ -22,6 +22,8 @@ type Progress struct {
 	Stuck []Note
 	// Gaps are providers that are done, but whose chains had advertisements that no order can make this index take.
 	Gaps []Note
+	// Pruned are the publishers whose chains wait at an advertisement that they say they lack.
+	Pruned []peer.ID
 	// Hashes counts those sent so far, and Lag the advertisements that are found and not yet acknowledged.
 	Hashes, Lag uint64
 
@@ -95,7 +97,7 @@ func (p *Plan) Progress(ctx context.Context, c ledger.Client) (Progress, error) 
 			if len(p.Earlier) > 0 && status.ID != "" && status.Publisher != provider.Publisher {
 				progress.Gaps = append(progress.Gaps, Note{provider.ID, fmt.Sprintf("it has the addresses that %s gave, until it advertises again", status.Publisher)})
 			}
-			if lost := skips + status.Owed; lost > 0 {
+			if lost := skips + status.Owed + status.Postponed; lost > 0 {
 				progress.Gaps = append(progress.Gaps, Note{provider.ID, fmt.Sprintf("the entries of %d advertisements of its publishers' chains were skipped", lost)})
 			}
 			if r := chain.Rejections; r.Count > 0 {
@@ -105,6 +107,11 @@ func (p *Plan) Progress(ctx context.Context, c ledger.Client) (Progress, error) 
 			progress.Stuck = append(progress.Stuck, Note{provider.ID, obstacle})
 		default:
 			progress.Working++
+		}
+	}
+	for _, q := range slices.Concat(p.Earlier, p.Providers) {
+		if chain := chains[q.Publisher]; chain.Blocked.Defined() && chain.Pruned && !slices.Contains(progress.Pruned, chain.ID) {
+			progress.Pruned = append(progress.Pruned, chain.ID)
 		}
 	}
 	for _, chain := range chains {

@@ -36,7 +36,8 @@ func TestAnImportIsReadyOnlyWithWhatTheOtherIndexerHas(t *testing.T) {
 		return ledger.Op{Ad: ledger.Ad{CID: adNamed(name), Provider: provider, Signer: provider}}
 	}
 	withoutEntries := applied("first")
-	withoutEntries.Action = ledger.SkipMissing
+	withoutEntries.Action, withoutEntries.Reason = ledger.Postpone, "missing"
+	withoutEntries.Ad.Entries, withoutEntries.Ad.Metadata = adNamed("entries"), []byte("m")
 	for story, test := range map[string]struct {
 		ops        []ledger.Op
 		done, gaps int
@@ -44,7 +45,7 @@ func TestAnImportIsReadyOnlyWithWhatTheOtherIndexerHas(t *testing.T) {
 		"all":                     {[]ledger.Op{applied("first"), applied("last")}, 1, 0},
 		"a stale head":            {[]ledger.Op{applied("first")}, 0, 0},
 		"skipped entries":         {[]ledger.Op{withoutEntries, applied("last")}, 1, 1},
-		"a missing advertisement": {[]ledger.Op{{Action: ledger.SkipMissing, Ad: ledger.Ad{CID: adNamed("first")}}, applied("last")}, 0, 0},
+		"a missing advertisement": {[]ledger.Op{applied("last")}, 0, 0},
 	} {
 		catalog, ctx := ledgertest.New(t, index.Compact), t.Context()
 		admin, worker := catalog.Client(auth.Admin), catalog.Client(auth.Ingest)
@@ -54,11 +55,19 @@ func TestAnImportIsReadyOnlyWithWhatTheOtherIndexerHas(t *testing.T) {
 		if err := plan.Start(ctx, admin); err != nil {
 			t.Fatal(err)
 		}
-		chain := must(worker.Publisher(ctx, provider, false))
-		must(worker.Send(time.Now(), &ledger.Advance{
-			Publisher: provider, From: chain.Token, Sealing: ledger.Fingerprint(catalog.Sealer()),
-			Ops: test.ops, AtHead: true, Progress: ledger.Progress{Served: chain.Contact.Position},
-		})(ctx))
+		advance := func(step ledger.Advance) {
+			chain := must(worker.Publisher(ctx, provider, false))
+			step.Publisher, step.From, step.Sealing, step.Progress.Served = provider, chain.Token, ledger.Fingerprint(catalog.Sealer()), chain.Contact.Position
+			must(worker.Send(time.Now(), &step)(ctx))
+		}
+		if story == "a missing advertisement" {
+			advance(ledger.Advance{Progress: ledger.Progress{Waiting: "missing", Blocked: adNamed("first"), Walking: true, Pruned: true}})
+			if got := must(plan.Progress(ctx, admin)); len(got.Pruned) != 1 || got.Pruned[0] != provider {
+				t.Errorf("the pruned chains are %v", got.Pruned)
+			}
+			must(admin.Send(time.Time{}, &ledger.Order{Verb: ledger.Skip, Peer: provider, Ad: adNamed("first"), Accept: true})(ctx))
+		}
+		advance(ledger.Advance{Ops: test.ops, AtHead: true})
 		if got := must(plan.Progress(ctx, admin)); got.Done != test.done || len(got.Stuck) != 1-test.done || len(got.Gaps) != test.gaps {
 			t.Errorf("%s: %+v, stuck %v, gaps %v", story, got, got.Stuck, got.Gaps)
 		}

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Under `skip-missing`, a stranger who relayed a chain first has new entries skipped while the provider is down.
+"""Under `skip-missing`, a stranger who relayed a chain first has new entries skipped for good while the provider is down.
 CONTROL=1: the provider stays up."""
 
 from ipni import *
@@ -21,10 +21,12 @@ def test() -> tuple[bool, str]:
     c.announce(relay)
     until(lambda: c.state(ad) in ("skipped", "acknowledged"), 8)
     print(c.chain_status(chain))
+    if c.state(ad) == "acknowledged" and c.found(content, chain.id) != 5:
+        return True, "the advertisement is acknowledged without its entries"
     if not CONTROL:
         own.start()
     c.announce(own)
-    until(lambda: c.state(ad) in ("skipped", "acknowledged"), 30)
+    until(lambda: c.state(ad) == "acknowledged", 30)
     found = c.found(content, chain.id)
     return found != 5, "the advertisement is %s, and %d of 5 hashes are found" % (c.state(ad), found)
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A lagging mirror brings back content whose removal is acknowledged.
 
-The chain adds a context, has an advertisement that its publisher has lost, and removes the context. Under `skip-missing` the index never sees the
+The chain adds a context, has an advertisement that its publisher has lost, and removes the context. After `skip --drop-earlier` the index never sees the
 addition. A mirror then announces that as its head. CONTROL=1: the mirror has the newest head."""
 
 from ipni import *
@@ -15,7 +15,7 @@ def test():
     addition = p.ad(b"deal", content)
     s.missing.add(str(p.ad(b"lost", hashes("lost", 1))))
     removal = p.ad(b"deal", remove=True)
-    c.publish(s)
+    c.publish_pruned(s)
     mirror.head = removal if CONTROL else addition
     c.announce(c.serve(mirror))
     found = until(lambda: c.found(content, p.id), 5, 0.5)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A chain is shared by providers A and B. A mirror that may speak only for A has skip-missing, and lacks one advertisement. The true publisher
+"""A chain is shared by providers A and B. A mirror that may speak only for A lacks one advertisement, which the operator skips. The true publisher
 serves everything and has no such order, yet B's addition and removal are lost for good, and B's later advertisement is acknowledged.
-MODE=skip: one `provider skip` for the mirror, instead of the standing order. CONTROL=1: the mirror lacks nothing."""
+MODE=skip: the mirror has no `skip-missing`. CONTROL=1: the mirror lacks nothing."""
 
 from ipni import *
 
@@ -29,11 +29,7 @@ def test():
     mirror.head = ch.ad(b"2", hashes("a2", 5), provider=A.id, signer=A)
     if not CONTROL:
         m.missing.add(str(lacking))
-    c.announce(m)
-    if MODE == "skip" and not CONTROL:
-        need(lambda: c.chain_status(mirror).get("State") == "waiting", 20, "the mirror's wait")
-        c.admin("provider", "skip", mirror.id, "--drop-earlier")
-    c.wait(mirror.head)
+    (c.publish if CONTROL else c.publish_pruned)(m)
     ch.ad(b"later", hashes("later", 5), provider=B.id, signer=B)
     c.publish(s)
     time.sleep(3)

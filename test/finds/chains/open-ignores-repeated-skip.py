@@ -3,7 +3,7 @@
 
 After the backup a provider adds a context and removes another, both acknowledged. Its next advertisement is missing, and the operator skips it, which
 loses nothing else. At the reindex the chain waits there again, and the same skip now loses all since the backup. The manual says that `open` refuses
-if a chain has "skipped something since the backup". CONTROL=1: `skip-missing` does the skipping, and `open` does refuse."""
+if a chain has "skipped something since the backup". CONTROL=1: only its entries are missing, under `skip-missing`, and `open` does refuse."""
 
 from ipni import *
 
@@ -25,7 +25,7 @@ def test():
     a.ad(b"gone", remove=True)
     c.publish(s)
     missing = a.ad(b"missing", hashes("missing", 5))
-    s.missing.add(str(missing))
+    s.missing.add(str(a.entries_of[missing] if CONTROL else missing))
     a.ad(b"last", hashes("last", 5))
     c.announce(s)
     if CONTROL:

@@ -30,7 +30,8 @@ def test() -> tuple[bool, str]:
     if CONTROL:
         publish("acknowledged", b"own", hashes("own", 5))
     server.missing.add(str(chain.ad(b"lost", hashes("lost", 5))))
-    publish("acknowledged", b"new", hashes("new", 5))
+    chain.ad(b"new", hashes("new", 5))
+    c.publish_pruned(server)
     before, server.hook = c.found(kept, provider.id), None
     c.announce(server)
     until(lambda: c.state(abandoned) == "acknowledged", 12)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Under `skip-missing`, a relay that came first still has new entries skipped while the provider is down, if it has a second address.
+"""Under `skip-missing`, a relay that came first still has new entries skipped for good while the provider is down, if it has a second address.
 
 The provider has announced two heads at its own address, and both are acknowledged. CONTROL=1: the relay has only one address.
 Promise (I14, B1): a stranger's address only costs time.
@@ -36,9 +36,11 @@ def test() -> tuple[bool, str]:
     c.announce(relay)
     until(lambda: c.state(ad) in ("skipped", "acknowledged"), 20)
     print(c.chain_status(chain))
+    if c.state(ad) == "acknowledged" and c.found(content, chain.id) != 5:
+        return True, "the advertisement is acknowledged without its entries"
     own.start()
     c.announce(own)
-    until(lambda: c.state(ad) in ("skipped", "acknowledged"), 30)
+    until(lambda: c.state(ad) == "acknowledged", 30)
     found = c.found(content, chain.id)
     return found != 5, "the advertisement is %s, and %d of 5 hashes are found" % (c.state(ad), found)
 

@@ -28,7 +28,8 @@ def test() -> tuple[bool, str]:
         publish("acknowledged", b"own", hashes("own", 5))
     c.admin("provider", "skip-missing", chain.id)
     server.missing.add(str(chain.ad(b"lost", hashes("lost", 5))))
-    head = publish("rejected", b"new", hashes("new", 5), provider=provider.id)
+    head = chain.ad(b"new", hashes("new", 5), provider=provider.id)
+    c.publish_pruned(server, "rejected")
     c.admin("provider", "allow-publisher", provider.id, chain.id)
     need(lambda: c.state(head) == "acknowledged" or c.state(abandoned) == "waiting", 30, "the list to be read")
     if not CONTROL and c.state(abandoned) == "waiting":  # Only the operator can know of the fork.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Under `skip-missing`, a provider moves to an HTTP address that its key does not vouch for, and lacks an advertisement there. The chain waits, as it must
 for the stranger of ingest/stranger-404-skips-removal. Its status must name both cures, and they must work: the operator's skip or, with MODE=later,
-an advertisement that lists the address. MODE=listed: it lists the address at once. CONTROL=1: it does not move."""
+an advertisement that lists the address, after which the status names only the skip. MODE=listed: it lists the address at once. CONTROL=1: it does not move."""
 
 from ipni import *
 
@@ -29,9 +29,11 @@ def test():
             return True, "the status does not name both cures: %s" % c.chain_status(p)
         if MODE == "later":
             p.ad(b"d", hashes("d", 5), addrs=own)
-            c.announce(s)
+            c.publish_pruned(s)
         else:
             c.admin("provider", "skip", p.id, "--drop-earlier")
+    else:
+        c.publish_pruned(s)
     until(lambda: c.state(ad) == "acknowledged", 12, 0.2)
     print(c.chain_status(p))
     return c.state(ad) != "acknowledged", "the head is %s" % c.state(ad)

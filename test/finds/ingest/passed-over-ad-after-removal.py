@@ -2,7 +2,7 @@
 """An advertisement that the chain passed over is applied later, after the removal that follows it, and removed content returns for good.
 
 Chain: 1 adds context "c"; 2 adds the same hashes and one more; 3 is another context; 4 removes "c". `skip-missing` is in force.
-MODE=replay (default): the publisher has lost 3, so 2 is never seen. 4 is acknowledged. The publisher's server is then down
+MODE=replay (default): the publisher has lost 3, which the operator skips, so 2 is never seen. 4 is acknowledged. The publisher's server is then down
   for some seconds, and somebody without a key serves the old signed head 2. It is taken for a fork, and applied.
 MODE=mirror: the publisher answers 404 for the entries of 2, which is skipped. 4 is acknowledged. An allowed mirror, which
   lags at 2 and has its entries, announces. No replay is needed. The mirror's catching up cures nothing.
@@ -25,7 +25,7 @@ def test():
     if mirror:
         c.publish(s)
     removal = p.ad(b"c", remove=True)
-    c.publish(s)
+    (c.publish if CONTROL or mirror else c.publish_pruned)(s)
     if c.found(hs, p.id):
         raise SetupFailed("the removal does not show")
     if mirror:

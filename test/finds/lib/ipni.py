@@ -231,6 +231,14 @@ class Cluster:
         self.announce(server)
         self.wait(server.chain.head)
 
+    def publish_pruned(self, server, state: str = "acknowledged") -> None:
+        """Is `publish` for a chain that waits at a missing advertisement, and gets the order that its status names."""
+        cure = ["provider", "skip", server.chain.id, "--drop-earlier"]
+        self.announce(server)
+        need(lambda: " ".join(cure) in self.chain_status(server.chain).get("Reason", ""), 40, "the wait at a missing advertisement")
+        self.admin(*cure)
+        self.wait(server.chain.head, state)
+
     def accept_when_asked(self, chain: Chain, unchanged: Callable[[], bool], seconds: float = 40) -> bool:
         """Says whether a new chain has no effect for longer than any other proof takes, and whether its status names the cure, which it then runs."""
         cure = ["provider", "accept", chain.id, "--ad", str(chain.head)]

@@ -19,11 +19,12 @@ class Ad:
     override: bool = False
     bad: bool = False  # it must be rejected
     lost: str | None = None  # a chunk of its entries that is gone for good; `hashes` has what comes before that one
+    postponed: bool = False  # under skip-missing, which applies all of it but the lost entries
     cid: bytes = b""
     link: str = ""
 
     def has_effect(self):
-        return not self.bad and not (self.lost and not self.hashes)
+        return not self.bad and (not self.lost or bool(self.hashes) or self.postponed)
 
 
 @dataclasses.dataclass
@@ -55,7 +56,7 @@ class Provider:
         c = self.contexts.setdefault(ad.context, Context())
         if ad.extended is not None and ad.context:
             c.extended, c.override = [(e, b"") for e in ad.extended], ad.override
-        if ad.hashes or c.ads:
+        if ad.hashes or ad.lost or c.ads:
             c.ads.append(ad)
             c.hashes.update(ad.hashes or ())
             c.metadata = ad.metadata or c.metadata

@@ -52,8 +52,8 @@ class World:
         self.had_head: set[str] = set()  # publishers whose status has shown one
         self.must_swap = self.accepted_turns = False  # for a rebuild without which the chain cannot go on
         self.mirrored = [id for id in self.ids if pub.mirror and self.r.random() < 0.8]
-        self.skip_missing = "skip" in F and self.r.random() < 0.5
-        # Under skip-missing, entries that are pruned before their removal is read would be skipped, with the advertisement's addresses.
+        self.skip_missing = pub.skip_missing = "skip" in F and self.r.random() < 0.5
+        # Under skip-missing, entries that are pruned before their removal is read would be postponed, and content that moves through them absent.
         pub.prunable = lambda ad: self.model.is_removed_by_its_publisher(ad) and (not self.skip_missing or ad in self.removed_before)
         self.removed_before = set()
         for id in self.ids[1:]:

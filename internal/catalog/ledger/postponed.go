@@ -1,0 +1,175 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"strings"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// An advertisement whose entries are missing can be applied without them. They are then postponed: a debt that hides nothing,
+// and that lasts until it is paid or its context is removed. Until then the advertisement is not acknowledged.
+// Unlike a refill's, these entries were never admitted, so their payment faces the policy and the quotas.
+
+// A postponement is one advertisement's debt. Its key sorts a provider's by time, since young ones are asked for more often.
+// So a removal cannot find those of its context, and leaves them to the sweep.
+type postponement struct {
+	debt
+	Ad, Entries       cid.Cid
+	Publisher, Signer peer.ID
+	// Life is that of its context.
+	Life index.Generation
+}
+
+func (d *postponement) code(c *coder) {
+	d.debt.code(c)
+	c.cid(&d.Ad)
+	c.cid(&d.Entries)
+	text(c, &d.Publisher)
+	text(c, &d.Signer)
+	number(c, &d.Life)
+}
+
+// PostponedSince returns the bookmark of the debts that were postponed at t or later.
+func PostponedSince(t time.Time) string {
+	return string(postponedSpace) + ordered(uint64(max(t.Unix(), 0)))
+}
+
+// IsPostponed reports whether a debt's bookmark is that of postponed entries.
+func IsPostponed(bookmark string) bool { return strings.HasPrefix(bookmark, string(postponedSpace)) }
+
+func postponedKey(p *provider, bookmark string) []byte {
+	return key(postponedSpace, ordered(p.Number), bookmark[1:])
+}
+
+// postpone records the debt of an op that has had the rest of its effect. Its first pieces may be in.
+func (x *tx) postpone(publisher peer.ID, p *provider, ad *Ad, partial Partial) {
+	c := x.context(p.Number, ad.ContextID)
+	d := &postponement{debt{ContextID: ad.ContextID}, ad.CID, ad.Entries, publisher, ad.Signer, c.life()}
+	if partial.Ad == ad.CID {
+		d.Generation, d.Resume, d.Back = partial.Generation, partial.Resume, partial.Hashes
+	}
+	x.set(postponedKey(p, PostponedSince(x.now)+ordered(x.at)+ad.CID.KeyString()), d)
+	c.Postponed, p.Postponed, p.PostponedAt = c.Postponed+1, p.Postponed+1, x.now
+	x.chain(publisher).CatchUp.noteSkip(ad.CID, true)
+}
+
+// takesPayments reports whether a provider's postponed entries are wanted now. A rebuild reads them for
+// itself. If they were paid meanwhile, its swap could take back an advertisement that has been acknowledged.
+func (s *state) takesPayments(id peer.ID, open bool) bool {
+	p := s.provider(id)
+	return p.Postponed > 0 && p.Rebuild == 0 && !p.Refill.pending() && s.bars(id, open) == ""
+}
+
+// payable reports whether a debt's context still lives, and those who advertised it still have the right to.
+func (s *state) payable(id peer.ID, d *postponement) bool {
+	return s.context(s.provider(id).Number, d.ContextID).life() == d.Life &&
+		s.speaksFor(d.Publisher, id) && s.standing(d.Publisher) != Denied && s.signsFor(d.Signer, id)
+}
+
+// payPostponed applies a Refill op that names such a debt. It must be the only op of its step.
+func (a *Advance) payPostponed(x *tx, op *Op) *Refusal {
+	id := op.Ad.Provider
+	p, c, d := x.editProvider(id), x.editContext(id, op.Ad.ContextID), &postponement{}
+	k := postponedKey(p, op.Debt)
+	found := x.load(k, d) && d.Entries == op.Ad.Entries && bytes.Equal(d.ContextID, op.Ad.ContextID)
+	from, back := d.from(c)
+	if !found || len(a.Ops) > 1 || !x.takesPayments(id, a.Open) || !x.payable(id, d) || !bytes.Equal(from, op.From) {
+		return refuse(Outdated, "entries %s are no longer wanted", op.Ad.Entries)
+	}
+	before, admitted := p.usage, *op
+	admitted.Action = Apply
+	if refusal := cmp.Or(x.addEntries(p, c, &admitted, op.Resume == nil), p.check(before, x.quota(id), x.rules())); refusal != nil {
+		return refusal
+	}
+	if op.Resume != nil {
+		d.Generation, d.Resume, d.Back = c.Generation, op.Resume, back+op.Hashes
+		x.notePieces(&op.Ad, c, d.Back)
+		x.set(k, d)
+		return nil
+	}
+	x.delete(k)
+	c.Postponed, p.Postponed = c.Postponed-1, p.Postponed-1
+	return x.notePaid(p, d)
+}
+
+// notePaid lets a debt's advertisement be acknowledged, unless a restarted chain has applied it anew.
+func (x *tx) notePaid(p *provider, d *postponement) *Refusal {
+	row, _ := x.applied(d.Ad)
+	if row.Superseded == "" || row.Generation != d.Life {
+		return nil
+	}
+	row.Superseded, row.PaidAt, row.Time = "", x.at, x.now
+	x.set(key(appliedSpace, d.Ad.KeyString()), &row)
+	last, _ := x.applied(p.milestoneAt(x.at).Ad)
+	if cmp.Or(cmp.Compare(last.Position, row.Position), cmp.Compare(last.Sequence, row.Sequence)) > 0 {
+		return nil
+	}
+	p.trimHistory(x.published, x.acknowledged)
+	return p.note(d.Ad, x.at, x.now, x.rules().History)
+}
+
+// withoutEntries returns the state of an applied advertisement whose entries lookups lack, and why.
+func (s *state) withoutEntries(row *applied) (State, string) {
+	why := cmp.Or(row.Superseded, "its entries have come late, and lookups do not show them yet")
+	switch {
+	case !row.Postponed:
+		return Superseded, why
+	case s.context(row.Number, row.ContextID).life() != row.Generation:
+		return Superseded, "its context was removed before its entries came: " + why
+	}
+	return Skipped, why + "; it is acknowledged once they are served, if the policy and the quotas allow that"
+}
+
+// listPostponed adds the debts after a bookmark. One that cannot be paid has nothing but its bookmark.
+func (p *page) listPostponed(s *state, id peer.ID, bookmark string) {
+	number := s.provider(id).Number
+	s.scan(key(postponedSpace, ordered(number)), bookmark[1:], func(rest string, value []byte) bool {
+		var d postponement
+		mustDecode(value, &d)
+		item := &Debt{Bookmark: string(postponedSpace) + rest}
+		if s.payable(id, &d) {
+			item.ContextID, item.Entries = d.ContextID, d.Entries
+			item.From, _ = d.from(s.context(number, d.ContextID))
+		}
+		p.add(item)
+		return len(p.Items) < debtsPerPage
+	})
+}
+
+func (x *tx) sweepPostponed(rest string, value []byte) (dropped bool) {
+	var d postponement
+	mustDecode(value, &d)
+	owner := index.ProviderNumber(binary.BigEndian.Uint64([]byte(rest)))
+	if dropped = x.context(owner, d.ContextID).life() != d.Life; dropped {
+		x.delete(key(postponedSpace, rest))
+	}
+	return dropped
+}
+
+// A Postponer is a provider with postponed entries that a publisher's worker should ask for.
+type Postponer struct {
+	Provider peer.ID
+	// Newest is when the last were postponed, by the clock of some worker.
+	Newest time.Time
+}
+
+func (d *Postponer) code(c *coder) {
+	text(c, &d.Provider)
+	c.time(&d.Newest)
+}
+
+func (s *state) postponers(publisher peer.ID, open bool) (all []Postponer) {
+	for _, id := range s.spokenFor(publisher) {
+		if s.takesPayments(id, open) {
+			all = append(all, Postponer{id, s.provider(id).PostponedAt})
+		}
+	}
+	return all
+}
