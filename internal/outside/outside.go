@@ -97,6 +97,7 @@ func BinaryAddress(raw []byte) (multiaddr.Multiaddr, error) {
 }
 
 // JSON runs a decoder that parses the string after each key "/" as a CID, unless one of those is too long for a Link.
+// One in base32, which is DAG-JSON's own and takes linear time, may have any length. The caller must bound what it keeps of that.
 func JSON[T any](json []byte, decode func([]byte) (T, error)) (value T, err error) {
 	var previous []byte
 	for start := 0; start < len(json); start++ {
@@ -110,7 +111,7 @@ func JSON[T any](json []byte, decode func([]byte) (T, error)) (value T, err erro
 			}
 		}
 		text := json[start+1 : min(end, len(json))]
-		if len(text) > MaxIDText {
+		if len(text) > MaxIDText && text[0] != 'b' {
 			if key := string(previous); key == "/" || key == `\/` || strings.EqualFold(key, `\u002f`) {
 				return value, within(len(text), MaxIDText, "a link", "characters")
 			}

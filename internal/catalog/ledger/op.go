@@ -23,7 +23,7 @@ const (
 	Reject
 	// Pass goes past an advertisement that is applied already.
 	Pass
-	// SkipMissing repeats in a rebuild the operator's skip of an advertisement whose entries are still missing.
+	// SkipMissing gives up an advertisement for good. It repeats the operator's skip in a rebuild or, with Continues, ends one at a block that can never be read.
 	SkipMissing
 	// Refill pays a Debt. Its Ad has only a provider, a context ID and entries.
 	Refill
@@ -117,7 +117,7 @@ func (a *Advance) applyOp(x *tx, reading *Reading, op *Op) *Refusal {
 	case Ignore:
 		x.set(ignoredKey(ad.CID, a.Publisher))
 	case SkipMissing:
-		x.giveUpAd(a.Publisher, ad.CID, false, "skipped by the operator, and still missing in a rebuild: "+op.Reason)
+		x.giveUpAd(a.Publisher, ad.CID, false, op.Reason)
 	case Defer:
 		x.enlist(a.Publisher, ad, "")
 	case Reject:
@@ -158,7 +158,8 @@ func (a *Advance) checkOp(x *tx, op *Op) (reason string, _ *Refusal) {
 	}
 	due, reason := x.decide(a.Publisher, ad, a.Open)
 	switch {
-	case op.Action == SkipMissing && !x.skippedLive(ad), op.Action == Postpone && !op.Noticed && !x.skipsMissing(a.Publisher, ad.Provider) && !x.postponedLive(ad):
+	case op.Action == SkipMissing && !x.skippedLive(ad) && (!op.Continues || x.reading(a.Publisher).Partial.Ad != ad.CID),
+		op.Action == Postpone && !op.Noticed && !x.skipsMissing(a.Publisher, ad.Provider) && !x.postponedLive(ad):
 		return "", refuse(Outdated, "the order to skip advertisement %s was withdrawn meanwhile", ad.CID)
 	case op.Action.Changes() && x.provider(ad.Provider).Refill.emptied():
 		return "", refuse(Outdated, "the entries of provider %s are being dropped", ad.Provider)

@@ -144,10 +144,13 @@ func (a *applier) await(j *job) (*piece, error) {
 // failed decides what becomes of an advertisement whose next piece could not be read.
 func (a *applier) failed(j *job, p *piece) error {
 	ad, err := j.op.Ad.CID, p.err
+	unreadable := errors.Is(err, fetch.ErrMalformed) || errors.Is(err, fetch.ErrLimit) // The block matched its link, so no other answer can come.
 	switch {
 	case j.op.Action == ledger.Refill:
 		return unfilledError{fmt.Errorf("fetching entries %s of context %q of %s again: %w", ad, j.op.Ad.ContextID, j.op.Ad.Provider, err)}
-	case (errors.Is(err, fetch.ErrMalformed) || errors.Is(err, fetch.ErrLimit)) && !j.op.Continues:
+	case unreadable && j.op.Continues: // Its first pieces cannot be taken back, as a rejection would.
+		return a.giveUp(j, ledger.Op{Action: ledger.SkipMissing, Ad: j.op.Ad, Continues: true, Reason: reason(fmt.Errorf("the rest of its entries cannot be read: %w", err))})
+	case unreadable:
 		return a.giveUp(j, ledger.Op{Action: ledger.Reject, Ad: ledger.Ad{CID: ad, Previous: j.op.Ad.Previous, Invalid: reason(fmt.Errorf("entries: %w", err))}})
 	}
 	if a.failedEntries.note(ad, p); a.givingUp || a.lasted(a.failedEntries.since) {
@@ -174,7 +177,7 @@ func (a *applier) goOnWithout(j *job, why error) (done bool, err error) {
 	}
 	op := ledger.Op{Action: ledger.Postpone, Ad: j.op.Ad, Reason: reason(why)}
 	if j.skipped {
-		op.Action = ledger.SkipMissing
+		op.Action, op.Reason = ledger.SkipMissing, "skipped by the operator, and still missing in a rebuild: "+op.Reason
 	}
 	return true, a.giveUp(j, op)
 }
@@ -183,7 +186,7 @@ func (a *applier) goOnWithout(j *job, why error) (done bool, err error) {
 func (a *applier) giveUp(j *job, op ledger.Op) error {
 	a.unplan(j)
 	a.failedEntries.clear(j.op.Ad.CID)
-	j.op, a.postponedNow = op, a.postponedNow || op.Action == ledger.Postpone || op.Action == ledger.SkipMissing
+	j.op, a.postponedNow = op, a.postponedNow || op.Action == ledger.Postpone || j.skipped
 	a.widen()
 	return a.add(j, index.Run{}, nil)
 }

@@ -108,3 +108,20 @@ func TestAProviderSaysThatItsLastAdvertisementHasPassedOthers(t *testing.T) {
 	w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: lost})
 	want(2)
 }
+
+func TestALaterChunkThatCannotBeDecodedCostsOnlyTheRestOfItsAdvertisement(t *testing.T) {
+	for _, flaw := range []error{fetch.ErrMalformed, fetch.ErrLimit} {
+		p := newWorld(t).publisher("p")
+		link := p.link([]int{1}, []int{2})
+		p.failing[name(link, byte(1))] = flaw
+		ad := p.publish(ledger.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: link})
+		p.add("b", "m", 3)
+		for _, reread := range []func(){func() {}, p.Reindex, func() { p.forget(p.id) }} {
+			reread()
+			p.sync()
+			p.wantShown(1, 3)
+			p.wantState(ledger.Skipped, ad)
+			p.wantState(ledger.Acknowledged, p.head)
+		}
+	}
+}

@@ -30,7 +30,7 @@ type Advertisement struct {
 	Remove    bool
 	Entries   cid.Cid   // cid.Undef if there are none, and in a removal
 	Extended  *Extended // nil if the advertisement leaves them as they are
-	// Dropped says why an address was left out, if any was.
+	// Dropped says why an address or an extended provider was left out, if any was.
 	Dropped error
 	// Signer is set by Verify. It need not be the provider.
 	Signer peer.ID
@@ -55,6 +55,8 @@ type ExtendedProvider struct {
 	Metadata []byte
 	// Signer is set by Verify. It need not be ID.
 	Signer peer.ID
+
+	signature []byte
 }
 
 // DecodeAdvertisement decodes a block that was checked against id. It fails
@@ -162,9 +164,13 @@ func (ad *Advertisement) readExtended(x *schema.ExtendedProvider) (*Extended, er
 	extended := &Extended{Override: x.Override}
 	for i, p := range x.Providers {
 		provider, err := ad.readProvider(p.ID, p.Addresses, p.Metadata)
-		if err != nil {
+		if err != nil && provider.ID == "" { // No reader could use it.
+			ad.Dropped = cmp.Or(ad.Dropped, fmt.Errorf("extended provider %d: %w", i+1, err))
+			continue
+		} else if err != nil {
 			return nil, fmt.Errorf("extended provider %d: %w", i+1, err)
 		}
+		provider.signature = p.Signature
 		extended.Providers = append(extended.Providers, provider)
 	}
 	return extended, nil
@@ -208,8 +214,8 @@ func (ad *Advertisement) Verify() error {
 	}
 	if ad.Extended != nil {
 		// go-libipni has checked these envelopes, but does not tell whose keys they hold.
-		for i, p := range ad.signed.ExtendedProvider.Providers {
-			envelope, err := record.UnmarshalEnvelope(p.Signature)
+		for i, p := range ad.Extended.Providers {
+			envelope, err := record.UnmarshalEnvelope(p.signature)
 			if err != nil {
 				return err
 			}

@@ -197,3 +197,17 @@ func FuzzAdvertisement(f *testing.F) {
 		}
 	})
 }
+
+func TestAnExtendedProviderWithoutAPeerIDIsDroppedAlone(t *testing.T) {
+	c, helper := newChain(cid.DagJSON), newIdentity(2)
+	draft := c.draft()
+	draft.ExtendedProvider = &schema.ExtendedProvider{Providers: []schema.Provider{{ID: "nonsense"}, {ID: helper.id.String()}, {ID: c.id.String()}}}
+	check(draft.SignWithExtendedProviders(c.key, func(id string) (crypto.PrivKey, error) {
+		return map[bool]crypto.PrivKey{true: helper.key, false: newIdentity(3).key}[id == helper.id.String()], nil
+	}))
+	ad := c.decode(draft)
+	check(ad.Verify())
+	if x := ad.Extended.Providers; ad.Dropped == nil || len(x) != 2 || x[0].ID != helper.id || x[0].Signer != helper.id || x[1].Signer != c.id {
+		t.Fatalf("got %+v", x)
+	}
+}

@@ -48,7 +48,7 @@ func readCursor(c Cursor) (p place, err error) {
 
 // A Piece is some of an advertisement's hashes. The caller owns it.
 type Piece struct {
-	// Hashes are well-formed multihashes; others are dropped. They may be none,
+	// Hashes are well-formed multihashes with digests of up to 128 bytes; others are dropped. They may be none,
 	// may repeat, and share their memory.
 	Hashes []multihash.Multihash
 	// Next is where the piece after this one starts. It is empty after the last.
@@ -140,13 +140,14 @@ func (p place) chunkCursor() Cursor {
 }
 
 func wellFormed(hashes []multihash.Multihash) []multihash.Multihash {
-	return slices.DeleteFunc(hashes, notMultihash)
+	return slices.DeleteFunc(hashes, unusable)
 }
 
-func notMultihash(h multihash.Multihash) bool {
+// unusable reports whether h is no multihash, or has a digest so long that IPNI's specification has it ignored.
+func unusable(h multihash.Multihash) bool {
 	if len(h) >= 2 && h[0] < 0x80 && h[1] < 0x80 { // code and length take a byte each
 		return int(h[1]) != len(h)-2
 	}
-	_, err := multihash.Cast(h)
-	return err != nil
+	decoded, err := multihash.Decode(h)
+	return err != nil || decoded.Length > maxDigestSize
 }

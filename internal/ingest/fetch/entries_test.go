@@ -36,7 +36,7 @@ func sorted(all []multihash.Multihash) []multihash.Multihash {
 }
 
 func TestEntriesResumeFromEveryCursor(t *testing.T) {
-	good := append(hashes(1200), must(multihash.Sum(make([]byte, 200), multihash.IDENTITY, -1)), must(multihash.Sum(nil, multihash.BLAKE2B_MAX, -1)))
+	good := append(hashes(1200), must(multihash.Sum(make([]byte, 128), multihash.IDENTITY, -1)), must(multihash.Sum(nil, multihash.BLAKE2B_MAX, -1)))
 	all := append(slices.Clone(good), good[0][:20], multihash.Multihash{0xff, 0xff})
 	for name, codec := range codecs {
 		c := newChain(codec)

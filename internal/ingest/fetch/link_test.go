@@ -92,3 +92,25 @@ func TestInlinedHashesAreInNoNameOrCursor(t *testing.T) {
 		}
 	}
 }
+
+func TestALongLinkInDagJSONCostsOnlyItsAdvertisement(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	c.extend()
+	draft := c.draft()
+	draft.Entries = cidlink.Link{Cid: inline(make([]byte, 500_000))}
+	check(draft.Sign(c.key))
+	if ad := c.decode(draft); ad.Previous != c.head || !errors.Is(ad.Verify(), ErrLimit) {
+		t.Fatalf("got %s, %v", ad.Previous, ad.Verify())
+	}
+}
+
+func TestADigestOver128BytesIsIgnored(t *testing.T) {
+	c := newChain(cid.DagCBOR)
+	var all []multihash.Multihash
+	for _, size := range []int{127, 128, 129, 20_000} {
+		all = append(all, must(multihash.Sum(make([]byte, size), multihash.IDENTITY, -1)))
+	}
+	if piece := must(c.serve(t).Entries(c.chunks(all, len(all)), Retry).Read(t.Context(), nil)); !sameHashes(piece.Hashes, all[:2]) {
+		t.Fatalf("got %d hashes", len(piece.Hashes))
+	}
+}
