@@ -121,6 +121,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [gaps](gaps.md) | Nodes keep a removed context until the chain has made up for a superseded advertisement. A later addition can show before that removal. | |
 | [reading-lists](reading-lists.md) | A list or a CAR file is read whole, or refused with its cause. `--replace` takes four advertisements, and leaves no gap. | |
 | [after-a-skip](after-a-skip.md) | After a missing advertisement is skipped, a chain changes that provider only once it is known to be past the skip, or by `provider accept`. | |
+| [postponed-entries](postponed-entries.md) | A 404 only postpones: missing entries become a debt, and a missing advertisement waits for the operator. It replaced four tests of whether a 404 could be believed. | |
 | [mirrors-in-gaps](mirrors-in-gaps.md) | Rows name the open gap, so a mirror that takes over inside one commits a removal only with the rest of it. | |
 | [publishing-package](publishing-package.md) | Append-only packs and shared writes let a service save 7,000 advertisements a second, in a folder that can still be copied and shared. | |
 | [publisher-folder-damage](publisher-folder-damage.md) | A pack records where its confirmed records end, which tells damage from an interrupted write. | |

@@ -1,5 +1,7 @@
 # Under `skip-missing`, a cache that ignores queries vouched for a misrouted server
 
+Superseded by [postponed-entries](postponed-entries.md).
+
 Found by a model that did not write the code.
 
 **How it showed.** The server answered 404 to everything for 10 s, and its backlog was skipped for good.

@@ -1,5 +1,7 @@
 # Behind a cache, `skip-missing` dropped a backlog while the server answered 404 to everything
 
+Superseded by [postponed-entries](postponed-entries.md).
+
 Found by a model that did not write the code.
 
 **How it showed.** A server behind nginx was misrouted for 10 s, and all its waiting uploads were skipped for good.

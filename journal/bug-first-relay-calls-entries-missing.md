@@ -1,5 +1,7 @@
 # A relay that came first could have a provider's entries skipped
 
+Superseded by [postponed-entries](postponed-entries.md).
+
 **Found by** a model that did not write the code.
 
 **How it showed.** A stranger relayed a chain before its provider announced it, and so became the primary address. While the provider was down, the relay answered 404 for new entries, and `skip-missing` gave them up.

@@ -1,0 +1,57 @@
+# A 404 only postpones
+
+## The problem
+
+Under `skip-missing`, a 404 was final once it looked trustworthy. Four fixes had each added a test for that: a grace for each block, another block that
+the server must serve past caches, its `Age` header and a POST, and the agreement of every other address. Testers got round all four. A cache that kept one 404 for
+10 s lost five hashes, or a removal (`chains/cached-404-skips-served-block`). A misrouted server that served one new head lost 20 of 20
+(`chains/new-head-vouches-for-server`). A relay that came first sends the same bytes as a publisher with one dead address, so no test can tell those apart.
+
+## The rule
+
+An advertisement whose entries are missing is applied in its place, and its entries become a debt. It is not acknowledged until the debt is paid.
+A removal of its context cancels the debt. An advertisement that is missing itself waits for the operator.
+
+## Attacking it first
+
+The plan was to reuse a refill's debts as they are. On paper that failed in these ways.
+
+| Attack | What would have happened | What was built |
+|---|---|---|
+| A reindex | A refill's debts hide their provider, so one pruned deal would have hidden it for good. | Postponed entries have rows of their own, which hide nothing and outlast a reindex. |
+| A context with no entries yet, and then a reindex | It would have been numbered when paid, and so counted as the newest. | It holds its place in the numbering. |
+| A rebuild | The draft postpones, the live chain is paid and acknowledges, and the swap takes the content away. | No debt is paid during a rebuild. The draft may postpone only what the live provider still lacks. |
+| A revoked publisher | A thief could have left debts, and added content after the revocation. | Each payment checks the publisher's and the signer's rights again. |
+| Quotas | A refill is exempt. With the check added, one debt over the limit would have failed every step that it shared. | Each payment is a step of its own, and a refusal only ends that debt's turn. |
+| Half-served entries | A reindex must bring back the pieces that lookups showed, and no more. | Those pieces are recorded as for any unfinished advertisement. The debt goes on from there, or starts again after a reindex. |
+| Removal and re-adding | A late payment could have filled the new context with the old content. | A debt names the context's life. |
+| `LastAdvertisement` | It counts as an acknowledgement. | It moves at the payment, unless a later advertisement has it already. |
+| The payment is committed, but not visible | `in-progress` behind an acknowledged advertisement breaks the promise of chain order. | The state stays `skipped` until lookups show the entries. |
+| A replacement by the `publisher` package | It takes `waiting` with a `Provider` to mean that the index hides everything, and goes on to remove the old content. | The state is `skipped`, at which it stops. |
+| A replacement's notice | It let one 404 supersede an advertisement whose removal might never come. | That makes a debt too, also for wrong bytes. The state stays `superseded` until the payment. |
+| A million pruned deals | With one back-off for a provider, a new debt waits a day, or has all the others asked for. A timer for each needs a write or memory for each. | See below. |
+
+## Options
+
+- **A new state, `postponed`.** It is the clearer word. But every released reader of statuses would wait for ever at an unknown state, and a refill that is given up
+  already goes from `skipped` to `acknowledged`. The reason says what is going on.
+- **Debts in order of their contexts,** as a refill's are. A removal then deletes them at once, but the young ones cannot be found. They are in order of time instead, and the sweep drops the cancelled ones.
+- **The schedule.** A pass begins from a time, so it is one range of keys. How far back it goes follows from the highest bit in which the clock differs from the last pass.
+  A worker keeps one time for each provider. A new follower, a new address or an operator's order for the provider starts a pass over all.
+  A pass works for half a second and rests as long, so that new advertisements wait little.
+- **Postponing in a rebuild what the operator had skipped.** It was built first, and it applied the metadata and addresses of an advertisement that the operator had given up. Such a skip is repeated, as before.
+- **Rebuilding by itself once a missing advertisement is served.** A rebuild discards other decisions, so only the operator orders one.
+
+## Wrong guesses
+
+- The first schedule let every debt wait between half its age and all of it. Two older scripts, which end an outage after 10 s and look 4 to 7 s later, then found nothing.
+  Every pass now covers the last minute. The test with 1,500 debts bounds the requests for one at 40 on its first day.
+- One timer for any failure looked enough. A server that was down for 2 s then had its first 404 believed, which fails a provider's `Wait` for nothing. The timer notes when the 404s began.
+
+## What it costs
+
+- A pruned chain needs `provider skip --drop-earlier` once. The command takes many IDs, and then touches only chains that wait at a 404.
+- Content that moves to a postponed context is absent from its old context's removal until the payment.
+- A misrouted server now has its backlog shown as `skipped` for a while. So has a refill that may be given up, which used to wait.
+- A restore from a backup does not know that a debt was paid after the backup. It asks again, and `catalog open` does not wait for that.
+- While a pass over very many debts is under way, a new debt waits for its end.
