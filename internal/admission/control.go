@@ -12,6 +12,8 @@ const (
 	minReads, maxReads = 4, 256
 	// slowRead leaves a lookup that was timely in the queue within 40 ms.
 	slowRead = 10 * time.Millisecond
+	// A queue at the disk delays at least one read in slowShare. See journal/uneven-disks.md.
+	slowShare = 4
 )
 
 // A Room is how many requests each asker may have unanswered. It shrinks while requests
@@ -53,9 +55,11 @@ type Depth struct {
 	peak int
 	// idle is a moving average of the time that reads take when few are under way. A disk may be far away, and not busy.
 	idle time.Duration
-	// The period since then has had so many reads and waits for a core.
+	// The period since then has had so many reads and waits for a core. Of the reads, slow took longer than allowed.
 	since        time.Time
 	reads, cores mean
+	slow         int
+	slowest      time.Duration
 }
 
 type mean struct {
@@ -70,21 +74,28 @@ func (m *mean) value() time.Duration { return m.sum / time.Duration(max(m.count,
 func (d *Depth) Waited(wait time.Duration) { d.cores.add(min(wait, 2*Timely)) }
 
 // Read takes the time that one lookup's reads took, and how many were under way.
+// A disk's reads may vary widely without any queue, so no single one says that it has got slower or quicker.
 func (d *Depth) Read(took time.Duration, underWay int, now time.Time) {
-	if d.reads.add(took); underWay <= minReads || took < d.idle { // a disk that has got quicker may never be idle
+	if d.reads.add(took); took > d.allowed() {
+		d.slow++
+	}
+	if underWay <= minReads {
 		d.idle += (took - d.idle) / 8
 	}
-	d.peak = max(d.peak, underWay)
+	d.peak, d.slowest = max(d.peak, underWay), max(d.slowest, took)
 	elapsed := now.Sub(d.since)
 	if elapsed < period {
 		return
 	}
-	slots, allowed := d.Slots()*5/4+1, max(slowRead, d.idle*3/2)+2*d.cores.value()
-	if d.reads.value() > allowed {
+	d.idle = min(d.idle, 2*d.slowest) // a disk that has got quicker may never be idle
+	slots, allowed := d.Slots()*5/4+1, d.allowed()+2*d.cores.value()
+	if d.reads.value() > allowed && d.slow*slowShare >= d.reads.count {
 		slots = min(int(allowed*time.Duration(d.reads.count)/elapsed), d.Slots()) // by Little's law
 	}
 	*d = Depth{added: min(max(slots, minReads), max(2*d.peak, maxReads), d.most()) - maxReads, coreCount: d.coreCount, idle: d.idle, since: now}
 }
+
+func (d *Depth) allowed() time.Duration { return max(slowRead, d.idle*3/2) }
 
 // Slots returns the depth.
 func (d *Depth) Slots() int { return maxReads + d.added }
