@@ -85,8 +85,7 @@ func newLeader(c *Catalog) *leader {
 	}
 	l.rollback = rollback.NewDetector(log, l.nodes, found, rollback.Witnesses{
 		Intact: l.logIsIntact, ArchiveHeard: func() bool { return l.archive.Heard() },
-		ArchiveAgrees:  func() bool { return l.archive.Vouches() && l.rollback.VerifiedAfter(c.archiveState.After) },
-		WorkerExpected: c.workerState.AnyExpected,
+		ArchiveAgrees: func() bool { return l.archive.Vouches() && l.rollback.VerifiedAfter(c.archiveState.After) },
 	})
 	l.leases = lease.NewManager(log, l.nodes, &c.leaseState)
 	l.steps = admission.New(log, l.nodes, c.member, c.cfg.LogBudget, c.cfg.Ledger.Updates, admission.Metrics{

@@ -61,6 +61,7 @@ type cluster struct {
 	calm bool
 	// forgetful holds the last process of each role to lose data, and when it was last seen without it.
 	forgetful map[auth.Role]lapse
+	powerCut  powerCut
 	// caches, unless it is empty, has the sizes that stores pick from.
 	caches []filestore.Options
 	// floods holds the nodes whose merges are behind a flood of repeats, and how those merges end.
@@ -121,7 +122,7 @@ func randomShape(w *world.World) shape {
 
 func newCluster(t *testing.T, w *world.World, s shape) *cluster {
 	c := &cluster{T: t, w: w, shape: s, acknowledged: map[*provider]int{}, forgetful: map[auth.Role]lapse{}}
-	w.Drift, c.copies = 0.04, newCopies()
+	w.Drift, c.copies, c.powerCut.bootedAt = 0.04, newCopies(), map[loop.Addr]time.Duration{}
 	c.bucket = &bucket{w: w, objects: map[string][]byte{}}
 	for n := range 3 {
 		c.providers = append(c.providers, newProvider(n))
@@ -205,6 +206,7 @@ func (m member) Close() error {
 
 func (c *cluster) bootMember(_ int, self loop.Addr) world.Boot {
 	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
+		c.powerCut.bootedAt[self] = c.w.Now()
 		opened, err := catalog.Open(env, catalog.Config{
 			Self: self, Members: c.catalog, FS: fs, Dir: "catalog", Archive: c.memberArchive(env, self), Ledger: cmp.Or[control.Ledger](c.ledgers[self], c.history), Log: log,
 			Format: c.shape.Format, Nodes: c.shape.Nodes, Retention: c.shape.Retention, LogBudget: c.shape.LogBudget, ReplaceAfter: 6 * time.Second, Outlast: c.shape.Outlast,
@@ -228,7 +230,11 @@ func (c *cluster) zone(n int) string {
 func (c *cluster) bootNode(n int, self loop.Addr) world.Boot {
 	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
 		machine := uint64(c.reboots)<<32 | uint64(crc32.ChecksumIEEE([]byte(self)))
-		opened, err := replica.Open(reportingEnv{hangingEnv{env, mount{c.bucket, self}}, func(r replication.Report) { c.noteCopy(self, r) }}, replica.Config{
+		noteReport := func(r replication.Report) {
+			c.noteCopy(self, r)
+			c.powerCut.noteReport(r, c.w.Now())
+		}
+		opened, err := replica.Open(reportingEnv{hangingEnv{env, mount{c.bucket, self}}, noteReport}, replica.Config{
 			Node:      index.Node{Name: fmt.Sprint(auth.Node, n+1), Mesh: string(self), URL: "http://" + string(self), Zone: c.zone(n)},
 			HostLocks: replication.HostLocks{machine, machine},
 			Catalog:   c.catalog, FS: fs, Dir: "node", Archive: c.nodeArchive(env), OpenStore: c.openStore(self), Log: log,
@@ -317,6 +323,7 @@ func (c *cluster) awaitAcknowledged() {
 	c.Helper()
 	c.calm = true
 	c.await("every advertisement to be acknowledged", func() bool {
+		c.trustAfterPowerCut()
 		return !slices.ContainsFunc(c.providers, func(p *provider) bool {
 			return c.acknowledged[p] < len(p.chain) || p.hidden || !c.history.includes(c.published(), p, p.chain[len(p.chain)-1])
 		})
@@ -328,6 +335,7 @@ func (c *cluster) awaitRecovery() {
 	c.Helper()
 	c.awaitAcknowledged()
 	c.await("every node to answer for its shards", func() bool {
+		c.trustAfterPowerCut()
 		return c.allReady() && !slices.ContainsFunc(c.nodes, func(p *world.Process) bool { return !c.answersAll(p) })
 	})
 }

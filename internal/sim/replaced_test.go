@@ -15,9 +15,11 @@ import (
 type replacedCluster struct {
 	*cluster
 	stale, successors []*world.Process
-	// memo is on the first worker's disk.
-	memo control.Memo
+	// memo is on the first worker's disk, and olderMemo was there before the replacement.
+	memo, olderMemo control.Memo
 }
+
+const waitsForMissingNodes = "waiting for the missing nodes"
 
 // keepJoining has the first worker show and store its memo, whenever it runs.
 func (c *replacedCluster) keepJoining() {
@@ -36,7 +38,7 @@ func rollBackAReplacement(t *testing.T, w *world.World) *replacedCluster {
 	c.keepJoining()
 	w.Run(time.Second)
 	group, rollBack := c.nodesOf(1), c.snapshotMembers()
-	c.stale = group[:2]
+	c.stale, c.olderMemo = group[:2], c.memo
 	crash(c.stale...)
 	c.publishChanges()
 	w.Run(time.Second)
@@ -59,10 +61,10 @@ func (c *replacedCluster) expectStopped(reason string) {
 // stopReading keeps readers from failing the test.
 func (c *replacedCluster) stopReading() { c.nodes = c.successors }
 
-func TestReplacedNodesWaitForAWorkerWhichKnowsOfTheirReplacement(t *testing.T) {
+func TestAWorkerThatKnowsOfAReplacementDisputesALogThatLacksIt(t *testing.T) {
 	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
 		c := rollBackAReplacement(t, w)
-		c.expectStopped("waiting for a worker")
+		c.expectStopped(waitsForMissingNodes)
 		start(c.workers[0])
 		c.expectStopped(`worker "w" knows of a shard map`)
 		crash(c.workers[0], c.leader())
@@ -92,28 +94,64 @@ func TestANodeOutsideTheShardMapDisputesALogThatLacksItsPlace(t *testing.T) {
 	})
 }
 
-func TestTwoNodesAndAWorkerAnswerAfterAPowerCut(t *testing.T) {
-	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
-		c := &replacedCluster{cluster: quietCluster(t, w, 3, 0)}
-		c.keepJoining()
-		w.Run(time.Second)
-		crash(c.servers()...)
-		start(slices.Concat(c.members, c.workers, c.nodes[1:])...)
-		w.Run(10 * time.Second)
-		c.expectAnswering(c.nodes[1:]...)
-	})
+func TestReplacedNodesDoNotVouchWhateverAWorkerHasForgotten(t *testing.T) {
+	for _, loss := range []string{"folder lost", "rolled back", "stopped"} {
+		t.Run(loss, func(t *testing.T) {
+			world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
+				c := rollBackAReplacement(t, w)
+				c.memo = control.Memo{}
+				if loss == "rolled back" {
+					c.memo = c.olderMemo
+				}
+				if loss != "stopped" {
+					start(c.workers[0])
+				}
+				c.expectStopped(waitsForMissingNodes)
+			})
+		})
+	}
 }
 
-// Expected to fail: this shows a known issue, and reports when that is gone. The worker has lost its folder. So every disk that the
-// catalog can read is as it would be had the third node died in a power cut, after which the other two must answer.
-func TestKnownIssueNodesThatWereReplacedWhileDownVouchForACatalogRolledBackToThen(t *testing.T) {
+// Every disk that the catalog can read is as it would be had the two nodes been replaced, and the members rolled back.
+func TestAfterAPowerCutTwoNodesAnswerOnceTheThirdOrTheOperatorSpeaks(t *testing.T) {
+	for name, speak := range map[string]func(*replacedCluster){
+		"the third":    func(c *replacedCluster) { start(c.nodes[0]) },
+		"the operator": func(c *replacedCluster) { c.orders = []control.Order{{Trust: true}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
+				c := &replacedCluster{cluster: quietCluster(t, w, 3, 0)}
+				c.stale = c.nodes[1:]
+				c.keepJoining()
+				w.Run(time.Second)
+				crash(c.servers()...)
+				start(slices.Concat(c.members, c.workers, c.stale)...)
+				c.expectStopped(waitsForMissingNodes)
+				speak(c)
+				w.Run(5 * time.Second)
+				c.expectAnswering(c.stale...)
+			})
+		})
+	}
+}
+
+func TestWithANodeMissingNeitherElectionsNorARollingRestartWaitForIt(t *testing.T) {
 	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
-		c := rollBackAReplacement(t, w)
-		c.stopReading()
-		c.memo = control.Memo{}
-		start(c.workers[0])
-		if w.Run(10 * time.Second); !c.answersFromThePast(c.stale[0]) {
-			t.Fatal("the bug is gone: take it off the README's known issues, and have this test expect no wrong answer")
+		c := quietCluster(t, w, 3, 0)
+		left := c.nodes[1:]
+		crash(c.nodes[0])
+		w.Run(5 * time.Second)
+		restart := func(together ...*world.Process) {
+			crash(together...)
+			start(together...)
+			w.Run(8 * time.Second)
+			c.expectAnswering(left...)
+		}
+		restart(c.leader())
+		restart(c.members...)
+		restart(c.leader(), left[0], left[1])
+		for _, p := range slices.Concat(c.members, left) {
+			restart(p)
 		}
 	})
 }

@@ -32,7 +32,6 @@ func readMapNote(r *codec.Reader) mapNote {
 
 // NoteWorker takes the notes that a worker has stored, and returns those that it should. They change only if the log is trusted.
 func (d *Detector) NoteWorker(name string, stored []byte, trusted func() bool) []byte {
-	d.workerHeard = true
 	r, who := codec.NewReader(stored), fmt.Sprintf("worker %q", name)
 	notes := codec.List(r, readMapNote)
 	if r.Close() != nil {
@@ -81,17 +80,16 @@ func (d *Detector) Overrule() {
 	clear(d.outsiders)
 }
 
-// replacementsHeard reports whether any lost replacement of nodes has had its chance to show. A replacement copies from a node
-// of the group, whose data then contradicts the log. So none has happened in a group whose nodes all agree by their own data.
+// replacementsHeard reports whether any lost replacement of nodes would have shown. A replacement copies from a node of the group,
+// whose data then contradicts the log. So none has happened in a group whose nodes all agree by their own data.
+// A worker can only speak against the log: it may have been down at the time, or rolled back with the members.
 func (d *Detector) replacementsHeard(m *index.Map) bool {
-	if d.workerHeard || !d.others.WorkerExpected() || d.others.ArchiveAgrees() {
-		return true
-	}
 	unheard := func(n index.Node) bool {
 		s := d.nodes.Latest(n.Name)
-		return s == nil || d.emptied[storeOf(s)]
+		return s == nil || s.Contradicted || d.emptied[storeOf(s)]
 	}
-	return !EnoughToPublish(m, func(node string) bool { return slices.ContainsFunc(m.Group(m.GroupOf(node)).Nodes, unheard) })
+	mayBeReplaced := func(node string) bool { return slices.ContainsFunc(m.Group(m.GroupOf(node)).Nodes, unheard) }
+	return !EnoughToPublish(m, mayBeReplaced) || d.others.ArchiveAgrees()
 }
 
 func (d *Detector) describeOutsider() string {

@@ -22,8 +22,6 @@ type Witnesses struct {
 	Intact func() bool
 	// ArchiveHeard reports whether any archive has had its chance to contradict the log, and ArchiveAgrees whether it has no entry that the log lacks.
 	ArchiveHeard, ArchiveAgrees func() bool
-	// WorkerExpected reports whether the log lists a worker that ought to be running.
-	WorkerExpected func() bool
 }
 
 // A Detector checks the log of one leader.
@@ -48,8 +46,7 @@ type Detector struct {
 	// outsiders describes the processes that have shown a later shard map. A node has the time until which it counts as running.
 	outsiders map[string]time.Duration
 	// overruled holds those that the operator has spoken against.
-	overruled   map[string]bool
-	workerHeard bool
+	overruled map[string]bool
 	// logged is what was last put in the log, at loggedAt if by this leader.
 	logged   Findings
 	loggedAt index.Position
@@ -146,8 +143,8 @@ func (d *Detector) DescribeWait() string {
 		return "waiting for the archive to show that the catalog has lost nothing, since most members have restarted; until then no node answers"
 	}
 	if enoughToVerify(published, d.witnesses) && !d.replacementsHeard(published) {
-		return "waiting for a worker or the missing nodes to show that the catalog has lost nothing, since most members have restarted; until then no node answers: " +
-			"start them or, if the members' disks were not rolled back or restored, run `hushdex catalog trust`"
+		return "waiting for the missing nodes to show that the catalog has lost nothing, since most members have restarted; until then no node answers: " +
+			"start them with their own data or, if the members' disks were not rolled back or restored, run `hushdex catalog trust`"
 	}
 	if enoughToVerify(published, d.agrees) {
 		return "too few nodes have kept their data to show that the catalog has lost nothing, so no node answers: start the nodes that are down, " +

@@ -22,7 +22,7 @@ func newFixture() fixture {
 	log := logtest.New(2)
 	log.AppendStep()
 	log.AppendStep()
-	return fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{yes, yes, no, no})}
+	return fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{yes, yes, no})}
 }
 
 func yes() bool { return true }
@@ -146,9 +146,9 @@ func TestANodeThatWasRefilledIsNoWitness(t *testing.T) {
 		others   Witnesses
 		verified bool
 	}{
-		"alone":                {Witnesses{no, yes, no, no}, false},
-		"the archive agrees":   {Witnesses{no, yes, yes, no}, true},
-		"the operator says so": {Witnesses{yes, no, no, no}, true},
+		"alone":                {Witnesses{no, yes, no}, false},
+		"the archive agrees":   {Witnesses{no, yes, yes}, true},
+		"the operator says so": {Witnesses{yes, no, no}, true},
 	} {
 		var found Findings
 		log := logtest.New(1, Readers)
@@ -172,7 +172,7 @@ func TestANodeThatWasRefilledIsNoWitness(t *testing.T) {
 
 func TestNodesVerifyTheLogOnlyOnceTheArchiveCouldHaveSpoken(t *testing.T) {
 	log, heard := logtest.New(1), false
-	f := fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{no, func() bool { return heard }, no, no})}
+	f := fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{no, func() bool { return heard }, no})}
 	for _, heard = range []bool{false, true} {
 		for _, node := range []string{"a1", "b1", "c1"} {
 			f.hear(node, nil)
@@ -183,10 +183,10 @@ func TestNodesVerifyTheLogOnlyOnceTheArchiveCouldHaveSpoken(t *testing.T) {
 	}
 }
 
-func TestAWorkerIsAwaitedOnlyIfMissingNodesCouldHaveRenewedEnoughGroups(t *testing.T) {
+func TestMissingNodesAreAwaitedOnlyIfTheyCouldHaveRenewedEnoughGroups(t *testing.T) {
 	for groups, awaited := range map[int]bool{1: true, 2: true, 3: false} {
 		log := logtest.New(groups)
-		f := fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{no, yes, no, yes})}
+		f := fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{no, yes, no})}
 		f.Clock += ReportWait
 		for _, g := range f.Groups() {
 			for _, node := range g.Nodes {
@@ -195,11 +195,15 @@ func TestAWorkerIsAwaitedOnlyIfMissingNodesCouldHaveRenewedEnoughGroups(t *testi
 				}
 			}
 		}
-		if f.Trusted() == awaited {
+		f.NoteWorker("w", nil, f.Trusted)
+		if f.hear("b1", nil); f.Trusted() == awaited {
 			t.Errorf("with %d groups and one node missing, trust is %v", groups, f.Trusted())
 		}
+		if f.hear("a1", func(r *replication.Report) { r.Cluster++ }); f.Trusted() == awaited {
+			t.Errorf("with %d groups and one node on another cluster's folder, trust is %v", groups, f.Trusted())
+		}
 		if f.hear("a1", nil); !f.Trusted() {
-			t.Errorf("%d whole groups wait for a worker", groups)
+			t.Errorf("%d whole groups still wait", groups)
 		}
 	}
 }
@@ -209,12 +213,13 @@ func TestANodeIsAWitnessIfItsOwnDataWasHeard(t *testing.T) {
 	unopened := func(r *replication.Report) { empty(r); r.StoreID = 1 }
 	for name, reports := range map[string][]func(*replication.Report){"it opens late": {unopened, nil}, "it starts over later": {nil, empty, nil}} {
 		log := logtest.New(1)
-		f := fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{no, yes, no, no})}
+		f := fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{no, yes, no})}
 		f.Clock += ReportWait
 		for _, report := range reports {
 			f.hear("a1", report)
 		}
-		if f.hear("b1", nil); !f.Verified() {
+		f.hear("b1", nil)
+		if f.hear("c1", nil); !f.Verified() {
 			t.Errorf("%s: %s", name, f.DescribeWait())
 		}
 	}
@@ -226,7 +231,7 @@ func TestNothingThatAnUnverifiedLogHasFilledVouchesForIt(t *testing.T) {
 	log.OnCommit = found.Commit
 	f := fixture{Log: log}
 	elect := func() {
-		f.Detector = NewDetector(log.Leader, session.NewTable(log.Leader), found, Witnesses{no, yes, no, no})
+		f.Detector = NewDetector(log.Leader, session.NewTable(log.Leader), found, Witnesses{no, yes, no})
 	}
 	elect()
 	f.Clock += ReportWait
@@ -237,14 +242,12 @@ func TestNothingThatAnUnverifiedLogHasFilledVouchesForIt(t *testing.T) {
 	f.Shards.Groups[0].Nodes[0].Name = "a9" // as if its place had been published
 	elect()
 	f.hear("a9", nil)
-	if f.hear("b1", nil); f.Verified() {
+	f.hear("b1", nil)
+	if f.hear("c1", nil); f.Verified() {
 		t.Error("a spare has verified the log")
 	}
 	if f.VerifiedAfter(attachedAfter) || !f.VerifiedAfter(attachedAfter-1) {
 		t.Error("it is not just an older archive that may vouch")
-	}
-	if f.hear("c1", nil); !f.Verified() {
-		t.Error("two nodes with their own data have not")
 	}
 }
 

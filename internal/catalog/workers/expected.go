@@ -98,9 +98,6 @@ func (s *State) Commit(record any) {
 	}
 }
 
-// AnyExpected reports whether some worker ought to be running.
-func (s *State) AnyExpected() bool { return len(s.expected) > 0 }
-
 func (r *Roster) down(name string) bool {
 	return !slices.ContainsFunc(r.workers, func(w joined) bool { return w.Name == name && r.alive(w) })
 }
