@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -29,7 +30,10 @@ func withCatalogAt(ctx context.Context, endpoint *process.Endpoint, run func(con
 	client := control.NewClient(endpoint.Loop, endpoint.Catalog)
 	client.StampOrders("")
 	endpoint.Handle(loop.CatalogProtocol, client.Receive)
-	err := endpoint.Run(ctx, func(ctx context.Context) error { return run(ctx, client) })
+	err := endpoint.Run(ctx, func(ctx context.Context) error {
+		dial.AwaitAny(ctx, dial.Default, endpoint.Catalog)
+		return run(ctx, client)
+	})
 	if errors.Is(err, control.ErrUnavailable) {
 		return endpoint.Explain(err)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
+	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/hushdex/hushdex/internal/platform/proxy"
 	"github.com/hushdex/hushdex/internal/platform/socket"
 )
@@ -23,7 +24,7 @@ type Dialer struct {
 
 // DialerOf returns a dialer that connects as a transport does, or false if a stream would go round the transport's way, such as Tor.
 func DialerOf(transport http.RoundTripper) (Dialer, bool) {
-	d := Dialer{Dial: new(net.Dialer).DialContext, TLS: new(tls.Config)}
+	d := Dialer{Dial: dial.Default.DialContext, TLS: new(tls.Config)}
 	t, ok := transport.(*http.Transport)
 	if !ok || t.DialTLSContext != nil || t.DialTLS != nil || t.Dial != nil && t.DialContext == nil { //nolint:staticcheck // deprecated, and still honoured
 		return d, false

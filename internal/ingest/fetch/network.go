@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ingest/plainhttp"
+	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/hushdex/hushdex/internal/platform/socket"
 )
 
@@ -43,7 +44,7 @@ type Network struct {
 	index   atomic.Pointer[string]
 	timeout time.Duration
 	guard   guard
-	dialer  net.Dialer
+	dialer  dial.Dialer
 	roots   *x509.CertPool // nil means the system's
 	web     *http.Client
 	streams *http.Client // HTTP over libp2p, where a URL's host is a peer ID
@@ -68,7 +69,7 @@ func NewNetwork(opts Options) *Network {
 		n.guard = anywhere
 	}
 	// Control sees the very address about to be connected, after DNS and redirects.
-	n.dialer = net.Dialer{Timeout: n.timeout, Control: func(_, address string, _ syscall.RawConn) error {
+	n.dialer.Dialer = net.Dialer{Timeout: n.timeout, Control: func(_, address string, _ syscall.RawConn) error {
 		to, err := netip.ParseAddrPort(address)
 		if err != nil {
 			return err
@@ -100,10 +101,10 @@ type dialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 type dialError struct{ error }
 
 // transport uses no proxy, which would hide addresses from the guard.
-func (n *Network) transport(dial dialFunc) *http.Transport {
+func (n *Network) transport(connect dialFunc) *http.Transport {
 	return &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := dial(ctx, network, address)
+			conn, err := connect(ctx, network, address)
 			if err != nil {
 				return nil, dialError{err}
 			}
@@ -121,8 +122,8 @@ func (n *Network) transport(dial dialFunc) *http.Transport {
 }
 
 // httpClient returns one for HTTP over TCP.
-func (n *Network) httpClient(dial dialFunc) *http.Client {
-	return newClient(&plainhttp.Transport{Usual: n.transport(dial)})
+func (n *Network) httpClient(connect dialFunc) *http.Client {
+	return newClient(&plainhttp.Transport{Usual: n.transport(connect)})
 }
 
 func newClient(transport http.RoundTripper) *http.Client {

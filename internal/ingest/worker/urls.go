@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/dial"
 )
 
 // IPNI's own reader asks the ingest URLs in turn. One that refuses connections does no harm. One that hangs
@@ -72,7 +73,7 @@ func (w *Worker) rosterEvery(ctx context.Context, period time.Duration) iter.Seq
 
 // tryURLs takes URLs by name, and tries them all at once.
 func tryURLs(ctx context.Context, urls map[string]string, path string, limit time.Duration) *triedURLs {
-	client := &http.Client{Timeout: limit, Transport: &http.Transport{DisableKeepAlives: true}}
+	client := &http.Client{Timeout: limit, Transport: &http.Transport{DialContext: dial.Default.DialContext, DisableKeepAlives: true}}
 	defer client.CloseIdleConnections() // which ends the dials that have outlasted their requests
 	names := slices.Sorted(maps.Keys(urls))
 	hung := make([]bool, len(names))

@@ -25,12 +25,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	sockets "github.com/hushdex/hushdex/internal/platform/socket"
 )
 
 const (
-	// connectTimeout covers dialling and the handshake.
+	// connectTimeout is for dialling, and again for the handshake. A name that takes longer to resolve is there for a later try.
 	connectTimeout = 3 * time.Second
 	// idleTimeout closes a dialled connection that is not used. It bounds how long one can be dead
 	// unnoticed, and swallow the next message. The other end waits twice as long.
@@ -106,7 +107,7 @@ func New(credential *Credential, handle func(loop.Message), log *slog.Logger, re
 		metrics:     newMetrics(reg),
 		atOnce:      rate.NewLimiter(atOnceRate, atOnceBurst),
 		links:       map[route]*link{},
-		dialContext: new(net.Dialer).DialContext,
+		dialContext: dial.Default.DialContext,
 	}
 	m.ctx, m.end = context.WithCancel(context.Background())
 	return m

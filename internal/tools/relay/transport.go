@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/hushdex/hushdex/internal/platform/proxy"
 	"github.com/hushdex/hushdex/internal/stream"
 )
@@ -31,8 +33,7 @@ func (t *Transport) dialer() stream.Dialer {
 // NewTransport returns a pool of connections to an index, which all readers share. It
 // speaks HTTP/1.1, which costs a front less than HTTP/2. A nil config trusts the system's roots.
 func NewTransport(config *tls.Config) *Transport {
-	plain := &net.Dialer{Timeout: dialTimeout}
-	secure := tls.Dialer{NetDialer: plain, Config: config}
+	plain := &dial.Dialer{Dialer: net.Dialer{Timeout: dialTimeout}}
 	through, _ := proxy.FromEnvironment() // which then fails every request
 	var turns sync.Map                    // a channel for each address
 	return &Transport{&http.Transport{
@@ -49,7 +50,7 @@ func NewTransport(config *tls.Config) *Transport {
 				if ohttp.Connected(ctx) { // or a stall would leave a handshake to make for every request that it held up
 					return nil, context.Canceled
 				}
-				return secure.DialContext(ctx, network, addr)
+				return dialTLS(ctx, plain, config, network, addr)
 			case <-ctx.Done():
 				return nil, ctx.Err()
 			}
@@ -57,4 +58,23 @@ func NewTransport(config *tls.Config) *Transport {
 		DisableCompression: true, MaxResponseHeaderBytes: 16 << 10,
 		MaxIdleConnsPerHost: crowded, IdleConnTimeout: time.Minute, ReadBufferSize: chunkSize,
 	}}
+}
+
+// dialTLS is a tls.Dialer's DialContext, which takes only a net.Dialer.
+func dialTLS(ctx context.Context, plain *dial.Dialer, config *tls.Config, network, addr string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	raw, err := plain.DialContext(ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	host, _, _ := net.SplitHostPort(addr) // it has been dialed
+	config = cmp.Or(config, new(tls.Config)).Clone()
+	config.ServerName = cmp.Or(config.ServerName, host)
+	conn := tls.Client(raw, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return conn, nil
 }

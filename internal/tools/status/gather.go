@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -78,6 +79,7 @@ type probes map[loop.Addr]*control.Probe
 // ask probes the members that were not asked yet, all at once.
 func (p probes) ask(ctx context.Context, catalog *control.Client, members []loop.Addr) {
 	members = slices.DeleteFunc(slices.Clone(members), func(addr loop.Addr) bool { _, asked := p[addr]; return asked })
+	dial.AwaitAny(ctx, dial.Default, members)
 	answers := make([]*control.Probe, len(members))
 	var asking sync.WaitGroup
 	for i, addr := range members {
