@@ -107,3 +107,22 @@ func TestATakedown(t *testing.T) {
 	ends(t, 0, "notice 1042 +content deny "+cidOf(hashes[0])+".*drill +catalog open\n.*content allow.*spam +provider deny "+p.id.String(),
 		"catalog", "history", "--dir", c.Dir)
 }
+
+// The takedown must not wait for the folder, but a script must learn that a restore would undo it.
+func TestATakedownThatCannotBeSavedTakesEffectAndFails(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
+	hashes := p.hashes(2)
+	p.add("c", "m", hashes)
+	p.publish()
+	obstacle := filepath.Join(c.Credentials(), "admin", "orders.lock") // Permissions would not stop root.
+	check(os.RemoveAll(obstacle))
+	check(os.Symlink(filepath.Join(t.TempDir(), "missing", "lock"), obstacle))
+	ends(t, 2, "a restore would undo", "content", "deny", cidOf(hashes[0]), "--dir", c.Dir)
+	newReader(t, c.URLs(auth.Node)).expectDenied(hashes[0])
+	ends(t, 2, "a restore would undo", "provider", "deny", p.id.String(), "--dir", c.Dir)
+	ends(t, 2, "a restore would undo", "key", "rotate", "--dir", c.Dir)
+	check(os.Remove(obstacle))
+	ends(t, 0, "keeps this change with --keep", "content", "deny", cidOf(hashes[1]), "--dir", c.Dir)
+}

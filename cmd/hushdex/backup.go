@@ -43,7 +43,7 @@ func noteOutcome(ctx context.Context, cmd *cobra.Command, flags *process.AdminFl
 	return err
 }
 
-// noteOrders follows each change of keys or policy. The change stands even if they cannot be saved.
+// noteOrders follows each change of keys or policy. If they cannot be saved, the change stands, and the command fails once it has done the rest.
 func noteOrders(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, client *control.Client) {
 	const outdated = "No backup has this change yet: run `hushdex catalog backup`."
 	client.StampOrders("")
@@ -64,6 +64,7 @@ func noteOrders(ctx context.Context, cmd *cobra.Command, flags *process.AdminFla
 		return
 	}
 	if saved == "" {
+		cmd.PostRunE = func(*cobra.Command, []string) error { return errors.New("the change is in force, but it is not saved") }
 		cmd.PrintErrf("%s Until then a restore would undo this change, since %s could not be written: %v\n", outdated, flags.OrdersFile(), err)
 		return
 	}
