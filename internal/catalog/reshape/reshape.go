@@ -131,6 +131,9 @@ func (p *Planner) AwaitedNodes() string {
 		return fmt.Sprintf("a group needs three zones, so the nodes (%s) make %d of the first %d groups: start nodes in other zones, "+
 			"or form the groups with `hushdex group add --count N`, which may take --share-zones", placement.DescribeZones(spares), capacity, wanted)
 	}
+	if len(spares) >= p.cfg.Nodes {
+		return "enough nodes are up, and the first groups are being formed"
+	}
 	return fmt.Sprintf("waiting for the first %d nodes; %d have shown up: start the rest, or restart the members with a lower --nodes", p.cfg.Nodes, len(spares))
 }
 

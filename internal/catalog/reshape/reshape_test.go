@@ -47,6 +47,10 @@ func TestTheFirstGroupsWaitForEnoughNodesInThreeZones(t *testing.T) {
 	if _, _, err := f.Plan(control.Order{Balance: true}, 0); !errors.Is(err, ErrNoGroups) {
 		t.Fatalf("an order gives %v", err)
 	}
+	f.nodes.Record("c1", f.Report("c1", f.Head))
+	if reason := f.AwaitedNodes(); strings.Contains(reason, "start") {
+		t.Fatalf("with enough nodes up, status says %q", reason)
+	}
 	if f.run(time.Second, "a1", "b1", "c1"); len(f.Groups()) != 1 {
 		t.Fatal(f.AwaitedNodes())
 	}
