@@ -4,8 +4,9 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/internal/platform/process"
 )
 
 // A cacheSize is the value of --cache-mib, which is 0 unless that is given.
@@ -41,7 +42,7 @@ func (s cacheSize) or(share func(memory uint64) cacheSize) (cacheSize, error) {
 	if s > 0 {
 		return s, nil
 	}
-	memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	memory, err := process.Memory()
 	if err != nil {
 		return 0, fmt.Errorf("cannot tell how much memory there is, so give --cache-mib: %w", err)
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"strconv"
 	"strings"
@@ -24,6 +23,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/store/filestore"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/hushdex/hushdex/internal/platform/diskio"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/process"
@@ -148,7 +148,7 @@ func (f *nodeFlags) run(ctx context.Context) error {
 	local := serve.New(serve.ReplicaOf(shards), p.Queue, p.Metrics)
 	server := front.New(front.Config{
 		Name: p.Name, URL: p.URL, OwnZone: f.ownZone(), Replica: shards, Local: local, Queue: p.Queue, OHTTPSecrets: ohttpSecrets,
-		Dial: new(net.Dialer).DialContext, TLS: p.Credential.LookupTLS(), Metrics: p.Metrics, Log: p.Log,
+		Dial: dial.Default.DialContext, TLS: p.Credential.LookupTLS(), Metrics: p.Metrics, Log: p.Log,
 		Report: func(v replication.Vitals) {
 			v.CertificateExpiry = p.CertificateExpiry()
 			shards.SetVitals(v)
@@ -163,7 +163,7 @@ func (f *nodeFlags) run(ctx context.Context) error {
 		var raising sync.WaitGroup
 		defer raising.Wait()
 		raising.Go(func() { process.RaisePriority(ctx, p.Queue.HasLookups, p.Log) })
-		return process.LimitGarbage(ctx)
+		return process.LimitGarbage(ctx, uint64(cache)<<20)
 	}
 	err = p.Serve(ctx, process.Service{Public: public, MetricsFor: audience, Ready: ready, Work: tune, ClusterVersion: shards.ClusterVersion, Drain: func(ctx context.Context) {
 		p.Loop.Post(shards.Resign)

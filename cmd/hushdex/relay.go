@@ -83,7 +83,7 @@ trust the relay not to put in its own key. It needs no credential or disk.`,
 		} else if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() && !*allowPlain {
 			return fmt.Errorf("--listen %s: %w: give --tls-cert and --tls-key, or --allow-plain-http", *listen, ohttp.ErrPlainHTTP)
 		}
-		go process.LimitGarbage(cmd.Context()) //nolint:errcheck // it cannot fail
+		go process.LimitGarbage(cmd.Context(), 0) //nolint:errcheck // it cannot fail
 		cmd.PrintErrf("Listening on %s://%s\n", scheme, listener.Addr())
 		return web.Serve(cmd.Context(), listener, server, 5*time.Second)
 	}

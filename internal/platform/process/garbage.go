@@ -2,10 +2,13 @@ package process
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 const (
@@ -14,13 +17,25 @@ const (
 	leastPercent = 30
 	// mostPercent spares a small heap a collection every second, each of which walks thousands of connections.
 	mostPercent = 400
+	// Garbage gets one part in garbageShare of the memory that is left. The rest is for the program, the kernel and a heap that grows.
+	garbageShare = 3
 )
+
+// Memory returns the container's limit, or else the machine's memory.
+func Memory() (uint64, error) {
+	return memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+}
 
 // LimitGarbage keeps a large heap from doubling between collections, and lets a small one grow more, until ctx ends. It suits a process whose
 // heap is mostly records and buffers, which cost a collection nothing. It leaves an operator's GOGC alone.
-func LimitGarbage(ctx context.Context) error {
+// offHeap is the memory that the process may use beside its heap.
+func LimitGarbage(ctx context.Context, offHeap uint64) error {
 	if os.Getenv("GOGC") != "" {
 		return nil
+	}
+	room := uint64(math.MaxUint64)
+	if memory, err := Memory(); err == nil {
+		room = memory - min(offHeap, memory)
 	}
 	live, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, 100
 	for ticks := time.Tick(250 * time.Millisecond); ; {
@@ -30,14 +45,15 @@ func LimitGarbage(ctx context.Context) error {
 		case <-ticks:
 		}
 		metrics.Read(live)
-		if next := gcPercent(live[0].Value.Uint64()); next != percent {
+		if next := gcPercent(live[0].Value.Uint64(), room); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
 	}
 }
 
-// gcPercent goes in steps of ten, since each change stops the world.
-func gcPercent(live uint64) int {
-	return int(min(max(10*mostGarbage/max(live, 1)*10, leastPercent), mostPercent))
+// gcPercent takes the room that the heap has in all. It goes in steps of ten, since each change stops the world.
+func gcPercent(live, room uint64) int {
+	garbage := min((room-min(live, room))/garbageShare, mostGarbage)
+	return int(min(max(10*garbage/max(live, 1)*10, leastPercent), mostPercent))
 }
