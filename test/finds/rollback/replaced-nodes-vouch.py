@@ -3,6 +3,7 @@
 
 Trigger: two nodes stop, spares take their places, and more is published. Everything is killed. The members return with their older folders,
 the two old nodes return, and the worker follows 8 s later. MODE=spare: the worker has lost its folder, and one of the spares returns too.
+MODE=alone: the worker has lost its folder, and no spare returns.
 CONTROL=1: the members keep their folders.
 """
 
@@ -31,8 +32,9 @@ def scenario(c: Cluster) -> tuple[bool, str]:
         p.kill()
     for m in [] if CONTROL else c.members:
         m.dir += "-older"
-    if MODE == "spare":
+    if MODE in ("spare", "alone"):
         c.workers[0].wipe()
+    if MODE == "spare":
         spares[0].start()
     for p in c.members + stale:
         p.start()
