@@ -77,6 +77,17 @@ func (c *mixedCluster) expectAwaited(names ...string) {
 	}
 }
 
+// expectAllUnderstood fails the test if any process has logged a message that it could not read.
+func (c *mixedCluster) expectAllUnderstood() {
+	for _, p := range c.Processes {
+		for line := range strings.Lines(string(must(os.ReadFile(p.Log)))) {
+			if strings.Contains(line, "malformed") || strings.Contains(line, "dropped a message") {
+				c.t.Fatalf("%s logged: %s", p.Name, line)
+			}
+		}
+	}
+}
+
 func (c *mixedCluster) awaitRisen() { awaitStatus(c.t, c.Cluster, 0, "Cluster version 7") }
 
 // A workload is a base of content, a stream of advertisements, and readers whose every answer is checked.
@@ -186,6 +197,7 @@ func TestAnUpgradeRollsAndGoesBackUnderLoad(t *testing.T) {
 		c.roll(c.old, shuffled(2, c.except(last))...)
 		w.expectIngestion()
 		awaitStatus(t, c.Cluster, 0, "leader runs an earlier release")
+		c.expectAllUnderstood()
 
 		c.roll(c.new, shuffled(3, c.except())...)
 		c.awaitRisen()
@@ -253,6 +265,10 @@ func TestNewWorkersAndCommandsServeBeforeTheRise(t *testing.T) {
 			}
 		}
 	}
+	if o := run(t, c.old, "content", "deny", cidOf(providers[0].hashes(1)[0]), "--dir", c.Dir); o.code != 0 {
+		t.Fatalf("the last release's command, after this one's: %+v", o)
+	}
+	c.expectAllUnderstood()
 
 	t.Log("without a worker of the last release, an announce waits for the rise")
 	c.roll(c.new, workers[1])
@@ -328,7 +344,7 @@ func TestTheLastReleaseIsTurnedAwayAfterTheRise(t *testing.T) {
 }
 
 func TestWhatTheLastReleaseSavedIsRestored(t *testing.T) {
-	for _, name := range []string{"backup", "archive"} {
+	for _, name := range []string{"backup", "backup with reindex", "archive"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			o, backup := local.Options{Nodes: 3}, filepath.Join(t.TempDir(), "backup")
@@ -337,8 +353,11 @@ func TestWhatTheLastReleaseSavedIsRestored(t *testing.T) {
 			}
 			c := startLastRelease(t, o)
 			source := []string{backup, "--nodes-stopped", "--accept-rollback"}
+			reindex := name == "backup with reindex"
 			if name == "archive" {
 				source = []string{"--archive", o.Archive, "--credentials", c.Credentials()}
+			} else if reindex {
+				source = append(source, "--reindex")
 			}
 			p := newProvider(t, "p", c.URLs(auth.Ingest)[0])
 			before, after := p.hashes(10), p.hashes(10)
@@ -347,14 +366,19 @@ func TestWhatTheLastReleaseSavedIsRestored(t *testing.T) {
 			succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
 			for _, process := range c.Processes {
 				process.Kill()
-				if process.SetBinary(c.new); process.Role == auth.Catalog {
+				if process.SetBinary(c.new); process.Role == auth.Catalog || reindex && process.Role == auth.Node {
 					check(os.RemoveAll(process.Dir))
 				}
 			}
 			succeed(t, slices.Concat([]string{"catalog", "restore", "--dir", c.Role(auth.Catalog)[0].Dir}, source)...)
-			startAll(t, c.Processes...)
+			for _, node := range c.Role(auth.Node) {
+				check(node.Start())
+			}
+			startAll(t, slices.Concat(c.Role(auth.Catalog), c.Role(auth.Ingest))...)
 			p.add("after", "m", after)
-			p.publish()
+			if p.publish(); reindex {
+				succeed(t, "catalog", "open", "--dir", c.Dir)
+			}
 			c.awaitRisen()
 			readerOf(t, c.Cluster).expect(before, p.record("before", "m"))
 			readerOf(t, c.Cluster).expect(after, p.record("after", "m"))

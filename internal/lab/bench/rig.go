@@ -53,6 +53,7 @@ type rig struct {
 	asked     []*local.Process
 	newReader func() (load.Reader, error) // if not the usual
 	browsers  bool
+	redial    bool
 	relay     string           // for the next readers
 	excuse    func(error) bool // see load.Plan
 
@@ -171,7 +172,7 @@ func (r *rig) readerOptions(appShare float64) load.ReaderOptions {
 		find = r.index.cluster.URLs(auth.Node)
 	}
 	return load.ReaderOptions{
-		Protocol: r.reads, Find: find, AppFind: r.index.find, Browsers: r.browsers, Posts: r.Posts,
+		Protocol: r.reads, Find: find, AppFind: r.index.find, Browsers: r.browsers, Redial: r.redial, Posts: r.Posts,
 		Providers: r.index.providers, Candidates: r.Candidates, OnlyGivenURLs: r.asked != nil,
 		Gateways: r.Gateways, Apps: r.Apps, AppShare: appShare, Relay: r.relay, RelayGateways: true, RecordsBytes: r.RecordsMiB << 20,
 	}

@@ -18,6 +18,7 @@ func upgrade(ctx context.Context, r *rig) (float64, error) {
 	if r.OldBinary == "" || r.Dir != "" {
 		return 0, errors.New("give --old-binary, the hushdex of the release to start from, and no --dir, since an upgraded cluster cannot go back")
 	}
+	r.redial = true // A front that stops must close the apps' idle connections.
 	r.prepare = func(p *local.Process) error {
 		p.SetBinary(r.OldBinary)
 		return nil

@@ -47,6 +47,7 @@ type Apps struct {
 	find       string // describes the index
 	relayed    bool
 	browsers   bool
+	redials    bool
 	key        ohttp.KeyConfig // set by Ready if relayed
 	candidates int
 	// keys is the index's estimate of its size. The apps share it, to spare the index 10,000 requests for its layout.
@@ -79,7 +80,7 @@ func NewApps(o ReaderOptions) (*Apps, error) {
 		o.Find = o.AppFind
 	}
 	a := &Apps{
-		find: o.Find[0], browsers: o.Browsers, relayed: o.Relay != "", candidates: cmp.Or(o.Candidates, client.DefaultCandidates), count: cmp.Or(o.Apps, StandardApps),
+		find: o.Find[0], browsers: o.Browsers, redials: o.Redial, relayed: o.Relay != "", candidates: cmp.Or(o.Candidates, client.DefaultCandidates), count: cmp.Or(o.Apps, StandardApps),
 		pool: appPool{jobs: make(chan appJob)}, dialing: make(chan struct{}, dialers),
 	}
 	if a.relayed {
@@ -200,6 +201,15 @@ func (p *app) connect() (err error) {
 	return nil
 }
 
+// reconnect connects again or, if the apps redial and that fails, to the next address.
+func (p *app) reconnect() error {
+	if err := p.connect(); err == nil || !p.redials {
+		return err
+	}
+	p.turn++
+	return p.connect()
+}
+
 func (p *app) disconnect() {
 	if p.conn != nil {
 		p.conn.Close()
@@ -260,7 +270,7 @@ func (p *app) askRelay(x *exchange, query []byte, deadline time.Time) (ohttp.Res
 func (p *app) ask(x *exchange, body []byte, deadline time.Time) (ohttp.Response, error) {
 	idle := time.Since(p.used)
 	response, err := p.roundTrip(x, body, deadline)
-	if (errors.Is(err, errGoneAway) || errors.Is(err, ErrDisconnected) && idle > stale) && p.connect() == nil {
+	if (errors.Is(err, errGoneAway) || errors.Is(err, ErrDisconnected) && (idle > stale || p.redials)) && p.reconnect() == nil {
 		response, err = p.roundTrip(x, body, deadline)
 	}
 	p.used = time.Now()

@@ -58,6 +58,8 @@ type ReaderOptions struct {
 	Apps     int
 	// Browsers makes the apps speak HTTP/2.
 	Browsers bool
+	// Redial has an app whose kept connection is closed send that lookup once more on a new one, as a browser does. The delay counts.
+	Redial bool
 	// AppFind, if set, is where the apps go instead of Find.
 	AppFind []string
 	// RecordsBytes is the client's option of that name, for each gateway.

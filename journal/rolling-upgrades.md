@@ -1,0 +1,57 @@
+# Upgrading one process at a time
+
+## The problem
+
+The last two upgrades stopped the whole cluster, because a changed message meant a new version of the mesh. An upgrade from ab2859b0 had to refuse no lookup, and to be reversible for as long as possible. That release reports no version, and its binary messages refuse trailing bytes.
+
+## The cluster version is the version of the rules
+
+| Option | Verdict |
+|---|---|
+| A new record in the log | An old member halts on a record that it does not know, so it could only be written at the rise. That is when the rules record is written anyway. |
+| **The rules record** | Chosen. Old members already halt on it with a clear message, and backups and archives already refuse a program that is too old. One number also means that a release which changes only a message must start new rules, which costs nothing. |
+
+Nothing about an upgrade can be logged before the rise. So each leader finds out anew. It waits 2 s for reports, and then for every process in the log's lists: members, the shard map, spares, fronts and workers. A process counts only while it reports, since a silent one may be going back.
+
+A front or spare that stops in good order leaves those lists. If it was the last old process, the version would rise just as its new program is first tried. So the leader remembers an old process for a minute. An election in that minute forgets it.
+
+## How a process reports
+
+| Option | Verdict |
+|---|---|
+| A field at the end of a report | ab2859b0 drops the report. |
+| A new kind of message | It logs a warning for each, and the version could get out of step with the report. |
+| A protocol name in the TLS handshake | It names a connection and not a process, does not pass through a follower, and is not simulated. |
+| **A field in the protobuf part that a report and a notice already have** | Chosen. It is the part about panels, which is an odd home. A worker's heartbeat is JSON. |
+
+## Workers before the rise
+
+A new worker's steps are planned for rules 7, so it follows no chain until then. Old workers share chains by the roster, also under an old leader, and must take over its share.
+
+| Option | Verdict |
+|---|---|
+| Stay off the roster, or claim that steps are lost | No worker would then try its URL, and in format ipni nodes would refuse go-libipni's reader. |
+| Claim to yield each chain | A worker that takes over a walk makes the same claim. The tie could go to the new worker for good. |
+| **Claim the worst of failures for each chain** | Chosen. It takes 9 bytes a publisher in each heartbeat. The old `status`, under an old leader, calls it a fault of the worker's network. |
+
+The first two were ruled out by reading the old code, and not run.
+
+Announces and operator commands go in the old encoding whenever they lose nothing by it, and rules 7 accept that. So a client needs no state, and a command that crosses the rise still works. A chain's step or an upkeep step was planned from the table, and is refused under the other rules.
+
+## Trying it everywhere, and going back
+
+A flag that holds the version was rejected: with only new workers nothing is ingested, so the trial would leave out ingestion. One more worker of the old release holds the version, also while it is stopped, and keeps ingesting. The new workers' chains are the one thing that cannot be tried before the rise.
+
+## After the rise
+
+The catalog drops an old node's or front's reports. That one is then as if cut off, which is already known to be safe. The old program has no reply that says "upgrade": the nearest tells the operator to empty the folder. So status and the members' logs say it. A worker gets the reason as a refusal, which its `/ready` shows.
+
+Nodes, fronts and workers also mark their folders. ab2859b0 takes an unknown mark for another role's, prints its name and exits, so the name is the message. The mark is written within 100 ms of hearing of the rise, and nothing waits for it. A new format on disk must still have a version of its own.
+
+## Restores
+
+An exact restore of an old backup or archive is under rules 6, and rises like any cluster. If a process was lost with the catalog, ingestion waits for `catalog raise-version`. Rising at once was rejected, since old nodes may be serving. `--reindex` and `--until` found a new cluster, which starts at 7.
+
+## Measured
+
+MEASURED
