@@ -184,6 +184,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "A worker cannot fetch from publishers that answer the others. hushdex status names it."}
+      - alert: HushdexUpgradeUnfinished
+        expr: max(hushdex_catalog_upgrade_awaited) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The cluster version waits for some process, and ingestion may too. hushdex status names it."}
       - alert: HushdexForbiddenMessages
         expr: increase(hushdex_mesh_dropped_messages_total{reason="forbidden"}[10m]) > 0
         labels: {severity: ticket}

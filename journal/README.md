@@ -200,6 +200,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [testing-relays-and-restores](testing-relays-and-restores.md) | What trying to break sealed streams, `restore --until`, rollback detection and swaps found, and what held. | |
 | [going-back-in-time](going-back-in-time.md) | `restore --until` writes a new archive for a separate cluster, and keeps later takedowns. | |
 | [replacing-credentials](replacing-credentials.md) | Each connection uses the newest set that both ends trust, so two rolling restarts replace the credentials, and pins outlast them. | |
+| [rolling-upgrades](rolling-upgrades.md) | The cluster version is the version of the rules, and rises once every process reports the new program. Until then old workers follow all chains, and any process can go back. | |
 
 ## Lab and measurements
 

@@ -51,7 +51,3 @@ Nodes, fronts and workers also mark their folders. ab2859b0 takes an unknown mar
 ## Restores
 
 An exact restore of an old backup or archive is under rules 6, and rises like any cluster. If a process was lost with the catalog, ingestion waits for `catalog raise-version`. Rising at once was rejected, since old nodes may be serving. `--reindex` and `--until` found a new cluster, which starts at 7.
-
-## Measured
-
-MEASURED

@@ -97,7 +97,8 @@ func (l *leader) answerReport(s *session.Session, decision replication.LeaseDeci
 	l.review()
 	l.replies = append(l.replies, func() {
 		notice := l.rounds.Notice(s)
-		notice.Authoritative, notice.ClusterVersion = l.answering(), l.state.Rules
+		notice.Authoritative = l.answering()
+		notice.ClusterVersion = l.state.Rules
 		notice.Importing = l.state.Imports != "" && !l.outOfDate()
 		l.panels.FillReply(s, &notice)
 		if m := l.state.PublishedMap(); m != nil {
