@@ -12,7 +12,6 @@ import (
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/catalog"
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/index"
@@ -33,7 +32,7 @@ in which its own entry is the address that it advertises.`,
 func init() {
 	set := catalogCommand.Flags()
 	common := process.AddFlags(set, auth.Catalog)
-	cfg := catalog.Config{FS: vfs.Default, Ledger: ledger.New(), AwaitWorker: true}
+	cfg := catalog.Config{FS: vfs.Default, Ledger: newLedger(), AwaitWorker: true}
 	format := set.String("format", string(index.DefaultFormat), "how a new cluster seals its entries: compact or ipni")
 	set.IntVar(&cfg.Nodes, "nodes", placement.GroupSize, "how many nodes a new cluster waits for before it forms groups of three")
 	retention := set.Uint16("log-retention", catalog.DefaultRetention>>20, "`MiB` of log to keep for a node that is behind; past that it copies from its group")

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/catalog"
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/tape"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/store"
@@ -128,7 +128,7 @@ func newCluster(t *testing.T, w *world.World, s shape) *cluster {
 		c.providers = append(c.providers, newProvider(n))
 		c.repeat(s.Pace, func() { c.providers[n].advertise(w) })
 	}
-	c.history, c.ledgers = newHistory(t, ledger.New(), c.providers), map[loop.Addr]control.Ledger{}
+	c.history, c.ledgers = newHistory(t, tape.NewRecorder(), c.providers), map[loop.Addr]control.Ledger{}
 	c.members = c.add(auth.Catalog, s.Members, c.bootMember)
 	for _, p := range c.members {
 		c.catalog, p.Healthy = append(c.catalog, p.Addr), s.Sluggish

@@ -7,6 +7,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // Every member must reach the same outcome from the same step, whichever program
@@ -15,7 +16,7 @@ import (
 //
 // newestVersion is the newest that this program can follow. Raise it with any change to NewestRules or to an
 // outcome, unless no release has it yet. This package follows no other: package rules6 follows the earlier ones.
-const newestVersion = 7
+const newestVersion = version.Program
 
 // A RuleSet is the version of the ledger's logic, and every limit that decides an outcome.
 type RuleSet struct {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/tape"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -33,6 +34,7 @@ type Catalog struct {
 	Acknowledged index.Position
 
 	mu                   sync.Mutex
+	ledger               *tape.Recorder
 	table                memTable
 	committed, published index.Position
 	held                 bool
@@ -64,6 +66,7 @@ func NewUnderFirstRules(t interface{ Cleanup(func()) }, format index.Format) *Ca
 	t.Cleanup(func() { must(db.Close()) })
 	return &Catalog{
 		Sealing:   control.Sealing{Format: format, Secret: [32]byte{1}},
+		ledger:    tape.NewRecorder(),
 		table:     memTable{db: db},
 		workers:   map[string]control.Joining{},
 		providers: map[index.ProviderNumber]index.Provider{},
@@ -78,13 +81,13 @@ func NewUnderFirstRules(t interface{ Cleanup(func()) }, format index.Format) *Ca
 func (c *Catalog) Adopt(rules ledger.RuleSet) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	must(ledger.New().Adopt(&c.table, rules.Encode()))
+	must(c.ledger.Adopt(&c.table, rules.Encode()))
 }
 
 // KeepUp sends the step of upkeep that the ledger asks for, as if all were long published. It reports whether there was one.
 func (c *Catalog) KeepUp() bool {
 	c.mu.Lock()
-	command, _ := ledger.New().Upkeep(&c.table, c.published, !c.ShortOfRoom)
+	command, _ := c.ledger.Upkeep(&c.table, c.published, !c.ShortOfRoom)
 	c.mu.Unlock()
 	if command != nil {
 		ensure(len(Conn{c, auth.Catalog}.apply(control.Step{Command: command}).Reply) == 0, "upkeep is never refused")
@@ -96,7 +99,7 @@ func (c *Catalog) KeepUp() bool {
 func (c *Catalog) Refresh() {
 	for {
 		c.mu.Lock()
-		_, urgent := ledger.New().Upkeep(&c.table, c.published, false)
+		_, urgent := c.ledger.Upkeep(&c.table, c.published, false)
 		c.mu.Unlock()
 		if !urgent || !c.KeepUp() {
 			return
@@ -136,6 +139,7 @@ func (c *Catalog) RangeDeletions() int {
 func (c *Catalog) Reindex() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.ledger.Note(&c.table, tape.Event{Kind: tape.Reindex})
 	must(ledger.ForgetIngested(&c.table))
 	c.emptyNodes()
 }
@@ -186,7 +190,7 @@ func (c Conn) Commit(step control.Step, done func(control.Receipt, error)) {
 func (c Conn) Query(query []byte, done func(control.Answer, error)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	reply, err := ledger.New().Query(&c.table, c.published, cmp.Or(c.Acknowledged, c.published), query)
+	reply, err := c.ledger.Query(&c.table, c.published, cmp.Or(c.Acknowledged, c.published), query)
 	done(control.Answer{Published: c.published, Reply: reply}, err)
 }
 
@@ -220,7 +224,7 @@ func (c Conn) apply(step control.Step) control.Receipt {
 		c.published = c.committed
 	}
 	size, writes := len(step.Command), c.table.writes
-	outcome := ledger.New().Apply(&c.table, c.Sealing, c.committed, c.Role, step)
+	outcome := c.ledger.Apply(&c.table, c.Sealing, c.committed, c.Role, step)
 	c.lastOutcome = outcome
 	if len(outcome.Reply) > 0 {
 		ensure(writes == c.table.writes && outcome.Change.Empty() && len(outcome.Generations) == 0, "a refused step changes nothing")

@@ -9,7 +9,7 @@ import (
 	"io/fs"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/codec"
@@ -50,7 +50,7 @@ func (c *Catalog) Rows() map[string]string {
 func (c *Catalog) Replay(r Recording) error {
 	for i, e := range r.Log {
 		if e.Rules != nil {
-			must(ledger.New().Adopt(&c.table, *e.Rules))
+			must(c.ledger.Adopt(&c.table, *e.Rules))
 			continue
 		}
 		if e.Reindexed != nil {
@@ -76,10 +76,12 @@ func (c *Catalog) Save() (r Recording) {
 
 // Load puts a recording's table in place of the Catalog's own.
 func (c *Catalog) Load(r Recording) {
-	c.table.DeleteRange([]byte{0}, []byte{0xff})
-	for _, row := range r.Rows {
-		c.table.Set(row[0], row[1])
-	}
+	c.Edit(func(t table.Writer) {
+		t.DeleteRange([]byte{0}, []byte{0xff})
+		for _, row := range r.Rows {
+			t.Set(row[0], row[1])
+		}
+	})
 }
 
 // Recorded returns the recording that has a test's name in testdata/recordings.zip. Release f9691e9 has made those, under each version of the rules.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/tape"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 )
 
@@ -67,4 +68,5 @@ func (c *Catalog) Edit(edit func(table.Writer)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	edit(&c.table)
+	c.ledger.Note(&c.table, tape.Event{Kind: tape.Load, Rows: tape.RowsOf(&c.table)})
 }

@@ -1,0 +1,125 @@
+package tape
+
+import (
+	"archive/zip"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// eachReleasedTape gives tapes that release ab2859b0 has recorded or generated, with that release's results.
+func eachReleasedTape(t *testing.T, do func(t *testing.T, events []Event, results []byte)) {
+	archive := must(zip.OpenReader("testdata/ab2859b0.zip"))
+	defer archive.Close()
+	names := must(fs.Glob(archive, "tapes/*"))
+	if len(names) == 0 {
+		t.Fatal("there are no tapes")
+	}
+	for _, name := range names {
+		t.Run(path.Base(name), func(t *testing.T) {
+			do(t, must(ReadFile(archive, name)), must(fs.ReadFile(archive, "results/"+path.Base(name))))
+		})
+	}
+}
+
+// During an upgrade, members of both programs apply one log.
+func TestTheReleasedRulesGiveTheReleasedResults(t *testing.T) {
+	t.Parallel()
+	eachReleasedTape(t, func(t *testing.T, events []Event, results []byte) {
+		if err := NewPlayer().Check(events, results); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestARiseChangesNoProvidersContexts(t *testing.T) {
+	t.Parallel()
+	eachReleasedTape(t, func(t *testing.T, events []Event, _ []byte) {
+		p := NewPlayer()
+		p.PlayAll(events)
+		c := ledger.Client{Catalog: queried(func(query []byte) ([]byte, error) { return ledger.New().Query(p.Table(), 1<<40, 1<<40, query) })}
+		contexts := func() (all [][]ledger.ContextStatus) {
+			for _, provider := range must(c.Providers(t.Context())) {
+				all = append(all, must(c.Contexts(t.Context(), provider.ID, nil)))
+			}
+			return all
+		}
+		before := contexts()
+		must(p.call(Event{Kind: Adopt, Rules: ledger.New().Rules()}))
+		if askListings(c); !reflect.DeepEqual(before, contexts()) {
+			t.Fatalf("they were %+v, and are %+v", before, contexts())
+		}
+	})
+}
+
+// Two members that differed here, as by a map's order, would stop the cluster.
+func TestAnyCommandsHaveOneResultAndARefusalChangesNothing(t *testing.T) {
+	t.Parallel()
+	var steps, refused int
+	for seed := range uint64(20) {
+		events, p := Generate(seed, nil), NewPlayer()
+		if err := NewPlayer().Check(events, NewPlayer().PlayAll(events)); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+		for i, e := range events {
+			outcome, _ := p.call(e)
+			if changes := p.table.takeChanges(); e.Kind != Step {
+				continue
+			} else if steps++; len(outcome.Reply) > 0 {
+				if refused++; len(changes) > 0 || !outcome.Change.Empty() {
+					t.Errorf("seed %d: event %d is refused, and has an effect", seed, i)
+				}
+			}
+		}
+	}
+	if refused == 0 || refused > steps/2 {
+		t.Errorf("%d of %d steps are refused, so the generator no longer fits the ledger", refused, steps)
+	}
+}
+
+func TestARecordedTapeShowsEachKindOfDifference(t *testing.T) {
+	dir := t.TempDir()
+	t.Setenv("LEDGER_TAPES", dir)
+	r, rows, sealing := NewRecorder(), newWatchedTable(nil), control.Sealing{Format: index.Compact}
+	note := func(text string) control.Step {
+		return control.Step{Command: ledger.EncodeLogged(ledger.Logged{Command: &ledger.Note{Text: text}})}
+	}
+	if err := r.Adopt(rows, r.Rules()); err != nil {
+		t.Fatal(err)
+	}
+	r.Apply(rows, sealing, 1, auth.Admin, note("a"))
+	events, p := must(ReadFile(os.DirFS(dir), path.Base(r.file.name))), NewPlayer()
+	results := p.PlayAll(events)
+	if !reflect.DeepEqual(p.table.rows, rows.rows) {
+		t.Fatal("the tape leads to another table")
+	}
+	const step, query = 2, 3
+	for part, change := range map[string]func(e []Event){
+		"outcome":      func(e []Event) { e[step].Role = auth.Ingest },
+		"table writes": func(e []Event) { e[step].Step = note("b") },
+		"reply":        func(e []Event) { e[query].Query = nil },
+	} {
+		changed := slices.Clone(events)
+		change(changed)
+		if err := NewPlayer().Check(changed, results); !strings.HasSuffix(fmt.Sprint(err), part) {
+			t.Errorf("with another %s, the check says %v", part, err)
+		}
+	}
+}
