@@ -68,7 +68,7 @@ func (g *generator) advance(publisher peer.ID, scope ledger.Scope) ledger.Publis
 	} else {
 		g.addOps(p, g.backlog(p))
 	}
-	if g.rarely() || g.rarely() {
+	if g.IntN(g.rarity) < 2 {
 		g.reportTrouble(p)
 	}
 	p.client.Send(g.now(), &p.Advance, p.runs...)
