@@ -38,14 +38,15 @@ The plan was to reuse a refill's debts as they are. On paper that failed in thes
 - **Debts in order of their contexts,** as a refill's are. A removal then deletes them at once, but the young ones cannot be found. They are in order of time instead, and the sweep drops the cancelled ones.
 - **The schedule.** A pass begins from a time, so it is one range of keys. How far back it goes follows from the highest bit in which the clock differs from the last pass.
   A worker keeps one time for each provider. A new follower, a new address or an operator's order for the provider starts a pass over all.
-  A pass works for half a second and rests as long, so that new advertisements wait little.
+  Passes work for half a second and rest as long, so that new advertisements wait little.
 - **Postponing in a rebuild what the operator had skipped.** It was built first, and it applied the metadata and addresses of an advertisement that the operator had given up. Such a skip is repeated, as before.
 - **Rebuilding by itself once a missing advertisement is served.** A rebuild discards other decisions, so only the operator orders one.
 
 ## Wrong guesses
 
 - The first schedule let every debt wait between half its age and all of it. Two older scripts, which end an outage after 10 s and look 4 to 7 s later, then found nothing.
-  Every pass now covers the last minute. The test with 1,500 debts bounds the requests for one at 40 on its first day.
+  The last minute's debts are now asked for in every turn. The test with 1,500 debts bounds the requests for one at 40 on its first day.
+- With one pass at a time, 500 old debts that failed kept a new one waiting. The last minute has a pass of its own.
 - One timer for any failure looked enough. A server that was down for 2 s then had its first 404 believed, which fails a provider's `Wait` for nothing. The timer notes when the 404s began.
 
 ## What it costs
@@ -54,4 +55,5 @@ The plan was to reuse a refill's debts as they are. On paper that failed in thes
 - Content that moves to a postponed context is absent from its old context's removal until the payment.
 - A misrouted server now has its backlog shown as `skipped` for a while. So has a refill that may be given up, which used to wait.
 - A restore from a backup does not know that a debt was paid after the backup. It asks again, and `catalog open` does not wait for that.
-- While a pass over very many debts is under way, a new debt waits for its end.
+- A debt that is over a minute old waits for the end of any pass over all, which takes hours for millions.
+- An old debt whose server needs over 10 s for every answer is paid only if it is asked for twice within 9 minutes, as by two runs of `provider reset`.

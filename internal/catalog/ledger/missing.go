@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"context"
 	"slices"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -45,10 +44,14 @@ func (s *state) skippedLive(ad *Ad) bool {
 	return skipped && !applied
 }
 
-// postponedLive is skippedLive for an advertisement whose postponed entries have not come.
-func (s *state) postponedLive(ad *Ad) bool {
-	row, applied := s.live.applied(ad.CID)
-	return s.rebuild != nil && applied && row.Postponed && row.Superseded != ""
+// mayPostpone reports whether a chain may go on without ad's entries. A rebuild also may if the live provider's are postponed still.
+func (s *state) mayPostpone(publisher peer.ID, ad *Ad) bool {
+	if s.rebuild != nil {
+		if row, applied := s.live.applied(ad.CID); applied && row.Postponed && row.Superseded != "" {
+			return true
+		}
+	}
+	return s.skipsMissing(publisher, ad.Provider)
 }
 
 // setOnMissing needs no fence, since each op that relies on the order is checked against it.
@@ -79,9 +82,3 @@ func (x *tx) setOnMissing(id peer.ID, order OnMissing) *Refusal {
 type yesOrNo bool
 
 func (b *yesOrNo) code(c *coder) { c.flag((*bool)(b)) }
-
-// SkipsMissing reports whether publisher's chain may postpone the missing entries of provider.
-func (c Client) SkipsMissing(ctx context.Context, publisher, provider peer.ID) (bool, error) {
-	skips, err := askOne[yesOrNo](ctx, c, &query{Kind: missingQuery, Peer: publisher, Ads: Ads{{Provider: provider}}})
-	return bool(skips), err
-}

@@ -159,7 +159,7 @@ func (a *Advance) checkOp(x *tx, op *Op) (reason string, _ *Refusal) {
 	due, reason := x.decide(a.Publisher, ad, a.Open)
 	switch {
 	case op.Action == SkipMissing && !x.skippedLive(ad) && (!op.Continues || x.reading(a.Publisher).Partial.Ad != ad.CID),
-		op.Action == Postpone && !op.Noticed && !x.skipsMissing(a.Publisher, ad.Provider) && !x.postponedLive(ad):
+		op.Action == Postpone && !op.Noticed && !x.mayPostpone(a.Publisher, ad):
 		return "", refuse(Outdated, "the order to skip advertisement %s was withdrawn meanwhile", ad.CID)
 	case op.Action.Changes() && x.provider(ad.Provider).Refill.emptied():
 		return "", refuse(Outdated, "the entries of provider %s are being dropped", ad.Provider)

@@ -26,7 +26,7 @@ const (
 	waypointsQuery
 	shownQuery
 	contextsQuery
-	missingQuery
+	_ // rules 6 had a query here
 	silentQuery
 	denialsQuery
 	denialCountQuery
@@ -158,10 +158,6 @@ func (Ledger) Query(t table.Reader, published, acknowledged index.Position, data
 		p.fill(s, key(policySpace), q.After, func(id string) { p.add(&Rule{peer.ID(id), *s.policy(peer.ID(id))}) })
 	case contextsQuery:
 		p.listContexts(s, q.Peer, q.After)
-	case missingQuery:
-		for _, ad := range q.Ads {
-			p.add(new(yesOrNo(s.skipsMissing(q.Peer, ad.Provider))))
-		}
 	case gapsQuery:
 		p.add(new(yesOrNo(s.gapsAreOver(q.Peer))))
 	case leftOutQuery:

@@ -31,8 +31,10 @@ type Verdict struct {
 	Stored bool
 	// Continued means that it is applied, and that some chain has gone on from it.
 	Continued bool
-	// Live tells a rebuild that a live chain has applied it, Skipped that one has given it up instead, and Postponed that one lacks its entries.
-	Live, Skipped, Postponed bool
+	// Live tells a rebuild that a live chain has applied it, and Skipped that one has given it up instead.
+	Live, Skipped bool
+	// MayPostpone means that the chain may go on without its entries, if they are missing.
+	MayPostpone bool
 	// InDraft tells a rebuild that it has read that far, on any chain. It is set only if nothing but the CID was given.
 	InDraft bool
 	// Gap is the End of the gap that chain By was in after it, or 0. It is not known for a provider that this chain does not speak for.
@@ -74,7 +76,7 @@ func (v *Verdict) code(c *coder) {
 	c.flag(&v.MayFollowLeftOut)
 	c.flag(&v.Unsound)
 	if c.has(seventhEncoding) {
-		c.flag(&v.Postponed)
+		c.flag(&v.MayPostpone)
 	}
 }
 
@@ -123,11 +125,11 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 	}
 	if ad.Entries.Defined() || ad.Remove {
 		c := s.context(s.provider(ad.Provider).Number, ad.ContextID)
-		v.Stamp, v.Stored = c.Stamp, c.life() != 0
+		v.Stamp, v.Stored, v.MayPostpone = c.Stamp, c.life() != 0, s.mayPostpone(publisher, ad)
 	}
 	if s.rebuild != nil {
 		live, found := s.live.row(ad.CID)
-		v.Live, v.Skipped, v.Postponed = found && live.Superseded == "", s.skippedLive(ad), s.postponedLive(ad)
+		v.Live, v.Skipped = found && live.Superseded == "", s.skippedLive(ad)
 	}
 	return v
 }

@@ -24,8 +24,8 @@ type job struct {
 	place uint32
 	// stamp is the context's, by the verdict.
 	stamp ledger.Token
-	// live is whether a rebuild reads it, and a live chain has applied it. skipped and postponed are as in the verdict.
-	live, skipped, postponed bool
+	// live is whether a rebuild reads it, and a live chain has applied it. skipped and mayPostpone are as in the verdict.
+	live, skipped, mayPostpone bool
 	// theirs is set if another chain has applied it, and the ledger tells of that chain's gap.
 	theirs theirGap
 	// The next piece to use is the one at cursor, less its first used hashes.
@@ -272,7 +272,7 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 			continue
 		}
 		j := &job{op: ledger.Op{Action: verdicts[i].Action, Ad: ad}, context: keyOf(&ad), place: a.placed, stamp: verdicts[i].Stamp, live: verdicts[i].Live, skipped: verdicts[i].Skipped}
-		j.theirs, j.postponed = a.gapOf(verdicts[i]), verdicts[i].Postponed
+		j.theirs, j.mayPostpone = a.gapOf(verdicts[i]), verdicts[i].MayPostpone
 		a.jobs = append(a.jobs, j)
 		if j.op.Action == ledger.Supersede {
 			j.op.Reason = "its context was removed, before an earlier release dropped its provider's content"

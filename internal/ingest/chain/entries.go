@@ -19,7 +19,7 @@ func (a *applier) open(j *job) error {
 		return blockedAt(j.op.Ad.CID, "sealing advertisement %s: %w", j.op.Ad.CID, err)
 	}
 	d, effort := &download{sealer: sealer}, fetch.Retry
-	if j.op.Action == ledger.Refill && a.givingUp {
+	if j.op.Action == ledger.Refill && a.givingUp && j.op.Debt == "" {
 		effort = fetch.Once
 	} else if j.op.Action != ledger.Refill && (a.givingUp || a.lasted(a.failedEntries.since)) {
 		// A publisher that has dropped one context's entries has often dropped thousands.
@@ -159,19 +159,16 @@ func (a *applier) failed(j *job, p *piece) error {
 			return err
 		}
 	}
-	return blockedAt(ad, "fetching the entries of advertisement %s: %w", ad, a.withCure(err, j.op.Ad.Provider))
+	if errors.Is(err, fetch.ErrMissing) && !j.mayPostpone && !a.rebuilds() {
+		err = fmt.Errorf("%w; if the publisher means that it is to be skipped, as Boost and Curio do, the operator can run `hushdex provider skip-missing %s`", err, j.op.Ad.Provider)
+	}
+	return blockedAt(ad, "fetching the entries of advertisement %s: %w", ad, err)
 }
 
 // goOnWithout supersedes j, or else postpones its entries, if it may do either.
 func (a *applier) goOnWithout(j *job, why error) (done bool, err error) {
-	var postpones bool
 	// A publisher that lacks one block often lacks thousands, so only the first gets time to come.
-	if errors.Is(why, fetch.ErrMissing) && (a.postponedNow || a.lasted(a.failedEntries.missingSince)) {
-		if postpones, err = a.skipsMissing(j.op.Ad.Provider); err != nil {
-			return false, err
-		}
-		postpones = postpones || j.skipped || j.postponed
-	}
+	postpones := (j.mayPostpone || j.skipped) && errors.Is(why, fetch.ErrMissing) && (a.postponedNow || a.lasted(a.failedEntries.missingSince))
 	if done, err := a.supersede(j, why, postpones); done || err != nil || !postpones {
 		return done, err
 	}

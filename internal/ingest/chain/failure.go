@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ipfs/go-cid"
-	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
@@ -43,28 +42,6 @@ func (f *failure) clear(ad cid.Cid) {
 // lasted reports whether a time, which may be zero for none, was failureGrace ago when this round began.
 func (r *round) lasted(since time.Time) bool {
 	return !since.IsZero() && r.began.Sub(since) >= failureGrace
-}
-
-// skipsMissing reports whether the operator has ordered to postpone the missing entries of provider.
-func (r *round) skipsMissing(provider peer.ID) (bool, error) {
-	if skips, ok := r.skips[provider]; ok {
-		return skips, nil
-	}
-	skips, err := r.Ledger.SkipsMissing(r.ctx, r.Publisher, provider)
-	if err == nil {
-		r.skips[provider] = skips
-	}
-	return skips, err
-}
-
-// withCure adds to the reason for a wait at a provider's entries the order that would end it.
-func (r *round) withCure(err error, provider peer.ID) error {
-	if !errors.Is(err, fetch.ErrMissing) || r.rebuilds() {
-		return err
-	} else if skips, failed := r.skipsMissing(provider); skips || failed != nil {
-		return err
-	}
-	return fmt.Errorf("%w; if the publisher means that it is to be skipped, as Boost and Curio do, the operator can run `hushdex provider skip-missing %s`", err, provider)
 }
 
 // blockedInWalk returns why a walk waits at an advertisement. Only that one leads to those before it, so none but the operator may skip it.

@@ -168,7 +168,9 @@ type Follower struct {
 	// repeatedHead is the last expected head that turned out to be an old one.
 	repeatedHead cid.Cid
 	refilling    refilling
-	postponed    map[peer.ID]*postponedPass
+	postponed    map[peer.ID]*postponedPasses
+	// postponedRest is until when those rest, however busy the chain is.
+	postponedRest time.Time
 	// sides are the followers of the publisher's open lists and rebuilds. The fields after sidesMade belong to such a one.
 	sides     map[ledger.Scope]*Follower
 	sidesMade uint64
@@ -207,7 +209,7 @@ type Follower struct {
 
 // New returns a Follower, which must be closed.
 func New(cfg Config) *Follower {
-	f := &Follower{Config: cfg, turn: turn{turns: cfg.Turns}, sides: map[ledger.Scope]*Follower{}}
+	f := &Follower{Config: cfg, turn: turn{turns: cfg.Turns}, sides: map[ledger.Scope]*Follower{}, postponed: map[peer.ID]*postponedPasses{}}
 	switch {
 	case cfg.Shortcuts == nil:
 	case cfg.Ledger.Scope != ledger.Scope{}:
@@ -235,7 +237,8 @@ func (f *Follower) startOver() {
 	f.backlog.clear()
 	f.dropWalk()
 	f.dropAside()
-	f.refilling, f.postponed, f.list, f.firstStretch = refilling{}, nil, listReader{}, 0
+	f.refilling, f.list, f.firstStretch = refilling{}, listReader{}, 0
+	clear(f.postponed)
 }
 
 // firstRetry is the least wait after a failure. Later ones are a quarter of the time since the chain last advanced.

@@ -12,71 +12,70 @@ import (
 )
 
 // Postponed entries are asked for until they come. A provider may have millions that never will, so each waits about as long as it has been
-// missing. That takes no timer for each: one pass in every 2^n seconds goes 2^(n+1) seconds further back than youngDebts.
+// missing. That takes no timer for each: one pass in every 2^n seconds covers those of the last 2^(n+1).
 
 const (
+	// youngBits makes 2^6 s the age up to which a debt has passes of its own, which wait for no long one. Most that ever come are only a little late.
+	youngBits = 6
 	// fullPassBits makes a pass over all debts due every 2^16 s, which is 18 hours.
 	fullPassBits = 16
-	// youngDebts is the age up to which every pass covers a debt. Most that ever come are only a little late.
-	youngDebts = time.Minute
-	// postponedTurn is how long a round goes on with a pass, and then how long it rests. A new advertisement may wait for that.
+	// postponedTurn is how long a round goes on with passes, and then how long it rests. A new advertisement may wait for that.
 	postponedTurn = 500 * time.Millisecond
 )
 
-// A postponedPass goes through one provider's postponed entries, from some age on. It is under way while it has a bookmark.
-type postponedPass struct {
-	pass
-	began time.Time
-	// addrs were in use when it began.
-	addrs []string
+// postponedPasses go through one provider's postponed entries. One is under way while it has a bookmark.
+type postponedPasses struct {
+	young, old pass
+	// oldBegan is when the last old pass began, and addrs were then in use.
+	oldBegan time.Time
+	addrs    []string
 }
 
-// begin starts the pass that is due, if any. The first covers all debts, as does the first at another address.
-func (p *postponedPass) begin(now time.Time, addrs []string, offset int64) {
-	level := bits.Len64(uint64(now.Unix()+offset) ^ uint64(p.began.Unix()+offset))
-	switch {
-	case level > fullPassBits || !slices.Equal(addrs, p.addrs):
-		p.pass = pass{bookmark: ledger.PostponedSince(time.Time{})}
-	case level > 0:
-		p.pass = pass{bookmark: ledger.PostponedSince(now.Add(-youngDebts - time.Second<<level))}
-	default:
-		return
+// begin starts the passes that are due. The first covers all debts, as does the first at another address.
+func (p *postponedPasses) begin(now time.Time, addrs []string, offset int64) {
+	p.young.bookmark = cmp.Or(p.young.bookmark, ledger.PostponedSince(now.Add(-time.Second<<youngBits)))
+	level := bits.Len64(uint64(now.Unix()+offset) ^ uint64(p.oldBegan.Unix()+offset))
+	var since time.Time
+	if level <= fullPassBits && slices.Equal(addrs, p.addrs) {
+		since = now.Add(-time.Second << level)
 	}
-	p.began, p.addrs = now, addrs
+	if p.old.bookmark == "" && (level > youngBits || since.IsZero()) {
+		p.old, p.oldBegan, p.addrs = pass{bookmark: ledger.PostponedSince(since)}, now, addrs
+	}
 }
 
-// askForPostponed takes each provider's pass further. Nothing waits for those, so it returns only failures of the catalog.
+// askForPostponed takes each provider's passes further. Nothing waits for those, so it returns only failures of the catalog.
 func (r *round) askForPostponed() error {
-	if r.postponedNow { // which r.chain does not know yet
-		r.askAgainIn(time.Second)
-	}
-	if r.postponed == nil {
-		r.postponed = map[peer.ID]*postponedPass{}
+	if r.postponedNow || r.began.Before(r.postponedRest) { // r.chain does not know the new ones yet
+		r.askAgainIn(0)
+		return nil
 	}
 	for _, d := range r.chain.Postponers {
-		p, now := cmp.Or(r.postponed[d.Provider], &postponedPass{}), r.Runtime.Now()
-		if r.postponed[d.Provider] = p; p.bookmark == "" {
-			inUse, _ := r.Source.Addrs()
-			p.begin(now, inUse, int64(uint16(r.Session))) // or all workers' long passes would come at once
-		}
+		p, now := cmp.Or(r.postponed[d.Provider], &postponedPasses{}), r.Runtime.Now()
+		r.postponed[d.Provider] = p
+		inUse, _ := r.Source.Addrs()
+		p.begin(now, inUse, int64(uint16(r.Session))) // or all workers' long passes would come at once
 		r.askAgainIn(now.Sub(d.Newest).Abs() / 4)
-		if err := r.continuePass(d.Provider, p, now.Add(postponedTurn/time.Duration(len(r.chain.Postponers)))); err != nil {
-			return err
+		for _, one := range []*pass{&p.young, &p.old} {
+			if err := r.continuePass(d.Provider, one, postponedTurn/time.Duration(2*len(r.chain.Postponers))); err != nil {
+				return err
+			}
 		}
+		r.postponedRest = r.Runtime.Now().Add(postponedTurn)
 	}
 	return nil
 }
 
-func (r *round) continuePass(provider peer.ID, p *postponedPass, until time.Time) error {
-	for p.bookmark != "" {
-		more, err := r.refillPage(provider, &p.pass, until)
-		switch {
+func (r *round) continuePass(provider peer.ID, p *pass, turn time.Duration) error {
+	for until := r.Runtime.Now().Add(turn); p.bookmark != ""; {
+		switch more, err := r.refillPage(provider, p, until); {
 		case isUnfilled(err): // the publisher is failing
+			r.askAgainIn(refillTurn)
 			return nil
 		case err != nil:
 			return err
 		case !more:
-			p.bookmark = ""
+			*p = pass{}
 		case r.Runtime.Now().After(until):
 			r.askAgainIn(0)
 			return nil

@@ -249,3 +249,20 @@ func TestOneOrderFreesManyPrunedChainsAndNoOthers(t *testing.T) {
 	}
 	w.wantShown(0, 1, 2, 12, 13)
 }
+
+func TestOldPostponedEntriesThatFailHoldUpNoNewOnes(t *testing.T) {
+	p := skippingPublisher(t)
+	for n := 1; n <= 500; n++ {
+		p.add(fmt.Sprint(n), "m", n)
+		p.failing[p.link([]int{n})] = fetch.ErrMissing
+	}
+	p.followFor(time.Hour)
+	for link := range p.failing {
+		p.failing[link] = fetch.ErrUnreachable
+	}
+	p.restart()
+	young := p.postpone(p.adding("young", "m", -1))
+	delete(p.failing, p.link([]int{-1}))
+	p.followFor(3 * time.Second)
+	p.wantState(ledger.Acknowledged, young)
+}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ipfs/go-cid"
-	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
@@ -83,8 +82,6 @@ type round struct {
 	awaitsAnnounced bool
 	// unfollowed says why the head that was served has had no effect, or is empty.
 	unfollowed string
-	// skips holds the standing orders that this round has asked for, by provider.
-	skips map[peer.ID]bool
 	// repeats belongs to the task of the oldest step that is not yet sent.
 	repeats repeatFilter
 	// settled is whether the last step sent said all that there is to say.
@@ -93,7 +90,7 @@ type round struct {
 
 func (f *Follower) newRound(ctx context.Context) *round {
 	ctx, cancel := context.WithCancel(ctx)
-	return &round{Follower: f, ctx: ctx, cancel: cancel, began: f.Runtime.Now(), nextAsk: f.Timing.Poll, skips: map[peer.ID]bool{}, repeats: repeatFilter{files: f.Keys}}
+	return &round{Follower: f, ctx: ctx, cancel: cancel, began: f.Runtime.Now(), nextAsk: f.Timing.Poll, repeats: repeatFilter{files: f.Keys}}
 }
 
 // run loads the state of the follower's reading, calls read, and puts on the record how that has ended.

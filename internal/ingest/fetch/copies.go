@@ -66,12 +66,3 @@ func (c *Client) keepCopies(head cid.Cid) {
 		c.copies = append(c.copies, a)
 	}
 }
-
-// retireSilent needs c.mu. It is for a new head, which shows that the publisher does not need the addresses that have long been silent.
-func (c *Client) retireSilent() {
-	for _, a := range c.candidates {
-		if a.silentFor >= timeoutsToSettle*c.network.timeout {
-			a.heads, c.copies = nil, slices.DeleteFunc(c.copies, func(b *candidate) bool { return b == a })
-		}
-	}
-}

@@ -32,8 +32,6 @@ type standing struct {
 	heads []cid.Cid
 	// silentSince is when it began to fail to serve one. It is zero if it did not fail last time.
 	silentSince time.Time
-	// silentFor is how long after that it last failed.
-	silentFor time.Duration
 	// cached is why its last head may have come from a cache, or nil.
 	cached error
 	// cachedEarlier is whether that head was as for ErrCachedEarlier.
@@ -135,11 +133,10 @@ func (c *Client) noteHead(a *candidate, head cid.Cid) {
 		if a.silentSince.IsZero() {
 			a.silentSince = time.Now()
 		}
-		a.silentFor = time.Since(a.silentSince)
 		return
 	}
 	kept := slices.DeleteFunc(a.heads, func(h cid.Cid) bool { return h == head || h != c.walked && h != c.followed })
-	a.heads, a.silentSince, a.silentFor = append(kept, head), time.Time{}, 0
+	a.heads, a.silentSince = append(kept, head), time.Time{}
 	c.listing.apply(a)
 	if len(c.inUse) == 0 {
 		c.inUse = []*candidate{a}
@@ -178,9 +175,6 @@ func (c *Client) Follow(head cid.Cid, isNew bool) {
 	defer c.mu.Unlock()
 	defer c.askNewAddrs()
 	defer c.keepCopies(head)
-	if isNew {
-		c.retireSilent()
-	}
 	a := c.source(head)
 	if i := slices.IndexFunc(c.candidates, func(b *candidate) bool { return b.named && b.serves(head) }); i >= 0 && !a.vouched() {
 		a = c.candidates[i] // the first address to serve a head may have been a stranger's relay
@@ -231,7 +225,7 @@ func (c *Client) speaks(a *candidate) bool {
 	return (a.vouched() || a == c.home()) && (!c.pursued.Defined() || a.served(c.pursued))
 }
 
-// hasServed needs c.mu. It reports whether a has served a head, to this worker or another, and has not been retired since.
+// hasServed needs c.mu. It reports whether a has served a head, to this worker or another.
 func (c *Client) hasServed(a *candidate) bool {
 	return len(a.heads) > 0 || slices.Contains(c.copies, a) || slices.Contains(c.inUse, a)
 }
