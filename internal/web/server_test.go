@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -204,6 +205,8 @@ func (f task) Run(*admission.Pass) time.Duration                           { f()
 func (task) Refuse(*admission.Pass, admission.Resource, admission.Verdict) {}
 
 func TestAConnectedReaderGoesBeforeAStormOfHandshakes(t *testing.T) {
+	// With several workers, the others would go on while the kernel kept the reader's from its core.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		var signed, signedFirst atomic.Int32
 		s := start(t, Config{Handler: func(r *Request) {
