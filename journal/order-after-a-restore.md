@@ -40,7 +40,7 @@ The rule was attacked on paper before it was built. Each mend has a test in `int
 | A permission that the restore lost is given again after the opening | The provider had one publisher at the opening, so it was not guarded. | `allow-publisher` guards it if that chain is known from before the restore. So does a worker's late note. `--until` guards every provider that the later log gives a publisher. |
 | A service for many providers | One `accept` would have ordered providers that the operator never looked at. | An acceptance is for the provider that the status names. |
 | An advertisement that is also in doubt after a skip | A chain kept one acceptance, so each would have overwritten the other for ever. | This one has its own field. |
-| `reset --forget` reads a waiting chain first | A rebuild stops at the live cursor, so it would have read none of it. And a rebuild that was ordered for another reason, as `catalog open` may advise, would have declared that chain older. | It reads up to the followed head, and the swap needs `--accept`. A later `provider accept` takes the chain from the front again. |
+| `reset --forget` reads a waiting chain first | A rebuild stops at the live cursor, so it would have read none of it. And a rebuild that was ordered for another reason, as `catalog open` may advise, would have declared that chain older. | It reads up to the followed head, and the swap needs `--accept`. |
 | The same, with a note | Replacing a chain dropped its notes, so a stale head would have released the provider. | The notes stay. |
 | A forced opening while a chain waits at its first advertisement | It looked like a mirror, so its provider was shown without that chain's removals. | It holds its provider. |
 | A worker returns after `accept-rollback` | The acceptance of one loss covered the new note too. | A new note hides the provider again. |
@@ -60,3 +60,6 @@ The rule was attacked on paper before it was built. Each mend has a test in `int
 - The true order. An acceptance lasts, so it also covers older advertisements that the chain serves only later.
 - A removal that only a lost worker knew. Its content stays listed until its chain is applied.
 - That a publisher which is first allowed after the opening had spoken before the restore, if no file and no worker knows of it.
+- That a release before 202b94c once restored the index, since those left no lineage row.
+
+A note that rules 6 took without hiding its provider does not hide it at the rise, which can send nodes nothing. That chain still counts as short until it has passed the note.

@@ -137,35 +137,18 @@ func (x *tx) checkAfterRestore(publisher peer.ID, ad *Ad) *Refusal {
 	return nil
 }
 
-// acceptOrder is the operator's word that a chain which waits at ad is the newer one. It overrules an earlier word to rebuild with that chain first.
-func (x *tx) acceptOrder(publisher peer.ID, ad cid.Cid) {
-	x.chain(publisher).CatchUp.Accepted = ad
-	for _, r := range x.rebuildsReading(publisher) {
-		if r.part(publisher).Older {
-			r.Parts = nil
-			x.restartRebuild(r)
-		}
-	}
-}
-
 // putWaitingFirst is for the operator's order to rebuild. It takes the chains that wait for the older ones, and its swap needs acceptance.
 func (x *tx) putWaitingFirst(r *rebuild) *rebuild {
-	var older, others []part
-	for _, p := range r.Parts {
-		waits := slices.ContainsFunc(r.Providers, func(id peer.ID) bool {
+	for i, p := range r.Parts {
+		waits := func(id peer.ID) bool {
 			l := x.openList(p.Publisher, id)
 			return x.waitsForOrder(&x.chain(p.Publisher).Reading, p.Publisher, id) || l != nil && x.waitsForOrder(&l.Reading, p.Publisher, id)
-		})
-		if waits && !p.Older {
+		}
+		if !p.Older && slices.ContainsFunc(r.Providers, waits) {
 			p.Older = true
-			older = append(older, p)
-		} else {
-			others = append(others, p)
+			r.Parts = slices.Concat([]part{p}, r.Parts[:i], r.Parts[i+1:])
+			return x.putWaitingFirst(x.restartRebuild(r))
 		}
 	}
-	if len(older) == 0 {
-		return r
-	}
-	r.Parts = append(older, others...)
-	return x.restartRebuild(r)
+	return r
 }

@@ -38,7 +38,7 @@ func (x *tx) accept(publisher peer.ID, ad cid.Cid) *Refusal {
 	case named && reading.Doubt == MayPrecedeSkip && reading.Blocked == ad && x.mayBeAbandoned(publisher, ad):
 		x.openList(publisher, x.listOf).Blind = 0
 	case named && reading.Doubt == MayBeOlder && reading.Blocked == ad:
-		x.acceptOrder(publisher, ad)
+		x.chain(publisher).CatchUp.Accepted = ad
 	case named && reading.Doubt != NoDoubt && reading.Blocked == ad:
 		x.chain(publisher).Accepted = Acceptance{ad, reading.Doubt}
 	case named && reading.Unconfirmed.Defined() && (reading.Unconfirmed == ad || x.heardOf(ad, publisher)):

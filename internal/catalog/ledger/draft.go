@@ -38,19 +38,13 @@ func (s *state) ignored(ad cid.Cid, publisher peer.ID) (found bool) {
 // goal returns a part's, with the live cursor as it is now.
 func (d draft) goal(p *part) Goal {
 	goal := p.Goal
-	switch goal.Cursor = d.live.chain(p.Publisher).Cursor; {
-	case d.goesAhead(p) && !goal.Chosen:
-		goal.Head = d.live.chain(p.Publisher).Head
-	case !goal.Replaces:
+	live := d.live.chain(p.Publisher)
+	if goal.Cursor = live.Cursor; p.Older && !goal.Chosen && live.Lag > 0 { // Its cursor cannot move, so the swap replaces the chain.
+		goal.Head = live.Head
+	} else if !goal.Replaces {
 		goal.Head = goal.Cursor
 	}
 	return goal
-}
-
-// goesAhead reports whether a part is to be read beyond the live cursor, which cannot move. The swap then replaces the live chain.
-func (d draft) goesAhead(p *part) bool {
-	live := d.live.chain(p.Publisher)
-	return p.Older && (p.Goal.Replaces || live.Lag > 0)
 }
 
 // caughtUp reports whether the draft has all that a part has to give.
@@ -123,11 +117,8 @@ func (d draft) unnamed(p *part) string {
 	if !p.Goal.Replaces || len(others) == 0 {
 		return ""
 	}
-	why := "no longer serves the chain that was applied, which"
-	if p.Older {
-		why = "has a chain that must be read anew, and that"
-	}
-	return fmt.Sprintf("publisher %s %s also has content of %s; name those providers too in `hushdex provider reset --forget`", p.Publisher, why, others)
+	return fmt.Sprintf("publisher %s no longer serves the chain that was applied, or waits for its order, and that chain also has content of %s; "+
+		"name those providers too in `hushdex provider reset --forget`", p.Publisher, others)
 }
 
 // barred returns why a part is not read, or "".

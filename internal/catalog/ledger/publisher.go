@@ -38,8 +38,6 @@ type Publisher struct {
 	Rebuilds []RebuildTask
 	// Goal is for the Scope of a rebuild. Its Cursor is also set in that of a list.
 	Goal Goal
-	// GoesAhead means that the rebuild is to read up to the live chain's Head, and replace the chain with that.
-	GoesAhead bool
 	// MustPass means that the rebuild may not replace the chain.
 	MustPass bool
 	// ChecksHeads means that it has come to its Goal, and waits for Advance.HeadsChecked. AllRead means that its other chains have come to theirs too.
@@ -77,7 +75,6 @@ func (p *Publisher) code(c *coder) {
 	number(c, &p.MostAds)
 	number(c, &p.SmallLimit)
 	if c.has(seventhEncoding) {
-		c.flag(&p.GoesAhead)
 		list(c, &p.Postponers, record)
 	}
 }
@@ -133,7 +130,7 @@ func (s *state) publisherInScope(id peer.ID, open bool) *Publisher {
 	if s.rebuild != nil {
 		d, part := draft{s}, s.rebuild.part(id)
 		p.Barred, p.Goal, p.MustPass = d.barred(part, open), d.goal(part), s.rebuild.Converted
-		p.ChecksHeads, p.AllRead, p.GoesAhead = d.caughtUp(part) && d.mayBeShort(part), d.allRead(), d.goesAhead(part)
+		p.ChecksHeads, p.AllRead = d.caughtUp(part) && d.mayBeShort(part), d.allRead()
 	} else if l := s.openList(id, s.listOf); l != nil {
 		p.Barred, p.Goal.Cursor, p.Lists, p.Reading = s.barred(id, open), p.Cursor, []OpenList{*l}, l.Reading
 		p.Gap = s.listGap(id, s.listOf)

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"github.com/libp2p/go-libp2p/core/peer"
-
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 )
@@ -11,17 +9,8 @@ import (
 // It writes the globals in today's encoding, which keeps earlier releases from opening the table.
 func rise(t table.Writer) {
 	x := restoring(t)
-	if lineage.Refounded(t) || x.hasRestoredProvider() {
+	if lineage.Refounded(t) {
 		x.guardAll()
 	}
 	x.commit()
-}
-
-// hasRestoredProvider reports whether the ledger's own rows show a reindex.
-func (s *state) hasRestoredProvider() (found bool) {
-	s.scan(key(providerSpace), "", func(id string, _ []byte) bool {
-		found = s.provider(peer.ID(id)).Refill.Restored
-		return !found
-	})
-	return found
 }

@@ -87,11 +87,10 @@ func (x *tx) swapProvider(id peer.ID, d draft) {
 	// The draft has come only as far as the live chains, so what a restore holds back stays so.
 	p.Refill = refill{Restored: old.Refill.Restored, Judged: old.Refill.Judged && p.Number != 0, Behind: old.Refill.Behind, GivenUp: old.Refill.Behind && old.Refill.GivenUp}
 	p.AfterRestore = old.AfterRestore
-	if p.AfterRestore.Current = old.current(); len(old.current()) > 0 {
-		if _, kept := d.applied(old.current()[0].Ad); !kept {
-			p.AfterRestore.Current = nil // the draft's latest takes its place
-		}
-	}
+	p.AfterRestore.Current = slices.DeleteFunc(slices.Clone(old.current()), func(l lastAd) bool {
+		_, kept := d.applied(l.Ad) // or else the draft's latest takes its place
+		return !kept
+	})
 	if old.Erased || old.Refill.pending() {
 		p.Refill.WholeAt = x.at
 	}

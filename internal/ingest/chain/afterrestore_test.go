@@ -135,6 +135,20 @@ func TestARebuildReadsAWaitingChainFirst(t *testing.T) {
 	}
 }
 
+func TestARebuildReadsAChainFirstWhoseListWaits(t *testing.T) {
+	r := afterBackupOf(t, func(p, _ *source) { p.add("kept", "m", 1); p.sync() })
+	addedThenRemovedByProvider(r.p, r.other)
+	r.restore()
+	r.other.sync()
+	r.allowPublisher(r.p.id, r.other.id)
+	r.other.wantUnordered()
+	r.forget(r.p.id)
+	r.syncAll()
+	r.acceptSwap()
+	r.wantWhole()
+	r.wantShown(1, 3)
+}
+
 func TestARebuildDoesNotOrderTwoWaitingChainsUnasked(t *testing.T) {
 	r := openedWithoutWorker(t, addedThenRemovedByProvider)
 	third := r.publisher("third")
@@ -147,14 +161,14 @@ func TestARebuildDoesNotOrderTwoWaitingChainsUnasked(t *testing.T) {
 	r.wantRebuild(r.p.id, ledger.NeedsAcceptance, "may have alternated")
 }
 
-func TestAcceptingAChainTakesItFromTheFrontOfARebuild(t *testing.T) {
+func TestARebuildDoesNotOverruleAnAcceptedChainUnasked(t *testing.T) {
 	r := openedWithoutWorker(t, func(_, _ *source) {})
 	r.other.publishFor(r.p.id, removing("kept"))
 	r.other.wantUnordered()
 	r.forget(r.p.id)
 	r.other.acceptOrder()
 	r.syncAll()
-	r.wantNoRebuild()
+	r.wantRebuild(r.p.id, ledger.NeedsAcceptance, "only if that chain is the older one")
 	r.wantShown()
 }
 

@@ -119,7 +119,7 @@ func (r *round) hasLeft(goal ledger.Goal) bool {
 
 func (r *round) chooseGoal(live *round, inUse cid.Cid) (ledger.Goal, error) {
 	goal, announced := ledger.Goal{Chosen: true, Cursor: r.chain.Goal.Cursor, InUse: inUse}, lastAnnounced(&live.chain)
-	if r.chain.GoesAhead {
+	if live.progress.Doubt == ledger.MayBeOlder && r.chain.Goal.Head != goal.Cursor { // The rebuild reads a waiting chain to its head.
 		goal.Replaces, goal.Head = true, live.progress.Head
 		return goal, nil
 	}
