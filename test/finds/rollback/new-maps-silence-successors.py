@@ -2,7 +2,7 @@
 """Nodes that hold what a rolled-back catalog has lost report to it, and lookups go on saying "nobody" (C4).
 
 Trigger: as in replaced-nodes-vouch, two nodes are replaced while down, more is published, the members are rolled back, and the worker has a new folder.
-The old nodes then give stale answers, which docs/promises.md allows "only until a node that has the changes reports".
+After a mistaken `catalog trust` the old nodes give stale answers, which docs/catalog.md allows only until a node that has later changes reports.
 The operator replaces the third node, which is down, and rotates the key until the shard map has the lost one's version. Then all three nodes with the changes return.
 MODE=disputed: the two successors run from the start, and rightly stop all lookups. The old nodes then restart at new addresses, as pods do. That ends the dispute, with no command.
 CONTROL=1: no key is rotated, or the addresses stay, and all lookups fail.
@@ -54,6 +54,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
             time.sleep(4)
             say(p.name, "has restarted; the map has version", version())
     else:
+        wait("the operator's word", lambda: c.admin("catalog", "trust")[0] == 0)
         wait("the old nodes", lambda: all(p.ready() for p in stale))
         replace(third)
         wait("a healthy cluster", c.healthy)
