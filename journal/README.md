@@ -158,6 +158,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [order-of-restores](order-of-restores.md) | Each takeover of the archive records its ancestors, and one function says which writer gives way. | |
 | [archive-deletions](archive-deletions.md) | Every deletion from the archive, and its proof. Only a listing shows that an object is absent. | |
 | [leads-about-members](leads-about-members.md) | Leads about the catalog's members that ended without a fix. | |
+| [witnesses-after-a-power-cut](witnesses-after-a-power-cut.md) | No worker vouches for the log. A small cluster that loses a node in a power cut waits for `catalog trust`, unless it has an archive. | |
 
 ## Privacy and formats
 
@@ -201,6 +202,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [going-back-in-time](going-back-in-time.md) | `restore --until` writes a new archive for a separate cluster, and keeps later takedowns. | |
 | [replacing-credentials](replacing-credentials.md) | Each connection uses the newest set that both ends trust, so two rolling restarts replace the credentials, and pins outlast them. | |
 | [rolling-upgrades](rolling-upgrades.md) | The cluster version is the version of the rules, and rises once every process reports the new program. Until then old workers follow all chains, and any process can go back. | |
+| [silent-name-servers](silent-name-servers.md) | A look-up outlives its dial, and its answer serves later ones. Longer limits would not have done. | |
 
 ## Lab and measurements
 
@@ -267,7 +269,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [testing-the-rebuild](testing-the-rebuild.md) | Resets are tested at every moment, against a model without exceptions. Aimed cases and upgrades found 17 bugs, and random chains none. | Partly: a departed mirror's stretch, by [rebuilds-with-mirrors](rebuilds-with-mirrors.md). |
 | [testing-small-contexts](testing-small-contexts.md) | Reading found four bugs, two of which lost entries in a refill from the archive. Random runs found none. | |
 | [counting-copies](counting-copies.md) | The simulation requires two disks from which the log can rebuild each slot. It catches publishing on one node's word. | |
-| [bug-rollback-goes-unnoticed](bug-rollback-goes-unnoticed.md) | Nodes that were down agreed with a rolled-back catalog, and a rollback or an old backup forgot a panel. Both now reach disks that a later leader must hear. | |
+| [bug-rollback-goes-unnoticed](bug-rollback-goes-unnoticed.md) | Nodes that were down agreed with a rolled-back catalog, and a rollback or an old backup forgot a panel. Both now reach disks that a later leader must hear. | Partly, by [witnesses-after-a-power-cut](witnesses-after-a-power-cut.md). |
 | [degraded-groups](degraded-groups.md) | Rounds go on without a group's majority. The log is kept for it, and acknowledgements wait only while no node serves it. | |
 | [six-seeds](six-seeds.md) | In six seeds of the simulation, a fault caught a round that had put all 24 keys in doubt. No answer was wrong, and nothing was changed. | |
 | [gaps-in-testing](gaps-in-testing.md) | Five fixes got tests, and the rig now catches overrides that are dropped during a copy. | |

@@ -1,5 +1,7 @@
 # Nodes that had been replaced vouched for a catalog that was rolled back
 
+**Partly superseded:** the wait for a worker, and what was left, by [witnesses-after-a-power-cut](witnesses-after-a-power-cut.md).
+
 Found by a model that did not write the code, in checking [the argument that no program could tell](bug-rollback-goes-unnoticed.md#what-no-program-can-tell).
 
 **How it showed.** Two nodes of a group were replaced while down. Everything stopped, and the members came back with disks from before. The two old nodes agreed with that log, and gave stale answers.

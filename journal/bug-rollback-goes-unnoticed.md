@@ -1,5 +1,7 @@
 # Two rollbacks that went unnoticed
 
+**Partly superseded:** how many nodes verify a log, and the first thing that no program can tell, by [witnesses-after-a-power-cut](witnesses-after-a-power-cut.md).
+
 [The panel](panel.md) and [degraded groups](degraded-groups.md) each let a catalog do something that only its own log remembered. If every member was then rolled back, nodes gave stale answers. `internal/sim/forgotten_test.go` showed each of these on every seed:
 
 1. With one or two groups, changes became visible while two nodes of a group were down. Those two later agreed with members that were rolled back to that time.
