@@ -259,6 +259,10 @@ func TestNewWorkersAndCommandsServeBeforeTheRise(t *testing.T) {
 			}
 		}
 		succeed(t, "provider", "quota", providers[0].id.String(), "--contexts", "123", "--dir", c.Dir)
+		tooNew := hushdex(t, "provider", "allow-publisher", providers[0].id.String(), providers[1].id.String(), "--serve-only", "--dir", c.Dir)
+		if tooNew.code == 0 || !strings.Contains(tooNew.stderr, "must wait until the cluster has been upgraded") {
+			t.Fatalf("a command that rules 6 lack: %+v", tooNew)
+		}
 		for command, want := range map[string]string{"provider list": providers[7].id.String(), "catalog history": "123", "status": "Healthy"} {
 			if got := succeed(t, append(strings.Fields(command), "--dir", c.Dir)...); !strings.Contains(got, want) {
 				t.Fatalf("%s lacks %q:\n%s", command, want, got)
