@@ -16,7 +16,7 @@ type NoticeExtension struct {
 	Importing bool
 }
 
-func (e ReportExtension) proto() *panelpb.ReportExtension {
+func (e ReportExtension) extensionProto() *panelpb.ReportExtension {
 	if e == (ReportExtension{}) {
 		return nil
 	}
@@ -28,7 +28,7 @@ func reportExtensionOf(carrier *panelpb.PanelReport) ReportExtension {
 	return ReportExtension{Program: m.GetProgram()}
 }
 
-func (e NoticeExtension) proto() *panelpb.NoticeExtension {
+func (e NoticeExtension) extensionProto() *panelpb.NoticeExtension {
 	if e == (NoticeExtension{}) {
 		return nil
 	}

@@ -98,7 +98,7 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = m.HostLocks.Append(dst)
 	dst = codec.AppendUint(codec.AppendBool(m.Vitals.append(dst), m.Full), m.Backlog)
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Spare), m.Overrides)
-	dst = m.Panel.append(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Prepared), m.ReportExtension.proto())
+	dst = m.Panel.append(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Prepared), m.extensionProto())
 	dst = codec.AppendBool(codec.AppendBool(m.Whole.Append(dst), m.NoRoom), m.WritesFail)
 	return codec.AppendUint(codec.AppendBool(dst, m.LogFull), m.StoreID)
 }
@@ -184,7 +184,7 @@ func (m Notice) append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.Sent)), m.LeaseDecision)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Target), m.TargetDigest)
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, m.Prepared), m.Prepare), m.Authoritative)
-	dst = loop.AppendAddrs(m.Panel.append(codec.AppendBool(dst, m.ShortGrace), m.NoticeExtension.proto()), m.Members)
+	dst = loop.AppendAddrs(m.Panel.append(codec.AppendBool(dst, m.ShortGrace), m.extensionProto()), m.Members)
 	dst = codec.AppendBool(codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs), m.Degraded)
 	return codec.AppendBool(codec.AppendList(dst, m.OutsideCopies, OutsideCopy.append), m.Indirect)
 }
