@@ -47,6 +47,7 @@ The plan was to reuse a refill's debts as they are. On paper that failed in thes
 - The first schedule let every debt wait between half its age and all of it. Two older scripts, which end an outage after 10 s and look 4 to 7 s later, then found nothing.
   The last minute's debts are now asked for in every turn. The test with 1,500 debts bounds the requests for one at 40 on its first day.
 - With one pass at a time, 500 old debts that failed kept a new one waiting. The last minute has a pass of its own.
+- The one timer was first shared only among postponements. Inside a gap that must be one step, it then started afresh in every round, and the chain waited for ever. The random chains found that.
 - One timer for any failure looked enough. A server that was down for 2 s then had its first 404 believed, which fails a provider's `Wait` for nothing. The timer notes when the 404s began.
 
 ## What it costs

@@ -168,7 +168,7 @@ func (a *applier) failed(j *job, p *piece) error {
 // goOnWithout supersedes j, or else postpones its entries, if it may do either.
 func (a *applier) goOnWithout(j *job, why error) (done bool, err error) {
 	// A publisher that lacks one block often lacks thousands, so only the first gets time to come.
-	postpones := (j.mayPostpone || j.skipped) && errors.Is(why, fetch.ErrMissing) && (a.postponedNow || a.lasted(a.failedEntries.missingSince))
+	postpones := (j.mayPostpone || j.skipped) && errors.Is(why, fetch.ErrMissing) && (a.givingUp || a.lasted(a.failedEntries.missingSince))
 	if done, err := a.supersede(j, why, postpones); done || err != nil || !postpones {
 		return done, err
 	}
@@ -183,7 +183,7 @@ func (a *applier) goOnWithout(j *job, why error) (done bool, err error) {
 func (a *applier) giveUp(j *job, op ledger.Op) error {
 	a.unplan(j)
 	a.failedEntries.clear(j.op.Ad.CID)
-	j.op, a.postponedNow = op, a.postponedNow || op.Action == ledger.Postpone || j.skipped
+	j.op, a.postponedNow = op, a.postponedNow || op.Action == ledger.Postpone
 	a.widen()
 	return a.add(j, index.Run{}, nil)
 }

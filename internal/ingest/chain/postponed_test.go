@@ -266,3 +266,18 @@ func TestOldPostponedEntriesThatFailHoldUpNoNewOnes(t *testing.T) {
 	p.followFor(3 * time.Second)
 	p.wantState(ledger.Acknowledged, young)
 }
+
+func TestEntriesArePostponedInsideAGapThatIsOneStep(t *testing.T) {
+	p := skippingPublisher(t)
+	through := p.add("b", "m", 0, 1)
+	p.remove("first")
+	late := p.add("late", "m", 2)
+	p.add("c", "m", 0)
+	p.remove("b")
+	p.failing[p.link([]int{0, 1})], p.failing[p.link([]int{2})] = fetch.ErrMissing, fetch.ErrMissing
+	p.sync()
+	p.wantState(ledger.Superseded, through)
+	p.wantState(ledger.Skipped, late)
+	p.serveAll()
+	p.wantShown(0, 2)
+}

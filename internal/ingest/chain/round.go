@@ -73,7 +73,7 @@ type round struct {
 	advanced, applied bool
 	// deferred is whether it has put any on a list, which is then open.
 	deferred bool
-	// postponedNow is whether it has gone on without any missing entries. nextAsk is how soon debts call for another round.
+	// postponedNow is whether it has postponed any entries. nextAsk is how soon debts call for another round.
 	postponedNow bool
 	nextAsk      time.Duration
 	// progressed is whether it has committed anything that it fetched.

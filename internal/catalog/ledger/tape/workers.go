@@ -64,7 +64,9 @@ func (g *generator) advance(publisher peer.ID, scope ledger.Scope) ledger.Publis
 		Progress: ledger.Progress{Addrs: g.addrs(), Head: g.heads[publisher], Forked: p.state.Forked, Served: p.state.Contact.Position, Presence: ledger.Present},
 	}
 	if len(p.state.Debtors) > 0 && g.coin() {
-		g.payDebt(p, pick(g, p.state.Debtors...).Provider)
+		g.payDebt(p, pick(g, p.state.Debtors...).Provider, "")
+	} else if len(p.state.Postponers) > 0 && g.coin() {
+		g.payDebt(p, pick(g, p.state.Postponers...).Provider, ledger.PostponedSince(time.Time{}))
 	} else {
 		g.addOps(p, g.backlog(p))
 	}
@@ -128,9 +130,10 @@ func (g *generator) addOps(p *plan, backlog []cid.Cid) {
 			break
 		}
 		if op.Action = verdicts[0].Action; g.rarely() {
-			op.Action = pick(g, ledger.Supersede, ledger.SkipMissing, ledger.Action(g.IntN(10)))
+			op.Action = pick(g, ledger.Supersede, ledger.SkipMissing, ledger.Postpone, ledger.Action(g.IntN(11)))
+			op.Noticed = op.Action == ledger.Postpone && g.coin()
 		}
-		if op.Action == ledger.Supersede || op.Action == ledger.SkipMissing {
+		if op.Action == ledger.Supersede || op.Action == ledger.SkipMissing || op.Action == ledger.Postpone {
 			op.Reason, p.Progress.Gap.End = "a later one removes it", g.Uint64N(2)
 		}
 		if op.Ad.Entries.Defined() && (op.Action == ledger.Apply || g.rarely()) {
@@ -160,8 +163,8 @@ func (g *generator) addEntries(p *plan, op *ledger.Op) {
 	}
 }
 
-func (g *generator) payDebt(p *plan, provider peer.ID) {
-	debts, _ := p.client.Debts(context.Background(), provider, "")
+func (g *generator) payDebt(p *plan, provider peer.ID, bookmark string) {
+	debts, _ := p.client.Debts(context.Background(), provider, bookmark)
 	if g.rarely() {
 		p.Lacks, p.Progress.Unfilled = provider, "the publisher does not have them"
 		return
@@ -169,6 +172,9 @@ func (g *generator) payDebt(p *plan, provider peer.ID) {
 	for _, d := range debts[:min(len(debts), pick(g, 1, 10))] {
 		if !slices.ContainsFunc(p.Ops, func(op ledger.Op) bool { return slices.Equal(op.Ad.ContextID, d.ContextID) }) {
 			op := ledger.Op{Action: ledger.Refill, Ad: ledger.Ad{Provider: provider, ContextID: d.ContextID, Entries: d.Entries}, From: d.From}
+			if ledger.IsPostponed(d.Bookmark) {
+				op.Debt = d.Bookmark
+			}
 			g.addEntries(p, &op)
 			p.Ops = append(p.Ops, op)
 		}
