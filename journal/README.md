@@ -216,6 +216,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [faults](faults.md) | Proxies cut the network between real processes, without root. One of four planted bugs was missed, and got a scenario of its own. On cold nodes and a busy machine, `group-minority` and `crowded-hash` each failed once. | |
 | [starved-scenarios](starved-scenarios.md) | A scenario's clock slows by what other programs take, tenfold at most, and its limits stay. | Partly: the gate's floor of 256 lookups, by [one-queue](one-queue.md); probes, by [the-tail](the-tail.md). |
 | [unreliable-tests](unreliable-tests.md) | About 50 tests moved to a simulated clock and a network in memory. The failure that began it was the product's. | |
+| [parallel-ci](parallel-ci.md) | CI runs its steps side by side. Tests that start clusters get four cores each, and simulations and linters run at idle priority. | |
 | [standard-workload](standard-workload.md) | A million contexts, 32 gateways and 10,000 apps, over TLS. 92966d8 held 17,900 a second per core, where the easier workload gave 58,000. | |
 | [lab-at-full-size](lab-at-full-size.md) | The lab's own collector stalled runs for 100 to 250 ms, and its cold cache was 68% warm. | Partly: the collector, by [lab-collections](lab-collections.md); the cold cache, by [cold-benchmarks](cold-benchmarks.md). |
 | [lab-collections](lab-collections.md) | The lab keeps its world where the collector does not look. A stand-in reader's worst second went from 55 ms or more to under 5. | |
