@@ -38,3 +38,15 @@ Writes are compared by their net effect on the table, so a split may reorder the
 Rules 5 had been kept as 26 branches on the version, inside the live code. Rules 7 delete whole mechanisms, and the ledger is then to be split, so branches would have kept every old guess in the way. We copied the ledger to `rules6` instead, without its client and its restores: 11,100 lines that nobody need read. It also answers queries, since old workers go on until the cluster version rises.
 
 3,690 tapes of ab2859b0, with 413,323 steps and 3.3 million queries, give the same results in the frozen copy. CI checks 129 of them.
+
+## A fresh sample
+
+`plant --seed 7` then chose 24 other changes in the ledger of rules 7. Generated tapes alone caught 18. The run had no recorded tapes, and few that go on from them, since `generate --after` stopped at a tape of ab2859b0 that had not been settled.
+
+| Survivor | What it needs, by reading |
+|---|---|
+| `erased.go`, twice, and `provisional.go` | Rows that only old releases wrote |
+| `overflow.go` | More announces than its ring holds |
+| `list.go`, `missing.go` | Not traced |
+
+So before a split, record all the sources in [the instructions](../test/replay/README.md), and plant changes in the files that it moves.
