@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica/recall"
 	"github.com/hushdex/hushdex/internal/node/replica/replicatest"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // ownedBy returns a map of the groups 1, 2 and 3, which have the single nodes a, b and c.
@@ -47,7 +49,7 @@ func awaitAllSlots(t *testing.T, n *replicatest.Node) {
 	t.Fatal("the copy did not end")
 }
 
-func TestRemovalsAreRememberedAcrossMovesAndRestarts(t *testing.T) {
+func TestUnderRulesSixRemovalsAreRememberedAcrossMovesAndRestarts(t *testing.T) {
 	catalog, files := replicatest.NewWithMap(t, ownedBy(1, 1, 0)), vfs.NewMem()
 	a, b, c := catalog.Start("a"), catalog.Start("b"), catalog.Start("c")
 	record := func(g index.Generation, p index.ProviderNumber, alias string) index.Context {
@@ -94,28 +96,40 @@ func TestRemovalsAreRememberedAcrossMovesAndRestarts(t *testing.T) {
 	}
 }
 
-func TestKnownIssueARemovalIsForgottenIfAllItsNodesRestart(t *testing.T) {
-	t.Parallel()
-	catalog, files := replicatest.New(t, index.IPNI), vfs.NewMem()
-	n := catalog.StartOn(replicatest.Owner, files, "node")
-	context := func(g index.Generation, alias string) index.Context {
-		return index.Context{Generation: g, Provider: 1, Class: 1, Alias: []byte(alias), Sealed: []byte(alias)}
+func TestTombstonesAnswerOnANodeThatHasCopiedThemAndRestartedWhileNoOtherRuns(t *testing.T) {
+	catalog, files := replicatest.NewWithMap(t, ownedBy(1, 1, 0)), vfs.NewMem()
+	catalog.ClusterVersion = version.Seventh
+	a, b := catalog.Start("a"), catalog.StartOn("b", files, "node")
+	var change index.Change
+	for n := range index.ProviderNumber(4) { // two that will be retired, their successor, and its next draft
+		change.Providers = append(change.Providers, index.Provider{Number: n + 1, Hidden: n == 3, Sealed: []byte("provider")})
 	}
-	catalog.Publish(
-		index.Change{Providers: []index.Provider{{Number: 1, Sealed: []byte("provider")}}, Contexts: []index.Context{context(1, "removed"), context(2, "kept")}},
-		index.Change{Removed: []index.Generation{1}})
-	if got, err := sealedByAlias(n, "removed"); got != "removed" {
-		t.Fatalf("before the restart, the alias leads to %q (%v)", got, err)
-	}
-	// Until the store has been flushed, a restart applies the removal again.
-	for range 6 {
-		time.Sleep(5 * time.Second)
-		n.Stop()
-		n = catalog.StartOn(replicatest.Owner, files, "node")
-		if got, err := sealedByAlias(n, "removed"); got == "" && err == nil {
-			t.Log("expected failure: the removed context is forgotten before its 70 s are over")
-			return
+	var last index.Generation
+	add := func(list *[]index.Context, alias string, providers ...index.ProviderNumber) {
+		for _, p := range providers {
+			last++
+			*list = append(*list, index.Context{Generation: last, Provider: p, Class: 1, Alias: []byte(alias), Sealed: fmt.Appendf(nil, "%s%d", alias, p)})
 		}
 	}
-	t.Error("the bug is gone: make this an ordinary test, and take it out of the README's known issues")
+	add(&change.Inline, "removed", 1, 3)
+	add(&change.Inline, "small", 4, 2, 1)
+	add(&change.Inline, "mixed", 2)
+	change.Small = index.GenerationSet{{First: 1, Last: last}}
+	add(&change.Contexts, "large", 1, 2, 4)
+	add(&change.Contexts, "mixed", 1)
+	add(&change.Contexts, "draft", 4)
+	catalog.Publish(change, index.Change{Providers: []index.Provider{index.RetiredProvider(1), index.RetiredProvider(2)}})
+
+	catalog.Publish(index.Change{Map: ownedBy(2, 1, 2)})
+	awaitAllSlots(t, b)
+	catalog.Publish(index.Change{Map: ownedBy(3, 2, 0)})
+	b.Stop()
+	b = catalog.StartOn("b", files, "node")
+	awaitAllSlots(t, b)
+	a.Stop()
+	for alias, want := range map[string]string{"removed": "removed3", "small": "small2", "large": "large2", "mixed": "mixed2", "draft": "", "unknown": ""} {
+		if got, err := sealedByAlias(b, alias); got != want || err != nil {
+			t.Errorf("%s leads to %q (%v), want %q", alias, got, err, want)
+		}
+	}
 }
