@@ -98,7 +98,7 @@ func (l *leader) answerReport(s *session.Session, decision replication.LeaseDeci
 	l.replies = append(l.replies, func() {
 		notice := l.rounds.Notice(s)
 		notice.Authoritative = l.answering()
-		notice.ClusterVersion = l.state.Rules
+		notice.ClusterVersion, notice.HasTombstones = l.state.Rules, l.upkeep.HasTombstones()
 		notice.Importing = l.state.Imports != "" && !l.outOfDate()
 		l.panels.FillReply(s, &notice)
 		if m := l.state.PublishedMap(); m != nil {

@@ -25,7 +25,7 @@ type Change struct {
 	// of this change or an earlier one, that becomes an override. The node keeps it until it stands beside all its entries.
 	Small GenerationSet
 	// Inline has, in order, the record of each small generation in Runs. One with an alias also stands for an entry
-	// at its AliasKey, and may come for that alone. Under rules 6 it also comes with the removal of a generation that has an alias.
+	// at its AliasKey, and may come for that alone. It also comes with the removal of a generation that has an alias and leaves no tombstone.
 	Inline []Context
 	Runs   []Run
 	// Removed generations lose their record and their entries.

@@ -291,6 +291,8 @@ type globals struct {
 	Growth     growth
 	// OldestTombstone is the first position in expirySpace, or 0.
 	OldestTombstone index.Position
+	// NoTombstones is set while a node is short of room for those of contexts.
+	NoTombstones bool
 }
 
 func (g *globals) code(c *coder) {
@@ -319,6 +321,7 @@ func (g *globals) code(c *coder) {
 	}
 	if c.has(seventhEncoding) {
 		number(c, &g.OldestTombstone)
+		c.flag(&g.NoTombstones)
 	}
 }
 

@@ -5,7 +5,9 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // IPNI's own reader asks for each context's metadata after it has the entries, and leaves out any that has gone. Content that
@@ -35,9 +37,25 @@ func retiredName(id peer.ID) string { return ordered(index.ProviderNumber(0)) + 
 
 func (x *tx) keepsTombstones() bool { return x.sealer.Format() == index.IPNI }
 
+// Tombstones implements control.Ledger.
+func (Ledger) Tombstones(t table.Reader) control.Tombstones {
+	s := newState(t)
+	if s.frozen() {
+		return control.Tombstones{}
+	}
+	left := !s.globals().NoTombstones
+	return control.Tombstones{Left: left, Switch: encode(&stamped{Command: &upkeep{Switch: true, NoTombstones: left}})}
+}
+
 // leaveTombstone is for a context that this step removes. A provider that lookups do not show needs none.
 func (x *tx) leaveTombstone(name string, old *oldContext, change *index.Change) (_ index.Generation, left bool) {
 	if before := x.oldProviders[old.provider]; !x.keepsTombstones() || before.sent().Hidden || x.provider(old.provider).sent().Hidden {
+		return 0, false
+	}
+	if x.global.NoTombstones {
+		if old.Small { // Nodes then keep the record in memory, and cannot find a small one's by themselves.
+			change.Inline = append(change.Inline, x.sealed(old, &old.description))
+		}
 		return 0, false
 	}
 	record := x.sealed(old, &description{Generation: x.global.LastGeneration + 1, Metadata: old.Metadata, Class: old.Class})

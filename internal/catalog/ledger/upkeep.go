@@ -18,6 +18,8 @@ type upkeep struct {
 	Settled index.Position
 	// MayConvert says that the nodes have room for more small contexts.
 	MayConvert bool
+	// Switch makes the step only set whether removals leave tombstones.
+	Switch, NoTombstones bool
 }
 
 func (*upkeep) kind() uint8 { return upkeepKind }
@@ -25,9 +27,17 @@ func (*upkeep) kind() uint8 { return upkeepKind }
 func (u *upkeep) code(c *coder) {
 	number(c, &u.Settled)
 	c.flag(&u.MayConvert)
+	if c.has(seventhEncoding) {
+		c.flag(&u.Switch)
+		c.flag(&u.NoTombstones)
+	}
 }
 
 func (u *upkeep) apply(x *tx) *Refusal {
+	if u.Switch {
+		x.global.NoTombstones = u.NoTombstones
+		return nil
+	}
 	if r := &x.global.Refresh; r.ChangedAt <= u.Settled {
 		r.ChangedAt = 0
 	}
@@ -57,7 +67,7 @@ func (Ledger) Upkeep(t table.Reader, settled index.Position, mayConvert bool) (c
 	if urgent = g.Refresh.Pending || g.Merging != 0 || g.tombstonesDue(settled); !urgent && (!g.Sizing.Pending || !mayConvert) && !g.Sweep.due(settled) {
 		return nil, false
 	}
-	return encode(&stamped{Command: &upkeep{settled, mayConvert}}), urgent
+	return encode(&stamped{Command: &upkeep{Settled: settled, MayConvert: mayConvert}}), urgent
 }
 
 // A refresh is a pass over the records that nodes keep. It sends again those that lack a class or

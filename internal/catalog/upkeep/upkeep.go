@@ -28,11 +28,12 @@ const (
 // Ask returns what the ledger wants next, given a position that has long been acknowledged. It runs off the loop.
 type Ask func(settled index.Position, mayConvert bool) Answer
 
-// An Answer is what control.Ledger's Upkeep and SmallContexts return.
+// An Answer is what control.Ledger's Upkeep, SmallContexts and Tombstones return.
 type Answer struct {
-	Command []byte
-	Urgent  bool
-	Small   control.SmallContexts
+	Command    []byte
+	Urgent     bool
+	Small      control.SmallContexts
+	Tombstones control.Tombstones
 }
 
 // A Scheduler proposes those steps for one leader. One is unpublished at a time, so they go at the nodes' pace.
@@ -52,6 +53,9 @@ type Scheduler struct {
 	ingesting bool
 	// diskFull is set while the last room is kept for removals, orders and shard maps.
 	diskFull bool
+	// Tombstones resume no sooner than crampedUntil, and some recent removal may lack one until lackingUntil. That is known once asked is set.
+	crampedUntil, lackingUntil time.Duration
+	asked                      bool
 	// lastAt is the position of the last step, lastTime when it was proposed, and commandBytes the size of the commands received since.
 	lastAt       index.Position
 	lastTime     time.Duration
@@ -105,6 +109,9 @@ func (s *Scheduler) Tick() {
 	var answer Answer
 	s.work(queue, func() { answer = s.ask(settled, mayConvert) }, func() {
 		s.asking, s.small = false, answer.Small
+		if command := s.reviewTombstones(answer.Tombstones); command != nil && s.ingesting {
+			answer.Command, answer.Urgent = command, true
+		}
 		if answer.Command != nil && s.ingesting == ingesting && (answer.Urgent || s.ingesting && !s.diskFull && s.rested()) {
 			s.lastTime, s.commandBytes = s.log.Now(), 0
 			s.lastAt, _ = s.log.Propose(logstate.EncodeStep(s.log.Epoch, auth.Catalog, control.Step{Command: answer.Command}.Append(nil)))

@@ -11,7 +11,6 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica/recall"
 	"github.com/hushdex/hushdex/internal/node/replica/replicatest"
-	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // ownedBy returns a map of the groups 1, 2 and 3, which have the single nodes a, b and c.
@@ -49,7 +48,7 @@ func awaitAllSlots(t *testing.T, n *replicatest.Node) {
 	t.Fatal("the copy did not end")
 }
 
-func TestUnderRulesSixRemovalsAreRememberedAcrossMovesAndRestarts(t *testing.T) {
+func TestRemovalsWithoutTombstonesAreRememberedAcrossMovesAndRestarts(t *testing.T) {
 	catalog, files := replicatest.NewWithMap(t, ownedBy(1, 1, 0)), vfs.NewMem()
 	a, b, c := catalog.Start("a"), catalog.Start("b"), catalog.Start("c")
 	record := func(g index.Generation, p index.ProviderNumber, alias string) index.Context {
@@ -98,7 +97,7 @@ func TestUnderRulesSixRemovalsAreRememberedAcrossMovesAndRestarts(t *testing.T) 
 
 func TestTombstonesAnswerOnANodeThatHasCopiedThemAndRestartedWhileNoOtherRuns(t *testing.T) {
 	catalog, files := replicatest.NewWithMap(t, ownedBy(1, 1, 0)), vfs.NewMem()
-	catalog.ClusterVersion = version.Seventh
+	catalog.HasTombstones = true
 	a, b := catalog.Start("a"), catalog.StartOn("b", files, "node")
 	var change index.Change
 	for n := range index.ProviderNumber(4) { // two that will be retired, their successor, and its next draft
@@ -132,4 +131,30 @@ func TestTombstonesAnswerOnANodeThatHasCopiedThemAndRestartedWhileNoOtherRuns(t 
 			t.Errorf("%s leads to %q (%v), want %q", alias, got, err, want)
 		}
 	}
+}
+
+func TestKnownIssueARemovalWithoutATombstoneIsForgottenIfAllItsNodesRestart(t *testing.T) {
+	t.Parallel()
+	catalog, files := replicatest.New(t, index.IPNI), vfs.NewMem()
+	n := catalog.StartOn(replicatest.Owner, files, "node")
+	context := func(g index.Generation, alias string) index.Context {
+		return index.Context{Generation: g, Provider: 1, Class: 1, Alias: []byte(alias), Sealed: []byte(alias)}
+	}
+	catalog.Publish(
+		index.Change{Providers: []index.Provider{{Number: 1, Sealed: []byte("provider")}}, Contexts: []index.Context{context(1, "removed"), context(2, "kept")}},
+		index.Change{Removed: []index.Generation{1}})
+	if got, err := sealedByAlias(n, "removed"); got != "removed" {
+		t.Fatalf("before the restart, the alias leads to %q (%v)", got, err)
+	}
+	// Until the store has been flushed, a restart applies the removal again.
+	for range 6 {
+		time.Sleep(5 * time.Second)
+		n.Stop()
+		n = catalog.StartOn(replicatest.Owner, files, "node")
+		if got, err := sealedByAlias(n, "removed"); got == "" && err == nil {
+			t.Log("expected failure: the removed context is forgotten before its 70 s are over")
+			return
+		}
+	}
+	t.Error("the bug is gone: make this an ordinary test, and take it out of the README's known issues")
 }

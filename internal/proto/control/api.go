@@ -145,6 +145,13 @@ type Rules struct {
 	Limits []byte
 }
 
+// Tombstones keep a removed context's metadata in the log for a while, in format ipni.
+type Tombstones struct {
+	// Left is whether removals leave them now. Switch is the command of a step that changes that, or nil if the rules have none.
+	Left   bool
+	Switch []byte
+}
+
 // A Ledger gives steps and queries their meaning. Every member runs it, off the
 // loop, and must reach the same state from the same log. It keeps all its state
 // in the table, under table.LedgerSpace. Query runs at the same time as Apply.
@@ -164,6 +171,8 @@ type Ledger interface {
 	// nil. Settled has been acknowledged for long enough that the status of what came before it is no longer awaited.
 	// Urgent steps change what lookups return. The others can take their time. A conversion goes on only with mayConvert.
 	Upkeep(t table.Reader, settled index.Position, mayConvert bool) (command []byte, urgent bool)
+	// Tombstones tells whether removals leave any.
+	Tombstones(t table.Reader) Tombstones
 	// SmallContexts tells what those may take of the nodes' disks.
 	SmallContexts(t table.Reader) SmallContexts
 	// Query reads t, of whose steps lookups show those through published. It fails for a malformed query.

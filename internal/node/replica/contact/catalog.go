@@ -47,6 +47,9 @@ type Catalog struct {
 	// answeredUntil is Silence past the last reply of a leader that gives out the published position.
 	answeredUntil time.Duration
 
+	// hasTombstones is from the last reply.
+	hasTombstones bool
+
 	cluster replication.ClusterID
 	// published and target are the furthest that any leader has told of.
 	published, target      index.Position
@@ -67,6 +70,9 @@ func New(env loop.Env, members []loop.Addr, log *slog.Logger) *Catalog {
 
 // Cluster returns the cluster that the node belongs to, or 0 if it does not know yet.
 func (c *Catalog) Cluster() replication.ClusterID { return c.cluster }
+
+// HasTombstones is as in a Notice.
+func (c *Catalog) HasTombstones() bool { return c.hasTombstones }
 
 // ClusterVersion is as in package version. Any goroutine may call it.
 func (c *Catalog) ClusterVersion() uint64 { return c.clusterVersion.Load() }
@@ -147,6 +153,7 @@ func (c *Catalog) OnNotice(from loop.Addr, m replication.Notice) (agrees bool) {
 		c.answeredUntil = now + Silence
 	}
 	if isReply {
+		c.hasTombstones = m.HasTombstones
 		c.disputed, c.mapVersion, c.outsideCopies = m.LeaseDecision == replication.Disputed, m.MapVersion, m.OutsideCopies
 		if c.disputed {
 			c.importing.Store(m.Importing)

@@ -29,7 +29,7 @@ var (
 // removedContexts keeps every context for a while after its removal, by alias. IPNI's own reader asks for each context's metadata
 // after it has the entries, and leaves out any that has gone: content that moved between contexts would be nobody's.
 //
-// Only rules 6 need this, since later ones leave tombstones in the log.
+// Only a removal that has left no tombstone in the log needs this.
 // What is kept under an alias is the last record of its provider that had it. So it was live at some instant since any lookup found its entries.
 //
 // The store's writer calls note, add and spill. Any goroutine may call the rest.

@@ -94,6 +94,7 @@ func (d *Disk) Describe(m *replication.Report) {
 	m.Paced, m.WriteTime = d.cfg.Env.Now() < d.upkeep.pacedUntil, d.follower.WriteTime()
 	m.Full, m.Backlog = d.reserve.Spent, d.reserve.BacklogLimit()
 	m.Spare, m.Overrides = d.reserve.Spare(m.DiskBytes), uint64(stats.Overrides)
+	m.Cramped = m.Spare == 0 && d.reserve.Measured()
 	safe := d.writer.flushedOf(ahead.Whole()).Without(d.damage.Slots())
 	m.Whole, m.NoRoom = safe, d.reserve.Spent
 	m.StoreID, m.WritesFail = d.id, d.jobs.writeHangs()
@@ -150,7 +151,7 @@ func (d *Disk) Snapshot(bound index.Position) Snapshot {
 		View: d.view, FormerViews: d.writer.former, Assignment: m.Assignment, Durable: d.log.Durable().Position, Bound: max(bound, m.Position()),
 		Recent: d.writer.recent, Records: RecordsVersion{Cluster: m.Cluster}, Suspecting: d.damage.Any(), Unfit: d.damage.Unfit(),
 	}
-	if d.writer.lacksTombstones() {
+	if !d.cfg.Catalog.HasTombstones() {
 		s.Tenure = d.writer.tenure
 	}
 	if s.Held = s.Held.Without(d.damage.Slots()); d.readWatch.Hung() {

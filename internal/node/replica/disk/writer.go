@@ -12,7 +12,6 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica/repair"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/proto/replication"
-	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 const (
@@ -43,8 +42,6 @@ type writer struct {
 	former  *FormerViews
 	// tenure says of which slots and positions the last two know.
 	tenure recall.Tenure
-	// sixthUntil is when the last removal under rules 6 is no longer recent. Those three are needed only until then.
-	sixthUntil time.Duration
 
 	busy bool
 	// retryAt is when to repeat a write to memory that failed, and saveAt one to the disk. They
@@ -74,14 +71,9 @@ func (w *writer) start() {
 	w.noteSlots(false)
 }
 
-// lacksTombstones reports whether a recent removal may have come under rules 6, which leave none.
-func (w *writer) lacksTombstones() bool {
-	return w.cfg.Catalog.ClusterVersion() < version.Seventh || w.cfg.Env.Now() < w.sixthUntil
-}
-
 // keepsRemovals reports whether a store may be asked for the contexts that its next changes remove.
-func (w *writer) keepsRemovals(m *manifest.Manifest) bool {
-	return w.lacksTombstones() && m.Map != nil && m.Map.Format == index.IPNI && len(m.Held)+len(m.Kept) > 0
+func keepsRemovals(m *manifest.Manifest) bool {
+	return m.Map != nil && m.Map.Format == index.IPNI && len(m.Held)+len(m.Kept) > 0
 }
 
 // noteSlots brings the tenure in line with the manifest. The log alone makes slots whole only by the first shard map, which no removal precedes.
@@ -197,7 +189,7 @@ func (w *writer) apply(write repair.Write) {
 	slotsBefore, slots := w.manifest.Maintained(), next.Maintained()
 	maySpill := !w.reserve.Spent // its room is for following the log
 	// A former view must not outlast the removed contexts of its write, whose older records it may have.
-	now, keepsRemovals := w.cfg.Env.Now(), w.keepsRemovals(&next)
+	now := w.cfg.Env.Now()
 	w.jobs.run(storeQueue, func(view store.View) error {
 		if err := w.slotList.beforeWrite(w.cfg, slotsBefore, slots); err != nil {
 			return err
@@ -208,7 +200,7 @@ func (w *writer) apply(write repair.Write) {
 		if stale {
 			u.Changes = w.jobs.withoutRepeats(view, u.Changes)
 		}
-		if keepsRemovals || !w.removed.empty() {
+		if keepsRemovals(&next) || !w.removed.empty() {
 			w.removed.note(view, u.Changes, now)
 			if maySpill { // On a disk that refuses this, the log fails too, which is reported and ends the removals.
 				_ = w.removed.spill(w.cfg.FS, w.cfg.FS.PathJoin(w.cfg.Dir, dataDir, scratchName))
@@ -235,7 +227,7 @@ func (w *writer) apply(write repair.Write) {
 		}
 		if err == nil {
 			former := w.former
-			if len(u.Changes) > 0 && w.keepsRemovals(&w.manifest) {
+			if len(u.Changes) > 0 && keepsRemovals(&w.manifest) {
 				w.former = former.before(u.Changes, w.view, now)
 			}
 			w.countUnflushed(u)
@@ -322,9 +314,6 @@ func (w *writer) takeView(prepare func()) {
 // forgetRemoved lets go of the views and contexts that no lookup can still need.
 func (w *writer) forgetRemoved() {
 	now, former := w.cfg.Env.Now(), w.former
-	if catalog := w.cfg.Catalog; catalog.ClusterVersion() < version.Seventh && catalog.Published() > 0 {
-		w.sixthUntil = now + keepRemovedFor
-	}
 	if w.former = former.unexpired(now); w.former != former {
 		w.cfg.Node.Show()
 		former.Release()

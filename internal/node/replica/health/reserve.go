@@ -44,6 +44,9 @@ func (r Reserve) Spare(stored uint64) uint64 {
 	return r.free - min(r.free, reserveBelow*uint64(r.bytes)+stored/mergeShare)
 }
 
+// Measured reports whether Spare can tell yet.
+func (r Reserve) Measured() bool { return r.bytes > 0 }
+
 func reserveSize(usage vfs.DiskUsage) uint64 { return min(usage.TotalBytes/reserveShare, maxReserve) }
 
 // FlushLimit returns how much may wait for a flush. On a small disk, the reserve must still be able to take that.

@@ -31,8 +31,8 @@ type Catalog struct {
 	// Cluster and Epoch may be set before a commit.
 	Cluster replication.ClusterID
 	Epoch   replication.Epoch
-	// ClusterVersion may be set before a node starts. With 0, the catalog is as one of release ab2859b0.
-	ClusterVersion uint64
+	// HasTombstones is as in a Notice. It may be set before a node starts.
+	HasTombstones bool
 	// CacheBytes is for the nodes that start later. With 0, all that they read from files misses.
 	CacheBytes int64
 
@@ -203,7 +203,7 @@ func (n *Node) notify() {
 		Cluster: n.catalog.Cluster, Incarnation: n.last.Incarnation, Sent: n.last.Sent, LeaseDecision: replication.Granted,
 		Published: n.published(), Target: index.Position(len(n.catalog.log)), Members: []loop.Addr{address},
 		Serial: n.last.Serial, Prepared: index.Position(len(n.catalog.log)), Authoritative: true,
-		NoticeExtension: replication.NoticeExtension{ClusterVersion: n.catalog.ClusterVersion},
+		NoticeExtension: replication.NoticeExtension{HasTombstones: n.catalog.HasTombstones},
 	})
 }
 

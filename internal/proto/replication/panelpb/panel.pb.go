@@ -811,6 +811,7 @@ func (x *PanelNotice) GetExtension() *NoticeExtension {
 type ReportExtension struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Program       uint64                 `protobuf:"varint,1,opt,name=program,proto3" json:"program,omitempty"`
+	Cramped       bool                   `protobuf:"varint,2,opt,name=cramped,proto3" json:"cramped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -852,10 +853,18 @@ func (x *ReportExtension) GetProgram() uint64 {
 	return 0
 }
 
+func (x *ReportExtension) GetCramped() bool {
+	if x != nil {
+		return x.Cramped
+	}
+	return false
+}
+
 type NoticeExtension struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ClusterVersion uint64                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Importing      bool                   `protobuf:"varint,2,opt,name=importing,proto3" json:"importing,omitempty"`
+	HasTombstones  bool                   `protobuf:"varint,3,opt,name=has_tombstones,json=hasTombstones,proto3" json:"has_tombstones,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -900,6 +909,13 @@ func (x *NoticeExtension) GetClusterVersion() uint64 {
 func (x *NoticeExtension) GetImporting() bool {
 	if x != nil {
 		return x.Importing
+	}
+	return false
+}
+
+func (x *NoticeExtension) GetHasTombstones() bool {
+	if x != nil {
+		return x.HasTombstones
 	}
 	return false
 }
@@ -1441,12 +1457,14 @@ const file_panel_proto_rawDesc = "" +
 	"\arenewed\x18\x05 \x03(\x06R\arenewed\x12\x14\n" +
 	"\x05raise\x18\x06 \x01(\bR\x05raise\x122\n" +
 	"\x06latest\x18\a \x01(\v2\x1a.hushdex.panel.LatestPanelR\x06latest\x12<\n" +
-	"\textension\x18\b \x01(\v2\x1e.hushdex.panel.NoticeExtensionR\textension\"+\n" +
+	"\textension\x18\b \x01(\v2\x1e.hushdex.panel.NoticeExtensionR\textension\"E\n" +
 	"\x0fReportExtension\x12\x18\n" +
-	"\aprogram\x18\x01 \x01(\x04R\aprogram\"X\n" +
+	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x18\n" +
+	"\acramped\x18\x02 \x01(\bR\acramped\"\x7f\n" +
 	"\x0fNoticeExtension\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\x04R\x0eclusterVersion\x12\x1c\n" +
-	"\timporting\x18\x02 \x01(\bR\timporting\"O\n" +
+	"\timporting\x18\x02 \x01(\bR\timporting\x12%\n" +
+	"\x0ehas_tombstones\x18\x03 \x01(\bR\rhasTombstones\"O\n" +
 	"\aRenewal\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
