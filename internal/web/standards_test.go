@@ -14,6 +14,13 @@ import (
 	"golang.org/x/net/http2"
 )
 
+func (c *rawClient) head() (status int, _ http.Header) {
+	r, err := http.ReadResponse(c.in, nil)
+	must(0, err)
+	r.Body.Close()
+	return r.StatusCode, r.Header
+}
+
 func TestARequestThatHTTPForbidsGetsItsOwnStatus(t *testing.T) {
 	for request, want := range map[string]int{
 		"GET /p HTTP/1.1\r\nHost: [::1]:80\r\n\r\n":     200,
@@ -26,8 +33,8 @@ func TestARequestThatHTTPForbidsGetsItsOwnStatus(t *testing.T) {
 		get("/" + strings.Repeat("p", maxHeader)):       414,
 	} {
 		run(t, false, func(t *testing.T, s *testServer) {
-			if r := must(http.ReadResponse(s.dial().send(request).in, nil)); r.StatusCode != want {
-				t.Errorf("%.50q gets %d, want %d", request, r.StatusCode, want)
+			if status, _ := s.dial().send(request).head(); status != want {
+				t.Errorf("%.50q gets %d, want %d", request, status, want)
 			}
 		})
 	}
@@ -54,7 +61,8 @@ func TestEveryResponseHasTheDate(t *testing.T) {
 			transport := &http.Transport{TLSClientConfig: s.tls.Clone(), ForceAttemptHTTP2: second, DialContext: dial}
 			for _, path := range []string{"/p", "/stream", "/empty"} {
 				time.Sleep(5 * time.Second)
-				r := must((&http.Client{Transport: transport}).Get("https://" + s.Addr().String() + path))
+				r, err := (&http.Client{Transport: transport}).Get("https://" + s.Addr().String() + path)
+				must(0, err)
 				r.Body.Close()
 				if date, err := http.ParseTime(r.Header.Get("Date")); err != nil || time.Since(date).Abs() > 2*time.Second || second != (r.ProtoMajor == 2) {
 					t.Errorf("%s by %s has the date %q", path, r.Proto, r.Header["Date"])
@@ -68,11 +76,11 @@ func TestEveryResponseHasTheDate(t *testing.T) {
 func TestAWebSocketSaysWhyItRefuses(t *testing.T) {
 	const handshake = "GET /stream HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: "
 	run(t, false, func(t *testing.T, s *testServer) {
-		if r := must(http.ReadResponse(s.dial().send(handshake+"8\r\n\r\n").in, nil)); r.StatusCode != 400 || r.Header.Get("Sec-WebSocket-Version") != "13" {
-			t.Errorf("version 8 gets %d and %v", r.StatusCode, r.Header)
+		if status, header := s.dial().send(handshake + "8\r\n\r\n").head(); status != 400 || header.Get("Sec-WebSocket-Version") != "13" {
+			t.Errorf("version 8 gets %d and %v", status, header)
 		}
 		c := s.dial().send(handshake + "13\r\n\r\n")
-		must(http.ReadResponse(c.in, nil))
+		c.head()
 		const text = "\x81\x81\x00\x00\x00\x00a"
 		if got, _ := io.ReadAll(c.send(text).in); len(got) < 4 || got[0] != 0x80|websocket.CloseMessage || binary.BigEndian.Uint16(got[2:]) != websocket.CloseUnsupportedData {
 			t.Errorf("a text frame gets %q", got)
