@@ -106,6 +106,7 @@ func ask[T any, P pointerTo[T]](ctx context.Context, c Client, q *query) ([]T, e
 		if err := decode(answer.Reply, &p); err != nil {
 			return nil, fmt.Errorf("the ledger's reply: %w", err)
 		}
+		p.More = p.More && !q.onePage
 		for _, data := range p.Items {
 			var item T
 			if err := decode(data, P(&item)); err != nil {
@@ -200,6 +201,11 @@ func (c Client) Provider(ctx context.Context, id peer.ID) (ProviderStatus, error
 // Providers returns the status of every provider.
 func (c Client) Providers(ctx context.Context) ([]ProviderStatus, error) {
 	return ask[ProviderStatus](ctx, c, &query{Kind: providersQuery})
+}
+
+// FirstProviders returns as many of those as fit in one reply.
+func (c Client) FirstProviders(ctx context.Context) ([]ProviderStatus, error) {
+	return ask[ProviderStatus](ctx, c, &query{Kind: providersQuery, onePage: true})
 }
 
 // Shown returns the position through which lookups show the whole effect of every step.

@@ -63,6 +63,8 @@ type query struct {
 	Content  []Content
 	// published is that of the last answer. It is not sent.
 	published index.Position
+	// onePage ends the query after its first page. It is not sent.
+	onePage bool
 }
 
 func (q *query) code(c *coder) {

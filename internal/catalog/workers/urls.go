@@ -9,13 +9,15 @@ import (
 // DescribeProviders reports whether a reader that asks the workers in turn gets an answer in time.
 func (r *Roster) DescribeProviders() bool {
 	informed := r.anySays(func(w control.Joining) bool { return !w.Probing }) || len(r.absent()) == 0
-	return r.AnyUp() && informed && !slices.ContainsFunc(r.state.all(), r.untried) && len(r.hanging()) == 0
+	leftOut := r.leftOut()
+	up := r.anySays(func(w control.Joining) bool { return !w.Stopping && !slices.Contains(leftOut, w.Name) })
+	return up && informed && !slices.ContainsFunc(r.state.all(), r.untried) && len(r.hanging()) == 0
 }
 
 func (r *Roster) anySays(test func(control.Joining) bool) bool { return r.NamesWhere(test) != nil }
 
-// hanging names the workers whose URLs hang. That of a running worker must have been reached before, since a firewall
-// may let only readers through. No other may reach it now, and a lone accuser's link is at fault if the worker reaches itself.
+// hanging names the workers whose URLs hang. That of a running worker does not if another reaches it. If it answers nothing at all, it
+// must have been reached before, since a firewall may let only readers through, and a lone accuser's link is at fault if it reaches itself.
 func (r *Roster) hanging() []string {
 	return slices.DeleteFunc(r.state.all(), func(name string) bool {
 		if r.down(name) {
@@ -23,7 +25,8 @@ func (r *Roster) hanging() []string {
 		}
 		url := r.state.urls[name]
 		reaching, failing := r.triedBy(name, url)
-		return !slices.Contains(r.state.everReached, name) || r.reached(name, url) || len(failing) <= len(reaching)
+		stalls := r.anySays(func(w control.Joining) bool { return slices.Contains(w.Stalled, name) })
+		return r.reached(name, url) || !stalls && (!slices.Contains(r.state.everReached, name) || len(failing) <= len(reaching))
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -90,5 +91,32 @@ func TestReadersWaitUntilAURLIsTriedAgainAfterItsWorkerEndsOrStarts(t *testing.T
 		if f.after(append(next, witness)...); !f.DescribeProviders() {
 			t.Errorf("with %v, readers still wait once it is tried", next)
 		}
+	}
+}
+
+func TestAURLThatAnswersOnlySmallRequestsStopsReadersWhoeverSaysSo(t *testing.T) {
+	f, w, other := newFixture(), at("w", "url"), named("other")
+	w.Reached, other.Unreached, other.Stalled = map[string]string{"w": "url"}, []string{"w"}, []string{"w"}
+	if hung := f.after(w, other).WorkerURLsHung; !slices.Equal(hung, []string{"w"}) || f.DescribeProviders() {
+		t.Errorf("readers are let through, and status names %v", hung)
+	}
+	third := named("third")
+	third.Reached = w.Reached
+	if hung := f.after(w, other, third).WorkerURLsHung; len(hung) > 0 {
+		t.Errorf("status names %v, although another reaches it", hung)
+	}
+}
+
+func TestAWorkerWhoseStepsAreLostIsStillTriedAndDescribesNoProvider(t *testing.T) {
+	f, w, other := newFixture(), at("w", "url"), named("other")
+	w.StepsLost, other.Reached = true, map[string]string{"w": "url"}
+	f.after(w, other)
+	var roster control.Roster
+	if f.FillRoster(&roster, other, auth.Ingest); roster.Stuck["w"] != "url" || !f.DescribeProviders() {
+		t.Errorf("the roster has %v as stuck, and providers are described: %t", roster.Stuck, f.DescribeProviders())
+	}
+	other.Stopping = true
+	if f.after(w, other); f.DescribeProviders() {
+		t.Error("readers are sent on to a worker that declines and one that stops")
 	}
 }

@@ -78,8 +78,11 @@ func (r *Roster) FillRoster(roster *control.Roster, asker control.Joining, role 
 	for _, name := range r.absent() {
 		roster.Absent[name] = r.state.urls[name]
 	}
-	if stuck := r.stuck(); len(stuck) < len(roster.Workers) {
-		roster.Workers = slices.DeleteFunc(roster.Workers, func(w control.Worker) bool { return slices.Contains(stuck, w.Name) })
+	if leftOut := r.leftOut(); len(leftOut) > 0 {
+		roster.Workers, roster.Stuck = slices.DeleteFunc(roster.Workers, func(w control.Worker) bool { return slices.Contains(leftOut, w.Name) }), map[string]string{}
+		for _, name := range leftOut {
+			roster.Stuck[name] = r.state.urls[name]
+		}
 	}
 	roster.FailuresVersion = uint64(r.log.Epoch) + r.failuresChanges // epochs are random, so no other leader's is the same
 	if roster.FailuresVersion != asker.FailuresVersion {
@@ -124,6 +127,14 @@ func (r *Roster) live() []control.Worker {
 
 func (r *Roster) stuck() []string {
 	return r.NamesWhere(func(w control.Joining) bool { return w.StepsLost })
+}
+
+// leftOut names the stuck workers, unless all are so. They follow no chain, and decline to describe providers.
+func (r *Roster) leftOut() []string {
+	if !r.anySays(func(w control.Joining) bool { return !w.StepsLost }) {
+		return nil
+	}
+	return r.stuck()
 }
 
 // NamesWhere returns the live workers whose last heartbeat passes a test.

@@ -120,7 +120,7 @@ func (w *Worker) joining() control.Joining {
 		j.Hanging, j.Harmless, j.Probing = tried.hanging, tried.prompt, false
 	}
 	if tried := w.runningURLs.Load(); tried != nil {
-		j.Unreached, j.Reached = tried.hanging, tried.prompt
+		j.Unreached, j.Reached, j.Stalled = tried.hanging, tried.prompt, tried.stalled
 	}
 	var records [][]byte
 	w.mu.Lock()

@@ -123,13 +123,14 @@ func (w *Worker) Handler() http.Handler {
 	mux := http.NewServeMux()
 	announce := promhttp.InstrumentHandlerCounter(w.metrics.announces, w.takeAnnounce(newSenders(), web.NewGate(waitingAnnounces)))
 	queries, batches, lists := web.NewGate(maxQueries), web.NewGate(maxBatches), web.NewGate(maxLists)
+	sample := newProviderSample(w.ledger.FirstProviders)
 	for prefix, form := range map[string]statusForm{"": ownForm{w}, "/ipni": ipniForm{}} {
 		handle := func(method, path string, h http.Handler) { mux.Handle(method+" "+prefix+path, h) }
 		api := statusAPI{w, form}
 		handle("PUT", "/announce", announce)
 		handle("PUT", "/ingest/announce", announce)
-		handle("GET", "/providers", gated(lists, w.getProviders))
-		handle("GET", "/providers/{id}", gated(queries, w.getProvider))
+		handle("GET", "/providers", w.unlessStuck(sampleOr(gated(queries, sample.get), gated(lists, w.getProviders))))
+		handle("GET", "/providers/{id}", w.unlessStuck(gated(queries, w.getProvider)))
 		handle("GET", "/providers/{id}/contexts", gated(lists, w.getContexts))
 		handle("GET", "/sync/status", gated(lists, api.getChains))
 		handle("GET", "/sync/status/{id}", w.named(gated(queries, api.getChain)))

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"io"
 	"iter"
 	"maps"
 	"net/http"
@@ -29,13 +30,15 @@ type triedURLs struct {
 	// hanging names the workers whose URLs hung, and prompt has the others' URLs by name.
 	hanging []string
 	prompt  map[string]string
+	// stalled names those of hanging that do answer a small request.
+	stalled []string
 }
 
-// watchAbsent keeps Worker.absentURLs up to date. It asks for the providers, since such a worker may only be cut off from the catalog.
+// watchAbsent keeps Worker.absentURLs up to date.
 func (w *Worker) watchAbsent(ctx context.Context) {
 	for r := range w.rosterEvery(ctx, heartbeat) {
 		if r.Sealing.Format == index.IPNI {
-			w.absentURLs.Store(tryURLs(ctx, r.Absent, "/providers", absentHangsAfter))
+			w.absentURLs.Store(tryURLs(ctx, r.Absent, samplePath, absentHangsAfter))
 		} else {
 			w.absentURLs.Store(&triedURLs{prompt: r.Absent}) // no reader asks there
 		}
@@ -46,12 +49,27 @@ func (w *Worker) watchAbsent(ctx context.Context) {
 func (w *Worker) watchRunning(ctx context.Context) {
 	for r := range w.rosterEvery(ctx, runningTriedEvery) {
 		urls := map[string]string{}
-		for _, worker := range r.Workers {
-			if r.Sealing.Format == index.IPNI {
+		if r.Sealing.Format == index.IPNI {
+			maps.Copy(urls, r.Stuck)
+			for _, worker := range r.Workers {
 				urls[worker.Name] = worker.URL
 			}
 		}
-		w.runningURLs.Store(tryURLs(ctx, urls, "/health", runningHangsAfter))
+		small := make(chan *triedURLs, 1)
+		go func() { small <- tryURLs(ctx, urls, "/health", runningHangsAfter) }()
+		tried, silent := tryURLs(ctx, urls, samplePath, runningHangsAfter), (<-small).hanging
+		tried.stalled = slices.DeleteFunc(slices.Clone(tried.hanging), func(name string) bool { return slices.Contains(silent, name) })
+		w.runningURLs.Store(tried)
+	}
+}
+
+// unlessStuck refuses in few bytes while this worker's large packets are lost, so that a reader goes on to another worker.
+func (w *Worker) unlessStuck(e endpoint) endpoint {
+	return func(r *http.Request) (any, error) {
+		if _, stuck := w.roster.Load().Stuck[w.Self.Name]; stuck {
+			return nil, fail(http.StatusServiceUnavailable, "this worker's network loses large packets: ask another worker")
+		}
+		return e(r)
 	}
 }
 
@@ -73,8 +91,8 @@ func (w *Worker) rosterEvery(ctx context.Context, period time.Duration) iter.Seq
 
 // tryURLs takes URLs by name, and tries them all at once.
 func tryURLs(ctx context.Context, urls map[string]string, path string, limit time.Duration) *triedURLs {
-	client := &http.Client{Timeout: limit, Transport: &http.Transport{DialContext: dial.Default.DialContext, DisableKeepAlives: true}}
-	defer client.CloseIdleConnections() // which ends the dials that have outlasted their requests
+	client := &http.Client{Timeout: limit, Transport: &http.Transport{DialContext: dial.Default.DialContext}}
+	defer client.CloseIdleConnections() // which also ends the dials that have outlasted their requests
 	names := slices.Sorted(maps.Keys(urls))
 	hung := make([]bool, len(names))
 	var tries sync.WaitGroup
@@ -99,7 +117,8 @@ func hangs(ctx context.Context, client *http.Client, url string) bool {
 	}
 	response, err := client.Do(request)
 	if err == nil {
-		err = response.Body.Close()
+		defer response.Body.Close()
+		_, err = io.Copy(io.Discard, io.LimitReader(response.Body, sampleBytes))
 	}
 	return os.IsTimeout(err)
 }

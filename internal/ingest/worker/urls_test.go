@@ -60,3 +60,26 @@ func TestTheURLsOfOtherRunningWorkersAreTriedToo(t *testing.T) {
 	stop()
 	w.running.Wait()
 }
+
+func TestAURLWhoseListOfProvidersStopsHalfWayIsReported(t *testing.T) {
+	t.Parallel()
+	mux := http.NewServeMux()
+	mux.HandleFunc("/providers", func(w http.ResponseWriter, r *http.Request) {
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	})
+	lossy := httptest.NewServer(mux)
+	defer lossy.Close()
+	w := &Worker{}
+	w.roster.Store(&roster{Roster: control.Roster{Sealing: control.Sealing{Format: index.IPNI}, Stuck: map[string]string{"lossy": lossy.URL}}})
+	ctx, stop := context.WithCancel(t.Context())
+	w.running.Go(func() { w.watchRunning(ctx) })
+	for w.runningURLs.Load() == nil {
+		time.Sleep(heartbeat / 10)
+	}
+	if j := w.joining(); !slices.Equal(j.Unreached, []string{"lossy"}) || !slices.Equal(j.Stalled, j.Unreached) {
+		t.Errorf("it reports %v as unreached, and %v as stalled", j.Unreached, j.Stalled)
+	}
+	stop()
+	w.running.Wait()
+}

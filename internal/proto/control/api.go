@@ -82,6 +82,8 @@ type Joining struct {
 	// Unreached and Reached are as Hanging and Harmless, for Roster.Workers. Both are empty in other formats.
 	Unreached []string          `json:",omitempty"`
 	Reached   map[string]string `json:",omitempty"`
+	// Stalled names those of Unreached whose URLs do answer a small request.
+	Stalled []string `json:",omitempty"`
 	// DiskHangs is set while a call of its file system is overdue.
 	DiskHangs bool `json:",omitempty"`
 	// NotesFail is set while it cannot store its notes for another reason.
@@ -118,6 +120,8 @@ type Roster struct {
 	Workers []Worker
 	// Absent has the URLs of the workers that are down or have stopped, by name.
 	Absent map[string]string `json:",omitempty"`
+	// Stuck has the URLs of those that are left out of Workers, by name.
+	Stuck map[string]string `json:",omitempty"`
 	// StepsLost echoes the Joining.
 	StepsLost bool `json:",omitempty"`
 	// Failures has each worker's, by name. It is left out if the worker that asks has had this FailuresVersion.
