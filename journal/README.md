@@ -173,7 +173,8 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [padding](padding.md) | Each front chooses the padding from 1,024 random buckets. With half of the hashes in uploads, a fixed 2 KiB would give the relay over half a point in one index of two. | |
 | [relay-leaks](relay-leaks.md) | Leaks through replays, metrics, a reader's speed and resending were closed. A lookup's 51 copies became one. | |
 | [relayed-cost](relayed-cost.md) | HTTP/1.1 from the relay, CIRCL's X25519 and one write took a front from about 300 µs a lookup to 210. The target was 200 for everything. | Partly: the servers of the front and the relay, by [one-server](one-server.md). |
-| [removed-metadata](removed-metadata.md) | A stock reader's lookup keeps chain order although `/metadata` answers for a removed context. One stale case was fixed. | |
+| [removed-metadata](removed-metadata.md) | A stock reader's lookup keeps chain order although `/metadata` answers for a removed context. One stale case was fixed. | Partly, by [tombstones](tombstones.md) |
+| [tombstones](tombstones.md) | A removal leaves its metadata in the log for 70 s, so restarts and moves cannot lose it. Tombstones filled full disks, so nodes that are short of room still use their memory. | |
 | [repeated-posts](repeated-posts.md) | A relayed reader's retries showed the index which lookups were its own. The relay now makes them, and drops the reader's copies. | |
 
 ## Operations
@@ -466,6 +467,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [long-bucket-read-by-each](bug-long-bucket-read-by-each.md) | Each lookup of a long bucket that kept changing read it all, and waited for a round, in its slot. |
 | [long-chain-never-checked](bug-long-chain-never-checked.md) | `publish` never finished checking a long chain at a distant index. |
 | [long-ids](bug-long-ids.md) | A long CID, peer ID or address from outside took a worker's cores or memory, or stopped a chain unseen. |
+| [lossy-worker-empties-stock-answers](bug-lossy-worker-empties-stock-answers.md) | While a worker lost its large packets, go-libipni's reader said "nobody". |
 | [lost-newest-pack-goes-unnoticed](bug-lost-newest-pack-goes-unnoticed.md) | A publisher's folder went on without its newest pack. |
 | [lost-region-refuses-changing-answers](bug-lost-region-refuses-changing-answers.md) | Losing the leader's region refused the answers that were changing. |
 | [lost-relay-overruns-timeout](bug-lost-relay-overruns-timeout.md) | A lost relay made a lookup overrun its timeout. |

@@ -1,5 +1,7 @@
 # `/metadata` gives no answer for unknown contexts if a drained group is stopped at once
 
+Partly superseded by [tombstones](tombstones.md).
+
 Found by a model that did not write the code. It is a cost of [asking a slot's earlier holders](bug-moved-shard-forgets-removals.md).
 
 **Cause.** For 70 s, only the drained nodes can know of a recent removal, and their silence is no proof that there was none.

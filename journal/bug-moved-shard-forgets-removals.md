@@ -1,5 +1,7 @@
 # After a move, a refill or a restart, `/metadata` forgot recent removals
 
+Partly superseded by [tombstones](tombstones.md).
+
 Found by a model that did not write the code.
 
 **How it showed.** Seconds after 200 small contexts were removed, `group add` made `/metadata` give 404 for those whose shard had moved (`tools/moved-shard-forgets-removals`). go-libipni's reader could so miss content that had moved between contexts.

@@ -25,8 +25,17 @@ Only the last was built. [An earlier entry](removed-metadata.md) turned it down 
 - A swap *retires* the provider's old number. A node answers from the last retired number if no shown context has the alias. Hiding the provider, as a denial does, removes its retired numbers in the same step.
 - Upkeep removes both once the leader says that their position is settled. That now takes 70 to 140 s, where it took 60 to 120. No clock decides an outcome, and an election only makes them last longer. After a backup they stay until a worker runs, so that no step moves the nodes past it.
 
-**Cost.** In format `ipni`, a removal takes a generation number, a row and a later step, and a new context takes one more read of the table while any tombstone exists. Nodes no longer read removed records, and a swap pins no files. Format `compact` pays nothing. The effect on the rate of ingestion was not measured.
+**Cost.** In format `ipni`, a removal takes a generation number, a row and a later step, and a new context takes one more read of the table while any tombstone exists. A swap pins no files any more. Format `compact` pays nothing. The effect on the rate of ingestion was not measured.
 
-**What is not deleted yet.** A cluster under rules 6 has no tombstones, and must be no worse off during its upgrade. So package `recall`, `replica/removals.go` and the removed contexts and former views of `replica/disk`, about 750 lines, still run until 70 s after the rise. They go when rules 6 do. A node that starts in those 70 s does not ask for removals from before the rise.
+**What failed: full disks.** We had reasoned that a removal frees more than its tombstone takes. It does, but later. On three full disks of 96 MiB, 22,000 removals were still not acknowledged after 200 s, where the last release took 85 s for 20,000: the tombstones had filled the disks, and the step that drops them could not be logged. So while any node has no spare room (under four reserves and an eighth of its store are free), the leader logs that removals of contexts leave none. They then took 162 s, and 42,000 small ones 15 s, against 17 s. Each figure is from one run on shared cores.
 
-**Tests.** The three scripts, `catalog/removals-free-a-full-group`, `TestARemovedContextKeepsItsLastMetadataUntilTheRemovalIsSettled`, `TestAContextThatARebuildDropsKeepsItsMetadataUntilThatIsSettledOrItsProviderDenied` and `TestTombstonesAnswerOnANodeThatHasCopiedThemAndRestartedWhileNoOtherRuns`.
+| For a disk that is short of room | Verdict |
+|---|---|
+| Removals wait until earlier tombstones expire | A reserve takes a few hundred in two minutes. Removals must not wait. |
+| Refuse `/encrypted/` | A disk can stay that full for weeks. |
+| Leave a tombstone only if the provider has lately added something | That is all that the reader needs, and additions stop on a full disk. But the provider that has just filled it is the one that removes. |
+| Fall back to the nodes' memory | Chosen. It is no worse than before. |
+
+**So the old way is not deleted,** which had been the aim. A cluster under rules 6 needs it too. Nodes always keep removed records in memory, and ask each other only while the leader says that some recent removal has no tombstone. In that state the three bugs remain. A store that kept a dead generation's record in place would need no room and no fallback, but it is a change of the store's format.
+
+**Tests.** The three scripts, `TestTombstonesStopWhileANodeIsShortOfRoom`, `catalog/removals-free-a-full-group`, `TestARemovedContextKeepsItsLastMetadataUntilTheRemovalIsSettled`, `TestAContextThatARebuildDropsKeepsItsMetadataUntilThatIsSettledOrItsProviderDenied` and `TestTombstonesAnswerOnANodeThatHasCopiedThemAndRestartedWhileNoOtherRuns`.

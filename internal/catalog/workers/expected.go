@@ -178,6 +178,8 @@ func (r *Roster) Forget(name string) error {
 	switch {
 	case slices.Contains(r.absent(), name):
 		next = next.without(name)
+	case r.stalls(name):
+		return fmt.Errorf("worker %q is running, and its URL answers only small requests: mend its network, or stop it first", name)
 	case slices.Contains(r.hanging(), name):
 		next.everReached = except(next.everReached, name)
 	default:

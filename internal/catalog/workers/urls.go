@@ -25,9 +25,13 @@ func (r *Roster) hanging() []string {
 		}
 		url := r.state.urls[name]
 		reaching, failing := r.triedBy(name, url)
-		stalls := r.anySays(func(w control.Joining) bool { return slices.Contains(w.Stalled, name) })
-		return r.reached(name, url) || !stalls && (!slices.Contains(r.state.everReached, name) || len(failing) <= len(reaching))
+		return r.reached(name, url) || !r.stalls(name) && (!slices.Contains(r.state.everReached, name) || len(failing) <= len(reaching))
 	})
+}
+
+// stalls reports whether a running worker's URL is said to answer only small requests.
+func (r *Roster) stalls(name string) bool {
+	return r.anySays(func(w control.Joining) bool { return slices.Contains(w.Stalled, name) })
 }
 
 // triedBy names the workers that reach a running one, and those for which its URL hangs. It may be among either itself.

@@ -100,6 +100,9 @@ func TestAURLThatAnswersOnlySmallRequestsStopsReadersWhoeverSaysSo(t *testing.T)
 	if hung := f.after(w, other).WorkerURLsHung; !slices.Equal(hung, []string{"w"}) || f.DescribeProviders() {
 		t.Errorf("readers are let through, and status names %v", hung)
 	}
+	if f.Forget("w") == nil {
+		t.Error("it can be forgotten, which would change nothing")
+	}
 	third := named("third")
 	third.Reached = w.Reached
 	if hung := f.after(w, other, third).WorkerURLsHung; len(hung) > 0 {
