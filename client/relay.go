@@ -122,7 +122,7 @@ func (r *relay) suspect() {
 			}
 			if (<-r.examine()).Val.(condition).up {
 				if r.client.pin == nil { // it may have been started again, for another index
-					r.askForPin(time.Now().Add(probeWait), make(chan offeredPin, 1))
+					r.askForPin(time.Now().Add(probeWait), func(offeredPin) {})
 				}
 				r.down.Store(false)
 				if r.probing.Store(false); r.down.Load() { // avoid has come in between, and left the probing to this goroutine

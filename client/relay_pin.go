@@ -75,7 +75,12 @@ func (rs *relays) fetchPin(ctx context.Context) (ohttp.Pin, time.Duration, error
 	deadline, _ := ctx.Deadline()
 	offers, tally := make(chan offeredPin, len(rs.all)), rs.client.tally
 	for _, r := range rs.all {
-		r.askForPin(deadline, offers)
+		late := time.AfterFunc(offerWait, r.suspect)
+		r.askForPin(deadline, func(got offeredPin) {
+			if offers <- got; got.err == nil {
+				late.Stop()
+			}
+		})
 	}
 	var best offeredPin
 	for i := range rs.all {
@@ -90,8 +95,8 @@ func (rs *relays) fetchPin(ctx context.Context) (ohttp.Pin, time.Duration, error
 	return best.Pin, best.Lifetime, cmp.Or(rs.client.stopped(), best.err, err)
 }
 
-// askForPin starts a request, and sends its result to a channel that has room.
-func (r *relay) askForPin(deadline time.Time, result chan<- offeredPin) {
+// askForPin starts a request, and calls done with its result.
+func (r *relay) askForPin(deadline time.Time, done func(offeredPin)) {
 	ended := make(chan struct{})
 	r.offering.Store(&ended)
 	go func() {
@@ -100,14 +105,12 @@ func (r *relay) askForPin(deadline time.Time, result chan<- offeredPin) {
 		if r.streams != nil { // a middlebox that has dropped the connection for this has dropped the stream too
 			r.streams.Check()
 		}
-		late := time.AfterFunc(offerWait, r.suspect)
 		var got offeredPin
 		if got.Pin, got.Offer, got.err = ohttp.FetchPin(ctx, r.pool, r.url); got.err == nil {
-			late.Stop()
 			r.offer.Store(&got.From)
 			r.client.tally.Note(r.url, got.From)
 		}
 		close(ended)
-		result <- got
+		done(got)
 	}()
 }

@@ -1,5 +1,7 @@
 # Readers took answers from another index
 
+**Superseded** by [one index for life](one-index-for-life.md).
+
 **Found by** models that did not write the code (`clients/reused-address-other-index`, `tools/two-indexes-say-nobody`).
 
 **How it showed.** A front of another index took a stopped front's address. A gateway asked it, got "nobody has it", took its layout, and stayed with that index for good. With the URLs of two indexes, of which one was slow, down or repointed later, both clients said "nobody has it" in place of an error.

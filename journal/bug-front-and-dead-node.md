@@ -1,5 +1,7 @@
 # A client of a front and a dead node got errors in place of "nobody has it"
 
+**Superseded** by [one index for life](one-index-for-life.md).
+
 **Found by** a model that did not write the code (`operator/front-and-dead-node-fail-misses`).
 
 **How it showed.** A new client with those two URLs found what was there, and failed every lookup of what was not. 202b94c answered them.

@@ -1,5 +1,7 @@
 # A reader forgot a mix of indexes when one of its two relays stopped
 
+**Superseded** by [one index for life](one-index-for-life.md).
+
 **Found by** a model that did not write the code.
 
 **How it showed.** A gateway had reported that its two relays led to different indexes. When the right one stopped, it answered from the wrong index (`clients/lone-relay-ends-known-mix`).

@@ -1,5 +1,7 @@
 # One URL with two indexes behind it was followed to either
 
+**Superseded** by [one index for life](one-index-for-life.md).
+
 **Found by** a model that did not write the code, by reading it. The tests below reproduce it.
 
 **How it showed.** Behind a balancer that took two indexes' servers in turn, both clients and a relay said "nobody has it" for what one of them held.

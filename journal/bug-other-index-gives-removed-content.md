@@ -1,5 +1,7 @@
 # A direct reader listed another index's providers
 
+**Superseded** by [one index for life](one-index-for-life.md).
+
 Found by a model that did not write the code, as a limit in the promises.
 
 **How it showed.** A gateway and an app had three URLs, of which one led to another index. They started while the other two were down, and listed content that their own index had removed. An app in a browser did the same 30 s after it had seen two indexes behind its one URL.

@@ -1,5 +1,7 @@
 # A relay with the URLs of two indexes made readers say "nobody has it"
 
+**Superseded** by [one index for life](one-index-for-life.md).
+
 **Found by** a model that did not write the code (`clients/relay-mixes-two-indexes`).
 
 **How it showed.** With one URL of production and one of staging, about 40% of lookups of acknowledged content found nobody. `/ready` passed.

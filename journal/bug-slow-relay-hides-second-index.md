@@ -1,5 +1,7 @@
 # A relayed reader said "nobody" when the right relays were slow or down
 
+**Superseded** by [one index for life](one-index-for-life.md).
+
 Found by a model that did not write the code.
 
 **How it showed.** Two relays led to one index, and a third to another. While the two were slow or stopped, every reader gave the third's empty answers (`clients/slow-relay-hides-second-index`).

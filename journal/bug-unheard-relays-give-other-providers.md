@@ -1,5 +1,7 @@
 # A relayed reader gave another index's providers
 
+**Superseded** by [one index for life](one-index-for-life.md).
+
 Suspected from reading, by a model that did not write the code.
 
 **How it showed.** A reader without a pin had three relays, of which one led to another index. While the other two were slow or down, it gave that index's providers as the whole answer.

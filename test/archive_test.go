@@ -359,7 +359,7 @@ func TestARunningClusterGainsAnArchive(t *testing.T) {
 	t.Log("without the nodes' folders, the chains are read again")
 	c.order(0, "Denied: 1", "content", "deny", exampleCID)
 	destroy(slices.Concat(c.members, c.Role(auth.Node))...)
-	c.restore(0, "creates a new cluster", "--reindex")
+	c.restore(0, "creates a new cluster", "--reindex", "--same-index")
 	for _, p := range slices.Concat(c.members, c.Role(auth.Node)) {
 		if p.Role == auth.Catalog {
 			p.SetFlags("--archive", c.url+"/second")

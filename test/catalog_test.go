@@ -76,7 +76,7 @@ func TestCatalogIsRestoredFromABackup(t *testing.T) {
 
 	t.Log("now they have, so the same backup makes empty nodes ingest everything again, unannounced")
 	destroy(c.Processes...)
-	succeed(t, "catalog", "restore", "--nodes-stopped", "--accept-rollback", backup, "--dir", members[1].Dir, "--reindex")
+	succeed(t, "catalog", "restore", "--nodes-stopped", "--accept-rollback", backup, "--dir", members[1].Dir, "--reindex", "--same-index")
 	nodes, workers := c.Role(auth.Node), c.Role(auth.Ingest)
 	for _, node := range append(nodes, c.Role(local.Front)...) {
 		check(node.Start())

@@ -73,7 +73,7 @@ func TestAGatewaysCopyThroughRelaysAcrossAnElectionAndARestore(t *testing.T) {
 	backup := t.TempDir() + "/backup"
 	succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
 	destroy(c.Processes...)
-	succeed(t, "catalog", "restore", "--nodes-stopped", "--accept-rollback", backup, "--dir", c.Role(auth.Catalog)[0].Dir, "--reindex")
+	succeed(t, "catalog", "restore", "--nodes-stopped", "--accept-rollback", backup, "--dir", c.Role(auth.Catalog)[0].Dir, "--reindex", "--same-index")
 	for _, process := range c.Processes {
 		check(process.Start())
 	}

@@ -92,7 +92,7 @@ func TestATakedown(t *testing.T) {
 
 	t.Log("all is lost but the older backup and the file of orders")
 	destroy(c.Processes...)
-	succeed(t, "catalog", "restore", "--nodes-stopped", backup, "--dir", c.Role(auth.Catalog)[0].Dir, "--reindex", "--keep", filepath.Join(c.Credentials(), "admin", "orders"))
+	succeed(t, "catalog", "restore", "--nodes-stopped", backup, "--dir", c.Role(auth.Catalog)[0].Dir, "--reindex", "--same-index", "--keep", filepath.Join(c.Credentials(), "admin", "orders"))
 	for _, process := range c.Processes {
 		check(process.Start())
 	}

@@ -28,6 +28,16 @@ export function abortable<T>(work: Promise<T>, signal: AbortSignal): Promise<T> 
   })
 }
 
+/** Resolves once a condition holds after some job has ended, or all have. The others go on. */
+export async function untilEnough(jobs: Promise<unknown>[], enough: () => boolean): Promise<void> {
+  await new Promise<unknown>((resolve) => {
+    const look = (): void => {
+      if (enough()) resolve(undefined)
+    }
+    void Promise.all(jobs.map((job) => job.then(look, look))).then(resolve)
+  })
+}
+
 export function sleep(ms: number, signal: AbortSignal): Promise<void> {
   return abortable(new Promise((resolve) => setTimeout(resolve, ms)), signal)
 }

@@ -1,24 +1,23 @@
-import { Alternation } from './alternation.js'
-import { Cached, Limiter, abortWith, abortable, throwIfAborted } from './async.js'
+import { Cached, Limiter, abortWith, abortable, throwIfAborted, untilEnough } from './async.js'
 import type { Bytes } from './codec.js'
 import { type Content, multihashOf } from './content.js'
 import { HushdexError, hasCode, statusError } from './errors.js'
 import { type Fetch, type Heard, type Reply, request, whileInTime } from './http.js'
 import { Lag } from './lag.js'
-import { type Layout, fetchLayout, markOf } from './layout.js'
+import { type Layout, fetchLayout } from './layout.js'
 import { type ProviderRecord, keyOf, open } from './open.js'
-import { type Pin, parsePin } from './pin.js'
+import { type Pin, expectedName, parsePin } from './pin.js'
 import { Preference } from './preference.js'
 import {
   type Bucket, type Query, decodeResponse, encodeRequest, keyBits, lookupPath, lookupType, maxResponseSize, queryFor,
 } from './protocol.js'
 import { RelayLink } from './relay-link.js'
 import { RelayTries } from './relay-tries.js'
-import { checkHop, seal } from './relay.js'
+import { checkHop, seal, withRelayPin } from './relay.js'
 import { Relays } from './relays.js'
 import { Retries, maxTries } from './retries.js'
-import { SameIndex } from './same-index.js'
 import { SlowStart } from './slow-start.js'
+import { Tally, identityIn, nameOf } from './tally.js'
 
 export interface Options {
   /** One or more find URLs of the index. With a relay they are not needed, and are never contacted. */
@@ -29,6 +28,12 @@ export interface Options {
   allowPlainHttp?: boolean
   /** The index's key and prefix length, as `hushdex status` prints them. Without it, the relay or the index chooses them. */
   pin?: string
+  /**
+   * The index's name, as `hushdex status` prints it. A `pin` that starts with hdx2 has it too. The client accepts no other index's answers,
+   * and needs only one of its URLs to be up. Without it, the client takes the name that over half of its URLs give, and all its lookups
+   * fail with `mixed-indexes` once any gives another.
+   */
+  expect?: string
   /** About how many stored hashes a lookup hides among, up to 4,096. The default is 16. */
   candidates?: number
   /** The longest prefix, whatever size the index claims. The default is 32, or with a `pin` no cap. */
@@ -49,11 +54,6 @@ const defaultCandidates = 16
 const maxUnderWay = 64
 const defaultTimeoutMs = 5000
 const maxDefaultTimeoutMs = 60_000
-
-const closing = { Connection: 'close' }
-
-/** A bucket, and the URL that gave it. */
-type Answer = Bucket & { source: string }
 
 function parses(url: string): boolean {
   try {
@@ -100,11 +100,10 @@ export class Hushdex {
   #keys: number | undefined
   readonly #layoutKeys = new Cached(async () => ({ value: await this.#timed((signal) => this.#fetchKeys(signal)), expires: Infinity }))
   readonly #relayPin: Cached<Pin> | undefined
-  readonly #sameIndex: SameIndex | undefined
-  readonly #alternation = new Alternation((url) => this.#timed(async (signal) => {
-    const reply = await request(this.#fetch, url + lookupPath, { method: 'POST', body: encodeRequest(), headers: closing, signal }, maxResponseSize)
-    return { mark: markOf(reply), closed: reply.headers.get('Connection')?.toLowerCase() === 'close' }
-  }))
+  readonly #tally: Tally
+  readonly #settling = new Cached(async () => ({ value: await this.#askForNames().then(() => true), expires: 0 }))
+  /** The URLs whose answers cannot be checked, since their layouts had a name only in the body. */
+  readonly #bare = new Set<string>()
 
   /** Checks the options, and makes no request yet. */
   constructor(options: Options) {
@@ -128,12 +127,12 @@ export class Hushdex {
     this.#allContexts = options.allContexts ?? false
     this.#fetch = options.fetch ?? ((url, init) => fetch(url, init))
     this.#preference = new Preference(this.#urls.length, (place) => this.#timed((signal) => this.#probe(this.#urls[place] ?? '', signal)))
+    const expect = expectedName(options.expect, this.#pin)
     if (relays !== undefined) {
-      const all = (this.#relays = new Relays(relays, this.#fetch, this.#lag, (work) => this.#timed(work)))
+      const all = (this.#relays = new Relays(relays, this.#pin !== undefined, expect, this.#fetch, this.#lag, (work) => this.#timed(work)))
       this.#relayPin = new Cached(() => this.#timed((signal) => this.#retries.run(() => all.pin(), signal)))
-    } else if (this.#urls.length > 1) {
-      this.#sameIndex = new SameIndex(this.#urls, this.#timeout, (url, signal) => this.#layout(url, signal), (work) => this.#timed(work))
     }
+    this.#tally = this.#relays?.tally ?? new Tally(this.#urls, expect)
   }
 
   /**
@@ -150,14 +149,15 @@ export class Hushdex {
     const bucket = await unlessAborted(this.#limiter.run(() => {
       throwIfAborted(signal)
       begun = performance.now()
-      return this.#timed((deadline) => this.#lookUp(query, deadline, begun + this.#timeout))
+      return this.#timed((deadline) => this.#lookUp(query, deadline, begun + this.#timeout)).catch((error: unknown) => {
+        if (!hasCode(error, 'closed')) this.#tally.throwIfStopped()
+        throw error
+      })
     }))
     const end = begun + this.#timeout + this.#allowance(begun)
     const left = Math.max(end - performance.now(), 0)
     const records = await this.#timed((deadline) => unlessAborted(open(multihash, key, bucket, { signal: deadline, stale: end - left / 2 })), left, () => 0)
-    this.#alternation.check()
-    const [doubted] = this.#doubtedURLs()
-    if (doubted !== undefined) throw new HushdexError('mixed-indexes', `${doubted} has answered for several. Once that is mended, make a new client`)
+    this.#tally.throwIfStopped()
     return records
   }
 
@@ -193,12 +193,14 @@ export class Hushdex {
     }
   }
 
-  async #lookUp(query: (bits: number) => Query, signal: AbortSignal, end: number): Promise<Answer> {
-    await this.#sameIndex?.check()
-    for (const url of this.#doubtedURLs()) await this.#alternation.settle(url)
-    const askPinned = async (pin: Pin): Promise<Answer> => this.#ask(pin, query(await this.#prefixBits(pin)), signal, end)
+  async #lookUp(query: (bits: number) => Query, signal: AbortSignal, end: number): Promise<Bucket> {
+    if (this.#relays === undefined) {
+      if (this.#tally.unsure) await this.#settling.get()
+      this.#tally.index()
+    }
+    const askPinned = async (pin: Pin): Promise<Bucket> => this.#ask(pin, query(await this.#prefixBits(pin)), signal, end)
     if (this.#pin !== undefined) return askPinned(this.#pin)
-    if (this.#relays !== undefined && this.#relayPin !== undefined) return this.#relays.withPin(this.#relayPin, askPinned, signal)
+    if (this.#relayPin !== undefined) return withRelayPin(this.#relayPin, askPinned, signal)
     const bits = await this.#prefixBits()
     try {
       return await this.#ask(undefined, query(bits), signal, end)
@@ -210,10 +212,15 @@ export class Hushdex {
     }
   }
 
-  /** Returns the URLs that have shown two indexes, unless over half of all are known to lead only to the client's. */
-  #doubtedURLs(): string[] {
-    const doubted = this.#urls.filter((url) => this.#alternation.doubts(url))
-    return doubted.length > 0 && this.#sameIndex?.isSureWithout(doubted) === true ? [] : doubted
+  /** Waits for a silent URL only if the result depends on it. Slower ones still have their say afterwards. */
+  async #askForNames(): Promise<void> {
+    const ask = async (url: string, signal: AbortSignal, tries = 1): Promise<unknown> => this.#layout(url, signal).catch((error: unknown) => {
+      if (tries === maxTries || signal.aborted || !hasCode(error, 'unavailable')) throw error
+      return ask(url, signal, tries + 1) // a balancer's next server may be up
+    })
+    const asking = this.#tally.unheard.map((url) => this.#timed((signal) => ask(url, signal)))
+    await untilEnough(asking, () => !this.#tally.unsure)
+    if (this.#tally.unsure && asking.length === this.#tally.unheard.length) await Promise.all(asking) // for its error
   }
 
   /** Returns the prefix length whose buckets come closest to the wanted size. With a pin, no answer changes it. */
@@ -223,34 +230,28 @@ export class Hushdex {
     return Math.min(Math.round(Math.log2(Math.max(keys / this.#candidates, 1))), this.#maxPrefixBits)
   }
 
-  #ask(pin: Pin | undefined, query: Query, signal: AbortSignal, end: number): Promise<Answer> {
+  #ask(pin: Pin | undefined, query: Query, signal: AbortSignal, end: number): Promise<Bucket> {
     const since = performance.now()
-    const send = (): Promise<Answer> => this.#send(pin, query, signal, since, end)
+    const send = (): Promise<Bucket> => this.#send(pin, query, signal, since, end)
     return this.#slowStart?.run(send, signal) ?? send()
   }
 
-  #send(pin: Pin | undefined, query: Query, signal: AbortSignal, since: number, end: number): Promise<Answer> {
+  #send(pin: Pin | undefined, query: Query, signal: AbortSignal, since: number, end: number): Promise<Bucket> {
     const lookup = encodeRequest(query)
     if (this.#relays !== undefined && pin !== undefined) return this.#sendRelayed(this.#relays, pin, lookup, signal, since, end)
     return this.#anyURL(async (url, heard, place) => {
-      await this.#alternation.settle(url)
-      const init = { method: 'POST', body: lookup, signal, ...(this.#alternation.doubts(url) && { headers: closing }) }
-      const asked = performance.now()
+      const init = { method: 'POST', body: lookup, signal }
       const noting = this.#noting(whileInTime(heard, end))
       const reply = await this.#preference.watch(place, (begun) => request(this.#fetch, url + lookupPath, init, maxResponseSize, (...arrived) => {
         begun()
         noting(...arrived)
       }))
-      // The next try shows whether a lone URL has moved, or answers for two indexes in turn.
-      if (this.#alternation.note(url, markOf(reply), asked) && this.#sameIndex === undefined) {
-        this.#alternation.check()
-        throw new HushdexError('unavailable', `${url} answered for another index`)
-      }
+      this.#admit(url, reply)
       return this.#bucketOf(url, reply)
     }, signal, since)
   }
 
-  async #sendRelayed(relays: Relays, pin: Pin, lookup: Bytes, signal: AbortSignal, since: number, end: number): Promise<Answer> {
+  async #sendRelayed(relays: Relays, pin: Pin, lookup: Bytes, signal: AbortSignal, since: number, end: number): Promise<Bucket> {
     const requests = new AbortController()
     const hangUp = (): void => {
       this.#underWay.delete(requests)
@@ -258,13 +259,15 @@ export class Hushdex {
     }
     this.#underWay.add(requests)
     try {
-      return await new RelayTries(relays, this.#relayLink, {
+      const { relay, from, bucket } = await new RelayTries(relays, this.#relayLink, {
         since,
         end,
         seal: () => seal(pin, lookup),
         post: (url, init, heard) => request(this.#fetch, url, { ...init, signal: requests.signal }, maxResponseSize, this.#noting(heard)),
-        take: (url, reply) => this.#bucketOf(url, reply),
+        take: (via, reply) => ({ relay: via, from: identityIn(reply.headers), bucket: this.#bucketOf(via.url, reply) }),
       }).run(signal)
+      await relays.admit(relay, from)
+      return bucket
     } finally {
       // A timeout has moved with other lookups' answers, and a relay may show the index when its reader hangs up.
       const left = signal.aborted && !this.#closed ? end + this.#maxLag - performance.now() : 0
@@ -308,30 +311,42 @@ export class Hushdex {
   async #probe(url: string, signal: AbortSignal): Promise<void> {
     const reply = await request(this.#fetch, url + lookupPath, { method: 'POST', body: encodeRequest(), signal }, maxResponseSize)
     if (reply.status !== 200 || reply.type !== lookupType) throw statusError(url, reply.status)
-    this.#sameIndex?.admit(url, markOf(reply))
+    this.#admit(url, reply)
   }
 
-  #bucketOf(url: string, reply: Reply): Answer {
+  /** Throws for a direct answer of another index, as from an address that has changed hands. */
+  #admit(url: string, reply: Reply): void {
+    const from = identityIn(reply.headers)
+    if (nameOf(from) !== '') this.#tally.note(url, from)
+    else if (reply.type !== lookupType || (this.#bare.has(url) && !this.#tally.expects)) return
+    this.#tally.check(url, from)
+  }
+
+  #bucketOf(url: string, reply: Reply): Bucket {
     // An index that refuses says so in its status too, but still sends a frame.
     if (reply.type !== lookupType) throw statusError(url, reply.status)
-    this.#sameIndex?.admit(url, markOf(reply))
     const [answer] = decodeResponse(reply.body, 1)
     if (answer === undefined) throw new HushdexError('unavailable', 'the response ended early')
     const { keys, outcome } = answer
     // Nodes' estimates differ a little. Following each would ask for one hash with two prefix lengths.
     if (this.#keys !== undefined && keys > 0 && (keys / 3 > this.#keys / 2 || keys / 2 < this.#keys / 3)) this.#keys = keys
     if (outcome instanceof HushdexError) throw outcome
-    return { ...outcome, source: url }
+    return outcome
   }
 
   #fetchKeys(signal: AbortSignal): Promise<number> {
-    return this.#anyURL(async (url) => (await this.#layout(url, signal)).keys, signal)
+    return this.#anyURL(async (url) => {
+      const { keys, from } = await this.#layout(url, signal)
+      this.#tally.check(url, from)
+      return keys
+    }, signal)
   }
 
   async #layout(url: string, signal: AbortSignal): Promise<Layout> {
-    const asked = performance.now()
     const layout = await fetchLayout(this.#fetch, url, signal, this.#noting())
-    this.#alternation.note(url, layout.mark, asked)
+    this.#tally.note(url, layout.from)
+    if (layout.bare) this.#bare.add(url)
+    else this.#bare.delete(url)
     return layout
   }
 }

@@ -7,7 +7,7 @@
  * - `denied`: the index's operator has taken the content down.
  * - `bad-answer`: the answer is malformed, or an entry for this hash does not open.
  * - `stale-pin`: the index does not have the pin's key.
- * - `mixed-indexes`: the find URLs lead to more than one index.
+ * - `mixed-indexes`: the URLs have led to more than one index. It lasts: make a new client, with `expect`.
  * - `closed`: the client was closed.
  */
 export type ErrorCode = 'overloaded' | 'unavailable' | 'too-large' | 'denied' | 'bad-answer' | 'stale-pin' | 'mixed-indexes' | 'closed'
@@ -19,7 +19,7 @@ const meanings: Record<ErrorCode, string> = {
   denied: "the index's operator has denied this content",
   'bad-answer': 'the index gave a damaged or forged answer',
   'stale-pin': "the index does not have the pin's key",
-  'mixed-indexes': 'the find URLs lead to different indexes, so ask each by itself',
+  'mixed-indexes': 'the URLs have led to different indexes: make a new client, and tell it which to expect',
   closed: 'the client is closed',
 }
 

@@ -7,6 +7,8 @@ export interface Pin {
   prefixBits: number
   keyId: number
   publicKey: Bytes
+  /** The index's, if the pin has it. It reaches no request. */
+  name?: string | undefined
 }
 
 /** Returns the prefix length in some text, or undefined. */
@@ -15,11 +17,19 @@ export function parseBits(text: string | null | undefined): number | undefined {
 }
 
 export function parsePin(text: string): Pin {
-  const [, bits, encoded] = /^hdx1\.(\d+)\.([\w-]{44})$/.exec(text.trim()) ?? []
+  const [, bits, encoded, name] = /^hdx1\.(\d+)\.([\w-]{44})$/.exec(text.trim()) ?? /^hdx2\.(\d+)\.([\w-]{44})\.([\da-f]{16})$/.exec(text.trim()) ?? []
   const prefixBits = parseBits(bits)
   const key = new Uint8Array(base64url.baseDecode(encoded ?? ''))
   if (prefixBits === undefined || key[0] === undefined) {
-    throw new TypeError('a pin looks like hdx1.22. and then 44 characters, as `hushdex status` prints it')
+    throw new TypeError('a pin looks like hdx2.22.KEY.NAME or hdx1.22.KEY, with a key of 44 characters, as `hushdex status` prints it')
   }
-  return { prefixBits, keyId: key[0], publicKey: key.slice(1) }
+  return { prefixBits, keyId: key[0], publicKey: key.slice(1), name }
+}
+
+/** Returns the name that a reader was told to expect, by itself or in its pin. */
+export function expectedName(expect: string | undefined, pin: Pin | undefined): string | undefined {
+  if (expect === undefined) return pin?.name
+  if (!/^[\da-f]{16}$/.test(expect)) throw new TypeError("an index's name is 16 lower-case hex digits, as `hushdex status` prints it")
+  if ((pin?.name ?? expect) !== expect) throw new TypeError('the pin is of another index than the expected one')
+  return expect
 }

@@ -18,7 +18,7 @@ export interface RelayedLookup<T> {
   /** Makes a request, and calls `heard` as its response arrives. */
   post: (url: string, init: RequestInit, heard: () => void) => Promise<Reply>
   /** Reads the reply that was sealed, and may fail as a try does. */
-  take: (url: string, reply: Reply) => T
+  take: (relay: Relay, reply: Reply) => T
 }
 
 /** The lookup as it goes to one relay. No front answers the same one twice. */
@@ -111,7 +111,7 @@ export class RelayTries<T> {
         this.#lookIn(hedgeAfterMs)
       })
       const answersAnotherTry = outer.status === 409 && outer.headers.has(retriesHeader)
-      if (!answersAnotherTry) this.#resolve(this.lookup.take(relay.url, await unseal(relay.url, sealed, outer)))
+      if (!answersAnotherTry) this.#resolve(this.lookup.take(relay, await unseal(relay.url, sealed, outer)))
       return false
     } catch (error) {
       if (outer?.headers.has(retriesHeader) === true || !hasCode(error, 'unavailable', 'stale-pin')) throw error

@@ -10,6 +10,7 @@ import { HushdexError, hasCode, statusError } from './errors.js'
 import { type Fetch, type Reply, read, request } from './http.js'
 import { type Pin, parseBits } from './pin.js'
 import { lookupPath, maxResponseSize } from './protocol.js'
+import { type Identity, identityIn } from './tally.js'
 
 const paddedRequestSize = 128
 const maxKeysSize = 16 * 1024
@@ -18,7 +19,7 @@ const maxPinSeconds = 3600
 const maxPinWaitMs = 2000
 /** A relay keeps its pin longer than a reader does: by the second that it rounds off, and the request's time. */
 const pinOverlapMs = 2000
-export const pinPollMs = 250
+const pinPollMs = 250
 const keyProblem = 'https://iana.org/assignments/http-problem-types#ohttp-key'
 
 /** X25519 is in JavaScript, since Web Crypto has it only from Safari 17 and Chrome 133. */
@@ -77,11 +78,11 @@ function isKeyProblem(body: Bytes): boolean {
   }
 }
 
-/** A relay's pin, when to ask again, and the index's cluster if the relay names it. */
+/** A relay's pin, when to ask again, and the index that the relay says it is of. */
 export interface Offer {
   value: Pin
   expires: number
-  cluster: string | null
+  from: Identity
 }
 
 /** Asks a relay for the pin that it gives all its readers. */
@@ -97,7 +98,7 @@ export async function fetchPin(fetch: Fetch, relay: string, signal: AbortSignal)
   const expires = asked + Number(/^\d{1,4}$/.exec(reply.headers.get('Hushdex-Max-Age-Ms') ?? '')?.[0] ?? 1000 * seconds)
   try {
     const { keyId, publicKey } = KeyConfig.select(suite(), KeyConfig.parseMultiple(reply.body))
-    return { value: { prefixBits, keyId, publicKey: new Uint8Array(publicKey) }, expires, cluster: reply.headers.get('Hushdex-Cluster') }
+    return { value: { prefixBits, keyId, publicKey: new Uint8Array(publicKey) }, expires, from: identityIn(reply.headers) }
   } catch (cause) {
     throw new HushdexError('bad-answer', 'no usable key', { cause })
   }

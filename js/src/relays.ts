@@ -1,22 +1,23 @@
-import { type Cached, abortable, sleep } from './async.js'
-import { hasCode } from './errors.js'
+import { abortable, untilEnough } from './async.js'
+import { HushdexError, hasCode } from './errors.js'
 import { type Fetch, type Reply, request } from './http.js'
 import type { Lag } from './lag.js'
-import type { Pin } from './pin.js'
-import { RelayClusters, UnsureError } from './relay-clusters.js'
 import { linkTestHeaders, usualResponseSize } from './relay-link.js'
-import { type Offer, fetchPin, pinPollMs, withRelayPin } from './relay.js'
+import { type Offer, fetchPin } from './relay.js'
+import { type Identity, Tally, identityIn, nameOf, nameless } from './tally.js'
 
 /** How long a relay that is suspected has to show that it is there. */
 const probeMs = 2000
 /** How long one that is down is left alone. */
 const downMs = 3000
-/** How long a pin waits to be compared with other relays'. */
-const othersMs = 500
-/** Outlasts the 3 s for which a relay keeps a pin. */
-const agreementMs = 3500
+/** How long a relay may take over its pin before it is suspected. */
+const offerMs = 500
+/** Stands for all the relays in the tally of a reader with a pin. Its key rules out most other indexes, so one relay is enough. */
+const anyRelay = 'a relay'
 /** Leaves a lookup time to go to another relay within the default timeout. */
 const linkTestMs = 750
+/** Bounds a request for the name of a relay's index. The lookup that waits for it has its own timeout. */
+const namingMs = 15_000
 const linkTestSize = 16 * 1024
 
 export interface Relay {
@@ -29,6 +30,11 @@ export interface Relay {
   /** Set if its last response to OPTIONS showed other software, which retries nothing and passes copies on. */
   plain?: boolean
   examining?: Promise<Condition> | undefined
+  /** What came with its last pin, and the newest request for one. */
+  offer?: Identity
+  offering?: Promise<unknown>
+  /** The request for its index's name that is under way. */
+  naming?: Promise<Reply | string> | undefined
 }
 
 /** Comes with the response of `hushdex relay` to OPTIONS, and with each response after which the index may have the request. */
@@ -47,17 +53,15 @@ interface Condition {
 /** A reader's relays, and which of them are down. */
 export class Relays {
   readonly all: Relay[]
-  readonly clusters: RelayClusters<Relay>
-  /** Set once the reader has shown that it has no pin of its own. */
-  #needsPins = false
+  readonly tally: Tally
 
   /** `timed` runs work until it ends, its time is up or the client is closed. */
   constructor(
-    urls: readonly string[], private readonly fetch: Fetch, private readonly lag: Lag,
+    urls: readonly string[], private readonly pinned: boolean, expect: string | undefined, private readonly fetch: Fetch, private readonly lag: Lag,
     private readonly timed: (work: (signal: AbortSignal) => Promise<Offer>) => Promise<Offer>,
   ) {
     this.all = urls.map((url) => ({ url, heardAt: -Infinity }))
-    this.clusters = new RelayClusters(this.all)
+    this.tally = new Tally(pinned ? [anyRelay] : urls, expect)
   }
 
   /**
@@ -68,7 +72,7 @@ export class Relays {
     for (const relay of this.all) {
       if (relay.downAt !== undefined && performance.now() - relay.downAt >= downMs) this.suspect(relay)
     }
-    const places = this.all.map((relay) => ({ relay, place: Math.random() + (relay.downAt === undefined ? 0 : 1) }))
+    const places = this.all.map((relay) => ({ relay, place: Math.random() + (relay.downAt === undefined && !this.#offersAnotherIndex(relay) ? 0 : 1) }))
     return places.sort((a, b) => a.place - b.place).map(({ relay }) => relay)
   }
 
@@ -82,7 +86,7 @@ export class Relays {
     void this.examine(relay).then(({ up }) => {
       relay.probing = false
       relay.downAt = up ? undefined : performance.now()
-      if (up && this.#needsPins) void this.#askForPin(relay) // it may have been started again, for another index
+      if (up && !this.pinned) void this.#askForPin(relay) // it may have been started again, for another index
     })
   }
 
@@ -136,47 +140,74 @@ export class Relays {
     }
   }
 
-  /** Asks with the relays' pin. Relays that are not known to lead to one index get a moment to agree, since each learns of a reindex by itself. */
-  async withPin<T extends { source: string }>(pins: Cached<Pin>, ask: (pin: Pin) => Promise<T>, signal: AbortSignal): Promise<T> {
-    const askIfAgreed = async (pin: Pin): Promise<T> => {
-      await this.clusters.admit(signal)
-      const answer = await ask(pin)
-      await this.clusters.admit(signal, this.all.find(({ url }) => url === answer.source))
-      return answer
+  /**
+   * Throws unless a sealed answer that came through a relay is of the reader's index.
+   *
+   * The index chooses the name in each answer, and could know a reader by what that does to its requests. So this comes after
+   * the lookup's last try, and sends nothing that the index can see. A reader that it stops still sends its lookups.
+   */
+  async admit(relay: Relay, sealed: Identity): Promise<void> {
+    const from = nameOf(sealed) === '' ? await this.#ownWord(relay) : sealed // its server may be too old to name the index there
+    if (nameOf(from) === '') {
+      if (!this.tally.expects) return
+      throw new HushdexError('unavailable', `neither the answer nor the relay ${relay.url} names the index: upgrade either, or expect no name`)
     }
-    for (const end = performance.now() + agreementMs; ; ) {
-      try {
-        return await withRelayPin(pins, askIfAgreed, signal)
-      } catch (error) {
-        if (!(hasCode(error, 'mixed-indexes') || error instanceof UnsureError) || performance.now() > end) throw error
-      }
-      await sleep(pinPollMs, signal)
-    }
+    if (this.pinned) this.tally.note(anyRelay, from)
+    this.tally.check(relay.url, from)
   }
 
-  /** Asks every relay, and returns the first pin unless they are known to lead to different indexes. Slower relays still have their say afterwards. */
-  async pin(): Promise<Offer> {
-    this.#needsPins = true
-    const up = this.order().filter(({ downAt }) => downAt === undefined)
-    const offers = this.all.map((relay) => this.#askForPin(relay))
-    const ended = Promise.all(offers.map((offer) => offer.catch(() => undefined)))
-    const first = await Promise.race(offers.map((offer) => offer.catch(() => ended.then(() => offer))))
-    const late = new AbortController()
-    const timer = setTimeout(() => {
-      late.abort()
-    }, othersMs)
-    try {
-      const agreeing = await this.clusters.agreeing(late.signal, (some) => up.every((relay) => some.includes(relay)))
-      for (const relay of up) if (!agreeing.includes(relay)) this.suspect(relay)
-    } finally {
-      clearTimeout(timer)
+  /** Returns the index that a relay itself says it leads to, if the reader needs to know. */
+  async #ownWord(relay: Relay): Promise<Identity> {
+    if (!this.pinned) {
+      await relay.offering
+      if (relay.offer !== undefined) return relay.offer
+    } else if (!this.tally.expects) {
+      return nameless
+    } else {
+      const reply = await (relay.naming ??= this.#options(relay, namingMs).finally(() => (relay.naming = undefined)))
+      if (typeof reply !== 'string') return identityIn(reply.headers)
     }
-    return first
+    throw new HushdexError('unavailable', `the relay ${relay.url} has not said which index it leads to`)
+  }
+
+  #offersAnotherIndex({ offer = nameless }: Relay): boolean {
+    return nameOf(offer) !== '' && this.tally.expects && !this.tally.accepts(offer)
+  }
+
+  /**
+   * Asks every relay, and returns once it has a pin of the reader's index. Slower relays still have their say afterwards.
+   * If none seems to be of the expected index, any pin will do: an older relay does not know a name that a cluster has taken over.
+   */
+  async pin(): Promise<Offer> {
+    this.tally.throwIfStopped() // only offers stop such a reader, and a relay's readers all get the same
+    const offers: Offer[] = []
+    let failure: unknown
+    const own = (): Offer | undefined => offers.find(({ from }) => this.tally.accepts(from))
+    const asking = this.all.map(async (relay) => {
+      const late = setTimeout(this.suspect.bind(this), offerMs, relay)
+      try {
+        offers.push(await this.#askForPin(relay))
+      } catch (error) {
+        failure = error
+        if (!hasCode(error, 'closed')) this.suspect(relay)
+      } finally {
+        clearTimeout(late)
+      }
+    })
+    await untilEnough(asking, () => own() !== undefined || this.tally.stopped)
+    const offer = own() ?? offers[0]
+    if (offer === undefined) throw failure
+    this.tally.index()
+    return offer
   }
 
   #askForPin(relay: Relay): Promise<Offer> {
-    const offer = this.timed((signal) => fetchPin(this.fetch, relay.url, signal))
-    this.clusters.note(relay, offer)
-    return offer
+    const asking = this.timed((signal) => fetchPin(this.fetch, relay.url, signal)).then((offer) => {
+      relay.offer = offer.from
+      this.tally.note(relay.url, offer.from)
+      return offer
+    })
+    relay.offering = asking.catch(() => undefined)
+    return asking
   }
 }

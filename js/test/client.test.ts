@@ -1,5 +1,4 @@
 import assert from 'node:assert/strict'
-import { createHash } from 'node:crypto'
 import { test } from 'node:test'
 import type { Router } from 'helia'
 import { Hushdex, HushdexError, type Options } from 'hushdex'
@@ -125,20 +124,22 @@ test('a silent index, an aborted lookup and a closed client', async () => {
   await Promise.all(lookups)
 })
 
-test('one find URL that works is enough, if the index lists the others', async () => {
+test('one find URL that works is enough for a reader that knows the name', async () => {
   const fetch = (url: string): Promise<Response> => {
     if (url.includes('down')) return Promise.reject(new TypeError('fetch failed'))
     if (url.includes('frozen')) return new Promise(() => undefined)
-    const layout = { keys: 50_000_000, cluster: 'a', groups: [['http://down.invalid', 'http://frozen.invalid', 'http://up.invalid']] }
-    return Promise.resolve(url.endsWith('/layout') ? Response.json(layout) : honest({}))
+    const response = honest({}) as Response
+    response.headers.set('Hushdex-Cluster', expect)
+    return Promise.resolve(response)
   }
-  const index = new Hushdex({ index: ['http://down.invalid', 'http://frozen.invalid', 'http://up.invalid/'], pin, fetch })
+  const expect = 'a'.repeat(16)
+  const index = new Hushdex({ index: ['http://down.invalid', 'http://frozen.invalid', 'http://up.invalid/'], pin, expect, fetch })
   assert.equal((await index.find(cid)).length, 1)
 })
 
-test('the URLs of two indexes are an error, until that is mended', async () => {
+test('the URLs of two indexes are an error, also behind a proxy that drops headers', async () => {
   for (const options of [{}, { pin }, { exact: true }]) {
-    let second: string | undefined = 'b'
+    let second = 'b'
     let lookups = 0
     const fetch = (url: string): Promise<Response> => {
       if (url.endsWith('/layout')) return Promise.resolve(Response.json({ keys: 50_000_000, cluster: url.includes('first') ? 'a' : second }))
@@ -151,108 +152,27 @@ test('the URLs of two indexes are an error, until that is mended', async () => {
     await assert.rejects(index.find(cid), { code: 'mixed-indexes' })
     assert.equal(lookups, 0)
     second = 'a'
-    assert.equal((await index.find(cid)).length, 1)
-    second = undefined // as an older server has it
+    await assert.rejects(index.find(cid), { code: 'mixed-indexes' })
     assert.equal((await make().find(cid)).length, 1)
   }
 })
 
 /** Returns a client of URLs that lead to index `a`, which has `cid`, to `b`, which has nothing, or nowhere. */
-function amongIndexes(leadsTo: Record<string, string | undefined>, away: string[] = []): Hushdex {
+function amongIndexes(leadsTo: Record<string, string | undefined>): Hushdex {
   const fetch = (url: string): Promise<Response> => {
     const cluster = leadsTo[new URL(url).hostname]
     if (cluster === undefined) return Promise.reject(new TypeError('fetch failed'))
-    const response = url.endsWith('/layout') ? Response.json({ keys: 50_000_000, cluster, away }) : frames(cluster === 'a' ? compact('response') : frame('000000'))
+    const response = url.endsWith('/layout') ? Response.json({ keys: 50_000_000, cluster }) : frames(cluster === 'a' ? compact('response') : frame('000000'))
     response.headers.set('Hushdex-Cluster', cluster)
     return Promise.resolve(response)
   }
   return new Hushdex({ index: Object.keys(leadsTo).map((host) => `http://${host}`), fetch })
 }
 
-test('a URL that is pointed at another index gives no answer', async () => {
-  const leadsTo: Record<string, string | undefined> = { first: 'a', second: 'a' }
-  const index = amongIndexes(leadsTo)
-  assert.equal((await index.find(cid)).length, 1)
-  Object.assign(leadsTo, { first: undefined, second: 'b' })
-  await assert.rejects(index.find(cid), { code: 'unavailable' })
-  await assert.rejects(index.find(cid), { code: 'mixed-indexes' })
-  leadsTo['first'] = 'b'
-  assert.deepEqual(await index.find(cid), [])
-})
-
-test('one URL that answers for two indexes in turn is an error, and one that moves is followed', async () => {
+test('one URL that answers for two indexes in turn is an error', async () => {
   let turn = 0
   const inTurn = amongIndexes({ get balancer() { return turn++ % 2 === 0 ? 'a' : 'b' } })
   for (let i = 0; i < 4; i++) await assert.rejects(inTurn.find(cid), { code: 'mixed-indexes' })
-  const leadsTo = { balancer: 'a' }
-  const moved = amongIndexes(leadsTo)
-  assert.equal((await moved.find(cid)).length, 1)
-  leadsTo.balancer = 'b'
-  assert.deepEqual(await moved.find(cid), [])
-})
-
-for (const canClose of [true, false]) {
-  test(`a balancer of TCP with two indexes is not forgotten, where fetch ${canClose ? 'can' : 'cannot'} close connections`, async (t) => {
-    let now = 0
-    t.mock.method(performance, 'now', () => now)
-    let [clusters, dials] = ['ab', 0]
-    let kept: string | undefined
-    const fetch = (url: string, init: RequestInit): Promise<Response> => {
-      const cluster = (kept ??= clusters.charAt(dials++ % clusters.length))
-      const response = url.endsWith('/layout') ? Response.json({ keys: 50_000_000, cluster }) : frames(cluster === 'a' ? compact('response') : frame('000000'))
-      response.headers.set('Hushdex-Cluster', cluster)
-      if (canClose && new Headers(init.headers).get('Connection') === 'close') {
-        response.headers.set('Connection', 'close')
-        kept = undefined
-      }
-      return Promise.resolve(response)
-    }
-    const index = new Hushdex({ index: 'http://balancer', fetch })
-    const outcome = (): Promise<unknown> => index.find(cid).then((records) => records.length, (error: unknown) => (error as HushdexError).code)
-    for (let i = 0; i < 4; i++) {
-      kept = undefined
-      await outcome()
-    }
-    kept = 'b'
-    for (let i = 0; i < 10; i++) {
-      now += 31_000
-      assert.equal(await outcome(), 'mixed-indexes')
-    }
-    ;[clusters, kept] = ['b', undefined]
-    for (let i = 0; i < 2; i++) {
-      now += 31_000
-      await outcome()
-    }
-    assert.equal(await outcome(), canClose ? 0 : 'mixed-indexes')
-    ;[clusters, kept] = ['a', undefined]
-    for (let i = 0; i < 2; i++) {
-      now += 31_000
-      await outcome()
-    }
-    assert.equal(await outcome(), canClose ? 1 : 'mixed-indexes')
-  })
-}
-
-test('a slow URL does not keep a client from following a reindex', async () => {
-  let cluster = 'a'
-  const fetch = async (url: string): Promise<Response> => {
-    if (url.includes('slow') && cluster === 'b') await new Promise((resolve) => setTimeout(resolve, 1100))
-    const response = url.endsWith('/layout') ? Response.json({ keys: 50_000_000, cluster }) : honest({}) as Response
-    response.headers.set('Hushdex-Cluster', cluster)
-    return response
-  }
-  const index = new Hushdex({ index: ['http://quick', 'http://slow'], fetch, timeout: 60_000 })
-  await index.find(cid)
-  cluster = 'b'
-  await assert.rejects(index.find(cid), { code: 'unavailable' })
-  assert.equal((await index.find(cid)).length, 1)
-})
-
-test('an answer is given only once most URLs are known to agree', async () => {
-  await assert.rejects(amongIndexes({ first: undefined, second: 'b' }).find(cid), { code: 'unavailable' })
-  await assert.rejects(amongIndexes({ first: undefined, second: 'a' }).find(cid), { code: 'unavailable' })
-  assert.deepEqual(await amongIndexes({ first: undefined, second: 'b' }, [createHash('sha256').update('http://first').digest('hex').slice(0, 16)]).find(cid), [])
-  assert.deepEqual(await amongIndexes({ first: undefined, second: 'b', third: 'b' }).find(cid), [])
 })
 
 test('a URL that fails once is asked again, and counts while it is down', async () => {

@@ -1,11 +1,11 @@
 import assert from 'node:assert/strict'
-import { describe, test } from 'node:test'
+import { test } from 'node:test'
 import { setImmediate, setTimeout } from 'node:timers/promises'
 import { BHttpEncoder } from 'bhttp-ts'
 import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from 'hpke'
 import { Hushdex, type Options } from 'hushdex'
 import { KeyConfig, OHTTPServer } from 'ohttp-ts'
-import { type Respond, compact, faults, frame, frames, hex, sharedCases, toHex, vector } from './fixtures.js'
+import { type Respond, compact, faults, frame, frames, hex, toHex, vector } from './fixtures.js'
 
 const relay = 'https://relay.invalid/path'
 const multihash = hex(compact('multihash'))
@@ -165,39 +165,6 @@ test('relays of two indexes are refused', async () => {
 
 test('an empty list of relays does not send lookups past them', () => {
   assert.throws(() => new Hushdex({ index: 'http://index.invalid', relay: [] }), TypeError)
-})
-
-// Each word of a step is a relay's cluster. "-" is a relay that is down, and "~" marks a slow one. "soon" follows after a second.
-const relayCases = Object.entries(sharedCases('relays') as Record<string, { relays: string; soon?: string; want?: string }[]>)
-void describe('an answer needs most relays to agree', { concurrency: true }, () => {
-  for (const [name, steps, records] of relayCases.flatMap((entry) => [0, 1].map((count) => [...entry, count] as const))) {
-    test(`${name}, with ${String(records)} records`, async () => {
-      const { fetch: working } = client(() => frames(records === 0 ? frame('000000') : compact('response')))
-      let states = steps[0]?.relays.split(' ') ?? []
-      const urls = states.map((_, i) => `https://relay${String(i)}.invalid`)
-      const delays: Promise<void>[] = []
-      const fetch = async (url: string, init: RequestInit): Promise<Response> => {
-        const state = states[urls.indexOf(url)] ?? '-'
-        if (state === '-') throw new TypeError('refused')
-        const delay = setTimeout(state.endsWith('~') ? 600 : 0, undefined, { signal: init.signal ?? undefined })
-        delays.push(delay)
-        await delay
-        const response = await working(relay, init)
-        response.headers.set('Hushdex-Cluster', state.charAt(0))
-        response.headers.set('Cache-Control', 'max-age=0')
-        return response
-      }
-      const index = new Hushdex({ relay: urls, fetch, timeout: 60_000 })
-      for (const { relays, soon, want } of steps) {
-        states = relays.split(' ')
-        if (soon !== undefined) delays.push(setTimeout(1000).then(() => void (states = soon.split(' '))))
-        const got = await index.find(multihash).then(({ length }) => (length === records ? 'answer' : 'wrong'), (error: unknown) => (error as { code: string }).code)
-        assert.equal(got, want ?? got, relays)
-        await Promise.allSettled(delays)
-      }
-      index.close()
-    })
-  }
 })
 
 const retried = { 'Hushdex-Retries': '1' }

@@ -89,6 +89,9 @@ func (b *branching) run(draft raftlog.Draft, into archive.Archive) error {
 		if err == nil {
 			b.lastRestore, err = readLastRestore(t)
 		}
+		if err == nil && b.SameIndex {
+			b.branch.Inherited, err = catalog.ReadInheritance(t)
+		}
 		return err
 	})
 	if err := cmp.Or(err, b.readLater(original)); err != nil {

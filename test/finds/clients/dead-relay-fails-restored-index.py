@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """With one of its relays dead, a gateway fails every lookup once the catalog has been restored, until the gateway is restarted (R13, C11).
 
-Trigger: a gateway without a pin has three relays. One dies, and lookups go on through the others. The operator then restores with --reindex.
+Trigger: a gateway without a pin has three relays. One dies, and lookups go on through the others. The operator then restores with --reindex --same-index.
 MODE=pin: the gateway has a pin, and two relays. CONTROL=1: all relays stay up.
 
-Promise (docs/relay.md): a reader without a pin follows over half of its relays to another index. With a pin, one relay is enough.
+Promise (docs/relay.md): a reader outlives a reindex that keeps the name. With a pin, one relay is enough.
 
 Cause: relayClusters.compare (client/relay_clusters.go) counted a dead relay's last cluster for too long.
 """
@@ -33,7 +33,7 @@ def test() -> tuple[bool, str]:
         c.commands[1].kill()
     time.sleep(5)
     need(lambda: chain.id in fetch(lookup)[1], 0, "an answer before the restore")
-    c.restore_reindex()
+    c.restore_reindex("--same-index")
     c.open()
     need(lambda: c.run("find", "--relay", sound, lookup.rsplit("/", 1)[1], check=False).returncode == 0, 60, "an answer through the sound relay")
     began = time.time()

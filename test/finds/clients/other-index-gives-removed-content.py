@@ -2,7 +2,7 @@
 """A direct reader lists another index's providers, for content that its own index has removed.
 
 MODE=urls (the default): a gateway and an app have three balancers' URLs, of which one leads to another index. They start while the
-other two are down. Once all is mended they must answer, and go on answering while two of the URLs are down.
+other two are down. Once all is mended, those that were told the name must answer, and go on answering while two of the URLs are down.
 MODE=balancer: an app that cannot close connections, as in a browser, has seen two indexes behind its one URL.
 
 CONTROL=1 leaves the second index out. Needs node 20."""
@@ -32,10 +32,12 @@ def test(w: World) -> tuple[bool, str]:
     balancers = [Balancer(PORT + 81), Balancer(PORT + 82), Balancer(PORT + 83, b)]
     urls = [each.url for each in balancers]
     readers = {"gateway": gateway(w, PORT + 80, "--index", ",".join(urls)), "app": app(w, js, {"index": urls})}
-    wrong = [name for name, ask in readers.items() if ask(removed) == "found"]
+    expect = json.loads(right.admin("status", "--json", check=False).stdout)["name"]
+    named = {"named gateway": gateway(w, PORT + 84, "--index", ",".join(urls), "--expect", expect), "named app": app(w, js, {"index": urls, "expect": expect})}
+    wrong = [name for name, ask in (readers | named).items() if ask(removed) == "found"]
 
     def all_are_right() -> bool:
-        return all((ask(kept), ask(removed)) == ("found", "nobody") for ask in readers.values())
+        return all((ask(kept), ask(removed)) == ("found", "nobody") for ask in named.values())
 
     for each in balancers:
         each.lead_to(a)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Shows that a relay with the URLs of two fronts refuses every lookup, for as long as one front is stopped, although the other is
+# Shows that a relay with the name and two fronts' URLs refuses every lookup, for as long as one front is stopped, although the other is
 # healthy and status says Healthy. One front is stopped in good order, and the other and the relay are later restarted, as in an
 # upgrade. The index then no longer vouches for the stopped one. CONTROL=1 does not restart the other front.
 from common import *
@@ -18,13 +18,14 @@ def test(w):
         w.start(front["argv"], "front.log")
     wait("the front", lambda: get(c.front[1] + "/ready")[0] == 200)
     time.sleep(4)
-    relay = w.serve("relay", PORT + 80, "--index", c.front[0], "--index", c.front[1])
+    named = ["--expect", json.loads(c.admin("status", "--json", check=False).stdout)["name"]]
+    relay = w.serve("relay", PORT + 80, *named, "--index", c.front[0], "--index", c.front[1])
     seen, end = collections.Counter(), time.time() + 20
     while time.time() < end:
         seen[("found", "nobody has it", "error")[w.run("find", "--relay", relay, cid_of("a"), check=False).returncode]] += 1
         time.sleep(0.3)
     print("status:", c.admin("status", check=False).stdout.splitlines()[0], "\nthe relay's /ready:", get(relay + "/ready"))
-    print("find with the same URLs exits with", w.run("find", "--index", ",".join(c.front), cid_of("a"), check=False).returncode)
+    print("find with the same URLs exits with", w.run("find", *named, "--index", ",".join(c.front), cid_of("a"), check=False).returncode)
     return seen["error"] > seen["found"], "with one of two fronts healthy, through the relay: %s" % dict(seen)
 
 

@@ -81,7 +81,7 @@ def test():
         if (before := [ask(old, 15), ask(None, 15)]) != [{"found": 15}] * 2:
             raise SetupFailed("before the reindex: %s" % before)
         c.admin("catalog", "backup", c.path("backup"))
-        c.restore(c.path("backup"), "--reindex", "--keep", c.orders())
+        c.restore(c.path("backup"), "--reindex", "--same-index", "--keep", c.orders())
         if not c.open():
             raise SetupFailed("the index did not open")
         c.healthy()

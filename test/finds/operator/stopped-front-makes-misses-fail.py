@@ -12,6 +12,7 @@ def test():
     alice, there, absent = Publisher(c, "alice"), hashes("a", 10), hashes("absent", 10)
     alice.publish("site", there)
     first, second = c.fronts
+    named = ["--expect", c.status()["name"]]
     time.sleep(2)
     second.stop(signal.SIGKILL if CONTROL else signal.SIGTERM)
     time.sleep(4)
@@ -19,8 +20,8 @@ def test():
     first.start()
     wait("front 1", lambda: first.ready()[0] == 200)
     time.sleep(8)
-    problems, fronts = c.status().get("problems"), c.count(absent, alice, via=c.fronts)
-    if c.count(there, alice, via=c.fronts) != {"found": 10}:
+    problems, fronts = c.status().get("problems"), c.count(absent, alice, via=c.fronts, flags=named)
+    if c.count(there, alice, via=c.fronts, flags=named) != {"found": 10}:
         raise SetupFailed("the index does not serve")
     return {"absent": 10} != fronts, "10 CIDs of nobody's, at both fronts: %s (status has %d problems)" % (fronts, len(problems or []))
 

@@ -1,0 +1,41 @@
+# A reader keeps one index for life
+
+## The problem
+
+A reader had to follow its URLs to a new cluster after a reindex, and to refuse any other index. Nothing told the two apart, so it guessed: from how many URLs had moved, from whether one moved back within 30 s, from 16 probes, and from the URLs that an index listed as its own. Each guess had a way round it. The last was a drill: it inherits the original's list of URLs, so it vouched for the two that were down, and said "nobody" for acknowledged content (`clients/drill-vouches-for-originals-urls`). A pin did not help, since a drill keeps the keys.
+
+## The rule
+
+An index has a name, which is at first its cluster's ID. A reindex or `--until` keeps it only with `--same-index`. A reader that is told the name accepts no other. One that is not takes the name that over half of its URLs have themselves given, and stops for good if any gives another.
+
+## Where the rule as first written failed
+
+These were found on paper, but for the last.
+
+| Attack | Mend |
+|---|---|
+| "Stop if a URL ever gives another name" lets the index link a relayed reader's lookups: it puts a false name in one sealed answer, and sees which traffic ends. | A sealed name changes only results. It is checked after the last try, and never causes another. A reader without a pin is stopped only by a relay's offer, which all its readers share. One with a plain pin goes on sending after it has stopped. |
+| Servers of ab2859b0 put no name inside a sealed response. Refusing those breaks a rolling upgrade, and accepting them lets an old drill in. | The reader takes the relay's word. Without a pin it has the relay's offer. With a named pin it asks `OPTIONS`, which the index never sees. A `GET` would reach the index when the relay's pin has expired, and mark the reader. An old relay before an old server is refused. |
+| Putting the name in `Hushdex-Cluster` would hide a reindex from released clients, which reset their position by it, and from fronts, which refuse another cluster's nodes by it. | That header keeps its meaning. `Hushdex-Index` is added only where the two differ. So an upgrade changes no name and stores nothing, and a direct answer has no byte more. |
+| An old relay passes on only the cluster, so after `--same-index` its offer seems to contradict the sealed name. | Two identities match if they share the name or the cluster. |
+| A majority of relays would end "with a pin, one relay is enough", and other relay software answers no `GET`. | With a plain pin the first sealed name counts. The key already rules out all but copies. |
+| Released clients cannot read a new form of pin, and scripts take the pin from `status` and `key`. | `hdx1` stays where it was, and `hdx2` is printed beside it. |
+| A server that is starting names nothing, and would count as a second index. | An answer without a name is refused, and has no vote. |
+| A name that reached a node after its cluster's ID would stop readers at a `--same-index` restore. | The name is in the shard map, from the cluster's first. A server names nothing until it has a map. |
+| In the first version a failed request for a pin made its relay suspect, and a suspect that was up was asked for its pin. The TypeScript tests spun for ever. | Only a lookup's own request for a pin raises suspicion. |
+
+## Options that lost
+
+- **Remember the first name.** A quick wrong URL would win for ever.
+- **Wait up to a second for every URL,** as before. Since no layout vouches for a URL now, one frozen node would delay every `find`. A majority decides at once, and slower URLs can still stop the reader afterwards. So one wrong URL among three may go unnoticed by a short run, which then has the majority's answers.
+- **Encode the name in the new cluster's ID,** so that nothing is stored. 64 bits have no room for both, unless every name is shortened at the upgrade.
+
+## Costs
+
+- A sealed response has 33 bytes more, or 64 with an inherited name, inside padding of at least 2 KiB. A direct answer's check is one comparison of strings, as before, and each lookup has two atomic loads in place of one. Neither was timed.
+- An unnamed reader asks each of its URLs for the layout once, and cannot start with half of them down.
+- Forgetting `--same-index` stops running readers and relays. That gives errors, and no wrong answer.
+
+## What no reader can tell
+
+An unnamed reader whose majority is the wrong index gets the same bytes as one that meant it. No reader can tell its index from a cluster that was started from copied folders, restored without `--reindex`, or given `--same-index` while the original runs.

@@ -1,0 +1,92 @@
+import assert from 'node:assert/strict'
+import { describe, test } from 'node:test'
+import { setTimeout } from 'node:timers/promises'
+import { BHttpEncoder } from 'bhttp-ts'
+import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from 'hpke'
+import { Hushdex, type Options } from 'hushdex'
+import { KeyConfig, OHTTPServer } from 'ohttp-ts'
+import { compact, frame, frames, hex, sharedCases, toHex } from './fixtures.js'
+
+interface Case {
+  way?: 'index' | 'relay'
+  expect?: string
+  pin?: boolean
+  steps: { urls: string; want: string }[]
+}
+
+const key = await KeyConfig.generate(new CipherSuite(KEM_DHKEM_X25519_HKDF_SHA256, KDF_HKDF_SHA256, AEAD_AES_128_GCM), 7)
+const plainPin = `hdx1.22.${Buffer.from([7, ...key.publicKey]).toString('base64url')}`
+const nameOf = (letter: string): string => letter.repeat(16)
+const namedPin = (letter: string): string => `hdx2${plainPin.slice(4)}.${nameOf(letter)}`
+
+function named(response: Response, cluster: string, index: string): Response {
+  if (cluster !== '') response.headers.set('Hushdex-Cluster', cluster)
+  if (index !== '') response.headers.set('Hushdex-Index', index)
+  return response
+}
+
+/** Plays a find URL or a relay, in a state that client/testdata/indexes.json explains. */
+async function respond(state: string, url: string, init: RequestInit): Promise<Response> {
+  if (state === '-') throw new TypeError('refused')
+  await setTimeout(state.includes('~') ? 600 : 0, undefined, { signal: init.signal ?? undefined })
+  const [cluster = '', index = ''] = state.replace(/[~^*]+$/, '').split(':').map(nameOf)
+  const name = index === '' ? cluster : index
+  const answer = frames(name === nameOf('a') ? compact('response') : frame('000000'))
+  if (url.endsWith('/layout')) return named(Response.json({ keys: 50_000_000, cluster, index }), cluster, index)
+  if (url.endsWith('/lookup')) return named(answer, cluster, index)
+  if (init.method === 'OPTIONS') return named(new Response(null, { status: 204, headers: { 'Hushdex-Retries': '1' } }), '', state.includes('*') ? '' : name)
+  if (init.method !== 'POST') {
+    const headers = { 'Content-Type': 'application/ohttp-keys', 'Hushdex-Prefix-Bits': '22' }
+    return named(new Response(KeyConfig.serializeMultiple([key]), { headers }), cluster, state.includes('*') ? '' : index)
+  }
+  const { context } = await new OHTTPServer([key]).decapsulate(init.body as Uint8Array)
+  const sealed = await context.encryptResponse(await new BHttpEncoder().encodeResponse(state.includes('^') ? answer : named(answer, cluster, index)))
+  return frames(toHex(sealed), 200, 'message/ohttp-res')
+}
+
+function outcome(index: Hushdex): Promise<string> {
+  return index.find(hex(compact('multihash'))).then(({ length }) => (length > 0 ? 'found' : 'nobody'), (error: unknown) => (error as { code: string }).code)
+}
+
+const { cases } = sharedCases('indexes') as { cases: Record<string, Case> }
+void describe('a reader keeps one index for life', { concurrency: true }, () => {
+  for (const [name, { way, expect, pin, steps }] of Object.entries(cases)) {
+    for (const by of way === undefined ? ['index', 'relay'] : [way]) {
+      test(`${name}, by ${by}`, async () => {
+        let states = steps[0]?.urls.split(' ') ?? []
+        const options: Options = { [by]: states.map((_, i) => `https://host.invalid:${String(i + 1)}`), timeout: 60_000 }
+        if (pin === true) options.pin = expect === undefined ? plainPin : namedPin(expect)
+        else if (expect !== undefined) options.expect = nameOf(expect)
+        const index = new Hushdex({ ...options, fetch: (url, init) => respond(states[Number(new URL(url).port) - 1] ?? '-', url, init) })
+        for (const { urls, want } of steps) {
+          states = urls.split(' ')
+          let got = await outcome(index)
+          for (let tries = 1; tries < 5 && got === 'unavailable' && got !== want; tries++) got = await outcome(index)
+          assert.equal(got, want, urls)
+        }
+        index.close()
+      })
+    }
+  }
+})
+
+// An index that could stop a reader's requests, or add to them, would learn which they are.
+test('the name in a sealed answer changes nothing that the index sees', async () => {
+  for (const pin of [plainPin, namedPin('a')]) {
+    let state = ''
+    const seen: unknown[] = []
+    const index = new Hushdex({ relay: 'https://relay.invalid', pin, timeout: 60_000, fetch: (url, init) => {
+      if (init.method !== 'OPTIONS') seen.push(init.method)
+      return respond(state, url, init)
+    } })
+    for (state of 'a b a a^ b^ a^* a'.split(' ')) {
+      await outcome(index)
+      assert.deepEqual(seen.splice(0), ['POST'], state)
+    }
+  }
+})
+
+test('a name must be well formed, and agree with the pin', () => {
+  const bad = [{ expect: '' }, { expect: 'a' }, { expect: nameOf('A') }, { expect: nameOf('b'), pin: namedPin('a') }, { pin: `${namedPin('a')}a` }, { pin: `${plainPin}.${nameOf('a')}` }]
+  for (const options of bad) assert.throws(() => new Hushdex({ index: 'http://index.invalid', ...options }), TypeError)
+})
