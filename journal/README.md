@@ -11,6 +11,7 @@ A new entry needs a row here. An empty last column means that the decision still
 | Entry | Decision and outcome | Superseded |
 |---|---|---|
 | [main-job](main-job.md) | The number to raise is correct lookups a second per server core, at a p99 under 40 ms, during ingestion. Lookups outnumber new entries 30 to 1. | |
+| [one-index-for-life](one-index-for-life.md) | A reader is told the index's name, or takes that of over half of its URLs, and never switches. It replaced the probes, timers and vouching by which readers followed a reindex. | |
 | [one-queue](one-queue.md) | All work waits in one fair queue, and only 1.5 s of lateness is an overload. It replaced ten mechanisms and the event loops. Beside bad neighbours, refusals went from 9,741 of 15,000 in its first version to 283, and 40 ms is still missed. The four packages have 12% fewer lines, and not a third. | Partly: floods, by [spare-work](spare-work.md). |
 | [spare-work](spare-work.md) | Handshakes, other paths and bulk work rest while lookups wait. Beside bad neighbours none is refused, at a p99 of 58 to 121 ms. It met 40 only while a fault kept new readers out. | |
 | [overload-by-apps](overload-by-apps.md) | An overloaded crowd's late lookups are all refused, also the last of each batch. At three times the held rate, timely answers went from 0.02 of it to 0.7 or more. A crowd that asks again at once is served in part, and large lookups give way. | |
