@@ -168,6 +168,8 @@ var shortcuts = []shortcut{
 	whileDegraded("leave the kept log out of a backup", "catalog/logstate/degraded.go", "published = min(published, g.Replicated)", "_ = g", "sLogIsInABackup", "UNRECOVERABLE"),
 	whileDegraded("let any one group vouch for the log", "catalog/rollback/quorum.go", "return !EnoughToPublish(m, func(node string) bool { return !counts(node) })",
 		"_, majorities := tally(m, counts); return majorities > 0", "DoesNotVouch", "WRONG ANSWER"),
+	{"let two nodes of a group vouch for the log", "catalog/rollback/rollback.go", " && d.replacementsHeard(published) ||", " ||",
+		seedSearch(".", "ReplacedNodesDoNotVouch"), "WRONG ANSWER"},
 	{"dissolve a group behind its back", "catalog/publish/quorum.go", "len(r.growing) > 0 &&", "false &&",
 		seedSearch("../catalog", "AGroupMustLearn"), "already so that the step is published"},
 	wrongInOutage("take part on the word of a closed catalog", "catalog/nodes.go",

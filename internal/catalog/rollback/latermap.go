@@ -88,8 +88,8 @@ func (d *Detector) replacementsHeard(m *index.Map) bool {
 		s := d.nodes.Latest(n.Name)
 		return s == nil || s.Contradicted || d.emptied[storeOf(s)]
 	}
-	mayBeReplaced := func(node string) bool { return slices.ContainsFunc(m.Group(m.GroupOf(node)).Nodes, unheard) }
-	return !EnoughToPublish(m, mayBeReplaced) || d.others.ArchiveAgrees()
+	inWholeGroup := func(node string) bool { return !slices.ContainsFunc(m.Group(m.GroupOf(node)).Nodes, unheard) }
+	return enoughToVerify(m, inWholeGroup) || d.others.ArchiveAgrees()
 }
 
 func (d *Detector) describeOutsider() string {
