@@ -41,6 +41,7 @@ A new entry needs a row here. An empty last column means that the decision still
 | [event-loops](event-loops.md) | Apps' connections were parked on epoll loops. That saved a fifth of a front's CPU, and 7,200 lookups a second per core still missed 20,000. | By [one-queue](one-queue.md) and [one-server](one-server.md). The loops are gone. Huge pages stay. |
 | [stock-requests](stock-requests.md) | A loop beside fasthttp's took stock lookups from 7,522 to about 11,000 a second per core, short of 15,000. | By [one-queue](one-queue.md) and [one-server](one-server.md). The loop is gone. |
 | [positions](positions.md) | Askers state the newest position that they know to be published, so a node that was paused with its clocks refuses. | |
+| [uneven-disks](uneven-disks.md) | No single read says that a disk has got quicker or slower. Refusals on an uneven disk went from 78% to none. Deleting the guess alone did not do. | |
 
 ## Routing
 

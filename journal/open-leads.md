@@ -6,7 +6,7 @@ These are suspicions that no test shows yet, and ideas for speed. Those that cou
 
 - The lab's `group-minority` once failed on cold nodes beside a busy disk, and `remove` at the standard size under nice 10. Neither has repeated.
 - Once, 3 of 120 nodes did not pass a 2 s probe of `/ready`, 15 s after their zone restarted without the catalog. Two later runs did not show it.
-- Once, after an overload in a prototype of the rounds, 7% of lookups (about one node's apps) were forwarded for over 10 s. Not reproduced in four tries. Suspect a request to the own disk that is never answered, which leaves `awaitedSince` set for good.
+- Once, after an overload in a prototype of the rounds, 7% of lookups (about one node's apps) were forwarded for over 10 s. Not reproduced in four tries. A request to the own disk that is never answered would leave `awaitedSince` set for good, but reading found no path that drops one. [A depth that stayed at four](uneven-disks.md) would have looked the same.
 - One `neighbours` run, on a store that had just been migrated and beside CI, refused 35%.
 - On 282 machines, one gateway of 32 once needed over 33 s to copy the records, where others need about 15. A node was lost at about that time.
 - The chain generator [found one bug](stricter-generator.md) on seeds 903 to 932. Earlier runs found a wait of the index about once in 20 seeds, so more are possible. Seeds from 933 on are unused.

@@ -1,0 +1,43 @@
+# A disk whose reads vary is not overloaded
+
+## The problem
+
+A node allows as many reads at once as its disk finishes in good time: 10 ms, or 1.5 times what a read takes when the disk is idle. It measured the idle time while at most four reads were under way, and also lowered it at every quicker read, in case the disk had recovered.
+
+On a disk whose reads vary, as beside a busy neighbour, only the quick reads counted once more than four were under way. The idle time sank, the mean seemed too slow, and the depth fell back to four. The node then refused lookups for as long as the disk stayed so, although that could have taken any number (`store/uneven-disk-refuses-lookups`).
+
+## Options
+
+We ran the real queue against models of disks, at 600 lookups a second for a minute. The first four disks have no queue, and cells are the percentage refused. The last can do 50 reads a second and is asked for 200, and cells are the percentage whose reads took over a second.
+
+| Rule | Exponential, 40 ms | The same, 200 ms | A tenth take 400 ms | 2% take 1 s | Overloaded | Verdict |
+|---|---|---|---|---|---|---|
+| ab2859b0 | 78 | 94 | 81 | 44 | 0 | |
+| Never lower the idle time | 0 | 0 | 1 | 5 | 5 | It never learns that a disk has recovered, and fails `TestDepthKeepsADiskBusyAndItsReadsQuick`. |
+| Lower it as before, and judge a period by its quickest read | 0 | 0 | 0 | 0 | 0 | It refused 32% if 95% of the reads take 100 ms, and lets a disk with a cache queue for seconds. |
+| Hold it under twice a long average of all reads | 2 | 1 | 6 | 42 | 0 | Three more constants |
+| Hold it under twice the period's slowest read | 0 | 0 | 15 | 43 | 0 | |
+| **The same, and cut only if a quarter of the period's reads were slow** | 0 | 0 | 0 | 0 | 0 | Chosen |
+
+We had hoped that deleting the one clause would do. But a burst that drains leaves four reads under way that have waited for all the others, and their time then passes for the idle one.
+
+With real processes, the script now has none of 39,000 lookups refused.
+
+## The node that went on refusing after a move
+
+[`flap-move` once ran out of time](bug-moves-outlast-fault-scenarios.md), with 100,907 of 165,468 lookups refused. We had suspected the two nodes that were frozen, or reads that never ended. But one group of three cannot refuse 61%, and all nodes shared one busy disk.
+
+Six plain runs of ab2859b0 showed nothing. We then gave the whole cluster the script's disk, and made its direct reads uneven from the last fault on. One run each, with seed 42:
+
+| Mean read | ab2859b0 refused | Now |
+|---|---|---|
+| 40 ms | 113,585 of 173,361 | 1,091 of 166,387 |
+| 100 ms | 114,581 of 154,549 | 2,074 of 168,783 |
+
+Both runs of ab2859b0 ended with the original's very error, so this is the likely cause. The original kept no metrics that could prove it. The new runs also passed their minute, but for another reason: on such a disk, acknowledgements do not keep up with the lab's stream, as they had not with ab2859b0.
+
+We also read every path on which a lookup holds a slot, or the router awaits the node's own disk, and found none that drops one.
+
+## What is left
+
+When a disk's delay jumps, the depth first falls and then grows by a quarter every 0.1 s. A model that takes 1 ms for a second and then 80 ms for three, over and over, still has 27% refused at 600 lookups a second, as before.
