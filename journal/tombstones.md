@@ -23,7 +23,7 @@ Only the last was built. [An earlier entry](removed-metadata.md) turned it down 
 
 - A removal makes a new small generation with the context's last metadata and no entries. Only the group that has its alias stores it. If the context returns, that step removes the tombstone, so an alias never has two.
 - A swap *retires* the provider's old number. A node answers from the last retired number if no shown context has the alias. Hiding the provider, as a denial does, removes its retired numbers in the same step.
-- Upkeep removes both once the leader says that their position is settled. That now takes 70 to 140 s, where it took 60 to 120. No clock decides an outcome, and an election only makes them last longer. After a backup they stay until a worker runs, so that no step moves the nodes past it.
+- Upkeep removes both once the leader says that their position is settled. That now takes 70 to 80 s, where it took 60 to 120. No clock decides an outcome, and an election only makes them last longer. After a backup they stay until a worker runs, so that no step moves the nodes past it.
 
 **Cost.** In format `ipni`, a removal takes a generation number, a row and a later step, and a new context takes one more read of the table while any tombstone exists. A swap pins no files any more. Format `compact` pays nothing. The effect on the rate of ingestion was not measured.
 

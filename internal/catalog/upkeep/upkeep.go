@@ -18,6 +18,8 @@ const (
 	// settleTime is how long a position must have been acknowledged before the ledger may forget what happened there.
 	// That includes the metadata of a removed context.
 	settleTime = forward.RemovalMemory
+	// settleStep is how often a position starts on that time.
+	settleStep = 10 * time.Second
 	// Gap separates steps that are not urgent, which keeps a sweep under a hundredth of a core. After busyCommands
 	// bytes of other commands, about 25 advertisements, busyGap is enough, so that upkeep keeps up with them.
 	Gap          = time.Second
@@ -60,9 +62,14 @@ type Scheduler struct {
 	lastAt       index.Position
 	lastTime     time.Duration
 	commandBytes int
-	// settled was acknowledged at least settleTime ago. settling was at settlingSince, and takes its place next.
-	settled, settling index.Position
-	settlingSince     time.Duration
+	// settled was acknowledged at least settleTime ago. Those of settling take its place in turn.
+	settled  index.Position
+	settling []acknowledgement
+}
+
+type acknowledgement struct {
+	position index.Position
+	at       time.Duration
 }
 
 // NewScheduler returns one that runs ask through work, which is that of loop.Env.
@@ -93,11 +100,19 @@ func (s *Scheduler) rested() bool {
 	return rest >= Gap || rest >= busyGap && s.commandBytes >= busyCommands
 }
 
+func (s *Scheduler) settle() {
+	now := s.log.Now()
+	for len(s.settling) > 0 && now-s.settling[0].at >= settleTime {
+		s.settled, s.settling = s.settling[0].position, s.settling[1:]
+	}
+	if n := len(s.settling); n == 0 || now-s.settling[n-1].at >= settleStep {
+		s.settling = append(s.settling, acknowledgement{s.log.Acknowledged(), now})
+	}
+}
+
 // Tick proposes the step that the ledger asks for, if any.
 func (s *Scheduler) Tick() {
-	if now := s.log.Now(); s.settling == 0 || now-s.settlingSince >= settleTime {
-		s.settled, s.settling, s.settlingSince = s.settling, s.log.Acknowledged(), now
-	}
+	s.settle()
 	if s.asking || s.log.Shards == nil || s.log.Rules == 0 || s.lastAt > s.log.Published {
 		return
 	}

@@ -43,3 +43,28 @@ func TestStepsGoOneAtATimeAndOnlyUrgentOnesFollowABackup(t *testing.T) {
 	urgent = true
 	expect("for an urgent step", 0, 1)
 }
+
+func TestAPositionSettlesSoonAfterItsTimeAndNotAfterABackup(t *testing.T) {
+	log, settled := logtest.New(1), index.Position(0)
+	s := NewScheduler(log.Leader, nil, atOnce, func(p index.Position, _ bool) Answer {
+		settled = p
+		return Answer{Command: []byte{1}}
+	})
+	s.NoteWorker()
+	acknowledgedAt := map[index.Position]time.Duration{}
+	for range 300 {
+		log.Clock += Gap
+		acknowledgedAt[log.Acknowledged()] = log.Clock
+		s.Tick()
+		log.CommitAll()
+		log.Publish()
+		if age := log.Clock - acknowledgedAt[settled]; settled != 0 && (age < settleTime || age > settleTime+settleStep) {
+			t.Fatalf("the settled position is %v old", age)
+		}
+	}
+	before := settled
+	s.NoteBackup()
+	if s.Tick(); before == 0 || settled != 0 {
+		t.Errorf("the ledger is told %d before a backup, and %d after it", before, settled)
+	}
+}

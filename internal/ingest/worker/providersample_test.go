@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
@@ -20,7 +21,7 @@ func TestASampleOfTheProvidersIsTheWholeOfAShortListAndCostsLittleOfALongOne(t *
 			})
 			for range 10 {
 				response := httptest.NewRecorder()
-				sampleOr(sample.get, nil).ServeHTTP(response, httptest.NewRequest("GET", samplePath, nil))
+				sampleOr(sample.get, nil).ServeHTTP(response, httptest.NewRequest(http.MethodGet, samplePath, nil))
 				if size := response.Body.Len(); response.Code != 200 || size > 2*sampleBytes || size < min(50*providers, sampleBytes) {
 					t.Fatalf("%d providers give %d, with %d bytes", providers, response.Code, size)
 				}
