@@ -206,6 +206,7 @@ def start(c: Cluster, but: str = "") -> None:
         if name != but and not c.alive(name):
             c.start(name)
     if but:
+        need(lambda: c.admin("catalog", "trust", check=False).returncode == 0, 30, "the operator's word, which a restart without a node needs")
         need(lambda: len(c.try_find(hashes("any", 50))) == 50, 90, "lookups")
     else:
         need(lambda: c.admin("status", check=False).returncode == 0, 120, "Healthy")
