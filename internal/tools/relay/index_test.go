@@ -96,7 +96,10 @@ func TestARelayKeepsOneIndexForLife(t *testing.T) {
 func TestARelaySaysByItselfWhichIndexItServes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		url, reader := start(t, http.NotFound)
-		response := must(reader.Do(must(http.NewRequestWithContext(t.Context(), http.MethodOptions, url, nil))))
+		response, err := reader.Do(must(http.NewRequestWithContext(t.Context(), http.MethodOptions, url, nil)))
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer response.Body.Close()
 		if name := lookup.IdentityIn(response.Header).Name(); name != "00000000000000c1" {
 			t.Errorf("it names %q", name)

@@ -175,7 +175,8 @@ class Cluster:
         argv = [HUSHDEX, "find", "--json", *flags]
         for n in nodes or self.nodes:
             argv += ["--index", n.url]
-        r = subprocess.run(argv, input="\n".join(cids), capture_output=True, text=True)
+        whole = [] if nodes else [n.url for n in self.nodes]
+        r = naming_if_needed(lambda more: subprocess.run(argv + more, input="\n".join(cids), capture_output=True, text=True), whole)
         self.last_find = r.stderr.strip()
         return [json.loads(line) for line in r.stdout.splitlines() if line.startswith("{")]
 

@@ -300,7 +300,7 @@ class Cluster:
         """Returns the records of each hash that `hushdex find` answers without an error."""
         by_name = {str(Cid(b"\x01\x55" + h)): h for h in hs}
         argv = [HUSHDEX, "find", "--json", "--all", *[a for u in self.info["find"] for a in ("--index", u)]]
-        r = subprocess.run(argv, input="\n".join(by_name), capture_output=True, text=True, timeout=120)
+        r = naming_if_needed(lambda more: subprocess.run(argv + more, input="\n".join(by_name), capture_output=True, text=True, timeout=120), self.info["find"])
         self.find_said = (r.stderr + r.stdout)[:400]
         return {by_name[line["cid"]]: line.get("records") or [] for line in map(json.loads, r.stdout.splitlines()) if not line.get("error")}
 

@@ -245,9 +245,9 @@ class Cluster:
 
     def lookup(self, multihashes, via=None, flags=()):
         """Returns, for each hash, the set of its providers, or the error as text."""
-        via = via or [p for p in self.fronts + self.nodes if p.running()]
-        urls = [word for p in via for word in ("--index", p.url)]
-        r = self.plain("find", "--json", *urls, *flags, input="\n".join(cids(multihashes)))
+        whole = [] if via else [p.url for p in self.fronts + self.nodes if p.running()]
+        urls = [word for url in whole or [p.url for p in via or []] for word in ("--index", url)]
+        r = naming_if_needed(lambda more: self.plain("find", "--json", *urls, *flags, *more, input="\n".join(cids(multihashes))), whole)
         lines = [json.loads(line) for line in r.stdout.splitlines()]
         answers = [l.get("reason") or l["error"] if l.get("error") else {p["provider"] for p in l["records"]} for l in lines]
         return answers + ["failed: " + r.stderr.strip()[:200]] * (len(multihashes) - len(answers))

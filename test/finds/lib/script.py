@@ -4,6 +4,7 @@ BIN is the folder of the built programs, PORT the first of 200 ports, and CONTRO
 """
 
 import http.client
+import json
 import os
 import signal
 import subprocess
@@ -64,6 +65,19 @@ def fetch(url: str, data: bytes | None = None, method: str | None = None, header
     """Like request, with the body as text."""
     status, body = request(url, data, method, headers, timeout)
     return status, body.decode(errors="replace")
+
+
+def naming_if_needed(find: Callable[[list[str]], subprocess.CompletedProcess], urls: list[str]) -> subprocess.CompletedProcess:
+    """Runs `hushdex find`, which takes more flags. If half of a whole cluster's URLs are down, it runs it again with the name that another gives.
+
+    Otherwise the reader's own refusal would hide what the rest of the cluster answers."""
+    result = find([])
+    for url in urls if "too few of the URLs" in result.stdout + result.stderr else []:
+        status, body = fetch(url + "/hushdex/v1/layout", timeout=1)
+        if status == 200:
+            layout = json.loads(body)
+            return find(["--expect", layout.get("index") or layout["cluster"]])
+    return result
 
 
 def in_private_namespaces() -> bool:

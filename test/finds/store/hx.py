@@ -147,7 +147,8 @@ class Cluster:
         a = [HUSHDEX, "find", "--json", *flags]
         for name in at or self.nodes:
             a += ["--index", self.url(name)]
-        r = subprocess.run(a, input="\n".join(content) + "\n", capture_output=True, text=True)
+        whole = [] if at else [self.url(name) for name in self.nodes]
+        r = naming_if_needed(lambda more: subprocess.run(a + more, input="\n".join(content) + "\n", capture_output=True, text=True), whole)
         answers = [json.loads(line) for line in r.stdout.splitlines()]
         return answers + [{"error": r.stderr.strip(), "reason": "no answer"}] * (len(content) - len(answers))
 
