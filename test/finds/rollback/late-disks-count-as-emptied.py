@@ -2,7 +2,7 @@
 """After a power cut, nodes whose disks give read errors for a few seconds count as emptied for good. No node answers, though nothing was lost (C11, C27).
 
 Trigger: every process is killed and started again. The storage of two nodes is back 5 s later than their machines, and gives EIO until then.
-They open their data again, which is whole. MODE=one: one node's storage is late, and another node stays down.
+They open their data again, which is whole. MODE=one: one node's storage is late, and another node starts only after that. All three must count as witnesses.
 MODE=mount: two nodes start before their volumes are mounted. The operator notices, and restarts them on their own folders.
 CONTROL=1: the same faults, but the members keep running.
 
@@ -51,6 +51,7 @@ def test() -> tuple[bool, str]:
             tracer.terminate()
             tracer.wait()
         wait("the data to open again", lambda: all("opens again" in node.tail(50) for node in late), 20)
+        c.start(c.nodes[len(late) : 2])
     count = lambda: c.count(content[:50], p, flags=["--timeout", "1s"])
     if until(lambda: count() == {"found": 50}, 60, 1):
         return False, "all is found again"
