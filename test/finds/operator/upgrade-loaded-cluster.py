@@ -244,7 +244,7 @@ def restore(c: Cluster) -> None:
         c.kill(name)
         shutil.rmtree(p["dir"])
     policy = ["--keep", c.tmp + "/orders"] if HAS_TAKEDOWNS else ["--accept-rollback"]
-    c.run("catalog", "restore", c.tmp + "/backup", "--dir", c.procs["catalog-1"]["dir"], "--reindex", "--nodes-stopped", *policy)
+    c.run("catalog", "restore", c.tmp + "/backup", "--dir", c.procs["catalog-1"]["dir"], "--reindex", "--same-index", "--nodes-stopped", *policy)
     for name in c.procs:
         c.start(name)
     until(lambda: c.admin("catalog", "open", check=False).returncode == 0, 150, 1) or c.admin("catalog", "open")
