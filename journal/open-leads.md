@@ -25,6 +25,7 @@ These are suspicions that no test shows yet, and ideas for speed. Those that cou
 
 ## Thinly tested
 
+- Rolling upgrades were not run with an archive attached, during a shard move or a rebuild, or with an election between the stop and the start of the last old front.
 - The Promela models have neither the stored panel nor a round's intent. Only the simulation checks those.
 - The simulation gives members no cache, so only unit tests and real processes cover the filter of the table's keys (`raftlog/filling.go`).
 - The simulation's followers have no Shortcuts, so only chain/ahead_test.go and real processes cover package `ahead`.

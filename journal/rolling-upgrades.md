@@ -46,8 +46,28 @@ A flag that holds the version was rejected: with only new workers nothing is ing
 
 The catalog drops an old node's or front's reports. That one is then as if cut off, which is already known to be safe. The old program has no reply that says "upgrade": the nearest tells the operator to empty the folder. So status and the members' logs say it. A worker gets the reason as a refusal, which its `/ready` shows.
 
-Nodes, fronts and workers also mark their folders. ab2859b0 takes an unknown mark for another role's, prints its name and exits, so the name is the message. The mark is written within 100 ms of hearing of the rise, and nothing waits for it. A new format on disk must still have a version of its own.
+Nodes and fronts also mark their folders. ab2859b0 takes an unknown mark for another role's, prints its name and exits, so the name is the message. The mark is written within 100 ms of hearing of the rise, and nothing waits for it. A new format on disk must still have a version of its own.
+
+**A wrong turn.** Workers marked their folders too, at first. That broke `tools/way-back-undoes-takedowns`: an operator who goes back by a restore was told to give the worker another folder, and would so lose the notes that keep takedowns from being undone. A worker's notes must therefore stay readable by the last release.
 
 ## Restores
 
 An exact restore of an old backup or archive is under rules 6, and rises like any cluster. If a process was lost with the catalog, ingestion waits for `catalog raise-version`. Rising at once was rejected, since old nodes may be serving. `--reindex` and `--until` found a new cluster, which starts at 7.
+
+## Measured
+
+`bench upgrade --quick`: 3 members, 3 cold nodes, 2 fronts and 2 workers on 2 cores of a machine with a load of about 50. Each row is one run of about 30 s, and no answer was wrong.
+
+| Readers | Lookups a second | Not answered | Worst window's p99, ms | Longest acknowledgement, s |
+|---|---|---|---|---|
+| Gateways | 6,891 | 0 | 9.7 | 1.6 |
+| Gateways, no fronts | 6,891 | 0 | 7.6 | 1.2 |
+| The mix, 500 apps | 6,891 | 0 | 16 | 1.3 |
+| The mix, 10,000 apps | 1,532 | 0 | 19 | 1.2 |
+| The same | 6,891 | 5,418 | none | 1.8 |
+| The same, with no limit on the lab's handshakes, twice | 6,891 | 4,748 and 5,522 | none | 1.6 and 2.6 |
+| The same, restarting ab2859b0 with itself | 6,891 | 4,279 | none | 1.4 |
+
+**So the target is missed with 10,000 apps, and not because of the versions.** A front that stops closes 5,000 to 10,000 connections at once. Their apps come back at 1,400 a second, and some handshakes time out. We first blamed the lab's limit of 16 handshakes at a time, wrongly. The likely cause is that handshakes are [spare work](spare-work.md), since the servers used under half of their cores. We did not confirm that. A front that closed its connections over several seconds would spread them.
+
+The first run lost 10,665 lookups for another reason: the lab's apps do not watch an idle connection, so each failed once. In this benchmark they now send that lookup again, as a browser does.

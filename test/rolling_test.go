@@ -329,10 +329,14 @@ func TestTheLastReleaseIsTurnedAwayAfterTheRise(t *testing.T) {
 		}
 	}
 
-	t.Log("no folder that has seen the rise opens in the last release")
+	t.Log("the last release opens no folder that has seen the rise, but for a worker's, whose notes a restore needs")
 	c.roll(c.new, member, node, front, worker)
 	c.awaitRisen()
-	for _, stopped := range []*local.Process{member, node, front, worker} {
+	worker.Stop()
+	worker.SetBinary(c.old)
+	check(worker.Start())
+	awaitPage(t, worker, "/ready", http.StatusServiceUnavailable, "runs a release from before the cluster's version 7")
+	for _, stopped := range []*local.Process{member, node, front} {
 		want := "needs-a-release-for-cluster-version-7"
 		if stopped == member {
 			want = "follows version 7 of the rules"

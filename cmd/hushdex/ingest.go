@@ -98,7 +98,7 @@ func (o *ingestOptions) run(ctx context.Context) error {
 	p.Handle(loop.CatalogProtocol, catalog.Receive)
 	p.HandleDirect(loop.WorkerProtocol, w.Receive)
 	handler := process.RefuseLookups("an ingest URL", w.Handler())
-	return p.Serve(ctx, process.Service{Handler: handler, Public: web.Config{MaxBody: fetch.MaxAnnounceSize + 1}, Ready: w.Ready, Drain: w.Drain, ClusterVersion: w.ClusterVersion, Work: func(ctx context.Context) error {
+	return p.Serve(ctx, process.Service{Handler: handler, Public: web.Config{MaxBody: fetch.MaxAnnounceSize + 1}, Ready: w.Ready, Drain: w.Drain, Work: func(ctx context.Context) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return w.Run(ctx) })
 		if len(gossipPeers) > 0 {

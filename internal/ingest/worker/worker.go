@@ -131,9 +131,6 @@ func (w *Worker) Ready() error {
 	return *w.joinErr.Load()
 }
 
-// ClusterVersion returns the one that the catalog has last told of, or 0. Any goroutine may call it.
-func (w *Worker) ClusterVersion() uint64 { return w.roster.Load().ClusterVersion }
-
 // Receive takes a message from another worker. The only one there is says to read the ledger's notices now.
 func (w *Worker) Receive(loop.Message) { signal(w.nudged) }
 

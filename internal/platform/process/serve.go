@@ -30,7 +30,7 @@ type Service struct {
 	Work func(context.Context) error
 	// Drain runs first when the process is told to stop, while everything else still works.
 	Drain func(context.Context)
-	// ClusterVersion is for a role whose files do not keep earlier releases out by themselves. Any goroutine may call it.
+	// ClusterVersion has the folder closed to earlier releases after the rise. Any goroutine may call it.
 	ClusterVersion func() uint64
 }
 
