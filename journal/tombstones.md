@@ -27,7 +27,7 @@ Only the last was built. [An earlier entry](removed-metadata.md) turned it down 
 
 **Cost.** In format `ipni`, a removal takes a generation number, a row and a later step, and a new context takes one more read of the table while any tombstone exists. A swap pins no files any more. Format `compact` pays nothing. The effect on the rate of ingestion was not measured.
 
-**What failed: full disks.** We had reasoned that a removal frees more than its tombstone takes. It does, but later. On three full disks of 96 MiB, 22,000 removals were still not acknowledged after 200 s, where the last release took 85 s for 20,000: the tombstones had filled the disks, and the step that drops them could not be logged. So while any node has no spare room (under four reserves and an eighth of its store are free), the leader logs that removals of contexts leave none. They then took 162 s, and 42,000 small ones 15 s, against 17 s. Each figure is from one run on shared cores.
+**What failed: full disks.** We had reasoned that a removal frees more than its tombstone takes. It does, but later. On three full disks of 96 MiB, 22,000 removals were still not acknowledged after 200 s, where the last release took 85 s for 20,000: the tombstones had filled the disks, and the step that drops them could not be logged. So while any node has no spare room (under four reserves and an eighth of its store are free), the leader logs that removals of contexts leave none. They then took 162 and 87 s, against 85 and 86 s for the last release, and 42,000 small ones took 15 s against 17 s. All runs were on shared cores.
 
 | For a disk that is short of room | Verdict |
 |---|---|
