@@ -28,8 +28,11 @@ func (c *cluster) snapshotMembers() (rollBack func()) {
 }
 
 func TestWithoutTheCatalogNodesThatWereDownVouchForNoRollback(t *testing.T) {
-	forSizes(t, []int{3, 6}, func(t *testing.T, c *cluster) {
+	forSizes(t, []int{3, 6, 9}, func(t *testing.T, c *cluster) {
 		stale, rollBack := c.groupNodes(0)[:2], c.snapshotMembers()
+		if len(c.nodes) == 9 { // Whole groups are witnesses, so nothing may become visible without them.
+			stale = slices.Concat(c.groupNodes(0), c.groupNodes(1))
+		}
 		crash(stale...)
 		for range 6 {
 			c.change()
