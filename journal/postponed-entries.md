@@ -52,6 +52,10 @@ The plan was to reuse a refill's debts as they are. On paper that failed in thes
 
 ## What it costs
 
+One run on four shared cores, with 20,000 pruned deals on loopback: the backlog took 14 s. While the worker asked for them again, at 1,900 requests a second, the median
+acknowledgement of a new advertisement took 0.03 s, from 0.02, and the slowest of 15 took 0.21 s, from 0.14. Once they were served, all were paid in 67 s.
+
+- It was meant to leave fewer lines, and leaves 48 more: 184 fewer in `ingest`, and 232 more in the ledger, since a refill's debts would not do. The commands grew by another 82.
 - A pruned chain needs `provider skip --drop-earlier` once. The command takes many IDs, and then touches only chains that wait at a 404.
 - Content that moves to a postponed context is absent from its old context's removal until the payment.
 - A misrouted server now has its backlog shown as `skipped` for a while. So has a refill that may be given up, which used to wait.
