@@ -65,7 +65,6 @@ Ingestion goes on if the command is stopped, and it can be run again at any time
 			if f.enough <= 0 || f.enough > 100 {
 				return errors.New("--enough is a percentage above 0")
 			}
-			f.allowPrivate = f.allowPrivate || importer.IsPrivate(source)
 			f.source = source.Host + strings.TrimSuffix(strings.TrimSuffix(source.EscapedPath(), "/"), "/providers")
 			return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *control.Client) error {
 				list, err := importer.List(ctx, source)
@@ -79,7 +78,7 @@ Ingestion goes on if the command is stopped, and it can be run again at any time
 	flags := cmd.Flags()
 	flags.BoolVar(&f.dryRun, "dry-run", false, "only print who would be allowed")
 	flags.BoolVar(&f.inactive, "inactive", false, "also take the providers that the other indexer leaves out of its answers")
-	flags.BoolVar(&f.allowPrivate, "allow-private", false, "also read listed chains at private addresses, as it does if the URL is one")
+	flags.BoolVar(&f.allowPrivate, "allow-private", false, "also read listed chains at private addresses other than the URL's own")
 	flags.StringArrayVar(&f.earlier, "earlier", nil, "`PROVIDER=PUBLISHER` that once published or signed for it, as a peer ID or a multiaddr that ends in one; repeat it, oldest first, or give \"none\"")
 	flags.Float64Var(&f.enough, "enough", 100, "`percent` of the providers that must have caught up")
 	flags.DurationVar(&f.stuckAfter, "stuck-after", 2*time.Minute, "stop once all providers that are left have waited for this long")
@@ -147,7 +146,7 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 	switch {
 	case !f.isEnough(progress):
 		fmt.Fprintf(out, "Not ready for readers: lookups would miss content of %d of %d providers. "+
-			"Their chains are still tried. Mend or deny them, or lower --enough, and run the import again.\n", missing, progress.Total())
+			"The chains that were started are still tried. Mend or deny them, or lower --enough, and run the import again.\n", missing, progress.Total())
 		return exitCode(1)
 	case len(f.earlier) == 0:
 		fmt.Fprintf(out, "Caught up with the listed publishers, for %d of %d providers, but not ready for readers. %s\n", progress.Done, progress.Total(), earlierCaveat)
@@ -177,7 +176,7 @@ func (f *importFlags) printPermissions(out io.Writer, plan *importer.Plan) {
 		}
 	}
 	for _, g := range plan.Grants {
-		fmt.Fprintf(out, "%s %s to publish for %s, %s\n", verb, g.Publisher, g.Provider, map[bool]string{true: "and to sign for it", false: "but not to sign for it"}[g.Signs])
+		fmt.Fprintf(out, "%s %s to publish for %s, %s\n", verb, g.Publisher, g.Peer, map[bool]string{true: "and to sign for it", false: "but not to sign for it"}[g.Verb == ledger.AllowPublisher])
 	}
 	for _, p := range plan.Providers {
 		if why := plan.Unread(p); why != "" {
@@ -201,8 +200,10 @@ func (f *importFlags) closeIfUnused(ctx context.Context, catalog *control.Client
 // open undoes that, also for an earlier run. It fails while a reindex, or an import from another indexer, is unfinished.
 func (f *importFlags) open(ctx context.Context, cmd *cobra.Command, catalog *control.Client) error {
 	status, err := ledger.Promise(catalog.Status)(ctx)
-	if err != nil || len(status.Importing) == 0 && !status.Closed {
+	if err != nil {
 		return err
+	} else if len(status.Importing) == 0 && !status.Closed {
+		return awaitOpen(ctx, catalog, io.Discard)
 	}
 	if err := insist(ctx, catalog, control.Order{Import: &control.Import{Source: f.source, Done: true}}, io.Discard); err != nil {
 		return err

@@ -140,7 +140,7 @@ func awaitOpen(ctx context.Context, client *control.Client, out io.Writer) error
 	const timeout = 30 * time.Second
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		status, err := ledger.Promise(client.Status)(ctx)
-		if err != nil {
+		if err != nil && !errors.Is(err, control.ErrUnavailable) { // as during an election
 			return err
 		}
 		unserved := func(s index.Shard) bool {

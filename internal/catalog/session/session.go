@@ -26,7 +26,7 @@ type Session struct {
 	slowDisk bool
 	// failingSince is when its writes began to fail, and stuckSince when it stopped short of the published position. Each is otherwise 0.
 	failingSince, stuckSince time.Duration
-	// refusedAt is the serial of the last report whose reply forbade it to answer, or 0.
+	// refusedAt is the serial of the last report whose reply may have forbidden it to answer.
 	refusedAt uint64
 }
 
@@ -35,7 +35,7 @@ func (s *Session) NoteRefusal() { s.refusedAt = s.Serial }
 
 // refusing reports whether such a reply may still be in force. The next report gets another, and only the one after shows its effect.
 func (s *Session) refusing(granted bool) bool {
-	return s.refusedAt != 0 && (s.Serial <= s.refusedAt+1 || granted && !s.Leased)
+	return s.Serial <= s.refusedAt+1 || granted && !s.Leased
 }
 
 // DescribeTrouble tells operators what is wrong with the process, or returns "".
@@ -68,7 +68,7 @@ func NewTable(log *logstate.Leader) *Table {
 func (t *Table) Record(from loop.Addr, report replication.Report) *Session {
 	s := t.byIncarnation[report.Incarnation]
 	if s == nil {
-		s = &Session{}
+		s = &Session{refusedAt: report.Serial}               // The last leader may have refused it.
 		if last := t.latest[report.Node.Name]; last != nil { // A node whose disk fails may start again and again.
 			s.failingSince = last.failingSince
 		}

@@ -35,6 +35,7 @@ func (t *Table) Statuses(leased func(*Session) bool) (statuses []control.NodeSta
 
 func (t *Table) status(node index.Node, group index.GroupID, leased func(*Session) bool) control.NodeStatus {
 	status := control.NodeStatus{Node: node, Group: group, Silent: t.Silence(node.Name)}
+	status.Refusing = status.Silent < SilentAfter // It may have yet to find a new leader.
 	if s := t.latest[node.Name]; s != nil {
 		status.Up, status.Leased, status.Complete = t.Up(s), leased(s), t.Complete(s, t.log.Shards)
 		status.Position, status.Entries, status.DiskBytes, status.Trouble = s.Durable.Position, s.Entries, s.DiskBytes, s.DescribeTrouble()

@@ -43,7 +43,7 @@ func ParseEarlier(text string) (p Provider, err error) {
 func locate(ctx context.Context, earlier *Provider, list []Provider) (err error) {
 	if len(earlier.Addrs) == 0 {
 		if i := slices.IndexFunc(list, func(p Provider) bool { return p.Publisher == earlier.Publisher && p.followable() }); i >= 0 {
-			earlier.Addrs, earlier.LastAd = list[i].Addrs, list[i].LastAd
+			earlier.Addrs, earlier.LastAd, earlier.named = list[i].Addrs, list[i].LastAd, list[i].named
 		}
 		return nil
 	}

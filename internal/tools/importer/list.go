@@ -43,7 +43,7 @@ type Provider struct {
 	Inactive bool
 	// Blocked providers are left out too, by its operator's order.
 	Blocked bool
-	// named is set if Addrs are the operator's own word.
+	// named is set if the operator has named the hosts of Addrs, so that they may be private.
 	named bool
 }
 
@@ -81,6 +81,10 @@ func List(ctx context.Context, base *url.URL) ([]Provider, error) {
 	providers, err := decodeList(http.MaxBytesReader(nil, response.Body, maxListSize))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", base.Redacted(), err)
+	}
+	elsewhere := func(addr multiaddr.Multiaddr) bool { return addr[0].Value() != base.Hostname() }
+	for i, p := range providers {
+		providers[i].named = !slices.ContainsFunc(p.Addrs, elsewhere)
 	}
 	return providers, markBlocked(ctx, base, providers)
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/netip"
-	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -31,33 +29,18 @@ const (
 	searchPause  = 5 * time.Second
 )
 
-// A Grant is the permission that an import gives a provider's publisher.
-type Grant struct {
-	Provider, Publisher peer.ID
-	Signs               bool
-}
-
-func ordersFor(grants []Grant) (orders []ledger.Order) {
-	for _, g := range grants {
-		verb := ledger.AllowServing
-		if g.Signs {
-			verb = ledger.AllowPublisher
-		}
-		orders = append(orders, ledger.Order{Verb: verb, Peer: g.Provider, Publisher: g.Publisher})
+// grant returns the order that lets a provider's publisher serve it, and perhaps sign for it.
+func (p Provider) grant(signs bool) ledger.Order {
+	if signs {
+		return ledger.Order{Verb: ledger.AllowPublisher, Peer: p.ID, Publisher: p.Publisher}
 	}
-	return orders
+	return ledger.Order{Verb: ledger.AllowServing, Peer: p.ID, Publisher: p.Publisher}
 }
 
 // A link is a provider and one of its publishers.
 type link struct{ provider, publisher peer.ID }
 
 func (p Provider) link() link { return link{p.ID, p.Publisher} }
-
-// IsPrivate reports whether an indexer's URL itself names a private address, so that its publishers may well have such too.
-func IsPrivate(indexer *url.URL) bool {
-	ip, _ := netip.ParseAddr(indexer.Hostname())
-	return indexer.Hostname() == "localhost" || ip.IsLoopback() || ip.IsPrivate()
-}
 
 // Examine works out the Grants. A permission that a publisher has already stays as it is. With allowPrivate,
 // the list may lead to addresses that are not public.
@@ -69,33 +52,39 @@ func (p *Plan) Examine(ctx context.Context, allowPrivate bool) {
 		case provider.followable():
 			p.unread[provider.link()] = nil
 		default: // the operator has named an earlier one as a key that signed
-			p.Grants = append(p.Grants, Grant{provider.ID, provider.Publisher, i < len(p.Earlier)})
+			p.Grants = append(p.Grants, provider.grant(i < len(p.Earlier)))
 		}
 	}
 	p.Grants = append(p.Grants, p.search(ctx)...)
+	p.endSearch()
 }
 
 // searchAgain gives the permissions for which there were no grounds before. One that the operator has decided on meanwhile stays.
 func (p *Plan) searchAgain(ctx context.Context, c ledger.Client) error {
-	if len(p.unread) > 0 && time.Since(p.searchedAt) >= searchPause {
-		p.late = append(p.late, p.search(ctx)...)
-	}
-	if len(p.unread)+len(p.late) == 0 {
+	if len(p.unread) == 0 || time.Since(p.searchedAt) < searchPause {
 		return nil
 	}
+	grants := p.search(ctx)
 	rules, err := c.Rules(ctx)
 	if err != nil {
 		return err
 	}
-	decided := map[link]bool{}
 	for _, rule := range rules {
 		for _, publisher := range slices.Concat(rule.Publishers, rule.Revoked) {
-			decided[link{rule.Peer, publisher}] = true
+			delete(p.unread, link{rule.Peer, publisher})
+			grants = slices.DeleteFunc(grants, func(o ledger.Order) bool { return o.Peer == rule.Peer && o.Publisher == publisher })
 		}
 	}
-	maps.DeleteFunc(p.unread, func(l link, _ error) bool { return decided[l] })
-	p.late = slices.DeleteFunc(p.late, func(g Grant) bool { return decided[link{g.Provider, g.Publisher}] })
-	return give(ctx, c, ordersFor(p.late))
+	if err = give(ctx, c, grants); err == nil {
+		p.endSearch()
+	}
+	return err
+}
+
+// endSearch forgets the chains that the last search has read.
+func (p *Plan) endSearch() {
+	maps.DeleteFunc(p.unread, func(_ link, err error) bool { return err == nil })
+	p.searchedAt = time.Now()
 }
 
 // Unread returns why one of a provider's publishers has got no permission yet, or "".
@@ -103,14 +92,14 @@ func (p *Plan) Unread(provider Provider) string {
 	for _, q := range append(slices.Clip(p.Earlier), provider) {
 		if err := p.unread[q.link()]; err != nil && q.ID == provider.ID {
 			return fmt.Sprintf("the chain of %s cannot be read from this machine, to see who signs it: %v. "+
-				"`hushdex provider allow-publisher`, with or without --serve-only, settles that too", q.Publisher, err)
+				"It has no permission until a run of the import has read that, or you run `hushdex provider allow-publisher`, with or without --serve-only", q.Publisher, err)
 		}
 	}
 	return ""
 }
 
 // search returns the grants for the unread chains that can now be read.
-func (p *Plan) search(ctx context.Context) (grants []Grant) {
+func (p *Plan) search(ctx context.Context) (grants []ledger.Order) {
 	listed := fetch.NewNetwork(fetch.Options{AllowPrivate: p.allowPrivate})
 	defer listed.Close()
 	named := fetch.NewNetwork(fetch.Options{AllowPrivate: true})
@@ -136,63 +125,65 @@ func (p *Plan) search(ctx context.Context) (grants []Grant) {
 			defer mu.Unlock()
 			for _, provider := range providers {
 				if p.unread[provider.link()] = failed[provider.ID]; failed[provider.ID] == nil {
-					delete(p.unread, provider.link())
-					grants = append(grants, Grant{provider.ID, publisher, signed[provider.ID]})
+					grants = append(grants, provider.grant(signed[provider.ID]))
 				}
 			}
 			return nil
 		})
 	}
 	_ = searching.Wait() // no search returns an error
-	p.searchedAt = time.Now()
 	return grants
 }
 
-// An adSource is one publisher's chain.
-type adSource interface {
-	Advertisement(context.Context, cid.Cid) (*fetch.Advertisement, error)
-}
-
 // signedIn returns for which of one publisher's providers it has signed, and why it could not tell for others.
-func signedIn(ctx context.Context, chain adSource, providers []Provider) (signed map[peer.ID]bool, failed map[peer.ID]error) {
+func signedIn(ctx context.Context, chain *fetch.Client, providers []Provider) (signed map[peer.ID]bool, failed map[peer.ID]error) {
 	signed, failed = map[peer.ID]bool{}, map[peer.ID]error{}
 	type step struct {
 		previous cid.Cid
 		// signedFor is the advertisement's provider, if the publisher has signed it.
 		signedFor peer.ID
-	}
-	steps := map[cid.Cid]step{}
-	read := func(ctx context.Context, id cid.Cid) error {
-		if _, known := steps[id]; known {
-			return nil
-		}
-		ad, err := chain.Advertisement(ctx, id)
-		if err != nil {
-			return err
-		}
-		s := step{previous: ad.Previous}
-		if ad.Verify() == nil && ad.Signer == providers[0].Publisher {
-			s.signedFor = ad.Provider
-		}
-		steps[id] = s
-		return nil
+		err       error
 	}
 	bounded, cancel := context.WithTimeout(ctx, searchTime)
 	defer cancel()
+	steps := map[cid.Cid]step{}
+	read := func(id cid.Cid) step {
+		s, known := steps[id]
+		if !known {
+			ad, err := chain.Advertisement(bounded, id)
+			if s.err = err; err == nil {
+				s.previous = ad.Previous
+			}
+			if err == nil && ad.Verify() == nil && ad.Signer == providers[0].Publisher {
+				s.signedFor = ad.Provider
+			}
+			steps[id] = s
+		}
+		return s
+	}
 	var err error
 	for _, provider := range providers {
 		if !errors.Is(err, fetch.ErrUnreachable) {
-			err = read(bounded, provider.LastAd)
+			err = read(provider.LastAd).err
 		}
 		failed[provider.ID] = err
 	}
 	for _, provider := range providers {
-		for id := provider.LastAd; failed[provider.ID] == nil && id.Defined() && !signed[provider.ID]; id = steps[id].previous {
-			if _, known := steps[id]; !known && (len(steps) >= len(providers)+searchDepth || read(bounded, id) != nil) {
+		s := steps[provider.LastAd]
+		for s.signedFor != provider.ID && s.previous.Defined() {
+			if _, known := steps[s.previous]; !known && len(steps) >= len(providers)+searchDepth {
 				break
 			}
-			signed[provider.ID] = steps[id].signedFor == provider.ID
+			if s = read(s.previous); s.err != nil && bounded.Err() == nil && !endsChain(s.err) {
+				failed[provider.ID] = s.err
+			}
 		}
+		signed[provider.ID] = s.signedFor == provider.ID
 	}
 	return signed, failed
+}
+
+// endsChain tells a chain that is pruned or broken from a failure that may pass.
+func endsChain(err error) bool {
+	return errors.Is(err, fetch.ErrMissing) || errors.Is(err, fetch.ErrMalformed) || errors.Is(err, fetch.ErrLimit)
 }

@@ -24,7 +24,7 @@ type Plan struct {
 	// Denials are those that the other indexer blocks and the policy here says nothing of. An open index would take them unless they are denied.
 	Denials []peer.ID
 	// Grants are the permissions that Examine has found grounds for.
-	Grants  []Grant
+	Grants  []ledger.Order
 	LeftOut []Note
 	// Doubts are about providers that are taken or left as they are, and that the operator should look at.
 	Doubts []Note
@@ -36,10 +36,8 @@ type Plan struct {
 	// unfollowed are the chains that have yet to be started.
 	unfollowed []Provider
 	// unread has why a publisher's chain has yet to show which permission it is to get. It was last tried at searchedAt.
-	unread     map[link]error
-	searchedAt time.Time
-	// late are the grants that a later try has found, until the ledger shows them.
-	late         []Grant
+	unread       map[link]error
+	searchedAt   time.Time
 	allowPrivate bool
 	// passed holds the providers whose listed advertisement has been seen applied. The ledger may forget it later.
 	passed map[peer.ID]bool
@@ -102,7 +100,7 @@ func (p *Plan) Start(ctx context.Context, c ledger.Client) error {
 			p.unfollowed = append(p.unfollowed, provider)
 		}
 	}
-	rights = append(rights, ordersFor(p.Grants)...)
+	rights = append(rights, p.Grants...)
 	if err := give(ctx, c, p.successions()); err != nil {
 		return err
 	}
