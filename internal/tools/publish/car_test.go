@@ -78,8 +78,9 @@ func TestACARIsReadWholeOrRefused(t *testing.T) {
 		"with padding": {dag, []car.Option{car.UseDataPadding(13), car.UseIndexPadding(7), car.UseIndexCodec(multicodec.CarIndexSorted)}},
 	} {
 		data := writeCAR(t, dag[0].id, tc.blocks, tc.options...)
-		for _, zeros := range []int{0, 127<<4 - len(data), 127<<10 - len(data), 1<<17 - len(data)} {
-			got, err := hashesIn(append(slices.Clone(data), make([]byte, zeros)...), false)
+		for _, zeros := range []int{0, 1, 100_000, 127<<4 - len(data), 127<<10 - len(data), 1<<17 - len(data)} {
+			needsPartial := (zeros == 1 || zeros == 100_000) && !bytes.HasPrefix(data, car.Pragma)
+			got, err := hashesIn(append(slices.Clone(data), make([]byte, zeros)...), needsPartial)
 			if err != nil || !slices.EqualFunc(got, tc.blocks, func(h multihash.Multihash, b block) bool { return bytes.Equal(h, b.id.Hash()) }) {
 				t.Errorf("%s and %d zeros: got %v, %v", name, zeros, got, err)
 			}
