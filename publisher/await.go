@@ -31,6 +31,8 @@ type Status struct {
 	// State and Reason are text from the index. Other indexers send IPNI's states or none, and a reason only as SkipReason.
 	State, Reason string
 	SkipReason    string `json:",omitempty"`
+	// Owed means that the index still asks for entries of its context, so one that is skipped or superseded may yet be acknowledged.
+	Owed bool `json:",omitempty"`
 	// Checking is set by Settle itself, when it has found many earlier advertisements acknowledged, and has more to ask after.
 	Checking bool `json:"-"`
 }
@@ -41,10 +43,13 @@ func (s Status) listed() bool { return s.Indexed && s.State == "acknowledged" }
 // heldBack reports that the index has committed the advertisement, and waits for something earlier before lookups show it.
 func (s Status) heldBack() bool { return s.State == "waiting" && s.Provider != "" }
 
-// passedOver reports that the index has gone on without the advertisement, for good.
+// passedOver reports that the index has gone on without the advertisement.
 func (s Status) passedOver() bool {
 	return s.State == "rejected" || s.State == "skipped" || s.State == "superseded"
 }
+
+// spent reports that it has done so for good.
+func (s Status) spent() bool { return s.passedOver() && !s.Owed }
 
 // verdict reports that the index has finished with the advertisement.
 func (s Status) verdict() bool { return s.Indexed || s.passedOver() }
@@ -174,7 +179,7 @@ func (c *chain) checkFollowed(ctx context.Context, index Index, head cid.Cid) er
 	return fmt.Errorf("%w: it lacks advertisement %s, and the index has undone or forgotten its last change. Restore a newer copy, or publish a change to go on from this one", ErrOlderCopy, seen.Head)
 }
 
-// A NotAppliedError reports an advertisement that the index has passed over for good.
+// A NotAppliedError reports an advertisement that the index has passed over. That is final unless Owed is set.
 type NotAppliedError struct {
 	Status
 	Ad cid.Cid

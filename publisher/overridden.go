@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -9,7 +10,7 @@ import (
 )
 
 // A replacement that another has overridden may be all that lists some content. So its temporary context is removed only on
-// the index's final word: that it has acknowledged a later first stage, or has passed over all that this context was given.
+// the index's final word: that it has acknowledged a later first stage, or has for good passed over all that this context was given.
 
 // maxUnfinished bounds the replacements of one context that gather while the index is away.
 const maxUnfinished = 1000
@@ -56,9 +57,11 @@ func (s *settling) removeSpent(ctx context.Context, t *tail, r replacement) (ads
 	var passed []draft
 	earlier := t.overriddenBy(r)
 	for _, old := range slices.Backward(earlier) {
-		if sent := t.live[string(old.Temporary)]; s.allAre(ctx, sent, Status.passedOver) {
+		// An earlier sending counts too, since its entries may have come late.
+		given := slices.DeleteFunc(slices.Clone(t.ads), func(ad *fetch.Advertisement) bool { return !bytes.Equal(ad.ContextID, old.Temporary) })
+		if s.allAre(ctx, given, Status.spent) {
 			passed = append(passed, removal(old.Temporary))
-		} else if s.allAre(ctx, sent, Status.listed) {
+		} else if s.allAre(ctx, t.live[string(old.Temporary)], Status.listed) {
 			ads = removeTemporaries(t.overriddenBy(old))
 			break
 		}

@@ -328,7 +328,7 @@ func (s *settling) recheck(ctx context.Context, t *tail) error {
 		if err != nil {
 			return err
 		}
-		s.withdrawn[string(r.Temporary)] = status.State == "superseded"
+		s.withdrawn[string(r.Temporary)] = status.State == "superseded" && !status.Owed
 		if !status.verdict() && first.Entries.Defined() && s.verdicts[first.CID] == nil {
 			maps.DeleteFunc(s.verdicts, func(_ cid.Cid, verdict error) bool { return verdict == nil })
 		}

@@ -15,7 +15,7 @@ import (
 )
 
 // Wait returns nil once an advertisement is acknowledged: the index holds it durably, and every lookup shows it. It returns
-// a *NotAppliedError if the index has gone past it for good. For a replacement, it waits for every stage, so the old content
+// a *NotAppliedError if the index has gone past it. For a replacement, it waits for every stage, so the old content
 // is then gone too. Run must be going meanwhile. The advertisement may be an earlier process's, but Hushdex forgets
 // a removal, and what it removed, some time after 10,000 more have followed. Wait then reports it as skipped.
 func (p *Publisher) Wait(ctx context.Context, ad cid.Cid) error {

@@ -56,6 +56,8 @@ type AdStatus struct {
 	Distance uint64
 	// Lag counts the advertisements that its chain has yet to commit.
 	Lag uint64
+	// Owed means that Skipped or Superseded is not final, since entries of its context are still asked for.
+	Owed bool
 }
 
 func (a *AdStatus) code(c *coder) {
@@ -66,6 +68,9 @@ func (a *AdStatus) code(c *coder) {
 	c.time(&a.Since)
 	number(c, &a.Distance)
 	number(c, &a.Lag)
+	if c.has(seventhEncoding) {
+		c.flag(&a.Owed)
+	}
 }
 
 func (s *state) adStatus(ad cid.Cid, published, acknowledged index.Position) *AdStatus {
@@ -77,7 +82,9 @@ func (s *state) adStatus(ad cid.Cid, published, acknowledged index.Position) *Ad
 		case a.shownAt(p) > acknowledged:
 			status.State = InProgress
 		case a.Superseded != "" || a.PaidAt > acknowledged:
+			c := s.context(a.Number, a.ContextID)
 			status.State, status.Reason = s.withoutEntries(&a)
+			status.Owed = c.life() == a.Generation && (c.Postponed > 0 || a.PaidAt > acknowledged)
 		case p.HiddenAt > published:
 			status.State = InProgress
 		case p.Hidden && s.policy(a.Provider).Standing == Denied && p.Refill.pending():
@@ -94,6 +101,7 @@ func (s *state) adStatus(ad cid.Cid, published, acknowledged index.Position) *Ad
 			status.State, status.Reason = Superseded, "its context was removed before the chain forked, and a fork undoes no removal"
 		default:
 			s.refillStatus(&a, status, acknowledged)
+			status.Owed = status.State == Skipped
 		}
 		return status
 	}

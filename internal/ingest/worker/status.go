@@ -29,12 +29,13 @@ type AdStatus struct {
 	Provider  peer.ID   `json:",omitempty"`
 	Distance  uint64    `json:",omitempty"`
 	Lag       uint64    `json:",omitempty"`
+	Owed      bool      `json:",omitempty"`
 }
 
 func (f ownForm) ad(ad cid.Cid, s ledger.AdStatus) any {
 	status := AdStatus{
 		State: s.State, Reason: s.Reason, Since: s.Since,
-		Publisher: s.Publisher, Provider: s.Provider, Distance: s.Distance, Lag: s.Lag,
+		Publisher: s.Publisher, Provider: s.Provider, Distance: s.Distance, Lag: s.Lag, Owed: s.Owed,
 	}
 	status.ipniAd, _ = describeForIPNI(ad, s)
 	switch s.State {
