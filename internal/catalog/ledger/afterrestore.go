@@ -10,13 +10,12 @@ import (
 )
 
 // Only the log says in which order two chains spoke for one provider, and a restore loses the end of the log. Nothing shows later whether
-// a chain still has advertisements from before the restore, since an old address serves what looks like a whole chain. So a restore
-// guards each provider that has several publishers, for good: a chain may change it only if it has applied, or come through, its latest
-// advertisement. Any other waits for the operator. journal/order-after-a-restore.md has the designs that failed.
+// a chain still has advertisements from before the restore, since an old address serves what looks like a whole chain. Nor does anything
+// show which publishers the lost end had allowed. So after a restore, for good, a chain may change a provider only if it has applied, or come
+// through, its latest advertisement. Any other waits for the operator. journal/order-after-a-restore.md has the designs that failed.
 
 // afterRestore says which chains may change a provider.
 type afterRestore struct {
-	Guarded bool
 	// Current has the provider's latest advertisement on the chain that applied it, and then on each that has come through it.
 	// A chain's rows from that Sequence on follow it. It is kept once the provider has several publishers, ready for a restore.
 	Current []lastAd
@@ -25,7 +24,6 @@ type afterRestore struct {
 }
 
 func (a *afterRestore) code(c *coder) {
-	c.flag(&a.Guarded)
 	list(c, &a.Current, record)
 	list(c, &a.Accepted, text)
 }
@@ -44,51 +42,42 @@ func (s *state) hasSeveralPublishers(id peer.ID) bool {
 	return len(s.policy(id).Publishers)+len(s.policy(id).Revoked) > 0
 }
 
-// GuardOrder guards the providers of a restored table that have had several publishers, and others that are known to get them.
-func GuardOrder(t table.Writer, others []peer.ID) {
-	x := restoring(t)
-	x.guardAll()
-	for _, id := range others {
-		x.guard(id)
-	}
-	x.commit()
-}
+// NoteLostSteps tells a restored table that its log had gone further. The first step of upkeep acts on
+// that, and nothing else reads it: an archive that is replayed from an earlier copy lacks a restore's edits.
+func NoteLostSteps(t table.Writer) { t.Set(key(lostStepsSpace), nil) }
 
-// guardAll is for a restore. The operator's acceptances were about other advertisements than those that it has lost.
-func (x *tx) guardAll() {
-	x.scan(key(policySpace), "", func(name string, _ []byte) bool {
-		if id := peer.ID(name); x.hasSeveralPublishers(id) {
-			x.guard(id)
-			x.provider(id).AfterRestore.Accepted = nil
-			for _, publisher := range x.everSpeakers(id) {
-				if x.chain(publisher).CatchUp.Accepted.Defined() {
-					x.editChain(publisher).CatchUp.Accepted = cid.Undef
-				}
-			}
+// loseOrder is for a restore. The operator's acceptances were about other advertisements than those that it has lost.
+func (x *tx) loseOrder() {
+	x.global.OrderLost = true
+	x.delete(key(lostStepsSpace))
+	x.scan(key(policySpace), "", func(id string, _ []byte) bool {
+		for _, publisher := range x.everSpeakers(peer.ID(id)) {
+			x.unaccept(publisher, peer.ID(id))
 		}
 		return true
 	})
 }
 
-func (x *tx) guard(id peer.ID) { x.editProvider(id).AfterRestore.Guarded = true }
-
-// guardIfRepeated is for a publisher that has just been allowed. The order may repeat one that a restore has lost.
-func (x *tx) guardIfRepeated(publisher, id peer.ID) {
-	u := &x.chain(publisher).CatchUp
-	if x.global.Sweep.Paused || u.Behind || u.At != 0 && x.listsAny(publisher, id, 0) {
-		x.guard(id)
+// unaccept takes back the operator's word that a publisher's chain is newer than a provider's others, also if the chain has yet to use it.
+func (x *tx) unaccept(publisher, id peer.ID) {
+	if i := slices.Index(x.provider(id).AfterRestore.Accepted, publisher); i >= 0 {
+		a := &x.editProvider(id).AfterRestore
+		a.Accepted = slices.Delete(a.Accepted, i, i+1)
+	}
+	if x.chain(publisher).CatchUp.Accepted.Defined() {
+		x.editChain(publisher).CatchUp.Accepted = cid.Undef
 	}
 }
 
 // inOrder reports whether a publisher's chain is known to be no older than what a provider has, or the operator has said so.
 func (s *state) inOrder(publisher, id peer.ID) bool {
 	p := s.provider(id)
-	if !p.AfterRestore.Guarded || len(p.current()) == 0 || slices.Contains(p.AfterRestore.Accepted, publisher) {
+	if !s.globals().OrderLost || len(p.current()) == 0 || slices.Contains(p.AfterRestore.Accepted, publisher) {
 		return true
 	}
 	latest, named := p.current()[0], s.policy(id).Succession
 	succeeds := p.furthestOn(publisher).Publisher == "" && slices.Contains(named[:max(slices.Index(named, publisher), 0)], latest.Publisher)
-	return succeeds || s.settled(latest.Ad, publisher) || slices.ContainsFunc(p.current(), func(l lastAd) bool { return l.Publisher == publisher })
+	return succeeds || slices.ContainsFunc(p.current(), func(l lastAd) bool { return l.Publisher == publisher }) || s.settled(latest.Ad, publisher)
 }
 
 // waitsForOrder reports whether a reading of a publisher's chain waits for the operator's word, which it needs for this provider.
@@ -127,6 +116,11 @@ func (x *tx) checkAfterRestore(publisher peer.ID, ad *Ad) *Refusal {
 		previous, _ := x.applied(ad.Previous)
 		switch latest := p.current()[0]; {
 		case ch.CatchUp.Accepted == ad.CID:
+			for _, other := range x.everSpeakers(ad.Provider) { // What those have still to apply may be older than this.
+				if other != publisher && (x.chain(other).Lag > 0 || x.behind(other) || x.unreached(other).Defined()) {
+					x.unaccept(other, ad.Provider)
+				}
+			}
 			p.AfterRestore.Accepted = append(p.AfterRestore.Accepted, publisher)
 		case ad.CID != latest.Ad && !p.follows(ad.Previous, &previous): // another chain may have begun this same advertisement
 			return refuse(Unordered, "this chain and that of %s have both advertised for provider %s, and since a restore their order is not known; "+
@@ -145,7 +139,7 @@ func (x *tx) putWaitingFirst(r *rebuild) *rebuild {
 			return x.waitsForOrder(&x.chain(p.Publisher).Reading, p.Publisher, id) || l != nil && x.waitsForOrder(&l.Reading, p.Publisher, id)
 		}
 		if !p.Older && slices.ContainsFunc(r.Providers, waits) {
-			p.Older = true
+			p.Older, r.Accepted = true, false
 			r.Parts = slices.Concat([]part{p}, r.Parts[:i], r.Parts[i+1:])
 			return x.putWaitingFirst(x.restartRebuild(r))
 		}

@@ -93,10 +93,13 @@ func (x *tx) hold(id peer.ID) {
 
 // holdLate is for a chain that turns out to be short. If the index has been opened, it holds the providers that the opening would have.
 func (x *tx) holdLate(publisher peer.ID) {
+	providers := x.spokenFor(publisher)
+	for _, id := range providers {
+		x.unaccept(publisher, id) // The operator had not seen these advertisements.
+	}
 	if x.global.Sweep.Paused { // as it is until the opening
 		return
 	}
-	providers := x.spokenFor(publisher)
 	x.scan(key(policySpace), "", func(id string, policy []byte) bool {
 		if bytes.Contains(policy, []byte(publisher)) && slices.Contains(x.policy(peer.ID(id)).Revoked, publisher) {
 			providers = append(providers, peer.ID(id))
@@ -105,13 +108,17 @@ func (x *tx) holdLate(publisher peer.ID) {
 		return true
 	})
 	for _, id := range providers {
-		if x.hasSeveralPublishers(id) {
-			x.guard(id)
-		}
 		if x.provider(id).Number != 0 {
 			r := &x.editProvider(id).Refill
 			r.Behind, r.GivenUp = true, false // also if the operator has accepted another loss
 		}
+	}
+}
+
+// holdIfShort holds a provider of an open index if one of its chains has yet to pass an advertisement that it had passed before the restore.
+func (x *tx) holdIfShort(id peer.ID) {
+	if !x.global.Sweep.Paused && x.provider(id).Number != 0 && slices.ContainsFunc(x.sources(id), func(p peer.ID) bool { return x.unreached(p).Defined() }) {
+		x.hold(id)
 	}
 }
 
@@ -139,6 +146,7 @@ func (x *tx) noteOpened() {
 	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
 		if p := x.provider(peer.ID(id)); p.Number != 0 && !p.Hidden {
 			x.editProvider(peer.ID(id)).Refill.Judged = true
+			x.holdIfShort(peer.ID(id)) // as for a silent publisher, which the opening does not wait for
 		}
 		return true
 	})

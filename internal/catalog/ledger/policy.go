@@ -250,7 +250,7 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 		if widened = !x.speaksFor(o.Publisher, o.Peer); widened {
 			policy.Publishers, policy.Revoked = append(policy.Publishers, o.Publisher), slices.DeleteFunc(policy.Revoked, isPublisher)
 			x.set(right)
-			x.guardIfRepeated(o.Publisher, o.Peer)
+			x.holdIfShort(o.Peer)
 		}
 		if o.Verb == AllowServing && (signed || widened) {
 			policy.ServeOnly = append(policy.ServeOnly, o.Publisher)

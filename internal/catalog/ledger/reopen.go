@@ -42,6 +42,8 @@ func (s *state) providerShortfall(id peer.ID) *Shortfall {
 		}
 	case p.Refill.held():
 		f.Reason = s.shortOf(id).Reason
+	case p.Postponed > 0 && s.globals().Sweep.Paused:
+		f.Reason = fmt.Sprintf("the entries of %d of its advertisements are postponed, and may have come after the backup", p.Postponed)
 	}
 	return f
 }

@@ -42,6 +42,7 @@ func ForgetIngested(t table.Writer) error {
 		return true
 	})
 	x.awaitUnheard()
+	x.loseOrder()
 	x.deleteAll(key(waypointSpace))
 	x.scan(key(markSpace), "", func(rest string, value []byte) bool {
 		var m mark
@@ -126,7 +127,6 @@ func (x *tx) keepChains(newer *state) {
 
 // awaitUnheard marks the publishers that the policy allows, and of which no chain is known. Any of them may have spoken since the backup.
 func (x *tx) awaitUnheard() {
-	x.guardAll()
 	x.scan(key(policySpace), "", func(id string, _ []byte) bool {
 		for _, publisher := range x.everSpeakers(peer.ID(id)) {
 			if !x.chain(publisher).CatchUp.Behind {

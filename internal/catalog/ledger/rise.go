@@ -10,7 +10,9 @@ import (
 func rise(t table.Writer) {
 	x := restoring(t)
 	if lineage.Refounded(t) {
-		x.guardAll()
+		x.loseOrder()
+		x.global.Refresh.restart(x.at)
+		x.global.Refresh.Holding = true
 	}
 	x.commit()
 }

@@ -49,6 +49,7 @@ const (
 	abandonedSpace  = 'A' // publisher, its Sequence at a fork: the Sequence that it forked from
 	signerSpace     = 'S' // signer, extended provider, publisher, provider: nothing; that list has an item that lacks that right
 	leftOutSpace    = 'U' // publisher: LeftOut
+	lostStepsSpace  = 'G' // nothing; see NoteLostSteps
 	rebuildSpace    = 'R' // RebuildID: rebuild
 	draftSpace      = 'D' // RebuildID, a key of another space: the rebuild's own row
 	tombstoneSpace  = 'T' // provider number, context ID; or 0, provider, a retired number: tombstone
@@ -293,6 +294,8 @@ type globals struct {
 	OldestTombstone index.Position
 	// NoTombstones is set while a node is short of room for those of contexts.
 	NoTombstones bool
+	// OrderLost is set once a restore has lost the order in which chains were read.
+	OrderLost bool
 }
 
 func (g *globals) code(c *coder) {
@@ -322,6 +325,7 @@ func (g *globals) code(c *coder) {
 	if c.has(seventhEncoding) {
 		number(c, &g.OldestTombstone)
 		c.flag(&g.NoTombstones)
+		c.flag(&g.OrderLost)
 	}
 }
 

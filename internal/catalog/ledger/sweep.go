@@ -208,7 +208,7 @@ func (x *tx) dropChain(publisher peer.ID) (dropped bool) {
 		x.noteRows(1) // the mark at its cursor
 	}
 	x.delete(key(chainSpace, string(publisher)))
-	if x.chain(publisher).Presence == Gone && !x.provider(publisher).AfterRestore.Guarded {
+	if x.chain(publisher).Presence == Gone {
 		x.delete(key(providerSpace, string(publisher)))
 	}
 	return true

@@ -20,6 +20,8 @@ type upkeep struct {
 	MayConvert bool
 	// Switch makes the step only set whether removals leave tombstones.
 	Switch, NoTombstones bool
+	// LostSteps makes it only act on NoteLostSteps.
+	LostSteps bool
 }
 
 func (*upkeep) kind() uint8 { return upkeepKind }
@@ -30,12 +32,16 @@ func (u *upkeep) code(c *coder) {
 	if c.has(seventhEncoding) {
 		c.flag(&u.Switch)
 		c.flag(&u.NoTombstones)
+		c.flag(&u.LostSteps)
 	}
 }
 
 func (u *upkeep) apply(x *tx) *Refusal {
 	if u.Switch {
 		x.global.NoTombstones = u.NoTombstones
+		return nil
+	} else if u.LostSteps {
+		x.loseOrder()
 		return nil
 	}
 	if r := &x.global.Refresh; r.ChangedAt <= u.Settled {
@@ -63,6 +69,9 @@ func (Ledger) Upkeep(t table.Reader, settled index.Position, mayConvert bool) (c
 	if s.frozen() {
 		return rules6.Ledger{}.Upkeep(t, settled, mayConvert)
 	}
+	if _, lost := t.Get(key(lostStepsSpace)); lost {
+		return encode(&stamped{Command: &upkeep{LostSteps: true}}), true
+	}
 	g := s.globals()
 	if urgent = g.Refresh.Pending || g.Merging != 0 || g.tombstonesDue(settled); !urgent && (!g.Sizing.Pending || !mayConvert) && !g.Sweep.due(settled) {
 		return nil, false
@@ -84,6 +93,8 @@ type refresh struct {
 	Since, ChangedAt index.Position
 	// Again means that the pass has left work for another.
 	Again bool
+	// Holding makes it hold the providers whose notes the sixth rules had ignored. The rise can send nodes nothing.
+	Holding bool
 }
 
 func (r *refresh) code(c *coder) {
@@ -95,6 +106,9 @@ func (r *refresh) code(c *coder) {
 	number(c, &r.ChangedAt)
 	if c.has(fifthEncoding) {
 		c.flag(&r.Again)
+	}
+	if c.has(seventhEncoding) {
+		c.flag(&r.Holding)
 	}
 }
 
@@ -133,6 +147,9 @@ func (x *tx) refreshProvider(r *refresh, left *allowance) (finished bool) {
 	p := x.provider(r.Provider)
 	if p.Number == 0 {
 		return true
+	}
+	if r.Holding {
+		x.holdIfShort(r.Provider)
 	}
 	if p.StillShown {
 		x.editProvider(r.Provider).StillShown, r.ChangedAt = false, x.at

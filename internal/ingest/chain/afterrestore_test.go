@@ -3,6 +3,7 @@ package chain
 import (
 	"context"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/ipfs/go-cid"
@@ -249,41 +250,136 @@ func TestAChainThatWaitsAtTheOpeningHoldsItsProvider(t *testing.T) {
 }
 
 func TestAPermissionThatIsRepeatedAfterTheOpeningOrdersNothing(t *testing.T) {
-	for _, readFirst := range []bool{false, true} {
+	for _, history := range []string{"open allow", "note open allow", "note read open allow", "open allow note"} {
 		r := afterBackupOf(t, func(p, _ *source) { p.add("kept", "m", 1); p.sync() })
 		addedThenRemovedByProvider(r.p, r.other)
 		r.restore()
-		if r.other.recall(r.other.head); readFirst {
-			r.other.sync()
+		for event := range strings.FieldsSeq(history) {
+			map[string]func(){
+				"open": r.force, "read": r.other.sync, "note": func() { r.other.recall(r.other.head) }, "allow": func() { r.allowPublisher(r.p.id, r.other.id) },
+			}[event]()
 		}
-		r.force()
-		r.allowPublisher(r.p.id, r.other.id)
 		r.other.wantUnordered()
 		r.wantFound(2)
 	}
 }
 
-func TestANoteOfAPublisherThatWasAllowedAfterTheOpeningOrdersNothing(t *testing.T) {
-	r := afterBackupOf(t, func(p, _ *source) { p.add("kept", "m", 1); p.sync() })
-	addedThenRemovedByProvider(r.p, r.other)
+func TestANoteHoldsAProviderThatAllowsItsPublisherLater(t *testing.T) {
+	r := afterBackupOf(t, func(p, _ *source) { p.add("gone", "m", 1); p.add("kept", "m", 2); p.sync() })
 	r.restore()
+	r.other.publishFor(r.p.id, removing("gone"))
+	r.other.recall(r.other.head)
 	r.force()
 	r.allowPublisher(r.p.id, r.other.id)
-	r.other.recall(r.other.head)
+	r.wantShown()
 	r.other.wantUnordered()
-	r.wantFound(2)
+	r.other.acceptOrder()
+	r.wantShown(2)
 }
 
-func TestAProviderWithOnePublisherAtTheOpeningMayTakeAnother(t *testing.T) {
-	r := afterBackupOf(t, func(p, _ *source) { p.add("kept", "m", 1); p.sync() })
+func TestANoteOfASilentPublisherHoldsItsProviderAtTheOpening(t *testing.T) {
+	r := afterBackupOf(t, func(p, other *source) {
+		p.allowPublisher(p.id, other.id)
+		other.head = p.add("gone", "m", 1)
+		p.add("kept", "m", 2)
+		p.sync()
+		other.sync()
+	})
+	r.other.publishFor(r.p.id, removing("gone"))
+	r.other.down = true
 	r.restore()
+	r.other.recall(r.other.head)
+	r.other.follower.Timing.Hide = DefaultTiming.Poll
+	r.other.followFor(10 * DefaultTiming.Poll)
+	r.wantWhole()
 	r.order(ledger.Order{Verb: ledger.Open})
-	r.allowPublisher(r.p.id, r.other.id)
-	r.other.publishFor(r.p.id, r.p.adding("new", "m", 2))
-	r.other.sync()
-	r.p.remove("kept")
-	r.p.sync()
+	r.wantShown()
+	r.other.down = false
+	r.other.wantUnordered()
+	r.other.acceptOrder()
 	r.wantShown(2)
+}
+
+func TestOnlyARestoreMakesASecondPublisherWait(t *testing.T) {
+	w := newWorld(t)
+	p, other := w.publisher("p"), w.publisher("other")
+	w.allowPublisher(p.id, other.id)
+	p.add("site", "m", 1)
+	p.sync()
+	other.publishFor(p.id, removing("site"))
+	other.sync()
+	w.wantShown()
+}
+
+func TestAChainThatIsStillBeingReadWaitsAgainOnceAnotherIsAccepted(t *testing.T) {
+	r := openedWithoutWorker(t, func(_, _ *source) {})
+	third := r.publisher("third")
+	r.allowPublisher(r.p.id, third.id)
+	r.other.publishFor(r.p.id, r.p.adding("gone", "m", 2))
+	third.publishFor(r.p.id, removing("gone"))
+	r.other.wantUnordered()
+	third.wantUnordered()
+	r.other.accept()
+	third.acceptOrder()
+	r.other.wantUnordered()
+	r.wantShown(1)
+}
+
+func TestAnAcceptanceDoesNotCoverWhatALaterNoteShows(t *testing.T) {
+	r := openedWithoutWorker(t, func(p, helper *source) { helper.publishFor(p.id, p.adding("helper's", "m", 2)) })
+	r.other.wantUnordered()
+	r.other.acceptOrder()
+	r.p.add("again", "m", 3)
+	r.p.wantUnordered()
+	r.p.acceptOrder()
+	r.other.publishFor(r.p.id, removing("again"))
+	r.other.recall(r.other.head)
+	r.other.wantUnordered()
+	r.forget(r.p.id)
+	r.syncAll()
+	r.acceptSwap()
+	r.wantShown(1, 2, 3)
+}
+
+func TestARebuildsEarlierAcceptanceOrdersNoWaitingChain(t *testing.T) {
+	r := openedWithoutWorker(t, func(_, _ *source) {})
+	r.order(ledger.Order{Verb: ledger.Reset, Peer: r.p.id, Forget: true, Accept: true})
+	r.other.publishFor(r.p.id, removing("kept"))
+	r.other.wantUnordered()
+	r.forget(r.p.id)
+	r.syncAll()
+	r.wantRebuild(r.p.id, ledger.NeedsAcceptance, "only if that chain is the older one")
+}
+
+func TestARebuildOrdersAWaitingChainOnlyForTheProvidersThatItNames(t *testing.T) {
+	r := openedWithoutWorker(t, addedThenRemovedByProvider)
+	fresh, own := r.publisher("fresh"), r.publisher("own")
+	r.allowPublisher(fresh.id, r.other.id)
+	r.allowPublisher(own.id, r.other.id)
+	own.add("own", "m", 7)
+	own.sync()
+	r.other.publishFor(fresh.id, r.p.adding("fresh", "m", 6))
+	r.other.publishFor(own.id, removing("own"))
+	r.other.wantUnordered()
+	r.forget(r.p.id)
+	r.syncAll()
+	r.acceptSwap()
+	r.other.wantUnordered()
+	r.wantShown(1, 3, 6, 7)
+	r.other.acceptOrder()
+	r.wantShown(1, 3, 6)
+}
+
+func TestTheOpeningWaitsForPostponedEntries(t *testing.T) {
+	r := afterBackupOf(t, func(p, _ *source) {
+		p.skipMissing(p.id)
+		p.postpone(p.adding("late", "m", 1))
+	})
+	r.restore()
+	wantText(t, r.shortfalls(), "are postponed")
+	r.p.serveAll()
+	r.wantWhole()
+	r.wantShown(1)
 }
 
 func TestASuccessorThatTheOperatorHasNamedTakesOverUnasked(t *testing.T) {

@@ -298,7 +298,9 @@ func (r *restoreAttempt) resumeOrRefound(t table.Writer, restored lineage.Lineag
 	case lost != nil && !r.AcceptRollback: // If the nodes are lost too, none is left to refuse the restored catalog.
 		return fmt.Errorf("%w. A restore would undo those changes: use the archive that has them, put the lost objects back, or add --accept-rollback", lost)
 	}
-	lineage.Resume(t, r.AcceptRollback)
+	if lineage.Resume(t, r.AcceptRollback); r.AcceptRollback {
+		ledger.NoteLostSteps(t)
+	}
 	attached := archiving.Attachment{Attachment: r.tail.Successor(r.writer)}
 	return cmp.Or(r.replay.KeepUnpublished(t), catalog.Resume(t), attached.Apply(t))
 }

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -228,7 +226,7 @@ func (b *branching) edit(t table.Writer) error {
 	err = cmp.Or(err, b.branch.Separate(t, b.AcceptRollback))
 	t.Set(panel.Key, noPanels)
 	archiving.Pause(t)
-	ledger.GuardOrder(t, slices.Collect(maps.Keys(b.chains.shared)))
+	ledger.NoteLostSteps(t)
 	for _, chain := range b.result.Chains {
 		if chain.Refusal != nil {
 			ledger.LeaveOut(t, withoutRevoked(b.chains.leftOut(chain), b.result.Later))

@@ -29,19 +29,15 @@ type laterChains struct {
 	firstAddrs map[peer.ID][]string
 	// irregular has those that moved since, forked or skipped something.
 	irregular map[peer.ID]bool
-	// shared has the providers that were given another publisher.
-	shared map[peer.ID]bool
 }
 
 func newLaterChains() laterChains {
-	return laterChains{map[peer.ID]ledger.Announce{}, map[peer.ID][]peer.ID{}, map[peer.ID][]string{}, map[peer.ID]bool{}, map[peer.ID]bool{}}
+	return laterChains{map[peer.ID]ledger.Announce{}, map[peer.ID][]peer.ID{}, map[peer.ID][]string{}, map[peer.ID]bool{}}
 }
 
 func (l laterChains) take(logged ledger.Logged) {
 	if order, is := logged.Command.(*ledger.Order); is && order.Verb == ledger.Skip {
 		l.irregular[order.Peer] = true
-	} else if is && order.Verb.AllowsPublisher() {
-		l.shared[order.Peer] = true
 	}
 	step, advances := logged.Command.(*ledger.Advance)
 	if !advances {

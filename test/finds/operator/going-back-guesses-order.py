@@ -5,6 +5,7 @@ Trigger: a provider and its publishing service both have chains at the point. La
 The service is down until the new index has read the removal. Its chain must then wait, and the answers must be right once it is taken for older.
 MODE=permission: the service is allowed only after the point, and the operator repeats that command.
 MODE=upgrade: release ab2859b0 goes back in time, and the cluster is upgraded before the service returns. MODE=upgrade-reindex: that release reindexes.
+MODE=rollback: the archive has lost its end, and is restored with --accept-rollback, without a reindex.
 CONTROL=1: the service has advertised nothing since the point. Promises B4, B5 and O10.
 """
 
@@ -30,6 +31,10 @@ def test() -> tuple[bool, str]:
     point = c.status()["acknowledged"]
     if MODE == "permission":
         allow()
+    if MODE == "rollback":
+        c.stop(c.procs)
+        shutil.copytree(c.path("archive"), c.path("earlier"))
+        c.start().healthy().admin("content", "deny", *cids(hashes("denied", 1)))
     if not CONTROL:
         service.publish("added", added, provider=p.key)
         service.publish("removed", removed, provider=p.key)
@@ -39,6 +44,16 @@ def test() -> tuple[bool, str]:
     if MODE == "upgrade-reindex":
         c.workers[0].wipe()
         c.restore(c.path("backup"), "--reindex", "--nodes-stopped", "--keep", c.orders())
+    elif MODE == "rollback":
+        shutil.rmtree(c.path("archive"))
+        os.rename(c.path("earlier"), c.path("archive"))
+        for process in c.members + c.nodes:
+            process.wipe()
+        r = c.plain("catalog", "restore", "--archive", first, "--accept-rollback", "--nodes-stopped", "--dir", c.members[0].dir, "--credentials", c.credentials)
+        if r.returncode:
+            raise SetupFailed("restore: " + r.stderr)
+        c.start()
+        wait("the content to be back", lambda: c.count(kept, p) == {"found": 20}, 90, 1)
     else:
         for process in c.procs:
             process.dir += "-2"
