@@ -204,6 +204,9 @@ func (p *provider) milestoneAt(at index.Position) milestone {
 // review hides or shows a provider, by its policy and the most present of its publishers. If all are Gone, it drops its entries, if it may.
 func (x *tx) review(id peer.ID, mayDelete bool) {
 	if x.provider(id).Number == 0 {
+		if x.policy(id).Standing == Denied { // A rebuild may just have left it empty.
+			x.dropRetired(id, &x.change)
+		}
 		return
 	}
 	best := Unheard

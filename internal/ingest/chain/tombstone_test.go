@@ -43,3 +43,21 @@ func TestAContextThatARebuildDropsKeepsItsMetadataUntilThatIsSettledOrItsProvide
 		p.wantMetadata("once "+name, "dropped", "")
 	}
 }
+
+func TestADenialEndsTheMetadataOfAProviderThatARebuildHasLeftEmpty(t *testing.T) {
+	w, id := newWorld(t), peerID("p")
+	publisher := w.publishersOf(id, "publisher")[0]
+	publisher.publishFor(id, publisher.adding("dropped", "m", 1))
+	publisher.sync()
+	w.Hold(true)
+	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: id, Publisher: publisher.id})
+	w.forget(id)
+	w.syncAll()
+	w.wantFound(1)
+	if w.ByAlias(id, []byte("dropped")) == nil {
+		t.Error("the swap has left no metadata")
+	}
+	if w.setStanding(id, ledger.Denied); w.ByAlias(id, []byte("dropped")) != nil {
+		t.Error("a denied provider's metadata is served")
+	}
+}

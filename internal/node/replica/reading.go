@@ -195,11 +195,15 @@ func (v *Reading) Alias(alias []byte, fetch *store.Fetch) (c index.Context, foun
 		return c, false, v.failed(err)
 	}
 	// Several hidden providers may have the alias, and any of them may be the one that is being shown.
-	p, _ := v.at.View.Provider(c.Provider)
 	hidden := found && !disk.Shows(v.at.View, c.Provider)
-	if !found || hidden && !p.Retired() {
-		if c, found, err = v.formerAlias(alias, fetch); err != nil {
+	if !found || hidden {
+		former, remembered, err := v.formerAlias(alias, fetch)
+		if err != nil {
 			return c, false, v.failed(err)
+		}
+		// A later number of a retired provider may have lost the context without a tombstone.
+		if !found || !v.shownOrRetired(c.Provider) || remembered && former.Provider > c.Provider {
+			c, found = former, remembered
 		}
 	}
 	if !found {
@@ -222,7 +226,7 @@ func (v *Reading) formerAlias(alias []byte, fetch *store.Fetch) (_ index.Context
 	if err != nil {
 		return removed, false, err
 	}
-	if wasRemoved && disk.Shows(v.at.View, removed.Provider) {
+	if wasRemoved && v.shownOrRetired(removed.Provider) {
 		return removed, true, nil
 	}
 	for _, view := range v.at.FormerViews.All() {
@@ -239,8 +243,13 @@ func (v *Reading) formerAlias(alias []byte, fetch *store.Fetch) (_ index.Context
 	return index.Context{}, false, nil
 }
 
+func (v *Reading) shownOrRetired(n index.ProviderNumber) bool {
+	p, found := v.at.View.Provider(n)
+	return found && (!p.Hidden || p.Retired())
+}
+
 func (v *Reading) shownOrSwappedOut(n index.ProviderNumber) bool {
-	return disk.Shows(v.at.View, n) || slices.ContainsFunc(v.at.FormerViews.All(), func(f disk.FormerView) bool { return slices.Contains(f.SwappedOut, n) })
+	return v.shownOrRetired(n) || slices.ContainsFunc(v.at.FormerViews.All(), func(f disk.FormerView) bool { return slices.Contains(f.SwappedOut, n) })
 }
 
 // failed has the node suspect whatever damage err reports.

@@ -92,7 +92,7 @@ func (r *Replica) readRemoval(m replication.RemovalRequest) replication.RemovalR
 	}
 	if found {
 		reply.Context = replication.RemovedContext{
-			Generation: c.Generation, Provider: c.Provider, Sealed: slices.Clone(c.Sealed), SwappedOut: !disk.Shows(v.at.View, c.Provider),
+			Generation: c.Generation, Provider: c.Provider, Sealed: slices.Clone(c.Sealed), SwappedOut: !v.shownOrRetired(c.Provider),
 		}
 	}
 	return reply

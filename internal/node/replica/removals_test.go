@@ -158,3 +158,33 @@ func TestKnownIssueARemovalWithoutATombstoneIsForgottenIfAllItsNodesRestart(t *t
 	}
 	t.Error("the bug is gone: make this an ordinary test, and take it out of the README's known issues")
 }
+
+func TestARemovalWithoutATombstoneIsRememberedOnEitherSideOfARebuild(t *testing.T) {
+	catalog := replicatest.New(t, index.IPNI)
+	n := catalog.Start(replicatest.Owner)
+	var last index.Generation
+	provider := func(p index.ProviderNumber, aliases ...string) index.Change {
+		change := index.Change{Providers: []index.Provider{{Number: p, Sealed: []byte("provider")}}}
+		for _, alias := range aliases {
+			last++
+			change.Contexts = append(change.Contexts, index.Context{Generation: last, Provider: p, Class: 1, Alias: []byte(alias), Sealed: fmt.Appendf(nil, "%s%d", alias, p)})
+		}
+		return change
+	}
+	want := func(when string, records map[string]string) {
+		t.Helper()
+		for alias, want := range records {
+			if got, err := sealedByAlias(n, alias); got != want || err != nil {
+				t.Errorf("%s, %s leads to %q (%v), want %q", when, alias, got, err, want)
+			}
+		}
+	}
+	catalog.Publish(provider(1, "before", "between", "after"), index.Change{Removed: []index.Generation{1, 2}})
+	catalog.Publish(provider(2, "between", "after"), index.Change{Providers: []index.Provider{index.RetiredProvider(1)}})
+	catalog.Publish(index.Change{Removed: []index.Generation{5}})
+	want("after one rebuild", map[string]string{"before": "before1", "between": "between2", "after": "after2"})
+	catalog.Publish(provider(3), index.Change{Providers: []index.Provider{index.RetiredProvider(2)}})
+	want("after two", map[string]string{"before": "before1", "between": "between2", "after": "after2"})
+	catalog.Publish(index.Change{Providers: []index.Provider{{Number: 3, Hidden: true, Sealed: []byte("provider")}}, RemovedProviders: []index.ProviderNumber{1, 2}})
+	want("after a denial", map[string]string{"before": "", "between": "", "after": ""})
+}
