@@ -8,7 +8,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/forward"
 )
 
-// A tombstone takes room until it expires, and removals must be able to free a full disk. So they leave none while a node is short of room.
+// A tombstone takes room until it expires, and removals must be able to free a full disk. So they leave none while a group is short of room.
 
 // reviewTombstones returns the command that stops or resumes them, if one is due.
 func (s *Scheduler) reviewTombstones(now control.Tombstones) (command []byte) {
@@ -29,11 +29,17 @@ func (s *Scheduler) reviewTombstones(now control.Tombstones) (command []byte) {
 	return nil
 }
 
+// cramped reports whether a group needs such a node for its majority. Additions go on to fill any other.
 func (s *Scheduler) cramped(g index.Group) bool {
-	return slices.ContainsFunc(g.Nodes, func(n index.Node) bool {
-		report := s.nodes.Latest(n.Name)
-		return s.nodes.Up(report) && report.Cramped
-	})
+	up, roomy := 0, 0
+	for _, n := range g.Nodes {
+		if report := s.nodes.Latest(n.Name); s.nodes.Up(report) {
+			if up++; !report.Cramped {
+				roomy++
+			}
+		}
+	}
+	return roomy < min(up, g.Majority())
 }
 
 // HasTombstones reports whether every recent removal has left one, as far as this leader has seen.

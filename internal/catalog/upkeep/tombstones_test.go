@@ -7,6 +7,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 )
@@ -39,4 +40,21 @@ func TestTombstonesStopWhileANodeIsShortOfRoom(t *testing.T) {
 	want("soon after there is room", forward.RemovalMemory/2, false, false, false)
 	want("later", forward.RemovalMemory, false, true, false)
 	want("once the last removal without one is old", forward.RemovalMemory, false, true, true)
+}
+
+func TestTombstonesGoOnWhileAMajorityOfEachGroupHasRoom(t *testing.T) {
+	for cramped, wantSwitch := range []bool{false, false, true, true} {
+		log := logtest.New(1)
+		log.Shards.Format = index.IPNI
+		nodes := session.NewTable(log.Leader)
+		for i, name := range []string{"a1", "b1", "c1"} {
+			report := log.Report(name, log.Head)
+			report.Cramped = i < cramped
+			nodes.Record(loop.Addr(name), report)
+		}
+		s := NewScheduler(log.Leader, nodes, atOnce, nil)
+		if command := s.reviewTombstones(control.Tombstones{Left: true, Switch: []byte{1}}); (command != nil) != wantSwitch {
+			t.Errorf("with %d nodes of three short of room, tombstones stop: %t", cramped, command != nil)
+		}
+	}
 }

@@ -6,7 +6,7 @@ import "github.com/hushdex/hushdex/internal/proto/replication/panelpb"
 type ReportExtension struct {
 	// Program is the sender's version.Program.
 	Program uint64
-	// Cramped means that the node has measured its disk, and has no Spare room.
+	// Cramped means that the node has less free space than four times its reserve.
 	Cramped bool
 }
 

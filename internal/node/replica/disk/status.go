@@ -94,7 +94,7 @@ func (d *Disk) Describe(m *replication.Report) {
 	m.Paced, m.WriteTime = d.cfg.Env.Now() < d.upkeep.pacedUntil, d.follower.WriteTime()
 	m.Full, m.Backlog = d.reserve.Spent, d.reserve.BacklogLimit()
 	m.Spare, m.Overrides = d.reserve.Spare(m.DiskBytes), uint64(stats.Overrides)
-	m.Cramped = m.Spare == 0 && d.reserve.Measured()
+	m.Cramped = d.reserve.Near()
 	safe := d.writer.flushedOf(ahead.Whole()).Without(d.damage.Slots())
 	m.Whole, m.NoRoom = safe, d.reserve.Spent
 	m.StoreID, m.WritesFail = d.id, d.jobs.writeHangs()

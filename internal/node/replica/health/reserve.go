@@ -44,8 +44,8 @@ func (r Reserve) Spare(stored uint64) uint64 {
 	return r.free - min(r.free, reserveBelow*uint64(r.bytes)+stored/mergeShare)
 }
 
-// Measured reports whether Spare can tell yet.
-func (r Reserve) Measured() bool { return r.bytes > 0 }
+// Near reports whether the disk is known to be so full that the reserve is due.
+func (r Reserve) Near() bool { return r.free < reserveBelow*uint64(r.bytes) }
 
 func reserveSize(usage vfs.DiskUsage) uint64 { return min(usage.TotalBytes/reserveShare, maxReserve) }
 

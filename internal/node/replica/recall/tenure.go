@@ -1,7 +1,7 @@
 // Package recall gets the records of recently removed contexts from other nodes. A node remembers only the removals that it has
 // applied itself. So for a while after it has started, or has copied a slot, it asks those that had the slot before.
 //
-// That is needed only while removals leave no tombstones in the log: under rules 6, and while a node is short of room.
+// That is needed only while removals leave no tombstones in the log: under rules 6, and while a group is short of room.
 package recall
 
 import (
