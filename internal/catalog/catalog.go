@@ -29,6 +29,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/rollback"
 	"github.com/hushdex/hushdex/internal/catalog/spares"
 	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/catalog/upgrade"
 	"github.com/hushdex/hushdex/internal/catalog/upkeep"
 	"github.com/hushdex/hushdex/internal/catalog/workers"
 	"github.com/hushdex/hushdex/internal/index"
@@ -119,7 +120,8 @@ type Catalog struct {
 	afterApply []deferred
 
 	// rules are the newest that this program can follow.
-	rules control.Rules
+	rules  control.Rules
+	listed upgrade.Listed
 	// reportDue is set from a new checkpoint until the leader is told.
 	reportDue bool
 	// mismatched is whether outcomes differed at the last tick.
@@ -162,7 +164,7 @@ func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	c.trust.process = env.Rand().Uint64()
 	c.distances, c.offerLeadAt = distance.New(cfg.Self, env.Now, c.sendPing), env.Now()+steadyAfter
 	c.pauses.tickedAt = env.Now()
-	c.queries = map[caller]time.Duration{}
+	c.queries, c.listed = map[caller]time.Duration{}, upgrade.Listed{}
 	c.proxy.clients = map[loop.Addr]reportSpan{}
 	c.feeder = feed.New(env, &c.state, memberLog{c}, cfg.Log, c.metrics.fed)
 	c.readiness.set("starting")
@@ -317,6 +319,9 @@ func (c *Catalog) tick() {
 	c.expireProxied()
 	c.distances.Tick(c.members())
 	c.archiveState.Tick(c.env, &c.state)
+	if c.state.Rules < c.rules.Version {
+		c.listed.Note(c.expectedProcesses(), c.env.Now())
+	}
 	if c.lead != nil {
 		c.lead.tick()
 	}

@@ -92,7 +92,7 @@ func newLeader(c *Catalog) *leader {
 		Bytes: c.metrics.stepBytes, TurnedAway: c.metrics.busy, AcknowledgeTime: c.metrics.acknowledgeTime,
 	})
 	l.agreement = agreement.NewTracker(log, c.cfg.Self)
-	l.upgrade = upgrade.NewTracker(log, upgrade.Config{Self: string(c.cfg.Self), Rules: c.rules, Expected: c.expectedProcesses})
+	l.upgrade = upgrade.NewTracker(log, upgrade.Config{Self: string(c.cfg.Self), Rules: c.rules, Expected: c.expectedProcesses, Listed: c.listed})
 	l.archive = archiving.NewGate(log, c.archiveState, archiving.Config{
 		Env: c.env, Self: c.cfg.Self, Log: c.member, Nodes: l.nodes, Fetched: l.fetched, Wake: l.review,
 	})

@@ -35,6 +35,20 @@ type Config struct {
 	Rules control.Rules
 	// Expected returns the spares, fronts and workers that the log lists.
 	Expected func() []control.Process
+	// Listed is what the member remembers of those lists from before it led.
+	Listed Listed
+}
+
+// Listed has when the log last listed each process. A front or spare that stops in good order leaves
+// the lists, so every member keeps this until the rise, in case that it is elected during such a restart.
+type Listed map[control.Process]time.Duration
+
+// Note takes the processes that the log lists now.
+func (l Listed) Note(expected []control.Process, now time.Duration) {
+	maps.DeleteFunc(l, func(_ control.Process, at time.Duration) bool { return now-at >= restartTime })
+	for _, p := range expected {
+		l[p] = now
+	}
 }
 
 // A Tracker is what one leader knows of the processes' programs.
@@ -47,13 +61,18 @@ type Tracker struct {
 }
 
 type report struct {
+	// version is 0 for a process that is only known to have been listed.
 	version uint64
 	at      time.Duration
 }
 
 // NewTracker returns one that has heard from nobody.
 func NewTracker(log *logstate.Leader, cfg Config) *Tracker {
-	return &Tracker{log: log, cfg: cfg, heard: map[control.Process]report{}}
+	t := &Tracker{log: log, cfg: cfg, heard: map[control.Process]report{}}
+	for p, at := range cfg.Listed {
+		t.heard[p] = report{at: at}
+	}
+	return t
 }
 
 // Outdated reports whether a node, front or worker that reports a program is too old for a cluster version.

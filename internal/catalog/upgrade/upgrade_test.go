@@ -90,6 +90,29 @@ func TestANewLeaderLetsEveryProcessReport(t *testing.T) {
 	}
 }
 
+func TestANewLeaderAwaitsAProcessThatHasJustLeftTheLists(t *testing.T) {
+	c := newCluster(version.Sixth)
+	c.cfg.Listed = Listed{}
+	c.cfg.Listed.Note([]control.Process{process("front"), process("unlisted")}, c.log.Clock)
+	c.Tracker = NewTracker(c.log.Leader, c.cfg)
+	if delete(c.running, "unlisted"); c.risesWithin(restartTime/2) || !c.risesWithin(restartTime) {
+		t.Fatalf("after %v, the version is %d, and waits for %v", c.log.Clock, c.log.Rules, c.Awaited())
+	}
+}
+
+func TestTheRiseIsProposedOnce(t *testing.T) {
+	c := newCluster(version.Sixth - 1)
+	c.Note(process("m2"), version.Program)
+	if c.Tick(); c.log.CommitAll() != 0 {
+		t.Fatal("rules were proposed before a member had reported")
+	}
+	c.Note(process("m3"), version.Program)
+	c.Rise()
+	if c.Tick(); c.log.CommitAll() != 1 || c.log.Rules != version.Program {
+		t.Fatalf("the version is %d", c.log.Rules)
+	}
+}
+
 func TestAClusterThatWasStoppedWaitsOnlyForItsMembers(t *testing.T) {
 	c := newCluster(version.Sixth - 1)
 	c.running = map[string]uint64{"m2": version.Program, "m3": version.Sixth}
