@@ -10,6 +10,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/admin"
 )
@@ -465,4 +466,23 @@ func TestANewNoteHoldsAProviderWhoseRollbackWasAccepted(t *testing.T) {
 	r.wantShown(1)
 	r.p.recall(r.p.remove("kept"))
 	r.wantShown()
+}
+
+func TestAChainThatWaitsForItsOrderAtMissingEntriesKeepsSayingSo(t *testing.T) {
+	r := openedWithoutWorker(t, func(_, _ *source) {})
+	r.skipMissing(r.p.id)
+	for n := range 2 {
+		ad := r.p.adding("late", "m", 2+n)
+		r.failing[ad.Entries] = fetch.ErrMissing
+		r.other.publishFor(r.p.id, ad)
+	}
+	_ = r.other.try()
+	for range 20 {
+		if _ = r.other.round(); r.other.chain().Doubt != ledger.MayBeOlder {
+			t.Fatalf("the chain waits for %q", r.other.chain().Waiting)
+		}
+	}
+	r.other.acceptOrder()
+	r.other.serveAll()
+	r.wantShown(1, 2, 3)
 }

@@ -123,6 +123,7 @@ func (r *round) applyBacklog(atHead bool) error {
 	a := r.newApplier()
 	defer a.close()
 	a.later = r.backlog.segments
+	a.givingUp = mayBeOlder(r.chain.Doubt) // or waiting for the same entries again would hide that doubt from the operator
 	r.progress.Lag = r.backlog.ads + r.list.left()
 	if r.unfinished != nil {
 		r.progress.Lag += r.unfinished.found.ads

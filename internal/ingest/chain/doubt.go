@@ -22,10 +22,13 @@ func doubtOf(err error) ledger.Doubt {
 	return ledger.NoDoubt
 }
 
+// mayBeOlder reports whether a doubt is that an advertisement may be older than what is applied.
+func mayBeOlder(d ledger.Doubt) bool { return d == ledger.MayPrecedeSkip || d == ledger.MayBeOlder }
+
 // dropDoubtedBacklog makes a chain that may be older than what is applied walk again, once for each head.
 // Only a walk from the head can find an advertisement that was applied later, and so reject those before it.
 func (r *round) dropDoubtedBacklog(head cid.Cid) {
-	if r.progress.Doubt != ledger.MayPrecedeSkip && r.progress.Doubt != ledger.MayBeOlder {
+	if !mayBeOlder(r.progress.Doubt) {
 		r.doubtedHead = cid.Undef
 	} else if r.doubtedHead != head {
 		r.doubtedHead = head
