@@ -53,6 +53,8 @@ func (c *chain) putEntries(ctx context.Context, hashes iter.Seq2[multihash.Multi
 		}
 		if _, err := multihash.Cast(hash); err != nil {
 			return nil, fmt.Errorf("hash %d is not a multihash: %w", receipt.Hashes+len(chunk.Entries)+1, err)
+		} else if fetch.LongDigest(hash) {
+			return nil, fmt.Errorf("hash %d has a digest of over 128 bytes, which indexes ignore", receipt.Hashes+len(chunk.Entries)+1)
 		}
 		chunk.Entries, size = append(chunk.Entries, append(multihash.Multihash(nil), hash...)), size+len(hash)
 	}

@@ -226,6 +226,7 @@ func TestBadInputLeavesTheChainAsItWas(t *testing.T) {
 		"no blocks":       func(c *Change) { c.Hashes = counting(0, nil) },
 		"bad line":        func(c *Change) { c.Hashes = counting(chunkHashes+1, errors.New("bad line")) },
 		"not a multihash": func(c *Change) { c.Hashes = Hashes([]byte("text")) },
+		"over 128 bytes":  func(c *Change) { c.Hashes = Hashes(append([]byte{0, 0x81, 1}, make([]byte, 129)...)) },
 		"needs metadata":  func(c *Change) { c.Metadata = nil },
 		"takes no hashes": func(c *Change) { c.Remove = true },
 		"needs a context": func(c *Change) { c.ContextID = nil },

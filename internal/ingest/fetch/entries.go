@@ -139,15 +139,35 @@ func (p place) chunkCursor() Cursor {
 	return p.cursor()
 }
 
+// wellFormed drops what is no multihash. In place of a LongDigest it repeats another hash, since
+// the catalog keeps places within pieces, and release ab2859b0 counted such digests in those.
 func wellFormed(hashes []multihash.Multihash) []multihash.Multihash {
-	return slices.DeleteFunc(hashes, unusable)
+	hashes = slices.DeleteFunc(hashes, notMultihash)
+	usable := slices.IndexFunc(hashes, func(h multihash.Multihash) bool { return !LongDigest(h) })
+	if usable < 0 {
+		return nil
+	}
+	for i, h := range hashes {
+		if LongDigest(h) {
+			hashes[i] = hashes[usable]
+		}
+	}
+	return hashes
 }
 
-// unusable reports whether h is no multihash, or has a digest so long that IPNI's specification has it ignored.
-func unusable(h multihash.Multihash) bool {
+// LongDigest reports whether h has a digest so long that IPNI's specification has it ignored.
+func LongDigest(h multihash.Multihash) bool {
+	if len(h) <= maxDigestSize {
+		return false
+	}
+	decoded, err := multihash.Decode(h)
+	return err == nil && decoded.Length > maxDigestSize
+}
+
+func notMultihash(h multihash.Multihash) bool {
 	if len(h) >= 2 && h[0] < 0x80 && h[1] < 0x80 { // code and length take a byte each
 		return int(h[1]) != len(h)-2
 	}
-	decoded, err := multihash.Decode(h)
-	return err != nil || decoded.Length > maxDigestSize
+	_, err := multihash.Cast(h)
+	return err != nil
 }

@@ -107,10 +107,14 @@ func TestALongLinkInDagJSONCostsOnlyItsAdvertisement(t *testing.T) {
 func TestADigestOver128BytesIsIgnored(t *testing.T) {
 	c := newChain(cid.DagCBOR)
 	var all []multihash.Multihash
-	for _, size := range []int{127, 128, 129, 20_000} {
+	for _, size := range []int{129, 127, 20_000, 128} {
 		all = append(all, must(multihash.Sum(make([]byte, size), multihash.IDENTITY, -1)))
 	}
-	if piece := must(c.serve(t).Entries(c.chunks(all, len(all)), Retry).Read(t.Context(), nil)); !sameHashes(piece.Hashes, all[:2]) {
+	// The others keep their places.
+	if piece := must(c.serve(t).Entries(c.chunks(all, len(all)), Retry).Read(t.Context(), nil)); !sameHashes(piece.Hashes, []multihash.Multihash{all[1], all[1], all[1], all[3]}) {
 		t.Fatalf("got %d hashes", len(piece.Hashes))
+	}
+	if piece := must(c.serve(t).Entries(c.chunks(all[:1], 1), Retry).Read(t.Context(), nil)); len(piece.Hashes) > 0 {
+		t.Fatal("a long digest is kept if it is alone")
 	}
 }

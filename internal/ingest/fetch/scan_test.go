@@ -155,7 +155,7 @@ func FuzzChunk(f *testing.F) {
 	f.Fuzz(func(t *testing.T, cbor bool, block []byte) {
 		defer fuzzing.Bound(t, len(block))()
 		agreeOnChunk(t, linkFor(cbor), block)
-		if h, err := multihash.Decode(block); unusable(block) != (err != nil || h.Length > maxDigestSize) {
+		if _, err := multihash.Cast(block); notMultihash(block) != (err != nil) {
 			t.Fatalf("as a multihash: %v", err)
 		}
 	})

@@ -24,6 +24,8 @@ import (
 	"github.com/ipld/go-ipld-prime/traversal"
 	"github.com/multiformats/go-multicodec"
 	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 // ErrIncomplete reports a CAR file that may lack blocks. Only its DAG shows that a CARv1, which has no length,
@@ -119,7 +121,8 @@ func readPayload(payload io.Reader, wholeDAG, sized bool, yield func(multihash.M
 		if wholeDAG && rooted {
 			dag.add(block.Cid(), block.RawData())
 		}
-		if !yield(block.Cid().Hash()) {
+		// No index takes a long digest, and nobody looks up a CID that holds its block.
+		if hash := block.Cid().Hash(); !(block.Cid().Prefix().MhType == multihash.IDENTITY && fetch.LongDigest(hash)) && !yield(hash) {
 			return errStopped
 		}
 	}

@@ -140,6 +140,16 @@ func TestLinksInsideAnInlinedBlockAreChecked(t *testing.T) {
 	}
 }
 
+func TestABlockInlinedInALongCIDIsNotAdvertised(t *testing.T) {
+	dag := smallDAG()
+	for size, want := range map[int]int{128: len(dag) + 1, 129: len(dag)} {
+		inlined := block{must(cid.V1Builder{Codec: cid.Raw, MhType: multihash.IDENTITY}.Sum(make([]byte, size))), make([]byte, size)}
+		if got := must(hashesIn(writeCAR(t, dag[0].id, append(dag, inlined), car.StoreIdentityCIDs(true)), false)); len(got) != want {
+			t.Errorf("with %d bytes, got %d hashes", size, len(got))
+		}
+	}
+}
+
 func TestJoinedCARsAreRefused(t *testing.T) {
 	dag := smallDAG()
 	v2 := writeCAR(t, dag[0].id, dag)
