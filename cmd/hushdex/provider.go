@@ -30,7 +30,8 @@ itself cannot be read, the command refuses without --drop-earlier.
 
 With --drop-earlier, the command takes several publishers or providers. It then frees
 only those of their chains that are pruned: they wait at an advertisement, other than
-the head, for which the answer is 404, 410 or 204.`
+the head, for which the answer is 404, 410 or 204. A chain whose head may be an old one
+needs the command with its publisher's ID alone.`
 
 const skipMissingHelp = `Let a chain go on without an advertisement's entries, once they have failed for 2 s
 and the answer is 404, 410 or 204. The rest of the advertisement is applied. Its entries

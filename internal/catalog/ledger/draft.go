@@ -215,7 +215,7 @@ func (d draft) compareRow(ad cid.Cid, row *applied) {
 		row.Place = row.Sequence
 	}
 	if live, found := d.live.applied(ad); found && live.Superseded == "" {
-		row.ShownAt, row.Time = live.shownAt(d.live.provider(live.Provider)), live.Time
+		row.ShownAt, row.Time = max(live.shownAt(d.live.provider(live.Provider)), live.PaidAt), live.Time
 	}
 	d.checkOrder(ad, row.Publisher, row.Provider)
 }

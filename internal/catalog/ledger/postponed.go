@@ -21,8 +21,8 @@ import (
 // So a removal cannot find those of its context, and leaves them to the sweep.
 type postponement struct {
 	debt
-	Ad, Entries       cid.Cid
-	Publisher, Signer peer.ID
+	Ad, Entries cid.Cid
+	Signer      peer.ID
 	// Life is that of its context.
 	Life index.Generation
 }
@@ -31,7 +31,6 @@ func (d *postponement) code(c *coder) {
 	d.debt.code(c)
 	c.cid(&d.Ad)
 	c.cid(&d.Entries)
-	text(c, &d.Publisher)
 	text(c, &d.Signer)
 	number(c, &d.Life)
 }
@@ -51,7 +50,7 @@ func postponedKey(p *provider, bookmark string) []byte {
 // postpone records the debt of an op that has had the rest of its effect. Its first pieces may be in.
 func (x *tx) postpone(publisher peer.ID, p *provider, ad *Ad, partial Partial) {
 	c := x.context(p.Number, ad.ContextID)
-	d := &postponement{debt{ContextID: ad.ContextID}, ad.CID, ad.Entries, publisher, ad.Signer, c.life()}
+	d := &postponement{debt{ContextID: ad.ContextID}, ad.CID, ad.Entries, ad.Signer, c.life()}
 	if partial.Ad == ad.CID {
 		d.Generation, d.Resume, d.Back = partial.Generation, partial.Resume, partial.Hashes
 	}
@@ -67,21 +66,24 @@ func (s *state) takesPayments(id peer.ID, open bool) bool {
 	return p.Postponed > 0 && p.Rebuild == 0 && !p.Refill.pending() && s.bars(id, open) == ""
 }
 
-// payable reports whether a debt's context still lives, and those who advertised it still have the right to.
+// payable reports whether a debt's context still lives, and its signer still has the right. Any of the provider's publishers may serve it.
 func (s *state) payable(id peer.ID, d *postponement) bool {
-	return s.context(s.provider(id).Number, d.ContextID).life() == d.Life &&
-		s.speaksFor(d.Publisher, id) && s.standing(d.Publisher) != Denied && s.signsFor(d.Signer, id)
+	return s.context(s.provider(id).Number, d.ContextID).life() == d.Life && s.signsFor(d.Signer, id) && s.standing(d.Signer) != Denied
 }
 
-// payPostponed applies a Refill op that names such a debt. It must be the only op of its step.
+// payPostponed applies a Refill op that names such a debt. It must be the only op of its step. One with a Reason only records that.
 func (a *Advance) payPostponed(x *tx, op *Op) *Refusal {
 	id := op.Ad.Provider
 	p, c, d := x.editProvider(id), x.editContext(id, op.Ad.ContextID), &postponement{}
 	k := postponedKey(p, op.Debt)
 	found := x.load(k, d) && d.Entries == op.Ad.Entries && bytes.Equal(d.ContextID, op.Ad.ContextID)
 	from, back := d.from(c)
-	if !found || len(a.Ops) > 1 || !x.takesPayments(id, a.Open) || !x.payable(id, d) || !bytes.Equal(from, op.From) {
+	if !found || len(a.Ops) > 1 || !x.takesPayments(id, a.Open) || !x.payable(id, d) || op.Reason == "" && !bytes.Equal(from, op.From) {
 		return refuse(Outdated, "entries %s are no longer wanted", op.Ad.Entries)
+	}
+	if op.Reason != "" {
+		x.editUnpaid(d, func(row *applied) { row.Superseded = op.Reason })
+		return nil
 	}
 	before, admitted := p.usage, *op
 	admitted.Action = Apply
@@ -99,16 +101,21 @@ func (a *Advance) payPostponed(x *tx, op *Op) *Refusal {
 	return x.notePaid(p, d)
 }
 
-// notePaid lets a debt's advertisement be acknowledged, unless a restarted chain has applied it anew.
-func (x *tx) notePaid(p *provider, d *postponement) *Refusal {
-	row, _ := x.applied(d.Ad)
-	if row.Superseded == "" || row.Generation != d.Life {
-		return nil
+// editUnpaid changes the row of a debt's advertisement, unless a restarted chain has applied that anew.
+func (x *tx) editUnpaid(d *postponement, edit func(*applied)) (row applied, edited bool) {
+	row, _ = x.applied(d.Ad)
+	if edited = row.Superseded != "" && row.Generation == d.Life; edited {
+		edit(&row)
+		x.set(key(appliedSpace, d.Ad.KeyString()), &row)
 	}
-	row.Superseded, row.PaidAt, row.Time = "", x.at, x.now
-	x.set(key(appliedSpace, d.Ad.KeyString()), &row)
+	return row, edited
+}
+
+// notePaid lets a debt's advertisement be acknowledged.
+func (x *tx) notePaid(p *provider, d *postponement) *Refusal {
+	row, edited := x.editUnpaid(d, func(row *applied) { row.Superseded, row.PaidAt, row.Time = "", x.at, x.now })
 	last, _ := x.applied(p.milestoneAt(x.at).Ad)
-	if cmp.Or(cmp.Compare(last.Position, row.Position), cmp.Compare(last.Sequence, row.Sequence)) > 0 {
+	if !edited || cmp.Or(cmp.Compare(last.Position, row.Position), cmp.Compare(last.Sequence, row.Sequence)) > 0 {
 		return nil
 	}
 	p.trimHistory(x.published, x.acknowledged)
@@ -124,7 +131,15 @@ func (s *state) withoutEntries(row *applied) (State, string) {
 	case s.context(row.Number, row.ContextID).life() != row.Generation:
 		return Superseded, "its context was removed before its entries came: " + why
 	}
-	return Skipped, why + "; it is acknowledged once they are served, if the policy and the quotas allow that"
+	return Skipped, why + "; they are still asked for"
+}
+
+// shownPostponed counts the debts, and at least one until lookups show that the last has ended.
+func (p *provider) shownPostponed(acknowledged index.Position) uint64 {
+	if p.SettledAt > acknowledged {
+		return max(p.Postponed, 1)
+	}
+	return p.Postponed
 }
 
 // listPostponed adds the debts after a bookmark. One that cannot be paid has nothing but its bookmark.

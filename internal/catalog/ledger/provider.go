@@ -76,9 +76,10 @@ type provider struct {
 	// Guessed are its publishers whose cursors an upgrade had to guess, until it is rebuilt.
 	Guessed []peer.ID
 	Lacking lackingContexts
-	// Postponed is the sum of its contexts'. PostponedAt is when that last grew.
+	// Postponed is the sum of its contexts'. PostponedAt is when that last grew, and SettledAt when it last may have fallen.
 	Postponed   uint64
 	PostponedAt time.Time
+	SettledAt   index.Position
 }
 
 // incomplete reports whether the provider is out of answers because it lacks content that it should have.
@@ -137,6 +138,7 @@ func (p *provider) code(c *coder) {
 	if c.has(seventhEncoding) {
 		number(c, &p.Postponed)
 		c.time(&p.PostponedAt)
+		number(c, &p.SettledAt)
 	}
 }
 

@@ -22,6 +22,8 @@ type Publisher struct {
 	Chain
 	// CursorAge is for a walk that ends at the chain's Cursor.
 	CursorAge Age
+	// AfterSkip means that some chain of one of its providers has skipped a missing advertisement, and never seen those before it.
+	AfterSkip bool
 	// Unpublished is set until the step with which the chain reached its head is acknowledged.
 	Unpublished bool
 	// Debtors are the providers whose entries it may be able to give again.
@@ -59,9 +61,7 @@ func (p *Publisher) code(c *coder) {
 	p.Contact.code(c)
 	p.Chain.code(c)
 	number(c, &p.CursorAge)
-	if !c.has(seventhEncoding) {
-		c.flag(new(bool))
-	}
+	c.flag(&p.AfterSkip)
 	c.flag(&p.Unpublished)
 	list(c, &p.Debtors, record)
 	p.Held.code(c)
@@ -105,6 +105,7 @@ func (s *state) livePublisher(id peer.ID, open bool, acknowledged index.Position
 	}
 	p.Debtors, p.Lists, p.Rebuilds = s.debtors(id), s.openLists(id), s.rebuildTasks(id)
 	p.Postponers = s.postponers(id, open)
+	p.AfterSkip = slices.ContainsFunc(s.sharingWith(id), func(other peer.ID) bool { return s.chain(other).Blind > 0 })
 	for _, d := range p.Debtors {
 		if p.Held.State == "" && s.provider(d.Provider).Refill.held() {
 			p.Held = s.heldProblem(d.Provider)

@@ -276,7 +276,7 @@ func (s *state) providerStatus(id peer.ID, published, acknowledged index.Positio
 		LastAd: last.Ad, LastAdTime: last.Time,
 		Lag:    progress.Outstanding() + committed.Count - last.Count,
 		Hashes: p.Hashes, Contexts: p.Contexts, Quota: s.quotaUnder(id, s.globals()),
-		Publisher: p.Publisher, Progress: progress, Postponed: p.Postponed, PassedOver: p.Postponed,
+		Publisher: p.Publisher, Progress: progress, Postponed: p.shownPostponed(acknowledged), PassedOver: p.shownPostponed(acknowledged),
 	}
 	if problem := ch.Problem(); problem.State != Rejected || ch.Rejections.Provider == "" || ch.Rejections.Provider == id {
 		status.Problem = problem

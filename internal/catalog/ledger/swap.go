@@ -73,6 +73,9 @@ func (x *tx) swapProvider(id peer.ID, d draft) {
 	p.Hidden, p.HiddenAt = old.Hidden, old.HiddenAt
 	x.oldProviders[id] = *p // which is what nodes have under its number
 	p.Draft, p.SwappedAt = false, x.at
+	if p.SettledAt = old.SettledAt; old.Postponed > 0 {
+		p.SettledAt = x.at
+	}
 	if p.ExtendedBytes > 0 { // the draft may have records from earlier rules
 		x.global.Refresh.restart(x.at)
 	}

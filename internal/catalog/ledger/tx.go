@@ -174,6 +174,9 @@ func (x *tx) commitProvider(id peer.ID, change *index.Change) {
 	if p.Hidden != old.Hidden {
 		p.HiddenAt = x.at
 	}
+	if p.Postponed < old.Postponed {
+		p.SettledAt = x.at
+	}
 	if x.rebuild == nil {
 		x.global.Contexts += p.Contexts - old.Contexts
 	}

@@ -141,11 +141,15 @@ func (a *applier) await(j *job) (*piece, error) {
 	}
 }
 
+// isUnreadable reports whether err is of a block that matched its link, so that no other answer can come.
+func isUnreadable(err error) bool {
+	return errors.Is(err, fetch.ErrMalformed) || errors.Is(err, fetch.ErrLimit)
+}
+
 // failed decides what becomes of an advertisement whose next piece could not be read.
 func (a *applier) failed(j *job, p *piece) error {
 	ad, err := j.op.Ad.CID, p.err
-	unreadable := errors.Is(err, fetch.ErrMalformed) || errors.Is(err, fetch.ErrLimit) // The block matched its link, so no other answer can come.
-	switch {
+	switch unreadable := isUnreadable(err); {
 	case j.op.Action == ledger.Refill:
 		return unfilledError{fmt.Errorf("fetching entries %s of context %q of %s again: %w", ad, j.op.Ad.ContextID, j.op.Ad.Provider, err)}
 	case unreadable && j.op.Continues: // Its first pieces cannot be taken back, as a rejection would.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -49,6 +50,19 @@ func (r *round) blockedInWalk(w *walk, cause error) error {
 	if !errors.Is(cause, fetch.ErrMissing) || w.found.ads == 0 || r.rebuilds() {
 		return blockedAt(w.next, "fetching advertisement %s: %w", w.next, cause)
 	}
-	return &blockingError{ad: w.next, pruned: true, err: fmt.Errorf("fetching advertisement %s: %w; if the chain is pruned there, and %s is its newest head, "+
-		"`hushdex provider skip %s --drop-earlier` gives up that one and all unapplied ones before it, including removals", w.next, cause, w.found.head, r.Publisher)}
+	risk := r.riskOfHead(w)
+	return &blockingError{ad: w.next, pruned: risk == "", err: fmt.Errorf("fetching advertisement %s: %w; %sif the chain is pruned there, and %s is its newest head, "+
+		"`hushdex provider skip %s --drop-earlier` gives up that one and all unapplied ones before it, including removals", w.next, cause, risk, w.found.head, r.Publisher)}
+}
+
+// riskOfHead returns why a walk that ends at a missing advertisement needs an order for its chain alone, or "".
+func (r *round) riskOfHead(w *walk) string {
+	// A head that leads to nothing known may be among advertisements that the ledger has forgotten, or that an earlier skip has left unseen.
+	switch unseen := r.chain.Horizon > 0 || r.chain.Erased || r.chain.AfterSkip || len(w.mustEndAt) > 0; {
+	case unseen && w.age != ledger.Recent && w.age != ledger.Latest:
+		return "its head cannot be told from an old one, which would bring back removed content; "
+	case r.progress.Head.Defined() && !w.followed.Defined() && !r.mayFork(w.found.head):
+		return "its head may be of another chain, and comes from an address that the publisher's key has not confirmed; "
+	}
+	return ""
 }

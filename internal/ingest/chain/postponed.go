@@ -19,7 +19,7 @@ const (
 	youngBits = 6
 	// fullPassBits makes a pass over all debts due every 2^16 s, which is 18 hours.
 	fullPassBits = 16
-	// postponedTurn is how long a round goes on with passes, and then how long it rests. A new advertisement may wait for that.
+	// postponedTurn is how long a round goes on with passes, unless answers are slow. A new advertisement may wait for that, so a rest as long follows.
 	postponedTurn = 500 * time.Millisecond
 )
 
@@ -47,9 +47,10 @@ func (p *postponedPasses) begin(now time.Time, addrs []string, offset int64) {
 // askForPostponed takes each provider's passes further. Nothing waits for those, so it returns only failures of the catalog.
 func (r *round) askForPostponed() error {
 	if r.postponedNow || r.began.Before(r.postponedRest) { // r.chain does not know the new ones yet
-		r.askAgainIn(0)
+		r.askAgainIn(r.postponedRest.Sub(r.began))
 		return nil
 	}
+	began := r.Runtime.Now()
 	for _, d := range r.chain.Postponers {
 		p, now := cmp.Or(r.postponed[d.Provider], &postponedPasses{}), r.Runtime.Now()
 		r.postponed[d.Provider] = p
@@ -61,7 +62,7 @@ func (r *round) askForPostponed() error {
 				return err
 			}
 		}
-		r.postponedRest = r.Runtime.Now().Add(postponedTurn)
+		r.postponedRest = r.Runtime.Now().Add(max(postponedTurn, r.Runtime.Now().Sub(began)))
 	}
 	return nil
 }

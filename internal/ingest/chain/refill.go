@@ -24,6 +24,8 @@ const (
 	refillTurn = 5 * time.Second
 	// mostFailures in a row end a round's refilling, unless the publisher says that it lacks the blocks.
 	mostFailures = 8
+	// longestAwaited is how long a pass stays at postponed entries that may yet come.
+	longestAwaited = 15 * time.Minute
 	// optionalRetry is the longest time between passes over debts that nothing waits for, and that the publisher lacks.
 	optionalRetry = time.Hour
 )
@@ -50,6 +52,9 @@ type pass struct {
 	lackedAt []string
 	// pageEnds are the positions of the last two pages' last steps, older first.
 	pageEnds [2]index.Position
+	// window is the applier's when the last page ended, or 0. awaited is when the publisher began to keep the next debt waiting, or zero.
+	window  int
+	awaited time.Time
 }
 
 // rest returns how long debts that nothing waits for are left alone, once the publisher has lacked them.
@@ -205,10 +210,16 @@ func (r *round) refillPage(provider peer.ID, p *pass, until time.Time) (more boo
 			return false, err
 		}
 	}
-	failures := 0
-	for more = true; more; more = len(a.jobs) > 0 && failures < mostFailures && !r.Runtime.Now().After(until) {
+	a.window = cmp.Or(p.window, a.window)
+	failures, left := 0, debts
+	for overtime := false; len(a.jobs) > 0 && failures < mostFailures; {
 		err := a.pay(a.jobs[0])
-		switch {
+		now := r.Runtime.Now()
+		if p.awaited = cmp.Or(p.awaited, now); a.jobs[0].op.Debt != "" && fetch.MayCome(err) && now.Sub(p.awaited) < longestAwaited {
+			a.window, p.failure, failures = 1, err, mostFailures // A late answer is kept for minutes, and the next pass may be hours away.
+			break
+		}
+		switch p.awaited = (time.Time{}); {
 		case err == nil:
 			failures = 0
 		case !isUnfilled(err):
@@ -219,12 +230,22 @@ func (r *round) refillPage(provider peer.ID, p *pass, until time.Time) (more boo
 		default:
 			p.failure, p.unsure, failures = cmp.Or(p.failure, err), true, failures+1
 		}
-		a.jobs = a.jobs[1:]
+		if a.jobs, left = a.jobs[1:], left[1:]; !now.After(until) {
+			continue
+		} else if overtime {
+			break
+		}
+		// Those that were asked for get a little more time, or a distant publisher would get through one debt in each turn.
+		for overtime, until = true, now.Add(postponedTurn); len(a.jobs) > 0 && a.jobs[len(a.jobs)-1].download == nil; {
+			a.jobs = a.jobs[:len(a.jobs)-1]
+		}
 	}
 	if err := cmp.Or(a.flushOps(), r.awaitSteps(0)); err != nil {
 		return false, err
 	}
-	p.bookmark = debts[len(debts)-len(a.jobs)-1].Bookmark
+	if p.window = a.window; len(left) < len(debts) {
+		p.bookmark = debts[len(debts)-len(left)-1].Bookmark
+	}
 	if failures == mostFailures {
 		return false, p.failure
 	}
@@ -243,5 +264,9 @@ func (a *applier) pay(j *job) error {
 		err = cmp.Or(a.flushOps(), a.awaitSteps(0), err)
 	}
 	a.abandon(j)
+	if _, refused := errors.AsType[*ledger.Refusal](err); isUnfilled(err) && (refused || isUnreadable(err)) {
+		why := ledger.Op{Action: ledger.Refill, Ad: j.op.Ad, Debt: j.op.Debt, Reason: reason(fmt.Errorf("its entries have come late, and were not taken: %w", err))}
+		err = cmp.Or(a.commit(&step{Advance: ledger.Advance{Ops: []ledger.Op{why}}}), err)
+	}
 	return err
 }

@@ -93,7 +93,7 @@ func sayIfRepeated(ctx context.Context, c ledger.Client, out io.Writer, o *ledge
 }
 
 // SkipPruned frees the chains of some publishers or providers, where they wait at an advertisement that their publisher says it lacks.
-// That loses all unapplied ones before it. A chain that waits for anything else is left alone.
+// That loses all unapplied ones before it. A chain that waits for anything else, or whose head may be an old one, is left alone.
 func SkipPruned(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error {
 	rules, err := c.Rules(ctx)
 	if err != nil {
@@ -118,6 +118,8 @@ func SkipPruned(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.
 			return err
 		case p.Blocked.Defined() && p.Pruned:
 			err = Skip(ctx, c, out, id, p.Blocked, true)
+		case p.Waiting != "":
+			_, err = fmt.Fprintf(out, "left %s alone, which needs an order of its own if any: it waits for %q\n", id, p.Waiting)
 		case p.Contact.Position != 0:
 			_, err = fmt.Fprintf(out, "left %s alone: its chain is not waiting at a missing advertisement\n", id)
 		case !slices.ContainsFunc(rules, func(r ledger.Rule) bool { return r.Peer == id || slices.Contains(r.Publishers, id) }):

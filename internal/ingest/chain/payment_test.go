@@ -1,0 +1,172 @@
+package chain
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/admin"
+)
+
+func TestEntriesThatTheProviderSignedAreIndexedAfterTheirMirrorIsGone(t *testing.T) {
+	for _, order := range []func(provider, mirror peer.ID) ledger.Order{
+		func(provider, mirror peer.ID) ledger.Order {
+			return ledger.Order{Verb: ledger.RevokePublisher, Peer: provider, Publisher: mirror}
+		},
+		func(_, mirror peer.ID) ledger.Order {
+			return ledger.Order{Verb: ledger.SetStanding, Peer: mirror, Standing: ledger.Denied}
+		},
+	} {
+		p := skippingPublisher(t)
+		mirror := p.publisher("mirror")
+		p.allowPublisher(p.id, mirror.id)
+		ad := p.add("late", "m", 1)
+		mirror.head, mirror.lacks = ad, p.link([]int{1})
+		mirror.sync()
+		p.wantState(ledger.Skipped, ad)
+
+		p.order(order(p.id, mirror.id))
+		mirror.lacks = cid.Undef
+		_ = mirror.round()
+		p.wantShown(0)
+		p.followFor(time.Minute)
+		p.wantState(ledger.Acknowledged, ad)
+		p.wantShown(0, 1)
+	}
+}
+
+func TestEntriesThatAHelperSignedStayOutOnceItMayNotSign(t *testing.T) {
+	p := skippingPublisher(t)
+	helper := p.publisher("helper")
+	p.allowPublisher(p.id, helper.id)
+	late := helper.adding("a", "m", 1)
+	late.Provider, late.Signer = p.id, helper.id
+	helper.postpone(late)
+	for _, order := range []ledger.Order{
+		{Verb: ledger.AllowServing, Peer: p.id, Publisher: helper.id},
+		{Verb: ledger.SetStanding, Peer: helper.id, Standing: ledger.Denied},
+	} {
+		p.allowPublisher(p.id, helper.id)
+		p.order(order)
+		p.serveAll()
+		_ = helper.round()
+		p.wantShown(0)
+	}
+}
+
+func TestNoStatusCountsAPaymentThatLookupsDoNotShow(t *testing.T) {
+	p := skippingPublisher(t)
+	ad := p.postpone(p.adding("late", "m", 1))
+	last := p.add("last", "m", 2)
+	p.sync()
+	p.Hold(true)
+	p.serveAll()
+	p.wantShown(0, 1, 2) // which is what is committed
+	p.wantLastAndPostponed(last, 1)
+
+	p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+	p.followFor(time.Minute)
+	if got := p.status(ad); got.State == ledger.Acknowledged {
+		t.Fatal("a rebuild has acknowledged it")
+	}
+	p.wantLastAndPostponed(last, 1)
+	p.Hold(false)
+	p.wantState(ledger.Acknowledged, ad)
+	p.wantLastAndPostponed(last, 0)
+}
+
+func TestStatusSaysWhyEntriesThatHaveComeAreNotTaken(t *testing.T) {
+	p := skippingPublisher(t)
+	p.order(ledger.Order{Verb: ledger.SetQuota, Peer: p.id, Quota: ledger.Quota{Hashes: 3}})
+	large, flawed := p.postpone(p.adding("large", "m", 1, 2, 3)), p.postpone(p.adding("flawed", "m", 4))
+	clear(p.failing)
+	p.failing[p.link([]int{4})] = fetch.ErrMalformed
+	p.followFor(time.Minute)
+	p.wantState(ledger.Skipped, large, flawed)
+	wantText(t, p.status(large).Reason, "quota of 3 hashes")
+	wantText(t, p.status(flawed).Reason, fetch.ErrMalformed.Error())
+	p.wantShown(0)
+}
+
+func TestEntriesThatKeepTheirAskerWaitingAreAskedForAgainButNotForEver(t *testing.T) {
+	for _, wait := range []time.Duration{4 * time.Minute, time.Hour} {
+		p := skippingPublisher(t)
+		slow, next := p.postpone(p.adding("slow", "m", 1)), p.postpone(p.adding("next", "m", 2))
+		p.followFor(72 * time.Hour)
+		clear(p.failing)
+		p.failing[p.link([]int{1})] = fetch.ErrPaused
+		p.restart()
+		p.followFor(wait)
+		if wait < time.Hour {
+			p.serveAll()
+			p.wantState(ledger.Acknowledged, slow)
+		}
+		p.wantState(ledger.Acknowledged, next)
+	}
+}
+
+func TestOneOrderForManyChainsFollowsNoHeadThatMayBeOld(t *testing.T) {
+	for _, served := range []string{"publisher", "mirror"} {
+		p := newWorld(t).publisher("p")
+		p.failing[p.add("first", "m", 8)] = fetch.ErrMissing
+		stale := p.add("deal", "m", 1)
+		p.failing[p.add("third", "m", 9)] = fetch.ErrMissing
+		p.remove("deal")
+		p.syncPruned()
+
+		s := p
+		if served == "mirror" {
+			s = p.publisher("mirror")
+			p.allowPublisher(p.id, s.id)
+		}
+		wantText(t, s.mirrorAt(stale).Error(), "cannot be told from an old one")
+		if err := admin.SkipPruned(t.Context(), p.Client(auth.Admin), io.Discard, []peer.ID{p.id}); err != nil {
+			t.Fatal(err)
+		}
+		_ = s.try()
+		p.wantShown()
+	}
+}
+
+func TestARepeatedAcceptSucceedsAndAcceptsNothingElse(t *testing.T) {
+	p := newWorld(t).publisher("p")
+	kept := p.add("kept", "m", 0)
+	p.add("abandoned", "m", 1)
+	p.sync()
+	forkElsewhere := func(n int) cid.Cid {
+		own := p.head
+		p.head = kept
+		fork := p.add("fork", "m", n)
+		p.otherHeads = []cid.Cid{fork}
+		if err := p.announce(); err != nil {
+			t.Fatal(err)
+		}
+		p.head = own
+		_, _ = p.round(), p.round()
+		return fork
+	}
+	accept := func(ad cid.Cid) error { return admin.Accept(t.Context(), p.Client(auth.Admin), io.Discard, p.id, ad) }
+
+	first := forkElsewhere(2)
+	p.wantShown(0, 1)
+	for range 2 {
+		if err := accept(first); err != nil {
+			t.Fatal(err)
+		}
+		_, _ = p.round(), p.round()
+		p.wantShown(0, 1, 2)
+	}
+	p.head = first
+	forkElsewhere(3)
+	if err := accept(first); err != nil || accept(name("other")) == nil {
+		t.Fatalf("the repeat gives %v, or a head that never waited is accepted", err)
+	}
+	_, _ = p.round(), p.round()
+	p.wantShown(0, 1, 2)
+}
