@@ -43,6 +43,7 @@ func ForgetIngested(t table.Writer) error {
 	})
 	x.awaitUnheard()
 	x.loseOrder()
+	x.forgetTombstones()
 	x.deleteAll(key(waypointSpace))
 	x.scan(key(markSpace), "", func(rest string, value []byte) bool {
 		var m mark

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -90,9 +91,14 @@ func (x *tx) commitTombstones() {
 		return
 	}
 	x.set(key(expirySpace, ordered(x.at)), &x.newTombstones)
-	if g := &x.global; g.OldestTombstone == 0 || x.at < g.OldestTombstone { // as it can be in a restored table
-		g.OldestTombstone = x.at
-	}
+	x.global.OldestTombstone = cmp.Or(x.global.OldestTombstone, x.at)
+}
+
+// forgetTombstones is for empty nodes, and a log whose positions start again.
+func (x *tx) forgetTombstones() {
+	x.deleteAll(key(tombstoneSpace))
+	x.deleteAll(key(expirySpace))
+	x.global.OldestTombstone = 0
 }
 
 // dropTombstone removes the one of this name, if it is from no later than a position.

@@ -43,3 +43,23 @@ func TestARemovedContextKeepsItsLastMetadataUntilTheRemovalIsSettled(t *testing.
 	u.Refresh()
 	want("once all is settled", "again", "")
 }
+
+// Positions start again in the new cluster, so those of the old one might never be settled.
+func TestAReindexKeepsNoTombstone(t *testing.T) {
+	u := newUploader(t, index.IPNI, ledger.SmallTier{Entries: 2})
+	u.advertise("a", 0, 1)
+	u.Hold(true)
+	u.advertise("a", 0, 0, removal)
+	tombstones := func() (rows int) {
+		for key := range u.Rows() {
+			if key[1] == 'T' || key[1] == 'Z' {
+				rows++
+			}
+		}
+		return rows
+	}
+	before := tombstones()
+	if u.Reindex(); before != 2 || tombstones() != 0 {
+		t.Errorf("the table had %d rows of tombstones, and has %d", before, tombstones())
+	}
+}
