@@ -149,8 +149,11 @@ func ReadChange(r *codec.Reader) Change {
 func (c *Change) InlineBytes() (size int) {
 	for _, run := range c.Runs {
 		if i, found := c.FindInline(run.Generation); found {
-			size += (run.Len() + min(len(c.Inline[i].Alias), 1)) * len(c.Inline[i].Sealed)
+			size += run.Len() * len(c.Inline[i].Sealed)
 		}
+	}
+	for _, record := range c.Inline { // A tombstone has no run.
+		size += min(len(record.Alias), 1) * len(record.Sealed)
 	}
 	return size
 }

@@ -73,3 +73,11 @@ func TestGenerationSet(t *testing.T) {
 		}
 	}
 }
+
+func TestInlineBytesCountEveryEntryAndAlias(t *testing.T) {
+	c := smallChange()
+	c.Inline = append(c.Inline, Context{Generation: 9, Provider: 1, Alias: []byte{0, 1, 9}, Sealed: make([]byte, 100)}) // a tombstone
+	if got, want := c.InlineBytes(), 2+3+2+100; got != want {
+		t.Errorf("they are %d, want %d", got, want)
+	}
+}
