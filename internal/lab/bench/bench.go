@@ -187,7 +187,7 @@ type Report map[string]any
 // Wrong returns how many answers were wrong.
 func (r Report) Wrong() uint64 { n, _ := r["wrong"].(uint64); return n }
 
-// Run runs the benchmark. After a wrong answer it returns a report even if it also fails.
+// Run runs the benchmark. After a wrong answer, or a search in which nothing held, it returns a report even if it also fails.
 func (b Benchmark) Run(ctx context.Context, o Options) (Report, error) {
 	o.Format = cmp.Or(o.Format, b.format, index.DefaultFormat)
 	o.Nodes = cmp.Or(o.Nodes, b.nodes, copies)
@@ -209,11 +209,13 @@ func (b Benchmark) Run(ctx context.Context, o Options) (Report, error) {
 	value, err := b.run(ctx, r)
 	if err = errors.Join(err, r.close(ctx)); err != nil {
 		err = fmt.Errorf("%s: %w", b.Name, err)
-		if r.wrong.Load() == 0 {
+		if r.wrong.Load() == 0 && !errors.Is(err, errNothingHeld) {
 			return nil, err
 		}
 	}
-	r.note("value", value)
+	if r.noteResult("value", value); errors.Is(err, errNothingHeld) {
+		r.report["value"] = nil // 0 would be the best of results for an event
+	}
 	r.report["name"], r.report["unit"], r.report["wrong"] = b.Name, b.Unit, r.wrong.Load()
 	return r.report, err
 }

@@ -65,7 +65,7 @@ func explain(result *load.Result, samples []sample) (slow []slowSecond) {
 		}
 		slow = append(slow, slowSecond{
 			s, load.Milliseconds(second.Percentile(99)), why, round(late), load.Milliseconds(worst.generator),
-			load.Milliseconds(worst.disk), load.Milliseconds(worst.collection), load.Milliseconds(worst.runQueue), round(worst.busy),
+			load.Milliseconds(worst.disk), load.Milliseconds(worst.collection), load.Milliseconds(worst.runQueue), round(min(worst.busy, 1)),
 		})
 	}
 	return slow

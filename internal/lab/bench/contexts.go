@@ -63,7 +63,7 @@ func contexts(ctx context.Context, r *rig) (float64, error) {
 		return 0, err
 	}
 	r.Rate = 0 // it stood in for the rate without uploads only
-	t, err := r.highest(ctx, synth.MixOptions{}, without, r.length())
+	t, err := r.highest(ctx, "search", synth.MixOptions{}, without, r.length())
 	if err != nil {
 		return 0, err
 	}

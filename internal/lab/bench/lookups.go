@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -51,24 +50,13 @@ func (r *rig) countCandidates(ctx context.Context) error {
 
 // best reports a run at the highest held rate, or at the rate that the options give.
 func (r *rig) best(ctx context.Context, mix synth.MixOptions, from float64) (t *trial, err error) {
-	plan := load.Plan{Rate: r.Rate, Duration: r.length()}
-	if plan.Rate == 0 {
-		t, err = r.highest(ctx, mix, from, plan.Duration)
-		if err != nil {
-			return nil, err
-		}
-		plan.Rate = t.Rate
-	} else if err := r.warm(ctx, plan.Rate); err != nil {
-		return nil, err
+	if r.Rate > 0 {
+		t, err = r.atGivenRate(ctx, mix)
+	} else if t, err = r.highest(ctx, "search", mix, from, r.length()); err == nil && r.Profiles != "" {
+		_, err = r.profiled(ctx, t.Rate, mix)
 	}
-	if t == nil || r.Profiles != "" {
-		wait := r.profile(ctx, plan.Duration)
-		again, err := r.run(ctx, plan, mix, nil)
-		wait()
-		if err != nil {
-			return nil, err
-		}
-		t = cmp.Or(t, again)
+	if err != nil {
+		return nil, err
 	}
 	r.note("rate", t.Rate)
 	if err := r.describe(t); err != nil {
@@ -89,7 +77,7 @@ func ratesBelow(limit float64, n int) (rates []float64) {
 	return rates
 }
 
-// describeCosts reports the CPU of a lookup at each rate. That is far steadier than the held rate, which one stall can halve.
+// describeCosts reports the CPU of a lookup at each rate. That is far steadier than the held rate, which the tail sets.
 func (r *rig) describeCosts(ctx context.Context, rates []float64, mix synth.MixOptions) error {
 	var costs []any
 	for _, rate := range rates {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"github.com/hushdex/hushdex/internal/lab/host"
+	"github.com/hushdex/hushdex/internal/lab/load"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/synth"
 	"github.com/hushdex/hushdex/internal/tools/local"
@@ -26,7 +27,7 @@ const (
 )
 
 // nodeCold sends every lookup to one node, with each number of cores and on each disk. It returns the first figure.
-func nodeCold(ctx context.Context, r *rig) (value float64, err error) {
+func nodeCold(ctx context.Context, r *rig) (float64, error) {
 	r.quickly("disk")
 	disks, err := r.chosen("disk", "memory")
 	if err != nil {
@@ -42,11 +43,12 @@ func nodeCold(ctx context.Context, r *rig) (value float64, err error) {
 	r.asked = r.index.cluster.Role(auth.Node)[:1]
 	r.index.find = []string{r.asked[0].URL}
 	cores := slices.Concat(r.servers, r.generator)
+	var parts []nodePart
 	for _, disk := range disks {
 		if err := r.section(disk, func() error {
 			series := func() error {
-				first, err := r.nodeSeries(ctx, counts, cores)
-				value = cmp.Or(value, first)
+				more, err := r.nodeSeries(ctx, counts, cores)
+				parts = append(parts, more...)
 				return err
 			}
 			if disk == "memory" {
@@ -64,7 +66,14 @@ func nodeCold(ctx context.Context, r *rig) (value float64, err error) {
 	}
 	delete(r.report, "server_cores") // each part has its own
 	delete(r.report, "generator_cores")
-	return value, nil
+	r.limitedBy = parts[0].limitedBy
+	return parts[0].perCore, nil
+}
+
+// A nodePart is what the node held with one number of cores.
+type nodePart struct {
+	rate, perCore float64
+	limitedBy     load.Party
 }
 
 // nodeCoreCounts returns the numbers of cores to try, and reports those that leave the generator too few.
@@ -93,22 +102,25 @@ func (r *rig) nodeCoreCounts() (counts []int, err error) {
 	return counts, nil
 }
 
-// nodeSeries gives the node each count of the cores in turn, and returns what it holds for each core with the first.
-func (r *rig) nodeSeries(ctx context.Context, counts []int, cores host.Cores) (first float64, err error) {
-	var firstRate, lastRate float64
+// nodeSeries gives the node each count of the cores in turn.
+func (r *rig) nodeSeries(ctx context.Context, counts []int, cores host.Cores) (parts []nodePart, err error) {
+	var lastRate float64
 	for _, n := range counts {
 		if err := r.section(fmt.Sprint("cores_", n), func() error {
 			if err := r.restartAsked(ctx, cores[:n], cores[n:n+bystanderCores], cores[n+bystanderCores:]); err != nil {
 				return err
 			}
+			r.limitedBy = ""
 			t, err := r.best(ctx, synth.MixOptions{}, cmp.Or(lastRate, 2*r.firstRate()))
 			if err != nil {
 				return err
 			}
-			first, firstRate, lastRate = cmp.Or(first, r.perCore(t)), cmp.Or(firstRate, t.Rate), t.Rate
+			parts, lastRate = append(parts, nodePart{t.Rate, r.perCore(t), r.limitedBy}), t.Rate
 			r.report["generator_cores"] = len(r.generator)
-			r.note("per_core", r.perCore(t))
-			r.note("times_the_first", t.Rate/firstRate)
+			r.noteResult("per_core", r.perCore(t))
+			if r.limitedBy == "" && parts[0].limitedBy == "" {
+				r.note("times_the_first", t.Rate/parts[0].rate)
+			}
 			scrapes, err := scrapeAll(ctx, r.asked)
 			if err != nil {
 				return err
@@ -117,10 +129,10 @@ func (r *rig) nodeSeries(ctx context.Context, counts []int, cores host.Cores) (f
 			r.note("forwarded_share", scrapes[0].values["hushdex_lookups_forwarded_total"]/scrapes[0].values["hushdex_lookups_total"])
 			return nil
 		}); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
-	return first, nil
+	return parts, nil
 }
 
 // restartAsked starts the node again, since it sizes its queues by the cores that it starts with, and fills its cache.

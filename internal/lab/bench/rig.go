@@ -63,6 +63,8 @@ type rig struct {
 	runs   atomic.Uint32 // of lookups, each with a random stream of its own
 	wrong  atomic.Uint64
 	report Report
+	// limitedBy is set once the generator or the host has limited a rate that the value rests on.
+	limitedBy load.Party
 }
 
 func newRig(o Options, b Benchmark) (*rig, error) {

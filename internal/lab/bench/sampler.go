@@ -24,7 +24,8 @@ const (
 
 // A sample is what could have held up lookups since the sample before.
 type sample struct {
-	at time.Time
+	at   time.Time
+	span time.Duration
 	// generator and runQueue are the longest that one thread of the lab, and of a node or front, waited for a core.
 	generator, runQueue time.Duration
 	// disk is how long a read took on average.
@@ -33,18 +34,20 @@ type sample struct {
 	collection time.Duration
 	// busy is the share of the servers' cores that was in use, or taken by the machine's host.
 	busy float64
+	// generatorBusy is the same for the generator's cores. The other two are the host's shares alone.
+	generatorBusy, generatorStolen, serversStolen float64
 }
 
 // A sampler keeps the last reading of each counter. It asks the servers nothing, since that would disturb them.
 type sampler struct {
-	cores   host.Cores
-	dir     string
-	servers []*sampledServer
+	cores, generatorCores host.Cores
+	dir                   string
+	servers               []*sampledServer
 
-	at        time.Time
-	load      host.Load
-	reads     host.DiskReads
-	generator host.Waits
+	at                  time.Time
+	load, generatorLoad host.Load
+	reads               host.DiskReads
+	generator           host.Waits
 }
 
 type sampledServer struct {
@@ -55,7 +58,7 @@ type sampledServer struct {
 
 // sampled takes samples while work runs.
 func (r *rig) sampled(ctx context.Context, work func(context.Context) error) (samples []sample, err error) {
-	s := sampler{cores: r.servers, dir: r.index.dirs[0]}
+	s := sampler{cores: r.servers, generatorCores: r.generator, dir: r.index.dirs[0]}
 	if c := r.index.cluster; c != nil {
 		s.dir = c.Dir // a benchmark may delete a node's folder
 		servers := r.asked
@@ -89,19 +92,18 @@ func (r *rig) sampled(ctx context.Context, work func(context.Context) error) (sa
 func (s *sampler) take() (sample, error) {
 	now, generator := time.Now(), host.WaitsOf(os.Getpid())
 	load, loadErr := s.cores.Load()
+	generatorLoad, generatorErr := s.generatorCores.Load()
 	reads, readsErr := host.ReadsOf(s.dir)
-	used := load.Since(s.load)
-	next := sample{
-		at: now, generator: generator.LongestSince(s.generator), disk: reads.MeanSince(s.reads),
-		busy: min(float64(used.Busy+used.Stolen)/float64(now.Sub(s.at))/float64(len(s.cores)), 1),
-	}
-	s.at, s.load, s.reads, s.generator = now, load, reads, generator
+	next := sample{at: now, span: now.Sub(s.at), generator: generator.LongestSince(s.generator), disk: reads.MeanSince(s.reads)}
+	next.busy, next.serversStolen = load.Since(s.load).Shares(s.cores, next.span)
+	next.generatorBusy, next.generatorStolen = generatorLoad.Since(s.generatorLoad).Shares(s.generatorCores, next.span)
+	s.at, s.load, s.generatorLoad, s.reads, s.generator = now, load, generatorLoad, reads, generator
 	for _, server := range s.servers {
 		waits := host.WaitsOf(server.PID())
 		next.runQueue, server.waits = max(next.runQueue, waits.LongestSince(server.waits)), waits
 		next.collection = max(next.collection, longestCollection(server.log))
 	}
-	return next, errors.Join(loadErr, readsErr)
+	return next, errors.Join(loadErr, generatorErr, readsErr)
 }
 
 // longestCollection reads what is new in the log of a process that runs with GODEBUG=gctrace=1.

@@ -22,6 +22,13 @@ type trial struct {
 	offered, overdue uint64
 	used             reading
 	slow             []slowSecond
+	conditions       conditions
+}
+
+// voidBy returns who spoiled the trial, if anyone did.
+func (t *trial) voidBy() load.Party {
+	by, _ := t.conditions.void()
+	return by
 }
 
 // held returns nil if the trial's rate was held.
@@ -52,7 +59,10 @@ func (r *rig) run(ctx context.Context, plan load.Plan, mix synth.MixOptions, eve
 			return nil
 		})
 		if err == nil {
-			t.slow = explain(t.Result, samples)
+			t.slow, t.conditions = explain(t.Result, samples), conditionsOf(samples, t.LaggingShare(plan))
+		}
+		if len(plan.Pauses) > 0 { // the burst after one is meant to be more than can be sent at once
+			t.conditions.Lagging = 0
 		}
 		t.offered, t.overdue = r.chains.Released(r.world.Stream).Hashes()-before, r.overdue()
 		stop()
@@ -61,9 +71,10 @@ func (r *rig) run(ctx context.Context, plan load.Plan, mix synth.MixOptions, eve
 	if err != nil {
 		return nil, err
 	}
+	_, void := t.conditions.void()
 	r.Log.Info("ran", "rate", math.Round(plan.Rate), "for", t.Elapsed.Round(time.Second), "p99_ms", load.Milliseconds(load.WorstP99(t.Windows)),
 		"server_cores", t.used.cores(t.used.total().CPU), "generator_cores", t.used.cores(t.used.generator.CPU), "stolen_cores", t.used.stolen(),
-		"bytes_per_lookup", t.perLookup(float64(t.used.bytes)), "not_held", t.held(), "slow_seconds", countCauses(t.slow))
+		"bytes_per_lookup", t.perLookup(float64(t.used.bytes)), "not_held", t.held(), "void", void, "slow_seconds", countCauses(t.slow))
 	return t, t.FirstWrong
 }
 
@@ -103,33 +114,6 @@ func (r *rig) lookUp(ctx context.Context, reader load.Reader, plan load.Plan, mi
 	return result
 }
 
-// highest returns a run of that length at the highest rate that is held.
-func (r *rig) highest(ctx context.Context, mix synth.MixOptions, from float64, length time.Duration) (last *trial, err error) {
-	search := load.Search{
-		From: cmp.Or(r.Near, from), Near: r.Near > 0, Probe: sized(r, 5*time.Second, 2*time.Second), Confirm: length,
-		Precision: sized(r, 0.06, 0.12), Climb: !r.Quick,
-	}
-	if err := r.warm(ctx, search.From/2); err != nil {
-		return nil, err
-	}
-	var tried []any
-	_, err = search.Highest(ctx, func(ctx context.Context, plan load.Plan) (bool, error) {
-		t, err := r.run(ctx, plan, mix, nil)
-		if err != nil {
-			return false, err
-		}
-		tried = append(tried, t.summary())
-		if t.held() != nil { // let servers stop shedding and clients stop throttling
-			_, err := r.run(ctx, load.Plan{Rate: plan.Rate / 4, Duration: sized(r, warmUp, warmUp/4)}, mix, nil)
-			return false, err
-		}
-		last = t
-		return true, nil
-	})
-	r.report["search"] = tried
-	return last, err
-}
-
 // firstRate is where a search begins.
 func (r *rig) firstRate() float64 {
 	if r.reads == load.IPNI {
@@ -146,26 +130,6 @@ func (r *rig) firstRate() float64 {
 		gateways, apps = gateways/8, apps/4
 	}
 	return float64(len(r.servers)) / (*r.AppShare/apps + (1-*r.AppShare)/gateways)
-}
-
-// heldRate is heldFor one window, which is enough to set the load of an event.
-func (r *rig) heldRate(ctx context.Context) (float64, error) {
-	return r.heldFor(ctx, min(r.length(), window))
-}
-
-// heldFor returns the highest rate that is held for so long, or the one that the options give.
-func (r *rig) heldFor(ctx context.Context, length time.Duration) (float64, error) {
-	rate := r.Rate
-	if rate == 0 {
-		t, err := r.highest(ctx, synth.MixOptions{}, r.firstRate(), length)
-		if err != nil {
-			return 0, err
-		}
-		rate = t.Rate
-		delete(r.report, "search")
-	}
-	r.note("held_rate", rate)
-	return rate, nil
 }
 
 // atHalfRate runs event at half the held rate, and reports whether that was held throughout.
@@ -194,20 +158,32 @@ func (r *rig) atHalfRate(ctx context.Context, limit time.Duration, mix synth.Mix
 }
 
 func (t *trial) summary() map[string]any {
-	return map[string]any{
-		"rate": math.Round(t.Rate), "seconds": round(t.Elapsed.Seconds()),
-		"p99_ms": load.Milliseconds(load.WorstP99(t.Windows)), "held": t.held() == nil, "stolen_cores": t.used.stolen(),
+	summary := map[string]any{
+		"rate": math.Round(t.Rate), "seconds": round(t.Elapsed.Seconds()), "p99_ms": load.Milliseconds(load.WorstP99(t.Windows)), "stolen_cores": t.used.stolen(),
 		"server_cpu_us_per_lookup": t.perLookup(float64(t.used.total().CPU.Microseconds())), "slow_seconds_by_cause": countCauses(t.slow),
+		"generator_cpu_us_per_lookup": t.perLookup(float64(t.used.generator.CPU.Microseconds())),
+	}
+	t.judge(summary)
+	return summary
+}
+
+// judge writes whether the trial held and whether it was void, each with its reason.
+func (t *trial) judge(report map[string]any) {
+	report["held"], report["conditions"] = t.held() == nil, t.conditions
+	delete(report, "not_held")
+	if why := t.held(); why != nil {
+		report["not_held"] = why.Error()
+	}
+	delete(report, "void")
+	if _, why := t.conditions.void(); why != "" {
+		report["void"] = why
 	}
 }
 
 // describe adds a trial to the report.
 func (r *rig) describe(t *trial) error {
-	r.report["lookups"], r.report["held"] = t.Result, t.held() == nil
-	delete(r.report, "not_held")
-	if why := t.held(); why != nil {
-		r.report["not_held"] = why.Error()
-	}
+	r.report["lookups"] = t.Result
+	t.judge(r.report)
 	if first := cmp.Or(t.FirstFailure, t.FirstRefusal); first != nil {
 		r.report["first_unanswered"] = first.Error()
 	}

@@ -16,6 +16,12 @@ type Load struct {
 // Since returns what was spent after an earlier reading.
 func (l Load) Since(earlier Load) Load { return Load{l.Busy - earlier.Busy, l.Stolen - earlier.Stolen} }
 
+// Shares returns how much of some cores' time during a span was busy or stolen, and how much was stolen.
+func (l Load) Shares(c Cores, span time.Duration) (used, stolen float64) {
+	all := float64(span) * float64(len(c))
+	return float64(l.Busy+l.Stolen) / all, float64(l.Stolen) / all
+}
+
 // Load returns how the cores have spent their time since the machine started.
 func (c Cores) Load() (load Load, err error) {
 	fs, err := procfs.NewDefaultFS()

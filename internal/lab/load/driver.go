@@ -43,6 +43,9 @@ type Plan struct {
 	Pauses []int
 }
 
+// window returns how many lookups one has.
+func (p Plan) window() float64 { return p.Rate * min(p.Duration.Seconds(), windowSeconds) }
+
 const (
 	// tick is the least that a pacer sleeps. It adds half of itself to the mean latency.
 	tick = 500 * time.Microsecond
@@ -86,7 +89,7 @@ func Run(ctx context.Context, plan Plan, source Source) *Result {
 
 // lost reports whether over 1% of some window's lookups have ended badly already.
 func lost(plan Plan, lanes []*lane) bool {
-	allowed := plan.Rate * min(plan.Duration.Seconds(), windowSeconds) / 100
+	allowed := plan.window() / 100
 	for first := 0; first < len(lanes[0].seconds); first += windowSeconds {
 		var bad float64
 		for _, l := range lanes {
@@ -142,13 +145,13 @@ func (l *lane) run(ctx context.Context, plan Plan, first, stride int) {
 
 func (l *lane) send(due, overdue time.Duration) {
 	t := &l.seconds[due/time.Second]
+	if overdue >= lagLimit {
+		t.lagging.Add(1)
+	}
 	// Skipping what is a second overdue keeps a swamped generator's run to its length.
 	if l.room.Load() == 0 || overdue > time.Second {
 		t.outcomes[unsent].Add(1)
 		return
-	}
-	if overdue >= lagLimit {
-		t.lagging.Add(1)
 	}
 	if overdue >= Limit {
 		t.late.Add(1)

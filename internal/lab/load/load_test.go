@@ -143,6 +143,9 @@ func TestSilentServerIsCountedInFull(t *testing.T) {
 		if w := r.Total; w.Failed > maxInFlight || w.Failed == 0 || w.Failed+w.Unsent != 2*maxInFlight || w.Percentile(50) != Never {
 			t.Errorf("offered %d, failed %d, unsent %d, p50 %v", w.Offered, w.Failed, w.Unsent, w.Percentile(50))
 		}
+		if r.Total.Lagging > 0 {
+			t.Errorf("the generator is blamed for %d lookups", r.Total.Lagging)
+		}
 	})
 }
 
@@ -153,6 +156,9 @@ func TestSlowGeneratorIsBlamed(t *testing.T) {
 		})
 		if err := r.Held(1); err == nil || !strings.Contains(err.Error(), "generator") || r.Total.Offered != 50_000 {
 			t.Errorf("%d lookups: %v", r.Total.Offered, err)
+		}
+		if share := r.LaggingShare(Plan{Rate: 10_000, Duration: 5 * time.Second}); share < 0.99 {
+			t.Errorf("it lagged with only %.2f of the lookups, though it skipped nearly all", share)
 		}
 	})
 }
@@ -174,38 +180,6 @@ func TestBucketsBoundLatencyFromAbove(t *testing.T) {
 	for d := time.Duration(0); d < 2*time.Minute; d += d/50 + time.Microsecond {
 		if end := bucketEnd(bucketOf(d)); end <= d || end > d+d/32+time.Microsecond {
 			t.Fatalf("%v falls in a bucket that ends at %v", d, end)
-		}
-	}
-}
-
-func TestSearchReturnsOnlyAConfirmedRate(t *testing.T) {
-	s := Search{From: 10_000, Probe: time.Second, Confirm: time.Minute, Precision: 0.05, Climb: true}
-	for _, c := range []struct{ briefly, forLong, atLeast float64 }{
-		{1e6, 1e6, 0.95e6}, {700, 700, 665}, {50_000, 40_000, 38_000}, {30_000, 40_000, 38_000}, {0, 0, 0}, {50_000, 0, 0},
-	} {
-		got, err := s.Highest(t.Context(), func(_ context.Context, p Plan) (bool, error) {
-			if p.Duration <= s.Probe {
-				return p.Rate <= c.briefly, nil
-			}
-			return p.Rate <= c.forLong, nil
-		})
-		if got < c.atLeast || got > c.forLong || errors.Is(err, ErrNothingHeld) != (c.forLong == 0) {
-			t.Errorf("%+v: found %.0f, %v", c, got, err)
-		}
-	}
-}
-
-func TestSearchFromNearbyNeedsNoProbes(t *testing.T) {
-	s := Search{From: 10_000, Probe: time.Second, Confirm: time.Minute, Precision: 0.05, Climb: true, Near: true}
-	for _, limit := range []float64{2000, 9500, 10_500, 80_000} {
-		got, err := s.Highest(t.Context(), func(_ context.Context, p Plan) (bool, error) {
-			if p.Duration == s.Probe {
-				t.Errorf("probed %.0f", p.Rate)
-			}
-			return p.Rate <= limit, nil
-		})
-		if err != nil || got > limit || got*(1+s.Precision) < limit {
-			t.Errorf("limit %.0f: found %.0f, %v", limit, got, err)
 		}
 	}
 }

@@ -36,7 +36,7 @@ type Window struct {
 	Wrong   int64
 	Unsent  int64 // never sent: too many were in flight, or the generator was a second behind
 	Late    int64 // sent, but only once Limit had passed
-	Lagging int64 // sent, but only once lagLimit had passed
+	Lagging int64 // reached by the generator only once lagLimit had passed, whether then sent or not
 	Excused int64 // not among the offered
 
 	latencies [buckets]int64
@@ -159,6 +159,15 @@ func WorstP99(windows []Window) time.Duration {
 		worst = max(worst, windows[i].Percentile(99))
 	}
 	return worst
+}
+
+// LaggingShare returns the largest share of a window's lookups that the generator reached 10 ms late. It is a share of those
+// that were planned, so that it is no higher for a run that gave up. Lookups that a silent server left no room for do not count.
+func (r *Result) LaggingShare(plan Plan) (share float64) {
+	for i := range r.Windows {
+		share = max(share, float64(r.Windows[i].Lagging)/plan.window())
+	}
+	return share
 }
 
 // KeptUp returns nil if the generator sent every lookup, and in each window 99% of them within Limit.
