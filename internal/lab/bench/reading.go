@@ -24,17 +24,18 @@ type reading struct {
 	reads     []int64      // of the disk by each node, once they are cold
 	traffic   host.Traffic // of the readers, up to the moment
 	bytes     int64        // of that, between the two
-	// collections counts those of the generator's garbage.
-	collections uint64
+	// collections counts those of the generator's garbage, and allocated the bytes that it has made.
+	collections, allocated uint64
 	// These are of all that runs on each set of cores.
 	serverLoad, generatorLoad host.Load
 	disk                      int64 // that all copies of the entries take, at the later moment
 }
 
 func (r *rig) read() (now reading, err error) {
-	cycles := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	cycles := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(cycles)
-	now = reading{at: time.Now(), usage: map[int]host.Usage{}, roles: r.index.processes(), collections: cycles[0].Value.Uint64()}
+	now = reading{at: time.Now(), usage: map[int]host.Usage{}, roles: r.index.processes()}
+	now.collections, now.allocated = cycles[0].Value.Uint64(), cycles[1].Value.Uint64()
 	for _, p := range r.asked {
 		if pid := p.PID(); pid != 0 {
 			now.roles[pid] = askedNode
@@ -79,7 +80,7 @@ func (r reading) since(earlier reading) reading {
 	}
 	r.usage, r.generator, r.elapsed = used, r.generator.Since(earlier.generator), r.at.Sub(earlier.at)
 	r.serverLoad, r.generatorLoad = r.serverLoad.Since(earlier.serverLoad), r.generatorLoad.Since(earlier.generatorLoad)
-	r.collections, r.bytes = r.collections-earlier.collections, r.traffic.Since(earlier.traffic)
+	r.collections, r.allocated, r.bytes = r.collections-earlier.collections, r.allocated-earlier.allocated, r.traffic.Since(earlier.traffic)
 	r.reads = slices.Clone(r.reads)
 	for i, n := range earlier.reads {
 		r.reads[i] -= n

@@ -193,6 +193,7 @@ func (r *rig) describe(t *trial) error {
 	r.report["server_cpu_us_per_lookup"] = t.perLookup(float64(t.used.total().CPU.Microseconds()))
 	r.report["cpu_us_per_lookup"] = t.used.cpuByRole(float64(t.Total.Offered) / 1e6)
 	r.report["generator_collections"] = t.used.collections
+	r.report["generator_garbage_bytes_per_lookup"] = t.perLookup(float64(t.used.allocated))
 	r.report["generator_cpu_us_per_lookup"] = t.perLookup(float64(t.used.generator.CPU.Microseconds()))
 	r.report["disk_bytes_per_lookup"] = t.perLookup(float64(t.used.total().Read))
 	return errors.Join(r.describeUse(t.used), r.describeCold(t))
