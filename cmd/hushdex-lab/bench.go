@@ -9,6 +9,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/lab/bench"
+	"github.com/hushdex/hushdex/internal/lab/host"
 )
 
 func init() {
@@ -91,6 +92,9 @@ name, value, unit and wrong to standard output.`,
 				}
 				if flags.Changed("fronts") {
 					o.Fronts = fronts
+				}
+				if err := host.UseHugePages(); err != nil {
+					return err
 				}
 				report, err := b.Run(cmd.Context(), o)
 				if report == nil {

@@ -4,3 +4,6 @@ package process
 
 // UseHugePages does nothing on this system.
 func UseHugePages() {}
+
+// UseHugePagesFor does nothing on this system.
+func UseHugePagesFor(uint64) {}
