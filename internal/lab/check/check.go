@@ -119,15 +119,27 @@ type claim struct {
 	record *Record     // nil if the context is not listed
 }
 
+// A room is the reusable memory of one judgement.
+type room struct {
+	adders []*synth.Ad
+	claims []claim
+}
+
+var rooms = sync.Pool{New: func() any { return new(room) }}
+
 func (c *Checker) judge(began synth.Moment, h synth.Hash, answer Answer) (faults []Fault) {
-	claims := make([]claim, 0, 8)
-	for adders := c.appendAdders(make([]*synth.Ad, 0, 8), h); len(adders) > 0; {
+	room := rooms.Get().(*room)
+	defer rooms.Put(room)
+	room.adders = c.appendAdders(room.adders[:0], h)
+	claims := room.claims[:0]
+	for adders := room.adders; len(adders) > 0; {
 		n := 1
 		for n < len(adders) && adders[n].Context == adders[0].Context {
 			n++
 		}
 		claims, adders = append(claims, claim{adders: adders[:n]}), adders[n:]
 	}
+	room.claims = claims
 	for i := range answer.Records {
 		record := &answer.Records[i]
 		at, found := c.claimOf(claims, record)

@@ -3,10 +3,12 @@ package check
 import (
 	"bytes"
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/platform/prefetch"
 	"github.com/hushdex/hushdex/internal/synth"
 )
 
@@ -18,6 +20,9 @@ import (
 type model struct {
 	world  *synth.World // which finds the uploads itself
 	starts []synth.Hash // of the stretches, rising from 0
+	// Base hash h is in a stretch from nearby[h>>nearbyShift] to the next such. A search of all starts would miss the cache ten times.
+	nearby      []int32
+	nearbyShift int
 	// ads is the advertisements that add hashes, by provider, then context, then place in the chain.
 	ads []*synth.Ad
 	// adders[firsts[i]:firsts[i+1]] are the places in ads of those whose New covers stretch i, rising.
@@ -52,6 +57,12 @@ func newModel(w *synth.World) model {
 	m.ads = w.Pack(m.ads)
 	slices.Sort(m.starts)
 	m.starts = slices.Compact(m.starts)
+	m.nearbyShift = bits.Len64(4 * w.Config.Hashes / uint64(len(m.starts))) // 4 to 8 stretches, which are a cache line
+	nearby := make([]int32, w.Config.Hashes>>m.nearbyShift+1)
+	for i := range nearby {
+		nearby[i] = int32(m.stretch(synth.Hash(i) << m.nearbyShift))
+	}
+	m.nearby = nearby
 
 	m.firsts = make([]int32, len(m.starts)+1)
 	m.eachCover(func(stretch, _ int) { m.firsts[stretch+1]++ })
@@ -86,6 +97,11 @@ func (m *model) appendAdders(dst []*synth.Ad, h synth.Hash) []*synth.Ad {
 	i := m.stretch(h)
 	for _, at := range m.adders[m.firsts[i]:m.firsts[i+1]] {
 		dst = append(dst, m.ads[at])
+		prefetch.Value(m.ads[at])
+	}
+	for _, ad := range dst { // so that their misses of the cache overlap too
+		prefetch.Value(ad.Context)
+		prefetch.Bytes(ad.Metadata)
 	}
 	return dst
 }
@@ -117,9 +133,15 @@ func (m *model) claimOf(claims []claim, record *Record) (at int, found bool) {
 }
 
 func (m *model) stretch(h synth.Hash) int {
-	i, found := slices.BinarySearch(m.starts, h)
+	first, end := 0, len(m.starts)
+	if at := h >> m.nearbyShift; h >= m.starts[end-1] {
+		return end - 1
+	} else if at < synth.Hash(max(len(m.nearby)-1, 0)) {
+		first, end = int(m.nearby[at]), int(m.nearby[at+1])+1
+	}
+	i, found := slices.BinarySearch(m.starts[first:end], h)
 	if !found {
 		i--
 	}
-	return i
+	return first + i
 }
