@@ -128,7 +128,7 @@ var errSkipped = errors.New("not sent, since the clock runs slow or the reader i
 func (t *trial) offer(ctx context.Context, rate float64, find load.Find) *load.Result {
 	find = t.strict(find)
 	plan := load.Plan{Rate: rate, Duration: maxStretch * longestTrial, Excuse: func(err error) bool { return errors.Is(err, errSkipped) }}
-	return load.Run(ctx, plan, func() load.Lookup {
+	return load.Run(ctx, plan, func(*load.Lane) load.Lookup {
 		mix := synth.NewMix(t.publishers.Progress(), rand.Uint64(), synth.MixOptions{Recent: recentShare})
 		return func(due time.Time, done func(error)) {
 			if t.clock.skips() {

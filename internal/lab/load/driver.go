@@ -29,7 +29,26 @@ type Lookup func(due time.Time, done func(error))
 
 // A Source makes a Lookup for each of the driver's goroutines, so that a Lookup
 // can keep buffers and a random stream without a lock.
-type Source func() Lookup
+type Source func(*Lane) Lookup
+
+// A Lane is one of the driver's goroutines, as its Lookup sees it. It works in rounds: in each it sends what is due, and then it sleeps.
+type Lane struct {
+	// Number is its place among Count lanes, which together offer Rate.
+	Number, Count int
+	Rate          float64
+
+	atEnd []func()
+}
+
+// AtEndOfRound has f called once, before the lane sleeps, or when it has sent a millisecond's worth of lookups. Only its Lookup may call it.
+func (l *Lane) AtEndOfRound(f func()) { l.atEnd = append(l.atEnd, f) }
+
+func (l *Lane) endRound() {
+	for _, f := range l.atEnd {
+		f()
+	}
+	l.atEnd = l.atEnd[:0]
+}
 
 // A Plan is what to offer.
 type Plan struct {
@@ -49,6 +68,8 @@ func (p Plan) window() float64 { return p.Rate * min(p.Duration.Seconds(), windo
 const (
 	// tick is the least that a pacer sleeps. It adds half of itself to the mean latency.
 	tick = 500 * time.Microsecond
+	// longestRound is that of a busy `hushdex gateway`. A lane that is behind must not make larger requests than that would.
+	longestRound = time.Millisecond
 	// laneRate is the lookups a second that one goroutine sends, while there are cores for more. Each lane
 	// wakes a thread at every tick, which on a virtual machine costs more than a few lookups do.
 	laneRate = 4000
@@ -62,16 +83,17 @@ const (
 func Run(ctx context.Context, plan Plan, source Source) *Result {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	lanes := make([]*lane, min(int(plan.Rate/laneRate)+1, runtime.GOMAXPROCS(0)))
+	lanes := make([]*pacer, min(int(plan.Rate/laneRate)+1, runtime.GOMAXPROCS(0)))
 	for i := range lanes {
-		lanes[i] = &lane{lookup: source(), excuse: plan.Excuse, seconds: make([]tally, (plan.Duration+time.Second-1)/time.Second)}
+		lanes[i] = &pacer{Lane: Lane{Number: i, Count: len(lanes), Rate: plan.Rate}, excuse: plan.Excuse, seconds: make([]tally, (plan.Duration+time.Second-1)/time.Second)}
+		lanes[i].lookup = source(&lanes[i].Lane)
 		lanes[i].room.Store(int64(maxInFlight / len(lanes)))
 	}
 	start := time.Now()
 	var running sync.WaitGroup
-	for i, l := range lanes {
+	for _, l := range lanes {
 		l.start = start
-		running.Go(func() { l.run(ctx, plan, i, len(lanes)) })
+		running.Go(func() { l.run(ctx, plan) })
 	}
 	if plan.GiveUp {
 		running.Go(func() {
@@ -88,7 +110,7 @@ func Run(ctx context.Context, plan Plan, source Source) *Result {
 }
 
 // lost reports whether over 1% of some window's lookups have ended badly already.
-func lost(plan Plan, lanes []*lane) bool {
+func lost(plan Plan, lanes []*pacer) bool {
 	allowed := plan.window() / 100
 	for first := 0; first < len(lanes[0].seconds); first += windowSeconds {
 		var bad float64
@@ -106,9 +128,10 @@ func lost(plan Plan, lanes []*lane) bool {
 	return false
 }
 
-// A lane sends every n-th lookup of a plan, and keeps its own counts, so that no
+// A pacer runs a lane. It sends every n-th lookup of a plan, and keeps its own counts, so that no
 // lock or cache line is shared by all cores.
-type lane struct {
+type pacer struct {
+	Lane
 	lookup   Lookup
 	excuse   func(error) bool
 	start    time.Time
@@ -119,9 +142,11 @@ type lane struct {
 	offered  time.Duration // how much of the plan was offered
 }
 
-func (l *lane) run(ctx context.Context, plan Plan, first, stride int) {
+func (l *pacer) run(ctx context.Context, plan Plan) {
 	defer l.inFlight.Wait()
-	for i := first; ; i += stride {
+	defer l.endRound()
+	var roundBegan time.Duration
+	for i := l.Number; ; i += l.Count {
 		due := time.Duration(float64(i) / plan.Rate * float64(time.Second))
 		if due >= plan.Duration {
 			l.offered = plan.Duration
@@ -132,6 +157,10 @@ func (l *lane) run(ctx context.Context, plan Plan, first, stride int) {
 			at = due.Truncate(time.Second) + time.Second
 		}
 		now := time.Since(l.start)
+		if now < at || due-roundBegan >= longestRound {
+			l.endRound()
+			roundBegan, now = due, time.Since(l.start)
+		}
 		for ; now < at && ctx.Err() == nil; now = time.Since(l.start) {
 			time.Sleep(min(max(at-now, tick), 100*time.Millisecond))
 		}
@@ -143,7 +172,7 @@ func (l *lane) run(ctx context.Context, plan Plan, first, stride int) {
 	}
 }
 
-func (l *lane) send(due, overdue time.Duration) {
+func (l *pacer) send(due, overdue time.Duration) {
 	t := &l.seconds[due/time.Second]
 	if overdue >= lagLimit {
 		t.lagging.Add(1)

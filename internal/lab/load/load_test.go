@@ -18,7 +18,7 @@ func simulate(t *testing.T, plan Plan, answer func(n int64, at time.Duration) er
 	synctest.Test(t, func(t *testing.T) {
 		var sent atomic.Int64
 		start := time.Now()
-		r = Run(t.Context(), plan, func() Lookup {
+		r = Run(t.Context(), plan, func(*Lane) Lookup {
 			return func(_ time.Time, done func(error)) {
 				go func() { done(answer(sent.Add(1), time.Since(start))) }()
 			}
@@ -135,7 +135,7 @@ func TestGivingUp(t *testing.T) {
 
 func TestSilentServerIsCountedInFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := Run(t.Context(), Plan{Rate: 2 * maxInFlight, Duration: time.Second}, func() Lookup {
+		r := Run(t.Context(), Plan{Rate: 2 * maxInFlight, Duration: time.Second}, func(*Lane) Lookup {
 			return func(_ time.Time, done func(error)) {
 				time.AfterFunc(5*time.Second, func() { done(context.DeadlineExceeded) })
 			}
@@ -151,7 +151,7 @@ func TestSilentServerIsCountedInFull(t *testing.T) {
 
 func TestSlowGeneratorIsBlamed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := Run(t.Context(), Plan{Rate: 10_000, Duration: 5 * time.Second}, func() Lookup {
+		r := Run(t.Context(), Plan{Rate: 10_000, Duration: 5 * time.Second}, func(*Lane) Lookup {
 			return func(_ time.Time, done func(error)) { time.Sleep(time.Second / 10); done(nil) }
 		})
 		if err := r.Held(1); err == nil || !strings.Contains(err.Error(), "generator") || r.Total.Offered != 50_000 {
@@ -167,7 +167,7 @@ func TestStoppingFailsNoLookup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
 		defer cancel()
-		r := Run(ctx, Plan{Rate: 1000, Duration: time.Hour}, func() Lookup {
+		r := Run(ctx, Plan{Rate: 1000, Duration: time.Hour}, func(*Lane) Lookup {
 			return func(_ time.Time, done func(error)) { time.AfterFunc(Limit/2, func() { done(nil) }) }
 		})
 		if err := r.Held(1); err != nil || len(r.Seconds) != 3 || r.Total.Offered < 2499 || r.Total.Offered > 2501 {
@@ -187,7 +187,7 @@ func TestBucketsBoundLatencyFromAbove(t *testing.T) {
 // BenchmarkDriver reports what the driver alone costs and delays at two million lookups a second.
 func BenchmarkDriver(b *testing.B) {
 	for b.Loop() {
-		r := Run(b.Context(), Plan{Rate: 2e6, Duration: time.Second}, func() Lookup { return func(_ time.Time, done func(error)) { done(nil) } })
+		r := Run(b.Context(), Plan{Rate: 2e6, Duration: time.Second}, func(*Lane) Lookup { return func(_ time.Time, done func(error)) { done(nil) } })
 		b.ReportMetric(Milliseconds(r.Total.Percentile(99)), "p99-ms")
 	}
 }

@@ -28,6 +28,22 @@ type Reader interface {
 	Close()
 }
 
+// A findFunc is a Reader's Find.
+type findFunc func(hash []byte, done func(check.Answer, error))
+
+// A laneReader is a Reader that is cheaper for knowing its caller.
+type laneReader interface {
+	// inLane returns a Find for one lane alone, which gives the reader that share of its lookups.
+	inLane(lane *Lane, share float64) findFunc
+}
+
+func findInLane(r Reader, lane *Lane, share float64) findFunc {
+	if r, ok := r.(laneReader); ok {
+		return r.inLane(lane, share)
+	}
+	return r.Find
+}
+
 // A Protocol is a way to look up.
 type Protocol string
 
@@ -159,72 +175,27 @@ func (m *mixedReader) Ready(ctx context.Context) error {
 }
 
 func (m *mixedReader) Find(hash []byte, done func(check.Answer, error)) {
-	if rand.Float64() < m.appShare {
-		m.apps.Find(hash, done)
-	} else {
-		m.gateways.Find(hash, done)
+	m.pick(m.gateways.Find)(hash, done)
+}
+
+func (m *mixedReader) inLane(lane *Lane, share float64) findFunc {
+	return m.pick(findInLane(m.gateways, lane, share*(1-m.appShare)))
+}
+
+// pick returns a Find that leaves to gateways what is not the apps' share.
+func (m *mixedReader) pick(gateways findFunc) findFunc {
+	return func(hash []byte, done func(check.Answer, error)) {
+		if rand.Float64() < m.appShare {
+			m.apps.Find(hash, done)
+		} else {
+			gateways(hash, done)
+		}
 	}
 }
 
 func (m *mixedReader) Close() {
 	m.gateways.Close()
 	m.apps.Close()
-}
-
-// A nativeReader gives each lookup to one of its clients, at random.
-type nativeReader struct {
-	clients []*client.Client
-	holding bool // records
-}
-
-// copyStalled is how long the copies of the records may stay as they are before Ready takes them for
-// finished. They never get complete if the index has more than fits, or is too old to hand them out.
-const copyStalled = 5 * time.Second
-
-// Ready waits for the clients' copies of the records.
-func (r nativeReader) Ready(ctx context.Context) error {
-	for most, grew := 0, time.Now(); r.holding && time.Since(grew) < copyStalled; {
-		total, complete := 0, true
-		for _, c := range r.clients {
-			bytes, whole := c.RecordsHeld()
-			total, complete = total+bytes, complete && whole
-		}
-		if complete {
-			break
-		}
-		if total > most+most/1000 { // more than the stream adds
-			most, grew = total, time.Now()
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("wait for the gateways' copies of the records: %w", context.Cause(ctx))
-		case <-time.After(50 * time.Millisecond):
-		}
-	}
-	return nil
-}
-
-func (r nativeReader) Find(hash []byte, done func(check.Answer, error)) {
-	r.clients[rand.IntN(len(r.clients))].FindAsync(hash, func(records []client.Record, err error) {
-		switch {
-		case errors.Is(err, client.ErrOverloaded), errors.Is(err, client.ErrUnavailable):
-			err = refusal{err}
-		case errors.Is(err, client.ErrBadAnswer):
-			err = fmt.Errorf("%w: %w", ErrWrong, err)
-		}
-		answer := check.Answer{Records: make([]check.Record, len(records))}
-		for i := range records {
-			from := &records[i]
-			answer.Records[i] = check.Record{Provider: from.Provider, ContextID: from.ContextID, Metadata: from.Metadata, Addrs: from.Addrs, More: from.MoreContexts}
-		}
-		done(answer, err)
-	})
-}
-
-func (r nativeReader) Close() {
-	for _, c := range r.clients {
-		c.Close()
-	}
 }
 
 // A refusal matches ErrRefused. Overload makes millions, so it formats nothing.
@@ -238,14 +209,15 @@ func (r refusal) Unwrap() error      { return r.error }
 func Checked(r Reader, c *check.Checker, g *synth.Progress, mix synth.MixOptions, stream uint32) Source {
 	began := time.Now()
 	var made atomic.Uint32
-	return func() Lookup {
+	return func(lane *Lane) Lookup {
+		find := findInLane(r, lane, 1)
 		draws := synth.NewMix(g, uint64(stream)<<32|uint64(made.Add(1)), mix)
 		var multihash []byte
 		return func(due time.Time, done func(error)) {
 			h := draws.Next(due.Sub(began))
 			multihash = g.World().AppendMultihash(multihash[:0], h)
 			moment := c.Begin()
-			r.Find(multihash, func(answer check.Answer, err error) {
+			find(multihash, func(answer check.Answer, err error) {
 				if err != nil || c.Passes(moment, h, answer) {
 					done(err)
 					return

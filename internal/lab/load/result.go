@@ -123,7 +123,7 @@ type Result struct {
 	FirstWrong, FirstRefusal, FirstFailure error
 }
 
-func collect(plan Plan, start time.Time, lanes []*lane) *Result {
+func collect(plan Plan, start time.Time, lanes []*pacer) *Result {
 	r := &Result{Rate: plan.Rate, Start: start, gaveUp: plan.GiveUp && lost(plan, lanes)}
 	for _, l := range lanes {
 		r.Elapsed = max(r.Elapsed, l.offered)

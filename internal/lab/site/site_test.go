@@ -62,7 +62,7 @@ func TestARecordIsSmallAndAMissingOneShows(t *testing.T) {
 	const rate, seconds = 6250, 10
 	var record load.Record
 	synctest.Test(t, func(*testing.T) {
-		record = load.Run(context.Background(), load.Plan{Rate: rate, Duration: seconds * time.Second}, func() load.Lookup {
+		record = load.Run(context.Background(), load.Plan{Rate: rate, Duration: seconds * time.Second}, func(*load.Lane) load.Lookup {
 			rng := rand.New(rand.NewPCG(1, 2))
 			return func(_ time.Time, done func(error)) {
 				time.AfterFunc(time.Duration(3e6*math.Exp(rng.NormFloat64())), func() { done(nil) })
