@@ -1,9 +1,9 @@
 package ohttp
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
-	"slices"
 	"strings"
 
 	"github.com/quic-go/quic-go/quicvarint"
@@ -141,7 +141,7 @@ func (d *decoder) finish() (body []byte, err error) {
 		}
 	}
 	d.fields(ignoreField)
-	if d.failed || slices.ContainsFunc(d.rest, func(padding byte) bool { return padding != 0 }) {
+	if d.failed || bytes.Count(d.rest, []byte{0}) != len(d.rest) {
 		return nil, ErrMalformed
 	}
 	return body, nil
