@@ -33,6 +33,7 @@ name, value, unit and wrong to standard output.`,
 	flags.Uint64Var(&o.Seed, "seed", 1, "the workload's seed")
 	flags.Uint64Var(&o.Hashes, "hashes", 0, "distinct hashes in the index (default 2^26; with --quick, 2^21, or 2^19 on under 6 cores); a power of two gives 16 candidates")
 	flags.IntVar(&o.Contexts, "contexts", 0, "contexts that hold them (default a million; with --quick, 40,000 or 10,000)")
+	flags.BoolVar(&o.RealRecords, "real-records", false, "give records the sizes that they have in lookup-real")
 	flags.Var((*uploadCount)(&o.Ads), "ads", "advertisements in the chain of replay (default 100,000; with --quick, 20,000), far-chain (5,000; 1,000) or far-backlog (a million; 20,000)")
 	flags.Var((*uploadCount)(&o.Uploads), "uploads", "how many uploads contexts and uploads load (default 20 million; with --quick, 40,000), and privacy (one for every 32 hashes)")
 	flags.BoolVar(&o.KillWorkers, "kill-workers", false, "kill and restart the workers half way through far-uploads, far-backlog or providers")
@@ -46,6 +47,7 @@ name, value, unit and wrong to standard output.`,
 	appShare := flags.Float64("app-share", 0, "`share` of the lookups that come from apps (default: the benchmark's)")
 	fronts := flags.Int("fronts", 0, "fronts in the cluster; 0 for a build that has none (default: the benchmark's)")
 	addRecordsFlag(flags, &o.RecordsMiB)
+	flags.Lookup("records-mib").Usage += ", which is the default in lookup-private"
 	flags.BoolVar(&o.Plain, "plain", false, "serve readers without TLS")
 	flags.Var(&o.ServerCores, "server-cores", "the servers' cores, such as 0-5, instead of --cores")
 	flags.Var(&o.ReaderCores, "reader-cores", "the cores of the providers and readers (default: the rest)")
@@ -92,6 +94,9 @@ name, value, unit and wrong to standard output.`,
 				}
 				if flags.Changed("fronts") {
 					o.Fronts = fronts
+				}
+				if b.Relayed && !flags.Changed("records-mib") {
+					o.RecordsMiB = 0 // as in `hushdex gateway --relay`
 				}
 				if err := host.UseHugePages(); err != nil {
 					return err

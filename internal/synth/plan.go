@@ -233,14 +233,11 @@ func (c *Context) start(entries Entries, shuffle uint64) *Ad {
 	return ad
 }
 
-// ownProtocols is the protocol bitswap, then the code of one from the range for private use. Its length and its bytes follow.
-const ownProtocols = "\x80\x12\x80\x80\xc0\x01"
-
 // revise publishes ad with new metadata, whose last 8 bytes tell all versions of all contexts apart.
 func (c *Context) revise(ad Ad) *Ad {
 	id := []byte(c.Provider.ID)
 	seed := mix(binary.LittleEndian.Uint64(id[len(id)-8:]) + uint64(len(c.Provider.Chain)))
-	ad.Metadata = appendNoise([]byte(ownProtocols+"\x08"), seed, 1)
+	ad.Metadata = c.Provider.arena.world.newMetadata(seed)
 	return c.addVersion(ad)
 }
 

@@ -26,7 +26,7 @@ const (
 	StandardContexts = 1_000_000
 )
 
-// A Config fixes a World. Worlds that differ in Seed, Hashes, Contexts, Providers or Again
+// A Config fixes a World. Worlds that differ in Seed, Hashes, Contexts, Providers, RealRecords or Again
 // share no provider and no hash. The other fields only make scripts longer.
 type Config struct {
 	Seed uint64 `json:"seed"`
@@ -38,6 +38,8 @@ type Config struct {
 	Contexts int `json:"contexts,omitempty"`
 	// Providers is how many share Base, Again and Stream. 0 means StandardProviders.
 	Providers int `json:"providers,omitempty"`
+	// RealRecords gives contexts 85 bytes of metadata in place of 15. Providers get 200 bytes of ID and addresses in place of 75, and a tenth get 1,500.
+	RealRecords bool `json:"real_records,omitempty"`
 	// Again asks for the script of that name.
 	Again bool `json:"again,omitempty"`
 	// Stream and Huge are the lengths of those scripts, in hashes.
@@ -348,6 +350,9 @@ func New(c Config) *World {
 	if c.Contexts > 0 {
 		w.salt = w.derive("contexts", uint64(c.Contexts))
 	}
+	if c.RealRecords {
+		w.salt = w.derive("real records")
+	}
 	w.arena.world = w
 	w.planStandard()
 	w.planSpecial()
@@ -364,13 +369,6 @@ func (w *World) addProvider(role string, n int) *Provider {
 	p.addAddresses()
 	w.Providers = append(w.Providers, p)
 	return p
-}
-
-// addAddresses gives p new addresses from its next advertisement on. The names
-// are under .example, so they never resolve.
-func (p *Provider) addAddresses() {
-	addr := fmt.Sprintf("/dns4/v%d.%x.example/tcp/4001", len(p.Addresses), string(p.ID[len(p.ID)-4:]))
-	p.Addresses = append(p.Addresses, Addresses{len(p.Chain), []string{addr}})
 }
 
 // must is for calls that only bad input can fail, where the input is our own.

@@ -21,16 +21,19 @@ import (
 // A Benchmark measures one figure.
 type Benchmark struct {
 	Name, Unit, About string
+	// Relayed says that its readers go through a relay.
+	Relayed bool
 
-	format   index.Format // if not the product's default
-	nodes    int          // if not one group
-	fronts   int
-	hashes   uint64 // at full size, if not the usual
-	reads    load.Protocol
-	apps     float64 // their share of the lookups
-	browsers bool
-	cores    int // if not the usual
-	cold     bool
+	format      index.Format // if not the product's default
+	nodes       int          // if not one group
+	fronts      int
+	hashes      uint64 // at full size, if not the usual
+	reads       load.Protocol
+	apps        float64 // their share of the lookups
+	browsers    bool
+	cores       int // if not the usual
+	cold        bool
+	realRecords bool
 	// quick is the length of its runs under Options.Quick, if it has time for more than 3 s.
 	quick time.Duration
 	run   func(context.Context, *rig) (float64, error)
@@ -51,9 +54,10 @@ var All = []Benchmark{
 	{Name: "lookup", Unit: perCore, About: "32 gateways, during ingestion", quick: window, run: lookup},
 	{Name: "lookup-direct", Unit: "µs of CPU a lookup, in node and client", About: "gateways' lookups that travel alone to 48 nodes, cached and then cold", nodes: wideNodes, quick: window / 2, run: lookupDirect},
 	{Name: "lookup-apps", Unit: perCore, About: "10,000 apps and 12 nodes behind fronts, during ingestion", nodes: 12, fronts: 2, apps: 1, quick: window, run: lookup},
+	{Name: "lookup-real", Unit: "kB an answer", About: "lookup-apps with records of real sizes", nodes: 12, fronts: 2, apps: 1, realRecords: true, quick: window, run: lookupReal},
 	{Name: "lookup-browsers", Unit: perCore, About: "lookup-apps over HTTP/2", nodes: 12, fronts: 2, apps: 1, browsers: true, quick: window, run: lookup},
-	{Name: "lookup-relayed", Unit: perCore, About: "lookup-apps through a relay, whose cores do not count", nodes: 12, fronts: 2, apps: 1, run: lookupRelayed},
-	{Name: "lookup-private", Unit: perCore, About: "32 gateways through a relay, whose cores do not count, to 12 nodes behind fronts", nodes: 12, fronts: 2, run: lookupRelayed},
+	{Name: "lookup-relayed", Unit: perCore, About: "lookup-apps through a relay, whose cores do not count", nodes: 12, fronts: 2, apps: 1, Relayed: true, run: lookupRelayed},
+	{Name: "lookup-private", Unit: perCore, About: "32 gateways through a relay, whose cores do not count, to 12 nodes behind fronts", nodes: 12, fronts: 2, Relayed: true, run: lookupRelayed},
 	{Name: "stream", Unit: "server cores", About: "the standard ingestion alone", run: stream},
 	{Name: "lookup-exact", Unit: perCore, About: "exact lookups, during ingestion", reads: load.Exact, quick: window, run: lookup},
 	{Name: "lookup-ipni", Unit: perCore, About: "the stock IPNI requests, during ingestion", format: index.IPNI, reads: load.IPNI, quick: window, run: lookup},
@@ -98,6 +102,8 @@ type Options struct {
 	Hashes uint64
 	// Contexts is how many contexts hold them.
 	Contexts int
+	// RealRecords is synth.Config's option of that name.
+	RealRecords bool
 	// Ads is the length of a chain that a benchmark times.
 	Ads int
 	// Uploads is how many of those a benchmark loads.
@@ -190,6 +196,7 @@ func (r Report) Wrong() uint64 { n, _ := r["wrong"].(uint64); return n }
 // Run runs the benchmark. After a wrong answer, or a search in which nothing held, it returns a report even if it also fails.
 func (b Benchmark) Run(ctx context.Context, o Options) (Report, error) {
 	o.Format = cmp.Or(o.Format, b.format, index.DefaultFormat)
+	o.RealRecords = o.RealRecords || b.realRecords
 	o.Nodes = cmp.Or(o.Nodes, b.nodes, copies)
 	o.Fronts, o.AppShare = cmp.Or(o.Fronts, &b.fronts), cmp.Or(o.AppShare, &b.apps)
 	if !o.Quick {

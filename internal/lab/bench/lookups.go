@@ -22,6 +22,18 @@ func lookup(ctx context.Context, r *rig) (float64, error) {
 	return r.perCore(t), r.countCandidates(ctx)
 }
 
+// lookupReal returns the kB that a lookup moves at the held rate, with its request and all that readers fetch meanwhile.
+func lookupReal(ctx context.Context, r *rig) (float64, error) {
+	perCore, err := lookup(ctx, r)
+	if err != nil {
+		return 0, err
+	}
+	r.noteResult("per_core", perCore)
+	r.limitedBy = "" // an answer has the same size at any rate
+	bytes, _ := r.report["bytes_per_lookup"].(float64)
+	return bytes / 1000, nil
+}
+
 // perCore returns a trial's rate for each server core, or 0 if it was not held.
 func (r *rig) perCore(t *trial) float64 {
 	if t.held() != nil {

@@ -91,7 +91,7 @@ func newRig(o Options, b Benchmark) (*rig, error) {
 	r.Hashes = cmp.Or(o.Hashes, sized(r, fullHashes, quickHashes/uint64(shrink)))
 	r.Contexts = cmp.Or(o.Contexts, sized(r, synth.StandardContexts, quickContexts/shrink))
 	r.report = Report{
-		"quick": o.Quick, "idle": o.Idle, "seed": o.Seed, "hashes": r.Hashes,
+		"quick": o.Quick, "idle": o.Idle, "seed": o.Seed, "hashes": r.Hashes, "real_records": o.RealRecords, "records_mib": o.RecordsMiB,
 		"server_cores": len(r.servers), "generator_cores": len(r.generator),
 	}
 	if len(o.Other.Find) > 0 {
@@ -123,6 +123,7 @@ func (r *rig) start(ctx context.Context, c synth.Config) (err error) {
 
 	// In a tiny world, planning a stream of full length would take millions of advertisements.
 	c.Seed, c.Hashes, c.Contexts, c.Stream = r.Seed, r.Hashes, r.Contexts, min(streamHashes, 1000*r.Hashes)
+	c.RealRecords = r.RealRecords
 	c.Take, err = r.nextTake()
 	if err != nil {
 		return err
