@@ -95,37 +95,44 @@ func Run(ctx context.Context, plan Plan, source Source) *Result {
 		l.start = start
 		running.Go(func() { l.run(ctx, plan) })
 	}
+	var gaveUp bool
 	if plan.GiveUp {
 		running.Go(func() {
-			for ctx.Err() == nil && time.Since(start) < plan.Duration {
-				if lost(plan, lanes) {
+			for !gaveUp && ctx.Err() == nil && time.Since(start) < plan.Duration {
+				sent := byWindow(lanes, func(t *tally) uint32 { return t.offered.Load() })
+				time.Sleep(Limit)
+				if gaveUp = lost(plan, lanes, sent); gaveUp {
 					stop()
 				}
-				time.Sleep(100 * time.Millisecond)
 			}
 		})
 	}
 	running.Wait()
-	return collect(plan, start, lanes)
+	r := collect(plan, start, lanes)
+	r.gaveUp = gaveUp
+	return r
 }
 
-// lost reports whether over 1% of some window's lookups have ended badly already.
-func lost(plan Plan, lanes []*pacer) bool {
-	allowed := plan.window() / 100
-	for first := 0; first < len(lanes[0].seconds); first += windowSeconds {
-		var bad float64
-		for _, l := range lanes {
-			for s := first; s < min(first+windowSeconds, len(l.seconds)); s++ {
-				for o := timely + 1; o < excused; o++ {
-					bad += float64(l.seconds[s].outcomes[o].Load())
-				}
-			}
-		}
-		if bad > allowed {
+// lost reports whether over 1% of some window's lookups have missed Limit already, given how many had been offered that long ago.
+// It waits for no late answer, since the readers' backlog would meanwhile hold up the generator.
+func lost(plan Plan, lanes []*pacer, offered []float64) bool {
+	for w, good := range byWindow(lanes, func(t *tally) uint32 { return t.outcomes[timely].Load() + t.outcomes[excused].Load() }) {
+		if offered[w]-good > plan.window()/100 {
 			return true
 		}
 	}
 	return false
+}
+
+// byWindow adds up one of the counts of a run that is under way.
+func byWindow(lanes []*pacer, count func(*tally) uint32) []float64 {
+	sums := make([]float64, (len(lanes[0].seconds)+windowSeconds-1)/windowSeconds)
+	for _, l := range lanes {
+		for s := range l.seconds {
+			sums[s/windowSeconds] += float64(count(&l.seconds[s]))
+		}
+	}
+	return sums
 }
 
 // A pacer runs a lane. It sends every n-th lookup of a plan, and keeps its own counts, so that no
@@ -174,7 +181,7 @@ func (l *pacer) run(ctx context.Context, plan Plan) {
 
 func (l *pacer) send(due, overdue time.Duration) {
 	t := &l.seconds[due/time.Second]
-	if overdue >= lagLimit {
+	if t.offered.Add(1); overdue >= lagLimit {
 		t.lagging.Add(1)
 	}
 	// Skipping what is a second overdue keeps a swamped generator's run to its length.

@@ -133,6 +133,14 @@ func TestGivingUp(t *testing.T) {
 	}
 }
 
+// The readers' backlog would otherwise hold up the generator, and the servers' failure would be void.
+func TestGivingUpWaitsForNoAnswer(t *testing.T) {
+	r := simulate(t, Plan{Rate: 1000, Duration: time.Minute, GiveUp: true}, stall(12*time.Second, 5*time.Second))
+	if r.Held(1) == nil || r.Elapsed > 12300*time.Millisecond {
+		t.Errorf("servers that went silent after 12s were sent lookups for %v: %v", r.Elapsed, r.Held(1))
+	}
+}
+
 func TestSilentServerIsCountedInFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := Run(t.Context(), Plan{Rate: 2 * maxInFlight, Duration: time.Second}, func(*Lane) Lookup {

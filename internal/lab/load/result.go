@@ -124,7 +124,7 @@ type Result struct {
 }
 
 func collect(plan Plan, start time.Time, lanes []*pacer) *Result {
-	r := &Result{Rate: plan.Rate, Start: start, gaveUp: plan.GiveUp && lost(plan, lanes)}
+	r := &Result{Rate: plan.Rate, Start: start}
 	for _, l := range lanes {
 		r.Elapsed = max(r.Elapsed, l.offered)
 	}

@@ -56,6 +56,7 @@ func bucketEnd(b int) time.Duration {
 // A tally counts one lane's lookups of one second.
 type tally struct {
 	outcomes  [outcomes]atomic.Uint32
+	offered   atomic.Uint32 // whether they have ended or not
 	late      atomic.Uint32
 	lagging   atomic.Uint32
 	prompt    atomic.Uint32
