@@ -76,7 +76,7 @@ func (r *rig) withoutCatalog(ctx context.Context, name string, change, touches s
 	if err := errors.Join(r.endStream(ctx), r.chains.Prepare(ctx, change)); err != nil {
 		return 0, err
 	}
-	resume, err := host.PutOffCollection()
+	resume, err := host.PutOffCollection(0)
 	if err != nil {
 		return 0, err
 	}

@@ -115,7 +115,7 @@ func (r *rig) inEachRegion(ctx context.Context, network *zoneNetwork, rate float
 	}
 	r.report["leader_zone"] = zoneNames[network.zoneOf(leader)]
 	plan := load.Plan{Rate: rate / float64(len(zoneNames)), Duration: r.lasting(time.Minute, window/2)}
-	resume, err := r.getReady(ctx)
+	resume, err := r.getReady(ctx, rate, plan.Duration)
 	if err != nil {
 		return 0, err
 	}

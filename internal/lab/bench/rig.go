@@ -60,6 +60,9 @@ type rig struct {
 	stopStream  func() // set while the stream plays
 	streamEnded atomic.Bool
 
+	// garbagePerLookup is the bytes that the generator made for each in the last run that went well.
+	garbagePerLookup float64
+
 	runs   atomic.Uint32 // of lookups, each with a random stream of its own
 	wrong  atomic.Uint64
 	report Report

@@ -42,7 +42,7 @@ func (t *trial) perLookup(x float64) float64 { return round(x / float64(t.Total.
 // run offers a plan of lookups while the stream plays. If event is set, it runs beside
 // them and the trial ends when it returns, or fails if the plan ends first.
 func (r *rig) run(ctx context.Context, plan load.Plan, mix synth.MixOptions, event func(context.Context) error) (*trial, error) {
-	resume, err := r.getReady(ctx)
+	resume, err := r.getReady(ctx, plan.Rate, plan.Duration)
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +71,9 @@ func (r *rig) run(ctx context.Context, plan load.Plan, mix synth.MixOptions, eve
 	if err != nil {
 		return nil, err
 	}
+	if t.Total.Timely > max(t.Total.Offered/2, 1000) { // or the stream and the failures have made most of it
+		r.garbagePerLookup = t.perLookup(float64(t.used.allocated))
+	}
 	_, void := t.conditions.void()
 	r.Log.Info("ran", "rate", math.Round(plan.Rate), "for", t.Elapsed.Round(time.Second), "p99_ms", load.Milliseconds(load.WorstP99(t.Windows)),
 		"server_cores", t.used.cores(t.used.total().CPU), "generator_cores", t.used.cores(t.used.generator.CPU), "stolen_cores", t.used.stolen(),
@@ -79,7 +82,7 @@ func (r *rig) run(ctx context.Context, plan load.Plan, mix synth.MixOptions, eve
 }
 
 // getReady brings the nodes, the readers and the stream to where a run can begin. Call resume when that has ended.
-func (r *rig) getReady(ctx context.Context) (resume func(), err error) {
+func (r *rig) getReady(ctx context.Context, rate float64, length time.Duration) (resume func(), err error) {
 	if err := r.goCold(ctx); err != nil {
 		return nil, err
 	}
@@ -90,7 +93,8 @@ func (r *rig) getReady(ctx context.Context) (resume func(), err error) {
 	if err := r.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	return host.PutOffCollection()
+	// An event's plan is only a limit, and far longer than the run.
+	return host.PutOffCollection(uint64(r.garbagePerLookup * rate * min(length, r.length()).Seconds()))
 }
 
 const warmUp = 2 * time.Second
