@@ -35,8 +35,8 @@ type Record struct {
 // An opener opens entries. It remembers opened records, because opening one takes microseconds,
 // and most answers name the same few providers and popular contexts.
 type opener struct {
-	contexts  memo[openedContext]
-	providers memo[seal.Provider]
+	contexts  seal.Memo[openedContext]
+	providers seal.Memo[seal.Provider]
 }
 
 type openedContext struct {
@@ -113,14 +113,14 @@ func sameKey(entries []lookup.Entry) (n int) {
 
 // appendRecords appends an entry's own record and then those of its extended providers, as IPNI defines them.
 func (o *opener) appendRecords(records []Record, secret seal.ContextSecret, entry *lookup.Entry) ([]Record, error) {
-	c, err := o.contexts.open(entry.Context, secret, func() (openedContext, error) {
+	c, err := o.contexts.Open(entry.Context, secret, func() (openedContext, error) {
 		c, providerSecret, err := secret.Open(entry.Context)
 		return openedContext{c, providerSecret}, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	p, err := o.providers.open(entry.Provider, c.providerSecret, func() (seal.Provider, error) { return c.providerSecret.Open(entry.Provider) })
+	p, err := o.providers.Open(entry.Provider, c.providerSecret, func() (seal.Provider, error) { return c.providerSecret.Open(entry.Provider) })
 	if err != nil {
 		return nil, err
 	}

@@ -62,6 +62,9 @@ type Apps struct {
 	connected atomic.Int64
 	lastErr   atomic.Pointer[error]
 
+	// providers spares only the work of opening the same bytes with the same secret again. Every answer still brings its records.
+	providers seal.Memo[seal.Provider]
+
 	// buckets and found count the answers and their distinct keys.
 	buckets, found atomic.Int64
 }
@@ -247,7 +250,7 @@ func (p *app) lookUp(l appLookup) (check.Answer, error) {
 	if err != nil {
 		return check.Answer{}, err
 	}
-	return open(x.parser.Format, hash, key, entries)
+	return p.open(x.parser.Format, hash, key, entries)
 }
 
 func (p *app) askRelay(x *exchange, query []byte, deadline time.Time) (ohttp.Response, error) {
@@ -349,10 +352,10 @@ func (a *Apps) bucket(parser *lookup.Parser, response ohttp.Response) ([]lookup.
 }
 
 // open opens the entries that have the key. The workload has no extended providers.
-func open(format index.Format, hash seal.ContentHash, key index.Key, entries []lookup.Entry) (answer check.Answer, err error) {
+func (a *Apps) open(format index.Format, hash seal.ContentHash, key index.Key, entries []lookup.Entry) (answer check.Answer, err error) {
 	for i := range entries {
 		if e := &entries[i]; e.Key == key {
-			record, err := openEntry(format, hash, e)
+			record, err := a.openEntry(format, hash, e)
 			if err != nil {
 				return answer, fmt.Errorf("%w: %w", ErrWrong, err)
 			}
@@ -362,7 +365,7 @@ func open(format index.Format, hash seal.ContentHash, key index.Key, entries []l
 	return answer, nil
 }
 
-func openEntry(format index.Format, hash seal.ContentHash, e *lookup.Entry) (check.Record, error) {
+func (a *Apps) openEntry(format index.Format, hash seal.ContentHash, e *lookup.Entry) (check.Record, error) {
 	contextSecret, err := seal.OpenValue(nil, format, hash, e.Value, e.Context)
 	if err != nil {
 		return check.Record{}, err
@@ -371,6 +374,6 @@ func openEntry(format index.Format, hash seal.ContentHash, e *lookup.Entry) (che
 	if err != nil {
 		return check.Record{}, err
 	}
-	p, err := providerSecret.Open(e.Provider)
+	p, err := a.providers.Open(e.Provider, providerSecret, func() (seal.Provider, error) { return providerSecret.Open(e.Provider) })
 	return check.Record{Provider: p.ID, ContextID: c.ID, Metadata: c.Metadata, Addrs: p.Addrs, More: e.More}, err
 }

@@ -1,4 +1,4 @@
-package client
+package seal
 
 import (
 	"bytes"
@@ -14,12 +14,12 @@ const (
 	maxRemembered = 2 << 10
 )
 
-// A memo remembers what some sealed records opened to. Only identical
+// A Memo remembers what some sealed records opened to. Only identical
 // sealed bytes and secret make a hit, so what it returns is never stale.
 //
 // Most of a million contexts come by once. So a record is remembered only when it comes again, and
 // until then costs one look at its place, and pushes out no popular one.
-type memo[T any] [memoPlaces]struct {
+type Memo[T any] [memoPlaces]struct {
 	// kept is the fingerprint of the record remembered, and seen that of the last other one.
 	kept, seen atomic.Uint32
 	record     atomic.Pointer[remembered[T]]
@@ -30,7 +30,8 @@ type remembered[T any] struct {
 	value          T
 }
 
-func (m *memo[T]) open(sealed, secret []byte, open func() (T, error)) (T, error) {
+// Open returns what open does for a record and its secret. It is safe for concurrent use, and the result may be shared.
+func (m *Memo[T]) Open(sealed, secret []byte, open func() (T, error)) (T, error) {
 	var tagEnd [8]byte // which is as good as random
 	copy(tagEnd[:], sealed[max(len(sealed)-len(tagEnd), 0):])
 	place, fingerprint := &m[binary.LittleEndian.Uint32(tagEnd[:])%memoPlaces], binary.LittleEndian.Uint32(tagEnd[4:])
