@@ -43,6 +43,9 @@ type Lane struct {
 // AtEndOfRound has f called once, before the lane sleeps, or when it has sent a millisecond's worth of lookups. Only its Lookup may call it.
 func (l *Lane) AtEndOfRound(f func()) { l.atEnd = append(l.atEnd, f) }
 
+// pick maps a draw below n to one of the lane's own few of n things. All lanes together pick each as often.
+func (l *Lane) pick(draw, n int) int { return (l.Number*n + draw) / l.Count }
+
 func (l *Lane) endRound() {
 	for _, f := range l.atEnd {
 		f()

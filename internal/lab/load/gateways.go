@@ -58,7 +58,7 @@ func (r nativeReader) inLane(lane *Lane, share float64) findFunc {
 	}
 	gathering := make([]bool, len(r.clients))
 	return func(hash []byte, done func(check.Answer, error)) {
-		i := (lane.Number*len(r.clients) + rand.IntN(len(r.clients))) / lane.Count
+		i := lane.pick(rand.IntN(len(r.clients)), len(r.clients))
 		if !gathering[i] {
 			flush := r.clients[i].Gather()
 			gathering[i] = true
