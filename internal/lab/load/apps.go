@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -288,7 +287,7 @@ func (p *app) roundTrip(x *exchange, body []byte, deadline time.Time) (response 
 	if err != nil || last {
 		p.disconnect()
 	}
-	if _, broke := errors.AsType[*net.OpError](err); time.Now().Before(deadline) && (broke || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)) {
+	if err != nil && time.Now().Before(deadline) && isBroken(err) {
 		err = fmt.Errorf("%w: %w", ErrDisconnected, err)
 	}
 	return response, err

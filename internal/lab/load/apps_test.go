@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -79,6 +80,14 @@ func testApps(t *testing.T, browsers bool) {
 		{"a proxy's 503", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }, refused},
 		{"a 404", http.NotFound, failed},
 		{"a hang-up", func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, failed},
+		{"a reset", func(w http.ResponseWriter, _ *http.Request) {
+			conn, _, err := http.NewResponseController(w).Hijack()
+			if err != nil { // as with HTTP/2
+				panic(http.ErrAbortHandler)
+			}
+			conn.(*net.TCPConn).SetLinger(0)
+			conn.Close()
+		}, failed},
 		{"an answer in many frames of HTTP/2", frame(lookup.Answer{Entries: slices.Repeat(garbage(index.Key{1}).Entries, 5000)}), timely},
 		{"the last answer of a connection", func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Connection", "close")
@@ -90,7 +99,7 @@ func testApps(t *testing.T, browsers bool) {
 		respond.Store(&c.respond)
 		done := make(chan error)
 		apps.Find(hash, func(_ check.Answer, err error) { done <- err })
-		if err := <-done; classify(err) != c.want || errors.Is(err, ErrDisconnected) != (c.name == "a hang-up" && !browsers) {
+		if err := <-done; classify(err) != c.want || errors.Is(err, ErrDisconnected) != ((c.name == "a hang-up" || c.name == "a reset") && !browsers) {
 			t.Errorf("%s: outcome %d, want %d: %v", c.name, classify(err), c.want, err)
 		}
 	}

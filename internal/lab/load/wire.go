@@ -6,17 +6,20 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/socket"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/seal"
 )
@@ -79,20 +82,36 @@ type dialer struct {
 }
 
 func (d dialer) dial(ctx context.Context, u *url.URL) (net.Conn, error) {
-	plain := &net.Dialer{Timeout: timeout, LocalAddr: d.from}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	tcp, err := (&net.Dialer{LocalAddr: d.from}).DialContext(ctx, "tcp", fasthttp.AddMissingPort(u.Host, u.Scheme == "https"))
+	if err != nil {
+		return nil, err
+	}
+	conn := socket.New(tcp) // whose system calls do not make Go hand the processor to another thread
 	if u.Scheme != "https" {
-		return plain.DialContext(ctx, "tcp", fasthttp.AddMissingPort(u.Host, false))
+		return conn, nil
 	}
-	secure := &tls.Dialer{NetDialer: plain}
+	config := &tls.Config{ServerName: u.Hostname()}
 	if d.http2 {
-		secure.Config = &tls.Config{NextProtos: []string{"h2"}}
+		config.NextProtos = []string{"h2"}
 	}
-	conn, err := secure.DialContext(ctx, "tcp", fasthttp.AddMissingPort(u.Host, true))
-	if err == nil && d.http2 && conn.(*tls.Conn).ConnectionState().NegotiatedProtocol != "h2" {
+	secure := tls.Client(conn, config)
+	if err = secure.HandshakeContext(ctx); err == nil && d.http2 && secure.ConnectionState().NegotiatedProtocol != "h2" {
+		err = fmt.Errorf("%s does not speak HTTP/2", u)
+	}
+	if err != nil {
 		conn.Close()
-		return nil, fmt.Errorf("%s does not speak HTTP/2", u)
+		return nil, err
 	}
-	return conn, err
+	return secure, nil
+}
+
+// isBroken reports whether an error is that of a connection, and not of what came over it.
+func isBroken(err error) bool {
+	_, inOperation := errors.AsType[*net.OpError](err)
+	_, inCall := errors.AsType[*os.SyscallError](err)
+	return inOperation || inCall || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // requestHead returns the start of every POST to a path under a URL, for appendRequest.
