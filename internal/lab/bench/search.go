@@ -53,12 +53,12 @@ func (r *rig) highest(ctx context.Context, key string, mix synth.MixOptions, fro
 	return best, nil
 }
 
-// recoverFrom follows a run that failed with light ones until one holds, so that servers
-// stop shedding, clients stop throttling, and one long stall does not fail two steps.
+// recoverFrom follows a run that failed, or that the host spoiled, with light ones until one is sound.
+// Servers then stop shedding, clients stop throttling, and one stall or one spell of theft does not take two steps.
 func (r *rig) recoverFrom(ctx context.Context, t *trial, mix synth.MixOptions) (err error) {
-	const most = 4
+	const forServers, forHost = 4, 15 // runs at most
 	light := load.Plan{Rate: t.Rate / 4, Duration: sized(r, warmUp, warmUp/4)}
-	for i := 0; i < most && err == nil && t.held() != nil; i++ {
+	for i := 0; err == nil && (i < forServers && t.held() != nil || i < forHost && t.voidBy() == load.Host); i++ {
 		t, err = r.run(ctx, light, mix, nil)
 	}
 	return err
