@@ -55,11 +55,19 @@ type Depth struct {
 	peak int
 	// idle is a moving average of the time that reads take when few are under way. A disk may be far away, and not busy.
 	idle time.Duration
+	cut  cut
 	// The period since then has had so many reads and waits for a core. Of the reads, slow took longer than allowed.
 	since        time.Time
 	reads, cores mean
 	slow         int
 	slowest      time.Duration
+}
+
+// A cut remembers how many reads were under way when the depth fell, and the slowest since.
+// If reads turn out to take as long without a queue, the disk has only moved further away, and the cut is undone.
+type cut struct {
+	from    int
+	slowest time.Duration
 }
 
 type mean struct {
@@ -91,8 +99,13 @@ func (d *Depth) Read(took time.Duration, underWay int, now time.Time) {
 	slots, allowed := d.Slots()*5/4+1, d.allowed()+2*d.cores.value()
 	if d.reads.value() > allowed && d.slow*slowShare >= d.reads.count {
 		slots = min(int(allowed*time.Duration(d.reads.count)/elapsed), d.Slots()) // by Little's law
+		d.cut = cut{max(d.cut.from, d.peak), max(d.cut.slowest, d.slowest)}
+	} else if d.cut.slowest <= allowed {
+		slots, d.cut = max(slots, d.cut.from), cut{}
+	} else if slots >= min(d.cut.from, maxReads) {
+		d.cut = cut{}
 	}
-	*d = Depth{added: min(max(slots, minReads), max(2*d.peak, maxReads), d.most()) - maxReads, coreCount: d.coreCount, idle: d.idle, since: now}
+	*d = Depth{added: min(max(slots, minReads), max(2*d.peak, maxReads), d.most()) - maxReads, coreCount: d.coreCount, idle: d.idle, cut: d.cut, since: now}
 }
 
 func (d *Depth) allowed() time.Duration { return max(slowRead, d.idle*3/2) }

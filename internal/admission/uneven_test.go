@@ -66,6 +66,16 @@ func sometimes(share float64, slow time.Duration) testDisk {
 	}
 }
 
+// jumping is quick for one second in four.
+func jumping(slow time.Duration) testDisk {
+	return func(_ *rand.Rand, at time.Duration) time.Duration {
+		if at%(4*time.Second) < time.Second {
+			return ms
+		}
+		return slow
+	}
+}
+
 func TestADiskWithoutAQueueIsUsedHoweverUnevenItsReads(t *testing.T) {
 	for name, disk := range map[string]testDisk{
 		"exponential":         exponential(40 * ms),
@@ -73,6 +83,11 @@ func TestADiskWithoutAQueueIsUsedHoweverUnevenItsReads(t *testing.T) {
 		"a tenth is slow":     sometimes(0.1, 400*ms),
 		"a few are very slow": sometimes(0.02, time.Second),
 		"most are slow":       sometimes(0.6, 100*ms),
+		"it jumps":            jumping(80 * ms),
+		"it jumps further":    jumping(200 * ms),
+		"it jumps after a long stall": func(r *rand.Rand, at time.Duration) time.Duration {
+			return jumping(80*ms)(r, at) + max(700*ms-at, 0)
+		},
 		"log-normal": func(r *rand.Rand, _ time.Duration) time.Duration {
 			return time.Duration(math.Exp(1.5*r.NormFloat64()) * float64(15*ms))
 		},
