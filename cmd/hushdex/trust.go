@@ -13,9 +13,10 @@ func trustCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "trust",
 		Short: "Let the nodes answer although too few can show that the catalog has lost nothing",
-		Long: `In a cluster of two groups, either can go on without the other. So once most members
-have restarted, it takes both groups to show that the catalog has lost nothing. Nor can
-nodes that were refilled since show that, and if nodes are missing it can take a worker too.
+		Long: `After a power cut, no node answers until the nodes' data shows that the catalog has lost
+nothing. Without an archive, that takes all three nodes of half of the groups, and all
+nodes if there are only one or two groups. Nodes that were refilled since do not count.
+
 With this command you confirm that the members' disks have every change: that they were not
 rolled back, restored or left behind. It also overrules a worker or a stopped node that
 has told of a shard map which the catalog lacks.

@@ -88,7 +88,7 @@ func newLeader(c *Catalog) *leader {
 		ArchiveAgrees: func() bool { return l.archive.Vouches() && l.rollback.VerifiedAfter(c.archiveState.After) },
 	})
 	l.leases = lease.NewManager(log, l.nodes, &c.leaseState)
-	l.steps = admission.New(log, l.nodes, c.member, c.cfg.LogBudget, c.cfg.Ledger.Updates, admission.Metrics{
+	l.steps = admission.New(log, l.nodes, c.member, c.cfg.LogBudget, c.cfg.Ledger.Updates, l.rollback.Verified, admission.Metrics{
 		Bytes: c.metrics.stepBytes, TurnedAway: c.metrics.busy, AcknowledgeTime: c.metrics.acknowledgeTime,
 	})
 	l.agreement = agreement.NewTracker(log, c.cfg.Self)

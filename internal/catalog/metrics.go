@@ -58,7 +58,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		awaited:         gauge("awaited_members", "Members that this one must hear from before it can vote."),
 		fronts:          gauge("fronts", "Fronts that are serving. Leader only."),
 		frontsDown:      gauge("fronts_down", "Fronts that are expected and not responding. Leader only."),
-		roundAge:        gauge("round_age_seconds", "How long the open round has waited for nodes, or the next one for the members to write and apply. Leader only."),
+		roundAge:        gauge("round_age_seconds", "How long the open round has waited for nodes, or the next one for the members to write and apply, or for nodes to verify the log. Leader only."),
 		outlast:         gauge("outlast_seconds", "How long lookups outlast the catalog, as the log has it."),
 		seats:           gauge("panel_seats", "Panel nodes that are up. Leader only."),
 		quorum:          gauge("panel_quorum", "Panel nodes that lookups need while the catalog is unavailable, or 0 if there is no panel. Leader only."),
@@ -129,6 +129,9 @@ func (m *metrics) observe(c *Catalog) {
 // waited returns how long acknowledgements have been held up. No round opens while the members cannot commit or agree.
 func (l *leader) waited() time.Duration {
 	waited := max(l.rounds.Waited(), l.agreement.Waited(), l.archive.Lag(), l.steps.ShortFor())
+	if l.state.Published > 0 && !l.rollback.Verified() {
+		waited = max(waited, l.log.Age())
+	}
 	if l.bytesSince(l.state.Committed) > 0 {
 		waited = max(waited, l.env.Now()-l.committingAt)
 	}

@@ -122,7 +122,8 @@ func randomShape(w *world.World) shape {
 
 func newCluster(t *testing.T, w *world.World, s shape) *cluster {
 	c := &cluster{T: t, w: w, shape: s, acknowledged: map[*provider]int{}, forgetful: map[auth.Role]lapse{}}
-	w.Drift, c.copies, c.powerCut.bootedAt = 0.04, newCopies(), map[loop.Addr]time.Duration{}
+	w.Drift, c.copies = 0.04, newCopies()
+	c.powerCut = powerCut{emptyAt: map[string]time.Duration{}, bootedAt: map[loop.Addr]time.Duration{}}
 	c.bucket = &bucket{w: w, objects: map[string][]byte{}}
 	for n := range 3 {
 		c.providers = append(c.providers, newProvider(n))

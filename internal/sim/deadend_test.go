@@ -131,10 +131,10 @@ func TestAGroupThatLosesTwoNodesIsMendedUnderANewLeader(t *testing.T) {
 		for _, p := range c.members {
 			p.Start()
 		}
-		c.awaitProgress()
 		c.await("the group to be mended", func() bool { return strings.Contains(c.status.Stalled, "too few nodes have kept their data") })
 		c.expectRefusing(c.nodesOf(1)...) // One node cannot show that the members were not rolled back, and the spares know only what it does.
 		c.orders = []control.Order{{Trust: true}}
+		c.awaitProgress()
 		c.awaitRecovery()
 	})
 }

@@ -96,6 +96,7 @@ func TestWithoutTheCatalogAPanelThatOnlyADiskRemembersIsOutlived(t *testing.T) {
 		c.shape.Outlast = 0
 		start(c.members...)
 		c.startTwin(numbers[0], copied)
+		c.orders = []control.Order{{Trust: true}} // It is mistaken, and must not end the wait for that panel.
 		c.publishChanges()
 		w.Run(time.Second)
 		c.expectRefusing(cutOff...)

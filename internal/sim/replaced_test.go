@@ -126,10 +126,19 @@ func TestAfterAPowerCutTwoNodesAnswerOnceTheThirdOrTheOperatorSpeaks(t *testing.
 				w.Run(time.Second)
 				crash(c.servers()...)
 				start(slices.Concat(c.members, c.workers, c.stale)...)
+				before := c.acknowledged[c.providers[0]]
+				c.change()
 				c.expectStopped(waitsForMissingNodes)
+				if c.acknowledged[c.providers[0]] > before {
+					t.Error("a log that may have been rolled back has acknowledged an advertisement")
+				}
+				if err := ready(c.stale[0]); !strings.Contains(err.Error(), "hushdex status") {
+					t.Errorf("a node that waits says only: %v", err)
+				}
 				speak(c)
 				w.Run(5 * time.Second)
 				c.expectAnswering(c.stale...)
+				c.publishChangesSoon()
 			})
 		})
 	}

@@ -1,22 +1,26 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/rollback"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// After a power cut in which a node has lost its data, the catalog cannot tell that it was not rolled back, and waits for `catalog trust`.
+// After a power cut in which enough groups have a node that has lost its data, the catalog cannot tell that it was not rolled back, and waits for `catalog trust`.
 // The operator gives that only if both have really happened, so any other wait for it still fails a test.
 
 // A powerCut has the times that show one.
 type powerCut struct {
-	// leasedAt and emptyAt are when any node last reported a lease, and no data.
-	leasedAt, emptyAt time.Duration
-	bootedAt          map[loop.Addr]time.Duration
+	// leasedAt is when any node last reported a lease, and emptyAt when each last reported no data.
+	leasedAt time.Duration
+	emptyAt  map[string]time.Duration
+	bootedAt map[loop.Addr]time.Duration
 }
 
 // longestFault is how long a process may be down or cut off, while others still have their leases.
@@ -27,7 +31,7 @@ func (p *powerCut) noteReport(r replication.Report, now time.Duration) {
 		p.leasedAt = now
 	}
 	if r.Durable.Position == 0 {
-		p.emptyAt = now
+		p.emptyAt[r.Node.Name] = now
 	}
 }
 
@@ -40,8 +44,12 @@ func (c *cluster) trustAfterPowerCut() {
 			restarted++
 		}
 	}
+	m := c.status.Map
+	besideEmptied := func(node string) bool {
+		return slices.ContainsFunc(m.Group(m.GroupOf(node)).Nodes, func(n index.Node) bool { return recent(c.powerCut.emptyAt[n.Name]) })
+	}
 	asked := strings.Contains(c.status.Stalled, "to show that the catalog has lost nothing") && strings.Contains(c.status.Stalled, "hushdex catalog trust")
-	if asked && 2*restarted > len(c.members) && recent(c.powerCut.emptyAt) && len(c.orders) == 0 {
+	if asked && 2*restarted > len(c.members) && len(c.orders) == 0 && rollback.EnoughToPublish(m, besideEmptied) {
 		c.orders = []control.Order{{Trust: true}}
 	}
 }

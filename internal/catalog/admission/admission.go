@@ -75,6 +75,7 @@ type Queue struct {
 	// logBudget is how many bytes the log may keep for degraded groups.
 	logBudget int64
 	updates   func(command []byte) bool
+	verified  func() bool
 
 	sources map[string]*source
 	// turns are the sources with steps held back. The first goes next.
@@ -133,8 +134,12 @@ type Step struct {
 }
 
 // New returns the Queue of a new leader. What earlier leaders left unpublished counts as one step. updates is control.Ledger.Updates.
-func New(log *logstate.Leader, nodes *session.Table, members Members, logBudget int64, updates func(command []byte) bool, metrics Metrics) *Queue {
-	q := &Queue{log: log, nodes: nodes, members: members, logBudget: logBudget, updates: updates, metrics: metrics, sources: map[string]*source{}, shortages: map[loop.Addr]Shortage{}}
+// Workers' steps wait until the log is verified: one that was rolled back would acknowledge them, and then give way to a newer disk.
+func New(log *logstate.Leader, nodes *session.Table, members Members, logBudget int64, updates func(command []byte) bool, verified func() bool, metrics Metrics) *Queue {
+	q := &Queue{
+		log: log, nodes: nodes, members: members, logBudget: logBudget, updates: updates, verified: verified, metrics: metrics,
+		sources: map[string]*source{}, shortages: map[loop.Addr]Shortage{},
+	}
 	if log.Head > log.Published {
 		q.unpublished = int(log.BytesSince(log.Published))
 		q.admitted = []Step{{source: &source{unpublished: q.unpublished}, At: log.Head, Size: q.unpublished, receivedAt: log.Since}}
@@ -269,7 +274,8 @@ func (q *Queue) Admit() {
 		if bulk {
 			room = min(room, max(2*int(q.paceNow(q.log.Now())), leastPerGroup*len(q.log.Shards.Groups)))
 		}
-		if q.lacksDisk(s.held[0].role, s.held[0].hasRuns) || q.updateMustWait(s.held[0].update) || s.held[0].waitsFor(q.members.Overrun()) ||
+		if s.held[0].role == auth.Ingest && !q.verified() ||
+			q.lacksDisk(s.held[0].role, s.held[0].hasRuns) || q.updateMustWait(s.held[0].update) || s.held[0].waitsFor(q.members.Overrun()) ||
 			s.unpublished >= min(shareOfFree*(room-q.unpublished), sharePerGroup*len(q.log.Shards.Groups)) {
 			q.turns, passed = append(q.turns, s), passed+1
 			continue

@@ -251,6 +251,20 @@ func TestNothingThatAnUnverifiedLogHasFilledVouchesForIt(t *testing.T) {
 	}
 }
 
+func TestANodeThatLeftLongAgoIsNoWitnessInANewPlace(t *testing.T) {
+	log := logtest.New(1)
+	f := fixture{log, NewDetector(log.Leader, session.NewTable(log.Leader), Findings{}, Witnesses{no, yes, no})}
+	f.Clock += ReportWait
+	f.hear("a9", func(r *replication.Report) { r.Whole = index.Spans{index.Everything} })
+	f.Shards.Groups[0].Nodes[0].Name = "a9" // as if its place had been published
+	for _, node := range []string{"a9", "b1", "c1"} {
+		f.hear(node, nil)
+	}
+	if f.Verified() {
+		t.Error("it has verified the log")
+	}
+}
+
 func TestANodeWithShardsOfALostMapDisputesUnlessTheOperatorReplacedIt(t *testing.T) {
 	f := newFixture()
 	further := func(r *replication.Report) { r.Durable.Position, r.Whole = f.Head+5, index.Spans{index.Everything} }

@@ -15,7 +15,11 @@ func storeOf(s *session.Session) string { return fmt.Sprintf("%s %x", s.Node.Nam
 // noteEmptied takes a report while the log is unverified.
 func (d *Detector) noteEmptied(s *session.Session) {
 	m := d.log.PublishedMap()
-	if m != nil && !d.hasAgreed[s.Node.Name] && (s.Durable.Position == 0 || len(d.log.SlotsOf(m.GroupOf(s.Node.Name))) == 0 && len(s.Whole) == 0) {
+	if m == nil || d.hasAgreed[s.Node.Name] {
+		return
+	}
+	// No replacement would have copied from a node that is in no group, whatever it still holds.
+	if group := m.GroupOf(s.Node.Name); group == 0 || s.Durable.Position == 0 || len(d.log.SlotsOf(group)) == 0 && len(s.Whole) == 0 {
 		d.emptied[storeOf(s)] = true
 	}
 }

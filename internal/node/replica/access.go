@@ -91,6 +91,9 @@ func (r *Replica) Ready() error {
 	case !at.Held.Includes(at.Owned):
 		return errors.New("this node is copying its shards")
 	case len(at.Owned) > 0 && now >= max(at.limits.HeldUntil, at.limits.AskableUntil):
+		if r.catalog.Withheld() {
+			return errors.New("the catalog lets no node answer yet; `hushdex status` says what it waits for")
+		}
 		return errors.New("this node is catching up")
 	}
 	return nil

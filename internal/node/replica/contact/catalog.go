@@ -55,7 +55,7 @@ type Catalog struct {
 	published, target      index.Position
 	targetDigest           replication.Digest
 	contradicted, disputed bool
-	importing              atomic.Bool
+	importing, withheld    atomic.Bool
 	// mapVersion and outsideCopies are from a leader's last reply.
 	mapVersion    uint64
 	outsideCopies []replication.OutsideCopy
@@ -97,6 +97,9 @@ func (c *Catalog) Disputed() bool { return c.disputed }
 
 // Importing reports whether the leader last said so only to keep an unfinished import from readers. Any goroutine may call it.
 func (c *Catalog) Importing() bool { return c.importing.Load() }
+
+// Withheld reports whether the last reply came from a leader that grants no leases at all. Any goroutine may call it.
+func (c *Catalog) Withheld() bool { return c.withheld.Load() }
 
 // HeardUntil returns one lease past the last notice.
 func (c *Catalog) HeardUntil() time.Duration { return c.heardUntil }
@@ -154,6 +157,7 @@ func (c *Catalog) OnNotice(from loop.Addr, m replication.Notice) (agrees bool) {
 	}
 	if isReply {
 		c.hasTombstones = m.HasTombstones
+		c.withheld.Store(!m.Authoritative)
 		c.disputed, c.mapVersion, c.outsideCopies = m.LeaseDecision == replication.Disputed, m.MapVersion, m.OutsideCopies
 		if c.disputed {
 			c.importing.Store(m.Importing)
