@@ -38,6 +38,16 @@ Both runs of ab2859b0 ended with the original's very error, so this is the likel
 
 We also read every path on which a lookup holds a slot, or the router awaits the node's own disk, and found none that drops one.
 
-## What is left
+## A disk whose delay jumps
 
-When a disk's delay jumps, the depth first falls and then grows by a quarter every 0.1 s. A model that takes 1 ms for a second and then 80 ms for three, over and over, still has 27% refused at 600 lookups a second, as before.
+At each jump the depth fell to four, and then grew by a quarter every 0.1 s. The models take 1 ms for a second, and then 80 or 200 ms for three, over and over. The last column is the overloaded disk above.
+
+| Rule | 80 ms, refused | 200 ms, refused | Overloaded, over a second | Verdict |
+|---|---|---|---|---|
+| As above | 27 | 56 | 0 | |
+| Double the depth, always or after a period without a slow read | 0 | 30 | 8 | It overshoots. |
+| Quadruple it while reads take the idle time | 0 | 56 | 10 | The same |
+| Undo the last cut once its slowest read counts as timely | 0 | 18 | 0 | A second cut forgets the first. |
+| **The same, for a whole series of cuts** | 0 | 0 | 0 | Chosen |
+
+On 18 models of disks that do queue, with 1 to 16 channels and a delay that jumps, the change altered no figure. No real disk was tried.

@@ -40,9 +40,23 @@ Nothing waits while a node has a lease, a panel's quorum has kept running, or a 
 
 Four of the simulation's tests of random faults began to stall. They deal power cuts and empty disks together, and expected recovery without an operator. That is the very case that cannot be told from a rollback. Their operator now gives `catalog trust` if status asks for it, but only if most members have really just restarted, and some node has really reported that it has no data. Any other wait still fails them.
 
+## What a tester found
+
+A model that did not write the code found these on real processes. Each is fixed.
+
+- **The wait stopped lookups, but not acknowledgements,** whatever status said. Putting back a member's newer disk then lost them (`rollback/unverified-log-acknowledges`). Rounds must go on, since a spare gets its place by one. So workers' steps now wait, and an operator's do not. Two tests of the simulation had relied on such acknowledgements, and now give `catalog trust` first.
+- **A node that had left its group long before became the third witness,** if it got the missing node's place before it had dropped its old shards (`rollback/former-node-completes-stale-group`). With a quick disk it dropped them in time, so the first try held. No node outside the published map is a witness now.
+- **No alert paged without readers, and `/ready` said "catching up"** (`rollback/wait-for-witnesses-pages-nobody`).
+
+With a node of each group dead, these did not wait: members restarted in turn or two at once, a leader's crash just after another member's restart, the leader restarted with all nodes, members cut off from the nodes for longer than `--outlast`, and a rolling upgrade from ab2859b0. Most members being down for longer than `--outlast` does, although no node has restarted.
+
+The simulation's operator gave its word for one emptied node anywhere. It now needs one in enough groups.
+
 ## What no program can tell
 
 If whole groups are rolled back with the members, and nothing that knows better is running, every disk agrees. That includes a group whose three nodes were all replaced from an archive, which then cannot be reached for 10 s.
+
+An archive that is rolled back with the members vouches for them, and two replaced nodes then give stale answers. We saw that with a folder as the archive. One that was detached while it could not be reached should do the same. Only ignoring the archive would cure it, and then every power cut with a dead node would need an operator.
 
 ## Tests
 
