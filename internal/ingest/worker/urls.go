@@ -55,6 +55,10 @@ func (w *Worker) watchRunning(ctx context.Context) {
 				urls[worker.Name] = worker.URL
 			}
 		}
+		if !r.risen() { // An old worker would fetch the whole list from the catalog for every try.
+			w.runningURLs.Store(tryURLs(ctx, urls, "/health", runningHangsAfter))
+			continue
+		}
 		small := make(chan *triedURLs, 1)
 		go func() { small <- tryURLs(ctx, urls, "/health", runningHangsAfter) }()
 		tried, silent := tryURLs(ctx, urls, samplePath, runningHangsAfter), (<-small).hanging

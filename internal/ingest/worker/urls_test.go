@@ -11,6 +11,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 func TestOnlyAnAbsentWorkerWhoseURLHangsIsReported(t *testing.T) {
@@ -71,7 +72,7 @@ func TestAURLWhoseListOfProvidersStopsHalfWayIsReported(t *testing.T) {
 	lossy := httptest.NewServer(mux)
 	defer lossy.Close()
 	w := &Worker{}
-	w.roster.Store(&roster{Roster: control.Roster{Sealing: control.Sealing{Format: index.IPNI}, Stuck: map[string]string{"lossy": lossy.URL}}})
+	w.roster.Store(&roster{Roster: control.Roster{ClusterVersion: version.Program, Sealing: control.Sealing{Format: index.IPNI}, Stuck: map[string]string{"lossy": lossy.URL}}})
 	ctx, stop := context.WithCancel(t.Context())
 	w.running.Go(func() { w.watchRunning(ctx) })
 	for w.runningURLs.Load() == nil {
@@ -79,6 +80,26 @@ func TestAURLWhoseListOfProvidersStopsHalfWayIsReported(t *testing.T) {
 	}
 	if j := w.joining(); !slices.Equal(j.Unreached, []string{"lossy"}) || !slices.Equal(j.Stalled, j.Unreached) {
 		t.Errorf("it reports %v as unreached, and %v as stalled", j.Unreached, j.Stalled)
+	}
+	stop()
+	w.running.Wait()
+}
+
+func TestNoRunningWorkerIsAskedForProvidersBeforeTheRise(t *testing.T) {
+	t.Parallel()
+	mux := http.NewServeMux()
+	mux.HandleFunc("/providers", func(http.ResponseWriter, *http.Request) { t.Error("an old worker would have read the whole list") })
+	old := httptest.NewServer(mux)
+	defer old.Close()
+	w := &Worker{}
+	w.roster.Store(&roster{Roster: control.Roster{Sealing: control.Sealing{Format: index.IPNI}, Workers: []control.Worker{{Name: "old", URL: old.URL}}}})
+	ctx, stop := context.WithCancel(t.Context())
+	w.running.Go(func() { w.watchRunning(ctx) })
+	for w.runningURLs.Load() == nil {
+		time.Sleep(heartbeat / 10)
+	}
+	if j := w.joining(); j.Reached["old"] != old.URL {
+		t.Errorf("it has reached %v", j.Reached)
 	}
 	stop()
 	w.running.Wait()
