@@ -176,7 +176,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [relay-leaks](relay-leaks.md) | Leaks through replays, metrics, a reader's speed and resending were closed. A lookup's 51 copies became one. | |
 | [relayed-cost](relayed-cost.md) | HTTP/1.1 from the relay, CIRCL's X25519 and one write took a front from about 300 µs a lookup to 210. The target was 200 for everything. | Partly: the servers of the front and the relay, by [one-server](one-server.md). |
 | [removed-metadata](removed-metadata.md) | A stock reader's lookup keeps chain order although `/metadata` answers for a removed context. One stale case was fixed. | Partly, by [tombstones](tombstones.md) |
-| [tombstones](tombstones.md) | A removal leaves its metadata in the log for 70 s, so restarts and moves cannot lose it. Tombstones filled full disks, so nodes that are short of room still use their memory. | |
+| [tombstones](tombstones.md) | A removal leaves its metadata in the log for 70 s, so restarts and moves cannot lose it. Tombstones filled full disks, and a bound on them made removals wait, so nodes still use their memory while a group is nearly full. | |
 | [repeated-posts](repeated-posts.md) | A relayed reader's retries showed the index which lookups were its own. The relay now makes them, and drops the reader's copies. | |
 
 ## Operations

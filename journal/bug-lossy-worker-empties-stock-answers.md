@@ -14,3 +14,5 @@ Found by a model that did not write the code (`tools/lossy-worker-empties-stock-
 **Not built.** Declining whenever another worker reports a stall. A slow catalog stalls all of them, and a reader behind a balancer would take the 503 for an absent provider.
 
 **Tests.** `TestAURLWhoseListOfProvidersStopsHalfWayIsReported`, `TestAURLThatAnswersOnlySmallRequestsStopsReadersWhoeverSaysSo`, `TestAWorkerWhoseStepsAreLostIsStillTriedAndDescribesNoProvider`.
+
+**Beside old workers.** One of release ab2859b0 fetches the whole list for each try. With 3,800 providers, two new workers took it from 0.03 to 0.3 of a core, and the leader from 0.08 to 0.4. So running workers are tried with `/health` until the rise. After it the leader took 0.06, and no lookup was refused. Four elections refused none either, and a catalog that was paused for 3 s refused them for 0.3 s longer than in that release.

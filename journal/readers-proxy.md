@@ -16,3 +16,5 @@ Package `platform/proxy` chooses the proxy for the client, the gateway's fallbac
 Delegated Routing says that a router should resolve `/dnsaddr` before it filters. The gateway does not. An operator can list a provider with a name of its own for each hash, and its name server would then learn which hash was wanted, even by a reader that dials only providers it trusts. SOCKS cannot carry a query for a TXT record either. So such an address passes every filter that does not negate it, and no provider is lost.
 
 **Tests.** `TestNoConnectionGoesRoundTheReadersProxy`, `TestAProxyThatCannotBeUsedIsAnError`, `TestAStreamGoesThroughEveryKindOfProxy`, and the script.
+
+A model that did not write the code ran `find`, `find --relay`, `relay` and a gateway with streams, records and a fallback under strace, with each of three variables and four schemes. They connected only to the proxy, and sent no query to a name server.

@@ -26,3 +26,5 @@ With that, the servers all worked, and `hushdex status` still exited with 1. A c
 ## What is left
 
 `hushdex find` does not wait so, since behind a proxy it must look up no name. With a silent server it needs a `--timeout` of over 5 s. Connections of libp2p use its own resolver, with longer limits.
+
+**Checked on a real worker.** Its publisher's name moved behind a name server that took 0.6 s, while the old address gave 404: the advertisement took 1.5 s. The name then moved to loopback, and the worker made no request there, with a fresh answer or a remembered one.

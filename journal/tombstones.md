@@ -27,15 +27,34 @@ Only the last was built. [An earlier entry](removed-metadata.md) turned it down 
 
 **Cost.** In format `ipni`, a removal takes a generation number, a row and a later step, and a new context takes one more read of the table while any tombstone exists. A swap pins no files any more. Format `compact` pays nothing. The effect on the rate of ingestion was not measured.
 
-**What failed: full disks.** We had reasoned that a removal frees more than its tombstone takes. It does, but later. On three full disks of 96 MiB, 22,000 removals were still not acknowledged after 200 s, where the last release took 85 s for 20,000: the tombstones had filled the disks, and the step that drops them could not be logged. So while any node has no spare room (under four reserves and an eighth of its store are free), the leader logs that removals of contexts leave none. They then took 162 and 87 s, against 85 and 86 s for the last release, and 42,000 small ones took 15 s against 17 s. All runs were on shared cores.
+**What failed: full disks.** We had reasoned that a removal frees more than its tombstone takes. It does, but later. On three full disks of 96 MiB, 22,000 removals were still not acknowledged after 200 s, where the last release took 85 s for 20,000: the tombstones had filled the disks, and the step that drops them could not be logged. So while a group needs a node that has under four reserves free, the leader logs that removals of contexts leave none. They then took 162 and 87 s, against 85 and 86 s for the last release, and 42,000 small ones took 15 s against 17 s. All runs were on shared cores.
 
 | For a disk that is short of room | Verdict |
 |---|---|
-| Removals wait until earlier tombstones expire | A reserve takes a few hundred in two minutes. Removals must not wait. |
+| Removals wait until earlier tombstones expire | Built, and no bound works: see below. |
 | Refuse `/encrypted/` | A disk can stay that full for weeks. |
-| Leave a tombstone only if the provider has lately added something | That is all that the reader needs, and additions stop on a full disk. But the provider that has just filled it is the one that removes. |
+| Leave a tombstone only if the provider has lately added something | The provider that has just filled the disk is the one that removes. And content can move between providers, so any provider's addition would have to count. Additions and removals would then take turns of 70 s. |
 | Fall back to the nodes' memory | Chosen. It is no worse than before. |
 
+The bound was tried as a throwaway patch: admission held a step of removals while the tombstones of the last 75 s came to more than it. The script needs 20,000 to 22,000 removals, or about 45 MB of tombstones, within 200 s. One run each, on shared cores:
+
+| Bound | Tombstones let in | Outcome |
+|---|---|---|
+| 1.5 MiB, an eighth of the reserve | 4.9 MB | Too slow: about half an hour for all |
+| 6 MiB | 19 MB | Too slow: about 8 minutes |
+| 16 MiB, the least that could be in time | 1.6 MB | That run began with two disks wholly full, and their logs never recovered. |
+| None | | The logs never recovered. |
+
 **So the old way is not deleted,** which had been the aim. A cluster under rules 6 needs it too. Nodes always keep removed records in memory, and ask each other only while the leader says that some recent removal has no tombstone. In that state the three bugs remain. A store that kept a dead generation's record in place would need no room and no fallback, but it is a change of the store's format.
+
+**What a model that did not write the code found.**
+
+- The gap was wide: one node with under an eighth of its store free stopped tombstones everywhere. Now a group must need a node with under 1 GiB for its majority.
+- In that state a retired number's record hid a later removal, so `/metadata` gave metadata from before the rebuild. A rebuild also made nodes forget an earlier removal.
+- A denial left the retired number of a provider that a rebuild had emptied.
+- A reindex kept the rows, whose positions the new log might never reach.
+- Tombstones did not count toward the unpublished bytes. With 1 MiB more than four reserves free, 15,000 removals took 79, 8 and 6 s before that was mended, and 5 to 8 s in four runs after it. That is too few to show a gain, and disks of 96 MiB still fill for a moment, since a node measures once a second.
+- Left as it is: a leader that is elected within 70 s of tombstones' resuming does not know that earlier removals lack them. And elections less than 70 s apart put off every expiry.
+- Restores from the archive, with `--until` and with `--reindex` held (`tools/restore-meets-tombstones`).
 
 **Tests.** The three scripts, `TestTombstonesStopWhileANodeIsShortOfRoom`, `catalog/removals-free-a-full-group`, `TestARemovedContextKeepsItsLastMetadataUntilTheRemovalIsSettled`, `TestAContextThatARebuildDropsKeepsItsMetadataUntilThatIsSettledOrItsProviderDenied` and `TestTombstonesAnswerOnANodeThatHasCopiedThemAndRestartedWhileNoOtherRuns`.

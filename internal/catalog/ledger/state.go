@@ -292,7 +292,7 @@ type globals struct {
 	Growth     growth
 	// OldestTombstone is the first position in expirySpace, or 0.
 	OldestTombstone index.Position
-	// NoTombstones is set while a node is short of room for those of contexts.
+	// NoTombstones is set while a group is short of room for those of contexts.
 	NoTombstones bool
 	// OrderLost is set once a restore has lost the order in which chains were read.
 	OrderLost bool

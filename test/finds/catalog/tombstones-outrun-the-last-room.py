@@ -3,7 +3,6 @@
 
 Trigger: format ipni. Other files leave the nodes 1 MiB more than four reserves. A provider then removes all its contexts, which have long metadata.
 CONTROL=1: format compact, which has no tombstones.
-Cause: tombstones did not count toward the bound on unpublished steps, so they filled the disks before the leader could stop them.
 """
 
 from blocks import hashes, json_announce, varint
