@@ -61,7 +61,8 @@ Each of these was then shown by a test or a script that failed, and is fixed. Th
 | `reset --forget` again, while an accepted rebuild runs | The old acceptance also declared a waiting chain the older one. | It is asked for again. |
 | An archive that has lost its end, restored with `--accept-rollback` (`going-back-guesses-order MODE=rollback`) | Nothing waited, and removed content came back. | The restore leaves a row, and the leader's first step sets the flag. The restore cannot set it: a replay of that archive would lack the edit, and get other outcomes. |
 | A note that rules 6 ignored (`swept-chain-ignores-late-note MODE=upgrade`) | The provider stayed in answers after the upgrade. | The refresh that follows the rise hides it. |
-| Entries that were postponed at the backup, and acknowledged since (`open-ignores-postponed-entries`) | `catalog open` succeeded without them. | It waits for postponed entries, or takes `--force`. |
+| Entries that were postponed at the backup, and acknowledged since (`open-ignores-postponed-entries`) | `catalog open` succeeded without them. | It waits until each publisher has been asked for them once. Waiting until they come was tried first: an index with Boost or Curio providers could then never open without `--force`. |
+| A chain waits for its order at entries that are missing, under `skip-missing` | Its status gave each reason in turn, so `accept` failed half of the time. | It does not wait for those entries again. |
 
 A rebuild that reads a shared chain first held: it orders only the providers that it names, and the others' lists wait.
 

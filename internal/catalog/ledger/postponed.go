@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"strings"
 	"time"
 
@@ -173,17 +174,27 @@ type Postponer struct {
 	Provider peer.ID
 	// Newest is when the last were postponed, by the clock of some worker.
 	Newest time.Time
+	// Awaited means that a restored index opens only once Advance.Lacks says that the publisher has been asked for them all.
+	Awaited bool
 }
 
 func (d *Postponer) code(c *coder) {
 	text(c, &d.Provider)
 	c.time(&d.Newest)
+	c.flag(&d.Awaited)
+}
+
+// awaitsPayments reports whether a restored index has yet to ask a publisher for a provider's postponed entries. They may have come after the backup.
+func (s *state) awaitsPayments(publisher, id peer.ID) bool {
+	p := s.provider(id)
+	return p.Postponed > 0 && s.globals().Sweep.Paused && !slices.Contains(p.Refill.Asked, publisher) &&
+		s.speaksFor(publisher, id) && s.standing(publisher) != Denied && s.chain(publisher).Presence < Silent
 }
 
 func (s *state) postponers(publisher peer.ID, open bool) (all []Postponer) {
 	for _, id := range s.spokenFor(publisher) {
 		if s.takesPayments(id, open) {
-			all = append(all, Postponer{id, s.provider(id).PostponedAt})
+			all = append(all, Postponer{id, s.provider(id).PostponedAt, s.awaitsPayments(publisher, id)})
 		}
 	}
 	return all

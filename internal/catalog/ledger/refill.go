@@ -38,6 +38,8 @@ type refill struct {
 	Judged bool
 	// Lacking are the publishers that have none of what is owed, and need not.
 	Lacking []peer.ID
+	// Asked are those that have been asked for its postponed entries since the reindex.
+	Asked []peer.ID
 	// GivenUp lets the provider into answers although something is owed.
 	GivenUp bool
 	// WholeAt is when the refill last ceased to be pending.
@@ -59,6 +61,9 @@ func (r *refill) code(c *coder) {
 	list(c, &r.Lacking, text)
 	c.flag(&r.GivenUp)
 	number(c, &r.WholeAt)
+	if c.has(seventhEncoding) {
+		list(c, &r.Asked, text)
+	}
 }
 
 // emptied reports whether the provider's contexts may lack generations, so that nothing can be added to them.
@@ -253,6 +258,9 @@ func (s *state) excusable(publisher, id peer.ID) bool {
 // noteLacking notes that publisher has none of what a provider is owed. The refill is given up once that is so, and excusable, for all its publishers.
 func (x *tx) noteLacking(publisher, id peer.ID) {
 	r := &x.provider(id).Refill
+	if !r.pending() && x.awaitsPayments(publisher, id) {
+		x.editProvider(id).Refill.Asked = append(r.Asked, publisher)
+	}
 	if !r.pending() || r.emptied() || r.Behind || !x.excusable(publisher, id) {
 		return
 	}

@@ -42,8 +42,8 @@ func (s *state) providerShortfall(id peer.ID) *Shortfall {
 		}
 	case p.Refill.held():
 		f.Reason = s.shortOf(id).Reason
-	case p.Postponed > 0 && s.globals().Sweep.Paused:
-		f.Reason = fmt.Sprintf("the entries of %d of its advertisements are postponed, and may have come after the backup", p.Postponed)
+	case slices.ContainsFunc(s.served(id), func(publisher peer.ID) bool { return s.awaitsPayments(publisher, id) }):
+		f.Reason = fmt.Sprintf("the entries of %d of its advertisements are postponed, may have come after the backup, and have yet to be asked for", p.Postponed)
 	}
 	return f
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -371,16 +372,22 @@ func TestARebuildOrdersAWaitingChainOnlyForTheProvidersThatItNames(t *testing.T)
 	r.wantShown(1, 3, 6)
 }
 
-func TestTheOpeningWaitsForPostponedEntries(t *testing.T) {
+func TestTheOpeningWaitsUntilPostponedEntriesHaveBeenAskedFor(t *testing.T) {
 	r := afterBackupOf(t, func(p, _ *source) {
 		p.skipMissing(p.id)
-		p.postpone(p.adding("late", "m", 1))
+		p.add("kept", "m", 1)
+		p.postpone(p.adding("late", "m", 2))
+		p.postpone(p.adding("never", "m", 3))
 	})
+	late := r.link([]int{2})
+	r.failing[late] = fetch.ErrUnreachable
 	r.restore()
+	r.p.followFor(time.Minute)
 	wantText(t, r.shortfalls(), "are postponed")
-	r.p.serveAll()
+	delete(r.failing, late)
+	r.p.followFor(time.Minute)
 	r.wantWhole()
-	r.wantShown(1)
+	r.wantShown(1, 2)
 }
 
 func TestASuccessorThatTheOperatorHasNamedTakesOverUnasked(t *testing.T) {

@@ -29,6 +29,8 @@ type postponedPasses struct {
 	// oldBegan is when the last old pass began, and addrs were then in use.
 	oldBegan time.Time
 	addrs    []string
+	// awaited means that a restored index waits for the old pass.
+	awaited bool
 }
 
 // begin starts the passes that are due. The first covers all debts, as does the first at another address.
@@ -54,6 +56,9 @@ func (r *round) askForPostponed() error {
 	for _, d := range r.chain.Postponers {
 		p, now := cmp.Or(r.postponed[d.Provider], &postponedPasses{}), r.Runtime.Now()
 		r.postponed[d.Provider] = p
+		if d.Awaited && !p.awaited {
+			*p = postponedPasses{awaited: true}
+		}
 		inUse, _ := r.Source.Addrs()
 		p.begin(now, inUse, int64(uint16(r.Session))) // or all workers' long passes would come at once
 		r.askAgainIn(now.Sub(d.Newest).Abs() / 4)
@@ -62,9 +67,24 @@ func (r *round) askForPostponed() error {
 				return err
 			}
 		}
+		if err := r.reportAwaitedPass(d.Provider, p); err != nil {
+			return err
+		}
 		r.postponedRest = r.Runtime.Now().Add(max(postponedTurn, r.Runtime.Now().Sub(began)))
 	}
 	return nil
+}
+
+// reportAwaitedPass tells the ledger of a pass that it waits for, if that has ended and found only missing blocks. After other failures, it is made again.
+func (r *round) reportAwaitedPass(provider peer.ID, p *postponedPasses) error {
+	if !p.awaited || p.old.bookmark != "" {
+		return nil
+	}
+	if p.awaited = false; p.old.unsure {
+		r.askAgainIn(refillTurn)
+		return nil
+	}
+	return r.commit(&step{Advance: ledger.Advance{Lacks: provider}})
 }
 
 func (r *round) continuePass(provider peer.ID, p *pass, turn time.Duration) error {
@@ -76,7 +96,7 @@ func (r *round) continuePass(provider peer.ID, p *pass, turn time.Duration) erro
 		case err != nil:
 			return err
 		case !more:
-			*p = pass{}
+			*p = pass{unsure: p.unsure}
 		case r.Runtime.Now().After(until):
 			r.askAgainIn(0)
 			return nil

@@ -480,10 +480,9 @@ func TestADoubtThatWasAcceptedDoesNotHoldUpTheNextReindex(t *testing.T) {
 	p.sync()
 	wantText(t, w.shortfalls(), "is now skipped")
 	w.order(ledger.Order{Verb: ledger.Skip})
-	p.remove("b") // or its postponed entries would be a doubt of their own
-	p.sync()
 	w.Reindex()
 	p.sync()
+	p.followFor(time.Minute) // until its postponed entries have been asked for
 	w.wantWhole()
 }
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`catalog open` must not succeed without entries that were postponed at the backup, and acknowledged since.
 
-Trigger: under skip-missing, an advertisement's entries are missing at the backup. They come, and are acknowledged. During the reindex they are missing again.
+Trigger: under skip-missing, an advertisement's entries are missing at the backup. They come, and are acknowledged. During the reindex they get 503 for a while.
 CONTROL=1: they are served throughout the reindex. Promises O14, B1.
 """
 
@@ -20,11 +20,11 @@ def test() -> tuple[bool, str]:
     c.admin("catalog", "backup", c.path("backup"))
     p.missing.clear()
     c.await_state(ad, "acknowledged")
-    if not CONTROL:
-        p.missing.add(p.entries[ad])
+    answer, failing = p.answer, set() if CONTROL else {p.entries[ad]}
+    p.answer = lambda path: (503, b"") if path.rsplit("/", 1)[1] in failing else answer(path)
     c.restore(c.path("backup"), "--reindex", "--nodes-stopped", "--keep", c.orders())
     if not c.open(15):
-        p.missing.clear()
+        failing.clear()
         if not c.open(60):
             return True, "the index stays closed, although the entries are served"
     got = c.count(late, p)

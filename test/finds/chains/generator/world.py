@@ -283,7 +283,6 @@ class World:
             return bool(is_mirror) and not pub.mirror.chain.head
         causes = {
             "is now skipped": any(ad.lost and str(ad.cid) in doubt for ad in pub.made),
-            "are postponed": any(ad.postponed for ad in pub.made),
             "undoes a rebuild": "forget" in recent,
             "has forked since the backup": "fork" in recent or is_mirror and (self.forked or pub.earlier),
         }
