@@ -248,6 +248,11 @@ func (x *tx) endRefill(id peer.ID) {
 	p := x.editProvider(id)
 	p.Refill.WholeAt = x.at
 	p.touch(x.at, x.now)
+	if p.Postponed > 0 { // which are wanted again from now on
+		for _, publisher := range x.speakers(id) {
+			x.wake(publisher)
+		}
+	}
 }
 
 // excusable reports whether publisher may lack a provider's entries: under a standing order, once its chain has left a branch, or after a long silence.
