@@ -303,7 +303,7 @@ func TestAFloodFailsOnlyItself(t *testing.T) {
 }
 
 func TestAFloodOfNodesUnderACPUQuotaFailsNoOthers(t *testing.T) {
-	simulate(t, 6, 1, 2, func(c *cluster) {
+	simulate(t, 30, 1, 2, func(c *cluster) {
 		readers := []*crowd{c.gatewaysAtFronts(1, 100), c.apps(2000, 20)}
 		c.w.Run(second)
 		var stop []func()
