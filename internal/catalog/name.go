@@ -35,6 +35,9 @@ func ReadInheritance(t table.Reader) (Inheritance, error) {
 	if err := cmp.Or(err, logstate.LoadRow(t, logstate.MapKey, &shards, index.ReadMap)); err != nil {
 		return Inheritance{}, err
 	}
+	if v.Refoundings == 0 { // The orders of release 202b94c have only the first ID.
+		v.Cluster = cmp.Or(v.Cluster, v.Origin)
+	}
 	urls, _ := t.Get(fronts.KnownURLsKey)
 	h := Inheritance{nameOf(v.Cluster, shards), bytes.Clone(urls)}
 	if h.Name == 0 || shards == nil {
