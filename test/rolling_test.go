@@ -328,6 +328,10 @@ func TestTheLastReleaseIsTurnedAwayAfterTheRise(t *testing.T) {
 			}
 		}
 	}
+	time.Sleep(time.Second)
+	if at := metric(node.URL, "hushdex_node_position"); at >= metric(c.URLs(auth.Node)[0], "hushdex_node_position") {
+		t.Fatalf("%s has followed the log past the rise, to position %v", node.Name, at)
+	}
 
 	t.Log("the last release opens no folder that has seen the rise, but for a worker's, whose notes a restore needs")
 	c.roll(c.new, member, node, front, worker)

@@ -122,6 +122,8 @@ type Catalog struct {
 	// rules are the newest that this program can follow.
 	rules  control.Rules
 	listed upgrade.Listed
+	// outdatedAt has when each connection last brought a report of a program that is too old.
+	outdatedAt map[loop.Addr]time.Duration
 	// reportDue is set from a new checkpoint until the leader is told.
 	reportDue bool
 	// mismatched is whether outcomes differed at the last tick.
@@ -164,7 +166,8 @@ func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	c.trust.process = env.Rand().Uint64()
 	c.distances, c.offerLeadAt = distance.New(cfg.Self, env.Now, c.sendPing), env.Now()+steadyAfter
 	c.pauses.tickedAt = env.Now()
-	c.queries, c.listed = map[caller]time.Duration{}, upgrade.Listed{}
+	c.queries = map[caller]time.Duration{}
+	c.listed, c.outdatedAt = upgrade.Listed{}, map[loop.Addr]time.Duration{}
 	c.proxy.clients = map[loop.Addr]reportSpan{}
 	c.feeder = feed.New(env, &c.state, memberLog{c}, cfg.Log, c.metrics.fed)
 	c.readiness.set("starting")
@@ -226,7 +229,7 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 		c.drop(m, err)
 		return
 	}
-	if c.turnsAway(m, decoded) {
+	if c.shutsOut(m, decoded) {
 		return
 	}
 	if fetch, isFetch := decoded.(replication.Fetch); isFetch {
@@ -319,9 +322,7 @@ func (c *Catalog) tick() {
 	c.expireProxied()
 	c.distances.Tick(c.members())
 	c.archiveState.Tick(c.env, &c.state)
-	if c.state.Rules < c.rules.Version {
-		c.listed.Note(c.expectedProcesses(), c.env.Now())
-	}
+	c.tickVersions()
 	if c.lead != nil {
 		c.lead.tick()
 	}

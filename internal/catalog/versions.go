@@ -3,6 +3,8 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/upgrade"
@@ -12,6 +14,9 @@ import (
 )
 
 // This file connects package upgrade to reports and orders.
+
+// outdatedMemory is far longer than the gap between a running node's reports.
+const outdatedMemory = time.Minute
 
 // admitProgram notes the version that a node, front or worker reports. It returns an error if that is too old for the cluster.
 func (c *Catalog) admitProgram(p control.Process, program uint64) error {
@@ -37,6 +42,24 @@ func (c *Catalog) turnsAway(m loop.Message, decoded replication.Message) bool {
 		c.drop(m, err)
 	}
 	return err != nil
+}
+
+// shutsOut is turnsAway for a node's own connection, whose other messages it then drops too. The reply to one could lead it to fetch the log.
+func (c *Catalog) shutsOut(m loop.Message, decoded replication.Message) bool {
+	if c.turnsAway(m, decoded) {
+		c.outdatedAt[m.From] = c.env.Now()
+	}
+	_, outdated := c.outdatedAt[m.From]
+	return outdated
+}
+
+// tickVersions keeps what a member knows of other programs up to date.
+func (c *Catalog) tickVersions() {
+	now := c.env.Now()
+	maps.DeleteFunc(c.outdatedAt, func(_ loop.Addr, at time.Duration) bool { return now-at >= outdatedMemory })
+	if c.state.Rules < c.rules.Version {
+		c.listed.Note(c.expectedProcesses(), now)
+	}
 }
 
 // expectedProcesses implements upgrade.Config.Expected.
