@@ -25,7 +25,7 @@ These are suspicions that no test shows yet, and ideas for speed. Those that cou
 
 ## Thinly tested
 
-- Rolling upgrades were not run with an archive attached, during a shard move or a rebuild, or with an election between the stop and the start of the last old front.
+- A leader elected within 70 s of the rise tells nodes that every recent removal has left a tombstone, though those under rules 6 have not. A node that has just restarted then asks no other for them. It would take a lookup by go-libipni's reader that spans the removal, the restart, the rise and the election.
 - The Promela models have neither the stored panel nor a round's intent. Only the simulation checks those.
 - The simulation gives members no cache, so only unit tests and real processes cover the filter of the table's keys (`raftlog/filling.go`).
 - The simulation's followers have no Shortcuts, so only chain/ahead_test.go and real processes cover package `ahead`.

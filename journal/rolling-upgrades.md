@@ -13,7 +13,7 @@ The last two upgrades stopped the whole cluster, because a changed message meant
 
 Nothing about an upgrade can be logged before the rise. So each leader finds out anew. It waits 2 s for reports, and then for every process in the log's lists: members, the shard map, spares, fronts and workers. A process counts only while it reports, since a silent one may be going back.
 
-A front or spare that stops in good order leaves those lists. If it was the last old process, the version would rise just as its new program is first tried. So the leader remembers an old process for a minute. An election in that minute forgets it.
+A front or spare that stops in good order leaves those lists. If it was the last old process, the version would rise just as its new program is first tried. So every member remembers for a minute who was listed. At first only the leader did, and an election let the version rise.
 
 ## How a process reports
 
@@ -44,7 +44,7 @@ A flag that holds the version was rejected: with only new workers nothing is ing
 
 ## After the rise
 
-The catalog drops an old node's or front's reports. That one is then as if cut off, which is already known to be safe. The old program has no reply that says "upgrade": the nearest tells the operator to empty the folder. So status and the members' logs say it. A worker gets the reason as a refusal, which its `/ready` shows.
+The catalog drops an old node's or front's reports, and whatever else comes on their connection. That one is then as if cut off, which is already known to be safe. Dropping only the reports was not enough: the node asked for the visible position, fetched the log up to it, and answered from records of rules 7. The old program has no reply that says "upgrade": the nearest tells the operator to empty the folder. So status and the members' logs say it. A worker gets the reason as a refusal, which its `/ready` shows.
 
 Nodes and fronts also mark their folders. ab2859b0 takes an unknown mark for another role's, prints its name and exits, so the name is the message. The mark is written within 100 ms of hearing of the rise, and nothing waits for it. A new format on disk must still have a version of its own.
 
@@ -53,6 +53,13 @@ Nodes and fronts also mark their folders. ab2859b0 takes an unknown mark for ano
 ## Restores
 
 An exact restore of an old backup or archive is under rules 6, and rises like any cluster. If a process was lost with the catalog, ingestion waits for `catalog raise-version`. Rising at once was rejected, since old nodes may be serving. `--reindex` and `--until` found a new cluster, which starts at 7.
+
+## What else was tried
+
+`operator/rolling-upgrade-mid-work` and `rolling-upgrade-events` were written to break this, on real processes.
+
+- **Held:** a half-applied advertisement, a rebuild, a reset, missing entries, a pruned chain, a late permission, a reindex that was not yet open, an import and a shard move, each begun under rules 6 and ended under 7. ab2859b0 restored an archive, a backup and orders that new programs had written before the rise. Two members that went back as the version rose stopped with a clear message, and lost nothing. go-libipni's reader and readers behind either relay were served after each process's turn.
+- **Broke:** the election and the old node above. Neither gave a wrong answer. `--same-index` also refused the orders of release 202b94c, which lack the cluster's ID.
 
 ## Measured
 
