@@ -107,14 +107,14 @@ credentials. FILE is replaced only by a complete backup of the same cluster that
 // restoreFlags are those of `catalog restore`.
 type restoreFlags struct {
 	dir, archive, credentials       string
-	until, into                     string
+	until, into, expect             string
 	keep                            []string
 	reindex, rollback, nodesStopped bool
 	sameIndex                       bool
 }
 
 func (f restoreFlags) mode() admin.Mode {
-	return admin.Mode{Reindex: f.reindex, SameIndex: f.sameIndex}
+	return admin.Mode{Reindex: f.reindex, SameIndex: f.sameIndex, Expect: f.expect}
 }
 
 // describeName ends a restore that has made a new cluster.
@@ -163,6 +163,7 @@ chain is ingested again. Lookups are refused until "hushdex catalog open".`,
 	set.StringVar(&f.credentials, "credentials", "", "with --archive: the `folder` that holds the subfolder catalog made by 'hushdex credentials'")
 	set.BoolVar(&f.reindex, "reindex", false, "start with empty nodes, and ingest every chain again")
 	set.BoolVar(&f.sameIndex, "same-index", false, "with --reindex or --until: keep the index's name, so that readers accept the new cluster in place of the old; never for a drill")
+	set.StringVar(&f.expect, "expect", "", "with --same-index: the `NAME` that readers know the index by; needed if the backup and the file of --keep differ in it")
 	set.StringArrayVar(&f.keep, "keep", nil, "take the keys and the policy from this `file`: admin/orders, or a newer backup; of several, the newest counts")
 	set.BoolVar(&f.rollback, "accept-rollback", false, "restore what the backup or archive has, undoing any later change, also of keys or policy")
 	set.BoolVar(&f.nodesStopped, "nodes-stopped", false, "wait neither those 10 or 40 s nor for a longer --outlast: you confirm that no node is running, not even one that is cut off")
@@ -176,6 +177,8 @@ chain is ingested again. Lookups are refused until "hushdex catalog open".`,
 		switch {
 		case f.sameIndex && !f.reindex && !set.Changed("until"):
 			return errors.New("--same-index goes with --reindex or --until: any other restore keeps the name anyway")
+		case set.Changed("expect") && (!f.sameIndex || f.expect == ""):
+			return errors.New("--expect takes a name, and goes with --same-index")
 		case set.Changed("until") && len(args) == 0 && f.archive != "":
 			return restoreUntil(cmd, f)
 		case set.Changed("until") || set.Changed("into"):

@@ -87,8 +87,8 @@ func (b *branching) run(draft raftlog.Draft, into archive.Archive) error {
 		if err == nil {
 			b.lastRestore, err = readLastRestore(t)
 		}
-		if err == nil && b.SameIndex {
-			b.branch.Inherited, err = catalog.ReadInheritance(t)
+		if err == nil {
+			b.branch.Inherited, err = b.inheritance(t, nil)
 		}
 		return err
 	})

@@ -22,6 +22,8 @@ import (
 type Mode struct {
 	// Reindex founds a new cluster for empty nodes. With SameIndex, that or a branch keeps the index's name, so that readers accept it.
 	Reindex, SameIndex bool
+	// Expect, unless it is empty, is the name that SameIndex is to keep.
+	Expect string
 }
 
 // Restore makes a member's folder from a backup. Unless the mode is Reindex, the
@@ -76,14 +78,9 @@ func editRestored(t table.Writer, mode Mode, keep *Orders) error {
 	return keep.noteUnsaved(t)
 }
 
-// refound is catalog.Refound with a ledger that starts over. Readers know the name that the newest rows have.
-func (m Mode) refound(t table.Writer, newest table.Reader) (err error) {
-	var inherited catalog.Inheritance
-	if m.SameIndex && newest != nil {
-		inherited, err = catalog.ReadInheritance(newest)
-	} else if m.SameIndex {
-		inherited, err = catalog.ReadInheritance(t)
-	}
+// refound is catalog.Refound with a ledger that starts over.
+func (m Mode) refound(t table.Writer, newest table.Reader) error {
+	inherited, err := m.inheritance(t, newest)
 	return cmp.Or(err, catalog.Refound(t, newest), inherited.Apply(t), ledger.ForgetIngested(t))
 }
 
