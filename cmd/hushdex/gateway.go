@@ -12,6 +12,7 @@ import (
 
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/platform/cli"
+	"github.com/hushdex/hushdex/internal/platform/logqueue"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/tools/gateway"
 )
@@ -25,6 +26,9 @@ func defaultRecordsMiB(memory uint64) int {
 	// A machine reports somewhat less than its nominal size, so a seventh is rounded down.
 	return 1 << (bits.Len64(min(max(memory/7>>20, 1), maxDefaultRecordsMiB)) - 1)
 }
+
+// logStop is for a gateway or a relay whose URLs have led to two indexes. It never blocks.
+func logStop(why error) { fmt.Fprintln(logqueue.Stderr, "Every lookup fails from now on, since", why) }
 
 func init() {
 	var (
@@ -65,7 +69,7 @@ It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
 			if err != nil {
 				return fmt.Errorf("--metrics-allow: %w", err)
 			}
-			g := gateway.Gateway{Metrics: prometheus.NewRegistry(), Audience: process.Audience{Allowed: allowed}}
+			g := gateway.Gateway{Stopped: logStop, Metrics: prometheus.NewRegistry(), Audience: process.Audience{Allowed: allowed}}
 			if fallback != "" {
 				if g.Fallback, err = gateway.NewFallback(fallback); err != nil {
 					return fmt.Errorf("--fallback: %w", err)

@@ -57,6 +57,7 @@ trust the relay not to put in its own key. It needs no credential or disk.`,
 			return err
 		}
 		defer r.Close()
+		r.OnStop(logStop)
 		for _, url := range *urls {
 			if err := ohttp.CheckHop(url); err != nil && !*allowPlain {
 				return fmt.Errorf("--index %w: use https, or give --allow-plain-http", err)

@@ -44,6 +44,8 @@ type Gateway struct {
 	Contexts Finder
 	// Probe is client.Client.ProbeAsync, and serves /ready.
 	Probe func(done func(error))
+	// Stopped, unless it is nil, is told of the first client.ErrMixedIndexes, after which every lookup fails.
+	Stopped func(error)
 	// Gather, unless it is nil, is client.Client.Gather.
 	Gather func() (flush func())
 	// Fallback, unless it is nil, is asked for what nobody in the index has, and for peers and IPNS.

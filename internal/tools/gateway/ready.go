@@ -58,6 +58,8 @@ func (r *readiness) check() error {
 			// An index that is overloaded is within reach, and no other gateway would do better.
 			if ended++; failure == nil || errors.Is(failure, client.ErrOverloaded) && !errors.Is(failure, client.ErrClientBusy) {
 				return nil
+			} else if errors.Is(failure, client.ErrMixedIndexes) { // which lasts, so further tries would mark this gateway for good
+				return failure
 			}
 		case <-time.After(nextTryAfter):
 		}

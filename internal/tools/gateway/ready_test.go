@@ -5,10 +5,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/multiformats/go-multihash"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hushdex/hushdex/client"
@@ -45,6 +47,26 @@ func TestAGatewayIsReadyWhileAnyLookupIsAnswered(t *testing.T) {
 			t.Errorf("with one group frozen, got %d", got)
 		}
 	})
+}
+
+// One sealed answer can stop a client with a plain pin. More lookups from then on would show the index whose answer that was.
+func TestAGatewayThatHasStoppedSaysSoOnceAndChecksAsBefore(t *testing.T) {
+	var lookups, logged atomic.Int64
+	url := start(t, Gateway{
+		Providers: func(_ multihash.Multihash, done func([]client.Record, error)) { done(nil, client.ErrMixedIndexes) },
+		Probe:     func(done func(error)) { lookups.Add(1); done(client.ErrMixedIndexes) },
+		Stopped:   func(error) { logged.Add(1) },
+	})
+	ready, err := http.Get(url + "/ready")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if ready.Body.Close(); ready.StatusCode != http.StatusServiceUnavailable || lookups.Load() != 1 || logged.Load() != 1 {
+		t.Errorf("/ready says %d, after %d lookups and %d lines of log", ready.StatusCode, lookups.Load(), logged.Load())
+	}
+	if r := send(t, "GET", url+providersDir+content.String(), ""); r.status != 502 || logged.Load() != 1 {
+		t.Errorf("a lookup gets %d, after %d lines of log", r.status, logged.Load())
+	}
 }
 
 func TestMetricsCountOutcomesAndAreNotForPages(t *testing.T) {

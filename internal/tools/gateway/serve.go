@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -76,11 +77,12 @@ func (r response) send(to web.Response) { to.Send(headOf(r.status, r.contentType
 // Serve answers requests on listener until ctx ends.
 func (g Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	registry := cmp.Or(g.Metrics, prometheus.NewRegistry())
-	s := &server{Gateway: g, metrics: newMetrics(registry), operators: map[string]web.Handler{
+	s := &server{Gateway: g, metrics: newMetrics(registry)}
+	s.operators = map[string]web.Handler{
 		// These lack commonFields, which would let any page read them.
-		"/ready":   web.Standard(&readiness{probe: g.Probe}, 2*web.RequestCost),
+		"/ready":   web.Standard(&readiness{probe: s.probe}, 2*web.RequestCost),
 		"/metrics": web.Standard(g.Audience.Guard(process.MetricsHandler(registry)), process.MetricsCost),
-	}}
+	}
 	return web.Serve(ctx, listener, web.Config{Handler: s.handle, MaxBody: maxBody, Fields: commonFields, Metrics: registry}, stopTimeout)
 }
 
@@ -89,6 +91,20 @@ type server struct {
 	large     largeAnswers
 	metrics   metrics
 	operators map[string]web.Handler
+	stopping  sync.Once
+}
+
+func (s *server) probe(done func(error)) {
+	s.Probe(func(err error) {
+		s.noteFailure(err)
+		done(err)
+	})
+}
+
+func (s *server) noteFailure(err error) {
+	if s.Stopped != nil && errors.Is(err, client.ErrMixedIndexes) {
+		s.stopping.Do(func() { s.Stopped(err) })
+	}
 }
 
 // An exchange is a request from its arrival until its lookup ends. It has no goroutine.
@@ -173,6 +189,7 @@ func (x *exchange) answer(records []client.Record, err error) {
 	m.lookups.WithLabelValues(outcomeOf(records, err)).Inc()
 	switch {
 	case err != nil:
+		x.server.noteFailure(err)
 		failure(err).send(x.to)
 	case x.conn.Closed():
 		x.to.Send(headOf(http.StatusServiceUnavailable, ""), nil, true)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +24,13 @@ type oneIndex struct {
 	settling singleflight.Group
 	// askedAt is when the URLs were last asked in vain, in Unix nanoseconds.
 	askedAt atomic.Int64
+	// stopped, unless it is nil, is told once of lookup.ErrMixedIndexes.
+	stopped  func(error)
+	stopping sync.Once
 }
+
+// OnStop has f called when the relay first refuses a request because its URLs have led to two indexes. It must come before any request.
+func (r *Relay) OnStop(f func(error)) { r.index.stopped = f }
 
 // check returns an error unless it is known which index is meant.
 func (x *oneIndex) check() error {
@@ -34,7 +41,20 @@ func (x *oneIndex) check() error {
 			return nil, x.tally.Settle(context.Background(), x.ask)
 		})
 	}
+	if errors.Is(err, lookup.ErrMixedIndexes) && x.stopped != nil {
+		x.stopping.Do(func() { x.stopped(err) })
+	}
 	return err
+}
+
+// renamed returns a cluster's identity with the name that the relay keeps. The tally also admits another name for the same
+// cluster, and by varying that the index could give the readers who start at each moment a name of their own.
+func (x *oneIndex) renamed(from lookup.Identity) (lookup.Identity, error) {
+	name, err := x.tally.Name()
+	if from.Index = name; name == from.Cluster {
+		from.Index = ""
+	}
+	return from, err
 }
 
 // ask tells the tally which index a URL leads to. An empty index gives no key, and a proxy may hide the layout.

@@ -22,7 +22,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-// hosts has the cluster that each leads to, or "" while it is down.
+// hosts has the cluster that each leads to, with any name that it has taken over after a colon, or "" while it is down.
 type hosts struct {
 	sync.Map
 	hidesLayout bool
@@ -34,7 +34,8 @@ func (h *hosts) RoundTrip(r *http.Request) (*http.Response, error) {
 	if cluster == "" {
 		return nil, errors.New("connection refused")
 	}
-	w.Header().Set(lookup.ClusterHeader, cluster)
+	cluster, name, _ := strings.Cut(cluster, ":")
+	lookup.Identity{Cluster: cluster, Index: name}.AddTo(w.Header())
 	switch {
 	case r.URL.Path == lookup.LayoutPath && h.hidesLayout:
 		w.WriteHeader(http.StatusNotFound)
@@ -105,6 +106,23 @@ func TestARelaySaysByItselfWhichIndexItServes(t *testing.T) {
 			t.Errorf("it names %q", name)
 		}
 	})
+}
+
+// A reader keeps the name of its first offer. If the index could vary that, it could later stop all readers but those of one moment.
+func TestARelayOffersOneNameForLife(t *testing.T) {
+	for _, expect := range []string{"", nameA} {
+		synctest.Test(t, func(t *testing.T) {
+			h, network := new(hosts), memnet.New(t)
+			url, reader := serve(t, network, must(New([]string{"http://front"}, expect, h, nil))), network.Transport()
+			for _, state := range []string{nameA, nameA + ":" + nameB, nameB + ":" + nameA} {
+				h.Store("front", state)
+				time.Sleep(2 * pinLifetime)
+				if _, offer, err := ohttp.FetchPin(t.Context(), reader, url); err != nil || offer.From.Name() != nameA || offer.From.Cluster != state[:16] {
+					t.Errorf("expecting %q, at %s it offers %+v, %v", expect, state, offer.From, err)
+				}
+			}
+		})
+	}
 }
 
 func TestAnotherIndexDoesNotMakeAPinLookStale(t *testing.T) {

@@ -181,7 +181,9 @@ func (r *Relay) fetchPin(ctx context.Context) (pin ohttp.Pin, lifetime time.Dura
 		try, cancel := context.WithTimeout(ctx, patience)
 		var offer ohttp.Offer
 		pin, offer, err = ohttp.FetchPin(try, &r.index, g.url)
-		cancel()
+		if cancel(); err == nil {
+			offer.From, err = r.index.renamed(offer.From)
+		}
 		if err == nil {
 			r.offered.Store(&offer.From)
 			break
