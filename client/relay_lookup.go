@@ -35,14 +35,12 @@ func (l *call) viaRelay() {
 		protocol, read, kept = lookup.Protocol5, namedBucket, c.records.Recent()
 	}
 	var found relayedAnswer
-	var via *relay
-	var from lookup.Identity
 	take := func(r *relay, response ohttp.Response) (err error) {
 		if response.ContentType != lookup.ContentType {
 			return statusError("the index behind "+r.url, response.Status)
 		}
 		found, err = read(response.Body)
-		via, from = r, response.From
+		found.via, found.from = r, response.From
 		return err
 	}
 	err := c.relays.withPin(ctx, func(pin ohttp.Pin) error {
@@ -54,7 +52,7 @@ func (l *call) viaRelay() {
 		return t.run(ctx)
 	})
 	if <-c.relays.turns; err == nil {
-		err = asLookupError(via.admit(ctx, from))
+		err = asLookupError(found.via.admit(ctx, found.from))
 	}
 	if err != nil {
 		l.Fail(err)
@@ -75,6 +73,8 @@ func (l *call) viaRelay() {
 type relayedAnswer struct {
 	candidates
 	span lookup.Span
+	via  *relay
+	from lookup.Identity
 }
 
 // openRelayed comes after the last try, so a copy that cannot complete the answer changes nothing that is sent.
@@ -118,7 +118,7 @@ func namedBucket(body []byte) (relayedAnswer, error) {
 	if err := answerError(errors.Join(err, p.Err()), a.ID, a.Status, p.Format); err != nil {
 		return relayedAnswer{}, err
 	}
-	return relayedAnswer{candidates{format: p.Format, bucket: a.Bucket}, span}, nil
+	return relayedAnswer{candidates: candidates{format: p.Format, bucket: a.Bucket}, span: span}, nil
 }
 
 // answerError returns nil for a sound answer to a request of one query.
@@ -146,8 +146,10 @@ func (rs *relays) fetchRecords(ctx context.Context, request []byte) (update []by
 	end := time.Now().Add(recordsTimeout)
 	ctx, arrived, cancel := withRecordsDeadline(ctx)
 	defer cancel()
+	var via *relay
+	var from lookup.Identity
 	take := func(r *relay, response ohttp.Response) error {
-		if update = response.Body; response.ContentType != records.ContentType {
+		if update, via, from = response.Body, r, response.From; response.ContentType != records.ContentType {
 			return statusError("the index behind "+r.url, response.Status)
 		}
 		return nil
@@ -156,5 +158,10 @@ func (rs *relays) fetchRecords(ctx context.Context, request []byte) (update []by
 		t := tries{relays: rs, key: pin.Key, request: ohttp.Request{Method: http.MethodPost, Path: records.Path, Body: request}, last: end, end: end, take: take, arrived: arrived}
 		return t.run(ctx)
 	})
+	// Another index's copy would fail the lookups through every relay. A reader without the name stops then anyway,
+	// and must not refuse updates for that: the index would see whose they are.
+	if err == nil && rs.client.tally.Expects() {
+		err = via.admit(ctx, from)
+	}
 	return update, err
 }

@@ -1,5 +1,6 @@
 import { Cached, Limiter, abortWith, abortable, throwIfAborted, untilEnough } from './async.js'
 import type { Bytes } from './codec.js'
+import { leavingOtherIndexes } from './connections.js'
 import { type Content, multihashOf } from './content.js'
 import { HushdexError, hasCode, statusError } from './errors.js'
 import { type Fetch, type Heard, type Reply, request, whileInTime } from './http.js'
@@ -102,6 +103,7 @@ export class Hushdex {
   readonly #relayPin: Cached<Pin> | undefined
   readonly #tally: Tally
   readonly #settling = new Cached(async () => ({ value: await this.#askForNames().then(() => true), expires: 0 }))
+  readonly #choosing = new Cached(async () => ({ value: true, expires: await this.#chooseURL() ? Infinity : 0 }))
   /** The URLs whose answers cannot be checked, since their layouts had a name only in the body. */
   readonly #bare = new Set<string>()
 
@@ -125,14 +127,15 @@ export class Hushdex {
     }
     this.#exact = options.exact ?? false
     this.#allContexts = options.allContexts ?? false
-    this.#fetch = options.fetch ?? ((url, init) => fetch(url, init))
+    const send: Fetch = options.fetch ?? ((url, init) => fetch(url, init))
     this.#preference = new Preference(this.#urls.length, (place) => this.#timed((signal) => this.#probe(this.#urls[place] ?? '', signal)))
     const expect = expectedName(options.expect, this.#pin)
     if (relays !== undefined) {
-      const all = (this.#relays = new Relays(relays, this.#pin !== undefined, expect, this.#fetch, this.#lag, (work) => this.#timed(work)))
+      const all = (this.#relays = new Relays(relays, this.#pin !== undefined, expect, send, this.#lag, (work) => this.#timed(work)))
       this.#relayPin = new Cached(() => this.#timed((signal) => this.#retries.run(() => all.pin(), signal)))
     }
     this.#tally = this.#relays?.tally ?? new Tally(this.#urls, expect)
+    this.#fetch = relays === undefined && expect !== undefined ? leavingOtherIndexes(send, this.#tally) : send
   }
 
   /**
@@ -196,6 +199,7 @@ export class Hushdex {
   async #lookUp(query: (bits: number) => Query, signal: AbortSignal, end: number): Promise<Bucket> {
     if (this.#relays === undefined) {
       if (this.#tally.unsure) await this.#settling.get()
+      else if (this.#tally.expects && this.#urls.length > maxTries) await this.#choosing.get()
       this.#tally.index()
     }
     const askPinned = async (pin: Pin): Promise<Bucket> => this.#ask(pin, query(await this.#prefixBits(pin)), signal, end)
@@ -221,6 +225,18 @@ export class Hushdex {
     const asking = this.#tally.unheard.map((url) => this.#timed((signal) => ask(url, signal)))
     await untilEnough(asking, () => !this.#tally.unsure)
     if (this.#tally.unsure && asking.length === this.#tally.unheard.length) await Promise.all(asking) // for its error
+  }
+
+  /** Prefers the first URL that answers for the expected index, since a lookup's tries do not reach them all. Returns whether any did. */
+  async #chooseURL(): Promise<boolean> {
+    let chosen: number | undefined
+    const places = this.#urls.map((_, i) => (this.#preference.place + i) % this.#urls.length)
+    const asking = places.map(async (place) => {
+      await this.#timed((signal) => this.#probe(this.#urls[place] ?? '', signal))
+      if (chosen === undefined) this.#preference.place = chosen = place
+    })
+    await untilEnough(asking, () => chosen !== undefined)
+    return chosen !== undefined
   }
 
   /** Returns the prefix length whose buckets come closest to the wanted size. With a pin, no answer changes it. */

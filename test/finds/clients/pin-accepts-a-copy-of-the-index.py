@@ -7,27 +7,20 @@ MODE=same: the restore has --same-index, and the original stops. Running readers
 also when it has started at the original's addresses. Needs node 20."""
 
 from common import *
+from drills import archived, moment, moved, start_copy
 from readers import app, gateway
 
 SAME = os.environ.get("MODE") == "same"
+SHIFT = 0 if SAME else 30
 
 
 def test(w: World) -> tuple[bool, str]:
-    archive, early, later = "file://" + w.path("archive"), cid_of("early"), cid_of("later")
-    os.mkdir(w.path("archive")), os.mkdir(w.path("archive-2"))
-    original = w.up("original", PORT, "--nodes", "3", "--archive", archive)
+    original, early, later = archived(w, PORT), cid_of("early"), cid_of("later")
     original.publish("alice", "early", [early])
-    time.sleep(1.5)
-    then = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
-    time.sleep(1)
+    then = moment()
     original.publish("alice", "later", [later])
     status, js = json.loads(original.admin("status", "--json", check=False).stdout), w.js_client()
-
-    def again(word: str) -> str:
-        word = re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda port: str(int(port[0]) + (0 if SAME else 30)), word).replace(archive, archive + "-2")
-        return word if "credentials" in word else word.replace(original.dir, w.path("copy"))
-
-    urls = [again(url) for url in original.find]
+    urls = [moved(url, SHIFT) for url in original.find]
     relay = w.serve("relay", PORT + 80, "--index", urls[0])
     readers = {
         "gateway with the name": gateway(w, PORT + 81, "--index", urls[0], "--expect", status["name"]),
@@ -40,11 +33,7 @@ def test(w: World) -> tuple[bool, str]:
         original.process.terminate()
         original.process.wait()
 
-    folder = again(flag(original.role("catalog")[0], "--dir"))
-    flags = ["--archive", archive, "--until", then, "--into", archive + "-2", "--dir", folder, "--credentials", original.dir + "/credentials"]
-    w.run("catalog", "restore", *flags, *(["--same-index"] if SAME else []))
-    for p in original.info["processes"]:
-        w.start([again(word) for word in p["argv"]], "copy.log")
+    start_copy(w, original, then, SHIFT, *(["--same-index"] if SAME else []))
 
     def seen() -> dict[str, tuple[str, str]]:
         return {name: (ask(early), ask(later)) for name, ask in readers.items()}

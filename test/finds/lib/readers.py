@@ -69,10 +69,13 @@ class Balancer:
 
     def lead_to(self, *urls: str) -> None:
         """Ends all connections, and gives new ones to the URLs in turn. With none, it closes them."""
-        self.ports = itertools.cycle(int(url.rsplit(":", 1)[1]) for url in urls)
+        self.give_new_connections_to(*urls)
         while self.open:
             with contextlib.suppress(OSError):
                 self.open.pop().shutdown(socket.SHUT_RDWR)
+
+    def give_new_connections_to(self, *urls: str) -> None:
+        self.ports = itertools.cycle(int(url.rsplit(":", 1)[1]) for url in urls)
 
     def serve(self) -> None:
         while True:
