@@ -37,6 +37,7 @@ def test(w: World) -> tuple[bool, str]:
     wrong = [name for name, ask in (readers | named).items() if ask(removed) == "found"]
 
     def all_are_right() -> bool:
+        wrong.extend(name for name, ask in readers.items() if ask(removed) == "found" or ask(kept) == "nobody")  # these may refuse
         return all((ask(kept), ask(removed)) == ("found", "nobody") for ask in named.values())
 
     for each in balancers:

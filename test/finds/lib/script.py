@@ -3,6 +3,7 @@
 BIN is the folder of the built programs, PORT the first of 200 ports, and CONTROL=1 leaves the trigger out.
 """
 
+import concurrent.futures
 import http.client
 import json
 import os
@@ -70,14 +71,16 @@ def fetch(url: str, data: bytes | None = None, method: str | None = None, header
 def naming_if_needed(find: Callable[[list[str]], subprocess.CompletedProcess], urls: list[str]) -> subprocess.CompletedProcess:
     """Runs `hushdex find`, which takes more flags. If half of a whole cluster's URLs are down, it runs it again with the name that another gives.
 
-    Otherwise the reader's own refusal would hide what the rest of the cluster answers."""
+    Otherwise the reader's own refusal would hide what the rest of the cluster answers. A run that gave any answer stands,
+    and so does one whose URLs name two indexes."""
     result = find([])
-    for url in urls if "too few of the URLs" in result.stdout + result.stderr else []:
-        status, body = fetch(url + "/hushdex/v1/layout", timeout=1)
-        if status == 200:
-            layout = json.loads(body)
-            return find(["--expect", layout.get("index") or layout["cluster"]])
-    return result
+    if not urls or "too few of the URLs" not in result.stdout + result.stderr or '"records"' in result.stdout:
+        return result
+    with concurrent.futures.ThreadPoolExecutor(len(urls)) as pool:
+        layouts = [json.loads(body) for status, body in pool.map(lambda url: fetch(url + "/hushdex/v1/layout", timeout=1), urls) if status == 200]
+    names = {layout.get("index") or layout["cluster"] for layout in layouts}
+    say("too few of the URLs gave a layout, and they named", *names)
+    return find(["--expect", *names]) if len(names) == 1 else result
 
 
 def in_private_namespaces() -> bool:
