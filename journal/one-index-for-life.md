@@ -32,9 +32,27 @@ These were found on paper, but for the last.
 
 ## Costs
 
-- A sealed response has 33 bytes more, or 64 with an inherited name, inside padding of at least 2 KiB. A direct answer's check is one comparison of strings, as before, and each lookup has two atomic loads in place of one. Neither was timed.
+- A sealed response has 33 bytes more, or 64 with an inherited name, inside padding of at least 2 KiB. A direct answer's check is one comparison of strings, as before, and each lookup has two atomic loads in place of one.
 - An unnamed reader asks each of its URLs for the layout once, and cannot start with half of them down.
 - Forgetting `--same-index` stops running readers and relays. That gives errors, and no wrong answer.
+
+## What a second tester found
+
+| Find | Mend |
+|---|---|
+| `--same-index` took the name in `--keep`. After a first try without the flag and one takedown, that was a name which no reader had, and the command said that readers would accept it (`operator/same-index-takes-wrong-name`). | Two names are refused, until `--expect` says which. |
+| Updates of a relayed copy of the records were not checked. A drill's relay kept the copy on the drill, and 0 of 200 lookups were answered, through either relay (`clients/drill-takes-over-the-copy`). | A reader with the name checks them. One with a plain pin must not: its stop would show in its updates. |
+| A named TypeScript client tried only four of eight URLs, and 23 of 40 first lookups failed. It also kept a connection to another index for as long as it was busy (`clients/wrong-url-fails-named-readers`). | It probes all once if it has over four, and sends `Connection: close` after a wrong answer. |
+| A relay passed on any name that came with its own cluster. So the index could give the readers of each 3 s another name, and later stop all the others (`TestARelayOffersOneNameForLife`). | It offers the name that it keeps. |
+| A gateway that one sealed answer had stopped made 8 lookups for each `/ready` in place of 1, for good. Neither it nor a relay logged its stop. | One lookup, and one line. |
+
+These held: every mix of released and new clients, relays and servers but the one that the manual names; nine gateways with copies of the records across `--until --same-index`, with contexts' numbers used again; and the name in 18,866 layouts while a copy's nodes caught up. Of 14 planted bugs the Go tests caught 13, and `operator/copy-of-a-copy-has-wrong-name` is for the last.
+
+Still so: with a named pin, half of the lookups fail while one of two relays leads to a drill. A named relay behind a balancer with two indexes can spend its four tries on the wrong one: 1 lookup of 120 failed.
+
+A reader that reaches both the original and a `--same-index` copy gives the answers of each: through two relays, about half of 80 were the copy's. Refusing a cluster that a reader has left was considered. It picks the wrong one if the copy is seen first, and lets one false answer or one stale front fail a named reader or relay for good. So the operator's word stands.
+
+A direct lookup costs the client what it did in ab2859b0: 3.07 allocations, and 5.1 to 5.5 µs against 5.1 to 5.6, in four alternating runs on a busy machine. A relayed one has 208 allocations in place of 206, and takes 220 to 290 µs in both.
 
 ## What no reader can tell
 
