@@ -21,7 +21,7 @@ The plan was to reuse a refill's debts as they are. On paper that failed in thes
 | A reindex | A refill's debts hide their provider, so one pruned deal would have hidden it for good. | Postponed entries have rows of their own, which hide nothing and outlast a reindex. |
 | A context with no entries yet, and then a reindex | It would have been numbered when paid, and so counted as the newest. | It holds its place in the numbering. |
 | A rebuild | The draft postpones, the live chain is paid and acknowledges, and the swap takes the content away. | No debt is paid during a rebuild. The draft may postpone only what the live provider still lacks. |
-| A revoked publisher | A thief could have left debts, and added content after the revocation. | Each payment checks the publisher's and the signer's rights again. |
+| A revoked publisher | A thief could have left debts, and added content after the revocation. | Each payment checks the signer's rights again. |
 | Quotas | A refill is exempt. With the check added, one debt over the limit would have failed every step that it shared. | Each payment is a step of its own, and a refusal only ends that debt's turn. |
 | Half-served entries | A reindex must bring back the pieces that lookups showed, and no more. | Those pieces are recorded as for any unfinished advertisement. The debt goes on from there, or starts again after a reindex. |
 | Removal and re-adding | A late payment could have filled the new context with the old content. | A debt names the context's life. |
@@ -61,4 +61,31 @@ acknowledgement of a new advertisement took 0.03 s, from 0.02, and the slowest o
 - A misrouted server now has its backlog shown as `skipped` for a while. So has a refill that may be given up, which used to wait.
 - A restore from a backup does not know that a debt was paid after the backup. It asks again, and `catalog open` does not wait for that.
 - A debt that is over a minute old waits for the end of any pass over all, which takes hours for millions.
-- An old debt whose server needs over 10 s for every answer is paid only if it is asked for twice within 9 minutes, as by two runs of `provider reset`.
+
+## A second look
+
+A model that had not written the rule then attacked it. All of these were new with the rule.
+
+| What broke | Cure | Other options |
+|---|---|---|
+| A mirror lacked entries and was revoked. They were never indexed, although the provider served them (`chains/revoked-mirror-strands-entries`). | Only the signer's rights count. | Asking whether the paying chain has come through the advertisement: a walk ends at any that another chain has applied, so nothing records that. A revoked host's debts can now be paid, but only with what the provider had signed, and the host could have served. |
+| The order for many pruned chains applied a replayed old head, and removed content returned (`chains/bulk-skip-applies-replayed-head`). | It leaves alone a chain whose head may be old or of another chain. The automatic skip had these two tests, and they had gone with it. | |
+| Ignoring long digests shifted the place in a chunk at which ab2859b0 had stopped. 20 good hashes were lost (`chains/upgrade-shifts-place-in-chunk`). | Another hash of the piece is repeated in their place. | Starting unfinished advertisements again at the rise counts them twice toward the quota. |
+| `PassedOver` fell to 0 before lookups showed a payment, and a rebuild could acknowledge one early. | The provider's row has the position. | |
+| A server that needed 12 s for a block was never waited for (`chains/slow-server-never-pays`). | A pass stays at a debt whose answer may come, for up to 15 minutes. | |
+| At 0.3 s a request, a turn began four requests and used one: 83 of 1,000 debts were paid in a minute, with 380 requests. | A turn finishes what it has asked for, and keeps its window. All 1,000 were paid in under 44 s, with 1,033. | |
+| Repeats of one link each counted toward the quota, and a refusal had no reason in the status. | Both are mended. | |
+
+These held on real processes, in both formats and after an upgrade (`chains/postponed-cases`): a removal and a new addition, a takedown, a denial, a fork, small and large contexts, a reset, a rebuild, a deletion for silence and lost workers.
+No wrong body ends an advertisement: empty, cut short, HTML or 20 MiB. Of 23 planted bugs, the Go tests missed 10. They now catch all but one, which only delays the pass at a new address.
+
+With 100,000 debts, in one run on four cores of a busy machine:
+
+| The publisher | Requests a second | Cores of the catalog, and of the workers | A new advertisement's acknowledgement: median, slowest |
+|---|---|---|---|
+| Has no debts yet | 2 | 0.04, 0.01 | 0.06 s, 0.07 s |
+| Answers 404 at once, during a pass | 2,250 | 0.21, 0.20 | 0.23 s, 0.51 s |
+| Needs 0.25 s for every answer | 43 | 0.07, 0.02 | 1.4 s, 1.5 s |
+| Never answers for those entries | 4 | 0.06, 0.01 | 0.09 s, 21 s |
+
+The last row is still poor: a round waits for its requests, and an announce does not end it.

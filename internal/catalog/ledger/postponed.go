@@ -88,8 +88,10 @@ func (a *Advance) payPostponed(x *tx, op *Op) *Refusal {
 	}
 	before, admitted := p.usage, *op
 	admitted.Action = Apply
-	if refusal := cmp.Or(x.addEntries(p, c, &admitted, op.Resume == nil), p.check(before, x.quota(id), x.rules())); refusal != nil {
-		return refusal
+	if !x.hasIngested(&op.Ad) { // or a repeat would count toward the quotas again
+		if refusal := cmp.Or(x.addEntries(p, c, &admitted, op.Resume == nil), p.check(before, x.quota(id), x.rules())); refusal != nil {
+			return refusal
+		}
 	}
 	if op.Resume != nil {
 		d.Generation, d.Resume, d.Back = c.Generation, op.Resume, back+op.Hashes

@@ -51,6 +51,7 @@ func TestABlockIsSkippedOnlyAfterAnUnbrokenAbsence(t *testing.T) {
 				p.failFor(block, fetch.ErrUnreachable, 3*time.Second)
 				p.failFor(block, fetch.ErrMissing, 1500*time.Millisecond)
 			}
+			p.wantShown(map[bool][]int{true: {0, 2}, false: {0}}[kind == "listed advertisement"]...)
 			p.sync()
 			p.wantShown(0, 1, 2)
 		})
@@ -116,6 +117,7 @@ func TestAnOutageOfTheWholeServerBreaksAnAbsence(t *testing.T) {
 		for _, p.down = range []bool{false, true, false} {
 			p.failFor(block, fetch.ErrMissing, 1500*time.Millisecond)
 		}
+		p.wantShown(0)
 		p.sync()
 		p.wantShown(0, 1, 2)
 	}

@@ -66,7 +66,6 @@ func TestAllowingAProviderLeavesSkipsAsTheyWere(t *testing.T) {
 	w := newWorld(t)
 	shared, a, b := w.sharedChain()
 	shared.fill(a, 1)
-	w.skipMissing(shared.id)
 	shared.publishFor(a, shared.adding("lost", "m", 4))
 	lost := shared.head
 	w.failing[lost], w.failing[w.link([]int{1})] = fetch.ErrMissing, fetch.ErrMissing
@@ -74,9 +73,13 @@ func TestAllowingAProviderLeavesSkipsAsTheyWere(t *testing.T) {
 	skipped := shared.head
 	w.setStanding(b, ledger.Denied)
 	shared.publishFor(b, shared.adding("late", "m", 2))
-	shared.syncPruned()
+	for range 2 {
+		_ = shared.try()
+		shared.skipStuck()
+	}
+	shared.sync()
 
-	w.order(ledger.Order{Verb: ledger.SetOnMissing, Peer: shared.id, OnMissing: ledger.MissingWaits})
+	delete(w.failing, w.link([]int{1}))
 	w.setStanding(b, ledger.Allowed)
 	shared.sync()
 	w.wantState(ledger.Skipped, lost, skipped)

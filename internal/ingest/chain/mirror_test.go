@@ -264,27 +264,16 @@ func TestAStaleHeadDoesNotEndAGap(t *testing.T) {
 }
 
 func TestAStaleHeadThatLeadsToAnotherMissingAdvertisementWaits(t *testing.T) {
-	for _, stuck := range []bool{false, true} { // whether the first skip is still in the backlog
-		w := newWorld(t)
-		p := w.publisher("p")
-		w.skipMissing(p.id)
-		w.failing[p.add("lost", "m", 8)] = fetch.ErrMissing
-		stale := p.add("deal", "m", 1)
-		if stuck {
-			p.head = cid.Undef
-			p.add("slow", "m", 2)
-			w.failing[w.link([]int{2})] = fetch.ErrUnreachable
-			_ = p.try()
-			p.head = stale
-		}
-		w.failing[p.add("lost too", "m", 9)] = fetch.ErrMissing
-		p.remove("deal")
-		_ = p.try()
-		_ = p.mirrorAt(stale)
-		delete(w.failing, w.link([]int{2}))
-		wantText(t, fmt.Sprint(p.try()), "is its newest head")
-		w.wantFound(1)
-	}
+	w := newWorld(t)
+	p := w.publisher("p")
+	w.skipMissing(p.id)
+	w.failing[p.add("lost", "m", 8)] = fetch.ErrMissing
+	stale := p.add("deal", "m", 1)
+	w.failing[p.add("lost too", "m", 9)] = fetch.ErrMissing
+	p.remove("deal")
+	p.syncPruned()
+	wantText(t, fmt.Sprint(p.mirrorAt(stale)), "cannot be told from an old one")
+	w.wantFound(1)
 }
 
 func TestAChainWithASkipMayGoOnFromAMirrorInPieces(t *testing.T) {

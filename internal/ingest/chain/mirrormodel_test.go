@@ -81,7 +81,6 @@ func TestMirrorsKeepChainOrderAroundMissingAdvertisements(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := drawMirrored(t)
 		var before []int
-		var skipped bool
 		m.afterEachStep(func() {
 			for _, i := range m.applied() {
 				if !slices.Contains(before, i) {
@@ -103,9 +102,9 @@ func TestMirrorsKeepChainOrderAroundMissingAdvertisements(t *testing.T) {
 			default:
 				m.failing[fault] = fetch.ErrMissing
 			}
-			if _ = s.mirrorAt(m.ads[head]); s.chain().Pruned && s.chain().Blocked == fault && !skipped { // A second could be from a stale head.
+			if _ = s.mirrorAt(m.ads[head]); s.chain().Pruned && s.chain().Blocked == fault {
 				s.skipStuck()
-				_, skipped = s.try(), true
+				_ = s.try()
 			}
 			clear(m.failing)
 			t.Log(m.applied(), s.chain().Waiting)

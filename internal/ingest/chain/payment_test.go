@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"context"
 	"io"
 	"testing"
 	"time"
@@ -169,4 +170,111 @@ func TestARepeatedAcceptSucceedsAndAcceptsNothingElse(t *testing.T) {
 	}
 	_, _ = p.round(), p.round()
 	p.wantShown(0, 1, 2)
+}
+
+func TestOneOrderForManyChainsFollowsNoForkFromAnUnconfirmedAddress(t *testing.T) {
+	p := skippingPublisher(t)
+	own := p.head
+	p.head = cid.Undef
+	p.failing[p.add("lost", "m", 1)] = fetch.ErrMissing
+	p.otherHeads = []cid.Cid{p.add("other", "m", 2)}
+	if err := p.announce(); err != nil {
+		t.Fatal(err)
+	}
+	p.head, p.down = own, true
+	p.follower.Source = &strangersHead{p}
+	_, _ = p.round(), p.round()
+	if got := p.chain(); got.Pruned || !got.Blocked.Defined() {
+		t.Fatalf("the chain is %+v", got.Progress)
+	}
+}
+
+// strangersHead is a source whose only address is one that may not replace the chain.
+type strangersHead struct{ *source }
+
+func (s strangersHead) Head(context.Context, cid.Cid) (cid.Cid, error) { return s.otherHeads[0], nil }
+
+func TestASweepDropsOnlyTheDebtsOfRemovedContexts(t *testing.T) {
+	p := skippingPublisher(t)
+	kept := p.postpone(p.adding("kept", "m", 1))
+	p.postpone(p.adding("removed", "m", 2))
+	p.remove("removed")
+	p.sync()
+	p.sweep()
+	if debts, err := p.Client(auth.Ingest).Debts(t.Context(), p.id, ledger.PostponedSince(time.Time{})); err != nil || len(debts) != 1 {
+		t.Fatalf("the debts are %+v, %v", debts, err)
+	}
+	p.serveAll()
+	p.wantState(ledger.Acknowledged, kept)
+}
+
+func TestAContextWithOnlyPostponedEntriesKeepsItsAge(t *testing.T) {
+	for how, reread := range rereadings {
+		p := skippingPublisher(t)
+		p.postpone(p.adding("older", "m", 1, 2))
+		p.add("newer", "m", 1)
+		p.sync()
+		reread(p)
+		p.followFor(time.Minute)
+		clear(p.failing)
+		p.followFor(time.Hour)
+		if got := p.Find(hash(1)); len(got) != 2 || string(got[0].Context.ID) != "older" {
+			t.Fatalf("after a %s, the generations are in the order %q", how, got)
+		}
+	}
+}
+
+func TestPostponedEntriesCountOnceTowardTheQuota(t *testing.T) {
+	p := skippingPublisher(t)
+	half := ledger.Ad{ContextID: []byte("half"), Metadata: []byte("m"), Entries: p.link([]int{1}, []int{2})}
+	p.failing[name(half.Entries, byte(1))] = fetch.ErrMissing
+	ads := []cid.Cid{p.publish(half), p.postpone(p.adding("repeated", "m", 3)), p.postpone(p.adding("repeated", "m", 3))}
+	p.serveAll()
+	if p.wantState(ledger.Acknowledged, ads...); p.provider(p.id).Hashes != 4 {
+		t.Fatalf("%d hashes are counted", p.provider(p.id).Hashes)
+	}
+	p.wantShown(0, 1, 2, 3)
+}
+
+func TestNothingIsPaidForAProviderThatIsDeniedOrEmptied(t *testing.T) {
+	p := skippingPublisher(t)
+	mirror := p.publisher("mirror")
+	p.allowPublisher(p.id, mirror.id)
+	late := mirror.adding("late", "m", 1)
+	late.Provider, late.Signer = p.id, mirror.id
+	mirror.postpone(late)
+	p.setStanding(p.id, ledger.Denied)
+	if got := mirror.chain().Postponers; len(got) > 0 {
+		t.Fatalf("a denied provider is paid: %v", got)
+	}
+	p.setStanding(p.id, ledger.Allowed)
+	p.Reindex()
+	if got := mirror.chain().Postponers; len(got) > 0 {
+		t.Fatalf("a provider whose contexts have no generations is paid: %v", got)
+	}
+}
+
+func TestNoStatusCountsEntriesThatARebuildHasYetToShow(t *testing.T) {
+	p := skippingPublisher(t)
+	p.postpone(p.adding("late", "m", 1))
+	last := p.add("last", "m", 2)
+	p.sync()
+	p.Hold(true)
+	p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+	p.serveAll()
+	p.wantShown(0, 1, 2)
+	p.wantLastAndPostponed(last, 1)
+}
+
+func TestAReindexWaitsForThePiecesThatWerePaid(t *testing.T) {
+	p := skippingPublisher(t)
+	half := ledger.Ad{ContextID: []byte("half"), Metadata: []byte("m"), Entries: p.link([]int{1}, []int{2})}
+	p.postpone(half)
+	p.failing = map[cid.Cid]error{name(half.Entries, byte(1)): fetch.ErrMissing}
+	p.followFor(time.Minute)
+	p.wantShown(0, 1)
+	p.failing[half.Entries] = fetch.ErrUnreachable
+	rereadings["reindex"](p)
+	p.followFor(time.Minute)
+	p.wantShown()
 }

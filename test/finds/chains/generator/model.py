@@ -42,8 +42,18 @@ class Provider:
     def __init__(self, id):
         self.id, self.addrs, self.extended, self.contexts, self.turned = id, [], [], {}, False
         self.applied, self.removed = [], {}  # for each advertisement whose context is gone, the removal
+        self.given = []  # with or without effect
+
+    def replayed(self):
+        """Returns the provider that the same advertisements give, now that one has another effect."""
+        again = Provider(self.id)
+        again.turned = self.turned
+        for ad in self.given:
+            again.apply(ad)
+        return again
 
     def apply(self, ad):
+        self.given.append(ad)
         if not ad.has_effect():
             return
         self.applied.append(ad)
@@ -162,6 +172,12 @@ class Model:
     def swap(self, id):
         self.rebuilt[id].turned = self.live[id].took_turns()
         self.live[id] = self.rebuilt.pop(id)
+
+    def settle_skip(self, ad, postponed):
+        """Under skip-missing, the operator's skip may have come before the postponement, or after it in a rebuild."""
+        if ad.postponed != postponed:
+            ad.postponed = postponed
+            self.live[ad.provider] = self.live[ad.provider].replayed()
 
     def is_removed(self, ad):
         return all(ad in provider.removed for provider in self.versions(ad.provider))

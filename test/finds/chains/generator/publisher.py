@@ -144,10 +144,7 @@ class Publishers:
         link = self.chain.put({"Entries": [mh(b"lost%d/%d" % (self.seed, len(self.made)))]})
         del self.blocks[str(link)]
         ad.lost, ad.addrs, ad.hashes = str(link), [], ad.hashes[-2 * served :] if served else None
-        if self.skip_missing and not served and {"move", "forget"} & set(F):  # The operator may skip it first, so neither outcome may change answers.
-            ad.context = b"lost%d" % len(self.made)
-        else:
-            ad.postponed = self.skip_missing
+        ad.postponed = self.skip_missing
         for i in range(served):
             link = self.chain.put({"Entries": ad.hashes[i::served], "Next": link})
         stats["lost"] += 1

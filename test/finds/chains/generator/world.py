@@ -55,7 +55,7 @@ class World:
         self.skip_missing = pub.skip_missing = "skip" in F and self.r.random() < 0.5
         # Under skip-missing, entries that are pruned before their removal is read would be postponed, and content that moves through them absent.
         pub.prunable = lambda ad: self.model.is_removed_by_its_publisher(ad) and (not self.skip_missing or ad in self.removed_before)
-        self.removed_before = set()
+        self.removed_before, self.skips = set(), set()
         for id in self.ids[1:]:
             self.order("allow-publisher", id, pub.chain.id)
         for id in self.mirrored:
@@ -300,7 +300,9 @@ class World:
                 self.pub.restored.add(ad.link)
             elif ad and ad.lost and ad.lost in reason and (reason in orders or not self.skip_missing or self.pub.old_addresses):
                 for id in [id for id, status in chains.items() if status.get("Reason") == reason or reason in orders and "publisher " + id in reason]:
-                    stats["skip"] += self.c.admin("provider", "skip", id, "--ad", str(ad.cid), check=False).returncode == 0
+                    if self.c.admin("provider", "skip", id, "--ad", str(ad.cid), check=False).returncode == 0:
+                        stats["skip"] += 1
+                        self.skips.add(ad)
 
     def accept_newer_chains(self, chains):
         """Each round settles before the next, so a chain that waits for its order is the newer one. A chain and its faithful mirror never wait."""
@@ -387,6 +389,11 @@ class World:
             lines.append(" ".join(map(str, ["   after event", ad.event, self.names[ad.provider], ad.cid, self.c.state(ad.cid), *marks])))
         return "\n".join(lines)
 
+    def learn_skips(self):
+        """Under skip-missing, either may come first: the operator's skip or the postponement. Only an applied advertisement's status names its provider."""
+        for ad in self.skips if self.skip_missing else ():
+            self.model.settle_skip(ad, "Provider" in need(lambda: self.c.status(ad.cid), PATIENCE, "a status"))
+
     def check_answers(self):
         hs = self.pub.pool + self.pub.unique[-200:]
         for h, records in zip(hs, self.c.find(hs)):
@@ -442,6 +449,7 @@ class World:
         finally:
             reader.done.set()
         reader.join()
+        self.learn_skips()
         self.check_answers()
         self.check_statuses()
         self.check_moments(reader)
