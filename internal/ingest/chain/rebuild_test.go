@@ -486,6 +486,34 @@ func TestTheSkipThatARebuildAdvisesGivesUpNothingLive(t *testing.T) {
 	w.wantShown(0, 2)
 }
 
+func TestASkipThatWentWithItsRebuildIsNoLongerInForce(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.add("kept", "m", 0)
+	lost := p.add("lost", "m", 1)
+	p.add("later", "m", 2)
+	p.sync()
+	skip := func() error { return admin.Skip(t.Context(), w.Client(auth.Admin), io.Discard, p.id, lost, false) }
+	w.forget(p.id)
+	p.stuckAt(1)
+	if err := skip(); err != nil {
+		t.Fatal(err)
+	}
+	w.order(ledger.Order{Verb: ledger.CancelRebuild, Peer: p.id})
+	wantText(t, fmt.Sprint(skip()), "is not waiting at")
+	w.forget(p.id)
+	wantText(t, fmt.Sprint(skip()), "is not waiting at")
+	p.stuckAt(1)
+	for range 3 { // in the rebuild, after its swap, and once more
+		if err := skip(); err != nil {
+			t.Fatal(err)
+		}
+		w.syncAll()
+	}
+	w.wantNoRebuild()
+	w.wantShown(0, 2)
+}
+
 func TestAnEarlierRebuildOfAnotherProviderIsNoTurn(t *testing.T) {
 	w := newWorld(t)
 	first, a, b := w.sharedChain()

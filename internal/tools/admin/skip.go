@@ -33,7 +33,7 @@ func Accept(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.
 		waitsAt = stuck.Unconfirmed
 	}
 	if ad.Defined() && ad != waitsAt {
-		if repeated, err := sayIfRepeated(ctx, c, out, &ledger.Order{Verb: ledger.Accept, Peer: p.ID, Ad: ad}); repeated || err != nil {
+		if repeated, err := sayIfRepeated(ctx, c, out, &p, &ledger.Order{Verb: ledger.Accept, Peer: p.ID, Ad: ad}); repeated || err != nil {
 			return err
 		}
 	}
@@ -60,7 +60,7 @@ func Skip(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.ID
 	}
 	scope, stuck := p.Stuck(ad)
 	if ad.Defined() && !stuck.Blocked.Defined() {
-		if repeated, err := sayIfRepeated(ctx, c, out, &ledger.Order{Verb: ledger.Skip, Peer: p.ID, Ad: ad}); repeated || err != nil {
+		if repeated, err := sayIfRepeated(ctx, c, out, &p, &ledger.Order{Verb: ledger.Skip, Peer: p.ID, Ad: ad}); repeated || err != nil {
 			return err
 		}
 		return fmt.Errorf("publisher %s is not waiting at advertisement %s", publisher, ad)
@@ -83,13 +83,43 @@ func Skip(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.ID
 	return err
 }
 
-// sayIfRepeated is for an order that no chain is waiting for. It reports whether the ledger has taken the same one before.
-func sayIfRepeated(ctx context.Context, c ledger.Client, out io.Writer, o *ledger.Order) (bool, error) {
-	repeated, err := c.WasOrdered(ctx, o.String())
-	if repeated && err == nil {
-		_, err = fmt.Fprintf(out, "`%s` was ordered before, and nothing waits for it\n", o)
+// sayIfRepeated is for an order that no chain is waiting for. It reports whether the same one was given before, and is still in force.
+func sayIfRepeated(ctx context.Context, c ledger.Client, out io.Writer, p *ledger.Publisher, o *ledger.Order) (bool, error) {
+	if ordered, err := c.WasOrdered(ctx, o.String()); !ordered || err != nil {
+		return false, err
 	}
-	return repeated, err
+	if holds, err := inForce(ctx, c, p, o); !holds || err != nil {
+		return false, err
+	}
+	_, err := fmt.Fprintf(out, "`%s` was ordered before, and is in force\n", o)
+	return true, err
+}
+
+// inForce reports whether the chain's state still shows a skip or an acceptance. The history cannot tell: a rebuild comes to
+// the advertisement anew, a cancelled one takes its orders with it, and a restore clears acceptances.
+func inForce(ctx context.Context, c ledger.Client, p *ledger.Publisher, o *ledger.Order) (bool, error) {
+	for _, r := range p.Rebuilds {
+		c.Scope = ledger.Scope{Rebuild: r.ID}
+		if passed, err := hasPassed(ctx, c, o); !passed || err != nil {
+			return false, err
+		}
+	}
+	switch {
+	case len(p.Rebuilds) > 0:
+		return true, nil
+	case o.Verb == ledger.Skip:
+		status, err := c.Ad(ctx, o.Ad)
+		return status.State == ledger.Skipped, err
+	case slices.Contains([]cid.Cid{p.Accepted.Ad, p.AcceptedHead, p.CatchUp.Accepted}, o.Ad):
+		return true, nil
+	}
+	return hasPassed(ctx, c, o)
+}
+
+// hasPassed reports whether the reading in c's scope is past the advertisement of an order.
+func hasPassed(ctx context.Context, c ledger.Client, o *ledger.Order) (bool, error) {
+	verdicts, err := c.Verdicts(ctx, o.Peer, true, ledger.Ads{{CID: o.Ad}})
+	return slices.ContainsFunc(verdicts, func(v ledger.Verdict) bool { return v.Own || v.InDraft }), err
 }
 
 // SkipPruned frees the chains of some publishers or providers, where they wait at an advertisement that their publisher says it lacks.
