@@ -49,7 +49,10 @@ def test() -> tuple[bool, str]:
         say("status:", *c.status()["problems"])
         other = Publisher(c, "other")
         other.add("c", hashes("c", 20))
-        wait("an announce to be taken", lambda: other.announce()[0] == 204)
+        other.announce()  # An unverified log takes only an operator's change.
+        before = c.status()["published"]
+        c.admin("provider", "deny", Publisher(c, "spammer").key.id, must=False)
+        wait("one more publication", lambda: c.status()["published"] > before)
         until(shows, 50, 1)
     until(lambda: not c.status().get("problems"), 10, 1)
     old, new = (c.count(content, p, flags=["--timeout", "1s"]) for content in (removed, added))
