@@ -85,7 +85,9 @@ func testApps(t *testing.T, browsers bool) {
 			if err != nil { // as with HTTP/2
 				panic(http.ErrAbortHandler)
 			}
-			conn.(*net.TCPConn).SetLinger(0)
+			if err := conn.(*net.TCPConn).SetLinger(0); err != nil {
+				t.Error(err)
+			}
 			conn.Close()
 		}, failed},
 		{"an answer in many frames of HTTP/2", frame(lookup.Answer{Entries: slices.Repeat(garbage(index.Key{1}).Entries, 5000)}), timely},
