@@ -224,6 +224,9 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [lab-at-full-size](lab-at-full-size.md) | The lab's own collector stalled runs for 100 to 250 ms, and its cold cache was 68% warm. | Partly: the collector, by [lab-collections](lab-collections.md); the cold cache, by [cold-benchmarks](cold-benchmarks.md). |
 | [lab-collections](lab-collections.md) | The lab keeps its world where the collector does not look. A stand-in reader's worst second went from 55 ms or more to under 5. | |
 | [steady-measurements](steady-measurements.md) | A search reports CPU at fixed rates, and names the cause of each slow second from outside the servers. | |
+| [void-steps](void-steps.md) | A step that the generator or the host spoiled is void, and a failure must repeat to end a search. With a stall in a tenth of the steps, 5 modelled searches of 2,000 lose a fifth, where 204 did. | |
+| [generator-cost](generator-cost.md) | The generator takes 25 µs for a lookup of the mix, and held 500,000 a second on 14 cores, with no room to spare. | |
+| [real-records](real-records.md) | With records of real sizes an app's lookup takes 14.7 kB, where the usual workload shows 7.5. | |
 | [uploads-in-the-lab](uploads-in-the-lab.md) | An upload follows from its place in its chain, so the lab makes 20 million in under 1 GiB. | |
 | [failure-benchmarks](failure-benchmarks.md) | Proxies set zones apart, and lookups time the changes beside a weak group. | |
 | [cold-benchmarks](cold-benchmarks.md) | Old and new builds get the same cache, a seventh of their data. 1f2b03a held 2,970 cold lookups a second per core in a quick run, at 1.28 reads each. | |
@@ -234,7 +237,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [final-figures](final-figures.md) | The runs of c754e27, behind the figures of 1f2b03a: 91,719 a second per core from gateways, and 8,906 from apps. | By [second-figures](second-figures.md), which measures the rebuilt read path on a smaller index. |
 | [second-figures](second-figures.md) | Every run behind the figures of 9a84e7c, in turn with 1f2b03a: 7,054 cold lookups a second per core against 2,245. Apps fell from 8,522 to 7,143. | Mostly, by [third-figures](third-figures.md). |
 | [third-figures](third-figures.md) | Every run behind the figures of def3fb5: 8,664 cold lookups a second per core against 1f2b03a's 2,093, and 14,816 with nice 10. Its events ran at a quarter of the size. | Partly, by [fourth-figures](fourth-figures.md). |
-| [fourth-figures](fourth-figures.md) | The runs since f9691e9. Most at the standard size were lost to a crowded machine. | |
+| [fourth-figures](fourth-figures.md) | The runs since f9691e9. Most at the standard size were lost to a crowded machine. | Its 1,100 for relayed lookups was the generator's limit: see [void-steps](void-steps.md). |
 | [cost-of-fixes](cost-of-fixes.md) | In turn with 202b94c, cached lookups are as fast. Cold ones and ingestion may cost a tenth more, within the noise. | |
 | [first-scale-runs](first-scale-runs.md) | 92966d8 served 250,000 lookups a second from 2 billion hashes on 72 machines, at a p99 of 25 to 30 ms. 249 held 44% of what 12 did, for each node. | By [real-readers-at-scale](real-readers-at-scale.md), which has harder readers. |
 | [real-readers-at-scale](real-readers-at-scale.md) | With gateways, apps and fronts on 72 machines, 250,000 lookups a second missed 40 ms: p99 was 45 to 86. Packets were what was scarce. | The read path that it measures was replaced, see [one-hop](one-hop.md). |
