@@ -43,6 +43,7 @@ These were found on paper, but for the last.
 | `--same-index` took the name in `--keep`. After a first try without the flag and one takedown, that was a name which no reader had, and the command said that readers would accept it (`operator/same-index-takes-wrong-name`). | Two names are refused, until `--expect` says which. |
 | Updates of a relayed copy of the records were not checked. A drill's relay kept the copy on the drill, and 0 of 200 lookups were answered, through either relay (`clients/drill-takes-over-the-copy`). | A reader with the name checks them. One with a plain pin must not: its stop would show in its updates. |
 | A named TypeScript client tried only four of eight URLs, and 23 of 40 first lookups failed. It also kept a connection to another index for as long as it was busy (`clients/wrong-url-fails-named-readers`). | It probes all once if it has over four, and sends `Connection: close` after a wrong answer. |
+| A named relay took another index's URL for sound, since its `/ready` was. With three such URLs of four, 1 lookup of 40 spent all its tries on them (`TestANamedRelayCountsAnotherIndexsURLAsDown`). | Such a URL is down until it gives the right name. |
 | A relay passed on any name that came with its own cluster. So the index could give the readers of each 3 s another name, and later stop all the others (`TestARelayOffersOneNameForLife`). | It offers the name that it keeps. |
 | A gateway that one sealed answer had stopped made 8 lookups for each `/ready` in place of 1, for good. Neither it nor a relay logged its stop. | One lookup, and one line. |
 

@@ -92,7 +92,7 @@ type streamTry struct {
 
 func (t *streamTry) Take(response ohttp.StreamResponse, body io.Reader) stream.Flusher {
 	switch status := response.Status; {
-	case t.relay.index.tally.Admit(t.gateway.base, lookup.IdentityIn(t.stream.Header())) != nil:
+	case t.relay.index.admit(t.gateway.base, lookup.IdentityIn(t.stream.Header())) != nil:
 		t.stream.Abort()
 		t.Ended()
 	case status == http.StatusOK, status == http.StatusServiceUnavailable && response.Size > 0:

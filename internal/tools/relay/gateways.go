@@ -55,7 +55,7 @@ func (r *Relay) gatewayOrder(avoid *gateway) (order []*gateway, sound int) {
 	order = slices.Clone(r.gateways)
 	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 	for i, g := range order {
-		if g.sound(r.transport) && g != avoid {
+		if g.sound(&r.index) && g != avoid {
 			order[sound], order[i] = g, order[sound]
 			sound++
 		}
@@ -64,7 +64,7 @@ func (r *Relay) gatewayOrder(avoid *gateway) (order []*gateway, sound int) {
 }
 
 // sound reports what the probes have shown, and starts the next if it is due.
-func (g *gateway) sound(transport http.RoundTripper) bool {
+func (g *gateway) sound(index *oneIndex) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	age := time.Since(g.probedAt)
@@ -74,7 +74,7 @@ func (g *gateway) sound(transport http.RoundTripper) bool {
 	if age >= probeEvery {
 		g.probing, g.probedAt = true, time.Now()
 		go func() {
-			ready := g.probe(context.Background(), transport)
+			ready := g.probe(context.Background(), index.next) && !index.leadsElsewhere(context.Background(), g.base)
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			g.probing, g.unready = false, !ready

@@ -24,6 +24,8 @@ type oneIndex struct {
 	settling singleflight.Group
 	// askedAt is when the URLs were last asked in vain, in Unix nanoseconds.
 	askedAt atomic.Int64
+	// foreign has the URLs that have answered for another index than the expected one, until they are seen to lead to that.
+	foreign sync.Map
 	// stopped, unless it is nil, is told once of lookup.ErrMixedIndexes.
 	stopped  func(error)
 	stopping sync.Once
@@ -57,16 +59,41 @@ func (x *oneIndex) renamed(from lookup.Identity) (lookup.Identity, error) {
 	return from, err
 }
 
-// ask tells the tally which index a URL leads to. An empty index gives no key, and a proxy may hide the layout.
+// ask tells the tally which index a URL leads to.
 func (x *oneIndex) ask(url string) {
-	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
-	defer cancel()
-	for _, path := range [...]string{ohttp.GatewayPath, lookup.LayoutPath} {
-		if from, answered := x.get(ctx, url+path); answered {
-			x.tally.Note(url, from)
-			return
-		}
+	if from, answered := x.identify(context.Background(), url); answered {
+		x.tally.Note(url, from)
 	}
+}
+
+// identify asks a URL which index it leads to. An empty index gives no key, and a proxy may hide the layout.
+func (x *oneIndex) identify(ctx context.Context, url string) (from lookup.Identity, answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if from, answered = x.get(ctx, url+ohttp.GatewayPath); answered {
+		return from, true
+	}
+	return x.get(ctx, url+lookup.LayoutPath)
+}
+
+// admit returns nil if a URL's response is of the relay's index.
+func (x *oneIndex) admit(url string, from lookup.Identity) error {
+	err := x.tally.Admit(url, from)
+	if err != nil && from.Name() != "" && x.tally.Expects() {
+		x.foreign.Store(url, true)
+	}
+	return err
+}
+
+// leadsElsewhere reports whether a URL has answered for another index, and does not show now that this has been mended.
+func (x *oneIndex) leadsElsewhere(ctx context.Context, url string) bool {
+	if _, foreign := x.foreign.Load(url); !foreign {
+		return false
+	} else if from, answered := x.identify(ctx, url); !answered || x.tally.Check(url, from) != nil {
+		return true
+	}
+	x.foreign.Delete(url)
+	return false
 }
 
 // get reports whether a GET has status 200, and whose that is.
@@ -94,7 +121,7 @@ func (x *oneIndex) RoundTrip(request *http.Request) (*http.Response, error) {
 	if response.StatusCode != http.StatusOK && !ohttp.IsType(response.Header.Get("Content-Type"), ohttp.ProblemType) {
 		return response, nil
 	}
-	if err := x.tally.Admit(strings.TrimSuffix(request.URL.String(), ohttp.GatewayPath), lookup.IdentityIn(response.Header)); err != nil {
+	if err := x.admit(strings.TrimSuffix(request.URL.String(), ohttp.GatewayPath), lookup.IdentityIn(response.Header)); err != nil {
 		response.Body.Close()
 		return nil, err
 	}

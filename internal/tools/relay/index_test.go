@@ -94,6 +94,28 @@ func TestARelayKeepsOneIndexForLife(t *testing.T) {
 	}
 }
 
+// Such a URL is ready, so only its name can keep requests away from it.
+func TestANamedRelayCountsAnotherIndexsURLAsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := new(hosts)
+		r := must(New([]string{"http://first", "http://second"}, nameA, h, nil))
+		answeredAtOnce := asker(t, r)
+		for _, step := range [][2]string{{nameA, nameB}, {nameB, nameA}, {nameB, nameB}, {nameA, nameB}} {
+			h.Store("first", step[0])
+			h.Store("second", step[1])
+			answers := 0
+			for i := range 200 { // a change shows when its URL is next used
+				if time.Sleep(time.Second); answeredAtOnce() && i >= 100 {
+					answers++
+				}
+			}
+			if reaches := r.reachesIndex(); reaches != (step[0] != step[1]) || reaches && answers != 100 {
+				t.Errorf("at %v, %d of 100 were answered, and it reaches its index: %v", step, answers, reaches)
+			}
+		}
+	})
+}
+
 func TestARelaySaysByItselfWhichIndexItServes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		url, reader := start(t, http.NotFound)

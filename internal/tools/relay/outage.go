@@ -37,17 +37,17 @@ func (r *Relay) reachesIndex() bool {
 	defer cancel()
 	var reached atomic.Bool
 	var asking sync.WaitGroup
-	note := func(answered bool) {
-		if answered {
+	note := func(g *gateway, answered bool) {
+		if answered && !r.index.leadsElsewhere(ctx, g.base) {
 			reached.Store(true)
 			cancel()
 		}
 	}
 	for _, g := range r.gateways {
-		asking.Go(func() { note(g.probe(ctx, r.transport)) })
+		asking.Go(func() { note(g, g.probe(ctx, r.transport)) })
 		asking.Go(func() {
 			_, answered := r.index.get(ctx, g.url)
-			note(answered)
+			note(g, answered)
 		})
 	}
 	asking.Wait()
