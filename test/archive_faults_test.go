@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -13,7 +14,9 @@ import (
 
 	"github.com/ipfs/go-cid"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
@@ -22,15 +25,15 @@ func (c *archivedCluster) segments() []string {
 	return must(filepath.Glob(filepath.Join(c.folder, "log/*/*/[0-9][0-9][0-9]")))
 }
 
-// announceUntil has new providers announce, unacknowledged, until the log has passed a position.
-func (c *archivedCluster) announceUntil(position uint64) {
-	for i := 0; uint64(c.status().Committed) <= position; i++ {
-		for j := range 10 {
-			p := newProvider(c.t, fmt.Sprint("unacknowledged", i, j), c.p.ingest)
-			p.add("c", "m", p.hashes(1))
-			p.announce()
+// noteUntil has the operator make notes until the log has passed a position. An unverified log takes no step from a worker.
+func (c *archivedCluster) noteUntil(t *testing.T, position uint64) {
+	asRole(t, c.Cluster, auth.Admin, func(ctx context.Context, catalog *control.Client) {
+		for uint64(c.status().Committed) <= position {
+			for range 10 {
+				must(ledger.Client{Catalog: ledger.Blocking(catalog)}.Send(time.Now(), &ledger.Note{Text: "unacknowledged"})(ctx))
+			}
 		}
-	}
+	})
 }
 
 func TestRolledBackMembersLeaveTheArchiveWhole(t *testing.T) {
@@ -52,7 +55,7 @@ func TestRolledBackMembersLeaveTheArchiveWhole(t *testing.T) {
 		check(errors.Join(os.Rename(member.Dir+".snapshot", member.Dir), member.Start()))
 	}
 	before := len(c.segments())
-	c.announceUntil(archived + 40)
+	c.noteUntil(t, archived+40)
 	time.Sleep(2 * time.Second) // The archiver tries every second.
 	if now := len(c.segments()); now != before {
 		t.Errorf("%d segments have become %d", before, now)
