@@ -75,6 +75,16 @@ An exact restore of an old backup or archive is under rules 6, and rises like an
 | The same, with no limit on the lab's handshakes, twice | 6,891 | 4,748 and 5,522 | none | 1.6 and 2.6 |
 | The same, restarting ab2859b0 with itself | 6,891 | 4,279 | none | 1.4 |
 
-**So the target is missed with 10,000 apps, and not because of the versions.** A front that stops closes 5,000 to 10,000 connections at once. Their apps come back at 1,400 a second, and some handshakes time out. We first blamed the lab's limit of 16 handshakes at a time, wrongly. The likely cause is that handshakes are [spare work](spare-work.md), since the servers used under half of their cores. We did not confirm that. A front that closed its connections over several seconds would spread them.
+**So the target is missed with 10,000 apps, and not because of the versions.** A front that stops closes 5,000 to 10,000 connections at once. Each app then needs a handshake for its next lookup, which makes 1,400 a second. We first blamed the lab's limit of 16 handshakes at a time, wrongly.
+
+The main cause is that handshakes are [spare work](spare-work.md). The servers' cores are 90 to 100% busy in those seconds, so lookups wait, and handshakes get as little as a 32nd of the cores: about 200 a second on each front. These builds restarted themselves in turn, at a load of 60 to 170:
+
+| Handshakes get at least | Not answered, of about 215,000 |
+|---|---|
+| A 32nd of the cores, as now | 6,073, 6,034 and 2,501 |
+| An eighth | 7,311, 3,550 and 0 |
+| A fair turn, as no spare work | 0, 1,381 and 0 |
+
+We changed nothing, since the last row lets a flood of handshakes fail honest lookups, and `neighbours` needs a quiet machine to weigh that. A front that closed its connections over much longer than the apps' 7 s between lookups would need fewer handshakes a second.
 
 The first run lost 10,665 lookups for another reason: the lab's apps do not watch an idle connection, so each failed once. In this benchmark they now send that lookup again, as a browser does.
