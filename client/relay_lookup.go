@@ -96,6 +96,7 @@ func (l *call) openRelayed(a relayedAnswer, kept records.Recent) (_ []Record, er
 // wholeBucket returns the answer in a response of protocol 1.
 func wholeBucket(body []byte) (relayedAnswer, error) {
 	var frame bytes.Buffer
+	frame.Grow(len(body) + bytes.MinRead) // or it would double its way there
 	var p lookup.Parser
 	for frames := bytes.NewReader(body); lookup.ReadFrame(frames, &frame) == nil; {
 		p.Reset(frame.Bytes())

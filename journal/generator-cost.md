@@ -28,8 +28,9 @@ Each was run three times in turn with the one before, against ab2859b0 and witho
 | Apps open a provider's record once (0c1bbde5) | Apps at 12,000 | 60.0 (55.2 to 61.7) | 57.5 (57.2 to 59.2) | 2.5, or 0.5 in the mix, and 1.4 kB |
 | Apps use package socket's system calls (2b81801e) | The same | 57.5 | 55.3 (54.3 to 55.7) | 2.2, or 0.4 in the mix |
 | Padding is checked many bytes at a time (b4258c93) | Relayed apps at 3,000 | 240 (237 to 240) | 219 (216 to 224) | 21 |
+| A relayed frame's buffer is sized at once | Relayed gateways at 2,500 | 305 (303 to 325) | 302 (273 to 307) | 16 kB of 79 |
 
-The ranges of the first, second and fourth overlap. Most relayed runs were void, which bears on their latency more than on their CPU. **Only the last gain is in the real client,** for any answer through a relay. The others are the lab's alone.
+The ranges of the first, second, fourth and last overlap. Most relayed runs were void, which bears on their latency more than on their CPU. **Only the last two gains are in the real client,** for answers through a relay. The others are the lab's alone.
 
 **Gathering changes what servers see.** `hushdex gateway` serves its callers in rounds of a millisecond once it has 2,000 a second and enough connections, and a round's lookups share requests. The lab's gateways now do so from that rate, which is 80,000 a second of the mix. Below it nothing has changed, so `lookup-cold` gains nothing. Above it, compare only runs of one lab.
 
@@ -51,4 +52,4 @@ Through a relay it takes 250 to 300 µs. With the relay it used at most 52% of 2
 | Apps that seal before the run | 120 µs relayed | Gateways could not, and a faster X25519 would serve real readers too. |
 | One copy of the records for all gateways | 1 µs | Each must follow the index itself. |
 
-A relayed gateway without the records leaves 63 kB of garbage for each lookup. At 60,000 a second that fills the room in 11 s.
+A relayed gateway without the records left 63 kB of garbage for each lookup in the run above, before the last change. At 60,000 a second, even a quarter less fills the room in 15 s, and the collection may then void the step. Give `--duration 10s` there.

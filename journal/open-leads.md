@@ -30,7 +30,7 @@ These are suspicions that no test shows yet, and ideas for speed. Those that cou
 - The simulation gives members no cache, so only unit tests and real processes cover the filter of the table's keys (`raftlog/filling.go`).
 - The simulation's followers have no Shortcuts, so only chain/ahead_test.go and real processes cover package `ahead`.
 - The raised priority has not been tried with many nodes on one machine, or beside heavy network interrupts.
-- The generator holds 500,000 lookups a second on 14 cores [with no room to spare](generator-cost.md#the-result), and that has not been shown against one node. A relayed gateway leaves 63 kB of garbage for each lookup.
+- The generator holds 500,000 lookups a second on 14 cores [with no room to spare](generator-cost.md#the-result), and that has not been shown against one node. A relayed gateway leaves about 50 kB of garbage for each lookup.
 - In `node-cold`, a step that follows a light run [often fails at once](void-steps.md#runs).
 - `lookup-private` and `lookup-relayed` have not run at the standard size. On one core, gateways held less than apps, for no known reason.
 
