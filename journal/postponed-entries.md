@@ -88,4 +88,6 @@ With 100,000 debts, in one run on four cores of a busy machine:
 | Needs 0.25 s for every answer | 43 | 0.07, 0.02 | 1.4 s, 1.5 s |
 | Never answers for those entries | 4 | 0.06, 0.01 | 0.09 s, 21 s |
 
-The last row is still poor: a round waits for its requests, and an announce does not end it.
+A round waits for its requests, which explains the last row (`chains/silent-entries-hold-up-chain`). It now waits for a debt only as long as the address usually needs,
+and leaves the request going for a later turn. With 3,000 debts that gave 0.45 s and 1.4 s. Ending the wait at an announce would have let a busy chain keep a slow server's debts unpaid.
+A server that is slow for every answer still holds up new advertisements for 10 s in each turn.

@@ -19,7 +19,9 @@ func (a *applier) open(j *job) error {
 		return blockedAt(j.op.Ad.CID, "sealing advertisement %s: %w", j.op.Ad.CID, err)
 	}
 	d, effort := &download{sealer: sealer}, fetch.Retry
-	if j.op.Action == ledger.Refill && a.givingUp && j.op.Debt == "" {
+	if j.op.Debt != "" {
+		effort = fetch.Aside // new advertisements wait meanwhile
+	} else if j.op.Action == ledger.Refill && a.givingUp {
 		effort = fetch.Once
 	} else if j.op.Action != ledger.Refill && (a.givingUp || a.lasted(a.failedEntries.since)) {
 		// A publisher that has dropped one context's entries has often dropped thousands.

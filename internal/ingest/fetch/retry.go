@@ -18,6 +18,8 @@ const (
 	Retry Effort = iota
 	// Once asks once, and waits only as long as the address usually needs.
 	Once
+	// Aside is Retry for a caller with other work. It waits only as long as the address usually needs, and leaves the request going for the next.
+	Aside
 )
 
 const (
@@ -39,7 +41,7 @@ func (a *candidate) get(ctx context.Context, r request) (body, error) {
 	longest := min(retryRateLimits, n.timeout)
 	// A request that hangs is most often just lost, so the first gets little time.
 	wait := n.timeout
-	if proven && !a.client.detached.has(r.url) {
+	if proven && (r.effort == Aside || !a.client.detached.has(r.url)) {
 		wait = min(max(4*time.Duration(a.slowest.Load()), n.timeout/10), n.timeout)
 	}
 	var firstFailure time.Time
@@ -58,7 +60,7 @@ func (a *candidate) get(ctx context.Context, r request) (body, error) {
 			proven && (silent || errors.Is(err, errLost) || status.code >= http.StatusInternalServerError)
 		passing = passing && ctx.Err() == nil
 		// Silence is no reason to slow down: the wait for it has done that.
-		if limited || passing && !silent && r.effort == Retry {
+		if limited || passing && !silent && r.effort != Once {
 			a.pacer.backOff(given, status.retryAfter)
 		} else {
 			a.pacer.release()
@@ -76,7 +78,7 @@ func (a *candidate) get(ctx context.Context, r request) (body, error) {
 		}
 		switch {
 		// A try that has used up much time is not followed by another before the caller hears of it.
-		case r.effort == Once, silent && wait == n.timeout, time.Since(began) > n.timeout*3/2:
+		case r.effort == Once, errors.Is(err, errPending), silent && wait == n.timeout, time.Since(began) > n.timeout*3/2:
 			return body{}, err
 		case silent: // whatever has cut one idle connection has cut the others too
 			wait, r.newConn = n.timeout, true
@@ -90,8 +92,8 @@ func (a *candidate) get(ctx context.Context, r request) (body, error) {
 
 // try sends r once.
 func (a *candidate) try(ctx context.Context, r request, wait time.Duration, proven bool) (body, error) {
-	if r.mayDetach && proven && wait == a.client.network.timeout {
-		return a.tryDetached(ctx, r)
+	if r.mayDetach && proven && (wait == a.client.network.timeout || r.effort == Aside) {
+		return a.tryDetached(ctx, r, wait)
 	}
 	return a.send(ctx, r, wait, func() {})
 }
@@ -191,7 +193,7 @@ func (a *candidate) detach(r request) *detachedRequest {
 	return d
 }
 
-func (a *candidate) tryDetached(ctx context.Context, r request) (body, error) {
+func (a *candidate) tryDetached(ctx context.Context, r request, wait time.Duration) (body, error) {
 	d := a.client.detached.take(r.url, nil)
 	adopted := d != nil
 	outcome := make(chan struct{})
@@ -200,7 +202,6 @@ func (a *candidate) tryDetached(ctx context.Context, r request) (body, error) {
 		outcome = d.left
 	}
 	defer func() { close(outcome) }()
-	wait := a.client.network.timeout
 	if r.effort == Once {
 		wait /= 10
 	}
