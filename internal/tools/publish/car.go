@@ -122,7 +122,7 @@ func readPayload(payload io.Reader, wholeDAG, sized bool, yield func(multihash.M
 			dag.add(block.Cid(), block.RawData())
 		}
 		// No index takes a long digest, and nobody looks up a CID that holds its block.
-		if hash := block.Cid().Hash(); !(block.Cid().Prefix().MhType == multihash.IDENTITY && fetch.LongDigest(hash)) && !yield(hash) {
+		if hash := block.Cid().Hash(); (block.Cid().Prefix().MhType != multihash.IDENTITY || !fetch.LongDigest(hash)) && !yield(hash) {
 			return errStopped
 		}
 	}
