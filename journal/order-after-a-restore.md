@@ -60,6 +60,7 @@ Each of these was then shown by a test or a script that failed, and is fixed. Th
 | A note of a chain that was accepted | Its old removal was applied over newer content. | A note ends the acceptance. |
 | `reset --forget` again, while an accepted rebuild runs | The old acceptance also declared a waiting chain the older one. | It is asked for again. |
 | An archive that has lost its end, restored with `--accept-rollback` (`going-back-guesses-order MODE=rollback`) | Nothing waited, and removed content came back. | The restore leaves a row, and the leader's first step sets the flag. The restore cannot set it: a replay of that archive would lack the edit, and get other outcomes. |
+| A worker's step that comes before that first step (`TestWorkersWaitUntilTheLogSaysThatARestoreHasLostSteps`) | It was applied without the rule. The window was a tick, or lasted until just after the rise if the archive was of rules 6. No script hit it. | The leader holds workers' steps while its table has the row. The ledger cannot refuse them, for the same reason. |
 | A note that rules 6 ignored (`swept-chain-ignores-late-note MODE=upgrade`) | The provider stayed in answers after the upgrade. | The refresh that follows the rise hides it. |
 | Entries that were postponed at the backup, and acknowledged since (`open-ignores-postponed-entries`) | `catalog open` succeeded without them. | It waits until each publisher has been asked for them once. Waiting until they come was tried first: an index with Boost or Curio providers could then never open without `--force`. |
 | A chain waits for its order at entries that are missing, under `skip-missing` | Its status gave each reason in turn, so `accept` failed half of the time. | It does not wait for those entries again. |

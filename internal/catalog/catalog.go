@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -114,6 +115,8 @@ type Catalog struct {
 	receipts receipts.Book
 	// resuming is set from a restore without a reindex until the first resumption.
 	resuming bool
+	// lostSteps is control.Ledger.LostSteps, as of the last entry applied. Only a restore sets it.
+	lostSteps atomic.Bool
 	// resumedHead is the row of resumedHeadKey, or 0.
 	resumedHead index.Position
 	// afterApply holds what waits for the table, by rising position.

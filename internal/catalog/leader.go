@@ -88,7 +88,7 @@ func newLeader(c *Catalog) *leader {
 		ArchiveAgrees: func() bool { return l.archive.Vouches() && l.rollback.VerifiedAfter(c.archiveState.After) },
 	})
 	l.leases = lease.NewManager(log, l.nodes, &c.leaseState)
-	l.steps = admission.New(log, l.nodes, c.member, c.cfg.LogBudget, c.cfg.Ledger.Updates, l.rollback.Verified, admission.Metrics{
+	l.steps = admission.New(log, l.nodes, c.member, c.cfg.LogBudget, c.cfg.Ledger.Updates, l.takesWorkersSteps, admission.Metrics{
 		Bytes: c.metrics.stepBytes, TurnedAway: c.metrics.busy, AcknowledgeTime: c.metrics.acknowledgeTime,
 	})
 	l.agreement = agreement.NewTracker(log, c.cfg.Self)
@@ -119,6 +119,10 @@ func newLeader(c *Catalog) *leader {
 	c.env.Post(l.start)
 	return l
 }
+
+// takesWorkersSteps is false while the log may have been rolled back: it would acknowledge them, and then give way to
+// a newer disk. Nor may they come before the step which says that a restore has lost the order of chains.
+func (l *leader) takesWorkersSteps() bool { return l.rollback.Verified() && !l.lostSteps.Load() }
 
 // current reports whether this is still the member's leader.
 func (l *leader) current() bool { return l.lead == l }

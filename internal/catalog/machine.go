@@ -39,6 +39,7 @@ func (m machine) Load(t table.Reader, applied uint64) {
 	m.leaseState.Load(t)
 	m.feeder.Reset()
 	m.resuming = logstate.AwaitsResumption(t)
+	m.lostSteps.Store(m.cfg.Ledger.LostSteps(t))
 }
 
 // checkRules returns an error if the log has started rules that this program cannot follow.
@@ -87,7 +88,11 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 	if err != nil {
 		return func() { m.env.Halt(err) }
 	}
+	lossLogged := m.lostSteps.Load() && !m.cfg.Ledger.LostSteps(t)
 	return func() {
+		if lossLogged {
+			m.lostSteps.Store(false)
+		}
 		if result.receipts != nil {
 			m.receipts = *result.receipts
 		}

@@ -112,6 +112,9 @@ func (l *leader) stalled() string {
 	if !l.rollback.Verified() && l.log.Age() >= publish.StallAfter {
 		reasons = append(reasons, l.rollback.DescribeWait())
 	}
+	if l.lostSteps.Load() && l.log.Age() >= publish.StallAfter {
+		reasons = append(reasons, "workers wait until the log says that the restore may have lost changes, which takes every process on this release")
+	}
 	for _, reason := range []string{l.archive.DescribeStall(), l.rounds.DescribeStall(), l.describeUnserved(), l.describeSpentBudget(), l.steps.DescribeShortage()} {
 		if reason != "" {
 			reasons = append(reasons, reason)

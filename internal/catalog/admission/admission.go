@@ -75,7 +75,8 @@ type Queue struct {
 	// logBudget is how many bytes the log may keep for degraded groups.
 	logBudget int64
 	updates   func(command []byte) bool
-	verified  func() bool
+	// takesWorkers reports whether workers' steps may go in.
+	takesWorkers func() bool
 
 	sources map[string]*source
 	// turns are the sources with steps held back. The first goes next.
@@ -134,10 +135,10 @@ type Step struct {
 }
 
 // New returns the Queue of a new leader. What earlier leaders left unpublished counts as one step. updates is control.Ledger.Updates.
-// Workers' steps wait until the log is verified: one that was rolled back would acknowledge them, and then give way to a newer disk.
-func New(log *logstate.Leader, nodes *session.Table, members Members, logBudget int64, updates func(command []byte) bool, verified func() bool, metrics Metrics) *Queue {
+// Workers' steps wait while takesWorkers is false.
+func New(log *logstate.Leader, nodes *session.Table, members Members, logBudget int64, updates func(command []byte) bool, takesWorkers func() bool, metrics Metrics) *Queue {
 	q := &Queue{
-		log: log, nodes: nodes, members: members, logBudget: logBudget, updates: updates, verified: verified, metrics: metrics,
+		log: log, nodes: nodes, members: members, logBudget: logBudget, updates: updates, takesWorkers: takesWorkers, metrics: metrics,
 		sources: map[string]*source{}, shortages: map[loop.Addr]Shortage{},
 	}
 	if log.Head > log.Published {
@@ -274,7 +275,7 @@ func (q *Queue) Admit() {
 		if bulk {
 			room = min(room, max(2*int(q.paceNow(q.log.Now())), leastPerGroup*len(q.log.Shards.Groups)))
 		}
-		if s.held[0].role == auth.Ingest && !q.verified() ||
+		if s.held[0].role == auth.Ingest && !q.takesWorkers() ||
 			q.lacksDisk(s.held[0].role, s.held[0].hasRuns) || q.updateMustWait(s.held[0].update) || s.held[0].waitsFor(q.members.Overrun()) ||
 			s.unpublished >= min(shareOfFree*(room-q.unpublished), sharePerGroup*len(q.log.Shards.Groups)) {
 			q.turns, passed = append(q.turns, s), passed+1

@@ -43,8 +43,14 @@ func (s *state) hasSeveralPublishers(id peer.ID) bool {
 }
 
 // NoteLostSteps tells a restored table that its log had gone further. The first step of upkeep acts on
-// that, and nothing else reads it: an archive that is replayed from an earlier copy lacks a restore's edits.
+// that, and no outcome may depend on it: an archive that is replayed from an earlier copy lacks a restore's edits.
 func NoteLostSteps(t table.Writer) { t.Set(key(lostStepsSpace), nil) }
+
+// LostSteps implements control.Ledger.
+func (Ledger) LostSteps(t table.Reader) bool {
+	_, lost := t.Get(key(lostStepsSpace))
+	return lost
+}
 
 // loseOrder is for a restore. The operator's acceptances were about other advertisements than those that it has lost.
 func (x *tx) loseOrder() {

@@ -64,12 +64,12 @@ func (u *upkeep) apply(x *tx) *Refusal {
 }
 
 // Upkeep implements control.Ledger.
-func (Ledger) Upkeep(t table.Reader, settled index.Position, mayConvert bool) (command []byte, urgent bool) {
+func (l Ledger) Upkeep(t table.Reader, settled index.Position, mayConvert bool) (command []byte, urgent bool) {
 	s := newState(t)
 	if s.frozen() {
 		return rules6.Ledger{}.Upkeep(t, settled, mayConvert)
 	}
-	if _, lost := t.Get(key(lostStepsSpace)); lost {
+	if l.LostSteps(t) {
 		return encode(&stamped{Command: &upkeep{LostSteps: true}}), true
 	}
 	g := s.globals()

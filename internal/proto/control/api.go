@@ -175,6 +175,8 @@ type Ledger interface {
 	// nil. Settled has been acknowledged for long enough that the status of what came before it is no longer awaited.
 	// Urgent steps change what lookups return. The others can take their time. A conversion goes on only with mayConvert.
 	Upkeep(t table.Reader, settled index.Position, mayConvert bool) (command []byte, urgent bool)
+	// LostSteps reports whether a restore has lost steps, and upkeep has yet to put that in the log. No worker's step may come before then.
+	LostSteps(t table.Reader) bool
 	// Tombstones tells whether removals leave any.
 	Tombstones(t table.Reader) Tombstones
 	// SmallContexts tells what those may take of the nodes' disks.
