@@ -50,6 +50,8 @@ A model that did not write the code found these on real processes. Each is fixed
 
 With a node of each group dead, these did not wait: members restarted in turn or two at once, a leader's crash just after another member's restart, the leader restarted with all nodes, members cut off from the nodes for longer than `--outlast`, and a rolling upgrade from ab2859b0. Most members being down for longer than `--outlast` does, although no node has restarted.
 
+The workers' wait ended, and every announce that got a 204 was acknowledged, in a new cluster, a reindex, an archive's restore, an import, a rolling upgrade, and a power cut that cost a node (`rollback/announces-while-unverified`). An announce during the wait is refused after 5 s. A known publisher is polled anyway, but a new one must announce again.
+
 The simulation's operator gave its word for one emptied node anywhere. It now needs one in enough groups.
 
 ## What no program can tell
