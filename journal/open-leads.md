@@ -4,6 +4,7 @@ These are suspicions that no test shows yet, and ideas for speed. Those that cou
 
 ## Failures that were never traced
 
+- `catalog/updates-outrun-full-group` failed in one run of four on busy cores, and in neither of two on ab2859b0. `group add` ended, but the three full nodes still could not write their stores 40 s later, with 5 MiB free.
 - The lab's `group-minority` once failed on cold nodes beside a busy disk, and `remove` at the standard size under nice 10. Neither has repeated.
 - Once, 3 of 120 nodes did not pass a 2 s probe of `/ready`, 15 s after their zone restarted without the catalog. Two later runs did not show it.
 - Once, after an overload in a prototype of the rounds, 7% of lookups (about one node's apps) were forwarded for over 10 s. Not reproduced in four tries. A request to the own disk that is never answered would leave `awaitedSince` set for good, but reading found no path that drops one. [A depth that stayed at four](uneven-disks.md) would have looked the same.

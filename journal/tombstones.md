@@ -36,13 +36,13 @@ Only the last was built. [An earlier entry](removed-metadata.md) turned it down 
 | Leave a tombstone only if the provider has lately added something | The provider that has just filled the disk is the one that removes. And content can move between providers, so any provider's addition would have to count. Additions and removals would then take turns of 70 s. |
 | Fall back to the nodes' memory | Chosen. It is no worse than before. |
 
-The bound was tried as a throwaway patch: admission held a step of removals while the tombstones of the last 75 s came to more than it. The script needs 20,000 to 22,000 removals, or about 45 MB of tombstones, within 200 s. One run each, on shared cores:
+The bound was tried as a throwaway patch: admission held a step of removals while the tombstones of the last 75 s came to more than it. The script needs 20,000 to 22,000 removals, or about 45 MB of tombstones, within 200 s. All ran on shared cores:
 
 | Bound | Tombstones let in | Outcome |
 |---|---|---|
 | 1.5 MiB, an eighth of the reserve | 4.9 MB | Too slow: about half an hour for all |
 | 6 MiB | 19 MB | Too slow: about 8 minutes |
-| 16 MiB, the least that could be in time | 1.6 MB | That run began with two disks wholly full, and their logs never recovered. |
+| 16 MiB, the least that could be in time | | The logs filled and never recovered, in three runs of three. One had begun with two disks wholly full. |
 | None | | The logs never recovered. |
 
 **So the old way is not deleted,** which had been the aim. A cluster under rules 6 needs it too. Nodes always keep removed records in memory, and ask each other only while the leader says that some recent removal has no tombstone. In that state the three bugs remain. A store that kept a dead generation's record in place would need no room and no fallback, but it is a change of the store's format.
@@ -54,6 +54,7 @@ The bound was tried as a throwaway patch: admission held a step of removals whil
 - A denial left the retired number of a provider that a rebuild had emptied.
 - A reindex kept the rows, whose positions the new log might never reach.
 - Tombstones did not count toward the unpublished bytes. With 1 MiB more than four reserves free, 15,000 removals took 79, 8 and 6 s before that was mended, and 5 to 8 s in four runs after it. That is too few to show a gain, and disks of 96 MiB still fill for a moment, since a node measures once a second.
+- The script of full disks sometimes fails without tombstones, as it did in one run of three on ab2859b0. If additions have left a majority no room to log, no removal can be logged either, since the reserve is only for a new map. `MODE=full` shows that, and is open.
 - Left as it is: a leader that is elected within 70 s of tombstones' resuming does not know that earlier removals lack them. And elections less than 70 s apart put off every expiry.
 - Restores from the archive, with `--until` and with `--reindex` held (`tools/restore-meets-tombstones`).
 

@@ -3,6 +3,7 @@
 
 Trigger: format ipni, where each removal leaves a tombstone as large as the context's record. The contexts have long metadata, and are large.
 MODE=small: they are small. CONTROL=1: format compact, which has no tombstones.
+MODE=full: the disks fill until a majority can log nothing, which also happens by chance. No removal can then be logged either.
 """
 
 from blocks import hashes, json_announce, varint
@@ -11,6 +12,7 @@ from ipni import Chain, Server
 
 private_namespaces()
 MIB, BATCH, SMALL = 96, 2000, os.environ.get("MODE") == "small"
+FULL = "waiting for a majority" if os.environ.get("MODE") == "full" else "no space"
 SIZE = 150 if SMALL else 1000
 METADATA = varint(0x300001) + varint(SIZE) + b"x" * SIZE
 
@@ -37,7 +39,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
         count += BATCH
         if not publish(remover, 60):
             raise SetupFailed("the contexts were not acknowledged")
-    while "no space" not in str(c.problems()):
+    while FULL not in str(c.problems()):
         filler.ad(os.urandom(8), [b"\x12\x20" + os.urandom(32) for _ in range(10_000)])
         publish(filler, 3)
     say("full, with", count, "contexts; free MiB:", free())
