@@ -31,6 +31,8 @@ type manyURLs struct {
 	keys   *ohttp.Keyring
 	urls   []string
 	states atomic.Pointer[[]string]
+	// lagging is a cluster that lacks the content, whatever its name.
+	lagging string
 	// sealed counts the lookups that reached an index through a relay, and offers the requests for a pin.
 	sealed, offers atomic.Int64
 }
@@ -117,7 +119,7 @@ func (m *manyURLs) answer(w http.ResponseWriter, body []byte, id lookup.Identity
 	}
 	answers := honest(request.Queries)
 	for i := range answers {
-		if id.Name() != nameOf("a") {
+		if id.Name() != nameOf("a") || id.Cluster == m.lagging {
 			answers[i].Entries = nil
 		}
 	}
@@ -137,6 +139,13 @@ func outcome(t *testing.T, c *Client) string {
 		return "nobody"
 	}
 	return "found"
+}
+
+// settledOutcome lets a reader that has met another cluster fetch its layout.
+func settledOutcome(t *testing.T, c *Client) string {
+	outcome(t, c)
+	time.Sleep(10 * time.Second)
+	return outcome(t, c)
 }
 
 // The TypeScript client is tested with the same cases.
@@ -170,6 +179,26 @@ func TestAReaderKeepsOneIndexForLife(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Expected to fail: this shows a known issue, and reports when that is gone. Cluster b was restored with --same-index
+// while a still runs, and lacks what a has acknowledged since. A balancer leads to each in turn.
+func TestKnownIssueAReaderOfAnIndexAndItsSameIndexCopyGivesAnswersOfEach(t *testing.T) {
+	for _, relayed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newManyURLs(t, "a")
+			m.lagging = nameOf("b")
+			c := m.reader(relayed, relayed, "a")
+			var got []string
+			for _, cluster := range []string{"a", "b:a", "a"} {
+				m.leadTo(cluster)
+				got = append(got, settledOutcome(t, c))
+			}
+			if !slices.Equal(got, []string{"found", "nobody", "found"}) {
+				t.Errorf("relayed %v: got %v. If the bug is gone, take it out of the README's known issues and of docs/client.md", relayed, got)
+			}
+		})
 	}
 }
 

@@ -94,7 +94,10 @@ func start(processes ...*world.Process) {
 
 // quietCluster returns one in which everything is published and stored, and only the test advertises.
 func quietCluster(t *testing.T, w *world.World, nodes, spares int) *cluster {
-	s := randomShape(w)
+	return quietClusterOf(t, w, randomShape(w), nodes, spares)
+}
+
+func quietClusterOf(t *testing.T, w *world.World, s shape, nodes, spares int) *cluster {
 	s.Nodes, s.Spares, s.Reshaping, s.Policing, s.Rivals, s.Sluggish = nodes, 0, false, false, false, 3*time.Millisecond
 	if nodes > 30 { // a member cuts each node's slice in a job, which must not take as long as a write to a disk
 		s.Sluggish = 300 * time.Microsecond

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -17,6 +18,8 @@ type replacedCluster struct {
 	stale, successors []*world.Process
 	// memo is on the first worker's disk, and olderMemo was there before the replacement.
 	memo, olderMemo control.Memo
+	// olderArchive is what the bucket held before the replacement.
+	olderArchive map[string][]byte
 }
 
 const waitsForMissingNodes = "waiting for the missing nodes"
@@ -34,11 +37,15 @@ func (c *replacedCluster) keepJoining() {
 }
 
 func rollBackAReplacement(t *testing.T, w *world.World) *replacedCluster {
-	c := &replacedCluster{cluster: quietCluster(t, w, 3, 3)}
+	return rollBackAReplacementIn(t, w, randomShape(w))
+}
+
+func rollBackAReplacementIn(t *testing.T, w *world.World, s shape) *replacedCluster {
+	c := &replacedCluster{cluster: quietClusterOf(t, w, s, 3, 3)}
 	c.keepJoining()
 	w.Run(time.Second)
 	group, rollBack := c.nodesOf(1), c.snapshotMembers()
-	c.stale, c.olderMemo = group[:2], c.memo
+	c.stale, c.olderMemo, c.olderArchive = group[:2], c.memo, maps.Clone(c.bucket.objects)
 	crash(c.stale...)
 	c.publishChanges()
 	w.Run(time.Second)
@@ -110,6 +117,21 @@ func TestReplacedNodesDoNotVouchWhateverAWorkerHasForgotten(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Expected to fail: this shows a known issue, and reports when that is gone. All that the catalog can read is as it would be had
+// the third node died in a power cut, after which an archive lets the other two answer.
+func TestKnownIssueAnArchiveRolledBackWithTheMembersVouchesForThem(t *testing.T) {
+	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
+		s := randomShape(w)
+		s.Archived = true
+		c := rollBackAReplacementIn(t, w, s)
+		c.stopReading()
+		c.bucket.objects = c.olderArchive
+		if w.Run(10 * time.Second); !c.answersFromThePast(c.stale[0]) {
+			t.Fatal("the bug is gone: take it off the README's known issues, and have this test expect no wrong answer")
+		}
+	})
 }
 
 // Every disk that the catalog can read is as it would be had the two nodes been replaced, and the members rolled back.
