@@ -24,6 +24,13 @@ These are suspicions that no test shows yet, and ideas for speed. Those that cou
 - A node keeps every override for as long as it lacks any slot. Nothing slows a provider that renews faster than merges take overrides away.
 - The three days that a few overrides may wait are counted from the node's start, so a node that restarts more often keeps them (under 1/256 of its store at rest).
 
+## Waits that were left
+
+- A server that is slow for every answer delays its new advertisements by about 10 s a turn, while it has [postponed entries](postponed-entries.md).
+- A pass over postponed entries stays at one that hangs for up to 15 minutes, which may delay `catalog open`.
+- Elections less than 70 s apart put off the expiry of every [tombstone](tombstones.md).
+- A publisher that is down throughout an import [gets no permission](serving-and-signing.md) until another run.
+
 ## Thinly tested
 
 - A leader elected within 70 s of the rise tells nodes that every recent removal has left a tombstone, though those under rules 6 have not. A node that has just restarted then asks no other for them. It would take a lookup by go-libipni's reader that spans the removal, the restart, the rise and the election.
@@ -90,7 +97,6 @@ Seen, and not traced:
 From reading:
 
 - If Chromium sends a POST again after a reset, the relay answers 409, and `js/src/relay-tries.ts` may fail the lookup with tries left.
-- The Go client's `identify` shares one deadline between the layout and its probes, so slow ones may leave no time to compare URLs.
 - Where every worker shares a completely full disk with nodes, removals wait for their notes.
 - Many rebuilds within 70 s each keep a view of a node's store, without limit.
 - A lagging node in a degraded group may hold all rounds for about 20 s.
@@ -102,6 +108,4 @@ From reading:
 
 All are from reading.
 
-- `Client.Serves` trusts a new head, which a cache may have stored just before its server was misrouted.
-- Nobody tries the URL of a worker that loses large packets.
 - A bare mount point that most members share at an attach looks like an empty archive. A volume that is mounted inside the archive's folder is not checked.
