@@ -249,6 +249,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [a-newcomers-walk](a-newcomers-walk.md) | A model that knew nothing else followed the manual, and was stopped or misled in ten places. Ten pages were rewritten in plain words, a quarter longer. Identifiers keep their names. | |
 | [a-second-walk](a-second-walk.md) | The rewritten manual was followed again, through every kind of restore. All of it worked. Eleven messages misled, and were mended. | |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Since 949f21bb, a relayed gateway's default rate has fallen by a third. Cold lookups and uploads vary too much to show a cost. | |
+| [cost-of-rules-seven](cost-of-rules-seven.md) | No cost shows in `uploads` or `lookup-cold`, in runs that the host made too noisy to show a tenth. | |
 
 ## Checks
 
