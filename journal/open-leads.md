@@ -4,9 +4,9 @@ These are suspicions that no test shows yet, and ideas for speed. Those that cou
 
 ## Failures that were never traced
 
-- `TestARollingRestartBehindTheShippedBalancersFailsNoLookup` has failed twice on a busy machine, with a 504 and with HAProxy's 503. In the second, HAProxy seems to have had one front down after it was back, and sent every retry to the other, which had restarted empty. `downinter 50ms` narrows that window. The failure did not repeat in 18 quiet runs of each program, nor in 9 of each configuration with slow restarts, so that cure is unproven. A front should fail `/ready` before it stops.
+- `TestARollingRestartBehindTheShippedBalancersFailsNoLookup` has failed three times on four busy cores, with a 504, HAProxy's 503 and nginx's 502. In the last, health checks took up to 350 ms, so a handshake probably passed nginx's 500 ms. CI now gives it the whole machine. In the second, HAProxy seems to have had one front down after it was back. `downinter 50ms` narrows that window, which is unproven. It passed 18 quiet runs of each program. Handshakes need a fair turn, and a front should fail `/ready` before it stops.
 - `operator/upgrade-loaded-cluster RELEASE=202b94c STOP=kill UNDER_WAY=reset` once lacked one hash. It asks about 0.2 s before the upgrade's rebuild swaps, and a probe shows the same window in ab2859b0.
-- `publish/repeated-replace-hits-crowding` passed its limit of 600 s twice on a busy machine. With `RUNS=1000` it takes 45 s, against ab2859b0's 52.
+- `publish/repeated-replace-hits-crowding` is slower than it was, and passes its limit of 600 s. It held after 701 s, partly beside CI, against ab2859b0's 210. Suspect the work that each `publish` does for every unfinished replacement.
 - `catalog/updates-outrun-full-group` failed in one run of four on busy cores, and in neither of two on ab2859b0. `group add` ended, but the three full nodes still could not write their stores 40 s later, with 5 MiB free.
 - The lab's `group-minority` once failed on cold nodes beside a busy disk, and `remove` at the standard size under nice 10. Neither has repeated.
 - Once, 3 of 120 nodes did not pass a 2 s probe of `/ready`, 15 s after their zone restarted without the catalog. Two later runs did not show it.
