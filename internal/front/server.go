@@ -82,6 +82,7 @@ type Server struct {
 	metrics      *metrics
 	prefixes     prefixes
 	gateways     relayedGateways
+	keyBatches   keyBatches
 	opened       sealedBatch
 	padding      padding
 

@@ -147,7 +147,7 @@ func (d *decoder) finish() (body []byte, err error) {
 	return body, nil
 }
 
-// ParseRequest decodes what Keyring.Open returned. The body may alias message.
+// ParseRequest decodes what Received.Open returned. The body may alias message.
 func ParseRequest(message []byte) (Request, error) {
 	d := newDecoder(message, requestFraming)
 	method, _, _, target := d.sized(), d.sized(), d.sized(), d.sized()

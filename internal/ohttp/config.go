@@ -14,6 +14,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/hushdex/hushdex/internal/ohttp/x25519"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
@@ -44,7 +45,7 @@ var (
 )
 
 // publicSize is the size of an X25519 public key.
-const publicSize = 32
+const publicSize = x25519.Size
 
 // A KeyConfig is the public half of one of a gateway's keys.
 type KeyConfig struct {

@@ -2,6 +2,7 @@ package ohttp
 
 import (
 	"bytes"
+	"crypto/ecdh"
 	"encoding/hex"
 	"fmt"
 	"net/http"
@@ -28,7 +29,7 @@ func publishedLines(t *testing.T, heading string) map[string][]byte {
 
 func TestThePublishedStream(t *testing.T) {
 	v, named := publishedLines(t, "Oblivious HTTP on a stream"), publishedLines(t, "Record references through a relay")
-	private, err := kem.NewPrivateKey(v["private key"])
+	private, err := ecdh.X25519().NewPrivateKey(v["private key"])
 	if err != nil {
 		t.Fatal(err)
 	}
