@@ -14,7 +14,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/local"
@@ -30,7 +30,7 @@ func (c *archivedCluster) noteUntil(t *testing.T, position uint64) {
 	asRole(t, c.Cluster, auth.Admin, func(ctx context.Context, catalog *control.Client) {
 		for uint64(c.status().Committed) <= position {
 			for range 10 {
-				must(ledger.Client{Catalog: ledger.Blocking(catalog)}.Send(time.Now(), &ledger.Note{Text: "unacknowledged"})(ctx))
+				must(wire.Client{Catalog: wire.Blocking(catalog)}.Send(time.Now(), &wire.Note{Text: "unacknowledged"})(ctx))
 			}
 		}
 	})

@@ -12,7 +12,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
@@ -26,17 +26,17 @@ func TestOrdersAtTheirLimitsGoThroughTheArchiveABackupAndABranch(t *testing.T) {
 	point, backup := fmt.Sprint(c.status().Committed), filepath.Join(t.TempDir(), "backup")
 
 	var names []string // of 1,024 bytes each, for one full step and one more
-	for i := range ledger.MaxTakedown + 1 {
+	for i := range wire.MaxTakedown + 1 {
 		hash := must(multihash.Sum(fmt.Appendf(nil, "%0634d", i), multihash.IDENTITY, -1))
 		names = append(names, cid.NewCidV1(cid.Raw, hash).String())
 	}
-	reason, most := strings.Repeat("r", ledger.MaxReason), fmt.Sprint(uint64(math.MaxUint64))
+	reason, most := strings.Repeat("r", wire.MaxReason), fmt.Sprint(uint64(math.MaxUint64))
 	orders := [][]string{
 		append([]string{"content", "deny"}, names...),
 		{"provider", "deny", c.p.id.String()},
 		{"provider", "quota", "--hashes", most, "--contexts", most, "--crowding", most, "--advertisements", "1"},
 		{"key", "size", "1e13"},
-		{"catalog", "small-contexts", fmt.Sprint(ledger.MaxSmallLimit)}, // which a branch leaves out
+		{"catalog", "small-contexts", fmt.Sprint(wire.MaxSmallLimit)}, // which a branch leaves out
 	}
 	for _, order := range orders {
 		c.order(0, "", append(order, "--reason", reason)...)

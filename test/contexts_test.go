@@ -13,7 +13,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/client"
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
@@ -57,7 +57,7 @@ func TestAnyProvidersContextsAreListed(t *testing.T) {
 	c := localtest.Start(t, local.Options{Nodes: 3})
 	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
 	want := []string{""}
-	for i := range ledger.ContextsPerPage + 1 {
+	for i := range wire.ContextsPerPage + 1 {
 		want = append(want, fmt.Sprintf("\xff%04d", i))
 	}
 	for _, id := range append(want, "removed") {

@@ -24,7 +24,7 @@ import (
 
 	"github.com/ipni/go-libipni/announce"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
@@ -84,7 +84,7 @@ func asRole(t *testing.T, c *local.Cluster, role auth.Role, f func(context.Conte
 // answered makes a call again for as long as the catalog is unavailable.
 func answered[T any](ctx context.Context, call func(func(T, error))) (T, error) {
 	for {
-		if v, err := ledger.Promise(call)(ctx); !errors.Is(err, control.ErrUnavailable) {
+		if v, err := wire.Promise(call)(ctx); !errors.Is(err, control.ErrUnavailable) {
 			return v, err
 		}
 	}
@@ -160,12 +160,12 @@ func TestACredentialAllowsOnlyItsRolesWork(t *testing.T) {
 				if !errors.Is(err, control.ErrRefused) || strings.Contains(err.Error(), "admin credential") != (role == auth.Ingest) {
 					t.Errorf("%s adds a group: %v", role, err)
 				}
-				allow := &ledger.Order{Verb: ledger.SetStanding, Peer: id, Standing: ledger.Allowed}
+				allow := &wire.OperatorCommand{Verb: wire.SetStanding, Peer: id, Standing: wire.Allowed}
 				for err = control.ErrUnavailable; errors.Is(err, control.ErrUnavailable); {
-					_, err = ledger.Client{Catalog: ledger.Blocking(catalog)}.Send(time.Now(), allow)(ctx)
+					_, err = wire.Client{Catalog: wire.Blocking(catalog)}.Send(time.Now(), allow)(ctx)
 				}
-				refusal, refused := errors.AsType[*ledger.Refusal](err)
-				if role == auth.Admin && err != nil || role == auth.Ingest && (!refused || refusal.Cause != ledger.Forbidden) {
+				refusal, refused := errors.AsType[*wire.Refusal](err)
+				if role == auth.Admin && err != nil || role == auth.Ingest && (!refused || refusal.Cause != wire.Forbidden) {
 					t.Errorf("%s allows a provider: %v", role, err)
 				}
 			})

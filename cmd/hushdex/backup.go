@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -36,7 +36,7 @@ func guardOrders(flags *process.AdminFlags, client *control.Client) {
 func noteOutcome(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, client *control.Client, err error) error {
 	if err == nil || errors.Is(err, admin.ErrRecorded) {
 		noteOrders(ctx, cmd, flags, client)
-	} else if _, refused := errors.AsType[*ledger.Refusal](err); refused {
+	} else if _, refused := errors.AsType[*wire.Refusal](err); refused {
 		_, saveErr := admin.SaveOrders(ctx, client, flags.OrdersFile())
 		return errors.Join(err, saveErr)
 	}

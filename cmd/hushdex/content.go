@@ -15,7 +15,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -60,7 +60,7 @@ The command succeeds once lookups show the change. It is safe to repeat.`}
 			if err != nil {
 				return err
 			}
-			var never []ledger.Content
+			var never []wire.Content
 			if !deny && !*partial {
 				if never, err = c.NeverDenied(ctx, content); err != nil {
 					return err
@@ -91,7 +91,7 @@ The command succeeds once lookups show the change. It is safe to repeat.`}
 	return cmd
 }
 
-func neverDenied(content []ledger.Content) error {
+func neverDenied(content []wire.Content) error {
 	return fmt.Errorf("the catalog knows of no denial of %d of the CIDs, such as %s; --accept-partial accepts that, and `hushdex content list` shows what is denied",
 		len(content), asText(content[0].Name))
 }
@@ -150,7 +150,7 @@ func denialsCommand(cluster *process.AdminFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			slices.SortStableFunc(denials, func(a, b ledger.Denial) int { return a.Time.Compare(b.Time) })
+			slices.SortStableFunc(denials, func(a, b wire.Denial) int { return a.Time.Compare(b.Time) })
 			out := bufio.NewWriter(cmd.OutOrStdout()) // which keeps the first error for Flush
 			if !*asJSON {
 				fmt.Fprintln(out, "CID\tDENIED\tREASON")

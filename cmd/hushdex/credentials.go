@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
 	"github.com/hushdex/hushdex/internal/platform/process"
@@ -101,7 +101,7 @@ func retireCredentialsCommand() *cobra.Command {
 // checkAllTrust gives a process that has just restarted a moment to report.
 func checkAllTrust(ctx context.Context, client *control.Client, set auth.SetID) error {
 	for deadline := time.Now().Add(3 * time.Second); ; time.Sleep(insistPause) {
-		status, err := ledger.Promise(client.RollCall)(ctx)
+		status, err := wire.Promise(client.RollCall)(ctx)
 		if err != nil {
 			return err
 		}

@@ -7,16 +7,16 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 func TestOnlyResetLiftsALimit(t *testing.T) {
-	for args, want := range map[string]ledger.Verb{"": 0, "--hashes 0": 0, "--hashes 0 --contexts 1": 0, "--contexts 1": ledger.AmendQuota, "--reset": ledger.SetQuota} {
+	for args, want := range map[string]wire.Verb{"": 0, "--hashes 0": 0, "--hashes 0 --contexts 1": 0, "--contexts 1": wire.AmendQuota, "--reset": wire.SetQuota} {
 		var f quotaFlags
-		var order ledger.Order
+		var order wire.OperatorCommand
 		flags := pflag.NewFlagSet("quota", pflag.ContinueOnError)
 		flags.SetOutput(io.Discard)
 		f.addTo(flags)
@@ -47,7 +47,7 @@ func TestCredentialsAreNotRetiredWhileAnExpectedProcessIsUnheard(t *testing.T) {
 
 func TestOnlyAnAddressThatWasAMembersCanBeRemoved(t *testing.T) {
 	four := []control.MemberStatus{{Addr: "a"}, {Addr: "b"}, {Addr: "c"}, {Addr: "d"}}
-	history := []ledger.PastOrder{{Text: "catalog remove former"}, {Text: "catalog replace dead c"}, {Text: "catalog replace a d"}}
+	history := []wire.PastCommand{{Text: "catalog remove former"}, {Text: "catalog replace dead c"}, {Text: "catalog replace a d"}}
 	for _, c := range []struct {
 		remove, add loop.Addr
 		members     int

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/platform/process"
@@ -41,7 +41,7 @@ func addForgetCommand(command *cobra.Command, role string, order func(name strin
 			return errors.New("the name is empty")
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
-			effect, err := ledger.Promise(func(done func(string, error)) { catalog.Administer(listed(cmd, order(args[0])), done) })(ctx)
+			effect, err := wire.Promise(func(done func(string, error)) { catalog.Administer(listed(cmd, order(args[0])), done) })(ctx)
 			if errors.Is(err, control.ErrRefused) && alreadyForgotten(ctx, cmd, catalog, args[0]) {
 				effect, err = role+" "+args[0]+" is forgotten already", nil
 			}
@@ -57,8 +57,8 @@ func addForgetCommand(command *cobra.Command, role string, order func(name strin
 
 // alreadyForgotten reports whether cmd is known to repeat an order that is still in force.
 func alreadyForgotten(ctx context.Context, cmd *cobra.Command, catalog *control.Client, name string) bool {
-	ordered, _ := ledgerFor(cmd, catalog).WasOrdered(ctx, cmd.Parent().Name()+" forget "+name) // After an error, the refusal stands.
-	status, err := ledger.Promise(catalog.Status)(ctx)
+	ordered, _ := ledgerFor(cmd, catalog).HasPastCommand(ctx, cmd.Parent().Name()+" forget "+name) // After an error, the refusal stands.
+	status, err := wire.Promise(catalog.Status)(ctx)
 	return ordered && err == nil && !slices.Contains(status.WorkersDown, name) &&
 		!slices.ContainsFunc(status.Workers, func(w control.Worker) bool { return w.Name == name }) &&
 		!slices.ContainsFunc(status.Fronts, func(f control.FrontStatus) bool { return f.Name == name }) &&

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/process"
@@ -25,11 +25,11 @@ func init() {
 	wait := group.PersistentFlags().Bool("wait", false, "return only once the data has moved")
 	administer := func(cmd *cobra.Command, order control.Order) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			before, err := ledger.Promise(client.Status)(ctx)
+			before, err := wire.Promise(client.Status)(ctx)
 			if err != nil {
 				return err
 			}
-			begun, err := ledger.Promise(func(done func(string, error)) { client.Administer(listed(cmd, order), done) })(ctx)
+			begun, err := wire.Promise(func(done func(string, error)) { client.Administer(listed(cmd, order), done) })(ctx)
 			if err != nil {
 				return err
 			}
@@ -176,7 +176,7 @@ func awaitMove(ctx context.Context, client *control.Client, before *index.Map, o
 	defer poll.Stop()
 	var told []string
 	for {
-		cluster, err := ledger.Promise(client.Status)(ctx)
+		cluster, err := wire.Promise(client.Status)(ctx)
 		waiting, down := awaitedNodes(before, cluster.Nodes)
 		if err == nil && !cluster.Moving && !waiting {
 			return cluster, nil

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -21,7 +21,7 @@ func init() {
 	flags := process.AddAdminFlags(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
-			orders, err := ledgerFor(cmd, catalog).PastOrders(ctx)
+			orders, err := ledgerFor(cmd, catalog).PastCommands(ctx)
 			if err != nil {
 				return err
 			}
@@ -43,8 +43,8 @@ func (r *reason) String() string { return string(*r) }
 func (*reason) Type() string     { return "string" }
 
 func (r *reason) Set(text string) error {
-	if len(text) > ledger.MaxReason {
-		return fmt.Errorf("a reason may take %d bytes", ledger.MaxReason)
+	if len(text) > wire.MaxReason {
+		return fmt.Errorf("a reason may take %d bytes", wire.MaxReason)
 	}
 	*r = reason(text)
 	return nil
@@ -65,8 +65,8 @@ func reasonOf(cmd *cobra.Command) string {
 }
 
 // ledgerFor returns a client whose orders have the command's reason.
-func ledgerFor(cmd *cobra.Command, catalog *control.Client) ledger.Client {
-	return ledger.Client{Catalog: ledger.Blocking(catalog), Reason: reasonOf(cmd)}
+func ledgerFor(cmd *cobra.Command, catalog *control.Client) wire.Client {
+	return wire.Client{Catalog: wire.Blocking(catalog), Reason: reasonOf(cmd)}
 }
 
 // listed returns an order that the ledger has no part in, with its line for the history.
@@ -77,7 +77,7 @@ func listed(cmd *cobra.Command, order control.Order) control.Order {
 			words = append(words, "--"+f.Name+"="+f.Value.String())
 		}
 	})
-	note := &ledger.Note{Text: strings.Join(words, " ")}
-	order.History = ledger.EncodeLogged(ledger.Logged{Time: time.Now(), Command: note, Reason: reasonOf(cmd)})
+	note := &wire.Note{Text: strings.Join(words, " ")}
+	order.History = wire.EncodeLogged(wire.Logged{Time: time.Now(), Command: note, Reason: reasonOf(cmd)})
 	return order
 }

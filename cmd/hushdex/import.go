@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -86,7 +86,7 @@ Ingestion goes on if the command is stopped, and it can be run again at any time
 }
 
 func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *control.Client, list []importer.Provider) error {
-	out, c := cmd.OutOrStdout(), ledger.Client{Catalog: ledger.Blocking(catalog)}
+	out, c := cmd.OutOrStdout(), wire.Client{Catalog: wire.Blocking(catalog)}
 	printNotes := func(label string, notes []importer.Note) {
 		for _, note := range notes {
 			fmt.Fprintf(out, "%s %s: %s\n", label, note.Provider, asText(note.Text))
@@ -119,7 +119,7 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 		return nil
 	}
 	guardOrders(f.cluster, catalog)
-	err = admin.Operator{Catalog: catalog, Wait: denialWait}.SetStanding(ctx, plan.Denials, ledger.Denied, true)
+	err = admin.Operator{Catalog: catalog, Wait: denialWait}.SetStanding(ctx, plan.Denials, wire.Denied, true)
 	if err == nil {
 		err = f.closeIfUnused(ctx, catalog, out)
 	}
@@ -176,7 +176,7 @@ func (f *importFlags) printPermissions(out io.Writer, plan *importer.Plan) {
 		}
 	}
 	for _, g := range plan.Grants {
-		fmt.Fprintf(out, "%s %s to publish for %s, %s\n", verb, g.Publisher, g.Peer, map[bool]string{true: "and to sign for it", false: "but not to sign for it"}[g.Verb == ledger.AllowPublisher])
+		fmt.Fprintf(out, "%s %s to publish for %s, %s\n", verb, g.Publisher, g.Peer, map[bool]string{true: "and to sign for it", false: "but not to sign for it"}[g.Verb == wire.AllowPublisher])
 	}
 	for _, p := range plan.Providers {
 		if why := plan.Unread(p); why != "" {
@@ -187,9 +187,9 @@ func (f *importFlags) printPermissions(out io.Writer, plan *importer.Plan) {
 
 // closeIfUnused keeps an index that holds no content from saying that nobody has what is still to be imported.
 func (f *importFlags) closeIfUnused(ctx context.Context, catalog *control.Client, out io.Writer) error {
-	providers, err := ledger.Client{Catalog: ledger.Blocking(catalog)}.Providers(ctx)
-	status, statusErr := ledger.Promise(catalog.Status)(ctx)
-	holds := func(p ledger.ProviderStatus) bool { return p.Restored || p.Contexts > 0 }
+	providers, err := wire.Client{Catalog: wire.Blocking(catalog)}.Providers(ctx)
+	status, statusErr := wire.Promise(catalog.Status)(ctx)
+	holds := func(p wire.ProviderStatus) bool { return p.Restored || p.Contexts > 0 }
 	if err = cmp.Or(err, statusErr); err != nil || slices.ContainsFunc(providers, holds) && len(status.Importing) == 0 {
 		return err
 	}
@@ -199,7 +199,7 @@ func (f *importFlags) closeIfUnused(ctx context.Context, catalog *control.Client
 
 // open undoes that, also for an earlier run. It fails while a reindex, or an import from another indexer, is unfinished.
 func (f *importFlags) open(ctx context.Context, cmd *cobra.Command, catalog *control.Client) error {
-	status, err := ledger.Promise(catalog.Status)(ctx)
+	status, err := wire.Promise(catalog.Status)(ctx)
 	if err != nil {
 		return err
 	} else if len(status.Importing) == 0 && !status.Closed {
@@ -209,7 +209,7 @@ func (f *importFlags) open(ctx context.Context, cmd *cobra.Command, catalog *con
 		return err
 	}
 	refreshOrders(ctx, cmd, f.cluster, catalog, "The import is complete")
-	switch status, err = ledger.Promise(catalog.Status)(ctx); {
+	switch status, err = wire.Promise(catalog.Status)(ctx); {
 	case err != nil:
 		return err
 	case len(status.Importing) > 0 || status.Closed:
@@ -219,7 +219,7 @@ func (f *importFlags) open(ctx context.Context, cmd *cobra.Command, catalog *con
 	return awaitOpen(ctx, catalog, io.Discard)
 }
 
-func (f *importFlags) addEarlier(ctx context.Context, c ledger.Client, plan *importer.Plan, list []importer.Provider) error {
+func (f *importFlags) addEarlier(ctx context.Context, c wire.Client, plan *importer.Plan, list []importer.Provider) error {
 	if slices.Equal(f.earlier, []string{"none"}) {
 		return nil
 	}
@@ -236,7 +236,7 @@ func (f *importFlags) addEarlier(ctx context.Context, c ledger.Client, plan *imp
 }
 
 // step starts the chains whose turn has come, and returns the progress. Before that can end the import, it is audited.
-func (f *importFlags) step(ctx context.Context, c ledger.Client, plan *importer.Plan) (importer.Progress, error) {
+func (f *importFlags) step(ctx context.Context, c wire.Client, plan *importer.Plan) (importer.Progress, error) {
 	if err := plan.Follow(ctx, c); err != nil {
 		return importer.Progress{}, err
 	}
@@ -255,13 +255,13 @@ func (f *importFlags) isEnough(p importer.Progress) bool {
 func (f *importFlags) await(ctx context.Context, cmd *cobra.Command, catalog *control.Client, plan *importer.Plan) (importer.Progress, error) {
 	shown, movedAt := "", time.Now()
 	for {
-		progress, err := f.step(ctx, ledger.Client{Catalog: ledger.Blocking(catalog)}, plan)
+		progress, err := f.step(ctx, wire.Client{Catalog: wire.Blocking(catalog)}, plan)
 		line := progress.String()
 		if errors.Is(err, control.ErrUnavailable) {
 			line = err.Error()
 		} else if err != nil {
 			return progress, err
-		} else if cluster, _ := ledger.Promise(catalog.Status)(ctx); cluster.Stalled != "" { // the next query reports a failure
+		} else if cluster, _ := wire.Promise(catalog.Status)(ctx); cluster.Stalled != "" { // the next query reports a failure
 			line += "; nothing is being acknowledged: " + asText(cluster.Stalled)
 		} else if cluster.Leader != "" && len(cluster.Workers) == 0 {
 			line += "; no worker is running"

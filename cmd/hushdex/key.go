@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/process"
@@ -32,7 +32,7 @@ func init() {
 		return func(cmd *cobra.Command, _ []string) error {
 			return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
 				guardOrders(flags, catalog)
-				if _, err := ledger.Promise(func(done func(string, error)) { catalog.Administer(listed(cmd, order), done) })(ctx); err != nil {
+				if _, err := wire.Promise(func(done func(string, error)) { catalog.Administer(listed(cmd, order), done) })(ctx); err != nil {
 					return err
 				}
 				noteOrders(ctx, cmd, flags, catalog)
@@ -43,7 +43,7 @@ func init() {
 				// The file now shows that the change was visible, so that a restore notices its loss. Any trouble with it has been reported.
 				_, _ = admin.SaveOrders(ctx, catalog, flags.OrdersFile())
 				if order.RetireKeys {
-					ask := func(ctx context.Context) (control.Status, error) { return ledger.Promise(catalog.Status)(ctx) }
+					ask := func(ctx context.Context) (control.Status, error) { return wire.Promise(catalog.Status)(ctx) }
 					if cluster, err = awaitFronts(ctx, ask, cluster.Published); err != nil {
 						return err
 					}
@@ -99,7 +99,7 @@ func awaitKeys(ctx context.Context, catalog *control.Client) (control.Status, er
 	defer poll.Stop()
 	var settled *control.Status
 	for {
-		cluster, err := ledger.Promise(catalog.Status)(ctx)
+		cluster, err := wire.Promise(catalog.Status)(ctx)
 		if err == nil && settled == nil && cluster.Map != nil && !cluster.Map.OHTTP.Staged {
 			settled = &cluster
 		}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/process"
@@ -71,11 +71,11 @@ func checkRemoval(ctx context.Context, cmd *cobra.Command, client *control.Clien
 		return nil
 	}
 	var status control.Status
-	var history []ledger.PastOrder
+	var history []wire.PastCommand
 	for deadline := time.Now().Add(insistFor); ; time.Sleep(insistPause) {
 		var err error
-		if status, err = ledger.Promise(client.Status)(ctx); err == nil && (!hasMember(status, order.RemoveMember) || hasMember(status, order.AddMember)) {
-			history, err = ledgerFor(cmd, client).PastOrders(ctx)
+		if status, err = wire.Promise(client.Status)(ctx); err == nil && (!hasMember(status, order.RemoveMember) || hasMember(status, order.AddMember)) {
+			history, err = ledgerFor(cmd, client).PastCommands(ctx)
 		}
 		if err == nil {
 			return checkWasMember(order, status, history)
@@ -90,11 +90,11 @@ func hasMember(status control.Status, addr loop.Addr) bool {
 }
 
 // checkWasMember goes by the history, which lists a change of members even if that was cut short.
-func checkWasMember(order control.Order, status control.Status, history []ledger.PastOrder) error {
+func checkWasMember(order control.Order, status control.Status, history []wire.PastCommand) error {
 	old, added := order.RemoveMember, order.AddMember
 	ordered := func(format string, addrs ...any) bool {
 		text := fmt.Sprintf(format, addrs...) + " "
-		return slices.ContainsFunc(history, func(o ledger.PastOrder) bool { return strings.HasPrefix(o.Text+" ", text) })
+		return slices.ContainsFunc(history, func(o wire.PastCommand) bool { return strings.HasPrefix(o.Text+" ", text) })
 	}
 	switch {
 	case hasMember(status, old) && (old == added || !hasMember(status, added)), ordered("catalog replace %s %s", old, added):
@@ -120,7 +120,7 @@ type administrator interface {
 func insist(ctx context.Context, client administrator, order control.Order, out io.Writer) error {
 	told := false
 	for deadline := time.Now().Add(insistFor); ; time.Sleep(insistPause) {
-		effect, err := ledger.Promise(func(done func(string, error)) { client.Administer(order, done) })(ctx)
+		effect, err := wire.Promise(func(done func(string, error)) { client.Administer(order, done) })(ctx)
 		if err == nil {
 			fmt.Fprintln(out, effect)
 		}
@@ -139,7 +139,7 @@ func insist(ctx context.Context, client administrator, order control.Order, out 
 func awaitOpen(ctx context.Context, client *control.Client, out io.Writer) error {
 	const timeout = 30 * time.Second
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		status, err := ledger.Promise(client.Status)(ctx)
+		status, err := wire.Promise(client.Status)(ctx)
 		if err != nil && !errors.Is(err, control.ErrUnavailable) { // as during an election
 			return err
 		}
@@ -172,7 +172,7 @@ func openCommand() *cobra.Command {
 				return err
 			}
 			for ; ; time.Sleep(200 * time.Millisecond) {
-				status, err := ledger.Promise(client.Status)(ctx)
+				status, err := wire.Promise(client.Status)(ctx)
 				shown, shownErr := ledgerFor(cmd, client).Shown(ctx) // which is 0 until nodes have every denial
 				switch err := cmp.Or(err, shownErr); {
 				case err != nil:

@@ -11,7 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -41,7 +41,7 @@ acknowledged. The most specific setting wins. A rebuild ignores this setting.
 An advertisement that is missing itself is never skipped this way: see "provider skip".`
 
 // A providerAction is one subcommand of `hushdex provider`. Its arguments are all peer IDs.
-type providerAction func(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error
+type providerAction func(ctx context.Context, c wire.Client, out io.Writer, ids []peer.ID) error
 
 // An operatorAction is one that changes what lookups return.
 type operatorAction func(ctx context.Context, o admin.Operator, ids []peer.ID) error
@@ -79,15 +79,15 @@ func init() {
 	add("list", "List providers and publishers, with their lag and what they wait for", cobra.NoArgs, admin.List)
 	add("status ID", "Show all that is known of one provider or publisher", one, admin.Show)
 	var unseen bool
-	standing := func(s ledger.Standing) operatorAction {
+	standing := func(s wire.Standing) operatorAction {
 		return func(ctx context.Context, o admin.Operator, ids []peer.ID) error {
 			return o.SetStanding(ctx, ids, s, unseen)
 		}
 	}
-	changesPolicy(addAwaited("allow ID...", "Put providers on the allow list", some, standing(ledger.Allowed)))
-	changesPolicy(addAwaited("deny ID...", "Stop ingesting providers, and leave them out of answers", some, standing(ledger.Denied))).
+	changesPolicy(addAwaited("allow ID...", "Put providers on the allow list", some, standing(wire.Allowed)))
+	changesPolicy(addAwaited("deny ID...", "Stop ingesting providers, and leave them out of answers", some, standing(wire.Denied))).
 		Flags().BoolVar(&unseen, "unseen", false, "accept IDs that the index has never heard of")
-	changesPolicy(addAwaited("unlist ID...", "Undo allow or deny", some, standing(ledger.Unlisted)))
+	changesPolicy(addAwaited("unlist ID...", "Undo allow or deny", some, standing(wire.Unlisted)))
 	parent.AddCommand(changesPolicy(allowPublisherCommand(cluster)))
 	changesPolicy(add("revoke-publisher PROVIDER PUBLISHER", "Undo allow-publisher; what was ingested stays", two, admin.Revoke))
 	var ad cid.Cid
@@ -99,7 +99,7 @@ func init() {
 	}
 	var dropEarlier bool
 	skipCmd := add("skip PUBLISHER...", "Give up the advertisement that a chain is waiting at, or the entries that cannot be fetched again", some,
-		func(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error {
+		func(ctx context.Context, c wire.Client, out io.Writer, ids []peer.ID) error {
 			switch {
 			case len(ids) == 1:
 				return admin.Skip(ctx, c, out, ids[0], ad, dropEarlier)
@@ -113,7 +113,7 @@ func init() {
 	skip.Func("ad", "give up only the advertisement with this `CID`, also in a rebuild or among those that are tried again after a late permission", readAd)
 	skip.BoolVar(&dropEarlier, "drop-earlier", false, "skip an advertisement that cannot be read, and so lose all unapplied ones before it, including removals")
 	add("accept PUBLISHER", "Follow a fork from an unconfirmed address, or apply an advertisement that might undo or hide other content", one,
-		func(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error {
+		func(ctx context.Context, c wire.Client, out io.Writer, ids []peer.ID) error {
 			return admin.Accept(ctx, c, out, ids[0], ad)
 		}).Flags().Func("ad", "accept only the advertisement or head with this `CID`", readAd)
 	addAwaited("accept-rollback PROVIDER", "After a restore, show a provider whose chains have not caught up, with content that it may have removed", one,
@@ -139,7 +139,7 @@ func init() {
 
 	var all, off bool
 	skipMissingCmd := changesPolicy(add("skip-missing {ID... | --all}", "Postpone entries that a publisher does not have, and let its chain go on", cobra.ArbitraryArgs,
-		func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
+		func(ctx context.Context, c wire.Client, _ io.Writer, ids []peer.ID) error {
 			return setOnMissing(ctx, c, ids, all, off)
 		}))
 	skipMissingCmd.Long = skipMissingHelp
@@ -149,7 +149,7 @@ func init() {
 
 	var quota quotaFlags
 	quota.addTo(changesPolicy(add("quota [PROVIDER]", "Change one provider's quota, or the default; a limit left out stays as it is", cobra.MaximumNArgs(1),
-		func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
+		func(ctx context.Context, c wire.Client, _ io.Writer, ids []peer.ID) error {
 			o, err := quota.order()
 			if err != nil {
 				return err
@@ -188,20 +188,20 @@ func withPeers(cmd *cobra.Command, cluster *process.AdminFlags, args []string, r
 	})
 }
 
-func order(ctx context.Context, c ledger.Client, o ledger.Order) error {
+func order(ctx context.Context, c wire.Client, o wire.OperatorCommand) error {
 	_, err := c.Send(time.Now(), &o)(ctx)
 	return err
 }
 
-func setOnMissing(ctx context.Context, c ledger.Client, ids []peer.ID, all, off bool) error {
+func setOnMissing(ctx context.Context, c wire.Client, ids []peer.ID, all, off bool) error {
 	if all == (len(ids) > 0) {
 		return errors.New("give either peer IDs or --all")
 	} else if all {
 		ids = []peer.ID{""}
 	}
-	o := ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped}
+	o := wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped}
 	if off {
-		o.OnMissing = ledger.MissingWaits
+		o.OnMissing = wire.MissingWaits
 	}
 	for _, id := range ids {
 		o.Peer = id

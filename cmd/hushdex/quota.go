@@ -7,12 +7,12 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // quotaFlags are those of `provider quota`.
 type quotaFlags struct {
-	limits ledger.Quota
+	limits wire.Quota
 	reset  bool
 }
 
@@ -25,20 +25,20 @@ func (f *quotaFlags) addTo(flags *pflag.FlagSet) {
 			return nil
 		})
 	}
-	limit(&f.limits.Hashes, "hashes", "hashes sent for live contexts, repeats included", ledger.DefaultQuota.Hashes)
-	limit(&f.limits.Contexts, "contexts", "live contexts", ledger.DefaultQuota.Contexts)
-	limit(&f.limits.Crowding, "crowding", "entries in one 256th of the key space, past twice the even share", ledger.DefaultQuota.Crowding)
-	limit(&f.limits.Ads, "advertisements", "advertisements in its own chain", ledger.DefaultQuota.Ads)
+	limit(&f.limits.Hashes, "hashes", "hashes sent for live contexts, repeats included", wire.DefaultQuota.Hashes)
+	limit(&f.limits.Contexts, "contexts", "live contexts", wire.DefaultQuota.Contexts)
+	limit(&f.limits.Crowding, "crowding", "entries in one 256th of the key space, past twice the even share", wire.DefaultQuota.Crowding)
+	limit(&f.limits.Ads, "advertisements", "advertisements in its own chain", wire.DefaultQuota.Ads)
 	flags.BoolVar(&f.reset, "reset", false, "give every limit that is left out its default")
 }
 
 // order returns the order, less its peer.
-func (f *quotaFlags) order() (ledger.Order, error) {
+func (f *quotaFlags) order() (wire.OperatorCommand, error) {
 	switch {
 	case f.reset:
-		return ledger.Order{Verb: ledger.SetQuota, Quota: f.limits}, nil
-	case f.limits == ledger.Quota{}:
-		return ledger.Order{}, errors.New("nothing was changed: give a limit, or --reset for the defaults")
+		return wire.OperatorCommand{Verb: wire.SetQuota, Quota: f.limits}, nil
+	case f.limits == wire.Quota{}:
+		return wire.OperatorCommand{}, errors.New("nothing was changed: give a limit, or --reset for the defaults")
 	}
-	return ledger.Order{Verb: ledger.AmendQuota, Quota: f.limits}, nil
+	return wire.OperatorCommand{Verb: wire.AmendQuota, Quota: f.limits}, nil
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -30,13 +30,13 @@ and changes no answer. That waits while a node is short of room: see "hushdex st
 	flags := process.AddAdminFlags(cmd.Flags())
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		order := ledger.Order{Verb: ledger.SetSmallLimit}
+		order := wire.OperatorCommand{Verb: wire.SetSmallLimit}
 		if len(args) > 0 && args[0] != "auto" {
 			entries, err := strconv.ParseUint(args[0], 10, 64)
-			if err != nil || entries > ledger.MaxSmallLimit {
-				return fmt.Errorf("%q is neither \"auto\" nor a whole number from 0 to %d", args[0], ledger.MaxSmallLimit)
+			if err != nil || entries > wire.MaxSmallLimit {
+				return fmt.Errorf("%q is neither \"auto\" nor a whole number from 0 to %d", args[0], wire.MaxSmallLimit)
 			}
-			order.SmallLimit = ledger.SmallLimit{Fixed: true, Entries: entries}
+			order.SmallLimit = wire.SmallLimit{Fixed: true, Entries: entries}
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
 			if len(args) > 0 {
@@ -56,7 +56,7 @@ and changes no answer. That waits while a node is short of room: see "hushdex st
 	catalogCommand.AddCommand(cmd)
 }
 
-func printSmallStatus(out io.Writer, status ledger.SmallStatus) {
+func printSmallStatus(out io.Writer, status wire.SmallStatus) {
 	source := "auto"
 	if status.Limit.Fixed {
 		source = "set by the operator"

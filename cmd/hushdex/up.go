@@ -16,7 +16,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/objects"
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/process"
@@ -134,7 +134,7 @@ func indexName(ctx context.Context, cluster *process.AdminFlags) (name string, _
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	err := withCatalog(ctx, cluster, func(ctx context.Context, catalog *control.Client) error {
-		status, err := ledger.Promise(catalog.Status)(ctx)
+		status, err := wire.Promise(catalog.Status)(ctx)
 		name = status.Name
 		return err
 	})

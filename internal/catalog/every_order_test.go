@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -35,30 +36,30 @@ type tabledOrder struct {
 const somePeer, otherPeer = "\x00\x01p", "\x00\x01q"
 
 var (
-	allowPeer    = &ledger.Order{Verb: ledger.SetStanding, Peer: somePeer, Standing: ledger.Allowed}
-	allowOther   = &ledger.Order{Verb: ledger.AllowPublisher, Peer: somePeer, Publisher: otherPeer}
+	allowPeer    = &wire.OperatorCommand{Verb: wire.SetStanding, Peer: somePeer, Standing: wire.Allowed}
+	allowOther   = &wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: somePeer, Publisher: otherPeer}
 	addGroup     = control.Order{AddGroups: 1}
 	beginImport  = control.Order{Import: &control.Import{Source: "other"}}
-	someTakedown = &ledger.Takedown{Deny: true, Content: []ledger.Content{{Name: "content"}}}
+	someTakedown = &wire.Takedown{Deny: true, Content: []wire.Content{{Name: "content"}}}
 )
 
 var everyOrder = map[string]tabledOrder{
 	"content deny":              {order: someTakedown},
-	"content allow":             {order: &ledger.Takedown{Content: someTakedown.Content}, first: []any{someTakedown}},
+	"content allow":             {order: &wire.Takedown{Content: someTakedown.Content}, first: []any{someTakedown}},
 	"provider allow":            {order: allowPeer},
-	"provider deny":             {order: &ledger.Order{Verb: ledger.SetStanding, Peer: somePeer, Standing: ledger.Denied}},
-	"provider unlist":           {order: &ledger.Order{Verb: ledger.SetStanding, Peer: somePeer}, first: []any{allowPeer}},
+	"provider deny":             {order: &wire.OperatorCommand{Verb: wire.SetStanding, Peer: somePeer, Standing: wire.Denied}},
+	"provider unlist":           {order: &wire.OperatorCommand{Verb: wire.SetStanding, Peer: somePeer}, first: []any{allowPeer}},
 	"provider allow-publisher":  {order: allowOther},
-	"provider revoke-publisher": {order: &ledger.Order{Verb: ledger.RevokePublisher, Peer: somePeer, Publisher: otherPeer}, first: []any{allowOther}},
-	"provider quota":            {order: &ledger.Order{Verb: ledger.AmendQuota, Quota: ledger.Quota{Hashes: 5}}},
-	"provider quota --reset":    {order: &ledger.Order{Verb: ledger.SetQuota}},
-	"provider skip-missing":     {order: &ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped}},
-	"provider skip":             {order: &ledger.Order{Verb: ledger.Skip, Peer: somePeer, Ad: secondAd}, subject: (*stage).blockChain, leaves: "cursor " + secondAd.String()},
-	"provider accept":           {order: &ledger.Order{Verb: ledger.Accept, Peer: somePeer, Ad: secondAd}, subject: (*stage).blockChain, leaves: "accepted " + secondAd.String()},
-	"provider accept-rollback":  {order: &ledger.Order{Verb: ledger.AcceptRollback, Peer: somePeer}, subject: (*stage).holdProvider, leaves: "held false"},
-	"provider reset":            {order: &ledger.Order{Verb: ledger.Reset, Peer: somePeer}, subject: (*stage).storeProvider, leaves: "1 resends"},
+	"provider revoke-publisher": {order: &wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: somePeer, Publisher: otherPeer}, first: []any{allowOther}},
+	"provider quota":            {order: &wire.OperatorCommand{Verb: wire.AmendQuota, Quota: wire.Quota{Hashes: 5}}},
+	"provider quota --reset":    {order: &wire.OperatorCommand{Verb: wire.SetQuota}},
+	"provider skip-missing":     {order: &wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped}},
+	"provider skip":             {order: &wire.OperatorCommand{Verb: wire.Skip, Peer: somePeer, Ad: secondAd}, subject: (*stage).blockChain, leaves: "cursor " + secondAd.String()},
+	"provider accept":           {order: &wire.OperatorCommand{Verb: wire.Accept, Peer: somePeer, Ad: secondAd}, subject: (*stage).blockChain, leaves: "accepted " + secondAd.String()},
+	"provider accept-rollback":  {order: &wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: somePeer}, subject: (*stage).holdProvider, leaves: "held false"},
+	"provider reset":            {order: &wire.OperatorCommand{Verb: wire.Reset, Peer: somePeer}, subject: (*stage).storeProvider, leaves: "1 resends"},
 	"provider import":           {order: beginImport},
-	"catalog small-contexts":    {order: &ledger.Order{Verb: ledger.SetSmallLimit, SmallLimit: ledger.SmallLimit{Fixed: true, Entries: 4}}},
+	"catalog small-contexts":    {order: &wire.OperatorCommand{Verb: wire.SetSmallLimit, SmallLimit: wire.SmallLimit{Fixed: true, Entries: 4}}},
 	"catalog open":              {order: control.Order{Open: true, AcceptRollback: true}, first: []any{beginImport}},
 	"catalog remove":            {order: control.Order{RemoveMember: "m4"}, first: []any{control.Order{AddMember: "m4"}}},
 	"catalog add":               {order: control.Order{AddMember: "m4"}},
@@ -123,8 +124,8 @@ func (s *stage) runCommand(name string, order any, hold func(c *command, send fu
 	case control.Order:
 		order.History = noteOf(name)
 		c.Administer(order, func(_ string, err error) { c.outcome = &err })
-	case ledger.Command:
-		c.Commit(control.Step{Source: "operator", Command: ledger.EncodeLogged(ledger.Logged{Command: order})}, func(r control.Receipt, err error) {
+	case wire.Command:
+		c.Commit(control.Step{Source: "operator", Command: wire.EncodeLogged(wire.Logged{Command: order})}, func(r control.Receipt, err error) {
 			if len(r.Reply) > 0 {
 				err = control.ErrRefused
 			}
@@ -189,8 +190,8 @@ func (row tabledOrder) stage(t *testing.T) *stage {
 // describeEffects returns all that the order named "tested" may have left.
 func (s *stage) describeEffects() string {
 	s.w.Run(4 * time.Second)
-	observer := ledger.Client{Catalog: stagedQueries{s: s, c: s.startCommand("observer", nil)}}
-	orders, err := observer.PastOrders(s.Context())
+	observer := wire.Client{Catalog: stagedQueries{s: s, c: s.startCommand("observer", nil)}}
+	orders, err := observer.PastCommands(s.Context())
 	chain, chainErr := observer.Publisher(s.Context(), somePeer, true)
 	provider, providerErr := observer.Provider(s.Context(), somePeer)
 	if err := errors.Join(err, chainErr, providerErr); err != nil {
@@ -242,7 +243,7 @@ func TestEveryOrderIsCarriedOutWholeAndOnceOrNotAtAll(t *testing.T) {
 				c := s.runCommand("tested", row.order, func(_ *command, send func()) { late = send })
 				s.within(time.Second, "the order is sent", func() bool { return late != nil })
 				c.deaf = true
-				s.finish(s.runCommand("later", &ledger.Note{Text: "later"}, atOnce), false)
+				s.finish(s.runCommand("later", &wire.Note{Text: "later"}, atOnce), false)
 				late()
 			}, nothing)
 			for entries := range index.Position(3) {

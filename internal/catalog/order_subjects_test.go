@@ -8,7 +8,7 @@ import (
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -20,30 +20,30 @@ import (
 
 var firstAd, secondAd = cid.MustParse("bafkqaalb"), cid.MustParse("bafkqaalc")
 
-func (s *stage) mustCommit(c *stagedClient, command ledger.Command, runs ...index.Run) {
+func (s *stage) mustCommit(c *stagedClient, command wire.Command, runs ...index.Run) {
 	s.Helper()
-	step := control.Step{Command: ledger.EncodeLogged(ledger.Logged{Command: command}), Runs: runs}
+	step := control.Step{Command: wire.EncodeLogged(wire.Logged{Command: command}), Runs: runs}
 	if receipt, err := outcomeOf(s, func(done func(control.Receipt, error)) { c.Commit(step, done) }); err != nil || len(receipt.Reply) > 0 {
 		s.Fatalf("%T: %q, %v", command, receipt.Reply, err)
 	}
 }
 
 // ingest applies somePeer's first advertisement, and leaves its chain with some progress.
-func (s *stage) ingest(progress ledger.Progress) {
+func (s *stage) ingest(progress wire.Progress) {
 	_, l := s.leader()
 	worker := s.startClient("worker", auth.Ingest, s.members...)
-	ad := ledger.Ad{CID: firstAd, Provider: somePeer, Signer: somePeer, ContextID: []byte("c"), Metadata: []byte("m"), Entries: firstAd}
-	s.mustCommit(worker, &ledger.Announce{Publisher: somePeer, Ad: firstAd, Open: true})
-	s.mustCommit(worker, &ledger.Advance{
-		Publisher: somePeer, To: ledger.Token{Step: 1}, Open: true, Sealing: ledger.Fingerprint(seal.New(l.state.Sealing.Format, l.state.Sealing.Secret)),
-		Ops: []ledger.Op{{Ad: ad, Run: 1, Hashes: 1}}, Progress: progress,
+	ad := wire.Ad{CID: firstAd, Provider: somePeer, Signer: somePeer, ContextID: []byte("c"), Metadata: []byte("m"), Entries: firstAd}
+	s.mustCommit(worker, &wire.Announce{Publisher: somePeer, Ad: firstAd, Open: true})
+	s.mustCommit(worker, &wire.Advance{
+		Publisher: somePeer, To: wire.Token{Step: 1}, Open: true, Sealing: wire.Fingerprint(seal.New(l.state.Sealing.Format, l.state.Sealing.Secret)),
+		Ops: []wire.Op{{Ad: ad, Run: 1, Hashes: 1}}, Progress: progress,
 	}, index.Run{Data: make([]byte, index.KeySize)})
 }
 
-func (s *stage) storeProvider() { s.ingest(ledger.Progress{}) }
+func (s *stage) storeProvider() { s.ingest(wire.Progress{}) }
 
 func (s *stage) blockChain() {
-	s.ingest(ledger.Progress{Blocked: secondAd, Waiting: "in doubt", Doubt: ledger.MayPrecedeSkip})
+	s.ingest(wire.Progress{Blocked: secondAd, Waiting: "in doubt", Doubt: wire.MayPrecedeSkip})
 }
 
 // holdProvider opens a restored index by force, before somePeer's chain has caught up.
@@ -54,7 +54,7 @@ func (s *stage) holdProvider() {
 		s.Fatal(err)
 	}
 	s.reindex(backup, nil)
-	s.finish(s.runCommand("force", &ledger.Order{Verb: ledger.Skip}, atOnce), false)
+	s.finish(s.runCommand("force", &wire.OperatorCommand{Verb: wire.Skip}, atOnce), false)
 	s.finish(s.runCommand("open", control.Order{Open: true, AcceptRollback: true}, atOnce), false)
 }
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -48,7 +48,7 @@ func (s *stage) startCommand(name string, hold func(send func())) *stagedClient 
 }
 
 func noteOf(text string) []byte {
-	return ledger.EncodeLogged(ledger.Logged{Command: &ledger.Note{Text: text}})
+	return wire.EncodeLogged(wire.Logged{Command: &wire.Note{Text: text}})
 }
 
 // orderKinds has one order for each way into the log. The history lists it by its name.
@@ -70,7 +70,7 @@ func administering(order control.Order) func(*stagedClient, string, func(error))
 }
 
 type stagedQueries struct {
-	ledger.Catalog
+	wire.Catalog
 	s *stage
 	c *stagedClient
 }
@@ -80,7 +80,7 @@ func (q stagedQueries) Query(_ context.Context, query []byte) (control.Answer, e
 }
 
 func (s *stage) timesListed(c *stagedClient, name string) (n int) {
-	orders, err := ledger.Client{Catalog: stagedQueries{s: s, c: c}}.PastOrders(s.Context())
+	orders, err := wire.Client{Catalog: stagedQueries{s: s, c: c}}.PastCommands(s.Context())
 	if err != nil {
 		s.Fatal(err)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -18,7 +19,7 @@ import (
 // A release is a program that proposes other rules, and follows those in the log.
 type release struct {
 	control.Ledger
-	rules ledger.RuleSet
+	rules wire.RuleSet
 }
 
 func (r release) Rules() control.Rules { return r.rules.Encode() }
@@ -61,7 +62,7 @@ func steadyCluster(t *testing.T, w *world.World) *cluster {
 func TestAProgramsOwnLimitsDecideNothing(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
 		c := steadyCluster(t, w)
-		strict := ledger.NewestRules()
+		strict := wire.NewestRules()
 		strict.Quota.Contexts, strict.Classes = 1, 0
 		for _, p := range c.members {
 			c.restartWith(p, release{c.history, strict})
@@ -75,7 +76,7 @@ func TestAProgramsOwnLimitsDecideNothing(t *testing.T) {
 func TestNewRulesWaitForEveryMember(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
 		c := steadyCluster(t, w)
-		next := ledger.NewestRules()
+		next := wire.NewestRules()
 		next.Version++
 		for _, p := range c.members {
 			if c.status.Rules == next.Version {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/publish"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/sim/world"
@@ -51,8 +51,8 @@ func (c *cluster) expectTakedown(key index.Key, within time.Duration) {
 	c.Helper()
 	operator, done := c.operator.Program().(*worker), false
 	operator.Start(func() {
-		ctx, client := context.Background(), ledger.Client{Catalog: operator}
-		at, err := client.Send(operator.Now(), &ledger.Takedown{Deny: true, Content: []ledger.Content{{Key: key}}})(ctx)
+		ctx, client := context.Background(), wire.Client{Catalog: operator}
+		at, err := client.Send(operator.Now(), &wire.Takedown{Deny: true, Content: []wire.Content{{Key: key}}})(ctx)
 		for err == nil && !done {
 			shown, _ := client.Shown(ctx)
 			done = shown >= at && c.published() >= at
@@ -129,7 +129,7 @@ func TestADegradedGroupWithNoNodeHoldsUpOnlyAcknowledgements(t *testing.T) {
 func (c *cluster) lastAcknowledged(p *provider) int {
 	operator, place := c.operator.Program().(*worker), -1
 	operator.Start(func() {
-		if status, err := (ledger.Client{Catalog: operator}).Provider(context.Background(), p.id); err == nil {
+		if status, err := (wire.Client{Catalog: operator}).Provider(context.Background(), p.id); err == nil {
 			place = 1 + slices.IndexFunc(p.chain, func(ad advertisement) bool { return ad.CID == status.LastAd })
 		}
 	})
@@ -140,7 +140,7 @@ func (c *cluster) lastAcknowledged(p *provider) int {
 func TestADegradedGroupFillsNoProvidersHistory(t *testing.T) {
 	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
 		c := degradable(t, w, 6, 0)
-		short := ledger.NewestRules()
+		short := wire.NewestRules()
 		short.Version, short.History = short.Version+1, 16
 		for _, p := range c.members {
 			c.restartWith(p, release{c.history, short})

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
@@ -54,23 +54,23 @@ func (w *worker) inspect(status control.Status, err error) {
 // police hides the first provider for a while now and then, and resets the second.
 func (w *worker) police() {
 	c := w.c
-	give := func(order ledger.Order) {
+	give := func(order wire.OperatorCommand) {
 		w.sleep(c.w.Upto(2 * time.Second))
-		_, err := ledger.Client{Catalog: w}.Send(w.Now(), &order)(context.Background())
+		_, err := wire.Client{Catalog: w}.Send(w.Now(), &order)(context.Background())
 		w.log.Info("ordered", "verb", order.Verb, "standing", order.Standing, "error", err)
 	}
-	standing := ledger.Order{Verb: ledger.SetStanding, Peer: c.providers[0].id}
+	standing := wire.OperatorCommand{Verb: wire.SetStanding, Peer: c.providers[0].id}
 	c.providers[0].denied = true
 	for !c.calm {
 		if c.w.Chance(0.3) {
 			c.providers[1].reset = true
-			give(ledger.Order{Verb: ledger.Reset, Peer: c.providers[1].id})
+			give(wire.OperatorCommand{Verb: wire.Reset, Peer: c.providers[1].id})
 		}
-		standing.Standing = world.Pick(c.w, []ledger.Standing{ledger.Denied, ledger.Allowed})
+		standing.Standing = world.Pick(c.w, []wire.Standing{wire.Denied, wire.Allowed})
 		give(standing)
 	}
 	// A denial that was held up in the network may land at any time.
-	for standing.Standing = ledger.Allowed; ; w.sleep(5 * time.Second) {
+	for standing.Standing = wire.Allowed; ; w.sleep(5 * time.Second) {
 		give(standing)
 	}
 }
@@ -79,7 +79,7 @@ func (w *worker) police() {
 func (w *worker) takeDown() {
 	for c := w.c; !c.calm; w.sleep(c.w.Upto(time.Second)) {
 		key, deny := world.Pick(c.w, keys), c.w.Chance(0.3)
-		at, err := ledger.Client{Catalog: w}.Send(w.Now(), &ledger.Takedown{Deny: deny, Content: []ledger.Content{{Key: key}}})(context.Background())
+		at, err := wire.Client{Catalog: w}.Send(w.Now(), &wire.Takedown{Deny: deny, Content: []wire.Content{{Key: key}}})(context.Background())
 		w.log.Info("ordered a takedown", "deny", deny, "error", err)
 		if err != nil {
 			continue

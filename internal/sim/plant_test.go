@@ -159,7 +159,7 @@ var shortcuts = []shortcut{
 	whileDegraded("acknowledge as soon as a node is back", "catalog/publish/degraded.go",
 		"!r.Behind(s) && (r.leased(s) || !r.cfg.Answering())", "true", "WithNoNode", "TOO SOON"),
 	whileDegraded("call a published advertisement acknowledged", "catalog/ledger/query.go", "ad.CID, published, acknowledged", "ad.CID, published, published", "WithNoNode", "TOO SOON"),
-	whileDegraded("have a takedown wait for its acknowledgement", "catalog/ledger/query.go", "p.add(s.shown(published))", "p.add(s.shown(acknowledged))", "WithNoNode", "HELD UP"),
+	whileDegraded("have a takedown wait for its acknowledgement", "catalog/ledger/query.go", "p.Add(s.shown(published))", "p.Add(s.shown(acknowledged))", "WithNoNode", "HELD UP"),
 	whileDegraded("forget a provider's last acknowledged advertisement", "catalog/ledger/provider.go", "m.Position != reported", "reported >= 0", "WithNoNode", "MISREPORTED"),
 	whileDegraded("keep every unacknowledged step in a provider's history", "catalog/ledger/provider.go", "m.Position < shown &&", "m.Position < min(shown, reported) &&", "FillsNo", "HELD UP"),
 	whileDegraded("wait for a last node for ever", "catalog/publish/quorum.go", "waited >= NeededLagLimit", "false", "sLastNode", "HELD UP"),

@@ -11,7 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/sim/world"
@@ -60,7 +60,7 @@ type provider struct {
 }
 
 type advertisement struct {
-	ledger.Ad
+	wire.Ad
 	stage int // the first that has all of it
 }
 
@@ -125,7 +125,7 @@ func (p *provider) advertise(w *world.World) {
 // advertiseFor removes a context, or else adds, extends or updates it.
 func (p *provider) advertiseFor(w *world.World, id string, remove bool) {
 	n := len(p.chain)
-	ad := ledger.Ad{
+	ad := wire.Ad{
 		CID:      cid.NewCidV1(cid.DagCBOR, hashOf(fmt.Sprint(p.id, n))),
 		Provider: p.id, Signer: p.id, Addrs: []string{p.addr}, ContextID: []byte(id), Remove: remove,
 	}
@@ -138,7 +138,7 @@ func (p *provider) advertiseFor(w *world.World, id string, remove bool) {
 	p.place[ad.CID], p.chain = n, append(p.chain, advertisement{ad, len(p.stages) - 1})
 }
 
-func (p *provider) add(w *world.World, ad *ledger.Ad) {
+func (p *provider) add(w *world.World, ad *wire.Ad) {
 	h := p.contexts[string(ad.ContextID)]
 	fresh := h == nil
 	if fresh {
@@ -202,7 +202,7 @@ func (s source) travel() error {
 	return nil
 }
 
-func (source) Offer(*ledger.Progress, []string)              {}
+func (source) Offer(*wire.Progress, []string)                {}
 func (source) Walk(cid.Cid)                                  {}
 func (source) Follow(cid.Cid, bool)                          {}
 func (source) FromStranger(cid.Cid) bool                     { return false }
@@ -223,7 +223,7 @@ func (s source) Head(context.Context, cid.Cid) (cid.Cid, error) {
 
 func (s source) Advertisement(_ context.Context, id cid.Cid) (chain.Link, error) {
 	n := s.place[id]
-	link := chain.Link{Size: 300, Verify: func() ledger.Ad { return s.chain[n].Ad }}
+	link := chain.Link{Size: 300, Verify: func() wire.Ad { return s.chain[n].Ad }}
 	if n > 0 {
 		link.Previous = s.chain[n-1].CID
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
@@ -13,8 +13,8 @@ import (
 // moveSmallLimit keeps turning contexts from small to large, and back.
 func (w *worker) moveSmallLimit() {
 	for c := w.c; !c.calm; w.sleep(c.w.Upto(6 * time.Second)) {
-		limit := ledger.SmallLimit{Fixed: true, Entries: world.Pick(c.w, []uint64{0, 3, 8, 100})}
-		_, err := ledger.Client{Catalog: w}.Send(w.Now(), &ledger.Order{Verb: ledger.SetSmallLimit, SmallLimit: limit})(context.Background())
+		limit := wire.SmallLimit{Fixed: true, Entries: world.Pick(c.w, []uint64{0, 3, 8, 100})}
+		_, err := wire.Client{Catalog: w}.Send(w.Now(), &wire.OperatorCommand{Verb: wire.SetSmallLimit, SmallLimit: limit})(context.Background())
 		w.log.Info("set the limit of small contexts", "entries", limit.Entries, "error", err)
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -62,7 +62,7 @@ func (w *worker) enlist(ctx context.Context, p *provider) control.Roster {
 	for ; ; w.sleep(200 * time.Millisecond) {
 		roster, err := promise(w.tasks, func(done func(control.Roster, error)) { w.client.Join(control.Joining{}, done) })(ctx)
 		if err == nil {
-			_, err = ledger.Client{Catalog: w}.Send(w.Now(), &ledger.Announce{Publisher: p.id, Ad: p.head(), Open: true})(ctx)
+			_, err = wire.Client{Catalog: w}.Send(w.Now(), &wire.Announce{Publisher: p.id, Ad: p.head(), Open: true})(ctx)
 		}
 		if err == nil {
 			return roster
@@ -75,7 +75,7 @@ func (w *worker) follow(p *provider) {
 	roster := w.enlist(ctx, p)
 	follower := chain.New(chain.Config{
 		Publisher: p.id, Session: w.env.Rand().Uint64() | 1, Open: true, Timing: chain.DefaultTiming,
-		Sealer: seal.New(roster.Sealing.Format, roster.Sealing.Secret), Ledger: ledger.Client{Catalog: w},
+		Sealer: seal.New(roster.Sealing.Format, roster.Sealing.Secret), Ledger: wire.Client{Catalog: w},
 		Source: source{p, w.c.w, w.tasks}, Runtime: w.tasks, FS: w.fs, Dir: "/", Leftovers: "/",
 		Positions: w.c.positions,
 	})
@@ -100,16 +100,16 @@ func (w *worker) watch(p *provider) {
 		}
 		known := c.acknowledged[p]
 		n := world.Pick(c.w, []int{max(known-1, 0), min(known, len(p.chain)-1), len(p.chain) - 1})
-		status, err := ledger.Client{Catalog: w}.Ad(context.Background(), p.chain[n].CID)
+		status, err := wire.Client{Catalog: w}.Ad(context.Background(), p.chain[n].CID)
 		_, acknowledgedAt := c.positions()
-		switch acknowledged := status.State == ledger.Acknowledged; {
+		switch acknowledged := status.State == wire.Acknowledged; {
 		case err != nil:
 		case p.reset: // Its acknowledgements are void, and it is checked at the end.
 			c.acknowledged[p] = 0
 			if acknowledged {
 				c.acknowledged[p] = n + 1
 			}
-		case p.denied && (status.State == ledger.Hidden || status.State == ledger.InProgress):
+		case p.denied && (status.State == wire.Hidden || status.State == wire.InProgress):
 			p.hidden = true
 		case !acknowledged && n < known:
 			c.Fatalf("at %v: advertisement %d of %s was acknowledged, and now is %s", c.w.Now(), n, p.id, status.State)

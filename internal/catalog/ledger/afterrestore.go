@@ -6,6 +6,8 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 )
 
@@ -23,9 +25,9 @@ type afterRestore struct {
 	Accepted []peer.ID
 }
 
-func (a *afterRestore) code(c *coder) {
-	list(c, &a.Current, record)
-	list(c, &a.Accepted, text)
+func (a *afterRestore) Code(c *coding.Coder) {
+	coding.List(c, &a.Current, coding.Record)
+	coding.List(c, &a.Accepted, coding.Text)
 }
 
 // current returns AfterRestore.Current, also if that has not been kept.
@@ -87,8 +89,8 @@ func (s *state) inOrder(publisher, id peer.ID) bool {
 }
 
 // waitsForOrder reports whether a reading of a publisher's chain waits for the operator's word, which it needs for this provider.
-func (s *state) waitsForOrder(r *Reading, publisher, id peer.ID) bool {
-	return r.Doubt == MayBeOlder && !s.inOrder(publisher, id)
+func (s *state) waitsForOrder(r *wire.Reading, publisher, id peer.ID) bool {
+	return r.Doubt == wire.MayBeOlder && !s.inOrder(publisher, id)
 }
 
 // follows reports whether an advertisement, which may have this row, is the provider's latest or is known to come after it.
@@ -113,7 +115,7 @@ func (x *tx) placeAt(publisher, id peer.ID, ad cid.Cid, row *applied) {
 }
 
 // checkAfterRestore is for an advertisement that is about to have its effect.
-func (x *tx) checkAfterRestore(publisher peer.ID, ad *Ad) *Refusal {
+func (x *tx) checkAfterRestore(publisher peer.ID, ad *wire.Ad) *wire.Refusal {
 	if x.rebuild != nil || !x.hasSeveralPublishers(ad.Provider) {
 		return nil
 	}
@@ -129,7 +131,7 @@ func (x *tx) checkAfterRestore(publisher peer.ID, ad *Ad) *Refusal {
 			}
 			p.AfterRestore.Accepted = append(p.AfterRestore.Accepted, publisher)
 		case ad.CID != latest.Ad && !p.follows(ad.Previous, &previous): // another chain may have begun this same advertisement
-			return refuse(Unordered, "this chain and that of %s have both advertised for provider %s, and since a restore their order is not known; "+
+			return wire.Refuse(wire.Unordered, "this chain and that of %s have both advertised for provider %s, and since a restore their order is not known; "+
 				"if this one is newer, run `hushdex provider accept %s`; if it is older, run `hushdex provider reset --forget %[2]s`", latest.Publisher, ad.Provider, publisher)
 		}
 	}

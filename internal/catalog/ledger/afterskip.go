@@ -6,6 +6,8 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -24,11 +26,11 @@ type afterSkip struct {
 	Separate []peer.ID
 }
 
-func (a *afterSkip) code(c *coder) {
-	number(c, &a.Position)
-	number(c, &a.Sequence)
-	list(c, &a.Past, text)
-	list(c, &a.Separate, text)
+func (a *afterSkip) Code(c *coding.Coder) {
+	coding.Number(c, &a.Position)
+	coding.Number(c, &a.Sequence)
+	coding.List(c, &a.Past, coding.Text)
+	coding.List(c, &a.Separate, coding.Text)
 }
 
 // covers reports whether a row was written after the skip.
@@ -46,7 +48,7 @@ func (a *afterSkip) drop(publisher peer.ID) {
 }
 
 // trackPlace notes what an op shows of where its chain is, relative to its providers' skips and latest advertisements.
-func (x *tx) trackPlace(publisher peer.ID, op *Op) {
+func (x *tx) trackPlace(publisher peer.ID, op *wire.Op) {
 	ch, ad := x.chain(publisher), &op.Ad
 	// The cursor does not move between the pieces of an advertisement, and an invalid one may lack all its fields.
 	// A chain that has started again has no cursor.
@@ -54,13 +56,13 @@ func (x *tx) trackPlace(publisher peer.ID, op *Op) {
 	if branches && x.listOf == "" && !op.Continues {
 		x.placeAfter(publisher, ad.Previous)
 	}
-	if op.Action == Pass && x.provider(ad.Provider).follows(ad.CID, &applied{}) {
+	if op.Action == wire.Pass && x.provider(ad.Provider).follows(ad.CID, &applied{}) {
 		x.placeAt(publisher, ad.Provider, ad.CID, &applied{})
 	}
-	if op.Action == Pass && x.provider(ad.Provider).AfterSkip.Position != 0 {
+	if op.Action == wire.Pass && x.provider(ad.Provider).AfterSkip.Position != 0 {
 		x.comeThrough(publisher, ad.CID)
 	}
-	if ch.Accepted == (Acceptance{ad.CID, MayPrecedeSkip}) {
+	if ch.Accepted == (wire.Acceptance{Ad: ad.CID, Doubt: wire.MayPrecedeSkip}) {
 		for _, id := range x.spokenFor(publisher) {
 			if !x.provider(id).AfterSkip.admits(publisher) {
 				skip := &x.editProvider(id).AfterSkip
@@ -97,13 +99,13 @@ func (x *tx) comeThrough(publisher peer.ID, ad cid.Cid) {
 }
 
 // checkAfterSkip is for an advertisement that is about to have its effect.
-func (x *tx) checkAfterSkip(publisher peer.ID, ad *Ad) *Refusal {
+func (x *tx) checkAfterSkip(publisher peer.ID, ad *wire.Ad) *wire.Refusal {
 	ch, skip := x.chain(publisher), &x.provider(ad.Provider).AfterSkip
 	if !skip.admits(publisher) {
 		x.comeThrough(publisher, ad.Previous) // which it may have passed under an earlier release
 	}
 	if !skip.admits(publisher) {
-		return refuse(InDoubt, "it may be from before a missing advertisement that was skipped, and so undo later ones of provider %s; "+
+		return wire.Refuse(wire.InDoubt, "it may be from before a missing advertisement that was skipped, and so undo later ones of provider %s; "+
 			"the chain goes on once its head leads through one of those, or, if it is really newer, after `hushdex provider accept %s`", ad.Provider, publisher)
 	}
 	if ch.MissedAt > skip.Position || ch.MissedAt != 0 && ch.MissedAt == skip.Position && ch.Blind > skip.Sequence {

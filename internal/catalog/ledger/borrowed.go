@@ -6,6 +6,8 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -22,10 +24,10 @@ type headCheck struct {
 	AfterAllRead bool
 }
 
-func (h *headCheck) code(c *coder) {
-	number(c, &h.At)
-	c.cid(&h.Head)
-	c.flag(&h.AfterAllRead)
+func (h *headCheck) Code(c *coding.Coder) {
+	coding.Number(c, &h.At)
+	c.CID(&h.Head)
+	c.Flag(&h.AfterAllRead)
 }
 
 // othersMayHaveLeft reports whether the rebuild may not find something on the chain that applied it, other than publisher's.
@@ -60,12 +62,12 @@ func (d draft) mayBeShort(p *part) bool {
 	switch {
 	case p.Goal.Replaces && !p.Checked.AfterAllRead && d.allRead():
 		return true // the head that it goes by may have been served only for a moment, and long ago
-	case d.rebuild.Converted || !ch.known() && ch.Presence == Unheard || !d.othersMayHaveLeft(p.Publisher):
+	case d.rebuild.Converted || !ch.Known() && ch.Presence == wire.Unheard || !d.othersMayHaveLeft(p.Publisher):
 		return false
 	case p.Checked.At > d.rebuild.LeftAt || p.Goal.Replaces:
 		_, shown := d.live.applied(ch.Head)
 		return shown && ch.Head != p.Checked.Head && ch.Head != ch.Cursor && !d.contains(p.Publisher, ch.Head)
-	case d.followed(p.Publisher) && ch.Silence == 0 && d.standing(p.Publisher) != Denied:
+	case d.followed(p.Publisher) && ch.Silence == 0 && d.standing(p.Publisher) != wire.Denied:
 		return true
 	}
 	return ch.Head.Defined() && !d.contains(p.Publisher, ch.Head)

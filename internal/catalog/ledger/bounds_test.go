@@ -9,8 +9,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -25,25 +25,25 @@ func longLink(size int) cid.Cid {
 }
 
 func TestEveryFieldOfAStepIsBounded(t *testing.T) {
-	for field, lengthen := range map[string]func(*ledger.Advance){
-		"head":       func(a *ledger.Advance) { a.Progress.Head = longLink(300) },
-		"blocked":    func(a *ledger.Advance) { a.Progress.Blocked = longLink(300) },
-		"queued":     func(a *ledger.Advance) { a.Queued = []cid.Cid{longLink(300)} },
-		"waiting":    func(a *ledger.Advance) { a.Progress.Waiting = longText },
-		"unfollowed": func(a *ledger.Advance) { a.Progress.Unfollowed = longText },
-		"address":    func(a *ledger.Advance) { a.Progress.Addrs = []string{longText} },
-		"addresses":  func(a *ledger.Advance) { a.Progress.Addrs = make([]string, 1000) },
-		"name":       func(a *ledger.Advance) { a.Ops[0].Ad.CID = longLink(300) },
-		"entries":    func(a *ledger.Advance) { a.Ops[0].Ad.Entries = longLink(300) },
-		"context":    func(a *ledger.Advance) { a.Ops[0].Ad.ContextID = make([]byte, 300) },
-		"metadata":   func(a *ledger.Advance) { a.Ops[0].Ad.Metadata = []byte(longText) },
-		"reason":     func(a *ledger.Advance) { a.Ops[0].Reason = longText },
-		"resume":     func(a *ledger.Advance) { a.Ops[0].Resume = []byte(longText) },
+	for field, lengthen := range map[string]func(*wire.Advance){
+		"head":       func(a *wire.Advance) { a.Progress.Head = longLink(300) },
+		"blocked":    func(a *wire.Advance) { a.Progress.Blocked = longLink(300) },
+		"queued":     func(a *wire.Advance) { a.Queued = []cid.Cid{longLink(300)} },
+		"waiting":    func(a *wire.Advance) { a.Progress.Waiting = longText },
+		"unfollowed": func(a *wire.Advance) { a.Progress.Unfollowed = longText },
+		"address":    func(a *wire.Advance) { a.Progress.Addrs = []string{longText} },
+		"addresses":  func(a *wire.Advance) { a.Progress.Addrs = make([]string, 1000) },
+		"name":       func(a *wire.Advance) { a.Ops[0].Ad.CID = longLink(300) },
+		"entries":    func(a *wire.Advance) { a.Ops[0].Ad.Entries = longLink(300) },
+		"context":    func(a *wire.Advance) { a.Ops[0].Ad.ContextID = make([]byte, 300) },
+		"metadata":   func(a *wire.Advance) { a.Ops[0].Ad.Metadata = []byte(longText) },
+		"reason":     func(a *wire.Advance) { a.Ops[0].Reason = longText },
+		"resume":     func(a *wire.Advance) { a.Ops[0].Resume = []byte(longText) },
 	} {
 		step := advance(0, add(1, "a"))
 		lengthen(step)
-		refusal, ok := errors.AsType[*ledger.Refusal](send(ledgertest.New(t, index.Compact), auth.Ingest, step))
-		if !ok || refusal.Cause != ledger.OverLimit {
+		refusal, ok := errors.AsType[*wire.Refusal](send(ledgertest.New(t, index.Compact), auth.Ingest, step))
+		if !ok || refusal.Cause != wire.OverLimit {
 			t.Errorf("a long %s gets %v", field, refusal)
 		}
 	}
@@ -53,7 +53,7 @@ func TestHugeRowsOfTheThirdRulesAreReadAFewAtATime(t *testing.T) {
 	const chains, size = 24, 1 << 20
 	// In the recording, each chain has a place in its entries and a queued link of that size.
 	c := ledgertest.Replayed(t, index.Compact)
-	c.Adopt(ledger.NewestRules())
+	c.Adopt(wire.NewestRules())
 	upgraded := c.BytesRead()
 	for more := true; more; {
 		before := c.BytesRead()

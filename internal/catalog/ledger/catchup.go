@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -9,77 +8,9 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
-
-// A catchUp is what a restored chain must do before the index can be opened. It may have gone on after the backup.
-type catchUp struct {
-	// Behind is set until the chain has reached a head that it follows.
-	Behind bool
-	// Unheard stands in for Behind if the policy allows the chain, and nothing else is known of it. It may never come.
-	Unheard bool
-	// Awaited means that the index was opened by force meanwhile. Its silence then does not end the wait.
-	Awaited bool
-	// At is when it caught up.
-	At index.Position
-	// Expected is an advertisement that the chain is known to have gone past, until it has again.
-	Expected cid.Cid
-	// Recalled are more of those, from the workers' notes.
-	Recalled []cid.Cid
-	// Told has a digest of each such note since the last reindex. A worker that restarts tells them again.
-	Told []uint64
-	// Accepted is the advertisement at which the operator has last accepted the chain as newer than its provider's others.
-	Accepted cid.Cid
-	// Narrowed means that the policy for one of its providers has become stricter since the backup.
-	Narrowed bool
-	// Doubt says why catching up may have ended otherwise than it did before, or is empty.
-	Doubt string
-	// Rejected is such a doubt that judging the chain again settles.
-	Rejected string
-	// Lost is such a doubt that holds no provider out of answers: missing entries, or a rebuild that was under way.
-	Lost string
-}
-
-func (u *catchUp) code(c *coder) {
-	c.flag(&u.Behind)
-	c.flag(&u.Unheard)
-	number(c, &u.At)
-	c.cid(&u.Expected)
-	c.flag(&u.Narrowed)
-	text(c, &u.Doubt)
-	text(c, &u.Rejected)
-	if c.has(fifthEncoding) {
-		text(c, &u.Lost)
-		c.flag(&u.Awaited)
-	}
-	if c.has(seventhEncoding) {
-		list(c, &u.Recalled, (*coder).cid)
-		list(c, &u.Told, number)
-		c.cid(&u.Accepted)
-	} else if c.has(sixthEncoding) {
-		u.codeSixth(c)
-	}
-}
-
-// UnderWay reports whether the chain has yet to catch up.
-func (u *catchUp) UnderWay() bool { return u.Behind || u.Unheard }
-
-// Doubted returns why the chain may have caught up otherwise than it had before the restore, or "".
-func (u *catchUp) Doubted() string { return cmp.Or(u.mayLackRemovals(), u.Lost) }
-
-// mayLackRemovals is Doubted for the doubts that hold the chain's providers out of answers.
-func (u *catchUp) mayLackRemovals() string { return cmp.Or(u.Doubt, u.Rejected) }
-
-// noteSkip is for an advertisement that the chain gives up. onlyEntries is whether nothing but its entries is lost by that.
-func (u *catchUp) noteSkip(ad cid.Cid, onlyEntries bool) {
-	switch {
-	case !u.UnderWay():
-	case onlyEntries:
-		u.Lost = "advertisement " + ad.String() + " is now skipped, and may have been applied after the backup"
-	default:
-		u.Doubt = "advertisement " + ad.String() + " is now skipped, and it or others before it may have been applied after the backup"
-	}
-}
 
 // passed reports whether nothing is left to do for ad on publisher's chain.
 func (s *state) passed(ad cid.Cid, publisher peer.ID) bool {
@@ -123,8 +54,8 @@ func (x *tx) stopExpecting(provider peer.ID, ad string) {
 }
 
 // recall takes a worker's note. The chain must come that far again, even if it may not be followed now.
-func (a *Announce) recall(x *tx) *Refusal {
-	sum := sha256.Sum256(encodeAs(sixthEncoding, a)) // in one encoding, so that an upgrade makes no note new
+func recall(a *wire.Announce, x *tx) *wire.Refusal {
+	sum := sha256.Sum256(coding.EncodeAs(coding.Sixth, a)) // in one encoding, so that an upgrade makes no note new
 	u, told := &x.editChain(a.Publisher).CatchUp, binary.BigEndian.Uint64(sum[:])
 	if slices.Contains(u.Told, told) { // The operator may have accepted its loss since.
 		return nil
@@ -138,7 +69,7 @@ func (a *Announce) recall(x *tx) *Refusal {
 		contact.Candidates, _ = newestFirst(a.Addrs, contact.Candidates, x.rules().Candidates)
 		x.notice(a.Publisher, x.unspent(a.Publisher, contact))
 	} else {
-		_ = a.take(x) // A refusal has changed nothing.
+		_ = takeAnnounce(a, x) // A refusal has changed nothing.
 		x.expect(a.Publisher, a.Ad)
 	}
 	if forked || !x.passed(a.Ad, a.Publisher) {
@@ -148,10 +79,10 @@ func (a *Announce) recall(x *tx) *Refusal {
 }
 
 // noteNarrowed marks the chains of a provider whose policy has lost something since the backup.
-func (x *tx) noteNarrowed(id peer.ID, old, now *Policy) {
+func (x *tx) noteNarrowed(id peer.ID, old, now *wire.Policy) {
 	revoked := slices.ContainsFunc(now.Revoked, func(publisher peer.ID) bool { return !slices.Contains(old.Revoked, publisher) })
 	// The orders of earlier releases have no counts.
-	if old.Narrowings != now.Narrowings || revoked || old.Standing == Allowed && now.Standing == Unlisted {
+	if old.Narrowings != now.Narrowings || revoked || old.Standing == wire.Allowed && now.Standing == wire.Unlisted {
 		for _, publisher := range x.everSpeakers(id) {
 			x.editChain(publisher).CatchUp.Narrowed = true
 		}
@@ -168,13 +99,13 @@ func (x *tx) noteNarrowedNow(publishers []peer.ID) {
 }
 
 // noteCatchingUp notes an op whose outcome may differ from the one that it had after the backup.
-func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
+func (x *tx) noteCatchingUp(publisher peer.ID, op *wire.Op, reason string) {
 	u, ad := &x.chain(publisher).CatchUp, &op.Ad
 	if ad.CID == u.Expected {
 		u.Expected = cid.Undef
 	}
 	u.Recalled = slices.DeleteFunc(u.Recalled, ad.CID.Equals)
-	if op.Action == Reject && u.UnderWay() && u.Narrowed && ad.Invalid == "" && x.policy(ad.Provider).Standing != Denied {
+	if op.Action == wire.Reject && u.UnderWay() && u.Narrowed && ad.Invalid == "" && x.policy(ad.Provider).Standing != wire.Denied {
 		u.Rejected = "advertisement " + ad.CID.String() + " may have been applied before the policy changed, and is now rejected: " + reason
 	}
 }

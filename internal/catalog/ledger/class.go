@@ -7,6 +7,7 @@ import (
 
 	"github.com/multiformats/go-multicodec"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/seal"
@@ -78,9 +79,9 @@ type class struct {
 	Contexts uint64
 }
 
-func (cl *class) code(c *coder) {
-	number(c, &cl.Offer)
-	number(c, &cl.Contexts)
+func (cl *class) Code(c *coding.Coder) {
+	coding.Number(c, &cl.Offer)
+	coding.Number(c, &cl.Contexts)
 }
 
 func (cs classes) live() (n uint64) {
@@ -137,7 +138,7 @@ func (x *tx) classify(p *provider, c *contextRecord) bool {
 			return true
 		}
 	}
-	limit, size := r.Classes, uint64(len(encode(&c.description)))+recordOverhead
+	limit, size := r.Classes, uint64(len(coding.Encode(&c.description)))+recordOverhead
 	varies := len(c.Extension.Providers) > 0 || p.Opaque && mayBeNoise(offeredProtocols(c.Metadata))
 	noisy := x.noisy(p, c)
 	spare := (varies || noisy) && p.UnclassedBytes+size <= r.UnclassedBytes

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -23,12 +23,12 @@ func (c *chain) advertiseBesideOpaque(t *testing.T, hash []byte, all []string) {
 		if n >= 16 {
 			metadata = append([]byte(gateway), byte(n), 0)
 		}
-		if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: metadata}, name(n).Hash()); err != nil {
+		if err := c.apply(wire.Ad{ContextID: fmt.Append(nil, n), Metadata: metadata}, name(n).Hash()); err != nil {
 			t.Fatal(err)
 		}
 	}
 	for _, metadata := range all {
-		if err := c.apply(ledger.Ad{ContextID: []byte(metadata), Metadata: []byte(metadata)}, hash); err != nil {
+		if err := c.apply(wire.Ad{ContextID: []byte(metadata), Metadata: []byte(metadata)}, hash); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -47,7 +47,7 @@ func TestOpaqueMetadataHidesNoProtocol(t *testing.T) {
 func TestClassesThatOpaqueMetadataMergedAreSplit(t *testing.T) {
 	// In the recording, advertiseBesideOpaque has given the hash all nine of besideOpaque under release f9691e9.
 	c := &chain{Catalog: ledgertest.Replayed(t, index.Compact)}
-	c.Adopt(ledger.NewestRules())
+	c.Adopt(wire.NewestRules())
 	c.Refresh()
 	c.wantOwnClasses(t, name("content").Hash(), 9)
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -19,19 +21,19 @@ type description struct {
 	// Generation is 0 until the context gets entries. Its Extension may come first.
 	Generation index.Generation
 	Metadata   []byte
-	Extension  Extension
+	Extension  wire.Extension
 	Class      index.Class
 	// Withheld are the extended providers that nodes were not sent, because they are denied.
 	Withheld []peer.ID
 }
 
-func (d *description) code(c *coder) {
-	number(c, &d.Generation)
-	c.bytes(&d.Metadata)
-	d.Extension.code(c)
-	if c.has(secondEncoding) {
-		number(c, &d.Class)
-		list(c, &d.Withheld, text)
+func (d *description) Code(c *coding.Coder) {
+	coding.Number(c, &d.Generation)
+	c.Bytes(&d.Metadata)
+	d.Extension.Code(c)
+	if c.Has(coding.Second) {
+		coding.Number(c, &d.Class)
+		coding.List(c, &d.Withheld, coding.Text)
 	}
 }
 
@@ -40,8 +42,8 @@ type contextRecord struct {
 	Hashes uint64
 	// Links are the first entries links that this generation has ingested whole.
 	Links []cid.Cid
-	// Stamp is the token of the last step whose Filter stamped this generation.
-	Stamp Token
+	// Stamp is the token of the last step whose Filter Logged this generation.
+	Stamp wire.Token
 	// Samples counts its entries in sampleSpace, and CopySamples those in copySampleSpace.
 	Samples, CopySamples uint64
 	// Origin is the generation that it had before it was first emptied, or 0. Owed counts its debts.
@@ -73,40 +75,40 @@ type contextRecord struct {
 // life names the context from its first entries until its removal, also if it is emptied on the way. It is 0 before and after.
 func (r *contextRecord) life() index.Generation { return cmp.Or(r.Origin, r.Generation) }
 
-func (r *contextRecord) code(c *coder) {
-	r.description.code(c)
-	number(c, &r.Hashes)
-	list(c, &r.Links, (*coder).cid)
-	if c.has(secondEncoding) {
-		r.Stamp.code(c)
-		number(c, &r.Samples)
+func (r *contextRecord) Code(c *coding.Coder) {
+	r.description.Code(c)
+	coding.Number(c, &r.Hashes)
+	coding.List(c, &r.Links, (*coding.Coder).CID)
+	if c.Has(coding.Second) {
+		r.Stamp.Code(c)
+		coding.Number(c, &r.Samples)
 	}
-	if c.has(fourthEncoding) {
-		number(c, &r.Origin)
-		number(c, &r.Owed)
-		number(c, &r.Cuts)
-		number(c, &r.PaidAt)
-		list(c, &r.Peaks, record)
-		c.cid(&r.ExtendedBy)
-		number(c, &r.UnclassedBytes)
+	if c.Has(coding.Fourth) {
+		coding.Number(c, &r.Origin)
+		coding.Number(c, &r.Owed)
+		coding.Number(c, &r.Cuts)
+		coding.Number(c, &r.PaidAt)
+		coding.List(c, &r.Peaks, coding.Record)
+		c.CID(&r.ExtendedBy)
+		coding.Number(c, &r.UnclassedBytes)
 	}
-	if c.has(fifthEncoding) {
-		number(c, &r.Resends)
-		r.Distinct.code(c)
-		c.flag(&r.WithinLimit)
-		c.flag(&r.Small)
-		c.flag(&r.Crowds)
-		number(c, &r.CopySamples)
-		if c.has(sixthEncoding) {
-			c.flag(&r.MisleadsStock)
+	if c.Has(coding.Fifth) {
+		coding.Number(c, &r.Resends)
+		r.Distinct.Code(c)
+		c.Flag(&r.WithinLimit)
+		c.Flag(&r.Small)
+		c.Flag(&r.Crowds)
+		coding.Number(c, &r.CopySamples)
+		if c.Has(coding.Sixth) {
+			c.Flag(&r.MisleadsStock)
 		}
-		if c.has(seventhEncoding) {
-			number(c, &r.Postponed)
+		if c.Has(coding.Seventh) {
+			coding.Number(c, &r.Postponed)
 		}
 		return
 	}
-	if c.has(fourthEncoding) {
-		c.skipNumbers(4)
+	if c.Has(coding.Fourth) {
+		c.SkipNumbers(4)
 	}
 	r.Distinct.Count = r.Hashes // which includes repeats
 }
@@ -117,13 +119,13 @@ func linkKey(number index.ProviderNumber, generation index.Generation, link cid.
 }
 
 // ingested reports whether the live generation of ad's context has all of ad's entries.
-func (s *state) ingested(ad *Ad) bool {
+func (s *state) ingested(ad *wire.Ad) bool {
 	number := s.provider(ad.Provider).Number
 	return s.hasLink(number, s.context(number, ad.ContextID), ad.Entries)
 }
 
 // hasIngested is ingested, with what this step has added.
-func (x *tx) hasIngested(ad *Ad) bool {
+func (x *tx) hasIngested(ad *wire.Ad) bool {
 	number := x.provider(ad.Provider).Number
 	return len(x.newLinks) > 0 && x.newLinks[string(linkKey(number, x.context(number, ad.ContextID).Generation, ad.Entries))] || x.ingested(ad)
 }
@@ -137,7 +139,7 @@ func (s *state) hasLink(number index.ProviderNumber, c *contextRecord, link cid.
 }
 
 // changeContext applies what an op says about its context.
-func (x *tx) changeContext(p *provider, op *Op) *Refusal {
+func (x *tx) changeContext(p *provider, op *wire.Op) *wire.Refusal {
 	ad := &op.Ad
 	c := x.editContext(ad.Provider, ad.ContextID)
 	if ad.Remove {
@@ -159,11 +161,11 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 	before, inherited := p.usage, c.Generation != 0 && c.Class == index.Unclassed && c.UnclassedBytes == 0
 	if ad.Extends && len(ad.ContextID) > 0 {
 		extension := x.extensionOf(ad)
-		p.ExtendedBytes += extension.size() - c.Extension.size()
+		p.ExtendedBytes += extension.Size() - c.Extension.Size()
 		c.Extension, c.ExtendedBy = extension, ad.CID
 	}
 	if ad.Entries.Defined() {
-		if refusal := x.addEntries(p, c, op, op.Resume == nil && op.Action != Postpone); refusal != nil {
+		if refusal := x.addEntries(p, c, op, op.Resume == nil && op.Action != wire.Postpone); refusal != nil {
 			return refusal
 		}
 	}
@@ -171,13 +173,13 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 		c.Metadata = ad.Metadata
 	}
 	if c.Generation != 0 && !x.classify(p, c) && !inherited {
-		return refuse(OverLimit, "the provider's contexts would pass the limit of %d different sets of protocols and extended providers", x.rules().Classes)
+		return wire.Refuse(wire.OverLimit, "the provider's contexts would pass the limit of %d different sets of protocols and extended providers", x.rules().Classes)
 	}
 	return p.check(before, x.quota(ad.Provider), x.rules())
 }
 
 // addEntries adds those of an op. Whole is whether the context then has all that its link names.
-func (x *tx) addEntries(p *provider, c *contextRecord, op *Op, whole bool) *Refusal {
+func (x *tx) addEntries(p *provider, c *contextRecord, op *wire.Op, whole bool) *wire.Refusal {
 	ad := &op.Ad
 	if c.life() == 0 {
 		p.Contexts++
@@ -188,12 +190,12 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op, whole bool) *Refu
 		c.Generation = x.global.LastGeneration
 	}
 	known := x.hasIngested(ad)
-	if op.Action != Postpone {
+	if op.Action != wire.Postpone {
 		x.compareLink(ad.Provider, ad.ContextID, ad.Entries)
 	}
 	switch {
-	case op.Action == Reuse && !known:
-		return refuse(Outdated, "the context of advertisement %s no longer has its entries", ad.CID)
+	case op.Action == wire.Reuse && !known:
+		return wire.Refuse(wire.Outdated, "the context of advertisement %s no longer has its entries", ad.CID)
 	case known || !whole:
 	case len(c.Links) < inlineLinks:
 		c.Links = append(c.Links, ad.Entries)
@@ -215,23 +217,23 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op, whole bool) *Refu
 	}
 	switch i := int(op.Run - 1); {
 	case i >= len(x.runs):
-		return refuse(Invalid, "advertisement %s names a run that the step lacks", ad.CID)
+		return wire.Refuse(wire.Invalid, "advertisement %s names a run that the step lacks", ad.CID)
 	case x.generations[i] == 0:
 		x.owners[i], x.generations[i], x.filled[c.Generation] = c, c.Generation, true
 		x.countEntries(c, x.runs[i])
 		x.countCopies(p, c, ad.ContextID, x.runs[i])
 		p.spread(x.runs[i], c, x.rules(), x.sampler(sampleSpace, &contextRecord{}, 0)) // one secret for all contexts
-		if r := x.rules(); op.Action != Refill && p.Recent.crowdedBy(x.runs[i], r) {
-			return refuse(OverLimit, "its hashes were chosen to crowd a bucket: %d second hashes lie over %d times closer together than the rest", r.DenseKeys, r.DenseFactor)
+		if r := x.rules(); op.Action != wire.Refetch && p.Recent.crowdedBy(x.runs[i], r) {
+			return wire.Refuse(wire.OverLimit, "its hashes were chosen to crowd a bucket: %d second hashes lie over %d times closer together than the rest", r.DenseKeys, r.DenseFactor)
 		}
 		// The step that passes the quota is applied, so that the finding is kept.
 		before := x.oldProviders[ad.Provider].Sampled
-		if refusal := before.check(x.quota(ad.Provider)); refusal != nil && op.Action != Refill {
+		if refusal := before.check(x.quota(ad.Provider)); refusal != nil && op.Action != wire.Refetch {
 			return refusal
 		}
 		x.sample(p, c, ad.ContextID, x.runs[i])
 	case x.generations[i] != c.Generation:
-		return refuse(Invalid, "advertisement %s shares a run with another generation", ad.CID)
+		return wire.Refuse(wire.Invalid, "advertisement %s shares a run with another generation", ad.CID)
 	}
 	return nil
 }

@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -21,9 +23,9 @@ type copyUsage struct {
 	Crowded []uint64
 }
 
-func (u *copyUsage) code(c *coder) {
-	number(c, &u.Samples)
-	list(c, &u.Crowded, number)
+func (u *copyUsage) Code(c *coding.Coder) {
+	coding.Number(c, &u.Samples)
+	coding.List(c, &u.Crowded, coding.Number)
 }
 
 // countNear counts the places within reach of one.
@@ -39,13 +41,13 @@ func countNear(places []uint64, place, reach uint64) (n uint64) {
 // countCopies is for a run that a context gets. A large one counts too if a conversion could make it small, since that sees no keys.
 func (x *tx) countCopies(p *provider, c *contextRecord, contextID []byte, run index.Run) {
 	r, u := x.rules(), &p.Copies
-	convertible := !c.Crowds && c.Distinct.Count <= MaxSmallLimit
+	convertible := !c.Crowds && c.Distinct.Count <= wire.MaxSmallLimit
 	if !c.WithinLimit && !convertible || r.DenseKeys == 0 {
 		return
 	}
-	s, reach := x.sampler(copySampleSpace, c, r.CopySampleBits), r.reach(u.Samples)
+	s, reach := x.sampler(copySampleSpace, c, r.CopySampleBits), reachOf(r, u.Samples)
 	if !c.WithinLimit && c.Distinct.Count > 1<<r.CopySampleBits { // Its samples would take over a row, so only the coarser sample has it.
-		s.bits, reach = 0, r.reach(max(u.Samples, p.Sampled.Samples))
+		s.bits, reach = 0, reachOf(r, max(u.Samples, p.Sampled.Samples))
 	}
 	for i := range run.Len() {
 		place := leading(run, i)
@@ -73,7 +75,7 @@ func (u *copyUsage) noteCrowded(place uint64) {
 const closeSamples = 4
 
 // noteSample takes a new sample of sample.go, and the keys of all those within reach of it.
-func (u *copyUsage) noteSample(place uint64, near []uint64, reach uint64, r *RuleSet) {
+func (u *copyUsage) noteSample(place uint64, near []uint64, reach uint64, r *wire.RuleSet) {
 	places := make([]uint64, len(near))
 	for i, k := range near {
 		places[i] = k >> tailBits
@@ -84,7 +86,7 @@ func (u *copyUsage) noteSample(place uint64, near []uint64, reach uint64, r *Rul
 }
 
 // countAlias is for a context's first entries, or its first since they were counted afresh. In format ipni, a small one has one more entry.
-func (x *tx) countAlias(p *provider, c *contextRecord, ad *Ad) {
+func (x *tx) countAlias(p *provider, c *contextRecord, ad *wire.Ad) {
 	if alias := x.sealer.Alias(ad.Provider, ad.ContextID); alias != nil {
 		k := index.AliasKey(alias)
 		x.countCopies(p, c, ad.ContextID, index.Run{Data: k[:]})

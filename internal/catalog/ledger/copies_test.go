@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -14,8 +14,8 @@ import (
 const usualCopies = 128
 
 func newCopier(t *testing.T, format index.Format, limit uint64) *uploader {
-	u, rules := newUploader(t, format), ledger.NewestRules()
-	rules.CopySampleBits, rules.SmallTiers = rules.CopySampleBits-4, []ledger.SmallTier{{Entries: limit}}
+	u, rules := newUploader(t, format), wire.NewestRules()
+	rules.CopySampleBits, rules.SmallTiers = rules.CopySampleBits-4, []wire.SmallTier{{Entries: limit}}
 	rules.History = 1 << 20
 	u.Adopt(rules)
 	return u
@@ -59,7 +59,7 @@ func TestAliasesCountAsCopies(t *testing.T) {
 
 // convert sets the limit, and counts the contexts that upkeep then makes small.
 func (u *uploader) convert(limit uint64) (small int) {
-	if err := send(u.Catalog, auth.Admin, &ledger.Order{Verb: ledger.SetSmallLimit, SmallLimit: ledger.SmallLimit{Fixed: true, Entries: limit}}); err != nil {
+	if err := send(u.Catalog, auth.Admin, &wire.OperatorCommand{Verb: wire.SetSmallLimit, SmallLimit: wire.SmallLimit{Fixed: true, Entries: limit}}); err != nil {
 		u.t.Fatal(err)
 	}
 	for u.KeepUp() {

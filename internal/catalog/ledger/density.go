@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -23,7 +24,7 @@ func leading(run index.Run, i int) uint64 {
 }
 
 // crowdedBy reports whether run has keys that lie too close together, alone or with the keys before it.
-func (recent *recentKeys) crowdedBy(run index.Run, r *RuleSet) bool {
+func (recent *recentKeys) crowdedBy(run index.Run, r *wire.RuleSet) bool {
 	size := int(r.DenseKeys)
 	if size == 0 {
 		return false
@@ -46,12 +47,12 @@ func (recent *recentKeys) crowdedBy(run index.Run, r *RuleSet) bool {
 }
 
 // denseSpan returns the least that r.DenseKeys of so many keys may take.
-func (r *RuleSet) denseSpan(keys int) uint64 {
+func denseSpan(r *wire.RuleSet, keys int) uint64 {
 	return math.MaxUint64 >> (64 - leadingBits) / uint64(max(keys, 1)) * r.DenseKeys / r.DenseFactor
 }
 
 // mayBeDense spares most advertisements a sort. Keys that span less than a region lie in two neighbouring ones.
-func mayBeDense(keys []uint64, r *RuleSet) bool {
+func mayBeDense(keys []uint64, r *wire.RuleSet) bool {
 	const regionBits = leadingBits - 8
 	var counts [regions]uint16
 	for _, key := range keys {
@@ -60,16 +61,16 @@ func mayBeDense(keys []uint64, r *RuleSet) bool {
 			return true
 		}
 	}
-	return r.denseSpan(len(keys)) > 1<<regionBits
+	return denseSpan(r, len(keys)) > 1<<regionBits
 }
 
 // dense reports whether r.DenseKeys in a row, of n rising keys, lie r.DenseFactor times closer than they would on average.
-func dense(n int, key func(int) uint64, r *RuleSet) bool {
+func dense(n int, key func(int) uint64, r *wire.RuleSet) bool {
 	size := int(r.DenseKeys)
 	if n < size {
 		return false
 	}
-	least := r.denseSpan(n)
+	least := denseSpan(r, n)
 	for last := size - 1; last < n; last += size / 2 {
 		if key(last)-key(last-size+1) < least {
 			return true

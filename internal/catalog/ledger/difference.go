@@ -8,6 +8,9 @@ import (
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // A rebuild reads each chain whole. If publishers took turns, an old removal by one may then defeat a later addition by another.
@@ -21,9 +24,9 @@ type difference struct {
 	Dropped bool
 }
 
-func (d *difference) code(c *coder) {
-	c.flag(&d.OtherEntries)
-	c.flag(&d.Dropped)
+func (d *difference) Code(c *coding.Coder) {
+	c.Flag(&d.OtherEntries)
+	c.Flag(&d.Dropped)
 }
 
 func differenceKey(provider peer.ID, contextID []byte) []byte {
@@ -88,7 +91,7 @@ func (d *difference) describe(live, next *contextRecord) string {
 		return "would have other entries"
 	case !bytes.Equal(live.Metadata, next.Metadata):
 		return "would have other metadata"
-	case !bytes.Equal(encode(&live.Extension), encode(&next.Extension)):
+	case !bytes.Equal(coding.Encode(&live.Extension), coding.Encode(&next.Extension)):
 		return "would have other extended providers"
 	}
 	return ""
@@ -109,7 +112,7 @@ func (d draft) differences(limit int) (found []string) {
 		if len(next.Addrs) > 0 && !slices.Equal(live.Addrs, next.Addrs) {
 			found = append(found, fmt.Sprintf("%s would have the addresses %q", id, next.Addrs))
 		}
-		if next.ExtendedBy.Defined() && !bytes.Equal(encode(&Extension{Providers: live.Extended}), encode(&Extension{Providers: next.Extended})) {
+		if next.ExtendedBy.Defined() && !bytes.Equal(coding.Encode(&wire.Extension{Providers: live.Extended}), coding.Encode(&wire.Extension{Providers: next.Extended})) {
 			found = append(found, fmt.Sprintf("%s would have other extended providers", id))
 		}
 		d.scan(differenceKey(id, nil), "", func(contextID string, value []byte) bool {

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -18,15 +20,15 @@ type distinctCount struct {
 	Lowest []uint16
 }
 
-func (d *distinctCount) code(c *coder) {
-	number(c, &d.Count)
-	list(c, &d.Lowest, number)
+func (d *distinctCount) Code(c *coding.Coder) {
+	coding.Number(c, &d.Count)
+	coding.List(c, &d.Lowest, coding.Number)
 }
 
 // add counts a run, and reports whether the count has risen. Sent counts all the context's keys so far, repeats included.
 func (d *distinctCount) add(run index.Run, sent uint64) (rose bool) {
 	before, size := *d, uint64(run.Len())
-	if d.Count = max(d.Count, size); d.Count > MaxSmallLimit {
+	if d.Count = max(d.Count, size); d.Count > wire.MaxSmallLimit {
 		d.Lowest = nil
 		return d.Count > before.Count
 	}

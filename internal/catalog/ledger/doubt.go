@@ -3,50 +3,27 @@ package ledger
 import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
-
-// A Doubt is a reason to wait at an advertisement that may do harm. It ends when the chain shows more, or by the operator's Accept order.
-type Doubt uint8
-
-const (
-	// NoDoubt means that the chain goes on, or waits for something else.
-	NoDoubt Doubt = iota
-	// MayPrecedeSkip means that the advertisement may be older than one that was skipped as missing.
-	MayPrecedeSkip
-	// MayExposeGap means that it removes content which may still be in a superseded context.
-	MayExposeGap
-	// MayBeOlder means that it may be older than what another chain has applied, since a restore has lost their order.
-	MayBeOlder
-)
-
-// An Acceptance is the operator's order to apply an advertisement in spite of a doubt.
-type Acceptance struct {
-	Ad    cid.Cid
-	Doubt Doubt
-}
-
-func (a *Acceptance) code(c *coder) {
-	c.cid(&a.Ad)
-	number(c, &a.Doubt)
-}
 
 // accept lets a publisher's chain go on at ad, where it must be waiting in doubt, or follow ad as a head that replaces it.
-func (x *tx) accept(publisher peer.ID, ad cid.Cid) *Refusal {
+func (x *tx) accept(publisher peer.ID, ad cid.Cid) *wire.Refusal {
 	reading := x.editReading(publisher)
 	named := reading != nil && ad.Defined()
 	switch {
-	case named && reading.Doubt == MayPrecedeSkip && reading.Blocked == ad && x.mayBeAbandoned(publisher, ad):
+	case named && reading.Doubt == wire.MayPrecedeSkip && reading.Blocked == ad && x.mayBeAbandoned(publisher, ad):
 		x.openList(publisher, x.listOf).Blind = 0
-	case named && reading.Doubt == MayBeOlder && reading.Blocked == ad:
+	case named && reading.Doubt == wire.MayBeOlder && reading.Blocked == ad:
 		x.chain(publisher).CatchUp.Accepted = ad
-	case named && reading.Doubt != NoDoubt && reading.Blocked == ad:
-		x.chain(publisher).Accepted = Acceptance{ad, reading.Doubt}
+	case named && reading.Doubt != wire.NoDoubt && reading.Blocked == ad:
+		x.chain(publisher).Accepted = wire.Acceptance{Ad: ad, Doubt: reading.Doubt}
 	case named && reading.Unconfirmed.Defined() && (reading.Unconfirmed == ad || x.heardOf(ad, publisher)):
 		x.chain(publisher).AcceptedHead, reading.Unconfirmed = ad, cid.Undef
 	default:
-		return refuse(Invalid, "the chain of publisher %s is not in doubt about that advertisement", publisher)
+		return wire.Refuse(wire.Invalid, "the chain of publisher %s is not in doubt about that advertisement", publisher)
 	}
-	reading.Blocked, reading.Waiting, reading.Doubt = cid.Undef, "", NoDoubt
+	reading.Blocked, reading.Waiting, reading.Doubt = cid.Undef, "", wire.NoDoubt
 	x.fence(publisher)
 	return nil
 }
@@ -59,13 +36,13 @@ func (s *state) heardOf(ad cid.Cid, publisher peer.ID) bool {
 
 // checkHarmless refuses the next op of a publisher's chain if it could undo what was applied since the worker planned it,
 // or what the chain has no right to undo. It must see all of the chain's ops, in order, each before its effect.
-func (x *tx) checkHarmless(publisher peer.ID, op *Op) *Refusal {
+func (x *tx) checkHarmless(publisher peer.ID, op *wire.Op) *wire.Refusal {
 	x.trackPlace(publisher, op)
 	if !op.Action.Changes() {
 		return nil
 	}
 	if x.mayBeAbandoned(publisher, op.Ad.CID) {
-		return refuse(InDoubt, "it was rejected before a missing advertisement was skipped, where the chain may have forked and abandoned it; "+
+		return wire.Refuse(wire.InDoubt, "it was rejected before a missing advertisement was skipped, where the chain may have forked and abandoned it; "+
 			"if the provider confirms that the chain has not, `hushdex provider accept %s` applies all that were rejected; "+
 			"otherwise `hushdex provider skip %[1]s --ad %s` leaves this one out", publisher, op.Ad.CID)
 	}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // A draft is the state that a rebuild fills. Its chains, providers, rows and marks are the rebuild's own.
@@ -23,7 +25,7 @@ func ignoredKey(ad cid.Cid, publisher peer.ID) []byte {
 }
 
 // foreign reports whether ad is of a provider that the state's rebuild does not name.
-func (s *state) foreign(ad *Ad) bool {
+func (s *state) foreign(ad *wire.Ad) bool {
 	return s.rebuild != nil && ad.Provider != "" && !s.rebuild.names(ad.Provider)
 }
 
@@ -36,7 +38,7 @@ func (s *state) ignored(ad cid.Cid, publisher peer.ID) (found bool) {
 }
 
 // goal returns a part's, with the live cursor as it is now.
-func (d draft) goal(p *part) Goal {
+func (d draft) goal(p *part) wire.Goal {
 	goal := p.Goal
 	live := d.live.chain(p.Publisher)
 	if goal.Cursor = live.Cursor; p.Older && !goal.Chosen && live.Lag > 0 { // Its cursor cannot move, so the swap replaces the chain.
@@ -57,7 +59,7 @@ func (d draft) caughtUp(p *part) bool {
 		return false
 	case !head.Defined():
 		// A chain that is to be read in its turn may only be waiting for that.
-		return !followed || !p.Named && !d.rebuild.Converted || live.Drained > 0 || live.Presence == Unheard && !p.Named && !live.known()
+		return !followed || !p.Named && !d.rebuild.Converted || live.Drained > 0 || live.Presence == wire.Unheard && !p.Named && !live.Known()
 	default:
 		return d.contains(p.Publisher, head)
 	}
@@ -66,7 +68,7 @@ func (d draft) caughtUp(p *part) bool {
 // contains reports whether the draft has all that publisher's chain has up to ad, from that chain or from another that leads through ad.
 func (d draft) contains(publisher peer.ID, ad cid.Cid) bool {
 	row, applied := d.applied(ad)
-	if applied && !d.chain(row.Publisher).mayHaveHoles() {
+	if applied && !d.chain(row.Publisher).MayHaveHoles() {
 		return true
 	}
 	return slices.ContainsFunc(d.rebuild.Parts, func(p part) bool {
@@ -103,7 +105,7 @@ func (d draft) awaited(p *part) peer.ID {
 		other := &d.rebuild.Parts[i]
 		earlier = earlier && other != p
 		before := earlier && d.comesLast(other) == d.comesLast(p) || d.comesLast(p) && !d.comesLast(other)
-		level := d.live.chain(other.Publisher).Cursor == cursor && cursor != unknownTip
+		level := d.live.chain(other.Publisher).Cursor == cursor && cursor != wire.UnknownTip
 		if before && !level && (!d.caughtUp(other) || !d.stuck(other) && d.mayBeShort(other)) {
 			return other.Publisher
 		}
@@ -135,10 +137,10 @@ func (d draft) barred(p *part, open bool) string {
 }
 
 // advanceDraft applies a step in the Scope of a rebuild.
-func (a *Advance) advanceDraft(x *tx) *Refusal {
+func advanceDraft(a *wire.Advance, x *tx) *wire.Refusal {
 	d, ch, p := draft{x.state}, x.chain(a.Publisher), x.rebuild.part(a.Publisher)
 	if p == nil {
-		return refuse(Outdated, "the rebuild does not read this publisher's chain")
+		return wire.Refuse(wire.Outdated, "the rebuild does not read this publisher's chain")
 	}
 	afterAllRead := p.Checked.AfterAllRead || p.Goal.Replaces && d.allRead()
 	if a.Goal.Chosen {
@@ -154,11 +156,11 @@ func (a *Advance) advanceDraft(x *tx) *Refusal {
 		p.Checked = headCheck{x.at, d.live.chain(a.Publisher).Head, afterAllRead}
 	}
 	if len(a.Ops) > 0 && (!p.Goal.Chosen || d.awaited(p) != "" || d.barred(p, a.Open) != "") {
-		return refuse(Outdated, "it is not this chain's turn in the rebuild")
+		return wire.Refuse(wire.Outdated, "it is not this chain's turn in the rebuild")
 	}
 	was := ch.Reading
-	a.noteQueued(x)
-	if refusal := a.applyOps(x); refusal != nil {
+	noteQueued(a, x)
+	if refusal := applyOps(a, x); refusal != nil {
 		return refusal
 	}
 	if a.AtHead {
@@ -181,13 +183,13 @@ func (x *tx) wakeOtherParts(r *rebuild, publisher peer.ID) {
 }
 
 // choose gives a part its goal, or a later head for one that replaces the chain.
-func (d draft) choose(p *part, goal Goal) *Refusal {
+func (d draft) choose(p *part, goal wire.Goal) *wire.Refusal {
 	live, ch := d.live.chain(p.Publisher), d.chain(p.Publisher)
 	switch {
 	case goal.Replaces && d.rebuild.Converted:
-		return refuse(Invalid, "only the operator's order lets a rebuild leave the chain that was applied")
+		return wire.Refuse(wire.Invalid, "only the operator's order lets a rebuild leave the chain that was applied")
 	case goal.Replaces && goal.Cursor != live.Cursor, p.Goal.Chosen && goal.Replaces != p.Goal.Replaces:
-		return refuse(Outdated, "the live chain has moved since the rebuild's goal was chosen")
+		return wire.Refuse(wire.Outdated, "the live chain has moved since the rebuild's goal was chosen")
 	case !p.Goal.Chosen:
 		// The draft's marks will hold for the live chain. Those that it has now will not, if it is replaced.
 		if ch.Sequence, ch.Epoch = live.Sequence, live.Epoch; goal.Replaces {

@@ -5,6 +5,9 @@ import (
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // A refill starts with a pass that lists the entries links of a provider's contexts. That is work for a refresh, in bounded steps.
@@ -106,7 +109,7 @@ func (x *tx) prepareRefill(r *refresh, left *allowance) (finished bool) {
 	}
 	p.Refill.begin(noStage)
 	if was == dropping {
-		left.bytes -= len(encode(&p.listing))
+		left.bytes -= len(coding.Encode(&p.listing))
 		p.Refill.Unsent = false
 		p.Refill.Behind = p.Refill.Behind || p.Refill.Restored && p.Hidden
 		if !p.Refill.Deleted {
@@ -183,7 +186,7 @@ func (x *tx) listContext(p *provider, c *contextRecord, id []byte, left *allowan
 	}
 	c.Owed, r.Owed, c.Cuts, c.Resends = c.Owed+c.Cuts, r.Owed+c.Cuts, 0, 0
 	p.declass(c)
-	c.Origin, c.Generation, c.Links, c.Stamp = c.life(), 0, nil, Token{}
+	c.Origin, c.Generation, c.Links, c.Stamp = c.life(), 0, nil, wire.Token{}
 	return true
 }
 
@@ -204,7 +207,7 @@ func (x *tx) number(id peer.ID, left *allowance) (finished bool) {
 			x.global.LastGeneration++
 			c.Generation = x.global.LastGeneration
 			x.classify(p, c) // without room for a class, it is in every answer
-			left.bytes -= len(encode(&c.description))
+			left.bytes -= len(coding.Encode(&c.description))
 		}
 		return finished
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/seal"
 )
@@ -18,7 +19,7 @@ import (
 // another publisher or on an abandoned branch. So the rebuild that convert starts for it heeds what that release recorded.
 
 // oldRow returns the row that an earlier release wrote for ad, if the state is the draft of such a rebuild.
-func (s *state) oldRow(ad *Ad) (row applied, found bool) {
+func (s *state) oldRow(ad *wire.Ad) (row applied, found bool) {
 	if s.rebuild == nil || !s.rebuild.Converted {
 		return row, false
 	}
@@ -26,7 +27,7 @@ func (s *state) oldRow(ad *Ad) (row applied, found bool) {
 }
 
 // takenBack reports whether ad's context is recorded as removed.
-func (s *state) takenBack(ad *Ad) bool {
+func (s *state) takenBack(ad *wire.Ad) bool {
 	row, found := s.oldRow(ad)
 	if !found || ad.Remove {
 		return false
@@ -57,7 +58,7 @@ func keptContexts(number index.ProviderNumber) index.Generation {
 }
 
 // withoutTakenBack leaves out of ad's extension the providers that are recorded as taken off that list.
-func (s *state) withoutTakenBack(ad *Ad, e Extension) Extension {
+func (s *state) withoutTakenBack(ad *wire.Ad, e wire.Extension) wire.Extension {
 	if row, found := s.oldRow(ad); found && (s.live.void(&row) || row.old) {
 		e.Providers = slices.DeleteFunc(e.Providers, func(p seal.Extended) bool {
 			_, unlisted := s.t.Get(key(unlistedSpace, string(ad.Provider), string(p.ID), string(ad.ContextID)))

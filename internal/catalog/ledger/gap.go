@@ -1,10 +1,12 @@
 package ledger
 
 import (
-	"context"
 	"slices"
 
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // A chain learns of a gap from an advertisement's row, which does not say whether that gap is long over. Its providers' rows do.
@@ -19,18 +21,18 @@ type lackingContexts struct {
 // mostLacking bounds those that a provider's row lists.
 const mostLacking = 32
 
-func (l *lackingContexts) code(c *coder) {
-	c.flag(&l.Known)
-	list(c, &l.IDs, text)
+func (l *lackingContexts) Code(c *coding.Coder) {
+	c.Flag(&l.Known)
+	coding.List(c, &l.IDs, coding.Text)
 }
 
 // note is for an op that has had its whole effect.
-func (l *lackingContexts) note(op *Op) {
+func (l *lackingContexts) note(op *wire.Op) {
 	id := string(op.Ad.ContextID)
 	switch {
 	case op.Ad.Remove:
 		l.IDs = slices.DeleteFunc(l.IDs, func(other string) bool { return other == id })
-	case op.Action != Supersede && !op.Noticed || !l.Known || slices.Contains(l.IDs, id):
+	case op.Action != wire.Supersede && !op.Noticed || !l.Known || slices.Contains(l.IDs, id):
 	case len(l.IDs) == mostLacking:
 		*l = lackingContexts{}
 	default:
@@ -54,10 +56,4 @@ func (s *state) gapsAreOver(publisher peer.ID) bool {
 	return !slices.ContainsFunc(slices.Compact(slices.Sorted(slices.Values(s.sharingWith(publisher)))), func(other peer.ID) bool {
 		return slices.ContainsFunc(s.spokenFor(other), s.mayBeInGap)
 	})
-}
-
-// GapsAreOver reports whether every gap has ended that a publisher's chain could be in, or could tell another chain of.
-func (c Client) GapsAreOver(ctx context.Context, publisher peer.ID) (bool, error) {
-	over, err := askOne[yesOrNo](ctx, c, &query{Kind: gapsQuery, Peer: publisher})
-	return bool(over), err
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // A restored index may open before some chains have caught up: by force, or because their providers are hidden. Those chains
@@ -19,29 +21,29 @@ func (r *refill) accepted() bool { return r.Behind && r.GivenUp }
 // awaitsAnnounce reports whether a publisher's chain was read before the restore, and nothing says where it is served.
 func (s *state) awaitsAnnounce(publisher peer.ID) bool {
 	ch := s.chain(publisher)
-	return ch.CatchUp.Behind && !ch.known() && len(ch.Addrs) == 0 && !s.followed(publisher)
+	return ch.CatchUp.Behind && !ch.Known() && len(ch.Addrs) == 0 && !s.followed(publisher)
 }
 
 // await is for a publisher that only a worker remembers.
 func (x *tx) await(publisher peer.ID) {
-	if !x.chain(publisher).known() {
+	if !x.chain(publisher).Known() {
 		x.editChain(publisher).CatchUp.Behind = true
 	}
 }
 
 // shortOf returns why a provider's chains may lack something that they had before the restore, or a zero Problem.
 // Its State is InProgress if they only need time.
-func (s *state) shortOf(id peer.ID) (short Problem) {
+func (s *state) shortOf(id peer.ID) (short wire.Problem) {
 	for _, publisher := range s.sources(id) {
-		ch, problem := s.chain(publisher), Problem{State: Waiting}
-		polled := s.followed(publisher) && ch.Presence != Gone // the table does not show that this very step forgets it
+		ch, problem := s.chain(publisher), wire.Problem{State: wire.Waiting}
+		polled := s.followed(publisher) && ch.Presence != wire.Gone // the table does not show that this very step forgets it
 		switch u := &ch.CatchUp; {
 		case s.awaitsAnnounce(publisher) && s.speaksFor(publisher, id):
 			problem.Reason = "must announce again"
 		case polled && s.openList(publisher, id) != nil:
 			problem.Reason = "has yet to apply what an earlier policy had rejected"
 			if stuck := s.openList(publisher, id).Waiting; stuck == "" {
-				problem.State = InProgress
+				problem.State = wire.InProgress
 			} else {
 				problem.Reason += ": " + stuck
 			}
@@ -49,18 +51,18 @@ func (s *state) shortOf(id peer.ID) (short Problem) {
 			stuck := ch.Problem()
 			problem.Reason, problem.Since = "has not been read to its head", stuck.Since
 			if stuck.State == "" {
-				problem.State = InProgress
+				problem.State = wire.InProgress
 			} else {
 				problem.Reason += ": " + stuck.Reason
 			}
 		case s.unreached(publisher).Defined():
 			problem.Reason = "had reached " + s.unreached(publisher).String() + ", and has not again"
-		case u.mayLackRemovals() != "":
-			problem.Reason = "is in doubt: " + u.mayLackRemovals()
+		case u.MayLackRemovals() != "":
+			problem.Reason = "is in doubt: " + u.MayLackRemovals()
 		default:
 			continue
 		}
-		if problem.Reason = "publisher " + publisher.String() + " " + problem.Reason; short.State != Waiting {
+		if problem.Reason = "publisher " + publisher.String() + " " + problem.Reason; short.State != wire.Waiting {
 			short = problem
 		}
 	}
@@ -73,7 +75,7 @@ func (s *state) shortOf(id peer.ID) (short Problem) {
 func (s *state) mustCatchUp(publisher, id peer.ID) bool {
 	ch := s.chain(publisher)
 	hadRight := s.speaksFor(publisher, id) || ch.CatchUp.Narrowed
-	mirror := ch.known() && !ch.Tip.Defined() && (ch.Lag == 0 || s.inOrder(publisher, id))
+	mirror := ch.Known() && !ch.Tip.Defined() && (ch.Lag == 0 || s.inOrder(publisher, id))
 	if publisher != s.provider(id).Publisher && (!hadRight || mirror) {
 		return false
 	}
@@ -126,7 +128,7 @@ func (x *tx) holdIfShort(id peer.ID) {
 func (x *tx) holdBack(id peer.ID) {
 	if !x.provider(id).Refill.Judged && slices.ContainsFunc(x.sources(id), func(publisher peer.ID) bool {
 		u := &x.chain(publisher).CatchUp
-		return u.Behind || x.unreached(publisher).Defined() || u.mayLackRemovals() != ""
+		return u.Behind || x.unreached(publisher).Defined() || u.MayLackRemovals() != ""
 	}) {
 		x.hold(id)
 	}
@@ -157,7 +159,7 @@ func (x *tx) openByForce() {
 	x.noteOpened()
 	x.scan(key(chainSpace), "", func(id string, _ []byte) bool {
 		if u := x.chain(peer.ID(id)).CatchUp; (u.Unheard || u.Lost != "") && x.showsAny(peer.ID(id)) {
-			u.Behind = u.Behind || u.Unheard && x.chain(peer.ID(id)).known()
+			u.Behind = u.Behind || u.Unheard && x.chain(peer.ID(id)).Known()
 			u.Unheard, u.Lost = false, "" // the next restore starts without them
 			x.editChain(peer.ID(id)).CatchUp = u
 		}
@@ -181,9 +183,9 @@ func (x *tx) openByForce() {
 }
 
 // acceptRollback is the operator's order to show what is back of a provider, whatever its chains lack.
-func (x *tx) acceptRollback(id peer.ID) *Refusal {
+func (x *tx) acceptRollback(id peer.ID) *wire.Refusal {
 	if p := x.provider(id); p.Number == 0 || !p.Refill.Behind && x.shortOf(id).State == "" {
-		return refuse(Invalid, "no restore has left the chains of provider %s short of where they had been", id)
+		return wire.Refuse(wire.Invalid, "no restore has left the chains of provider %s short of where they had been", id)
 	}
 	x.hold(id)
 	x.giveUp(id)
@@ -202,10 +204,10 @@ func (x *tx) acceptRollback(id peer.ID) *Refusal {
 }
 
 // heldProblem returns why a held provider stays out of answers, unless it only needs time.
-func (s *state) heldProblem(id peer.ID) Problem {
+func (s *state) heldProblem(id peer.ID) wire.Problem {
 	problem := s.shortOf(id)
-	if problem.State != Waiting {
-		return Problem{}
+	if problem.State != wire.Waiting {
+		return wire.Problem{}
 	}
 	problem.Reason = "the provider is out of answers since the restore, because it may have removed content: " + problem.Reason +
 		"; `hushdex provider accept-rollback " + id.String() + "` shows it all the same"

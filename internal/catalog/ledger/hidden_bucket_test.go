@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -20,7 +20,7 @@ func TestAConversionFindsACrowdedBucketAmongManyOtherEntries(t *testing.T) {
 
 func TestAConversionFindsABucketThatLongerContextsCrowd(t *testing.T) {
 	const contexts, size = 300, 300
-	u, rules := newUploader(t, index.Compact), ledger.NewestRules()
+	u, rules := newUploader(t, index.Compact), wire.NewestRules()
 	rules.SampleBits -= 8
 	u.Adopt(rules)
 	for i := range 2 * contexts {

@@ -8,6 +8,8 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -51,35 +53,35 @@ type applied struct {
 	rank index.Position
 }
 
-func (a *applied) code(c *coder) {
-	text(c, &a.Publisher)
-	text(c, &a.Provider)
-	number(c, &a.Number)
-	number(c, &a.Position)
-	c.time(&a.Time)
-	text(c, &a.Superseded)
-	if c.has(secondEncoding) {
-		number(c, &a.Sequence)
-		c.flag(&a.First)
-		c.bytes(&a.ContextID)
-		number(c, &a.Generation)
+func (a *applied) Code(c *coding.Coder) {
+	coding.Text(c, &a.Publisher)
+	coding.Text(c, &a.Provider)
+	coding.Number(c, &a.Number)
+	coding.Number(c, &a.Position)
+	c.Time(&a.Time)
+	coding.Text(c, &a.Superseded)
+	if c.Has(coding.Second) {
+		coding.Number(c, &a.Sequence)
+		c.Flag(&a.First)
+		c.Bytes(&a.ContextID)
+		coding.Number(c, &a.Generation)
 	}
-	if a.old = !c.has(fifthEncoding); !a.old {
-		number(c, &a.Gap)
-		c.flag(&a.Rebuilt)
-		number(c, &a.ShownAt)
-		number(c, &a.Place)
-	} else if c.has(fourthEncoding) {
-		c.skipNumbers(1)
-		number(c, &a.rank)
+	if a.old = !c.Has(coding.Fifth); !a.old {
+		coding.Number(c, &a.Gap)
+		c.Flag(&a.Rebuilt)
+		coding.Number(c, &a.ShownAt)
+		coding.Number(c, &a.Place)
+	} else if c.Has(coding.Fourth) {
+		c.SkipNumbers(1)
+		coding.Number(c, &a.rank)
 	}
-	if c.has(fourthEncoding) {
-		number(c, &a.Opening)
-		c.flag(&a.Retired)
+	if c.Has(coding.Fourth) {
+		coding.Number(c, &a.Opening)
+		c.Flag(&a.Retired)
 	}
-	if c.has(seventhEncoding) {
-		c.flag(&a.Postponed)
-		number(c, &a.PaidAt)
+	if c.Has(coding.Seventh) {
+		c.Flag(&a.Postponed)
+		coding.Number(c, &a.PaidAt)
 	}
 }
 
@@ -99,72 +101,6 @@ func (a *applied) place() uint64 {
 	return a.Sequence
 }
 
-// history is what a chain knows of its own past.
-type history struct {
-	// Sequence counts the advertisements that the chain has applied or listed. Tip is the last applied, unless another chain has gone on from it.
-	Sequence uint64
-	Tip      cid.Cid
-	// Horizon is the highest Sequence that a fork may not start from: that of a row which was dropped, or the last before that row's removal.
-	Horizon uint64
-	// Unordered is the Sequence up to which rows may be out of chain order, because a rebuild has numbered some of them afresh.
-	Unordered uint64
-	// Branched is the Sequence when the chain last went on from somewhere other than where it was.
-	Branched uint64
-	// Walked is set once the chain has gone past an advertisement, also one that another had applied.
-	Walked bool
-	// Retracts is set once the chain has taken something back, so that an older head would show more than the newest.
-	Retracts bool
-	// Erased means that an earlier release has voided rows of it after that, and that no operator has accepted an old head since.
-	Erased bool
-	// Blind is 1 more than the Sequence at which the chain last skipped a missing advertisement, or 0. A head
-	// that leads to an earlier row may be one that was never seen. BlindStart says the same of a head that leads to none.
-	Blind      uint64
-	BlindStart bool
-	// MissedAt is the position of that skip, or 0 if its providers' afterSkip has it from an upgrade.
-	MissedAt index.Position
-	// Missed is the advertisement that it skipped then. It is undefined if that was before the sixth rules.
-	Missed cid.Cid
-	// Opened is the newest generation that a row of its opening names.
-	Opened index.Generation
-}
-
-func (h *history) code(c *coder) {
-	number(c, &h.Sequence)
-	c.cid(&h.Tip)
-	number(c, &h.Horizon)
-	number(c, &h.Unordered)
-	number(c, &h.Branched)
-	c.flag(&h.Walked)
-	c.flag(&h.Retracts)
-	c.flag(&h.Erased)
-	number(c, &h.Blind)
-	c.flag(&h.BlindStart)
-	number(c, &h.MissedAt)
-	number(c, &h.Opened)
-	if c.has(sixthEncoding) {
-		c.cid(&h.Missed)
-	}
-}
-
-// Unread tells of the advertisements that the chain has lost by skipping a missing one, or returns "".
-func (h *history) Unread() string {
-	if h.Blind == 0 {
-		return ""
-	}
-	skipped := "an advertisement"
-	if h.Missed.Defined() {
-		skipped = "advertisement " + h.Missed.String()
-	}
-	return skipped + " was skipped unread, so additions and removals before it may be left out; once it is served, `hushdex provider reset --forget` reads them"
-}
-
-// raiseHorizon is for a chain that has forgotten what it had at a Sequence, unless that is 0.
-func (h *history) raiseHorizon(sequence uint64) {
-	if sequence > 0 {
-		h.Horizon = max(h.Horizon, sequence, h.Unordered)
-	}
-}
-
 // forgetBeforeSwap is for a provider that has lost a row from before its last rebuild. Any rebuilt row may be the one that it followed.
 func (x *tx) forgetBeforeSwap(id peer.ID) {
 	for _, publisher := range x.everSpeakers(id) {
@@ -173,20 +109,6 @@ func (x *tx) forgetBeforeSwap(id peer.ID) {
 		}
 	}
 }
-
-// An Age says what a walk may conclude from meeting an advertisement.
-type Age uint8
-
-const (
-	// Unseen advertisements have no row. They are new, or forgotten.
-	Unseen Age = iota
-	// Recent advertisements are followed by none that is forgotten.
-	Recent
-	// Old advertisements may be followed by forgotten ones. A walk that meets one before any that is Recent may come from an old head.
-	Old
-	// Latest is the head with which the chain has started again. A walk that meets it misses nothing.
-	Latest
-)
 
 // row returns an advertisement's row, even if a rebuild has voided it.
 func (s *state) row(ad cid.Cid) (_ applied, found bool) {
@@ -215,36 +137,36 @@ func (s *state) swappedOut(row *applied) bool {
 }
 
 // age returns that of ad for a walk of publisher's chain.
-func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age {
+func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) wire.Age {
 	own := s.chain(publisher)
 	switch {
-	case own.restarting() && ad == own.Restart.Head:
-		return Latest
+	case own.Restarting() && ad == own.Restart.Head:
+		return wire.Latest
 	case ad == own.Cursor && (ad == own.Tip || found && s.void(&row) && !s.swappedOut(&row)):
-		return Recent
+		return wire.Recent
 	case ad == own.Cursor && found:
 	case found && s.void(&row) && s.chain(row.Publisher).Erased && ad != s.chain(row.Publisher).Tip:
-		return Old
+		return wire.Old
 	case found && !s.void(&row):
 	case ad == own.Cursor && !s.settled(ad, publisher) && !s.passedLatelyByOther(ad, publisher):
-		return Old // the chain passed it for another publisher, and has been left far behind
+		return wire.Old // the chain passed it for another publisher, and has been left far behind
 	case s.passedLongAgo(ad, publisher):
-		return Old
+		return wire.Old
 	default:
-		return Unseen
+		return wire.Unseen
 	}
 	switch ch := s.chain(row.Publisher); {
-	case ad == ch.Restart.Head, ad == ch.Tip && !ch.restarting():
-		return Recent
-	case ch.restarting(), ch.Horizon > 0 && row.Sequence <= ch.Horizon && !s.opens(&row), row.Sequence < ch.Blind && ch.Retracts:
-		return Old
+	case ad == ch.Restart.Head, ad == ch.Tip && !ch.Restarting():
+		return wire.Recent
+	case ch.Restarting(), ch.Horizon > 0 && row.Sequence <= ch.Horizon && !s.opens(&row), row.Sequence < ch.Blind && ch.Retracts:
+		return wire.Old
 	}
-	return Recent
+	return wire.Recent
 }
 
 // passedLongAgo reports whether publisher's chain went past ad without applying it, and a fork may no longer start there.
 func (s *state) passedLongAgo(ad cid.Cid, publisher peer.ID) bool {
-	if s.settled(ad, publisher) && s.markFor(ad, publisher).Reason == Overtaken && ad != s.chain(publisher).Cursor && !s.neverApplied(ad, publisher) {
+	if s.settled(ad, publisher) && s.markFor(ad, publisher).Reason == wire.Overtaken && ad != s.chain(publisher).Cursor && !s.neverApplied(ad, publisher) {
 		return true
 	}
 	return s.settled(ad, publisher) && slices.ContainsFunc(s.sharingWith(publisher), func(other peer.ID) bool {
@@ -264,17 +186,17 @@ func (s *state) passedLatelyByOther(ad cid.Cid, publisher peer.ID) bool {
 func (s *state) neverApplied(ad cid.Cid, publisher peer.ID) bool {
 	return slices.ContainsFunc(s.sharingWith(publisher), func(other peer.ID) bool {
 		m := s.markFor(ad, other)
-		return s.settled(ad, other) && m.Reason != Overtaken && !m.Foreign && m.Sequence < s.chain(other).Sequence
+		return s.settled(ad, other) && m.Reason != wire.Overtaken && !m.Foreign && m.Sequence < s.chain(other).Sequence
 	})
 }
 
 // recordApplied writes the row of an advertisement that has had its whole effect.
-func (x *tx) recordApplied(publisher peer.ID, p *provider, op *Op, sequence uint64) {
+func (x *tx) recordApplied(publisher peer.ID, p *provider, op *wire.Op, sequence uint64) {
 	ad, ch := &op.Ad, x.chain(publisher)
 	row := applied{
 		Publisher: publisher, Provider: ad.Provider, Number: p.Number, Position: x.at, Time: x.now, Superseded: op.Reason,
 		Sequence: max(sequence, 1), Generation: x.context(p.Number, ad.ContextID).life(), Gap: x.reading(publisher).Gap.End,
-		Postponed: op.Action == Postpone && !op.Noticed,
+		Postponed: op.Action == wire.Postpone && !op.Noticed,
 	}
 	if row.Generation != 0 || ad.Extends {
 		row.ContextID = ad.ContextID
@@ -306,7 +228,7 @@ func (x *tx) recordApplied(publisher peer.ID, p *provider, op *Op, sequence uint
 }
 
 // tellOtherChains updates the provider's other publishers, which may serve the same advertisements, once ad is applied.
-func (x *tx) tellOtherChains(publisher peer.ID, ad *Ad) {
+func (x *tx) tellOtherChains(publisher peer.ID, ad *wire.Ad) {
 	for _, speaker := range x.everSpeakers(ad.Provider) {
 		if other := x.chain(speaker); speaker != publisher && ad.Previous.Defined() && (other.Tip == ad.Previous || other.Cursor == ad.Previous) {
 			x.editChain(speaker).Tip = cid.Undef

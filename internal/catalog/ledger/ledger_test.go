@@ -12,8 +12,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -30,55 +30,55 @@ func name(v any) cid.Cid {
 
 var provider, stranger = peer.ID(name("provider").Hash()), peer.ID(name("stranger").Hash())
 
-func add(n int, context string) ledger.Op {
-	return ledger.Op{Ad: ledger.Ad{
+func add(n int, context string) wire.Op {
+	return wire.Op{Ad: wire.Ad{
 		CID: name(n), Provider: provider, Signer: provider, ContextID: []byte(context), Metadata: []byte("m"), Entries: name("entries"),
 	}}
 }
 
-func with(op ledger.Op, change func(*ledger.Op)) ledger.Op {
+func with(op wire.Op, change func(*wire.Op)) wire.Op {
 	change(&op)
 	return op
 }
 
-func remove(n int, context string) ledger.Op {
-	return with(add(n, context), func(op *ledger.Op) { op.Ad.Remove, op.Ad.Entries = true, cid.Undef })
+func remove(n int, context string) wire.Op {
+	return with(add(n, context), func(op *wire.Op) { op.Ad.Remove, op.Ad.Entries = true, cid.Undef })
 }
 
-func advance(from uint64, ops ...ledger.Op) *ledger.Advance {
-	return &ledger.Advance{Publisher: provider, From: ledger.Token{Step: from}, To: ledger.Token{Step: from + 1}, Open: true, Ops: ops}
+func advance(from uint64, ops ...wire.Op) *wire.Advance {
+	return &wire.Advance{Publisher: provider, From: wire.Token{Step: from}, To: wire.Token{Step: from + 1}, Open: true, Ops: ops}
 }
 
-func send(c *ledgertest.Catalog, role auth.Role, command ledger.Command) error {
-	if a, ok := command.(*ledger.Advance); ok && a.Sealing == 0 {
-		a.Sealing = ledger.Fingerprint(c.Sealer())
+func send(c *ledgertest.Catalog, role auth.Role, command wire.Command) error {
+	if a, ok := command.(*wire.Advance); ok && a.Sealing == 0 {
+		a.Sealing = wire.Fingerprint(c.Sealer())
 	}
 	_, err := c.Client(role).Send(time.Unix(1e9, 0), command, index.Run{Data: make([]byte, index.KeySize)})(context.Background())
 	return err
 }
 
 func TestRefusals(t *testing.T) {
-	reuse := func(op *ledger.Op) { op.Action = ledger.Reuse }
-	inRun := func(op *ledger.Op) { op.Run = 1 }
+	reuse := func(op *wire.Op) { op.Action = wire.Reuse }
+	inRun := func(op *wire.Op) { op.Run = 1 }
 	for name, test := range map[string]struct {
 		role    auth.Role
-		command ledger.Command
-		want    ledger.Cause
+		command wire.Command
+		want    wire.Cause
 	}{
-		"stale token":             {auth.Ingest, advance(0, add(2, "b")), ledger.Outdated},
-		"another cluster's seal":  {auth.Ingest, &ledger.Advance{Publisher: stranger, Sealing: 1}, ledger.Outdated},
-		"applied twice":           {auth.Ingest, advance(1, add(2, "b"), add(1, "a")), ledger.Outdated},
-		"link of another context": {auth.Ingest, advance(1, with(add(2, "b"), reuse)), ledger.Outdated},
-		"link of a past life":     {auth.Ingest, advance(1, remove(2, "a"), with(add(3, "a"), reuse)), ledger.Outdated},
-		"piece without a first":   {auth.Ingest, advance(1, with(add(2, "b"), func(op *ledger.Op) { op.Continues = true })), ledger.Outdated},
-		"no right":                {auth.Ingest, advance(1, with(add(2, "b"), func(op *ledger.Op) { op.Ad.Signer = stranger })), ledger.Outdated},
-		"missing run":             {auth.Ingest, advance(1, with(add(2, "b"), func(op *ledger.Op) { op.Run = 2 })), ledger.Invalid},
-		"run of two contexts":     {auth.Ingest, advance(1, with(add(2, "b"), inRun), with(add(3, "c"), inRun)), ledger.Invalid},
-		"step from a node":        {auth.Node, advance(1, add(2, "b")), ledger.Forbidden},
-		"order from a worker":     {auth.Ingest, &ledger.Order{Verb: ledger.Reset, Peer: provider}, ledger.Forbidden},
-		"skip of nothing":         {auth.Admin, &ledger.Order{Verb: ledger.Skip, Peer: provider, Ad: name(2)}, ledger.Invalid},
-		"announce of a huge name": {auth.Ingest, &ledger.Announce{Publisher: peer.ID(make([]byte, 300)), Ad: name(2), Open: true}, ledger.Invalid},
-		"announce off the list":   {auth.Ingest, &ledger.Announce{Publisher: stranger, Ad: name(2)}, ledger.Forbidden},
+		"stale token":             {auth.Ingest, advance(0, add(2, "b")), wire.Outdated},
+		"another cluster's seal":  {auth.Ingest, &wire.Advance{Publisher: stranger, Sealing: 1}, wire.Outdated},
+		"applied twice":           {auth.Ingest, advance(1, add(2, "b"), add(1, "a")), wire.Outdated},
+		"link of another context": {auth.Ingest, advance(1, with(add(2, "b"), reuse)), wire.Outdated},
+		"link of a past life":     {auth.Ingest, advance(1, remove(2, "a"), with(add(3, "a"), reuse)), wire.Outdated},
+		"piece without a first":   {auth.Ingest, advance(1, with(add(2, "b"), func(op *wire.Op) { op.Continues = true })), wire.Outdated},
+		"no right":                {auth.Ingest, advance(1, with(add(2, "b"), func(op *wire.Op) { op.Ad.Signer = stranger })), wire.Outdated},
+		"missing run":             {auth.Ingest, advance(1, with(add(2, "b"), func(op *wire.Op) { op.Run = 2 })), wire.Invalid},
+		"run of two contexts":     {auth.Ingest, advance(1, with(add(2, "b"), inRun), with(add(3, "c"), inRun)), wire.Invalid},
+		"step from a node":        {auth.Node, advance(1, add(2, "b")), wire.Forbidden},
+		"order from a worker":     {auth.Ingest, &wire.OperatorCommand{Verb: wire.Reset, Peer: provider}, wire.Forbidden},
+		"skip of nothing":         {auth.Admin, &wire.OperatorCommand{Verb: wire.Skip, Peer: provider, Ad: name(2)}, wire.Invalid},
+		"announce of a huge name": {auth.Ingest, &wire.Announce{Publisher: peer.ID(make([]byte, 300)), Ad: name(2), Open: true}, wire.Invalid},
+		"announce off the list":   {auth.Ingest, &wire.Announce{Publisher: stranger, Ad: name(2)}, wire.Forbidden},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := ledgertest.New(t, index.Compact) // it checks that a refused step writes nothing
@@ -86,7 +86,7 @@ func TestRefusals(t *testing.T) {
 				t.Fatal(err)
 			}
 			err := send(c, test.role, test.command)
-			if refusal, ok := errors.AsType[*ledger.Refusal](err); !ok || refusal.Cause != test.want {
+			if refusal, ok := errors.AsType[*wire.Refusal](err); !ok || refusal.Cause != test.want {
 				t.Fatalf("got %#v, want cause %d", err, test.want)
 			}
 		})
@@ -95,7 +95,7 @@ func TestRefusals(t *testing.T) {
 
 func TestLastAdvertisementWaitsForPublication(t *testing.T) {
 	c := ledgertest.New(t, index.Compact)
-	var last ledger.ProviderStatus
+	var last wire.ProviderStatus
 	for n := range 200 {
 		held := n%100 > 0
 		if n%100 < 2 {
@@ -115,9 +115,9 @@ func TestLastAdvertisementWaitsForPublication(t *testing.T) {
 func TestPublishersAreBoundedAndPaged(t *testing.T) {
 	c := ledgertest.New(t, index.Compact)
 	announce := func(id peer.ID) error {
-		return send(c, auth.Ingest, &ledger.Announce{Publisher: id, Ad: name(1), Open: true})
+		return send(c, auth.Ingest, &wire.Announce{Publisher: id, Ad: name(1), Open: true})
 	}
-	for n := range ledger.MaxPublishers {
+	for n := range wire.MaxPublishers {
 		if err := announce(peer.ID(name(n).Hash())); err != nil {
 			t.Fatal(err)
 		}
@@ -127,13 +127,13 @@ func TestPublishersAreBoundedAndPaged(t *testing.T) {
 	}
 	client := c.Client(auth.Admin)
 	_, bookmark, _ := client.Notices(t.Context(), "")
-	if err := errors.Join(send(c, auth.Admin, &ledger.Order{Verb: ledger.SetStanding, Peer: provider, Standing: ledger.Allowed}), announce(provider)); err != nil {
+	if err := errors.Join(send(c, auth.Admin, &wire.OperatorCommand{Verb: wire.SetStanding, Peer: provider, Standing: wire.Allowed}), announce(provider)); err != nil {
 		t.Fatal(err)
 	}
 	if news, _, err := client.Notices(t.Context(), bookmark); err != nil || len(news) != 1 || news[0] != provider {
 		t.Fatalf("notices: %v, %v", news, err)
 	}
-	if all, err := client.Publishers(t.Context()); err != nil || len(all) != ledger.MaxPublishers+1 {
+	if all, err := client.Publishers(t.Context()); err != nil || len(all) != wire.MaxPublishers+1 {
 		t.Fatalf("listed %d, %v", len(all), err)
 	}
 }
@@ -146,9 +146,9 @@ func FuzzLedger(f *testing.F) {
 		return control.Receipt{}, nil
 	}
 	_ = send(seeds, auth.Ingest, advance(1, add(2, "b"), remove(3, "a")))
-	_ = send(seeds, auth.Ingest, &ledger.Announce{Publisher: provider, Ad: name(1), Addrs: []string{"a"}, Open: true})
-	_ = send(seeds, auth.Admin, &ledger.Order{Verb: ledger.Reset, Peer: provider})
-	f.Add(ledger.Ads{add(1, "a").Ad}.Encode())
+	_ = send(seeds, auth.Ingest, &wire.Announce{Publisher: provider, Ad: name(1), Addrs: []string{"a"}, Open: true})
+	_ = send(seeds, auth.Admin, &wire.OperatorCommand{Verb: wire.Reset, Peer: provider})
+	f.Add(wire.Ads{add(1, "a").Ad}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := ledgertest.New(t, index.Compact)
 		if err := send(c, auth.Ingest, advance(0, add(1, "a"))); err != nil {
@@ -162,8 +162,8 @@ func FuzzLedger(f *testing.F) {
 		if _, err := c.Client(auth.Admin).Providers(t.Context()); err != nil {
 			t.Fatal(err)
 		}
-		if ads, err := ledger.DecodeAds(data); err == nil {
-			if _, err := ledger.DecodeAds(ads.Encode()); err != nil {
+		if ads, err := wire.DecodeAds(data); err == nil {
+			if _, err := wire.DecodeAds(ads.Encode()); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -171,18 +171,18 @@ func FuzzLedger(f *testing.F) {
 }
 
 func TestADenialIsNotShownEarlyBecauseAnotherFollows(t *testing.T) {
-	c, rules := &chain{Catalog: ledgertest.New(t, index.Compact)}, ledger.NewestRules()
+	c, rules := &chain{Catalog: ledgertest.New(t, index.Compact)}, wire.NewestRules()
 	rules.RefreshRows = 2
 	c.Adopt(rules)
 	for n := range 3 {
-		extension := ledger.Extension{Providers: []seal.Extended{{ID: stranger}}}
-		if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte("m"), Extension: extension}, name(n).Hash()); err != nil {
+		extension := wire.Extension{Providers: []seal.Extended{{ID: stranger}}}
+		if err := c.apply(wire.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte("m"), Extension: extension}, name(n).Hash()); err != nil {
 			t.Fatal(err)
 		}
 	}
 	admin := c.Client(auth.Admin)
 	deny := func(id peer.ID) index.Position {
-		at, err := admin.Send(time.Time{}, &ledger.Order{Verb: ledger.SetStanding, Peer: id, Standing: ledger.Denied})(t.Context())
+		at, err := admin.Send(time.Time{}, &wire.OperatorCommand{Verb: wire.SetStanding, Peer: id, Standing: wire.Denied})(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -200,7 +200,7 @@ func TestADenialIsNotShownEarlyBecauseAnotherFollows(t *testing.T) {
 func TestAnOverrideWithoutProvidersIsKept(t *testing.T) {
 	c, hash := &chain{Catalog: ledgertest.New(t, index.Compact)}, name("content").Hash()
 	for _, override := range []bool{true, false} {
-		ad := ledger.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Extends: true, Extension: ledger.Extension{Override: override}}
+		ad := wire.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Extends: true, Extension: wire.Extension{Override: override}}
 		if err := c.apply(ad, hash); err != nil {
 			t.Fatal(err)
 		}
@@ -214,9 +214,9 @@ func TestAnOverrideWithoutProvidersIsKept(t *testing.T) {
 func TestAChainKeepsItsHomeThroughADeletion(t *testing.T) {
 	c, home := ledgertest.New(t, index.Compact), []string{"/dns4/home.example/tcp/1/http"}
 	first, last := advance(0, add(1, "a")), advance(1)
-	last.Progress, last.Forget = ledger.Progress{Addrs: home, Presence: ledger.Gone}, true
-	announce := &ledger.Announce{Publisher: first.Publisher, Ad: name(1), Addrs: []string{"/dns4/stranger.example/tcp/1/http"}, Open: true}
-	for _, command := range []ledger.Command{announce, first, last, announce} {
+	last.Progress, last.Forget = wire.Progress{Addrs: home, Presence: wire.Gone}, true
+	announce := &wire.Announce{Publisher: first.Publisher, Ad: name(1), Addrs: []string{"/dns4/stranger.example/tcp/1/http"}, Open: true}
+	for _, command := range []wire.Command{announce, first, last, announce} {
 		if err := send(c, auth.Ingest, command); err != nil {
 			t.Fatal(err)
 		}

@@ -1,45 +1,20 @@
 package ledger
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 )
-
-// A LeftOut is a chain that an index has gone back in time from, and does not follow where its original later did.
-// It is kept until the publisher has announced and its chain has caught up, or the operator accepts each provider as it is.
-// Earlier rules have no such rows.
-type LeftOut struct {
-	Publisher peer.ID
-	// Addrs are where the original read it. They are text from outside.
-	Addrs []string
-	// Providers are those that may lack changes.
-	Providers []peer.ID
-	// Head is the last that the original followed, until this index has passed it.
-	Head cid.Cid
-	// Forked is the original's Progress.Forked, if that is later. No head leads to what it applied on the abandoned branch.
-	Forked    time.Time
-	Announced bool
-}
-
-func (l *LeftOut) code(c *coder) {
-	text(c, &l.Publisher)
-	list(c, &l.Addrs, text)
-	list(c, &l.Providers, text)
-	c.cid(&l.Head)
-	c.time(&l.Forked)
-	c.flag(&l.Announced)
-}
 
 func leftOutKey(publisher peer.ID) []byte { return key(leftOutSpace, string(publisher)) }
 
 // LeaveOut notes one in a restored table. It adds the providers that the table knows the publisher by.
-func LeaveOut(t table.Writer, l LeftOut) {
+func LeaveOut(t table.Writer, l wire.LeftOut) {
 	x := restoring(t)
 	if l.Forked.Equal(x.chain(l.Publisher).Forked) {
 		l.Forked = time.Time{}
@@ -55,7 +30,7 @@ func LeaveOut(t table.Writer, l LeftOut) {
 
 // reviewLeftOut is for a publisher that has announced, or whose chain may have moved.
 func (x *tx) reviewLeftOut(publisher peer.ID, announced bool) {
-	var l LeftOut
+	var l wire.LeftOut
 	if !x.load(leftOutKey(publisher), &l) {
 		return
 	}
@@ -72,7 +47,7 @@ func (x *tx) reviewLeftOut(publisher peer.ID, announced bool) {
 // acceptLeftOut takes a provider off every one, and reports whether it was on any.
 func (x *tx) acceptLeftOut(id peer.ID) (found bool) {
 	x.scan(key(leftOutSpace), "", func(_ string, row []byte) bool {
-		var l LeftOut
+		var l wire.LeftOut
 		mustDecode(row, &l)
 		if i := slices.Index(l.Providers, id); i >= 0 {
 			found, l.Providers = true, slices.Delete(l.Providers, i, i+1)
@@ -84,20 +59,15 @@ func (x *tx) acceptLeftOut(id peer.ID) (found bool) {
 }
 
 // listLeftOut passes over what the policy would reject anyway.
-func (p *page) listLeftOut(s *state, after string) {
-	p.fill(s, key(leftOutSpace), after, func(publisher string) {
-		var l LeftOut
+func listLeftOut(p *wire.Page, s *state, after string) {
+	fillPage(p, s, key(leftOutSpace), after, func(publisher string) {
+		var l wire.LeftOut
 		s.load(leftOutKey(peer.ID(publisher)), &l)
 		l.Providers = slices.DeleteFunc(l.Providers, func(id peer.ID) bool {
-			return s.standing(id) == Denied || slices.Contains(s.policy(id).Revoked, l.Publisher)
+			return s.standing(id) == wire.Denied || slices.Contains(s.policy(id).Revoked, l.Publisher)
 		})
-		if len(l.Providers) > 0 && s.standing(l.Publisher) != Denied {
-			p.add(&l)
+		if len(l.Providers) > 0 && s.standing(l.Publisher) != wire.Denied {
+			p.Add(&l)
 		}
 	})
-}
-
-// LeftOut lists the chains whose later changes are missing.
-func (c Client) LeftOut(ctx context.Context) ([]LeftOut, error) {
-	return ask[LeftOut](ctx, c, &query{Kind: leftOutQuery})
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"maps"
 	"math"
@@ -12,7 +11,8 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // A chain goes past an advertisement that it rejects for want of a right, and puts it on a list: one for each publisher and
@@ -23,9 +23,9 @@ import (
 // A right is what a key needs to speak for a provider.
 type right struct{ Speaker, Provider peer.ID }
 
-func (r *right) code(c *coder) {
-	text(c, &r.Speaker)
-	text(c, &r.Provider)
+func (r *right) Code(c *coding.Coder) {
+	coding.Text(c, &r.Speaker)
+	coding.Text(c, &r.Provider)
 }
 
 // A listItem is an advertisement on a list. It counts while its mark does.
@@ -35,41 +35,13 @@ type listItem struct {
 	Signers []right
 }
 
-func (i *listItem) code(c *coder) {
-	c.cid(&i.Ad)
-	list(c, &i.Signers, record)
-}
-
-// An OpenList is a list that is being read.
-type OpenList struct {
-	Provider peer.ID
-	Reading
-	// Through is the Sequence up to which it has been read.
-	Through uint64
-	// Search means that its start must be found by following the chain back, since earlier releases kept only marks.
-	Search bool
-	// OvertakenAt is when another chain had last gone on with the provider, at the time of the order that opened the list.
-	OvertakenAt index.Position
-	// Passed is the Sequence up to which its items are deleted, because another chain has applied that one.
-	Passed uint64
-	// Blind is the chain's, at the time of that order, or 0 once the operator has accepted what is listed before it.
-	Blind uint64
+func (i *listItem) Code(c *coding.Coder) {
+	c.CID(&i.Ad)
+	coding.List(c, &i.Signers, coding.Record)
 }
 
 // overtakes reports whether a marked advertisement was rejected before that, and so could undo later ones.
-func (l *OpenList) overtakes(m *mark) bool { return m.Reason != "" && m.Position < l.OvertakenAt }
-
-func (l *OpenList) code(c *coder) {
-	text(c, &l.Provider)
-	l.Reading.code(c)
-	number(c, &l.Through)
-	c.flag(&l.Search)
-	number(c, &l.OvertakenAt)
-	if c.has(sixthEncoding) {
-		number(c, &l.Passed)
-		number(c, &l.Blind)
-	}
-}
+func overtakes(l *wire.OpenList, m *mark) bool { return m.Reason != "" && m.Position < l.OvertakenAt }
 
 func listName(publisher, provider peer.ID) string { return string(publisher) + string(provider) }
 
@@ -78,13 +50,13 @@ func listKey(publisher, provider peer.ID, sequence uint64) []byte {
 }
 
 // openList returns one, or nil if that list is closed. A rebuild opens none.
-func (s *state) openList(publisher, provider peer.ID) *OpenList {
+func (s *state) openList(publisher, provider peer.ID) *wire.OpenList {
 	if s.rebuild != nil || !s.chain(publisher).Gaps {
 		return nil
 	}
 	name := listName(publisher, provider)
 	l, known := s.lists[name]
-	if stored := new(OpenList); !known && s.load(key(openListSpace, name), stored) {
+	if stored := new(wire.OpenList); !known && s.load(key(openListSpace, name), stored) {
 		l = stored
 	}
 	s.lists[name] = l
@@ -92,7 +64,7 @@ func (s *state) openList(publisher, provider peer.ID) *OpenList {
 }
 
 // openLists returns a publisher's, with those that this step has opened.
-func (s *state) openLists(publisher peer.ID) (lists []OpenList) {
+func (s *state) openLists(publisher peer.ID) (lists []wire.OpenList) {
 	s.scan(key(openListSpace, string(publisher)), "", func(provider string, _ []byte) bool {
 		s.openList(publisher, peer.ID(provider))
 		return true
@@ -102,12 +74,12 @@ func (s *state) openLists(publisher peer.ID) (lists []OpenList) {
 			lists = append(lists, *l)
 		}
 	}
-	slices.SortFunc(lists, func(a, b OpenList) int { return cmp.Compare(a.Provider, b.Provider) })
+	slices.SortFunc(lists, func(a, b wire.OpenList) int { return cmp.Compare(a.Provider, b.Provider) })
 	return lists
 }
 
 // setList closes it if l is nil.
-func (x *tx) setList(publisher, provider peer.ID, l *OpenList) {
+func (x *tx) setList(publisher, provider peer.ID, l *wire.OpenList) {
 	name := listName(publisher, provider)
 	x.lists[name], x.editedLists[name] = l, true
 }
@@ -124,7 +96,7 @@ func (x *tx) commitLists() {
 
 // readList has a list read from its start. Steps that were planned for it before now fail.
 func (x *tx) readList(publisher, provider peer.ID, search bool) {
-	l := &OpenList{Provider: provider, Reading: Reading{Token: Token{Step: uint64(x.at)}}, Search: search}
+	l := &wire.OpenList{Provider: provider, Reading: wire.Reading{Token: wire.Token{Step: uint64(x.at)}}, Search: search}
 	if open := x.openList(publisher, provider); open != nil {
 		l.Search, l.OvertakenAt = search || open.Search, open.OvertakenAt
 	} else {
@@ -144,7 +116,7 @@ func (x *tx) readList(publisher, provider peer.ID, search bool) {
 // signers are keys that have just been allowed for it. They may have signed for it as another's extended provider.
 func (x *tx) reconsider(id peer.ID, signers ...peer.ID) {
 	open := func(publisher, provider peer.ID, search bool) {
-		if x.chain(publisher).Gaps && x.policy(provider).Standing != Denied && (search || x.listsAny(publisher, provider, 0)) {
+		if x.chain(publisher).Gaps && x.policy(provider).Standing != wire.Denied && (search || x.listsAny(publisher, provider, 0)) {
 			x.readList(publisher, provider, search)
 		}
 	}
@@ -181,7 +153,7 @@ func (s *state) listsAny(publisher, provider peer.ID, after uint64) (found bool)
 }
 
 // enlist puts the advertisement that a chain goes past at the end of its provider's list. An empty reason means that it only awaits its turn.
-func (x *tx) enlist(publisher peer.ID, ad *Ad, reason string) {
+func (x *tx) enlist(publisher peer.ID, ad *wire.Ad, reason string) {
 	ch, item := x.chain(publisher), listItem{Ad: ad.CID, Signers: []right{{ad.Signer, ad.Provider}}}
 	for i, signer := range ad.ExtendedSigners[:min(len(ad.ExtendedSigners), len(ad.Extension.Providers))] {
 		item.Signers = append(item.Signers, right{signer, ad.Extension.Providers[i].ID})
@@ -205,12 +177,14 @@ func (x *tx) enlist(publisher peer.ID, ad *Ad, reason string) {
 // onList returns the mark of an advertisement that publisher's chain would apply if it had the right.
 func (s *state) onList(ad cid.Cid, publisher peer.ID) (m mark, found bool) {
 	m, found = s.markOf(ad, publisher)
-	found = found && m.Kind == markRejected && m.Reason != Overtaken && m.holds(s.chain(publisher))
+	found = found && m.Kind == markRejected && m.Reason != wire.Overtaken && m.holds(s.chain(publisher))
 	return m, found && (m.Provider == "" || !s.abandoned(publisher, m.Sequence))
 }
 
 // provider returns whose rejected advertisement a mark is of, if it says. An earlier release kept only the words.
-func (m *mark) provider() peer.ID { return cmp.Or(m.Provider, Refused{Reason: m.Reason}.Provider()) }
+func (m *mark) provider() peer.ID {
+	return cmp.Or(m.Provider, wire.Refused{Reason: m.Reason}.Provider())
+}
 
 // reason returns why a marked advertisement has no effect. The want of a right is no longer that if a right has come too late.
 func (s *state) reason(publisher peer.ID, m *mark) string {
@@ -220,8 +194,8 @@ func (s *state) reason(publisher peer.ID, m *mark) string {
 	overtaken := slices.ContainsFunc(s.provider(m.provider()).Furthest, func(l lastAd) bool {
 		return l.Publisher == publisher && l.Sequence > m.Sequence || l.Publisher != publisher && l.At > m.Position
 	})
-	if overtaken && s.speaksFor(publisher, m.provider()) && s.standing(m.provider()) != Denied {
-		return Overtaken
+	if overtaken && s.speaksFor(publisher, m.provider()) && s.standing(m.provider()) != wire.Denied {
+		return wire.Overtaken
 	}
 	return m.Reason
 }
@@ -262,7 +236,7 @@ func (x *tx) abandonAfter(publisher peer.ID, last cid.Cid) {
 	if !ch.Gaps {
 		return
 	}
-	var kept count
+	var kept wire.Count
 	if row, found := x.applied(last); found && row.Publisher == publisher {
 		kept.N = row.place()
 	} else if m, _ := x.markOf(last, publisher); x.settled(last, publisher) {
@@ -283,7 +257,7 @@ func (s *state) abandoned(publisher peer.ID, sequence uint64) bool {
 	type fork struct{ at, from uint64 }
 	var forks []fork
 	s.scanFrom(key(abandonedSpace, string(publisher)), ordered(sequence), func(at string, value []byte) bool {
-		var from count
+		var from wire.Count
 		mustDecode(value, &from)
 		forks = append(forks, fork{binary.BigEndian.Uint64([]byte(at)), from.N})
 		return true
@@ -308,10 +282,10 @@ func (s *state) mayBeAbandoned(publisher peer.ID, ad cid.Cid) bool {
 }
 
 // advanceList applies a step in the Scope of a list.
-func (a *Advance) advanceList(x *tx) *Refusal {
+func advanceList(a *wire.Advance, x *tx) *wire.Refusal {
 	l := x.openList(a.Publisher, x.listOf)
-	a.dropPassed(x, l)
-	if refusal := a.applyOps(x); refusal != nil {
+	dropPassed(a, x, l)
+	if refusal := applyOps(a, x); refusal != nil {
 		return refusal
 	}
 	if len(a.Ops) > 0 || a.AtHead {
@@ -332,10 +306,10 @@ func (a *Advance) advanceList(x *tx) *Refusal {
 }
 
 // dropPassed deletes a list's items up to the last that the step passes, which has overtaken them.
-func (a *Advance) dropPassed(x *tx, l *OpenList) {
+func dropPassed(a *wire.Advance, x *tx, l *wire.OpenList) {
 	before := l.Passed
 	for i := range a.Ops {
-		if op := &a.Ops[i]; op.Action == Pass {
+		if op := &a.Ops[i]; op.Action == wire.Pass {
 			m, _ := x.markOf(op.Ad.CID, a.Publisher)
 			l.Passed = max(l.Passed, m.Sequence)
 		}
@@ -364,9 +338,9 @@ func (x *tx) delist(publisher peer.ID, ad cid.Cid) {
 func (x *tx) uncountRejection(publisher peer.ID, ad cid.Cid, m *mark) {
 	if r := &x.chain(publisher).Rejections; m.Reason != "" {
 		if r.Count -= min(r.Count, 1); r.Count == 0 {
-			*r = Rejections{}
+			*r = wire.Rejections{}
 		} else if r.Last == ad {
-			*r = Rejections{Count: r.Count}
+			*r = wire.Rejections{Count: r.Count}
 		}
 	}
 }
@@ -399,21 +373,6 @@ func (x *tx) sweepSigner(rest string) (dropped bool) {
 // itemsPerPage bounds the work of one query.
 const itemsPerPage = 1024
 
-// A ListPage is a stretch of a list.
-type ListPage struct {
-	// Ads are those that now have every right that they need, in chain order.
-	Ads []cid.Cid
-	// Through is the Sequence at which the page ends. More is set unless the list does too.
-	Through uint64
-	More    bool
-}
-
-func (p *ListPage) code(c *coder) {
-	list(c, &p.Ads, (*coder).cid)
-	number(c, &p.Through)
-	c.flag(&p.More)
-}
-
 // admits reports whether a listed advertisement has every right that it needs.
 func (s *state) admits(publisher, provider peer.ID, item *listItem, open bool) bool {
 	return s.speaksFor(publisher, provider) && s.bars(provider, open) == "" &&
@@ -421,9 +380,9 @@ func (s *state) admits(publisher, provider peer.ID, item *listItem, open bool) b
 }
 
 // due reports whether an open list is to apply its item at a Sequence, and returns that one's mark.
-func (s *state) due(publisher peer.ID, l *OpenList, sequence uint64, item *listItem, open bool) (mark, bool) {
+func (s *state) due(publisher peer.ID, l *wire.OpenList, sequence uint64, item *listItem, open bool) (mark, bool) {
 	m, found := s.onList(item.Ad, publisher)
-	return m, found && m.Sequence == sequence && !l.overtakes(&m) && s.admits(publisher, l.Provider, item, open)
+	return m, found && m.Sequence == sequence && !overtakes(l, &m) && s.admits(publisher, l.Provider, item, open)
 }
 
 // doubtLists is for a provider whose policy has both widened and narrowed since a backup. What stays on its lists may have been applied in between.
@@ -434,14 +393,14 @@ func (x *tx) doubtLists(id peer.ID) {
 			doubted = doubted || !x.admits(publisher, id, &item, true)
 			return !doubted
 		})
-		if doubted && x.policy(id).Standing != Denied {
+		if doubted && x.policy(id).Standing != wire.Denied {
 			x.editChain(publisher).CatchUp.Rejected = "advertisements of " + id.String() + " may have been applied before the policy changed, and are now rejected"
 		}
 	}
 }
 
-func (s *state) listPage(publisher peer.ID, after uint64, open bool) *ListPage {
-	page, read := &ListPage{Through: after}, 0
+func (s *state) listPage(publisher peer.ID, after uint64, open bool) *wire.ListPage {
+	page, read := &wire.ListPage{Through: after}, 0
 	l := s.openList(publisher, s.listOf)
 	if l == nil {
 		return page
@@ -455,9 +414,4 @@ func (s *state) listPage(publisher peer.ID, after uint64, open bool) *ListPage {
 		return !page.More
 	})
 	return page
-}
-
-// Listed returns the next stretch, after a Sequence, of the list that the client's Scope names.
-func (c Client) Listed(ctx context.Context, publisher peer.ID, open bool, after uint64) (ListPage, error) {
-	return askOne[ListPage](ctx, c, &query{Kind: listedQuery, Peer: publisher, Open: open, Sequence: after})
 }

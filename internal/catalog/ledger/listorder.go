@@ -6,6 +6,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -22,7 +23,7 @@ func (s *state) listHead(publisher, provider peer.ID) listHead {
 	name := listName(publisher, provider)
 	head, known := s.listHeads[name]
 	l := s.openList(publisher, provider)
-	if known || l == nil || !s.followed(publisher) || s.standing(publisher) == Denied {
+	if known || l == nil || !s.followed(publisher) || s.standing(publisher) == wire.Denied {
 		return head
 	}
 	read := 0
@@ -47,7 +48,7 @@ func (s *state) otherListsPending(publisher, provider peer.ID) bool {
 }
 
 // checkListTurn refuses a listed advertisement while another chain's list has one that came before. A mirror has that on its own list too.
-func (x *tx) checkListTurn(publisher peer.ID, ad cid.Cid) *Refusal {
+func (x *tx) checkListTurn(publisher peer.ID, ad cid.Cid) *wire.Refusal {
 	m, _ := x.markOf(ad, publisher)
 	for _, other := range x.speakers(x.listOf) {
 		head := x.listHead(other, x.listOf)
@@ -55,7 +56,7 @@ func (x *tx) checkListTurn(publisher peer.ID, ad cid.Cid) *Refusal {
 			continue
 		}
 		if _, mirrored := x.onList(head.ad, publisher); !mirrored {
-			return refuse(Forbidden, "it comes after advertisement %s of publisher %s, which was rejected for want of a right and has yet to be applied; "+
+			return wire.Refuse(wire.Forbidden, "it comes after advertisement %s of publisher %s, which was rejected for want of a right and has yet to be applied; "+
 				"`hushdex provider skip %[2]s --ad %[1]s` or `revoke-publisher` ends the wait for that", head.ad, other)
 		}
 	}
@@ -73,14 +74,14 @@ func (x *tx) wakeOtherLists(publisher peer.ID) {
 
 // listGap returns the gap that a list goes on in: the one that its provider's last advertisement was applied in.
 // The removal that ends it is listed or past, unless some chain is still on its way there.
-func (s *state) listGap(publisher, provider peer.ID) Gap {
+func (s *state) listGap(publisher, provider peer.ID) wire.Gap {
 	p := s.provider(provider)
 	last, _ := s.applied(p.furthestOn(p.Publisher).Ad)
 	if last.Gap == 0 {
-		return Gap{}
+		return wire.Gap{}
 	}
-	return Gap{End: last.Gap, EndUnseen: slices.ContainsFunc(s.speakers(provider), func(speaker peer.ID) bool {
+	return wire.Gap{End: last.Gap, EndUnseen: slices.ContainsFunc(s.speakers(provider), func(speaker peer.ID) bool {
 		l := s.openList(speaker, provider)
-		return s.chain(speaker).Gap.End == last.Gap || speaker != publisher && l != nil && l.Gap == Gap{End: last.Gap}
+		return s.chain(speaker).Gap.End == last.Gap || speaker != publisher && l != nil && l.Gap == wire.Gap{End: last.Gap}
 	})}
 }

@@ -5,23 +5,9 @@ import (
 	"slices"
 
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
-
-// OnMissing is the operator's standing order for entries that the publisher says it does not have.
-type OnMissing uint8
-
-const (
-	// MissingUnset leaves it to the order for all, which leaves it at MissingWaits.
-	MissingUnset OnMissing = iota
-	// MissingWaits keeps chain order: the chain stops there.
-	MissingWaits
-	// MissingIsSkipped postpones them, and lets the chain go on. Boost and Curio expect that.
-	MissingIsSkipped
-)
-
-func (m OnMissing) String() string {
-	return map[OnMissing]string{MissingUnset: "as for all", MissingWaits: "wait", MissingIsSkipped: "skip"}[m]
-}
 
 // skipsMissing takes the provider's order, or else the publisher's, or else that for all.
 // A rebuild heeds none if it could drop content that lookups show.
@@ -29,11 +15,11 @@ func (s *state) skipsMissing(publisher, provider peer.ID) bool {
 	if s.rebuild != nil && slices.ContainsFunc(s.rebuild.Providers, func(id peer.ID) bool { return !s.live.provider(id).Erased }) {
 		return false
 	}
-	return cmp.Or(s.policy(provider).OnMissing, s.policy(publisher).OnMissing, s.globals().OnMissing) == MissingIsSkipped
+	return cmp.Or(s.policy(provider).OnMissing, s.policy(publisher).OnMissing, s.globals().OnMissing) == wire.MissingIsSkipped
 }
 
 // skippedLive reports whether a rebuild reads ad, which was given up before, and which no lookup shows. It loses nothing by giving it up again.
-func (s *state) skippedLive(ad *Ad) bool {
+func (s *state) skippedLive(ad *wire.Ad) bool {
 	if s.rebuild == nil || ad.Provider == "" {
 		return false
 	}
@@ -45,7 +31,7 @@ func (s *state) skippedLive(ad *Ad) bool {
 }
 
 // mayPostpone reports whether a chain may go on without ad's entries. A rebuild also may if the live provider's are postponed still.
-func (s *state) mayPostpone(publisher peer.ID, ad *Ad) bool {
+func (s *state) mayPostpone(publisher peer.ID, ad *wire.Ad) bool {
 	if s.rebuild != nil {
 		if row, applied := s.live.applied(ad.CID); applied && row.Postponed && row.Superseded != "" {
 			return true
@@ -55,9 +41,9 @@ func (s *state) mayPostpone(publisher peer.ID, ad *Ad) bool {
 }
 
 // setOnMissing needs no fence, since each op that relies on the order is checked against it.
-func (x *tx) setOnMissing(id peer.ID, order OnMissing) *Refusal {
-	if order > MissingIsSkipped {
-		return refuse(Invalid, "the order is unknown or incomplete")
+func (x *tx) setOnMissing(id peer.ID, order wire.OnMissing) *wire.Refusal {
+	if order > wire.MissingIsSkipped {
+		return wire.Refuse(wire.Invalid, "the order is unknown or incomplete")
 	}
 	var concerned []peer.ID
 	if id == "" {
@@ -72,13 +58,9 @@ func (x *tx) setOnMissing(id peer.ID, order OnMissing) *Refusal {
 		concerned = x.speakers(id)
 	}
 	for _, publisher := range concerned {
-		if ch := x.chain(publisher); ch.Blocked.Defined() || ch.Unfilled != "" || len(x.openLists(publisher)) > 0 {
+		if ch := x.chain(publisher); ch.Blocked.Defined() || ch.RefetchWaiting != "" || len(x.openLists(publisher)) > 0 {
 			x.wake(publisher)
 		}
 	}
 	return nil
 }
-
-type yesOrNo bool
-
-func (b *yesOrNo) code(c *coder) { c.flag((*bool)(b)) }

@@ -7,83 +7,15 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/address"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
-
-// An Action is what an Op does with its advertisement.
-type Action uint8
-
-const (
-	// Apply gives the advertisement its effect.
-	Apply Action = iota
-	// Reuse is Apply for entries that this generation already has. The ledger checks that it does.
-	Reuse
-	// Supersede leaves the context alone, because a later advertisement removes it.
-	Supersede
-	// Reject records why the advertisement has no effect.
-	Reject
-	// Pass goes past an advertisement that is applied already.
-	Pass
-	// SkipMissing gives up an advertisement for good. It repeats the operator's skip in a rebuild or, with Continues, ends one at a block that can never be read.
-	SkipMissing
-	// Refill pays a Debt. Its Ad has only a provider, a context ID and entries.
-	Refill
-	// Defer puts the advertisement at the end of its provider's list, which is being read.
-	Defer
-	// Ignore takes a rebuild past another provider's advertisement.
-	Ignore
-	// Postpone is Apply for an advertisement whose entries are missing. They become a debt. It takes a standing order, or a notice.
-	Postpone
-)
-
-// Changes reports whether the action lets its advertisement change the provider now.
-func (a Action) Changes() bool { return a == Apply || a == Reuse || a == Supersede || a == Postpone }
-
-// An Op is one advertisement, or one piece of a large one.
-type Op struct {
-	Action Action
-	Ad     Ad
-	// Reason says why, for Supersede and Postpone.
-	Reason string
-	// Run is 1 more than the index of the run that holds the op's entries, or 0.
-	// Ops of one generation share a run.
-	Run uint32
-	// Hashes is how many the op brings, repeats included.
-	Hashes uint64
-	// Continues is set on every piece but the first.
-	Continues bool
-	// Resume is set on every piece but the last, and becomes Partial.Resume.
-	Resume []byte
-	// From is the Resume of the piece before, for Refill.
-	From []byte
-	// Debt is the Bookmark of the postponed entries that a Refill brings, or is empty.
-	Debt string
-	// Noticed means, for Postpone, that a later advertisement gives notice that the context is being replaced.
-	Noticed bool
-}
-
-func (op *Op) code(c *coder) {
-	number(c, &op.Action)
-	op.Ad.code(c)
-	text(c, &op.Reason)
-	number(c, &op.Run)
-	number(c, &op.Hashes)
-	c.flag(&op.Continues)
-	c.bytes(&op.Resume)
-	c.bytes(&op.From)
-	if c.has(seventhEncoding) {
-		text(c, &op.Debt)
-		c.flag(&op.Noticed)
-	}
-}
-
-func (op *Op) lacksEntries() bool { return op.Action == Supersede || op.Action == Postpone }
 
 // applyOps applies the step's ops, and moves its reading on.
-func (a *Advance) applyOps(x *tx) *Refusal {
+func applyOps(a *wire.Advance, x *tx) *wire.Refusal {
 	reading := x.reading(a.Publisher)
 	reading.Gap = a.Progress.Gap // for the rows of its ops
 	for i := range a.Ops {
-		if refusal := a.applyOp(x, reading, &a.Ops[i]); refusal != nil {
+		if refusal := applyOp(a, x, reading, &a.Ops[i]); refusal != nil {
 			refusal.Op = uint32(i)
 			return refusal
 		}
@@ -92,12 +24,12 @@ func (a *Advance) applyOps(x *tx) *Refusal {
 	return nil
 }
 
-func (a *Advance) applyOp(x *tx, reading *Reading, op *Op) *Refusal {
+func applyOp(a *wire.Advance, x *tx, reading *wire.Reading, op *wire.Op) *wire.Refusal {
 	ch, ad := x.chain(a.Publisher), &op.Ad
-	if op.Action == Refill && x.live == x.state && x.listOf == "" {
-		return a.refill(x, op)
+	if op.Action == wire.Refetch && x.live == x.state && x.listOf == "" {
+		return refetch(a, x, op)
 	}
-	reason, refusal := a.checkOp(x, op)
+	reason, refusal := checkOp(a, x, op)
 	if refusal == nil {
 		refusal = x.checkHarmless(a.Publisher, op)
 	}
@@ -112,18 +44,18 @@ func (a *Advance) applyOp(x *tx, reading *Reading, op *Op) *Refusal {
 		draft{x.state}.notePlace(a.Publisher, ad.CID)
 	}
 	switch op.Action {
-	case Pass:
+	case wire.Pass:
 		x.pass(a.Publisher, ad)
-	case Ignore:
+	case wire.Ignore:
 		x.set(ignoredKey(ad.CID, a.Publisher))
-	case SkipMissing:
+	case wire.SkipMissing:
 		x.giveUpAd(a.Publisher, ad.CID, false, op.Reason)
-	case Defer:
+	case wire.Defer:
 		x.enlist(a.Publisher, ad, "")
-	case Reject:
+	case wire.Reject:
 		x.reject(a.Publisher, ad, reason)
 	default:
-		if refusal := a.change(x, reading, op); refusal != nil || op.Resume != nil {
+		if refusal := applyChange(a, x, reading, op); refusal != nil || op.Resume != nil {
 			return refusal
 		}
 	}
@@ -142,61 +74,61 @@ func (x *tx) goOnFrom(publisher peer.ID, previous cid.Cid) {
 }
 
 // checkOp refuses an op that the state no longer calls for. Otherwise it returns why its advertisement is rejected, if it is.
-func (a *Advance) checkOp(x *tx, op *Op) (reason string, _ *Refusal) {
+func checkOp(a *wire.Advance, x *tx, op *wire.Op) (reason string, _ *wire.Refusal) {
 	ad := &op.Ad
-	if !ad.CID.Defined() || op.Action > Postpone || op.Action == Refill {
-		return "", refuse(Invalid, "an op needs an advertisement and an action")
-	} else if op.Action == Postpone && (ad.Remove || !ad.Entries.Defined() || op.Reason == "" || op.Resume != nil) {
-		return "", refuse(Invalid, "an op that postpones needs entries and a reason")
+	if !ad.CID.Defined() || op.Action > wire.Postpone || op.Action == wire.Refetch {
+		return "", wire.Refuse(wire.Invalid, "an op needs an advertisement and an action")
+	} else if op.Action == wire.Postpone && (ad.Remove || !ad.Entries.Defined() || op.Reason == "" || op.Resume != nil) {
+		return "", wire.Refuse(wire.Invalid, "an op that postpones needs entries and a reason")
 	}
 	if x.listOf != "" {
-		if _, listed := x.onList(ad.CID, a.Publisher); !listed || ad.Provider != "" && ad.Provider != x.listOf || op.Action == Defer {
-			return "", refuse(Outdated, "advertisement %s was taken off its list meanwhile", ad.CID)
+		if _, listed := x.onList(ad.CID, a.Publisher); !listed || ad.Provider != "" && ad.Provider != x.listOf || op.Action == wire.Defer {
+			return "", wire.Refuse(wire.Outdated, "advertisement %s was taken off its list meanwhile", ad.CID)
 		}
 	} else if ch, most := x.chain(a.Publisher), x.quota(a.Publisher).Ads; ch.Ads-min(ch.Forgotten, ch.Ads) >= most {
-		return "", refuse(OverLimit, "the publisher would pass its quota of %d advertisements", most)
+		return "", wire.Refuse(wire.OverLimit, "the publisher would pass its quota of %d advertisements", most)
 	}
 	due, reason := x.decide(a.Publisher, ad, a.Open)
 	switch {
-	case op.Action == SkipMissing && !x.skippedLive(ad) && (!op.Continues || x.reading(a.Publisher).Partial.Ad != ad.CID),
-		op.Action == Postpone && !op.Noticed && !x.mayPostpone(a.Publisher, ad):
-		return "", refuse(Outdated, "the order to skip advertisement %s was withdrawn meanwhile", ad.CID)
+	case op.Action == wire.SkipMissing && !x.skippedLive(ad) && (!op.Continues || x.reading(a.Publisher).Partial.Ad != ad.CID),
+		op.Action == wire.Postpone && !op.Noticed && !x.mayPostpone(a.Publisher, ad):
+		return "", wire.Refuse(wire.Outdated, "the order to skip advertisement %s was withdrawn meanwhile", ad.CID)
 	case op.Action.Changes() && x.provider(ad.Provider).Refill.emptied():
-		return "", refuse(Outdated, "the entries of provider %s are being dropped", ad.Provider)
-	case op.Action == due, op.Action.Changes() && due == Apply, op.Action == SkipMissing && due.Changes():
+		return "", wire.Refuse(wire.Outdated, "the entries of provider %s are being dropped", ad.Provider)
+	case op.Action == due, op.Action.Changes() && due == wire.Apply, op.Action == wire.SkipMissing && due.Changes():
 		return reason, nil
-	case op.Action == Defer && due == Apply && x.rebuild == nil: // its list has closed meanwhile, and opens again
+	case op.Action == wire.Defer && due == wire.Apply && x.rebuild == nil: // its list has closed meanwhile, and opens again
 		return reason, nil
 	}
-	return "", refuse(Outdated, "advertisement %s was applied meanwhile, or the policy for it has changed", ad.CID)
+	return "", wire.Refuse(wire.Outdated, "advertisement %s was applied meanwhile, or the policy for it has changed", ad.CID)
 }
 
 // decide returns what publisher's chain is to do with ad if its entries can be had, and the reason for a Reject.
-func (s *state) decide(publisher peer.ID, ad *Ad, open bool) (Action, string) {
+func (s *state) decide(publisher peer.ID, ad *wire.Ad, open bool) (wire.Action, string) {
 	if s.foreign(ad) && !s.rebuild.part(publisher).Goal.Replaces {
-		return Ignore, ""
+		return wire.Ignore, ""
 	}
 	if row, done := s.applied(ad.CID); done && !s.repeats(publisher, &row) {
-		return Pass, ""
+		return wire.Pass, ""
 	}
 	l := s.openList(publisher, ad.Provider)
 	switch reason := s.judge(publisher, ad, open); {
 	case reason != "":
-		return Reject, reason
+		return wire.Reject, reason
 	case s.foreign(ad), s.listOf == "" && (l != nil || s.otherListsPending(publisher, ad.Provider)):
-		return Defer, ""
-	case l != nil && l.overtakes(s.markFor(ad.CID, publisher)):
-		return Reject, Overtaken
+		return wire.Defer, ""
+	case l != nil && overtakes(l, s.markFor(ad.CID, publisher)):
+		return wire.Reject, wire.Overtaken
 	case s.takenBack(ad):
-		return Supersede, ""
+		return wire.Supersede, ""
 	}
-	return Apply, ""
+	return wire.Apply, ""
 }
 
 func (x *tx) moveCursor(publisher peer.ID, ad cid.Cid) {
 	reading, ch := x.reading(publisher), x.chain(publisher)
-	if reading.Cursor, reading.Partial = ad, (Partial{}); ad == ch.Restart.Head {
-		ch.Restart = restart{}
+	if reading.Cursor, reading.Partial = ad, (wire.Partial{}); ad == ch.Restart.Head {
+		ch.Restart = wire.Restart{}
 	}
 	if x.listOf == "" && x.rebuild == nil {
 		ch.AcceptedHead = cid.Undef
@@ -204,7 +136,7 @@ func (x *tx) moveCursor(publisher peer.ID, ad cid.Cid) {
 }
 
 // pass goes past an advertisement that some chain has applied.
-func (x *tx) pass(publisher peer.ID, ad *Ad) {
+func (x *tx) pass(publisher peer.ID, ad *wire.Ad) {
 	row, _ := x.applied(ad.CID)
 	if ch := x.chain(publisher); x.listOf != "" {
 		m, _ := x.markOf(ad.CID, publisher)
@@ -228,8 +160,8 @@ func (x *tx) giveUpAd(publisher peer.ID, ad cid.Cid, missing bool, reason string
 	x.mark(ad, publisher, mark{Kind: markSkipped, Reason: reason})
 }
 
-func (x *tx) reject(publisher peer.ID, ad *Ad, reason string) {
-	ch, final := x.chain(publisher), x.flaw(ad) != "" || reason == Overtaken
+func (x *tx) reject(publisher peer.ID, ad *wire.Ad, reason string) {
+	ch, final := x.chain(publisher), x.flaw(ad) != "" || reason == wire.Overtaken
 	if x.listOf != "" && !final {
 		return // it stays on its list
 	} else if x.listOf != "" {
@@ -244,31 +176,31 @@ func (x *tx) reject(publisher peer.ID, ad *Ad, reason string) {
 	default:
 		x.enlist(publisher, ad, reason)
 	}
-	ch.Rejections = Rejections{Count: ch.Rejections.Count + 1, Last: ad.CID, Provider: ad.Provider, Reason: reason, Time: x.now}
+	ch.Rejections = wire.Rejections{Count: ch.Rejections.Count + 1, Last: ad.CID, Provider: ad.Provider, Reason: reason, Time: x.now}
 }
 
-// change applies an advertisement that has been judged sound, or a piece of one.
-func (a *Advance) change(x *tx, reading *Reading, op *Op) *Refusal {
+// applyChange applies an advertisement that has been judged sound, or a piece of one.
+func applyChange(a *wire.Advance, x *tx, reading *wire.Reading, op *wire.Op) *wire.Refusal {
 	ad := &op.Ad
 	if x.listOf != "" {
 		if refusal := x.checkListTurn(a.Publisher, ad.CID); refusal != nil {
 			return refusal
 		}
 	}
-	if op.Continues && op.Action != Supersede && (reading.Partial.Ad != ad.CID || !x.resumable(reading.Partial)) {
-		return refuse(Outdated, "the first pieces of advertisement %s were removed meanwhile", ad.CID)
+	if op.Continues && op.Action != wire.Supersede && (reading.Partial.Ad != ad.CID || !x.resumable(reading.Partial)) {
+		return wire.Refuse(wire.Outdated, "the first pieces of advertisement %s were removed meanwhile", ad.CID)
 	}
 	sequence := x.sequenceOf(a.Publisher, ad.CID)
 	firstOfRun, addrs := x.startsRun(op), x.provider(ad.Provider).Addrs
 	p, refusal := x.effect(a.Publisher, op, sequence)
 	if refusal == nil && firstOfRun {
-		refusal = a.checkFilter(x, op)
+		refusal = checkFilter(a, x, op)
 	}
 	if refusal != nil {
 		return refusal
 	}
 	// These do not become the provider's last advertisement, but may change what /providers says of it.
-	if (op.Resume != nil || op.lacksEntries()) && (ad.Extends && !op.Continues || !slices.Equal(addrs, p.Addrs)) {
+	if (op.Resume != nil || op.LacksEntries()) && (ad.Extends && !op.Continues || !slices.Equal(addrs, p.Addrs)) {
 		p.trimHistory(x.published, x.acknowledged)
 		p.touch(x.at, x.now)
 	}
@@ -278,8 +210,8 @@ func (a *Advance) change(x *tx, reading *Reading, op *Op) *Refusal {
 		if op.Continues {
 			hashes += reading.Partial.Hashes
 		}
-		reading.Partial = Partial{ad.CID, op.Resume, ad.Provider, ad.ContextID, c.Generation, hashes}
-		if op.Action == Apply {
+		reading.Partial = wire.Partial{Ad: ad.CID, Resume: op.Resume, Provider: ad.Provider, ContextID: ad.ContextID, Generation: c.Generation, Hashes: hashes}
+		if op.Action == wire.Apply {
 			x.notePieces(ad, c, hashes)
 		}
 		if x.listOf == "" && x.rebuild == nil {
@@ -287,10 +219,10 @@ func (a *Advance) change(x *tx, reading *Reading, op *Op) *Refusal {
 		}
 		return nil
 	}
-	if op.Action == Postpone {
+	if op.Action == wire.Postpone {
 		x.postpone(a.Publisher, p, ad, reading.Partial)
 	}
-	if !op.lacksEntries() {
+	if !op.LacksEntries() {
 		p.trimHistory(x.published, x.acknowledged)
 		if refusal := p.note(ad.CID, x.at, x.now, x.rules().History); refusal != nil {
 			return refusal
@@ -308,17 +240,17 @@ func (s *state) sequenceOf(publisher peer.ID, ad cid.Cid) uint64 {
 	return s.chain(publisher).Sequence + 1
 }
 
-func (x *tx) startsRun(op *Op) bool {
+func (x *tx) startsRun(op *wire.Op) bool {
 	return op.Run > 0 && int(op.Run) <= len(x.owners) && x.owners[op.Run-1] == nil
 }
 
 // checkFilter is for the first op of a run, once that has its context.
-func (a *Advance) checkFilter(x *tx, op *Op) *Refusal {
-	i, c := slices.IndexFunc(a.Filters, func(f Filter) bool { return f.Run == op.Run }), x.owners[op.Run-1]
+func checkFilter(a *wire.Advance, x *tx, op *wire.Op) *wire.Refusal {
+	i, c := slices.IndexFunc(a.Filters, func(f wire.Filter) bool { return f.Run == op.Run }), x.owners[op.Run-1]
 	switch {
 	case i < 0 || c == nil:
-	case a.Filters[i].Relies != Token{} && a.Filters[i].Relies != c.Stamp:
-		return refuse(Outdated, "the context of advertisement %s has changed since its repeats were dropped", op.Ad.CID)
+	case a.Filters[i].Relies != wire.Token{} && a.Filters[i].Relies != c.Stamp:
+		return wire.Refuse(wire.Outdated, "the context of advertisement %s has changed since its repeats were dropped", op.Ad.CID)
 	case a.Filters[i].Stamps:
 		c.Stamp = a.To
 	}
@@ -326,7 +258,7 @@ func (a *Advance) checkFilter(x *tx, op *Op) *Refusal {
 }
 
 // effect carries out an advertisement. Doing so again for a later piece changes only entries.
-func (x *tx) effect(publisher peer.ID, op *Op, sequence uint64) (*provider, *Refusal) {
+func (x *tx) effect(publisher peer.ID, op *wire.Op, sequence uint64) (*provider, *wire.Refusal) {
 	ad := &op.Ad
 	p := x.editProvider(ad.Provider)
 	if p.Number == 0 {
@@ -341,19 +273,19 @@ func (x *tx) effect(publisher peer.ID, op *Op, sequence uint64) (*provider, *Ref
 		addrs = address.Dialable(addrs)
 	}
 	if len(addrs) > 0 {
-		p.Addrs, p.AddrsBy = fitAddrs(addrs, x.rules().Addrs), ad.CID
+		p.Addrs, p.AddrsBy = wire.FitAddrs(addrs, x.rules().Addrs), ad.CID
 	}
 	if ad.Extends && len(ad.ContextID) == 0 {
 		p.Extended, p.ExtendedBy = x.extensionOf(ad).Providers, ad.CID
 	}
-	if op.Action == Supersede {
+	if op.Action == wire.Supersede {
 		return p, nil
 	}
 	return p, x.changeContext(p, op)
 }
 
 // extensionOf returns the extended providers that ad lists, as they are kept.
-func (s *state) extensionOf(ad *Ad) Extension {
-	e, _ := s.rules().fitExtension(ad)
+func (s *state) extensionOf(ad *wire.Ad) wire.Extension {
+	e, _ := s.rules().FitExtension(ad)
 	return s.withoutTakenBack(ad, e)
 }

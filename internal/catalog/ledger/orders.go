@@ -6,6 +6,8 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 )
 
@@ -31,7 +33,7 @@ func policyRows(t table.Reader) table.Rows {
 		})
 	}
 	g := s.globals()
-	rows[string(key(policySpace))] = encode(&Policy{Quota: g.Quota, OnMissing: g.OnMissing}, &g.SmallLimit)
+	rows[string(key(policySpace))] = coding.Encode(&wire.Policy{Quota: g.Quota, OnMissing: g.OnMissing}, &g.SmallLimit)
 	return rows
 }
 
@@ -86,17 +88,17 @@ func KeepPolicy(t table.Writer, newer table.Reader) {
 
 // Restricting returns as much of an order as gives nothing that a table's policy withholds, or nil.
 // defaults is the sum of the orders that have changed the default quota since the table, or nil.
-func Restricting(t table.Reader, o, defaults *Order) Command {
+func Restricting(t table.Reader, o, defaults *wire.OperatorCommand) wire.Command {
 	s := newState(t)
 	switch {
-	case o.Verb == SetStanding && (o.Standing == Denied || o.Standing == Unlisted && s.policy(o.Peer).Standing != Denied),
-		o.Verb == AllowServing && o.Publisher != o.Peer && s.signsFor(o.Publisher, o.Peer),
-		o.Verb == RevokePublisher, o.Verb == SetOnMissing && o.OnMissing == MissingWaits:
+	case o.Verb == wire.SetStanding && (o.Standing == wire.Denied || o.Standing == wire.Unlisted && s.policy(o.Peer).Standing != wire.Denied),
+		o.Verb == wire.AllowServing && o.Publisher != o.Peer && s.signsFor(o.Publisher, o.Peer),
+		o.Verb == wire.RevokePublisher, o.Verb == wire.SetOnMissing && o.OnMissing == wire.MissingWaits:
 		return o
-	case o.Verb == SetQuota || o.Verb == AmendQuota:
+	case o.Verb == wire.SetQuota || o.Verb == wire.AmendQuota:
 		old, next := s.quotaUnder(o.Peer, s.globals()), o.Quota
-		if o.Verb == SetQuota {
-			next = next.or(defaults.quotaAfter(s.globals().Quota)).or(s.rules().Quota)
+		if o.Verb == wire.SetQuota {
+			next = next.Or(defaults.QuotaAfter(s.globals().Quota)).Or(s.rules().Quota)
 		}
 		ifLower := func(next, old uint64) uint64 {
 			if next < old {
@@ -104,30 +106,10 @@ func Restricting(t table.Reader, o, defaults *Order) Command {
 			}
 			return 0
 		}
-		lower := Quota{ifLower(next.Hashes, old.Hashes), ifLower(next.Contexts, old.Contexts), ifLower(next.Crowding, old.Crowding), ifLower(next.Ads, old.Ads)}
-		if lower != (Quota{}) {
-			return &Order{Verb: AmendQuota, Peer: o.Peer, Quota: lower}
+		lower := wire.Quota{Hashes: ifLower(next.Hashes, old.Hashes), Contexts: ifLower(next.Contexts, old.Contexts), Crowding: ifLower(next.Crowding, old.Crowding), Ads: ifLower(next.Ads, old.Ads)}
+		if lower != (wire.Quota{}) {
+			return &wire.OperatorCommand{Verb: wire.AmendQuota, Peer: o.Peer, Quota: lower}
 		}
 	}
 	return nil
-}
-
-// After returns one order with the effect of an earlier one of the same setting, followed by o.
-func (o *Order) After(earlier *Order) *Order {
-	both := *o
-	if o.Verb == AmendQuota {
-		both.Verb, both.Quota = earlier.Verb, o.quotaAfter(earlier.Quota)
-	}
-	return &both
-}
-
-// quotaAfter returns what an order, which may be nil, makes of a quota.
-func (o *Order) quotaAfter(old Quota) Quota {
-	switch {
-	case o == nil:
-		return old
-	case o.Verb == AmendQuota:
-		return o.Quota.or(old)
-	}
-	return o.Quota
 }

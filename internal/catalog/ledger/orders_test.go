@@ -25,7 +25,7 @@ func TestARestoreKeepsLaterTakedowns(t *testing.T) {
 	backup.KeepUp()
 
 	count, _ := backup.Client(auth.Admin).CountDenials(t.Context())
-	past, _ := backup.Client(auth.Admin).PastOrders(t.Context())
+	past, _ := backup.Client(auth.Admin).PastCommands(t.Context())
 	if got := backup.Denied(); !slices.Equal(got, []index.Key{{2}, {3}, {4}}) || count != 3 || len(past) != 3 {
 		t.Errorf("nodes deny %x, %d are counted, and the past orders are %v", got, count, past)
 	}

@@ -1,13 +1,14 @@
 package ledger
 
 import (
-	"context"
 	"slices"
 	"strconv"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -23,9 +24,9 @@ type overflow struct {
 	Position index.Position
 }
 
-func (o *overflow) code(c *coder) {
-	c.cid(&o.Ad)
-	number(c, &o.Position)
+func (o *overflow) Code(c *coding.Coder) {
+	c.CID(&o.Ad)
+	coding.Number(c, &o.Position)
 }
 
 func overflowKey(publisher peer.ID, n uint64) []byte {
@@ -42,32 +43,18 @@ func (s *state) isAhead(publisher peer.ID, ad cid.Cid) bool {
 	return !applied
 }
 
-func (x *tx) keepOverflow(publisher peer.ID, contact *Contact, dropped []cid.Cid) {
+func (x *tx) keepOverflow(publisher peer.ID, contact *wire.Contact, dropped []cid.Cid) {
 	for _, ad := range dropped {
-		if x.chain(publisher).Presence != Unheard && x.isAhead(publisher, ad) {
+		if x.chain(publisher).Presence != wire.Unheard && x.isAhead(publisher, ad) {
 			x.addOverflow(publisher, contact, ad)
 		}
 	}
 }
 
-// A Sampled puts heads that a worker has seen into the ring. They are only places to fetch from, and count as no announce.
-type Sampled struct {
-	Publisher peer.ID
-	// Heads are oldest first.
-	Heads []cid.Cid
-}
-
-func (*Sampled) kind() uint8 { return sampledKind }
-
-func (s *Sampled) code(c *coder) {
-	text(c, &s.Publisher)
-	list(c, &s.Heads, (*coder).cid)
-}
-
-func (s *Sampled) apply(x *tx) *Refusal {
+func applySampled(s *wire.Sampled, x *tx) *wire.Refusal {
 	contact, known := x.contact(s.Publisher)
-	if r := x.rules(); !known || r.longLink(s.Heads...) || uint64(len(s.Heads)) > r.Announced {
-		return refuse(Invalid, "this takes a known publisher, and up to %d heads of %d bytes", r.Announced, r.NameSize)
+	if r := x.rules(); !known || r.LongLink(s.Heads...) || uint64(len(s.Heads)) > r.Announced {
+		return wire.Refuse(wire.Invalid, "this takes a known publisher, and up to %d heads of %d bytes", r.Announced, r.NameSize)
 	}
 	for _, head := range s.Heads {
 		x.addOverflow(s.Publisher, &contact, head)
@@ -76,19 +63,19 @@ func (s *Sampled) apply(x *tx) *Refusal {
 	return nil
 }
 
-func (x *tx) addOverflow(publisher peer.ID, contact *Contact, ad cid.Cid) {
+func (x *tx) addOverflow(publisher peer.ID, contact *wire.Contact, ad cid.Cid) {
 	x.set(overflowKey(publisher, contact.Overflowed), &overflow{ad, x.at})
 	contact.Overflowed++
 }
 
-func (x *tx) dropOverflow(publisher peer.ID, contact *Contact) {
+func (x *tx) dropOverflow(publisher peer.ID, contact *wire.Contact) {
 	if contact.Overflowed > 0 { // only if needed: range deletions slow reads
 		x.deleteAll(key(overflowSpace, string(publisher)))
 	}
 }
 
 // listAnnounces takes a bookmark, which is an earlier Contact.Overflowed.
-func (p *page) listAnnounces(s *state, publisher peer.ID, bookmark string) {
+func listAnnounces(p *wire.Page, s *state, publisher peer.ID, bookmark string) {
 	contact, _ := s.contact(publisher)
 	listed, _ := strconv.ParseUint(bookmark, 10, 64) // the empty one gives 0
 	ads := slices.Clone(contact.Announced)
@@ -101,19 +88,8 @@ func (p *page) listAnnounces(s *state, publisher peer.ID, bookmark string) {
 	}
 	for _, ad := range slices.Backward(ads) {
 		if _, applied := s.applied(ad); !applied && (!slices.Contains(contact.Announced, ad) || s.isAhead(publisher, ad)) {
-			p.add(&waypoint{ad})
+			p.Add(&wire.Waypoint{Ad: ad})
 		}
 	}
 	p.Next = strconv.FormatUint(contact.Overflowed, 10)
-}
-
-// Announces returns, oldest first, announced advertisements that a chain has yet to come to: the newest few,
-// and all others since the call that returned bookmark. The empty bookmark gives all that are kept.
-func (c Client) Announces(ctx context.Context, publisher peer.ID, bookmark string) (ads []cid.Cid, next string, err error) {
-	q := query{Kind: announcesQuery, Peer: publisher, After: bookmark}
-	points, err := ask[waypoint](ctx, c, &q)
-	for _, point := range points {
-		ads = append(ads, point.Ad)
-	}
-	return ads, q.After, err
 }

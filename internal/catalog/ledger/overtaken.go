@@ -7,13 +7,10 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
-
-// Several publishers may serve one chain. What one of them has left out must not be applied by another after later advertisements.
-
-// Overtaken is why an advertisement without a row is rejected, if a later one of its provider has one. It may just be forgotten.
-const Overtaken = "a later advertisement of its provider was applied first"
 
 // A lastAd is the furthest that one publisher's chain has come in applying a provider's advertisements.
 type lastAd struct {
@@ -25,11 +22,11 @@ type lastAd struct {
 	At index.Position
 }
 
-func (l *lastAd) code(c *coder) {
-	text(c, &l.Publisher)
-	c.cid(&l.Ad)
-	number(c, &l.Sequence)
-	number(c, &l.At)
+func (l *lastAd) Code(c *coding.Coder) {
+	coding.Text(c, &l.Publisher)
+	c.CID(&l.Ad)
+	coding.Number(c, &l.Sequence)
+	coding.Number(c, &l.At)
 }
 
 // furthestOn returns the zero lastAd if publisher's chain has applied nothing for the provider.
@@ -41,7 +38,7 @@ func (p *provider) furthestOn(publisher peer.ID) lastAd {
 }
 
 // noteTurn is for an advertisement that publisher is about to apply. It notes whether its chain has spoken before another, and now does again.
-func (x *tx) noteTurn(publisher peer.ID, p *provider, ad *Ad) {
+func (x *tx) noteTurn(publisher peer.ID, p *provider, ad *wire.Ad) {
 	p.Furthest = slices.DeleteFunc(p.Furthest, func(l lastAd) bool { // a mirror that has only begun this same advertisement
 		return l.Publisher != publisher && !l.Ad.Defined() && x.chain(l.Publisher).Partial.Ad == ad.CID && x.chain(l.Publisher).Skips == 0
 	})
@@ -55,7 +52,7 @@ func (x *tx) noteTurn(publisher peer.ID, p *provider, ad *Ad) {
 }
 
 // noteUnfinishedTurn is for the first pieces of an advertisement. They stay if the rest is skipped, so their publisher needs a place in the order.
-func (x *tx) noteUnfinishedTurn(publisher peer.ID, p *provider, ad *Ad) {
+func (x *tx) noteUnfinishedTurn(publisher peer.ID, p *provider, ad *wire.Ad) {
 	if x.rebuild != nil {
 		draft{x.state}.checkOrder(ad.CID, publisher, ad.Provider)
 	}
@@ -72,14 +69,14 @@ func (p *provider) noteFurthest(last lastAd) {
 }
 
 // overtaken reports whether some chain has gone past ad, and has then applied a later advertisement of its provider.
-func (s *state) overtaken(ad *Ad) bool {
+func (s *state) overtaken(ad *wire.Ad) bool {
 	return slices.ContainsFunc(s.provider(ad.Provider).Furthest, func(l lastAd) bool {
 		return s.settled(ad.CID, l.Publisher) && s.markFor(ad.CID, l.Publisher).Sequence < l.Sequence
 	})
 }
 
 // skippedAndLeft reports whether some chain has skipped ad, and its provider has since gone on through another than publisher.
-func (s *state) skippedAndLeft(publisher peer.ID, ad *Ad) bool {
+func (s *state) skippedAndLeft(publisher peer.ID, ad *wire.Ad) bool {
 	var last index.Position
 	for _, l := range s.provider(ad.Provider).Furthest {
 		if l.Publisher != publisher {
@@ -93,11 +90,8 @@ func (s *state) skippedAndLeft(publisher peer.ID, ad *Ad) bool {
 }
 
 // mayHaveForgotten returns the other publishers of ad's provider whose chains have dropped rows, and have no mark of ad, which has no row.
-func (s *state) mayHaveForgotten(publisher peer.ID, ad *Ad) []peer.ID {
+func (s *state) mayHaveForgotten(publisher peer.ID, ad *wire.Ad) []peer.ID {
 	return slices.DeleteFunc(s.everSpeakers(ad.Provider), func(other peer.ID) bool {
 		return other == publisher || s.chain(other).Horizon == 0 || s.settled(ad.CID, other)
 	})
 }
-
-// mayHaveHoles reports whether the chain may have applied an advertisement without all those before it, so that its rows end no other chain's walk.
-func (ch *Chain) mayHaveHoles() bool { return ch.Gaps || ch.Skips > 0 || ch.restarting() }

@@ -5,12 +5,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -28,36 +28,28 @@ type postponement struct {
 	Life index.Generation
 }
 
-func (d *postponement) code(c *coder) {
-	d.debt.code(c)
-	c.cid(&d.Ad)
-	c.cid(&d.Entries)
-	text(c, &d.Signer)
-	number(c, &d.Life)
+func (d *postponement) Code(c *coding.Coder) {
+	d.debt.Code(c)
+	c.CID(&d.Ad)
+	c.CID(&d.Entries)
+	coding.Text(c, &d.Signer)
+	coding.Number(c, &d.Life)
 }
-
-// PostponedSince returns the bookmark of the debts that were postponed at t or later.
-func PostponedSince(t time.Time) string {
-	return string(postponedSpace) + ordered(uint64(max(t.Unix(), 0)))
-}
-
-// IsPostponed reports whether a debt's bookmark is that of postponed entries.
-func IsPostponed(bookmark string) bool { return strings.HasPrefix(bookmark, string(postponedSpace)) }
 
 func postponedKey(p *provider, bookmark string) []byte {
 	return key(postponedSpace, ordered(p.Number), bookmark[1:])
 }
 
 // postpone records the debt of an op that has had the rest of its effect. Its first pieces may be in.
-func (x *tx) postpone(publisher peer.ID, p *provider, ad *Ad, partial Partial) {
+func (x *tx) postpone(publisher peer.ID, p *provider, ad *wire.Ad, partial wire.Partial) {
 	c := x.context(p.Number, ad.ContextID)
 	d := &postponement{debt{ContextID: ad.ContextID}, ad.CID, ad.Entries, ad.Signer, c.life()}
 	if partial.Ad == ad.CID {
 		d.Generation, d.Resume, d.Back = partial.Generation, partial.Resume, partial.Hashes
 	}
-	x.set(postponedKey(p, PostponedSince(x.now)+ordered(x.at)+ad.CID.KeyString()), d)
+	x.set(postponedKey(p, wire.PostponedSince(x.now)+ordered(x.at)+ad.CID.KeyString()), d)
 	c.Postponed, p.Postponed, p.PostponedAt = c.Postponed+1, p.Postponed+1, x.now
-	x.chain(publisher).CatchUp.noteSkip(ad.CID, true)
+	x.chain(publisher).CatchUp.NoteSkip(ad.CID, true)
 }
 
 // takesPayments reports whether a provider's postponed entries are wanted now. A rebuild reads them for
@@ -69,25 +61,25 @@ func (s *state) takesPayments(id peer.ID, open bool) bool {
 
 // payable reports whether a debt's context still lives, and its signer still has the right. Any of the provider's publishers may serve it.
 func (s *state) payable(id peer.ID, d *postponement) bool {
-	return s.context(s.provider(id).Number, d.ContextID).life() == d.Life && s.signsFor(d.Signer, id) && s.standing(d.Signer) != Denied
+	return s.context(s.provider(id).Number, d.ContextID).life() == d.Life && s.signsFor(d.Signer, id) && s.standing(d.Signer) != wire.Denied
 }
 
 // payPostponed applies a Refill op that names such a debt. It must be the only op of its step. One with a Reason only records that.
-func (a *Advance) payPostponed(x *tx, op *Op) *Refusal {
+func payPostponed(a *wire.Advance, x *tx, op *wire.Op) *wire.Refusal {
 	id := op.Ad.Provider
 	p, c, d := x.editProvider(id), x.editContext(id, op.Ad.ContextID), &postponement{}
 	k := postponedKey(p, op.Debt)
 	found := x.load(k, d) && d.Entries == op.Ad.Entries && bytes.Equal(d.ContextID, op.Ad.ContextID)
 	from, back := d.from(c)
 	if !found || len(a.Ops) > 1 || !x.takesPayments(id, a.Open) || !x.payable(id, d) || op.Reason == "" && !bytes.Equal(from, op.From) {
-		return refuse(Outdated, "entries %s are no longer wanted", op.Ad.Entries)
+		return wire.Refuse(wire.Outdated, "entries %s are no longer wanted", op.Ad.Entries)
 	}
 	if op.Reason != "" {
 		x.editUnpaid(d, func(row *applied) { row.Superseded = op.Reason })
 		return nil
 	}
 	before, admitted := p.usage, *op
-	admitted.Action = Apply
+	admitted.Action = wire.Apply
 	if !x.hasIngested(&op.Ad) { // or a repeat would count toward the quotas again
 		if refusal := cmp.Or(x.addEntries(p, c, &admitted, op.Resume == nil), p.check(before, x.quota(id), x.rules())); refusal != nil {
 			return refusal
@@ -115,7 +107,7 @@ func (x *tx) editUnpaid(d *postponement, edit func(*applied)) (row applied, edit
 }
 
 // notePaid lets a debt's advertisement be acknowledged.
-func (x *tx) notePaid(p *provider, d *postponement) *Refusal {
+func (x *tx) notePaid(p *provider, d *postponement) *wire.Refusal {
 	row, edited := x.editUnpaid(d, func(row *applied) { row.Superseded, row.PaidAt, row.Time = "", x.at, x.now })
 	last, _ := x.applied(p.milestoneAt(x.at).Ad)
 	if !edited || cmp.Or(cmp.Compare(last.Position, row.Position), cmp.Compare(last.Sequence, row.Sequence)) > 0 {
@@ -126,15 +118,15 @@ func (x *tx) notePaid(p *provider, d *postponement) *Refusal {
 }
 
 // withoutEntries returns the state of an applied advertisement whose entries lookups lack, and why.
-func (s *state) withoutEntries(row *applied) (State, string) {
+func (s *state) withoutEntries(row *applied) (wire.State, string) {
 	why := cmp.Or(row.Superseded, "its entries have come late, and lookups do not show them yet")
 	switch {
 	case !row.Postponed:
-		return Superseded, why
+		return wire.Superseded, why
 	case s.context(row.Number, row.ContextID).life() != row.Generation:
-		return Superseded, "its context was removed before its entries came: " + why
+		return wire.Superseded, "its context was removed before its entries came: " + why
 	}
-	return Skipped, why + "; they are still asked for"
+	return wire.Skipped, why + "; they are still asked for"
 }
 
 // shownPostponed counts the debts, and at least one until lookups show that the last has ended.
@@ -146,17 +138,17 @@ func (p *provider) shownPostponed(acknowledged index.Position) uint64 {
 }
 
 // listPostponed adds the debts after a bookmark. One that cannot be paid has nothing but its bookmark.
-func (p *page) listPostponed(s *state, id peer.ID, bookmark string) {
+func listPostponed(p *wire.Page, s *state, id peer.ID, bookmark string) {
 	number := s.provider(id).Number
 	s.scan(key(postponedSpace, ordered(number)), bookmark[1:], func(rest string, value []byte) bool {
 		var d postponement
 		mustDecode(value, &d)
-		item := &Debt{Bookmark: string(postponedSpace) + rest}
+		item := &wire.Debt{Bookmark: string(postponedSpace) + rest}
 		if s.payable(id, &d) {
 			item.ContextID, item.Entries = d.ContextID, d.Entries
 			item.From, _ = d.from(s.context(number, d.ContextID))
 		}
-		p.add(item)
+		p.Add(item)
 		return len(p.Items) < debtsPerPage
 	})
 }
@@ -171,32 +163,17 @@ func (x *tx) sweepPostponed(rest string, value []byte) (dropped bool) {
 	return dropped
 }
 
-// A Postponer is a provider with postponed entries that a publisher's worker should ask for.
-type Postponer struct {
-	Provider peer.ID
-	// Newest is when the last were postponed, by the clock of some worker.
-	Newest time.Time
-	// Awaited means that a restored index opens only once Advance.Lacks says that the publisher has been asked for them all.
-	Awaited bool
-}
-
-func (d *Postponer) code(c *coder) {
-	text(c, &d.Provider)
-	c.time(&d.Newest)
-	c.flag(&d.Awaited)
-}
-
 // awaitsPayments reports whether a restored index has yet to ask a publisher for a provider's postponed entries. They may have come after the backup.
 func (s *state) awaitsPayments(publisher, id peer.ID) bool {
 	p := s.provider(id)
 	return p.Postponed > 0 && s.globals().Sweep.Paused && !slices.Contains(p.Refill.Asked, publisher) &&
-		s.speaksFor(publisher, id) && s.standing(publisher) != Denied && s.chain(publisher).Presence < Silent
+		s.speaksFor(publisher, id) && s.standing(publisher) != wire.Denied && s.chain(publisher).Presence < wire.Silent
 }
 
-func (s *state) postponers(publisher peer.ID, open bool) (all []Postponer) {
+func (s *state) postponers(publisher peer.ID, open bool) (all []wire.Postponer) {
 	for _, id := range s.spokenFor(publisher) {
 		if s.takesPayments(id, open) {
-			all = append(all, Postponer{id, s.provider(id).PostponedAt, s.awaitsPayments(publisher, id)})
+			all = append(all, wire.Postponer{Provider: id, Newest: s.provider(id).PostponedAt, Awaited: s.awaitsPayments(publisher, id)})
 		}
 	}
 	return all

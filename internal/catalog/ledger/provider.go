@@ -7,6 +7,8 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/seal"
 )
@@ -22,13 +24,13 @@ type listing struct {
 	Withheld []peer.ID
 }
 
-func (l *listing) code(c *coder) {
-	number(c, &l.Number)
-	c.flag(&l.Hidden)
-	list(c, &l.Addrs, text)
-	list(c, &l.Extended, (*coder).extended)
-	if c.has(secondEncoding) {
-		list(c, &l.Withheld, text)
+func (l *listing) Code(c *coding.Coder) {
+	coding.Number(c, &l.Number)
+	c.Flag(&l.Hidden)
+	coding.List(c, &l.Addrs, coding.Text)
+	coding.List(c, &l.Extended, (*coding.Coder).Extended)
+	if c.Has(coding.Second) {
+		coding.List(c, &l.Withheld, coding.Text)
 	}
 }
 
@@ -66,7 +68,7 @@ type provider struct {
 	AfterSkip      afterSkip
 	AfterRestore   afterRestore
 	// Rebuild is the one under way for it, or 0. SwappedAt is when one last ended, or 0.
-	Rebuild   RebuildID
+	Rebuild   wire.RebuildID
 	SwappedAt index.Position
 	// Draft means that it is a rebuild's.
 	Draft bool
@@ -92,53 +94,53 @@ func (p *provider) sent() *listing {
 	return &sent
 }
 
-func (p *provider) code(c *coder) {
-	if !c.has(fifthEncoding) {
+func (p *provider) Code(c *coding.Coder) {
+	if !c.Has(coding.Fifth) {
 		p.readOld(c)
 		return
 	}
-	p.listing.code(c)
-	text(c, &p.Publisher)
-	text(c, &p.Signer)
-	p.usage.code(c)
-	list(c, &p.History, record)
-	c.time(&p.Clock)
-	number(c, &p.HiddenAt)
-	number(c, &p.Handover)
-	list(c, (*[]class)(&p.Classes), record)
-	list(c, (*[]uint64)(&p.Recent), number)
-	p.Sampled.code(c)
-	p.Copies.code(c)
-	p.Refill.code(c)
-	list(c, &p.Furthest, record)
-	c.flag(&p.TookTurns)
-	c.cid(&p.AddrsBy)
-	c.cid(&p.ExtendedBy)
-	if c.has(seventhEncoding) {
-		p.AfterRestore.code(c)
+	p.listing.Code(c)
+	coding.Text(c, &p.Publisher)
+	coding.Text(c, &p.Signer)
+	p.usage.Code(c)
+	coding.List(c, &p.History, coding.Record)
+	c.Time(&p.Clock)
+	coding.Number(c, &p.HiddenAt)
+	coding.Number(c, &p.Handover)
+	coding.List(c, (*[]class)(&p.Classes), coding.Record)
+	coding.List(c, (*[]uint64)(&p.Recent), coding.Number)
+	p.Sampled.Code(c)
+	p.Copies.Code(c)
+	p.Refill.Code(c)
+	coding.List(c, &p.Furthest, coding.Record)
+	c.Flag(&p.TookTurns)
+	c.CID(&p.AddrsBy)
+	c.CID(&p.ExtendedBy)
+	if c.Has(coding.Seventh) {
+		p.AfterRestore.Code(c)
 	} else {
-		text(c, new(peer.ID))
+		coding.Text(c, new(peer.ID))
 	}
-	c.flag(&p.Opaque)
-	c.flag(&p.Merged)
-	number(c, &p.UnclassedBytes)
-	p.AfterSkip.code(c)
-	number(c, &p.Rebuild)
-	number(c, &p.SwappedAt)
-	c.flag(&p.Draft)
-	c.flag(&p.Erased)
-	c.flag(&p.StillShown)
-	list(c, &p.Guessed, text)
-	if c.has(sixthEncoding) {
-		p.Lacking.code(c)
-		if !c.has(seventhEncoding) {
-			c.cid(new(cid.Cid))
+	c.Flag(&p.Opaque)
+	c.Flag(&p.Merged)
+	coding.Number(c, &p.UnclassedBytes)
+	p.AfterSkip.Code(c)
+	coding.Number(c, &p.Rebuild)
+	coding.Number(c, &p.SwappedAt)
+	c.Flag(&p.Draft)
+	c.Flag(&p.Erased)
+	c.Flag(&p.StillShown)
+	coding.List(c, &p.Guessed, coding.Text)
+	if c.Has(coding.Sixth) {
+		p.Lacking.Code(c)
+		if !c.Has(coding.Seventh) {
+			c.CID(new(cid.Cid))
 		}
 	}
-	if c.has(seventhEncoding) {
-		number(c, &p.Postponed)
-		c.time(&p.PostponedAt)
-		number(c, &p.SettledAt)
+	if c.Has(coding.Seventh) {
+		coding.Number(c, &p.Postponed)
+		c.Time(&p.PostponedAt)
+		coding.Number(c, &p.SettledAt)
 	}
 }
 
@@ -151,11 +153,11 @@ type milestone struct {
 	Count uint64
 }
 
-func (m *milestone) code(c *coder) {
-	number(c, &m.Position)
-	c.cid(&m.Ad)
-	c.time(&m.Time)
-	number(c, &m.Count)
+func (m *milestone) Code(c *coding.Coder) {
+	coding.Number(c, &m.Position)
+	c.CID(&m.Ad)
+	c.Time(&m.Time)
+	coding.Number(c, &m.Count)
 }
 
 // trimHistory keeps the last milestone that is acknowledged, the last that is published, and all later ones. Those between will
@@ -166,13 +168,13 @@ func (p *provider) trimHistory(published, acknowledged index.Position) {
 }
 
 // note records that ad was applied at a position.
-func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, limit uint64) *Refusal {
+func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, limit uint64) *wire.Refusal {
 	p.tick(now)
 	last := p.milestoneAt(at)
 	if last.Position == at {
 		p.History = p.History[:len(p.History)-1]
 	} else if uint64(len(p.History)) >= limit {
-		return refuse(Outdated, "the provider is at its limit of %d unpublished steps", limit)
+		return wire.Refuse(wire.Outdated, "the provider is at its limit of %d unpublished steps", limit)
 	}
 	p.History = append(p.History, milestone{at, ad, p.Clock, last.Count + 1})
 	return nil
@@ -206,33 +208,33 @@ func (p *provider) milestoneAt(at index.Position) milestone {
 // review hides or shows a provider, by its policy and the most present of its publishers. If all are Gone, it drops its entries, if it may.
 func (x *tx) review(id peer.ID, mayDelete bool) {
 	if x.provider(id).Number == 0 {
-		if x.policy(id).Standing == Denied { // A rebuild may just have left it empty.
+		if x.policy(id).Standing == wire.Denied { // A rebuild may just have left it empty.
 			x.dropRetired(id, &x.change)
 		}
 		return
 	}
-	best := Unheard
+	best := wire.Unheard
 	for _, publisher := range x.speakers(id) {
-		if presence := x.chain(publisher).Presence; presence != Unheard && (best == Unheard || presence < best) {
+		if presence := x.chain(publisher).Presence; presence != wire.Unheard && (best == wire.Unheard || presence < best) {
 			best = presence
 		}
 	}
 	p := x.editProvider(id)
-	if best == Gone && mayDelete && !p.Refill.Deleted {
+	if best == wire.Gone && mayDelete && !p.Refill.Deleted {
 		x.deleteForSilence(id)
-	} else if best == Present && p.Refill.Deleted {
+	} else if best == wire.Present && p.Refill.Deleted {
 		x.welcomeBack(id)
 	}
-	if p.Hidden = best == Silent || p.Refill.Deleted || x.policy(id).Standing == Denied; p.Hidden {
+	if p.Hidden = best == wire.Silent || p.Refill.Deleted || x.policy(id).Standing == wire.Denied; p.Hidden {
 		x.holdBack(id)
 	}
 }
 
 // silent reports whether a provider that is stored and not denied has lost all the publishers that it had.
 func (s *state) silent(id peer.ID) bool {
-	if p := s.provider(id); p.Number == 0 || p.Refill.Deleted || s.policy(id).Standing == Denied {
+	if p := s.provider(id); p.Number == 0 || p.Refill.Deleted || s.policy(id).Standing == wire.Denied {
 		return false
 	}
-	heard := slices.DeleteFunc(s.speakers(id), func(publisher peer.ID) bool { return s.chain(publisher).Presence == Unheard })
+	heard := slices.DeleteFunc(s.speakers(id), func(publisher peer.ID) bool { return s.chain(publisher).Presence == wire.Unheard })
 	return len(heard) > 0 && !slices.ContainsFunc(heard, func(publisher peer.ID) bool { return s.chain(publisher).Silence == 0 })
 }

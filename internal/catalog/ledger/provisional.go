@@ -7,6 +7,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/address"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // Up to the fifth rules, a fork from an unconfirmed address was followed as a provisional branch: it could add, and alter
@@ -24,7 +25,7 @@ const (
 	AltersInherited
 )
 
-func (s *state) alteration(publisher peer.ID, ad *Ad) Alteration {
+func (s *state) alteration(publisher peer.ID, ad *wire.Ad) Alteration {
 	ch, p := s.chain(publisher), s.provider(ad.Provider)
 	extendsAll := ad.Extends && len(ad.ContextID) == 0 && (len(p.Extended) > 0 || p.Number != 0 && len(ad.Extension.Providers) > 0)
 	if len(p.Addrs) > 0 && !slices.Equal(ad.Addrs, p.Addrs) && s.readdresses(p, ad) || extendsAll {
@@ -43,13 +44,13 @@ func (s *state) alteration(publisher peer.ID, ad *Ad) Alteration {
 }
 
 // readdresses reports whether ad would give p other addresses.
-func (s *state) readdresses(p *provider, ad *Ad) bool {
-	addrs := fitAddrs(address.Dialable(ad.Addrs), s.rules().Addrs)
+func (s *state) readdresses(p *provider, ad *wire.Ad) bool {
+	addrs := wire.FitAddrs(address.Dialable(ad.Addrs), s.rules().Addrs)
 	return len(addrs) > 0 && !slices.Equal(addrs, p.Addrs)
 }
 
 // noteProvisional marks where a provisional branch starts, before the ops of the step that reports it.
-func (x *tx) noteProvisional(ch *Chain, next *Progress) {
+func (x *tx) noteProvisional(ch *wire.Chain, next *wire.Progress) {
 	if next.Provisional && (!ch.Provisional || !next.Forked.Equal(ch.Forked)) {
 		ch.Inherited = x.global.LastGeneration
 	}
@@ -58,13 +59,13 @@ func (x *tx) noteProvisional(ch *Chain, next *Progress) {
 
 // checkProvisional is for an advertisement that is about to have its effect. The worker has judged
 // it during its walk, but another publisher may since have added what it would take back.
-func (x *tx) checkProvisional(publisher peer.ID, ad *Ad) *Refusal {
+func (x *tx) checkProvisional(publisher peer.ID, ad *wire.Ad) *wire.Refusal {
 	if x.chain(publisher).Provisional && x.alteration(publisher, ad) == AltersInherited {
-		cause := Outdated // its worker walks again
+		cause := wire.Outdated // its worker walks again
 		if x.listOf != "" {
-			cause = Forbidden
+			cause = wire.Forbidden
 		}
-		return refuse(cause, "advertisement %s is on a provisional branch, and would now take back what another has advertised", ad.CID)
+		return wire.Refuse(cause, "advertisement %s is on a provisional branch, and would now take back what another has advertised", ad.CID)
 	}
 	return nil
 }

@@ -5,20 +5,15 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
-// A rebuild serves `provider reset --forget`. It reads its providers' chains from their start into a draft, which has hidden
-// providers, cursors and rows of its own. The live chains go on meanwhile. Once the draft has caught up, one step swaps it in.
-
-// A RebuildID names one attempt at a rebuild. One that must start again gets another.
-type RebuildID uint64
-
 type rebuild struct {
-	ID        RebuildID
+	ID        wire.RebuildID
 	Providers []peer.ID
 	// Parts are the publishers that it reads, in order.
 	Parts []part
@@ -36,16 +31,16 @@ type rebuild struct {
 	LeftAt index.Position
 }
 
-func (r *rebuild) code(c *coder) {
-	number(c, &r.ID)
-	list(c, &r.Providers, text)
-	list(c, &r.Parts, record)
-	list(c, &r.Without, text)
-	list(c, &r.TookTurns, text)
-	c.flag(&r.Accepted)
-	c.flag(&r.Converted)
-	text(c, &r.OrderInDoubt)
-	number(c, &r.LeftAt)
+func (r *rebuild) Code(c *coding.Coder) {
+	coding.Number(c, &r.ID)
+	coding.List(c, &r.Providers, coding.Text)
+	coding.List(c, &r.Parts, coding.Record)
+	coding.List(c, &r.Without, coding.Text)
+	coding.List(c, &r.TookTurns, coding.Text)
+	c.Flag(&r.Accepted)
+	c.Flag(&r.Converted)
+	coding.Text(c, &r.OrderInDoubt)
+	coding.Number(c, &r.LeftAt)
 }
 
 // A part is one publisher's chain in a rebuild.
@@ -55,7 +50,7 @@ type part struct {
 	Named bool
 	// Older means that its chain waited for its order when the operator ordered the rebuild. It is read first, and as far as it has been followed.
 	Older   bool
-	Goal    Goal
+	Goal    wire.Goal
 	Checked headCheck
 	// Latest is, for each of the rebuild's Providers, the last position at which a live chain applied something of it that this part has applied.
 	Latest []index.Position
@@ -65,37 +60,17 @@ type part struct {
 	Place uint64
 }
 
-func (p *part) code(c *coder) {
-	text(c, &p.Publisher)
-	c.flag(&p.Named)
-	p.Goal.code(c)
-	p.Checked.code(c)
-	list(c, &p.Latest, number)
-	c.flag(&p.Undated)
-	number(c, &p.Place)
-	if c.has(seventhEncoding) {
-		c.flag(&p.Older)
+func (p *part) Code(c *coding.Coder) {
+	coding.Text(c, &p.Publisher)
+	c.Flag(&p.Named)
+	p.Goal.Code(c)
+	p.Checked.Code(c)
+	coding.List(c, &p.Latest, coding.Number)
+	c.Flag(&p.Undated)
+	coding.Number(c, &p.Place)
+	if c.Has(coding.Seventh) {
+		c.Flag(&p.Older)
 	}
-}
-
-// A Goal says how far a rebuild reads one chain.
-type Goal struct {
-	// Chosen is set once the publisher's worker has seen which heads are served.
-	Chosen bool
-	// Replaces means that none leads through the live Cursor. The chain is then read up to Head, which is undefined if it is
-	// empty, and the swap moves the live cursor there. Otherwise it is read up to the live cursor, wherever that gets to.
-	Replaces     bool
-	Head, Cursor cid.Cid
-	// InUse is the head that the address in use served when it was chosen.
-	InUse cid.Cid
-}
-
-func (g *Goal) code(c *coder) {
-	c.flag(&g.Chosen)
-	c.flag(&g.Replaces)
-	c.cid(&g.Head)
-	c.cid(&g.Cursor)
-	c.cid(&g.InUse)
 }
 
 func (r *rebuild) names(provider peer.ID) bool {
@@ -123,7 +98,7 @@ func (r *rebuild) latest(p *part, provider peer.ID) *index.Position {
 }
 
 // rebuildByID returns nil for one that is over. s is the live state.
-func (s *state) rebuildByID(id RebuildID) *rebuild {
+func (s *state) rebuildByID(id wire.RebuildID) *rebuild {
 	r, known := s.rebuilds[id]
 	if stored := new(rebuild); !known && id != 0 && s.load(key(rebuildSpace, ordered(id)), stored) {
 		r = stored
@@ -166,7 +141,7 @@ func (s *state) rebuildsReading(publisher peer.ID) (reading []*rebuild) {
 func (x *tx) saveRebuild(r *rebuild) { x.set(key(rebuildSpace, ordered(r.ID)), r) }
 
 // orderRebuild is the operator's order. It takes over any other rebuild of those providers.
-func (x *tx) orderRebuild(providers []peer.ID, accepted bool) *Refusal {
+func (x *tx) orderRebuild(providers []peer.ID, accepted bool) *wire.Refusal {
 	r := x.rebuildOf(providers[0])
 	if r == nil || r.Converted && (!accepted || !x.draftOf(r).needsAcceptance()) || slices.ContainsFunc(providers, func(id peer.ID) bool { return !r.names(id) }) {
 		r = &rebuild{}
@@ -175,7 +150,7 @@ func (x *tx) orderRebuild(providers []peer.ID, accepted bool) *Refusal {
 				r.Providers, r.Without = append(r.Providers, earlier.Providers...), append(r.Without, earlier.Without...)
 				x.cancelRebuild(earlier)
 			} else if !r.names(id) && x.provider(id).Number == 0 && !slices.ContainsFunc(x.speakers(id), x.followed) {
-				return refuse(Invalid, "nothing is stored for provider %s, and none of its publishers is followed", id)
+				return wire.Refuse(wire.Invalid, "nothing is stored for provider %s, and none of its publishers is followed", id)
 			} else if !r.names(id) {
 				r.Providers = append(r.Providers, id)
 			}
@@ -191,12 +166,12 @@ func (x *tx) orderRebuild(providers []peer.ID, accepted bool) *Refusal {
 }
 
 // orderCancel is the operator's order to end a provider's rebuild.
-func (x *tx) orderCancel(id peer.ID) *Refusal {
+func (x *tx) orderCancel(id peer.ID) *wire.Refusal {
 	switch r := x.rebuildOf(id); {
 	case r == nil:
-		return refuse(Invalid, "provider %s is not being rebuilt", id)
+		return wire.Refuse(wire.Invalid, "provider %s is not being rebuilt", id)
 	case x.restoresErased(r):
-		return refuse(Invalid, "an earlier release dropped or had yet to read content of a provider of this rebuild, and only the rebuild brings it back")
+		return wire.Refuse(wire.Invalid, "an earlier release dropped or had yet to read content of a provider of this rebuild, and only the rebuild brings it back")
 	default:
 		x.cancelRebuild(r)
 		return nil
@@ -216,7 +191,7 @@ func (x *tx) cancelRebuild(r *rebuild) {
 func (x *tx) countForgets(r *rebuild, n int) {
 	for _, id := range r.Providers {
 		for _, publisher := range x.everSpeakers(id) {
-			if ch := x.chain(publisher); !r.Converted && ch.known() {
+			if ch := x.chain(publisher); !r.Converted && ch.Known() {
 				x.editChain(publisher).Forgets = uint64(max(int(ch.Forgets)+n, 0))
 			}
 		}
@@ -329,13 +304,13 @@ func (x *tx) noteMoved(publisher peer.ID, forked bool) {
 }
 
 // notePolicy brings the rebuilds in line with an order that has changed a policy. One starts again if it might have decided otherwise.
-func (x *tx) notePolicy(o *Order, widened, stopsSigning, denialChanged bool) {
+func (x *tx) notePolicy(o *wire.OperatorCommand, widened, stopsSigning, denialChanged bool) {
 	for _, r := range x.allRebuilds() {
 		if x.rebuilds[r.ID] == nil {
 			continue // another's swap has restarted it
 		}
 		d, named := x.draftOf(r), r.names(o.Peer)
-		revoked := named && o.Verb == RevokePublisher
+		revoked := named && o.Verb == wire.RevokePublisher
 		if revoked && o.Publisher == o.Peer {
 			r.Without = append(r.Without, o.Publisher)
 		} else if named && o.Verb.AllowsPublisher() {
@@ -345,10 +320,10 @@ func (x *tx) notePolicy(o *Order, widened, stopsSigning, denialChanged bool) {
 		// No refresh reaches a draft's records.
 		extended := slices.ContainsFunc(r.Providers, func(id peer.ID) bool { return d.provider(id).ExtendedBytes > 0 })
 		switch {
-		case named && o.Verb == SetSuccession:
+		case named && o.Verb == wire.SetSuccession:
 			r.Parts = nil
 			r = x.restartRebuild(r)
-		case revoked, named && stopsSigning, widened && rejected && (named || o.Verb == AllowPublisher), denialChanged && extended:
+		case revoked, named && stopsSigning, widened && rejected && (named || o.Verb == wire.AllowPublisher), denialChanged && extended:
 			r = x.restartRebuild(r)
 		case named:
 			x.addParts(r)

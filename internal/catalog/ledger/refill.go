@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +10,8 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -46,23 +47,23 @@ type refill struct {
 	WholeAt index.Position
 }
 
-func (r *refill) code(c *coder) {
-	number(c, &r.Stage)
-	text(c, &r.Context)
-	text(c, &r.Link)
-	c.flag(&r.Restored)
-	c.flag(&r.Deleted)
-	c.flag(&r.Returned)
-	c.flag(&r.Unsent)
-	number(c, &r.Owed)
-	number(c, &r.Resends)
-	c.flag(&r.Behind)
-	c.flag(&r.Judged)
-	list(c, &r.Lacking, text)
-	c.flag(&r.GivenUp)
-	number(c, &r.WholeAt)
-	if c.has(seventhEncoding) {
-		list(c, &r.Asked, text)
+func (r *refill) Code(c *coding.Coder) {
+	coding.Number(c, &r.Stage)
+	coding.Text(c, &r.Context)
+	coding.Text(c, &r.Link)
+	c.Flag(&r.Restored)
+	c.Flag(&r.Deleted)
+	c.Flag(&r.Returned)
+	c.Flag(&r.Unsent)
+	coding.Number(c, &r.Owed)
+	coding.Number(c, &r.Resends)
+	c.Flag(&r.Behind)
+	c.Flag(&r.Judged)
+	coding.List(c, &r.Lacking, coding.Text)
+	c.Flag(&r.GivenUp)
+	coding.Number(c, &r.WholeAt)
+	if c.Has(coding.Seventh) {
+		coding.List(c, &r.Asked, coding.Text)
 	}
 }
 
@@ -92,12 +93,12 @@ type debt struct {
 	Back       uint64
 }
 
-func (d *debt) code(c *coder) {
-	c.bytes(&d.ContextID)
-	number(c, &d.Cut)
-	number(c, &d.Generation)
-	c.bytes(&d.Resume)
-	number(c, &d.Back)
+func (d *debt) Code(c *coding.Coder) {
+	c.Bytes(&d.ContextID)
+	coding.Number(c, &d.Cut)
+	coding.Number(c, &d.Generation)
+	c.Bytes(&d.Resume)
+	coding.Number(c, &d.Back)
 }
 
 // from returns where the next piece starts, and how many hashes come before it.
@@ -131,7 +132,7 @@ func (x *tx) setDebt(k []byte, d *debt) {
 }
 
 // notePieces records that a context has the first hashes of an advertisement, which may never get further.
-func (x *tx) notePieces(ad *Ad, c *contextRecord, hashes uint64) {
+func (x *tx) notePieces(ad *wire.Ad, c *contextRecord, hashes uint64) {
 	k := debtKey(debtSpace, x.provider(ad.Provider).Number, c.life(), ad.Entries.KeyString())
 	d := x.debt(k)
 	if hashes == 0 || d != nil && (d.Cut == 0 || d.Cut > hashes) || x.hasIngested(ad) {
@@ -164,13 +165,13 @@ func (s *state) sources(id peer.ID) []peer.ID {
 
 // served returns those sources that are followed, and have served a head.
 func (s *state) served(id peer.ID) []peer.ID {
-	return slices.DeleteFunc(s.sources(id), func(publisher peer.ID) bool { return !s.followed(publisher) || !s.chain(publisher).known() })
+	return slices.DeleteFunc(s.sources(id), func(publisher peer.ID) bool { return !s.followed(publisher) || !s.chain(publisher).Known() })
 }
 
-// refill applies an op that pays a debt, or a piece of one. It is no advertisement, so no policy or quota judges it.
-func (a *Advance) refill(x *tx, op *Op) *Refusal {
+// refetch applies an op that pays a debt, or a piece of one. It is no advertisement, so no policy or quota judges it.
+func refetch(a *wire.Advance, x *tx, op *wire.Op) *wire.Refusal {
 	if op.Debt != "" {
-		return a.payPostponed(x, op)
+		return payPostponed(a, x, op)
 	}
 	ad := &op.Ad
 	p, c := x.editProvider(ad.Provider), x.editContext(ad.Provider, ad.ContextID)
@@ -183,7 +184,7 @@ func (a *Advance) refill(x *tx, op *Op) *Refusal {
 	}
 	from, back := cmp.Or(d, &debt{}).from(c)
 	if p.Refill.emptied() || d == nil || d.paid(c) || !bytes.Equal(from, op.From) {
-		return refuse(Outdated, "entries %s were removed or fetched again meanwhile", ad.Entries)
+		return wire.Refuse(wire.Outdated, "entries %s were removed or fetched again meanwhile", ad.Entries)
 	}
 	refusal := x.addEntries(p, c, op, op.Resume == nil && d.Cut == 0)
 	switch {
@@ -274,7 +275,7 @@ func (x *tx) noteLacking(publisher, id peer.ID) {
 	}
 	mayHave := func(source peer.ID) bool {
 		ch := x.chain(source)
-		return !slices.Contains(r.Lacking, source) && (!r.Returned || ch.Presence == Present && ch.Silence == 0)
+		return !slices.Contains(r.Lacking, source) && (!r.Returned || ch.Presence == wire.Present && ch.Silence == 0)
 	}
 	if !slices.ContainsFunc(x.served(id), mayHave) {
 		x.giveUp(id)
@@ -287,14 +288,14 @@ func (x *tx) giveUp(id peer.ID) {
 }
 
 // skipDebts is the operator's order to wait no longer for what publisher cannot give again.
-func (x *tx) skipDebts(publisher peer.ID) *Refusal {
-	refusal := refuse(Invalid, "the chain of publisher %s is not waiting for entries that are to be fetched again", publisher)
+func (x *tx) skipDebts(publisher peer.ID) *wire.Refusal {
+	refusal := wire.Refuse(wire.Invalid, "the chain of publisher %s is not waiting for entries that are to be fetched again", publisher)
 	ch := x.chain(publisher)
 	for _, d := range x.debtors(publisher) {
 		switch held := x.provider(d.Provider).Refill.held(); {
 		case held && refusal != nil:
-			refusal = refuse(Invalid, "provider %s is out of answers until its chains have caught up, or until `hushdex provider accept-rollback %[1]s`", d.Provider)
-		case !held && !d.Preparing && !d.Optional && (ch.Waiting != "" || ch.Unfilled != "" || ch.Unfollowed != ""):
+			refusal = wire.Refuse(wire.Invalid, "provider %s is out of answers until its chains have caught up, or until `hushdex provider accept-rollback %[1]s`", d.Provider)
+		case !held && !d.Preparing && !d.Optional && (ch.Waiting != "" || ch.RefetchWaiting != "" || ch.Unfollowed != ""):
 			x.giveUp(d.Provider)
 			refusal = nil
 		}
@@ -302,30 +303,8 @@ func (x *tx) skipDebts(publisher peer.ID) *Refusal {
 	return refusal
 }
 
-// A Debtor is a provider whose entries a publisher's worker should try to fetch again.
-type Debtor struct {
-	Provider peer.ID
-	// Preparing means that its debts are not yet known. Deleted means that they wait for the ledger to hear that the publisher is back.
-	Preparing, Deleted bool
-	// Optional means that nothing waits for them.
-	Optional bool
-	// Excusable means that the ledger wants to hear it if the publisher lacks all that is owed.
-	Excusable bool
-}
-
-func (d *Debtor) code(c *coder) {
-	text(c, &d.Provider)
-	c.flag(&d.Preparing)
-	c.flag(&d.Deleted)
-	c.flag(&d.Optional)
-	c.flag(&d.Excusable)
-	if c.encoding == sixthEncoding {
-		c.flag(new(bool))
-	}
-}
-
 // debtors returns them in order. A denied provider's entries stay out until it is allowed.
-func (s *state) debtors(publisher peer.ID) (debtors []Debtor) {
+func (s *state) debtors(publisher peer.ID) (debtors []wire.Debtor) {
 	providers := s.spokenFor(publisher)
 	s.scan(key(formerSpace, string(publisher)), "", func(id string, _ []byte) bool {
 		providers = append(providers, peer.ID(id))
@@ -333,81 +312,61 @@ func (s *state) debtors(publisher peer.ID) (debtors []Debtor) {
 	})
 	slices.Sort(providers)
 	for _, id := range slices.Compact(providers) {
-		if r := &s.provider(id).Refill; (r.pending() || r.wants()) && s.policy(id).Standing != Denied {
+		if r := &s.provider(id).Refill; (r.pending() || r.wants()) && s.policy(id).Standing != wire.Denied {
 			excusable := r.pending() && s.excusable(publisher, id) && (r.Returned || !slices.Contains(r.Lacking, publisher))
-			debtors = append(debtors, Debtor{id, r.Stage != noStage || r.Deleted, r.Deleted, !r.pending(), excusable})
+			debtors = append(debtors, wire.Debtor{Provider: id, Preparing: r.Stage != noStage || r.Deleted, Deleted: r.Deleted, Optional: !r.pending(), Excusable: excusable})
 		}
 	}
 	return debtors
 }
 
 // refillProblem returns why a pending refill gets nowhere, unless some publisher may still be serving it.
-func (s *state) refillProblem(id peer.ID) (problem Problem) {
+func (s *state) refillProblem(id peer.ID) (problem wire.Problem) {
 	if r := &s.provider(id).Refill; !r.pending() || r.emptied() {
-		return Problem{}
+		return wire.Problem{}
 	}
 	if r := &s.provider(id).Refill; r.Behind {
 		if problem = s.heldProblem(id); problem.State != "" || r.Owed == 0 {
 			return problem
 		}
 	}
-	problem = Problem{State: Waiting, Reason: "no publisher is followed that could give them"}
+	problem = wire.Problem{State: wire.Waiting, Reason: "no publisher is followed that could give them"}
 	for _, publisher := range s.served(id) {
 		ch := s.chain(publisher)
-		if ch.Unfilled == "" && ch.Waiting == "" {
-			return Problem{}
+		if ch.RefetchWaiting == "" && ch.Waiting == "" {
+			return wire.Problem{}
 		}
-		problem.Reason, problem.Since = cmp.Or(ch.Unfilled, ch.Waiting), ch.WaitingSince
+		problem.Reason, problem.Since = cmp.Or(ch.RefetchWaiting, ch.Waiting), ch.WaitingSince
 	}
 	problem.Reason = "the provider's entries must be fetched again: " + problem.Reason
 	return problem
 }
 
 // refillStatus changes the status of an advertisement that would be acknowledged, if its provider's entries are not all back.
-func (s *state) refillStatus(row *applied, status *AdStatus, acknowledged index.Position) {
+func (s *state) refillStatus(row *applied, status *wire.AdStatus, acknowledged index.Position) {
 	p := s.provider(row.Provider)
 	switch r := &p.Refill; {
 	case p.Erased:
-		status.State, status.Reason = InProgress, "its provider is being rebuilt, since an earlier release had dropped its content"
+		status.State, status.Reason = wire.InProgress, "its provider is being rebuilt, since an earlier release had dropped its content"
 	case r.pending() || r.WholeAt > acknowledged:
-		status.State, status.Reason = InProgress, "its provider's entries are being fetched again"
+		status.State, status.Reason = wire.InProgress, "its provider's entries are being fetched again"
 		if problem := s.refillProblem(row.Provider); problem.State != "" {
-			status.State, status.Reason = Waiting, problem.Reason
+			status.State, status.Reason = wire.Waiting, problem.Reason
 		}
 	case !r.GivenUp || row.Position > r.WholeAt:
 	case row.Sequence == 0 && r.Owed > 0, row.Generation != 0 && s.context(p.Number, row.ContextID).lacks(acknowledged):
-		status.State, status.Reason = Skipped, "entries of its context could not be fetched again, and were given up"
+		status.State, status.Reason = wire.Skipped, "entries of its context could not be fetched again, and were given up"
 	}
 }
 
 // debtsPerPage bounds one query, and what a worker has under way for a refill.
 const debtsPerPage = 1024
 
-// A Debt is entries that are to be fetched again.
-type Debt struct {
-	ContextID []byte
-	Entries   cid.Cid
-	// From is the Resume of the last piece that is back.
-	From []byte
-	// Left is how many hashes are owed from there on, or 0 for all.
-	Left uint64
-	// Bookmark asks for the debts after this one.
-	Bookmark string
-}
-
-func (d *Debt) code(c *coder) {
-	c.bytes(&d.ContextID)
-	c.cid(&d.Entries)
-	c.bytes(&d.From)
-	number(c, &d.Left)
-	text(c, &d.Bookmark)
-}
-
 // listDebts adds the debts whose entries nodes lack and then, once nothing waits for those, the resends. A bookmark starts with its space.
-func (p *page) listDebts(s *state, id peer.ID, bookmark string) {
+func listDebts(p *wire.Page, s *state, id peer.ID, bookmark string) {
 	provider := s.provider(id)
-	if IsPostponed(bookmark) {
-		p.listPostponed(s, id, bookmark)
+	if wire.IsPostponed(bookmark) {
+		listPostponed(p, s, id, bookmark)
 		return
 	} else if provider.Refill.emptied() {
 		return
@@ -427,15 +386,9 @@ func (p *page) listDebts(s *state, id peer.ID, bookmark string) {
 			}
 			if c := s.context(provider.Number, d.ContextID); !d.paid(c) {
 				from, back := d.from(c)
-				p.add(&Debt{d.ContextID, link, from, d.Cut - min(back, d.Cut), string(space) + rest})
+				p.Add(&wire.Debt{ContextID: d.ContextID, Entries: link, From: from, Left: d.Cut - min(back, d.Cut), Bookmark: string(space) + rest})
 			}
 			return len(p.Items) < debtsPerPage
 		})
 	}
-}
-
-// Debts returns some of a provider's debts, from after a bookmark on, or none at the end. The empty bookmark is the start.
-// Postponed entries come only after a bookmark from PostponedSince.
-func (c Client) Debts(ctx context.Context, provider peer.ID, bookmark string) ([]Debt, error) {
-	return ask[Debt](ctx, c, &query{Kind: debtsQuery, Peer: provider, After: bookmark})
 }

@@ -3,6 +3,8 @@ package ledger
 import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -15,12 +17,12 @@ type removal struct {
 	Sequence uint64
 }
 
-func (r *removal) code(c *coder) {
-	if c.in != nil {
-		r.Own = c.in.Len() > 0
+func (r *removal) Code(c *coding.Coder) {
+	if c.Reading() {
+		r.Own = c.HasMore()
 	}
 	if r.Own {
-		number(c, &r.Sequence)
+		coding.Number(c, &r.Sequence)
 	}
 }
 
@@ -29,7 +31,7 @@ func removalKey(provider peer.ID, generation index.Generation) []byte {
 }
 
 // noteRetraction notes what ad, which gets a Sequence, is about to take back.
-func (x *tx) noteRetraction(publisher peer.ID, p *provider, ad *Ad, sequence uint64) {
+func (x *tx) noteRetraction(publisher peer.ID, p *provider, ad *wire.Ad, sequence uint64) {
 	if p.Publisher != "" && (p.Publisher != publisher || p.Signer != ad.Signer) {
 		p.Handover = x.global.LastGeneration
 	}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/ipfs/go-cid"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 )
 
@@ -12,17 +14,17 @@ import (
 func TestChainOfTheFirstReleasesReindexIsBehindUntilItReachesItsHead(t *testing.T) {
 	addrs, ad := []string{"/dns4/a.invalid/tcp/1/http"}, cid.MustParse("bafkqaalb")
 	for name, c := range map[string]struct {
-		chain  Chain
+		chain  wire.Chain
 		behind bool
 	}{
-		"unread":         {Chain{Reading: Reading{Progress: Progress{Addrs: addrs}}}, true},
-		"half read":      {Chain{Reading: Reading{Progress: Progress{Addrs: addrs, Head: ad}, Cursor: ad}}, true},
-		"an empty head":  {Chain{Reading: Reading{Progress: Progress{Addrs: addrs}}, Drained: 5}, true},
-		"read":           {Chain{Reading: Reading{Progress: Progress{Addrs: addrs, Head: ad}, Cursor: ad}, Drained: 5}, false},
-		"never answered": {Chain{}, false},
-		"only reset":     {Chain{history: history{Walked: true}}, false},
+		"unread":         {wire.Chain{Reading: wire.Reading{Progress: wire.Progress{Addrs: addrs}}}, true},
+		"half read":      {wire.Chain{Reading: wire.Reading{Progress: wire.Progress{Addrs: addrs, Head: ad}, Cursor: ad}}, true},
+		"an empty head":  {wire.Chain{Reading: wire.Reading{Progress: wire.Progress{Addrs: addrs}}, Drained: 5}, true},
+		"read":           {wire.Chain{Reading: wire.Reading{Progress: wire.Progress{Addrs: addrs, Head: ad}, Cursor: ad}, Drained: 5}, false},
+		"never answered": {wire.Chain{}, false},
+		"only reset":     {wire.Chain{History: wire.History{Walked: true}}, false},
 	} {
-		s := newState(table.Rows{string(key(chainSpace, "publisher")): encode(&c.chain)})
+		s := newState(table.Rows{string(key(chainSpace, "publisher")): coding.Encode(&c.chain)})
 		if f := s.chainShortfall("publisher"); (f.Reason != "") != c.behind {
 			t.Errorf("%s: the shortfall is %q", name, f.Reason)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/seal"
@@ -33,12 +34,12 @@ func ForgetIngested(t table.Writer) error {
 	x.scan(key(chainSpace), "", func(publisher string, _ []byte) bool {
 		ch := x.editChain(peer.ID(publisher))
 		x.dropSpentAnnounces(peer.ID(publisher))
-		ch.CatchUp.Behind = ch.CatchUp.Behind || ch.known() || len(ch.Addrs) > 0
-		ch.Token, ch.Partial, ch.Drained, ch.ListClosedAt, ch.CatchUp.Told = Token{}, Partial{}, 0, 0, nil
+		ch.CatchUp.Behind = ch.CatchUp.Behind || ch.Known() || len(ch.Addrs) > 0
+		ch.Token, ch.Partial, ch.Drained, ch.ListClosedAt, ch.CatchUp.Told = wire.Token{}, wire.Partial{}, 0, 0, nil
 		for _, l := range x.openLists(peer.ID(publisher)) {
 			x.readList(peer.ID(publisher), l.Provider, false)
 		}
-		ch.Progress = Progress{Addrs: ch.Addrs, Copies: ch.Copies, ManyAddrs: ch.ManyAddrs, Provisional: ch.Provisional, Head: ch.Head, Forked: ch.Forked, Presence: ch.Presence, Silence: ch.Silence}
+		ch.Progress = wire.Progress{Addrs: ch.Addrs, Copies: ch.Copies, ManyAddrs: ch.ManyAddrs, Provisional: ch.Provisional, Head: ch.Head, Forked: ch.Forked, Presence: ch.Presence, Silence: ch.Silence}
 		return true
 	})
 	x.awaitUnheard()
@@ -65,7 +66,7 @@ func ForgetIngested(t table.Writer) error {
 	})
 	for _, r := range x.allRebuilds() {
 		for _, p := range r.Parts {
-			if !r.Converted && x.chain(p.Publisher).known() {
+			if !r.Converted && x.chain(p.Publisher).Known() {
 				x.editChain(p.Publisher).CatchUp.Lost = undoesRebuild
 			}
 		}
@@ -101,14 +102,14 @@ func (x *tx) keepChains(newer *state) {
 		publisher := peer.ID(id)
 		later := newer.chain(publisher)
 		awaited := later.CatchUp.Behind && newer.followed(publisher) // The newer table is itself of a restore.
-		if !later.known() && !awaited || later.Presence == Gone {
+		if !later.Known() && !awaited || later.Presence == wire.Gone {
 			return true
 		}
 		ch := x.editChain(publisher)
 		ch.CatchUp.Behind, ch.CatchUp.Doubt = true, cmp.Or(later.CatchUp.Doubt, ch.CatchUp.Doubt)
 		if !later.Forked.Equal(ch.Forked) && !later.Forked.IsZero() {
 			ch.CatchUp.Doubt = forkedSinceBackup
-		} else if ch.known() && (later.Epoch != ch.Epoch || later.Forgets > ch.Forgets) {
+		} else if ch.Known() && (later.Epoch != ch.Epoch || later.Forgets > ch.Forgets) {
 			ch.CatchUp.Doubt = undoesRebuild
 		}
 		if len(later.Addrs) > 0 {
@@ -120,7 +121,7 @@ func (x *tx) keepChains(newer *state) {
 		x.expect(publisher, later.CatchUp.Recalled...)
 		if !x.followed(publisher) {
 			x.global.Contacts++
-			x.notice(publisher, Contact{Candidates: later.Addrs})
+			x.notice(publisher, wire.Contact{Candidates: later.Addrs})
 		}
 		return true
 	})
@@ -147,5 +148,5 @@ func Follows(t table.Reader, publisher peer.ID, addrs []string) bool {
 // Stores reports whether a table has a peer as a provider, or has read its chain.
 func Stores(t table.Reader, id peer.ID) bool {
 	s := newState(t)
-	return s.provider(id).Number != 0 || s.chain(id).known()
+	return s.provider(id).Number != 0 || s.chain(id).Known()
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -33,7 +34,7 @@ func TestLimitsChangeOnlyWithTheVersion(t *testing.T) {
 }
 
 func TestLimitsComeFromTheLog(t *testing.T) {
-	c, rules := ledgertest.New(t, index.Compact), ledger.NewestRules()
+	c, rules := ledgertest.New(t, index.Compact), wire.NewestRules()
 	rules.Quota.Contexts = 1
 	c.Adopt(rules)
 	if err := send(c, auth.Ingest, advance(0, add(1, "a"), add(2, "b"))); !strings.Contains(fmt.Sprint(err), "quota of 1 contexts") {
@@ -49,12 +50,12 @@ type chain struct {
 	speaksFor peer.ID
 }
 
-func (c *chain) apply(ad ledger.Ad, hashes ...[]byte) error {
+func (c *chain) apply(ad wire.Ad, hashes ...[]byte) error {
 	for _, e := range ad.Extension.Providers {
 		ad.Extends, ad.ExtendedSigners = true, append(ad.ExtendedSigners, e.ID)
 	}
 	if len(hashes) == 0 {
-		return c.commit(ledger.Op{Ad: ad})
+		return c.commit(wire.Op{Ad: ad})
 	}
 	sealer, _ := c.Sealer().Entries(provider, ad.ContextID)
 	var entries []string
@@ -63,10 +64,10 @@ func (c *chain) apply(ad ledger.Ad, hashes ...[]byte) error {
 	}
 	slices.Sort(entries)
 	ad.Entries = name(fmt.Sprint("entries ", c.steps))
-	return c.commit(ledger.Op{Ad: ad, Run: 1}, index.Run{ValueSize: sealer.ValueSize(), Data: []byte(strings.Join(entries, ""))})
+	return c.commit(wire.Op{Ad: ad, Run: 1}, index.Run{ValueSize: sealer.ValueSize(), Data: []byte(strings.Join(entries, ""))})
 }
 
-func (c *chain) commit(op ledger.Op, runs ...index.Run) error {
+func (c *chain) commit(op wire.Op, runs ...index.Run) error {
 	op.Ad.CID, op.Ad.Previous, op.Ad.Provider, op.Ad.Signer = name(c.steps+1), name(c.steps), cmp.Or(c.speaksFor, provider), provider
 	worker := c.Client(auth.Ingest)
 	publisher, err := worker.Publisher(context.Background(), provider, true)
@@ -74,7 +75,7 @@ func (c *chain) commit(op ledger.Op, runs ...index.Run) error {
 		return err
 	}
 	step := advance(c.steps, op)
-	step.From, step.Sealing, step.Published = publisher.Token, ledger.Fingerprint(c.Sealer()), index.Position(c.steps)
+	step.From, step.Sealing, step.Visible = publisher.Token, wire.Fingerprint(c.Sealer()), index.Position(c.steps)
 	_, err = worker.Send(time.Unix(1.8e9, 0), step, runs...)(context.Background())
 	if err == nil {
 		c.steps++
@@ -108,7 +109,7 @@ func TestContextsShareAClassExactlyIfTheyOfferTheSame(t *testing.T) {
 		c := &chain{Catalog: ledgertest.New(t, index.Compact)}
 		contexts := rapid.SampledFrom([]int{4, 8}).Draw(t, "contexts")
 		for range 60 {
-			ad := ledger.Ad{ContextID: []byte{byte(rapid.IntRange(0, contexts-1).Draw(t, "context"))}, Metadata: []byte(metadata.Draw(t, "metadata"))}
+			ad := wire.Ad{ContextID: []byte{byte(rapid.IntRange(0, contexts-1).Draw(t, "context"))}, Metadata: []byte(metadata.Draw(t, "metadata"))}
 			hashes := [][]byte{hash}
 			switch rapid.IntRange(0, 4).Draw(t, "kind") {
 			case 0:
@@ -117,7 +118,7 @@ func TestContextsShareAClassExactlyIfTheyOfferTheSame(t *testing.T) {
 				hashes = nil
 			case 2:
 				e := seal.Extended{ID: rapid.SampledFrom([]peer.ID{provider, stranger}).Draw(t, "who"), Addrs: []string{rapid.SampledFrom(addrs).Draw(t, "address")}, Metadata: []byte(metadata.Draw(t, "its metadata"))}
-				ad.Extension = ledger.Extension{Providers: []seal.Extended{e}, Override: rapid.Bool().Draw(t, "override")}
+				ad.Extension = wire.Extension{Providers: []seal.Extended{e}, Override: rapid.Bool().Draw(t, "override")}
 			}
 			if err := c.apply(ad, hashes...); err != nil {
 				t.Fatal(err) // eight contexts never need more than the limit, so classes must be reused
@@ -142,15 +143,15 @@ func TestContextsShareAClassExactlyIfTheyOfferTheSame(t *testing.T) {
 }
 
 // offers gives a context the nth of many offers that differ in one way only.
-var offers = map[string]func(n int) ledger.Ad{
-	"host":                  func(n int) ledger.Ad { return extendedTo(fmt.Sprintf("/dns4/h%d.example/tcp/1", n)) },
-	"port":                  func(n int) ledger.Ad { return extendedTo(fmt.Sprint("/dns4/a.example/tcp/", 1+n)) },
-	"protocol":              func(n int) ledger.Ad { return ledger.Ad{Metadata: []byte{byte(n), 0}} },
-	"protocol beside known": func(n int) ledger.Ad { return ledger.Ad{Metadata: append([]byte(bitswap), byte(n), 0)} },
+var offers = map[string]func(n int) wire.Ad{
+	"host":                  func(n int) wire.Ad { return extendedTo(fmt.Sprintf("/dns4/h%d.example/tcp/1", n)) },
+	"port":                  func(n int) wire.Ad { return extendedTo(fmt.Sprint("/dns4/a.example/tcp/", 1+n)) },
+	"protocol":              func(n int) wire.Ad { return wire.Ad{Metadata: []byte{byte(n), 0}} },
+	"protocol beside known": func(n int) wire.Ad { return wire.Ad{Metadata: append([]byte(bitswap), byte(n), 0)} },
 }
 
-func extendedTo(addr string) ledger.Ad {
-	return ledger.Ad{Metadata: []byte(bitswap), Extension: ledger.Extension{Providers: []seal.Extended{{ID: stranger, Addrs: []string{addr}}}}}
+func extendedTo(addr string) wire.Ad {
+	return wire.Ad{Metadata: []byte(bitswap), Extension: wire.Extension{Providers: []seal.Extended{{ID: stranger, Addrs: []string{addr}}}}}
 }
 
 // wantOwnClasses fails unless a hash has n contexts, of which no two share a class.
@@ -188,7 +189,7 @@ func TestAnOfferThatWouldShareAClassIsRefused(t *testing.T) {
 				t.Fatalf("offer %d: %v", n, err)
 			}
 			c.wantOwnClasses(t, hash, n)
-			if err := c.apply(ledger.Ad{ContextID: []byte("15"), Remove: true}); err != nil {
+			if err := c.apply(wire.Ad{ContextID: []byte("15"), Remove: true}); err != nil {
 				t.Fatal(err)
 			}
 			if err := add(15); err != nil {
@@ -200,12 +201,12 @@ func TestAnOfferThatWouldShareAClassIsRefused(t *testing.T) {
 
 func TestClassesThatTheThirdRulesMergedAreSplit(t *testing.T) {
 	offers := maps.Clone(offers)
-	offers["protocol after bare HTTP"] = func(n int) ledger.Ad { return ledger.Ad{Metadata: []byte{0xa0, 0x12, byte(0xb1 + n), 0x12, 0}} }
+	offers["protocol after bare HTTP"] = func(n int) wire.Ad { return wire.Ad{Metadata: []byte{0xa0, 0x12, byte(0xb1 + n), 0x12, 0}} }
 	for label := range offers {
 		t.Run(label, func(t *testing.T) {
 			// In the recording, contexts 0 to 29 have each made their offer under the third rules.
 			c, hash := &chain{Catalog: ledgertest.Replayed(t, index.Compact)}, name("content").Hash()
-			c.Adopt(ledger.NewestRules())
+			c.Adopt(wire.NewestRules())
 			c.Refresh()
 			c.wantOwnClasses(t, hash, 30)
 		})
@@ -216,14 +217,14 @@ func TestAddressesThatNobodyCanDialGoWithTheFirstRules(t *testing.T) {
 	const good = "/dns4/a.example/tcp/1"
 	c, hash := &chain{Catalog: ledgertest.Replayed(t, index.Compact), steps: 3}, name("content").Hash()
 	addrs := []string{"/ip4/0.0.0.0/tcp/1", good, "/ip6/::/tcp/1"}
-	extension := ledger.Extension{Providers: []seal.Extended{{ID: stranger, Addrs: addrs}}}
+	extension := wire.Extension{Providers: []seal.Extended{{ID: stranger, Addrs: addrs}}}
 	advertise := func(context string, hashes ...[]byte) {
 		t.Helper()
-		if err := c.apply(ledger.Ad{ContextID: []byte(context), Metadata: []byte(bitswap), Addrs: addrs, Extension: extension}, hashes...); err != nil {
+		if err := c.apply(wire.Ad{ContextID: []byte(context), Metadata: []byte(bitswap), Addrs: addrs, Extension: extension}, hashes...); err != nil {
 			t.Fatal(err)
 		}
 	}
-	expect := func(when string, want ...string) ledger.ProviderStatus {
+	expect := func(when string, want ...string) wire.ProviderStatus {
 		t.Helper()
 		status, err := c.Client(auth.Ingest).Provider(t.Context(), provider)
 		if err != nil {
@@ -243,7 +244,7 @@ func TestAddressesThatNobodyCanDialGoWithTheFirstRules(t *testing.T) {
 	}
 	// The recording has advertised so for the provider, for context "a" with the hash, and for one without entries.
 	before := expect("under the first rules", addrs...)
-	c.Adopt(ledger.NewestRules())
+	c.Adopt(wire.NewestRules())
 	c.Size()
 	if after := expect("after the upgrade", good); !after.LastAdTime.After(before.LastAdTime) {
 		t.Error("go-libipni's reader would keep its copy of the provider")
@@ -260,13 +261,13 @@ func TestAddressesThatNobodyCanDialGoWithTheFirstRules(t *testing.T) {
 		}
 		// The first release's row for a denied peer, and records with no address to drop, which nothing else would send again.
 		const firstEncoding = 2
-		rows := [][2][]byte{{append([]byte{table.LedgerSpace, 'o'}, stranger...), {firstEncoding, byte(ledger.Denied), 0, 0, 0, 0, 0}}}
+		rows := [][2][]byte{{append([]byte{table.LedgerSpace, 'o'}, stranger...), {firstEncoding, byte(wire.Denied), 0, 0, 0, 0, 0}}}
 		dialable := strings.NewReplacer("/ip4/0.0.0.0/", "/ip4/1.2.3.4/", "/ip6/::/", "/dns4/a/")
 		for _, row := range c.Save().Rows {
 			rows = append(rows, [2][]byte{row[0], []byte(dialable.Replace(string(row[1])))})
 		}
 		c.Load(ledgertest.Recording{Rows: rows})
-		c.Adopt(ledger.NewestRules())
+		c.Adopt(wire.NewestRules())
 		c.Refresh()
 		if r := c.Find(hash)[0]; len(r.Provider.Extended)+len(r.Context.Extended) > 0 {
 			t.Fatalf("the denied provider is still listed: %v and %v", r.Provider.Extended, r.Context.Extended)
@@ -279,12 +280,12 @@ func TestOpaqueMetadataLeavesClassesForProtocols(t *testing.T) {
 	for n := range 5000 {
 		metadata := make([]byte, 2+n%30)
 		_, _ = random.Read(metadata)
-		if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: metadata}, name(n).Hash()); err != nil {
+		if err := c.apply(wire.Ad{ContextID: fmt.Append(nil, n), Metadata: metadata}, name(n).Hash()); err != nil {
 			t.Fatalf("context %d: %v", n, err)
 		}
 	}
 	for _, metadata := range []string{bitswap, gateway, graphsync("a")} {
-		if err := c.apply(ledger.Ad{ContextID: []byte(metadata), Metadata: []byte(metadata)}, hash); err != nil {
+		if err := c.apply(wire.Ad{ContextID: []byte(metadata), Metadata: []byte(metadata)}, hash); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -296,12 +297,12 @@ func TestOpaqueMetadataLeavesClassesForProtocols(t *testing.T) {
 func TestAnUnknownProtocolBesideAKnownOneCountsAmongOpaqueMetadata(t *testing.T) {
 	c, hash := &chain{Catalog: ledgertest.New(t, index.Compact)}, name("content").Hash()
 	for n := range 50 {
-		if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte{byte(n), byte(1 - n%2)}}, name(n).Hash()); err != nil {
+		if err := c.apply(wire.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte{byte(n), byte(1 - n%2)}}, name(n).Hash()); err != nil {
 			t.Fatal(err)
 		}
 	}
 	for _, metadata := range []string{bitswap + "\xd0\x12\x00", bitswap} {
-		if err := c.apply(ledger.Ad{ContextID: []byte(metadata), Metadata: []byte(metadata)}, hash); err != nil {
+		if err := c.apply(wire.Ad{ContextID: []byte(metadata), Metadata: []byte(metadata)}, hash); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -318,10 +319,10 @@ func TestExtendedProvidersThatCannotFitAreRejected(t *testing.T) {
 		ad.Extension.Providers = append(ad.Extension.Providers, seal.Extended{ID: id, Addrs: []string{"/ip4/192.0.2.1/tcp/1"}})
 		ad.Extends, ad.ExtendedSigners = true, append(ad.ExtendedSigners, id)
 	}
-	if err := send(c, auth.Ingest, advance(0, ledger.Op{Ad: ad})); err == nil {
+	if err := send(c, auth.Ingest, advance(0, wire.Op{Ad: ad})); err == nil {
 		t.Fatal("it was applied")
 	}
-	if err := send(c, auth.Ingest, advance(0, ledger.Op{Ad: ad, Action: ledger.Reject})); err != nil {
+	if err := send(c, auth.Ingest, advance(0, wire.Op{Ad: ad, Action: wire.Reject})); err != nil {
 		t.Fatal(err)
 	}
 	if status, err := c.Client(auth.Ingest).Ad(t.Context(), ad.CID); err != nil || !strings.Contains(status.Reason, "limit of 2048 bytes") {
@@ -330,17 +331,17 @@ func TestExtendedProvidersThatCannotFitAreRejected(t *testing.T) {
 }
 
 func TestDenialReachesExtendedProvidersInSeveralSteps(t *testing.T) {
-	c, rules, hash := &chain{Catalog: ledgertest.New(t, index.Compact)}, ledger.NewestRules(), name("content").Hash()
+	c, rules, hash := &chain{Catalog: ledgertest.New(t, index.Compact)}, wire.NewestRules(), name("content").Hash()
 	rules.RefreshRows = 5
 	c.Adopt(rules)
 	for n := range 20 {
-		extension := ledger.Extension{Providers: []seal.Extended{{ID: stranger}}}
-		if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte(bitswap), Extension: extension}, hash); err != nil {
+		extension := wire.Extension{Providers: []seal.Extended{{ID: stranger}}}
+		if err := c.apply(wire.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte(bitswap), Extension: extension}, hash); err != nil {
 			t.Fatal(err)
 		}
 	}
 	admin := c.Client(auth.Admin)
-	at, err := admin.Send(time.Time{}, &ledger.Order{Verb: ledger.SetStanding, Peer: stranger, Standing: ledger.Denied})(t.Context())
+	at, err := admin.Send(time.Time{}, &wire.OperatorCommand{Verb: wire.SetStanding, Peer: stranger, Standing: wire.Denied})(t.Context())
 	for more := true; more; more = c.KeepUp() {
 		listed := slices.ContainsFunc(c.Find(hash), func(r ledgertest.Record) bool { return len(r.Context.Extended) > 0 })
 		if shown, queryErr := admin.Shown(t.Context()); err != nil || queryErr != nil || listed == (shown >= at) {
@@ -359,7 +360,7 @@ func randomHashes(random *rand.Rand, n int) (hashes [][]byte) {
 func TestHonestHashesAreNotDense(t *testing.T) {
 	c, random, popular := &chain{Catalog: ledgertest.New(t, index.Compact)}, rand.New(rand.NewPCG(1, 2)), name("popular").Hash()
 	for n := range 2000 {
-		if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte(bitswap)}, append(randomHashes(random, n%70), popular)...); err != nil {
+		if err := c.apply(wire.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte(bitswap)}, append(randomHashes(random, n%70), popular)...); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -369,10 +370,10 @@ func TestHonestHashesAreNotDense(t *testing.T) {
 func BenchmarkTableGrowth(b *testing.B) {
 	id := func(n int) []byte { return name(n).Bytes() }
 	metadata := []byte(graphsync("a deal") + strings.Repeat(bitswap, 34)) // 77 bytes, as with a piece's CID
-	for label, ad := range map[string]func(n int) ledger.Ad{
-		"new context":  func(n int) ledger.Ad { return ledger.Ad{ContextID: id(n), Metadata: metadata} },
-		"same context": func(int) ledger.Ad { return ledger.Ad{ContextID: id(0), Metadata: metadata} },
-		"removed":      func(n int) ledger.Ad { return ledger.Ad{ContextID: id(n / 2), Metadata: metadata, Remove: n%2 == 1} },
+	for label, ad := range map[string]func(n int) wire.Ad{
+		"new context":  func(n int) wire.Ad { return wire.Ad{ContextID: id(n), Metadata: metadata} },
+		"same context": func(int) wire.Ad { return wire.Ad{ContextID: id(0), Metadata: metadata} },
+		"removed":      func(n int) wire.Ad { return wire.Ad{ContextID: id(n / 2), Metadata: metadata, Remove: n%2 == 1} },
 	} {
 		b.Run(label, func(b *testing.B) {
 			const ads = 20_000
@@ -396,12 +397,12 @@ func BenchmarkTableGrowth(b *testing.B) {
 }
 
 func TestRepeatsCostNoCrowdingQuota(t *testing.T) {
-	c, rules, random := &chain{Catalog: ledgertest.New(t, index.Compact)}, ledger.NewestRules(), rand.New(rand.NewPCG(1, 2))
+	c, rules, random := &chain{Catalog: ledgertest.New(t, index.Compact)}, wire.NewestRules(), rand.New(rand.NewPCG(1, 2))
 	rules.Quota.Crowding = 100
 	c.Adopt(rules)
 	shared := randomHashes(random, 60)
 	advertise := func(site int) error {
-		return c.apply(ledger.Ad{ContextID: fmt.Append(nil, site), Metadata: []byte(bitswap)}, append(randomHashes(random, 1), shared...)...)
+		return c.apply(wire.Ad{ContextID: fmt.Append(nil, site), Metadata: []byte(bitswap)}, append(randomHashes(random, 1), shared...)...)
 	}
 	for n := range 500 {
 		if err := advertise(n % 10); err != nil {
@@ -417,19 +418,19 @@ func TestRepeatsCostNoCrowdingQuota(t *testing.T) {
 
 func TestRandomMetadataNeverRunsOutOfClasses(t *testing.T) {
 	for _, prefix := range []string{"", "\x81\x80\xc0\x01"} {
-		c, rules, random := &chain{Catalog: ledgertest.New(t, index.Compact)}, ledger.NewestRules(), rand.NewChaCha8([32]byte{})
+		c, rules, random := &chain{Catalog: ledgertest.New(t, index.Compact)}, wire.NewestRules(), rand.NewChaCha8([32]byte{})
 		rules.UnclassedBytes = 1000
 		c.Adopt(rules)
 		for n := range 3000 {
 			digest := make([]byte, 32)
 			_, _ = random.Read(digest)
-			if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: append([]byte(prefix), digest...)}, name(n).Hash()); err != nil {
+			if err := c.apply(wire.Ad{ContextID: fmt.Append(nil, n), Metadata: append([]byte(prefix), digest...)}, name(n).Hash()); err != nil {
 				t.Fatalf("context %d: %v", n, err)
 			}
 		}
 		hash := name("content").Hash()
 		for _, metadata := range []string{bitswap + "\xd0\x12\x00", gateway, graphsync("a"), "noise"} {
-			if err := c.apply(ledger.Ad{ContextID: []byte(metadata), Metadata: []byte(metadata)}, hash); err != nil {
+			if err := c.apply(wire.Ad{ContextID: []byte(metadata), Metadata: []byte(metadata)}, hash); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -20,16 +22,16 @@ type sampleUsage struct {
 	Densest uint64
 }
 
-func (u *sampleUsage) code(c *coder) {
-	number(c, &u.Samples)
-	number(c, &u.Densest)
+func (u *sampleUsage) Code(c *coding.Coder) {
+	coding.Number(c, &u.Samples)
+	coding.Number(c, &u.Densest)
 }
 
-func (u *sampleUsage) check(q Quota) *Refusal {
+func (u *sampleUsage) check(q wire.Quota) *wire.Refusal {
 	if u.Densest/2 <= q.Crowding {
 		return nil
 	}
-	return refuse(OverLimit, "the provider has put about %d entries in one bucket, over twice its crowding quota of %d "+
+	return wire.Refuse(wire.OverLimit, "the provider has put about %d entries in one bucket, over twice its crowding quota of %d "+
 		"(a block that many contexts share counts for less, until the bucket is full); "+
 		"it can add hashes again once the operator raises that quota or resets it", u.Densest, q.Crowding)
 }
@@ -41,10 +43,10 @@ type sampleRow struct {
 	Tail uint16
 }
 
-func (r *sampleRow) code(c *coder) {
-	c.bytes(&r.ContextID)
-	if c.has(sixthEncoding) {
-		number(c, &r.Tail)
+func (r *sampleRow) Code(c *coding.Coder) {
+	c.Bytes(&r.ContextID)
+	if c.Has(coding.Sixth) {
+		coding.Number(c, &r.Tail)
 	}
 }
 
@@ -88,10 +90,10 @@ func (x *tx) sample(p *provider, c *contextRecord, contextID []byte, run index.R
 		}
 		c.Samples++
 		p.Sampled.Samples++
-		place, reach := leading(run, i), x.rules().reach(p.Sampled.Samples)
+		place, reach := leading(run, i), reachOf(x.rules(), p.Sampled.Samples)
 		near := append(x.samplesNear(sampleSpace, p.Number, place, reach), binary.BigEndian.Uint64(run.Entry(i)))
 		p.Copies.noteSample(place, near, reach, x.rules())
-		weight := x.rules().weigh(near)
+		weight := weigh(x.rules(), near)
 		if all := uint64(len(near)); all > max(weight, x.rules().DenseKeys) && p.Sampled.Samples%fullCheckEvery == 0 && x.bucketIsFull(place) {
 			weight = all
 		}
@@ -101,8 +103,8 @@ func (x *tx) sample(p *provider, c *contextRecord, contextID []byte, run index.R
 	}
 }
 
-// reach returns half of the span in which DenseKeys of so many samples would lie DenseFactor times closer together than the rest.
-func (r *RuleSet) reach(samples uint64) uint64 {
+// reachOf returns half of the span in which DenseKeys of so many samples would lie DenseFactor times closer together than the rest.
+func reachOf(r *wire.RuleSet, samples uint64) uint64 {
 	return 1 << leadingBits / max(samples, r.DenseKeys) * r.DenseKeys / r.DenseFactor / 2
 }
 

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -28,7 +28,7 @@ const (
 )
 
 func newPadder(t *testing.T) *padder {
-	p, rules := &padder{chain{Catalog: ledgertest.New(t, index.Compact)}, rand.New(rand.NewPCG(1, 2))}, ledger.NewestRules()
+	p, rules := &padder{chain{Catalog: ledgertest.New(t, index.Compact)}, rand.New(rand.NewPCG(1, 2))}, wire.NewestRules()
 	rules.SampleBits, rules.Quota.Crowding, rules.SpreadWindow = rules.SampleBits-8, paddedQuota, rules.SpreadWindow>>14
 	p.Adopt(rules)
 	return p
@@ -44,8 +44,8 @@ func (p *padder) add(contextID string, heads ...uint64) error {
 	for _, head := range heads {
 		run.Data = append(binary.BigEndian.AppendUint64(run.Data, head), make([]byte, 4+run.ValueSize)...)
 	}
-	ad := ledger.Ad{ContextID: []byte(contextID), Metadata: []byte(bitswap), Entries: name(fmt.Sprint("entries ", p.steps))}
-	return p.commit(ledger.Op{Ad: ad, Run: 1}, run)
+	ad := wire.Ad{ContextID: []byte(contextID), Metadata: []byte(bitswap), Entries: name(fmt.Sprint("entries ", p.steps))}
+	return p.commit(wire.Op{Ad: ad, Run: 1}, run)
 }
 
 func (p *padder) aimed(n int) (heads []uint64) {
@@ -57,7 +57,7 @@ func (p *padder) aimed(n int) (heads []uint64) {
 
 func (p *padder) remove(t *testing.T, contextID string) {
 	t.Helper()
-	if err := p.apply(ledger.Ad{ContextID: []byte(contextID), Remove: true}); err != nil {
+	if err := p.apply(wire.Ad{ContextID: []byte(contextID), Remove: true}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -105,7 +105,7 @@ func TestPaddingDoesNotHideACrowdedBucket(t *testing.T) {
 			if err := p.add("another try", aimed(p)...); !stopped(err) {
 				t.Errorf("after removing the last sample: %v", err)
 			}
-			raise := &ledger.Order{Verb: ledger.SetQuota, Peer: provider, Quota: ledger.Quota{Crowding: 10 * paddedQuota}}
+			raise := &wire.OperatorCommand{Verb: wire.SetQuota, Peer: provider, Quota: wire.Quota{Crowding: 10 * paddedQuota}}
 			if _, err := p.Client(auth.Admin).Send(time.Time{}, raise)(context.Background()); err != nil {
 				t.Fatal(err)
 			}

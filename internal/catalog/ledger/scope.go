@@ -6,21 +6,9 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 )
-
-// A Scope says which reading of a publisher's advertisements a step or a query is about. The zero Scope is the live chain.
-type Scope struct {
-	// Rebuild is the rebuild that reads the chain, or 0.
-	Rebuild RebuildID
-	// List is the provider whose list of rejected advertisements is read, or empty.
-	List peer.ID
-}
-
-func (s *Scope) code(c *coder) {
-	number(c, &s.Rebuild)
-	text(c, &s.List)
-}
 
 // A rebuild applies advertisements with the same code as the live chains do, to a draft: rows of its own, under a prefix.
 // The swap has to be one step, however many rows there are. So it only lays the draft over the table, and upkeep then moves the rows.
@@ -32,7 +20,7 @@ var (
 )
 
 // draftKey returns where a rebuild keeps what the live table keeps under k.
-func draftKey(id RebuildID, k []byte) []byte { return key(draftSpace, ordered(id), string(k[1:])) }
+func draftKey(id wire.RebuildID, k []byte) []byte { return key(draftSpace, ordered(id), string(k[1:])) }
 
 // liveKey undoes draftKey.
 func liveKey(k []byte) []byte { return append([]byte{table.LedgerSpace}, k[2+orderedSize:]...) }
@@ -40,7 +28,7 @@ func liveKey(k []byte) []byte { return append([]byte{table.LedgerSpace}, k[2+ord
 // A draftTable is the table as a rebuild sees it. It can be written if the table under it can.
 type draftTable struct {
 	under table.Reader
-	id    RebuildID
+	id    wire.RebuildID
 }
 
 func (d draftTable) owns(k []byte) bool {
@@ -134,7 +122,7 @@ func (m mergingTable) Scan(first, end []byte, visit func(k, value []byte) bool) 
 }
 
 // in returns the live state s as a scope sees it, or nil if the scope's rebuild is over.
-func (s *state) in(scope Scope) *state {
+func (s *state) in(scope wire.Scope) *state {
 	if scope.Rebuild == 0 {
 		s.listOf = scope.List
 		return s
@@ -146,7 +134,7 @@ func (s *state) in(scope Scope) *state {
 }
 
 // reading returns how far the state's scope has read a publisher's advertisements, or nil if its list is not open.
-func (s *state) reading(publisher peer.ID) *Reading {
+func (s *state) reading(publisher peer.ID) *wire.Reading {
 	if s.listOf == "" {
 		return &s.chain(publisher).Reading
 	}
@@ -156,7 +144,7 @@ func (s *state) reading(publisher peer.ID) *Reading {
 	return nil
 }
 
-func (x *tx) editReading(publisher peer.ID) *Reading {
+func (x *tx) editReading(publisher peer.ID) *wire.Reading {
 	if x.editChain(publisher); x.listOf != "" {
 		x.editedLists[listName(publisher, x.listOf)] = true
 	}

@@ -8,32 +8,32 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
 
 func TestARestoreKeepsALaterLossOfTheRightToSign(t *testing.T) {
 	backup, present := ledgertest.New(t, index.Compact), ledgertest.New(t, index.Compact)
-	order := func(c *ledgertest.Catalog, verb ledger.Verb, publisher peer.ID) {
-		if err := give(c.Client(auth.Admin), time.Time{}, &ledger.Order{Verb: verb, Peer: "p", Publisher: publisher}); err != nil {
+	order := func(c *ledgertest.Catalog, verb wire.Verb, publisher peer.ID) {
+		if err := give(c.Client(auth.Admin), time.Time{}, &wire.OperatorCommand{Verb: verb, Peer: "p", Publisher: publisher}); err != nil {
 			t.Fatal(err)
 		}
 	}
 	for _, c := range []*ledgertest.Catalog{backup, present} {
-		order(c, ledger.AllowPublisher, "signer")
-		order(c, ledger.AllowPublisher, "host")
+		order(c, wire.AllowPublisher, "signer")
+		order(c, wire.AllowPublisher, "host")
 	}
-	order(present, ledger.AllowServing, "host")
+	order(present, wire.AllowServing, "host")
 	backup.ReindexKeeping(present)
 
 	rules, err := backup.Client(auth.Admin).Rules(t.Context())
-	i := slices.IndexFunc(rules, func(r ledger.Rule) bool { return r.Peer == "p" })
+	i := slices.IndexFunc(rules, func(r wire.Rule) bool { return r.Peer == "p" })
 	if err != nil || i < 0 || len(rules[i].Publishers) != 2 || !slices.Equal(rules[i].ServeOnly, []peer.ID{"host"}) {
 		t.Errorf("the policy is %+v: %v", rules, err)
 	}
-	if past, err := backup.Client(auth.Admin).PastOrders(t.Context()); err != nil || len(past) != 3 || !strings.HasSuffix(past[2].Text, "--serve-only") {
+	if past, err := backup.Client(auth.Admin).PastCommands(t.Context()); err != nil || len(past) != 3 || !strings.HasSuffix(past[2].Text, "--serve-only") {
 		t.Errorf("the past orders are %v: %v", past, err)
 	}
 }

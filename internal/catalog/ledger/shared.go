@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -20,9 +22,9 @@ type sharedKeys struct {
 // sharedPerRegion is enough, since more popular blocks than that fill the regions evenly.
 const sharedPerRegion = 64
 
-func (s *sharedKeys) code(c *coder) {
-	number(c, &s.Region)
-	list(c, &s.Keys, number)
+func (s *sharedKeys) Code(c *coding.Coder) {
+	coding.Number(c, &s.Region)
+	coding.List(c, &s.Keys, coding.Number)
 }
 
 // countUnshared returns by how much some keys raise the count of a crowded region. A key counts only
@@ -48,7 +50,7 @@ func (u *usage) countUnshared(region uint8, keys []byte) (counted uint64) {
 const wholeSamples = 3
 
 // weigh returns what the samples of some keys count for.
-func (r *RuleSet) weigh(keys []uint64) uint64 {
+func weigh(r *wire.RuleSet, keys []uint64) uint64 {
 	var whole uint64
 	samples := map[uint64]int{}
 	for _, k := range keys {

@@ -4,15 +4,15 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
 
 // sharingRules are the default ones scaled down by 2^8.
-func sharingRules() ledger.RuleSet {
-	r := ledger.NewestRules()
+func sharingRules() wire.RuleSet {
+	r := wire.NewestRules()
 	r.SampleBits, r.Quota.Crowding, r.SharedFrom = r.SampleBits-8, r.Quota.Crowding>>8, r.SharedFrom>>8
 	return r
 }
@@ -24,7 +24,7 @@ func (c *chain) upload(contexts, shared int) (err error) {
 		for i := range shared {
 			hashes = append(hashes, name(fmt.Sprint("shared ", i)).Hash())
 		}
-		err = c.apply(ledger.Ad{ContextID: fmt.Append(nil, c.steps), Metadata: []byte(bitswap)}, hashes...)
+		err = c.apply(wire.Ad{ContextID: fmt.Append(nil, c.steps), Metadata: []byte(bitswap)}, hashes...)
 	}
 	return err
 }
@@ -61,7 +61,7 @@ func TestKnownIssueABlockInMillionsOfContextsStopsItsProvider(t *testing.T) {
 
 func TestProvidersShareTheAllowanceForOneBlock(t *testing.T) {
 	c := sharingByMillions(t)
-	if err := send(c.Catalog, auth.Admin, &ledger.Order{Verb: ledger.AllowPublisher, Peer: stranger, Publisher: provider}); err != nil {
+	if err := send(c.Catalog, auth.Admin, &wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: stranger, Publisher: provider}); err != nil {
 		t.Fatal(err)
 	}
 	if err := c.upload(1_500_000>>11, 1); err != nil {
@@ -90,7 +90,7 @@ func TestLongerUploadsMayShareABlockToo(t *testing.T) {
 		for i := range 127 {
 			hashes = append(hashes, name(fmt.Sprint(c.steps, " ", i)).Hash())
 		}
-		if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, c.steps), Metadata: []byte(bitswap)}, hashes...); err != nil {
+		if err := c.apply(wire.Ad{ContextID: fmt.Append(nil, c.steps), Metadata: []byte(bitswap)}, hashes...); err != nil {
 			t.Fatalf("upload %d gets %v", c.steps, err)
 		}
 	}

@@ -2,41 +2,17 @@ package ledger
 
 import (
 	"bytes"
-	"context"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rules6"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/seal"
 )
-
-// Every node keeps a large context's record. A small one's is stored beside each of its entries. This file
-// decides which a context is, and what nodes are sent of it. See journal/small-contexts.md.
-
-// MaxSmallLimit bounds the limit that an operator may set. The records of one context then take up to 16 MiB.
-const MaxSmallLimit = 16384
-
-// A SmallTier gives the most entries of a small context, in an index with at least so many live contexts.
-type SmallTier struct{ Contexts, Entries uint64 }
-
-func (t *SmallTier) code(c *coder) {
-	number(c, &t.Contexts)
-	number(c, &t.Entries)
-}
-
-// A SmallLimit is the operator's. Unless it is Fixed, the rules' tiers hold.
-type SmallLimit struct {
-	Fixed   bool
-	Entries uint64
-}
-
-func (l *SmallLimit) code(c *coder) {
-	c.flag(&l.Fixed)
-	number(c, &l.Entries)
-}
 
 // smallLimit returns the most entries of a small context.
 func (s *state) smallLimit(g *globals) (limit uint64) {
@@ -63,8 +39,8 @@ func (x *tx) countEntries(c *contextRecord, run index.Run) {
 func (x *tx) sendContext(old *oldContext, c *contextRecord, change *index.Change) (listed bool) {
 	born := old.Generation != c.Generation
 	c.MisleadsStock = x.misleadsStock(old.id, &c.description)
-	changed := born || c.MisleadsStock != old.MisleadsStock || !bytes.Equal(encode(&old.description), encode(&c.description))
-	mayBeSmall, filled := c.WithinLimit && c.Extension.empty(), x.filled[c.Generation]
+	changed := born || c.MisleadsStock != old.MisleadsStock || !bytes.Equal(coding.Encode(&old.description), coding.Encode(&c.description))
+	mayBeSmall, filled := c.WithinLimit && c.Extension.Empty(), x.filled[c.Generation]
 	if !changed && mayBeSmall == old.Small && (!old.Small || !filled) {
 		return false
 	}
@@ -103,9 +79,9 @@ func (x *tx) sealed(of *oldContext, d *description) index.Context {
 	}
 }
 
-func (x *tx) setSmallLimit(limit SmallLimit) *Refusal {
-	if limit.Entries > MaxSmallLimit {
-		return refuse(Invalid, "a small context may have at most %d entries", MaxSmallLimit)
+func (x *tx) setSmallLimit(limit wire.SmallLimit) *wire.Refusal {
+	if limit.Entries > wire.MaxSmallLimit {
+		return wire.Refuse(wire.Invalid, "a small context may have at most %d entries", wire.MaxSmallLimit)
 	}
 	x.global.SmallLimit, x.global.Sizing = limit, sizing{Pending: true}
 	return nil
@@ -122,29 +98,24 @@ type sizing struct {
 	Judged   uint64
 }
 
-func (s *sizing) code(c *coder) {
-	c.flag(&s.Pending)
-	c.flag(&s.Upgrade)
-	text(c, &s.Provider)
-	text(c, &s.Context)
-	number(c, &s.Judged)
+func (s *sizing) Code(c *coding.Coder) {
+	c.Flag(&s.Pending)
+	c.Flag(&s.Upgrade)
+	coding.Text(c, &s.Provider)
+	coding.Text(c, &s.Context)
+	coding.Number(c, &s.Judged)
 }
 
 // A growth is what conversions have added to one copy of the index, as in control.SmallContexts.
 type growth struct{ Added, AddedEach uint64 }
 
-func (g *growth) code(c *coder) {
-	number(c, &g.Added)
-	number(c, &g.AddedEach)
+func (g *growth) Code(c *coding.Coder) {
+	coding.Number(c, &g.Added)
+	coding.Number(c, &g.AddedEach)
 }
 
 // growthPerByte is how many bytes a step of a conversion may add to the stores for each that it may send.
 const growthPerByte = 16
-
-// RecordSize returns a little more than the size of the sealed record of a context without extended providers.
-func RecordSize(contextID, metadata []byte) int {
-	return 128 + len(contextID) + 2*len(metadata) // format ipni has the metadata twice
-}
 
 // judgeSizes takes the pass a step further.
 func (x *tx) judgeSizes() {
@@ -182,10 +153,10 @@ func (x *tx) judgeSizesOfProvider(pass *sizing, left *allowance) (finished bool)
 			x.editContext(pass.Provider, []byte(id)).WithinLimit = within
 			var added uint64
 			if within {
-				added = (c.Distinct.Count + 1) * uint64(RecordSize([]byte(id), c.Metadata))
+				added = (c.Distinct.Count + 1) * uint64(wire.RecordSize([]byte(id), c.Metadata))
 			}
 			x.global.Growth.Added += added
-			left.bytes -= max(len(encode(&c.description)), int(added/growthPerByte))
+			left.bytes -= max(len(coding.Encode(&c.description)), int(added/growthPerByte))
 		}
 		pass.Judged++
 		return true
@@ -193,27 +164,9 @@ func (x *tx) judgeSizesOfProvider(pass *sizing, left *allowance) (finished bool)
 	return finished
 }
 
-// SmallStatus tells which contexts are small.
-type SmallStatus struct {
-	// Limit has the entries in force, also if it is not fixed.
-	Limit SmallLimit
-	// Contexts counts the live ones, small or not.
-	Contexts uint64
-	// Converting is set while earlier contexts are judged by the limit. Judged is how many have been.
-	Converting bool
-	Judged     uint64
-}
-
-func (s *SmallStatus) code(c *coder) {
-	s.Limit.code(c)
-	number(c, &s.Contexts)
-	c.flag(&s.Converting)
-	number(c, &s.Judged)
-}
-
-func (s *state) smallStatus() *SmallStatus {
+func (s *state) smallStatus() *wire.SmallStatus {
 	g := s.globals()
-	return &SmallStatus{SmallLimit{g.SmallLimit.Fixed, s.smallLimit(&g)}, g.Contexts, g.Sizing.Pending, min(g.Sizing.Judged, g.Contexts)}
+	return &wire.SmallStatus{Limit: wire.SmallLimit{Fixed: g.SmallLimit.Fixed, Entries: s.smallLimit(&g)}, Contexts: g.Contexts, Converting: g.Sizing.Pending, Judged: min(g.Sizing.Judged, g.Contexts)}
 }
 
 // SmallContexts implements control.Ledger.
@@ -227,9 +180,4 @@ func (Ledger) SmallContexts(t table.Reader) control.SmallContexts {
 		Entries: status.Limit.Entries, RecordSize: s.rules().SmallRecord,
 		Converting: status.Converting, Judged: status.Judged, Contexts: status.Contexts, Added: growth.Added, AddedEach: growth.AddedEach,
 	}
-}
-
-// SmallStatus returns the ledger's.
-func (c Client) SmallStatus(ctx context.Context) (SmallStatus, error) {
-	return askOne[SmallStatus](ctx, c, &query{Kind: smallQuery})
 }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/seal"
@@ -23,15 +23,15 @@ type uploader struct {
 	steps int
 }
 
-func newUploader(t *testing.T, format index.Format, tiers ...ledger.SmallTier) *uploader {
-	u, rules := &uploader{Catalog: ledgertest.New(t, format), t: t}, ledger.NewestRules()
+func newUploader(t *testing.T, format index.Format, tiers ...wire.SmallTier) *uploader {
+	u, rules := &uploader{Catalog: ledgertest.New(t, format), t: t}, wire.NewestRules()
 	rules.SmallTiers, rules.RefreshRows = tiers, 3
 	u.Adopt(rules)
 	return u
 }
 
 // advertise gives a context the hashes from first up to end, if any, and returns what nodes were sent.
-func (u *uploader) advertise(context string, first, end int, edits ...func(*ledger.Op)) string {
+func (u *uploader) advertise(context string, first, end int, edits ...func(*wire.Op)) string {
 	op, keys := add(u.steps, context), []index.Key{}
 	for i := first; i < end; i++ {
 		keys = append(keys, seal.ContentHash(name(i).Hash()).Second().Key())
@@ -48,7 +48,7 @@ func (u *uploader) advertise(context string, first, end int, edits ...func(*ledg
 		edit(&op)
 	}
 	step := advance(uint64(u.steps), op)
-	step.Sealing = ledger.Fingerprint(u.Sealer())
+	step.Sealing = wire.Fingerprint(u.Sealer())
 	if _, err := u.Client(auth.Ingest).Send(time.Unix(1e9, 0), step, run)(u.t.Context()); err != nil {
 		u.t.Fatal(err)
 	}
@@ -69,7 +69,7 @@ func (u *uploader) expect(event, got, want string) {
 	}
 }
 
-func (u *uploader) status() ledger.SmallStatus {
+func (u *uploader) status() wire.SmallStatus {
 	status, err := u.Client(auth.Admin).SmallStatus(u.t.Context())
 	if err != nil {
 		u.t.Fatal(err)
@@ -77,15 +77,15 @@ func (u *uploader) status() ledger.SmallStatus {
 	return status
 }
 
-func metadata(text string) func(*ledger.Op) {
-	return func(op *ledger.Op) { op.Ad.Metadata = []byte(text) }
+func metadata(text string) func(*wire.Op) {
+	return func(op *wire.Op) { op.Ad.Metadata = []byte(text) }
 }
 
-func removal(op *ledger.Op) { op.Ad.Remove = true }
+func removal(op *wire.Op) { op.Ad.Remove = true }
 
 func TestWhatNodesAreSentOfASmallContext(t *testing.T) {
 	for format, alias := range map[index.Format]string{index.Compact: "", index.IPNI: "inline "} {
-		u := newUploader(t, format, ledger.SmallTier{Entries: 16})
+		u := newUploader(t, format, wire.SmallTier{Entries: 16})
 		u.expect("a new one", u.advertise("a", 0, 3), "small inline")
 		u.expect("more entries", u.advertise("a", 3, 16), "inline")
 		u.expect("the same metadata", u.advertise("a", 0, 0), "")
@@ -107,7 +107,7 @@ func TestWhatNodesAreSentOfASmallContext(t *testing.T) {
 }
 
 func TestRepeatsLeaveAContextSmallAndGrowthDoesNot(t *testing.T) {
-	u := newUploader(t, index.Compact, ledger.SmallTier{Entries: 128})
+	u := newUploader(t, index.Compact, wire.SmallTier{Entries: 128})
 	u.advertise("a", 0, 128)
 	for i := range 100 {
 		u.expect("a repeat", u.advertise("a", i, 128), "inline")
@@ -122,7 +122,7 @@ func TestRepeatsLeaveAContextSmallAndGrowthDoesNot(t *testing.T) {
 }
 
 func TestTheLimitFollowsTheIndexUntilTheOperatorSetsIt(t *testing.T) {
-	u := newUploader(t, index.IPNI, ledger.SmallTier{Entries: 2}, ledger.SmallTier{Contexts: 6, Entries: 8})
+	u := newUploader(t, index.IPNI, wire.SmallTier{Entries: 2}, wire.SmallTier{Contexts: 6, Entries: 8})
 	for i := range 6 {
 		u.expect("an early context", u.advertise(fmt.Sprint(i), 0, 5), "record")
 	}
@@ -131,11 +131,11 @@ func TestTheLimitFollowsTheIndexUntilTheOperatorSetsIt(t *testing.T) {
 	u.advertise("0", 0, 0, removal)
 	u.advertise("1", 0, 0, removal)
 	u.expect("a repeat once the index has shrunk", u.advertise("later", 0, 5), "inline")
-	if got, want := u.status(), (ledger.SmallStatus{Limit: ledger.SmallLimit{Entries: 2}, Contexts: 5}); got != want {
+	if got, want := u.status(), (wire.SmallStatus{Limit: wire.SmallLimit{Entries: 2}, Contexts: 5}); got != want {
 		t.Errorf("the status is %+v", got)
 	}
 	for _, test := range []struct{ limit, records, small int }{{5, 4, 4}, {5, 0, 0}, {0, 5, 0}} {
-		order := &ledger.Order{Verb: ledger.SetSmallLimit, SmallLimit: ledger.SmallLimit{Fixed: true, Entries: uint64(test.limit)}}
+		order := &wire.OperatorCommand{Verb: wire.SetSmallLimit, SmallLimit: wire.SmallLimit{Fixed: true, Entries: uint64(test.limit)}}
 		if err := send(u.Catalog, auth.Admin, order); err != nil {
 			t.Fatal(err)
 		}
@@ -147,7 +147,7 @@ func TestTheLimitFollowsTheIndexUntilTheOperatorSetsIt(t *testing.T) {
 			t.Errorf("a limit of %d sends %q", test.limit, all)
 		}
 	}
-	if send(u.Catalog, auth.Admin, &ledger.Order{Verb: ledger.SetSmallLimit, SmallLimit: ledger.SmallLimit{Fixed: true, Entries: ledger.MaxSmallLimit + 1}}) == nil {
+	if send(u.Catalog, auth.Admin, &wire.OperatorCommand{Verb: wire.SetSmallLimit, SmallLimit: wire.SmallLimit{Fixed: true, Entries: wire.MaxSmallLimit + 1}}) == nil {
 		t.Error("a limit past the highest was taken")
 	}
 }

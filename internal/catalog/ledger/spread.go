@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -27,16 +29,16 @@ type peak struct {
 // peakKeys is more than a run that workers do not filter is likely to have in one region.
 const peakKeys = 8
 
-func (p *peak) code(c *coder) {
-	number(c, &p.Region)
-	number(c, &p.Entries)
-	if c.has(sixthEncoding) {
-		text(c, &p.Keys)
+func (p *peak) Code(c *coding.Coder) {
+	coding.Number(c, &p.Region)
+	coding.Number(c, &p.Entries)
+	if c.Has(coding.Sixth) {
+		coding.Text(c, &p.Keys)
 	}
 }
 
 // spread counts a run's entries.
-func (u *usage) spread(run index.Run, c *contextRecord, r *RuleSet, secret sampler) {
+func (u *usage) spread(run index.Run, c *contextRecord, r *wire.RuleSet, secret sampler) {
 	if len(u.Spread) != regions {
 		u.Spread = make([]uint32, regions)
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
@@ -17,43 +19,43 @@ import (
 // The second byte of a key says what it holds, and what follows in the key.
 // CIDs and peer IDs state their own length, so none is a prefix of another.
 const (
-	globalsSpace    = 'g' // globals
-	rulesSpace      = 'r' // rules
-	policySpace     = 'o' // provider: Policy
-	rightSpace      = 's' // publisher, provider: nothing; mirrors Policy.Publishers
-	contactSpace    = 't' // publisher: Contact
-	noticeSpace     = 'n' // Contact.Position, publisher: nothing
-	overflowSpace   = 'v' // publisher, place in a ring: overflow
-	chainSpace      = 'c' // publisher: Chain
-	waypointSpace   = 'w' // publisher, position, advertisement: nothing
-	markSpace       = 'm' // advertisement, publisher: mark
-	appliedSpace    = 'a' // advertisement: applied
-	providerSpace   = 'p' // provider: provider
-	contextSpace    = 'x' // provider number, context ID: contextRecord
-	extensionSpace  = 'y' // provider number, context ID: nothing; the context has an Extension
-	removalSpace    = 'h' // provider, generation: removal
-	unlistedSpace   = 'u' // provider, extended provider, context ID: nothing; an earlier release saw it taken off that list
-	linkSpace       = 'e' // provider number, generation, entries link: nothing; past inlineLinks
-	debtSpace       = 'f' // provider number, a context's life, entries link: debt
-	formerSpace     = 'q' // publisher, provider: nothing; it may have entries, and has lost its right
-	sampleSpace     = 'k' // provider number, a key's leading bits, generation: sampleRow
-	copySampleSpace = 'i' // as sampleSpace, for the entries that have a copy of their record
-	denialSpace     = 'd' // key: denialRow
-	undeniedSpace   = 'W' // key: nothing; it has been denied, and allowed again
-	slotSpace       = 'b' // slot: slotRow
-	orderSpace      = 'l' // number: PastOrder
-	resendSpace     = 'F' // as debtSpace
-	postponedSpace  = 'P' // provider number, time, position, advertisement: postponement
-	listSpace       = 'L' // publisher, provider, Sequence: listItem
-	openListSpace   = 'O' // publisher, provider: OpenList
-	abandonedSpace  = 'A' // publisher, its Sequence at a fork: the Sequence that it forked from
-	signerSpace     = 'S' // signer, extended provider, publisher, provider: nothing; that list has an item that lacks that right
-	leftOutSpace    = 'U' // publisher: LeftOut
-	lostStepsSpace  = 'G' // nothing; see NoteLostSteps
-	rebuildSpace    = 'R' // RebuildID: rebuild
-	draftSpace      = 'D' // RebuildID, a key of another space: the rebuild's own row
-	tombstoneSpace  = 'T' // provider number, context ID; or 0, provider, a retired number: tombstone
-	expirySpace     = 'Z' // position: tombstoneNames
+	globalsSpace    = 'g'                    // globals
+	rulesSpace      = 'r'                    // rules
+	policySpace     = 'o'                    // provider: Policy
+	rightSpace      = 's'                    // publisher, provider: nothing; mirrors Policy.Publishers
+	contactSpace    = 't'                    // publisher: Contact
+	noticeSpace     = 'n'                    // Contact.Position, publisher: nothing
+	overflowSpace   = 'v'                    // publisher, place in a ring: overflow
+	chainSpace      = 'c'                    // publisher: Chain
+	waypointSpace   = 'w'                    // publisher, position, advertisement: nothing
+	markSpace       = 'm'                    // advertisement, publisher: mark
+	appliedSpace    = 'a'                    // advertisement: applied
+	providerSpace   = 'p'                    // provider: provider
+	contextSpace    = 'x'                    // provider number, context ID: contextRecord
+	extensionSpace  = 'y'                    // provider number, context ID: nothing; the context has an Extension
+	removalSpace    = 'h'                    // provider, generation: removal
+	unlistedSpace   = 'u'                    // provider, extended provider, context ID: nothing; an earlier release saw it taken off that list
+	linkSpace       = 'e'                    // provider number, generation, entries link: nothing; past inlineLinks
+	debtSpace       = 'f'                    // provider number, a context's life, entries link: debt
+	formerSpace     = 'q'                    // publisher, provider: nothing; it may have entries, and has lost its right
+	sampleSpace     = 'k'                    // provider number, a key's leading bits, generation: sampleRow
+	copySampleSpace = 'i'                    // as sampleSpace, for the entries that have a copy of their record
+	denialSpace     = 'd'                    // key: denialRow
+	undeniedSpace   = 'W'                    // key: nothing; it has been denied, and allowed again
+	slotSpace       = 'b'                    // slot: slotRow
+	orderSpace      = 'l'                    // number: PastCommand
+	resendSpace     = 'F'                    // as debtSpace
+	postponedSpace  = wire.PostponedBookmark // provider number, time, position, advertisement: postponement
+	listSpace       = 'L'                    // publisher, provider, Sequence: listItem
+	openListSpace   = 'O'                    // publisher, provider: OpenList
+	abandonedSpace  = 'A'                    // publisher, its Sequence at a fork: the Sequence that it forked from
+	signerSpace     = 'S'                    // signer, extended provider, publisher, provider: nothing; that list has an item that lacks that right
+	leftOutSpace    = 'U'                    // publisher: LeftOut
+	lostStepsSpace  = 'G'                    // nothing; see NoteLostSteps
+	rebuildSpace    = 'R'                    // RebuildID: rebuild
+	draftSpace      = 'D'                    // RebuildID, a key of another space: the rebuild's own row
+	tombstoneSpace  = 'T'                    // provider number, context ID; or 0, provider, a retired number: tombstone
+	expirySpace     = 'Z'                    // position: tombstoneNames
 	// Only a draft has these.
 	ignoredSpace    = 'I' // advertisement, publisher: nothing
 	differenceSpace = 'X' // provider, context ID: difference
@@ -97,15 +99,15 @@ type state struct {
 	// listOf is the provider whose list the step or query is about, if any.
 	listOf peer.ID
 
-	inForce   *RuleSet
+	inForce   *wire.RuleSet
 	stored    *globals
-	policies  map[peer.ID]*Policy
-	chains    map[peer.ID]*Chain
+	policies  map[peer.ID]*wire.Policy
+	chains    map[peer.ID]*wire.Chain
 	providers map[peer.ID]*provider
 	contexts  map[string]*contextRecord
 	// lists and rebuilds hold nil for one that does not exist.
-	lists    map[string]*OpenList
-	rebuilds map[RebuildID]*rebuild
+	lists    map[string]*wire.OpenList
+	rebuilds map[wire.RebuildID]*rebuild
 	// listHeads are as the table has them.
 	listHeads map[string]listHead
 	// lastMark is the one read last, since a verdict asks about it twice.
@@ -133,15 +135,15 @@ func newState(t table.Reader) *state {
 
 func stateOf(t table.Reader) *state {
 	s := &state{
-		t: t, policies: map[peer.ID]*Policy{}, chains: map[peer.ID]*Chain{}, providers: map[peer.ID]*provider{},
-		contexts: map[string]*contextRecord{}, lists: map[string]*OpenList{}, rebuilds: map[RebuildID]*rebuild{}, listHeads: map[string]listHead{},
+		t: t, policies: map[peer.ID]*wire.Policy{}, chains: map[peer.ID]*wire.Chain{}, providers: map[peer.ID]*provider{},
+		contexts: map[string]*contextRecord{}, lists: map[string]*wire.OpenList{}, rebuilds: map[wire.RebuildID]*rebuild{}, listHeads: map[string]listHead{},
 	}
 	s.live = s
 	return s
 }
 
 // load fills v from the table, or leaves it alone and returns false.
-func (s *state) load(k []byte, v coded) bool {
+func (s *state) load(k []byte, v coding.Coded) bool {
 	data, found := s.t.Get(k)
 	if found {
 		if k[1] == chainSpace || k[1] == providerSpace {
@@ -153,8 +155,8 @@ func (s *state) load(k []byte, v coded) bool {
 }
 
 // mustDecode reads a row of a table that has passed Check. Rows are checksummed, so a failure is a bug.
-func mustDecode(stored []byte, v coded) {
-	if err := decode(stored, v); err != nil {
+func mustDecode(stored []byte, v coding.Coded) {
+	if err := coding.Decode(stored, v); err != nil {
 		panic(fmt.Sprintf("the ledger holds a %T that it cannot read: %v", v, err))
 	}
 }
@@ -177,7 +179,7 @@ func (s *state) scanFrom(prefix []byte, from string, visit func(rest string, val
 }
 
 // cached returns the record under k, which is the zero value if there is none.
-func cached[K ~string, T any, P pointerTo[T]](s *state, cache map[K]P, space byte, k K) P {
+func cached[K ~string, T any, P coding.Pointer[T]](s *state, cache map[K]P, space byte, k K) P {
 	v, ok := cache[k]
 	if !ok {
 		v = new(T)
@@ -187,10 +189,10 @@ func cached[K ~string, T any, P pointerTo[T]](s *state, cache map[K]P, space byt
 	return v
 }
 
-func (s *state) policy(id peer.ID) *Policy     { return cached(s, s.policies, policySpace, id) }
-func (s *state) provider(id peer.ID) *provider { return cached(s, s.providers, providerSpace, id) }
+func (s *state) policy(id peer.ID) *wire.Policy { return cached(s, s.policies, policySpace, id) }
+func (s *state) provider(id peer.ID) *provider  { return cached(s, s.providers, providerSpace, id) }
 
-func (s *state) chain(id peer.ID) *Chain { return cached(s, s.chains, chainSpace, id) }
+func (s *state) chain(id peer.ID) *wire.Chain { return cached(s, s.chains, chainSpace, id) }
 
 func (s *state) context(number index.ProviderNumber, id []byte) *contextRecord {
 	name := append(binary.BigEndian.AppendUint64(make([]byte, 0, 96), uint64(number)), id...)
@@ -202,7 +204,7 @@ func (s *state) context(number index.ProviderNumber, id []byte) *contextRecord {
 
 func contextName(number index.ProviderNumber, id []byte) string { return ordered(number) + string(id) }
 
-func (s *state) contact(publisher peer.ID) (contact Contact, found bool) {
+func (s *state) contact(publisher peer.ID) (contact wire.Contact, found bool) {
 	found = s.load(key(contactSpace, string(publisher)), &contact)
 	return contact, found
 }
@@ -274,8 +276,8 @@ type globals struct {
 	LastGeneration index.Generation
 	LastProvider   index.ProviderNumber
 	Contacts       uint64
-	Quota          Quota
-	OnMissing      OnMissing
+	Quota          wire.Quota
+	OnMissing      wire.OnMissing
 	Refresh        refresh
 	Sweep          sweep
 	// Inherited and InheritedProviders are the last generation and provider number that were begun under the first rules.
@@ -284,10 +286,10 @@ type globals struct {
 	Denials            denials
 	LastOrder          uint64
 	// Merging is the rebuild whose draft has been swapped in and still has rows, or 0.
-	LastRebuild, Merging RebuildID
+	LastRebuild, Merging wire.RebuildID
 	// Contexts counts the live ones of all providers, but not those of drafts.
 	Contexts   uint64
-	SmallLimit SmallLimit
+	SmallLimit wire.SmallLimit
 	Sizing     sizing
 	Growth     growth
 	// OldestTombstone is the first position in expirySpace, or 0.
@@ -298,34 +300,34 @@ type globals struct {
 	OrderLost bool
 }
 
-func (g *globals) code(c *coder) {
-	number(c, &g.LastGeneration)
-	number(c, &g.LastProvider)
-	number(c, &g.Contacts)
-	g.Quota.code(c)
-	if c.has(secondEncoding) {
-		number(c, &g.OnMissing)
-		g.Refresh.code(c)
-		g.Sweep.code(c)
-		number(c, &g.Inherited)
-		number(c, &g.InheritedProviders)
+func (g *globals) Code(c *coding.Coder) {
+	coding.Number(c, &g.LastGeneration)
+	coding.Number(c, &g.LastProvider)
+	coding.Number(c, &g.Contacts)
+	g.Quota.Code(c)
+	if c.Has(coding.Second) {
+		coding.Number(c, &g.OnMissing)
+		g.Refresh.Code(c)
+		g.Sweep.Code(c)
+		coding.Number(c, &g.Inherited)
+		coding.Number(c, &g.InheritedProviders)
 	}
-	if c.has(thirdEncoding) {
-		g.Denials.code(c)
-		number(c, &g.LastOrder)
+	if c.Has(coding.Third) {
+		g.Denials.Code(c)
+		coding.Number(c, &g.LastOrder)
 	}
-	if c.has(fifthEncoding) {
-		number(c, &g.LastRebuild)
-		number(c, &g.Merging)
-		number(c, &g.Contexts)
-		g.SmallLimit.code(c)
-		g.Sizing.code(c)
-		g.Growth.code(c)
+	if c.Has(coding.Fifth) {
+		coding.Number(c, &g.LastRebuild)
+		coding.Number(c, &g.Merging)
+		coding.Number(c, &g.Contexts)
+		g.SmallLimit.Code(c)
+		g.Sizing.Code(c)
+		g.Growth.Code(c)
 	}
-	if c.has(seventhEncoding) {
-		number(c, &g.OldestTombstone)
-		c.flag(&g.NoTombstones)
-		c.flag(&g.OrderLost)
+	if c.Has(coding.Seventh) {
+		coding.Number(c, &g.OldestTombstone)
+		c.Flag(&g.NoTombstones)
+		c.Flag(&g.OrderLost)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // A provider's later publisher may remove what an earlier one added, or use its context IDs again.
@@ -19,7 +21,7 @@ func (s *state) awaited(publisher peer.ID) string {
 		policy := s.policy(id)
 		for _, earlier := range policy.Succession[:max(slices.Index(policy.Succession, publisher), 0)] {
 			other := s.chain(earlier)
-			barred := slices.Contains(policy.Revoked, earlier) || s.policy(earlier).Standing == Denied || policy.Standing == Denied
+			barred := slices.Contains(policy.Revoked, earlier) || s.policy(earlier).Standing == wire.Denied || policy.Standing == wire.Denied
 			if read := other.Walked && (other.Drained > 0 || !s.followed(earlier)); !barred && !read {
 				return fmt.Sprintf("its chain is read after that of %s, an earlier publisher of %s, unless the operator revokes that one", earlier, id)
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 )
 
@@ -118,7 +119,7 @@ func (x *tx) swapChain(d draft, p *part) {
 	if d.chain(publisher).Settles { // its marks become the live chain's
 		x.editChain(publisher).Settles = true
 	}
-	if !x.chain(publisher).known() && !p.Goal.Chosen {
+	if !x.chain(publisher).Known() && !p.Goal.Chosen {
 		return
 	}
 	ch, read := x.editChain(publisher), d.chain(publisher)
@@ -135,8 +136,8 @@ func (x *tx) swapChain(d draft, p *part) {
 	}
 	if p.Goal.Replaces {
 		x.dropLists(publisher)
-		ch.Cursor, ch.Partial, ch.Epoch, ch.Ads, ch.Restart = p.Goal.Head, Partial{}, read.Epoch, read.Ads, restart{}
-		ch.Progress = Progress{Addrs: ch.Addrs, Copies: ch.Copies, ManyAddrs: ch.ManyAddrs, Head: p.Goal.Head, Served: ch.Served, Presence: ch.Presence, Silence: ch.Silence}
+		ch.Cursor, ch.Partial, ch.Epoch, ch.Ads, ch.Restart = p.Goal.Head, wire.Partial{}, read.Epoch, read.Ads, wire.Restart{}
+		ch.Progress = wire.Progress{Addrs: ch.Addrs, Copies: ch.Copies, ManyAddrs: ch.ManyAddrs, Head: p.Goal.Head, Served: ch.Served, Presence: ch.Presence, Silence: ch.Silence}
 		ch.Gaps, ch.OldRejections, ch.Forgotten, ch.AcceptedHead = false, false, 0, cid.Undef
 		if !p.Older { // which may yet come further
 			ch.CatchUp.Expected, ch.CatchUp.Recalled = cid.Undef, nil
@@ -155,8 +156,8 @@ func (x *tx) swapChain(d draft, p *part) {
 	ch.Sequence = max(ch.Sequence, read.Sequence)
 	ch.Unordered, ch.Retracts = ch.Sequence, ch.Retracts || read.Retracts
 	if p.Goal.Replaces || read.Cursor == ch.Cursor && x.onlyOf(d.rebuild, publisher) {
-		old := ch.history
-		ch.history, ch.Rejections, ch.Skips = read.history, read.Rejections, read.Skips
+		old := ch.History
+		ch.History, ch.Rejections, ch.Skips = read.History, read.Rejections, read.Skips
 		ch.Sequence, ch.Unordered, ch.Horizon, ch.Retracts, ch.Erased = old.Sequence, old.Unordered, old.Horizon, old.Retracts, old.Erased
 		ch.Walked, ch.Forked, ch.Provisional = true, read.Forked, false
 		return

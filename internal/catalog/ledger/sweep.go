@@ -6,6 +6,8 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -23,14 +25,14 @@ type sweep struct {
 	Paused bool
 }
 
-func (s *sweep) code(c *coder) {
-	number(c, &s.Changed)
-	number(c, &s.Kept)
-	number(c, &s.DueAt)
-	number(c, &s.Stage)
-	text(c, &s.From)
-	if c.has(sixthEncoding) {
-		c.flag(&s.Paused)
+func (s *sweep) Code(c *coding.Coder) {
+	coding.Number(c, &s.Changed)
+	coding.Number(c, &s.Kept)
+	coding.Number(c, &s.DueAt)
+	coding.Number(c, &s.Stage)
+	coding.Text(c, &s.From)
+	if c.Has(coding.Sixth) {
+		c.Flag(&s.Paused)
 	}
 }
 
@@ -97,7 +99,7 @@ func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (drop
 	if x.needed(ad, &row, settled) || x.stillNeeded(ad, &row) {
 		return false
 	}
-	if row.Opening > 0 && row.Opening <= x.rules().opening() && !x.void(&row) {
+	if row.Opening > 0 && row.Opening <= x.rules().Opening() && !x.void(&row) {
 		if !row.Retired {
 			row.Retired = true
 			x.set(key(appliedSpace, ad), &row)
@@ -120,12 +122,12 @@ func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (drop
 	})
 	ch := x.editChain(row.Publisher)
 	ch.Forgotten = min(ch.Forgotten+1, ch.Ads)
-	if ch.raiseHorizon(row.Sequence); removed && removal.Own {
-		ch.raiseHorizon(max(removal.Sequence, 1) - 1)
+	if ch.RaiseHorizon(row.Sequence); removed && removal.Own {
+		ch.RaiseHorizon(max(removal.Sequence, 1) - 1)
 	}
 	for _, other := range x.speakers(row.Provider) {
 		// Its worker may hold the advertisement from an earlier walk, and would now take it for new.
-		if ch := x.chain(other); other != row.Publisher && ch.Lag > 0 && ch.Token != (Token{Step: uint64(x.at)}) {
+		if ch := x.chain(other); other != row.Publisher && ch.Lag > 0 && ch.Token != (wire.Token{Step: uint64(x.at)}) {
 			x.fence(other)
 		}
 	}
@@ -208,7 +210,7 @@ func (x *tx) dropChain(publisher peer.ID) (dropped bool) {
 		x.noteRows(1) // the mark at its cursor
 	}
 	x.delete(key(chainSpace, string(publisher)))
-	if x.chain(publisher).Presence == Gone {
+	if x.chain(publisher).Presence == wire.Gone {
 		x.delete(key(providerSpace, string(publisher)))
 	}
 	return true

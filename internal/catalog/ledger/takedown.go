@@ -1,56 +1,13 @@
 package ledger
 
 import (
-	"context"
 	"encoding/binary"
 	"slices"
-	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
-
-// Nodes get a denial as an entry without a value, so it is stored, copied, repaired and put in doubt as any other is.
-// Entries leave a node only with their generation. So the denials of each slot have one, which
-// an allow replaces. All belong to a provider number that no peer has. See journal/takedowns.md.
-
-const (
-	// MaxTakedown bounds the hashes in one step.
-	MaxTakedown = 1024
-	// maxDenials keeps what one step sends again for its slots under 2 MiB.
-	maxDenials     = 10_000_000
-	maxContentName = 1024
-)
-
-// Content is a hash, as nodes and the operator know it.
-type Content struct {
-	Key index.Key
-	// Name is its CID, as the operator wrote it. It stays in the catalog.
-	Name string
-}
-
-func (h *Content) code(c *coder) {
-	key := h.Key[:]
-	c.bytes(&key)
-	if len(key) != index.KeySize {
-		c.in.Fail()
-	}
-	copy(h.Key[:], key)
-	text(c, &h.Name)
-}
-
-// A Takedown is the operator's order to deny some content, or to allow it again.
-type Takedown struct {
-	Deny bool
-	// Content is in strictly rising order of keys.
-	Content []Content
-}
-
-func (*Takedown) kind() uint8 { return takedownKind }
-
-func (t *Takedown) code(c *coder) {
-	c.flag(&t.Deny)
-	list(c, &t.Content, record)
-}
 
 // A denialRow is a key's, in denialSpace.
 type denialRow struct {
@@ -59,15 +16,15 @@ type denialRow struct {
 	Order uint64
 }
 
-func (r *denialRow) code(c *coder) {
-	text(c, &r.Name)
-	number(c, &r.Order)
+func (r *denialRow) Code(c *coding.Coder) {
+	coding.Text(c, &r.Name)
+	coding.Number(c, &r.Order)
 }
 
 // A slotRow names the generation in which nodes have all of a slot's denials.
 type slotRow struct{ Generation index.Generation }
 
-func (r *slotRow) code(c *coder) { number(c, &r.Generation) }
+func (r *slotRow) Code(c *coding.Coder) { coding.Number(c, &r.Generation) }
 
 // denials is the part of globals that is about them.
 type denials struct {
@@ -79,25 +36,25 @@ type denials struct {
 	Next   index.Slot
 }
 
-func (d *denials) code(c *coder) {
-	number(c, &d.Count)
-	number(c, &d.Provider)
-	c.flag(&d.Unsent)
-	number(c, &d.Next)
+func (d *denials) Code(c *coding.Coder) {
+	coding.Number(c, &d.Count)
+	coding.Number(c, &d.Provider)
+	c.Flag(&d.Unsent)
+	coding.Number(c, &d.Next)
 }
 
 func slotName(slot index.Slot) string {
 	return string(binary.BigEndian.AppendUint16(nil, uint16(slot)))
 }
 
-func (t *Takedown) apply(x *tx) *Refusal {
-	if len(t.Content) > MaxTakedown {
-		return refuse(Invalid, "one step may deny or allow %d hashes", MaxTakedown)
+func applyTakedown(t *wire.Takedown, x *tx) *wire.Refusal {
+	if len(t.Content) > wire.MaxTakedown {
+		return wire.Refuse(wire.Invalid, "one step may deny or allow %d hashes", wire.MaxTakedown)
 	}
 	var changed []index.Key
 	for i, h := range t.Content {
-		if i > 0 && t.Content[i-1].Key.Compare(h.Key) >= 0 || len(h.Name) > maxContentName {
-			return refuse(Invalid, "the hashes are out of order, or a name is too long")
+		if i > 0 && t.Content[i-1].Key.Compare(h.Key) >= 0 || len(h.Name) > wire.MaxContentName {
+			return wire.Refuse(wire.Invalid, "the hashes are out of order, or a name is too long")
 		}
 		k := key(denialSpace, string(h.Key[:]))
 		switch _, denied := x.t.Get(k); {
@@ -113,8 +70,8 @@ func (t *Takedown) apply(x *tx) *Refusal {
 		}
 		changed = append(changed, h.Key)
 	}
-	if x.global.Denials.Count > maxDenials {
-		return refuse(OverLimit, "the index would pass its limit of %d denied hashes", maxDenials)
+	if x.global.Denials.Count > wire.MaxDenials {
+		return wire.Refuse(wire.OverLimit, "the index would pass its limit of %d denied hashes", wire.MaxDenials)
 	}
 	for len(changed) > 0 {
 		slot, n := changed[0].Slot(), 1
@@ -204,64 +161,23 @@ func (x *tx) refreshDenials() {
 	}
 }
 
-// A Denial is content that is denied.
-type Denial struct {
-	Content
-	// Time and Reason are those of the order.
-	Time   time.Time
-	Reason string
-}
-
-func (d *Denial) code(c *coder) {
-	d.Content.code(c)
-	c.time(&d.Time)
-	text(c, &d.Reason)
-}
-
-func (p *page) listDenials(s *state, after string) {
-	var order PastOrder
-	p.fill(s, key(denialSpace), after, func(k string) {
+func listDenials(p *wire.Page, s *state, after string) {
+	var order wire.PastCommand
+	fillPage(p, s, key(denialSpace), after, func(k string) {
 		var row denialRow
 		s.load(key(denialSpace, k), &row)
 		if row.Order != order.Number {
 			s.load(key(orderSpace, ordered(row.Order)), &order)
 		}
-		p.add(&Denial{Content{index.Key([]byte(k)), row.Name}, order.Time, order.Reason})
+		p.Add(&wire.Denial{Content: wire.Content{Key: index.Key([]byte(k)), Name: row.Name}, Time: order.Time, Reason: order.Reason})
 	})
 }
 
-// Denials returns all content that is denied, in order of keys.
-func (c Client) Denials(ctx context.Context) ([]Denial, error) {
-	return ask[Denial](ctx, c, &query{Kind: denialsQuery})
-}
-
-type count struct{ N uint64 }
-
-func (n *count) code(c *coder) { number(c, &n.N) }
-
-// CountDenials returns how many hashes are denied.
-func (c Client) CountDenials(ctx context.Context) (uint64, error) {
-	n, err := askOne[count](ctx, c, &query{Kind: denialCountQuery})
-	return n.N, err
-}
-
-func (p *page) listNeverDenied(s *state, content []Content) {
+func listNeverDenied(p *wire.Page, s *state, content []wire.Content) {
 	for _, h := range content {
 		_, denied := s.t.Get(key(denialSpace, string(h.Key[:])))
 		if _, allowed := s.t.Get(key(undeniedSpace, string(h.Key[:]))); !denied && !allowed {
-			p.add(&h)
+			p.Add(&h)
 		}
 	}
-}
-
-// NeverDenied returns the content that is not denied, and is not known to have been. The fifth rules kept no record of that.
-func (c Client) NeverDenied(ctx context.Context, content []Content) (never []Content, _ error) {
-	for part := range slices.Chunk(content, MaxTakedown) {
-		found, err := ask[Content](ctx, c, &query{Kind: neverDeniedQuery, Content: part})
-		if err != nil {
-			return nil, err
-		}
-		never = append(never, found...)
-	}
-	return never, nil
 }

@@ -11,29 +11,29 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
 
-func takedownOf(deny bool, keys ...index.Key) *ledger.Takedown {
+func takedownOf(deny bool, keys ...index.Key) *wire.Takedown {
 	slices.SortFunc(keys, index.Key.Compare)
-	order := &ledger.Takedown{Deny: deny}
+	order := &wire.Takedown{Deny: deny}
 	for _, key := range slices.Compact(keys) {
-		order.Content = append(order.Content, ledger.Content{Key: key, Name: fmt.Sprintf("%x", key[:3])})
+		order.Content = append(order.Content, wire.Content{Key: key, Name: fmt.Sprintf("%x", key[:3])})
 	}
 	return order
 }
 
-func give(c ledger.Client, at time.Time, command ledger.Command) error {
+func give(c wire.Client, at time.Time, command wire.Command) error {
 	_, err := c.Send(at, command)(context.Background())
 	return err
 }
 
 // Orders also land in the middle of the pass that follows a reindex.
 func TestNodesHaveExactlyTheDenialsInForce(t *testing.T) {
-	c, random, rules := ledgertest.New(t, index.Compact), rand.New(rand.NewPCG(1, 2)), ledger.NewestRules()
+	c, random, rules := ledgertest.New(t, index.Compact), rand.New(rand.NewPCG(1, 2)), wire.NewestRules()
 	rules.RefreshRows = 4
 	c.Adopt(rules)
 	admin, want := c.Client(auth.Admin), map[index.Key]bool{}
@@ -66,7 +66,7 @@ func TestNodesHaveExactlyTheDenialsInForce(t *testing.T) {
 		}
 		listed, _ := admin.Denials(t.Context())
 		count, _ := admin.CountDenials(t.Context())
-		if int(count) != len(want) || !slices.EqualFunc(listed, wanted, func(d ledger.Denial, key index.Key) bool { return d.Key == key }) {
+		if int(count) != len(want) || !slices.EqualFunc(listed, wanted, func(d wire.Denial, key index.Key) bool { return d.Key == key }) {
 			t.Fatalf("step %d: %d are counted and %d listed, of %d", step, count, len(listed), len(want))
 		}
 	}
@@ -75,9 +75,9 @@ func TestNodesHaveExactlyTheDenialsInForce(t *testing.T) {
 func TestEachOrderIsKeptWithItsTimeAndReason(t *testing.T) {
 	c, noon := ledgertest.New(t, index.Compact), time.Date(2027, 1, 6, 12, 0, 0, 0, time.UTC)
 	admin := c.Client(auth.Admin)
-	for i, command := range []ledger.Command{
-		takedownOf(true, index.Key{1}), takedownOf(true, index.Key{1}, index.Key{2}), &ledger.Order{Verb: ledger.Reset, Peer: provider},
-		&ledger.Order{Verb: ledger.SetStanding, Peer: provider, Standing: ledger.Denied}, &ledger.Note{Text: "key rotate"},
+	for i, command := range []wire.Command{
+		takedownOf(true, index.Key{1}), takedownOf(true, index.Key{1}, index.Key{2}), &wire.OperatorCommand{Verb: wire.Reset, Peer: provider},
+		&wire.OperatorCommand{Verb: wire.SetStanding, Peer: provider, Standing: wire.Denied}, &wire.Note{Text: "key rotate"},
 	} {
 		admin.Reason = fmt.Sprint("case ", i)
 		if err := give(admin, noon.Add(time.Duration(i)*time.Hour), command); (err != nil) != (i == 2) { // there is nothing to reset
@@ -86,7 +86,7 @@ func TestEachOrderIsKeptWithItsTimeAndReason(t *testing.T) {
 	}
 	c.Reindex()
 	var got []string
-	orders, _ := admin.PastOrders(t.Context())
+	orders, _ := admin.PastCommands(t.Context())
 	for _, o := range orders {
 		got = append(got, fmt.Sprint(o.Time.Hour(), " ", o.Text, ": ", o.Reason))
 	}
@@ -106,12 +106,12 @@ func TestEachOrderIsKeptWithItsTimeAndReason(t *testing.T) {
 func TestATakedownIsRefusedWhole(t *testing.T) {
 	c, old := ledgertest.New(t, index.Compact), ledgertest.NewUnderFirstRules(t, index.Compact)
 	one, wordy := takedownOf(true, index.Key{1}), c.Client(auth.Admin)
-	wordy.Reason = strings.Repeat("x", ledger.MaxReason+1)
+	wordy.Reason = strings.Repeat("x", wire.MaxReason+1)
 	for want, err := range map[string]error{
 		"credential of role admin": give(c.Client(auth.Ingest), time.Time{}, one),
 		"every catalog member":     give(old.Client(auth.Admin), time.Time{}, one),
 		"a reason may take":        give(wordy, time.Time{}, one),
-		"out of order":             give(c.Client(auth.Admin), time.Time{}, &ledger.Takedown{Deny: true, Content: slices.Repeat(one.Content, 2)}),
+		"out of order":             give(c.Client(auth.Admin), time.Time{}, &wire.Takedown{Deny: true, Content: slices.Repeat(one.Content, 2)}),
 	} {
 		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %s", err, want)
@@ -125,7 +125,7 @@ func TestATakedownIsRefusedWhole(t *testing.T) {
 func TestContentThatWasAllowedAgainIsToldFromWhatWasNeverDenied(t *testing.T) {
 	c := ledgertest.New(t, index.Compact)
 	admin, all := c.Client(auth.Admin), takedownOf(false, index.Key{1}, index.Key{2}, index.Key{3}, index.Key{4}).Content
-	for _, order := range []*ledger.Takedown{{Deny: true, Content: all[:2]}, {Content: all[1:3]}} {
+	for _, order := range []*wire.Takedown{{Deny: true, Content: all[:2]}, {Content: all[1:3]}} {
 		if err := give(admin, time.Time{}, order); err != nil {
 			t.Fatal(err)
 		}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -22,16 +24,16 @@ type tombstone struct {
 	Number     index.ProviderNumber
 }
 
-func (t *tombstone) code(c *coder) {
-	number(c, &t.At)
-	number(c, &t.Generation)
-	number(c, &t.Number)
+func (t *tombstone) Code(c *coding.Coder) {
+	coding.Number(c, &t.At)
+	coding.Number(c, &t.Generation)
+	coding.Number(c, &t.Number)
 }
 
 // tombstoneNames are the keys, in tombstoneSpace, that one step has written.
 type tombstoneNames []string
 
-func (n *tombstoneNames) code(c *coder) { list(c, (*[]string)(n), text) }
+func (n *tombstoneNames) Code(c *coding.Coder) { coding.List(c, (*[]string)(n), coding.Text) }
 
 // retiredName starts the names of a provider's retired numbers. A context's starts with its provider's number, which is never 0.
 func retiredName(id peer.ID) string { return ordered(index.ProviderNumber(0)) + string(id) }
@@ -45,7 +47,7 @@ func (Ledger) Tombstones(t table.Reader) control.Tombstones {
 		return control.Tombstones{}
 	}
 	left := !s.globals().NoTombstones
-	return control.Tombstones{Left: left, Switch: encode(&stamped{Command: &upkeep{Switch: true, NoTombstones: left}})}
+	return control.Tombstones{Left: left, Switch: coding.Encode(&wire.Logged{Command: &wire.Upkeep{Switch: true, NoTombstones: left}})}
 }
 
 // leaveTombstone is for a context that this step removes. A provider that lookups do not show needs none.

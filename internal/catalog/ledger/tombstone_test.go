@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
 func TestARemovedContextKeepsItsLastMetadataUntilTheRemovalIsSettled(t *testing.T) {
-	u := newUploader(t, index.IPNI, ledger.SmallTier{Entries: 2})
+	u := newUploader(t, index.IPNI, wire.SmallTier{Entries: 2})
 	want := func(when, context, metadata string) {
 		t.Helper()
 		var sealed []byte
@@ -46,7 +46,7 @@ func TestARemovedContextKeepsItsLastMetadataUntilTheRemovalIsSettled(t *testing.
 
 // Positions start again in the new cluster, so those of the old one might never be settled.
 func TestAReindexKeepsNoTombstone(t *testing.T) {
-	u := newUploader(t, index.IPNI, ledger.SmallTier{Entries: 2})
+	u := newUploader(t, index.IPNI, wire.SmallTier{Entries: 2})
 	u.advertise("a", 0, 1)
 	u.Hold(true)
 	u.advertise("a", 0, 0, removal)

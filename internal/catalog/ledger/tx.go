@@ -9,6 +9,8 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -87,7 +89,7 @@ func newTx(s *state, sealer seal.Sealer, at index.Position, now time.Time, runs 
 }
 
 // set stores v under k, or an empty value if there is no v.
-func (x *tx) set(k []byte, v ...coded) { x.setRaw(k, encode(v...)) }
+func (x *tx) set(k []byte, v ...coding.Coded) { x.setRaw(k, coding.Encode(v...)) }
 
 func (x *tx) setRaw(k, value []byte) {
 	x.writes = append(x.writes, func(t table.Writer) { t.Set(k, value) })
@@ -120,7 +122,7 @@ func (x *tx) deleteRange(first, end []byte) {
 	})
 }
 
-func (x *tx) editChain(publisher peer.ID) *Chain {
+func (x *tx) editChain(publisher peer.ID) *wire.Chain {
 	x.editedChains[publisher] = true
 	return x.chain(publisher)
 }
@@ -181,7 +183,7 @@ func (x *tx) commitProvider(id peer.ID, change *index.Change) {
 		x.global.Contexts += p.Contexts - old.Contexts
 	}
 	x.set(key(providerSpace, string(id)), p)
-	if sent := p.sent(); p.Number != 0 && !p.Refill.Unsent && (old.Refill.Unsent || !bytes.Equal(encode(old.sent()), encode(sent))) {
+	if sent := p.sent(); p.Number != 0 && !p.Refill.Unsent && (old.Refill.Unsent || !bytes.Equal(coding.Encode(old.sent()), coding.Encode(sent))) {
 		sealed := x.sealer.Provider(seal.Provider{ID: id, Addrs: p.Addrs, Extended: without(p.Extended, p.Withheld)})
 		change.Providers = append(change.Providers, index.Provider{Number: p.Number, Hidden: sent.Hidden, Sealed: sealed})
 		if sent.Hidden && !p.Draft {
@@ -219,7 +221,7 @@ func (x *tx) commitContext(name string, old *oldContext, c *contextRecord, chang
 	c.Withheld = x.denied(c.Extension.Providers)
 	// A restore or a conversion has no sealer, and sends nothing.
 	small = c.Generation != 0 && x.sealer != seal.Sealer{} && x.sendContext(old, c, change)
-	extended := !c.Extension.empty()
+	extended := !c.Extension.Empty()
 	x.compareContext(old.provider, old.id, c)
 	if c.life() != 0 || extended {
 		x.set(key(contextSpace, name), c)
@@ -228,7 +230,7 @@ func (x *tx) commitContext(name string, old *oldContext, c *contextRecord, chang
 	}
 	if extended {
 		x.set(key(extensionSpace, name))
-	} else if !old.Extension.empty() {
+	} else if !old.Extension.Empty() {
 		x.delete(key(extensionSpace, name))
 	}
 	if old.Generation != 0 && old.Generation != c.Generation && !x.oldProviders[old.provider].Refill.Unsent {

@@ -1,18 +1,18 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
 
-// Updates reports whether the op may give a record new metadata or extended providers.
-func (op Op) Updates() bool {
-	return op.Action.Changes() && !op.Ad.Remove && (len(op.Ad.Metadata) > 0 || op.Ad.Extends)
-}
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+)
 
 // Updates implements control.Ledger.
 func (Ledger) Updates(command []byte) bool {
-	var s stamped
-	if decode(command, &s) != nil {
+	var s wire.Logged
+	if coding.Decode(command, &s) != nil {
 		return false
 	}
-	advance, _ := s.Command.(*Advance)
-	return advance != nil && slices.ContainsFunc(advance.Ops, Op.Updates)
+	advance, _ := s.Command.(*wire.Advance)
+	return advance != nil && slices.ContainsFunc(advance.Ops, wire.Op.Updates)
 }

@@ -6,37 +6,15 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/address"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rules6"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
-// An upkeep is a step of the catalog's leader. It does a bounded part of work that is too large for one step.
-type upkeep struct {
-	// Settled is a position that has been published for long enough that those who waited for it have seen it.
-	Settled index.Position
-	// MayConvert says that the nodes have room for more small contexts.
-	MayConvert bool
-	// Switch makes the step only set whether removals leave tombstones.
-	Switch, NoTombstones bool
-	// LostSteps makes it only act on NoteLostSteps.
-	LostSteps bool
-}
-
-func (*upkeep) kind() uint8 { return upkeepKind }
-
-func (u *upkeep) code(c *coder) {
-	number(c, &u.Settled)
-	c.flag(&u.MayConvert)
-	if c.has(seventhEncoding) {
-		c.flag(&u.Switch)
-		c.flag(&u.NoTombstones)
-		c.flag(&u.LostSteps)
-	}
-}
-
-func (u *upkeep) apply(x *tx) *Refusal {
+func applyUpkeep(u *wire.Upkeep, x *tx) *wire.Refusal {
 	if u.Switch {
 		x.global.NoTombstones = u.NoTombstones
 		return nil
@@ -70,13 +48,13 @@ func (l Ledger) Upkeep(t table.Reader, settled index.Position, mayConvert bool) 
 		return rules6.Ledger{}.Upkeep(t, settled, mayConvert)
 	}
 	if l.LostSteps(t) {
-		return encode(&stamped{Command: &upkeep{LostSteps: true}}), true
+		return coding.Encode(&wire.Logged{Command: &wire.Upkeep{LostSteps: true}}), true
 	}
 	g := s.globals()
 	if urgent = g.Refresh.Pending || g.Merging != 0 || g.tombstonesDue(settled); !urgent && (!g.Sizing.Pending || !mayConvert) && !g.Sweep.due(settled) {
 		return nil, false
 	}
-	return encode(&stamped{Command: &upkeep{Settled: settled, MayConvert: mayConvert}}), urgent
+	return coding.Encode(&wire.Logged{Command: &wire.Upkeep{Settled: settled, MayConvert: mayConvert}}), urgent
 }
 
 // A refresh is a pass over the records that nodes keep. It sends again those that lack a class or
@@ -97,18 +75,18 @@ type refresh struct {
 	Holding bool
 }
 
-func (r *refresh) code(c *coder) {
-	c.flag(&r.Pending)
-	c.flag(&r.Classing)
-	text(c, &r.Provider)
-	text(c, &r.Context)
-	number(c, &r.Since)
-	number(c, &r.ChangedAt)
-	if c.has(fifthEncoding) {
-		c.flag(&r.Again)
+func (r *refresh) Code(c *coding.Coder) {
+	c.Flag(&r.Pending)
+	c.Flag(&r.Classing)
+	coding.Text(c, &r.Provider)
+	coding.Text(c, &r.Context)
+	coding.Number(c, &r.Since)
+	coding.Number(c, &r.ChangedAt)
+	if c.Has(coding.Fifth) {
+		c.Flag(&r.Again)
 	}
-	if c.has(seventhEncoding) {
-		c.flag(&r.Holding)
+	if c.Has(coding.Seventh) {
+		c.Flag(&r.Holding)
 	}
 }
 
@@ -159,7 +137,7 @@ func (x *tx) refreshProvider(r *refresh, left *allowance) (finished bool) {
 	}
 	if r.Classing && x.dropUndialable(r.Provider) || !slices.Equal(p.Withheld, x.denied(p.Extended)) {
 		x.editProvider(r.Provider).touch(x.at, x.now)
-		r.ChangedAt, left.bytes = x.at, left.bytes-len(encode(&p.listing))
+		r.ChangedAt, left.bytes = x.at, left.bytes-len(coding.Encode(&p.listing))
 	}
 	space := byte(extensionSpace)
 	if r.Classing || p.Merged {
@@ -181,7 +159,7 @@ func (x *tx) refreshProvider(r *refresh, left *allowance) (finished bool) {
 		if relisted || c.Generation != 0 && (unmarked || p.Merged && !x.keepsClass(p, c) || r.Classing && c.Class == index.Unclassed) {
 			// A provider that already has too many classes keeps the rest of its contexts unclassed, and so in every answer.
 			x.classify(x.editProvider(r.Provider), x.editContext(r.Provider, []byte(id)))
-			r.ChangedAt, left.bytes = x.at, left.bytes-len(encode(&c.description))
+			r.ChangedAt, left.bytes = x.at, left.bytes-len(coding.Encode(&c.description))
 		}
 		return true
 	})
@@ -195,7 +173,7 @@ func (x *tx) refreshProvider(r *refresh, left *allowance) (finished bool) {
 func (x *tx) dropUndialable(id peer.ID) bool {
 	p := x.provider(id)
 	addrs := address.Dialable(p.Addrs)
-	extended, dropped := dialableExtended(p.Extended)
+	extended, dropped := wire.DialableExtended(p.Extended)
 	if !dropped && len(addrs) == len(p.Addrs) {
 		return false
 	}
@@ -206,12 +184,12 @@ func (x *tx) dropUndialable(id peer.ID) bool {
 
 // dropUndialableOf does the same for one of a provider's contexts.
 func (x *tx) dropUndialableOf(id peer.ID, contextID []byte) bool {
-	extended, dropped := dialableExtended(x.context(x.provider(id).Number, contextID).Extension.Providers)
+	extended, dropped := wire.DialableExtended(x.context(x.provider(id).Number, contextID).Extension.Providers)
 	if dropped {
 		p, c := x.editProvider(id), x.editContext(id, contextID)
-		p.ExtendedBytes -= c.Extension.size()
+		p.ExtendedBytes -= c.Extension.Size()
 		c.Extension.Providers = extended
-		p.ExtendedBytes += c.Extension.size()
+		p.ExtendedBytes += c.Extension.Size()
 	}
 	return dropped
 }
@@ -219,7 +197,7 @@ func (x *tx) dropUndialableOf(id peer.ID, contextID []byte) bool {
 // denied returns those of some extended providers that the operator has denied.
 func (s *state) denied(extended []seal.Extended) (ids []peer.ID) {
 	for _, e := range extended {
-		if s.policy(e.ID).Standing == Denied {
+		if s.policy(e.ID).Standing == wire.Denied {
 			ids = append(ids, e.ID)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -30,11 +30,11 @@ type Link struct {
 	Size int
 	// Unique is whether it has a nonce, so that a publisher which starts again cannot repeat it.
 	Unique bool
-	Verify func() ledger.Ad
+	Verify func() wire.Ad
 }
 
 // Ad verifies the advertisement.
-func (l Link) Ad() ledger.Ad {
+func (l Link) Ad() wire.Ad {
 	ad := l.Verify()
 	ad.Previous = l.Previous
 	return ad

@@ -6,7 +6,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -119,7 +119,7 @@ func TestAPublisherThatARebuildLeftOutCannotReplayItsChain(t *testing.T) {
 	old := earlier.head
 	earlier.publishFor(p.id, p.adding("last", "m", 4))
 	earlier.sync()
-	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: earlier.id})
+	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: earlier.id})
 	w.forget(p.id)
 	p.sync()
 	w.sweep()
@@ -165,7 +165,7 @@ func TestAChainGoesOnFromNoRejectionOnABranchThatARebuildHasLeftOut(t *testing.T
 	p := w.publisher("p")
 	base := p.add("removed", "m", 0)
 	p.remove("removed")
-	abandoned := p.publish(ledger.Ad{Invalid: "invalid"})
+	abandoned := p.publish(wire.Ad{Invalid: "invalid"})
 	p.sync()
 	p.head = base
 	p.add("fork", "m", 1)
@@ -188,50 +188,50 @@ func TestAForkWhoseFirstAdvertisementIsSkippedStillAbandonsWhatWasListed(t *test
 		p.publishFor(provider, p.adding("kept", "m", 1))
 		base := p.head
 		p.sync()
-		w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: provider, Publisher: p.id})
+		w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: provider, Publisher: p.id})
 		p.publishFor(provider, removing("kept"))
 		abandoned := p.head
 		p.sync()
 		p.head = base
 		lost := p.add("lost", "m", 2, 3)
 		if overQuota {
-			w.order(ledger.Order{Verb: ledger.SetQuota, Peer: p.id, Quota: ledger.Quota{Hashes: 1}})
+			w.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.Quota{Hashes: 1}})
 		} else {
 			w.failing[w.link([]int{2, 3})] = fetch.ErrMissing
 		}
 		_ = p.try()
-		w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: lost})
+		w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: lost})
 		w.allowPublisher(provider, p.id)
 		p.sync()
-		w.wantState(ledger.Rejected, abandoned)
+		w.wantState(wire.Rejected, abandoned)
 	}
 }
 
 func TestWhatWasListedBeforeAMissingAdvertisementWaitsForTheOperator(t *testing.T) {
-	for verb, want := range map[ledger.Verb][]string{ledger.Skip: {"kept=m@"}, ledger.Accept: nil} {
+	for verb, want := range map[wire.Verb][]string{wire.Skip: {"kept=m@"}, wire.Accept: nil} {
 		w := newWorld(t)
 		p, provider := w.publisher("p"), peerID("provider")
 		w.allowPublisher(provider, p.id)
 		p.publishFor(provider, p.adding("kept", "m", 1))
 		p.sync()
-		w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: provider, Publisher: p.id})
+		w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: provider, Publisher: p.id})
 		p.publishFor(provider, removing("kept"))
 		doubted := p.head
-		if verb == ledger.Accept { // which is for the whole list
+		if verb == wire.Accept { // which is for the whole list
 			p.publishFor(provider, p.adding("more", "m", 4))
 		}
 		p.sync()
-		w.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
+		w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
 		w.failing[p.add("lost", "m", 2)] = fetch.ErrMissing
 		p.publishFor(provider, p.adding("new", "m", 3))
 		p.syncPruned()
 		w.allowPublisher(provider, p.id)
 		_ = p.try()
-		w.wantState(ledger.Waiting, doubted)
+		w.wantState(wire.Waiting, doubted)
 		w.wantFound(1, "kept=m@")
 		operator := w.Client(auth.Admin)
 		operator.Scope.List = provider
-		if _, err := operator.Send(w.now, &ledger.Order{Verb: verb, Peer: p.id, Ad: doubted})(t.Context()); err != nil {
+		if _, err := operator.Send(w.now, &wire.OperatorCommand{Verb: verb, Peer: p.id, Ad: doubted})(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		p.sync()
@@ -246,12 +246,12 @@ func TestAListThatIsOpenAtASkipWaitsForTheOperatorToo(t *testing.T) {
 	w.allowPublisher(provider, p.id)
 	p.publishFor(provider, p.adding("kept", "m", 1))
 	p.sync()
-	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: provider, Publisher: p.id})
+	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: provider, Publisher: p.id})
 	p.publishFor(provider, removing("kept"))
 	doubted := p.head
 	p.add("own", "m", 4)
 	p.sync()
-	w.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
+	w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
 	w.failing[doubted] = fetch.ErrUnreachable
 	w.allowPublisher(provider, p.id)
 	w.failing[p.add("lost", "m", 2)] = fetch.ErrMissing
@@ -262,5 +262,5 @@ func TestAListThatIsOpenAtASkipWaitsForTheOperatorToo(t *testing.T) {
 	delete(w.failing, doubted)
 	_ = p.try()
 	w.wantFound(1, "kept=m@")
-	w.wantState(ledger.Waiting, doubted)
+	w.wantState(wire.Waiting, doubted)
 }

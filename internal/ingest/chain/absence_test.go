@@ -8,7 +8,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -27,7 +27,7 @@ func skippingPublisher(t *testing.T) *source {
 	p := newWorld(t).publisher("p")
 	p.add("first", "m", 0)
 	p.sync()
-	p.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
+	p.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
 	return p
 }
 
@@ -45,7 +45,7 @@ func TestABlockIsSkippedOnlyAfterAnUnbrokenAbsence(t *testing.T) {
 				block = late.Entries
 			case "listed advertisement":
 				p.sync()
-				p.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: other, Publisher: p.id})
+				p.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: other, Publisher: p.id})
 			}
 			for range 3 {
 				p.failFor(block, fetch.ErrUnreachable, 3*time.Second)
@@ -78,7 +78,7 @@ func TestGracesRunAtTheSameTime(t *testing.T) {
 			}
 		}
 		p.failFor(cid.Undef, nil, 4*failureGrace)
-		p.wantState(ledger.Skipped, p.head)
+		p.wantState(wire.Skipped, p.head)
 		wantText(t, p.status(p.head).Reason, fetch.ErrMissing.Error())
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -16,8 +16,8 @@ func TestADenialShowsInStatusWhileAcknowledgementsWait(t *testing.T) {
 	ad := p.add("a", "m", 1)
 	p.sync()
 	w.Acknowledged = p.chain().Drained
-	w.setStanding(p.id, ledger.Denied)
-	w.wantState(ledger.Hidden, ad)
-	w.setStanding(p.id, ledger.Allowed)
-	w.wantState(ledger.Acknowledged, ad)
+	w.setStanding(p.id, wire.Denied)
+	w.wantState(wire.Hidden, ad)
+	w.setStanding(p.id, wire.Allowed)
+	w.wantState(wire.Acknowledged, ad)
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -42,7 +42,7 @@ func (r *restoral) reindexByForce() {
 func (s *source) wantUnordered() {
 	s.t.Helper()
 	_ = s.try()
-	s.wantState(ledger.Waiting, s.head)
+	s.wantState(wire.Waiting, s.head)
 	wantText(s.t.(*testing.T), s.status(s.head).Reason, "`hushdex provider accept "+s.id.String()+"`")
 }
 
@@ -59,7 +59,7 @@ func (s *source) acceptOrder() {
 func (s *source) tryAsNewer() error {
 	for {
 		err := s.try()
-		if _, waiting := new(s.chain()).FirstReading(func(r ledger.Reading) bool { return r.Doubt == ledger.MayBeOlder }); !waiting.Blocked.Defined() {
+		if _, waiting := new(s.chain()).FirstReading(func(r wire.Reading) bool { return r.Doubt == wire.MayBeOlder }); !waiting.Blocked.Defined() {
 			return err
 		}
 		if err := admin.Accept(context.Background(), s.Client(auth.Admin), io.Discard, s.id, cid.Undef); err != nil {
@@ -76,7 +76,7 @@ func (s *source) syncAsNewer() {
 }
 
 func (r *restoral) acceptSwap() {
-	r.order(ledger.Order{Verb: ledger.Reset, Peer: r.p.id, Forget: true, Accept: true})
+	r.order(wire.OperatorCommand{Verb: wire.Reset, Peer: r.p.id, Forget: true, Accept: true})
 	r.syncAll()
 	r.wantNoRebuild()
 }
@@ -123,11 +123,11 @@ func TestARebuildReadsAWaitingChainFirst(t *testing.T) {
 		r.other.wantUnordered()
 		r.forget(r.p.id)
 		r.syncAll()
-		r.wantRebuild(r.p.id, ledger.NeedsAcceptance, "only if that chain is the older one")
+		r.wantRebuild(r.p.id, wire.NeedsAcceptance, "only if that chain is the older one")
 		r.wantFound(3)
 		r.acceptSwap()
 		r.wantShown(1, 3, 5)
-		r.wantState(ledger.Acknowledged, r.other.head)
+		r.wantState(wire.Acknowledged, r.other.head)
 		r.wantWhole()
 
 		r.p.add("next", "m", 6)
@@ -161,7 +161,7 @@ func TestARebuildDoesNotOrderTwoWaitingChainsUnasked(t *testing.T) {
 	r.other.wantUnordered()
 	r.forget(r.p.id)
 	r.syncAll()
-	r.wantRebuild(r.p.id, ledger.NeedsAcceptance, "may have alternated")
+	r.wantRebuild(r.p.id, wire.NeedsAcceptance, "may have alternated")
 }
 
 func TestARebuildDoesNotOverruleAnAcceptedChainUnasked(t *testing.T) {
@@ -171,7 +171,7 @@ func TestARebuildDoesNotOverruleAnAcceptedChainUnasked(t *testing.T) {
 	r.forget(r.p.id)
 	r.other.acceptOrder()
 	r.syncAll()
-	r.wantRebuild(r.p.id, ledger.NeedsAcceptance, "only if that chain is the older one")
+	r.wantRebuild(r.p.id, wire.NeedsAcceptance, "only if that chain is the older one")
 	r.wantShown()
 }
 
@@ -294,7 +294,7 @@ func TestANoteOfASilentPublisherHoldsItsProviderAtTheOpening(t *testing.T) {
 	r.other.follower.Timing.Hide = DefaultTiming.Poll
 	r.other.followFor(10 * DefaultTiming.Poll)
 	r.wantWhole()
-	r.order(ledger.Order{Verb: ledger.Open})
+	r.order(wire.OperatorCommand{Verb: wire.Open})
 	r.wantShown()
 	r.other.down = false
 	r.other.wantUnordered()
@@ -345,12 +345,12 @@ func TestAnAcceptanceDoesNotCoverWhatALaterNoteShows(t *testing.T) {
 
 func TestARebuildsEarlierAcceptanceOrdersNoWaitingChain(t *testing.T) {
 	r := openedWithoutWorker(t, func(_, _ *source) {})
-	r.order(ledger.Order{Verb: ledger.Reset, Peer: r.p.id, Forget: true, Accept: true})
+	r.order(wire.OperatorCommand{Verb: wire.Reset, Peer: r.p.id, Forget: true, Accept: true})
 	r.other.publishFor(r.p.id, removing("kept"))
 	r.other.wantUnordered()
 	r.forget(r.p.id)
 	r.syncAll()
-	r.wantRebuild(r.p.id, ledger.NeedsAcceptance, "only if that chain is the older one")
+	r.wantRebuild(r.p.id, wire.NeedsAcceptance, "only if that chain is the older one")
 }
 
 func TestARebuildOrdersAWaitingChainOnlyForTheProvidersThatItNames(t *testing.T) {
@@ -392,7 +392,7 @@ func TestTheOpeningWaitsUntilPostponedEntriesHaveBeenAskedFor(t *testing.T) {
 
 func TestASuccessorThatTheOperatorHasNamedTakesOverUnasked(t *testing.T) {
 	r := openedWithoutWorker(t, func(_, _ *source) {})
-	r.order(ledger.Order{Verb: ledger.SetSuccession, Peer: r.p.id, Succession: []peer.ID{r.p.id, r.other.id}})
+	r.order(wire.OperatorCommand{Verb: wire.SetSuccession, Peer: r.p.id, Succession: []peer.ID{r.p.id, r.other.id}})
 	r.other.publishFor(r.p.id, removing("kept"))
 	r.other.sync()
 	r.p.add("kept", "m", 2)
@@ -468,7 +468,7 @@ func TestANewNoteHoldsAProviderWhoseRollbackWasAccepted(t *testing.T) {
 	r := openedWithoutWorker(t, addedThenRemovedByProvider)
 	r.other.recall(r.other.head)
 	r.other.wantUnordered()
-	r.order(ledger.Order{Verb: ledger.AcceptRollback, Peer: r.p.id})
+	r.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: r.p.id})
 	r.other.wantUnordered()
 	r.wantShown(1)
 	r.p.recall(r.p.remove("kept"))
@@ -485,7 +485,7 @@ func TestAChainThatWaitsForItsOrderAtMissingEntriesKeepsSayingSo(t *testing.T) {
 	}
 	_ = r.other.try()
 	for range 20 {
-		if _ = r.other.round(); r.other.chain().Doubt != ledger.MayBeOlder {
+		if _ = r.other.round(); r.other.chain().Doubt != wire.MayBeOlder {
 			t.Fatalf("the chain waits for %q", r.other.chain().Waiting)
 		}
 	}

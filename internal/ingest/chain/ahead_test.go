@@ -14,7 +14,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/ahead"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -67,7 +67,7 @@ func (s *busySource) work(turns *Turns) {
 	s.restart()
 	cfg := s.follower.Config
 	cfg.Source, cfg.Shortcuts, cfg.AheadMemory, cfg.Runtime, cfg.Turns = s, s, &s.memory, Goroutines{}, turns
-	cfg.Committed = func(step *ledger.Advance) {
+	cfg.Committed = func(step *wire.Advance) {
 		for _, op := range step.Ops {
 			if at, ok := s.released.Load(op.Ad.CID); ok {
 				s.slowest.Store(max(s.slowest.Load(), int64(time.Since(at.(time.Time)))))
@@ -96,7 +96,7 @@ func (s *busySource) work(turns *Turns) {
 }
 
 func (s *busySource) tell(ad cid.Cid) {
-	if _, err := s.Client(auth.Ingest).Send(time.Now(), &ledger.Announce{Publisher: s.id, Ad: ad, Open: true})(context.Background()); err != nil {
+	if _, err := s.Client(auth.Ingest).Send(time.Now(), &wire.Announce{Publisher: s.id, Ad: ad, Open: true})(context.Background()); err != nil {
 		s.t.Errorf("announcing: %v", err)
 	}
 	select {
@@ -204,7 +204,7 @@ func (s *busySource) wantWithin(most time.Duration, ads []cid.Cid) {
 	s.t.Helper()
 	time.Sleep(most)
 	s.kill()
-	s.wantState(ledger.Acknowledged, ads...)
+	s.wantState(wire.Acknowledged, ads...)
 	slowest := time.Duration(s.slowest.Load())
 	if s.t.Logf("the slowest took %v; there were %d requests, %d for the head", slowest, s.requests.Load(), s.heads.Load()); slowest > most {
 		s.t.Errorf("an advertisement took %v", slowest)
@@ -271,7 +271,7 @@ func TestABacklogIsReadInBatches(t *testing.T) {
 		s.wantFound(1234, "1234=m@")
 
 		before := s.requests.Load()
-		s.order(ledger.Order{Verb: ledger.Reset, Peer: s.id})
+		s.order(wire.OperatorCommand{Verb: wire.Reset, Peer: s.id})
 		s.Refresh()
 		s.work(nil)
 		time.Sleep(3 * time.Second)
@@ -399,7 +399,7 @@ func TestWrongSamplesChangeNothing(t *testing.T) {
 					s.play(some, 100, 10)
 				}
 				s.wantWithin(10*time.Second, ads)
-				s.wantState(ledger.Unknown, branch...)
+				s.wantState(wire.Unknown, branch...)
 				s.wantFound(7, "7=m@")
 			})
 		})
@@ -418,8 +418,8 @@ func TestAForkInTheMiddleOfAParallelWalk(t *testing.T) {
 					s.wantWithin(8*time.Second, slices.Concat(ads[:from+1], branch))
 					s.wantFound(7)
 					s.wantFound(10_199, "10199=m@")
-					applied := slices.IndexFunc(append(ads, branch[0]), func(ad cid.Cid) bool { return ad == branch[0] || s.status(ad).State != ledger.Acknowledged })
-					s.wantState(ledger.Unknown, ads[applied:]...)
+					applied := slices.IndexFunc(append(ads, branch[0]), func(ad cid.Cid) bool { return ad == branch[0] || s.status(ad).State != wire.Acknowledged })
+					s.wantState(wire.Unknown, ads[applied:]...)
 					if forked := !s.chain().Forked.IsZero(); forked != (applied > from+1) {
 						s.t.Errorf("%d of the old branch are applied, and Forked is %v", applied, forked)
 					}
@@ -480,7 +480,7 @@ func TestNoChainWaitsForAnothersPublisher(t *testing.T) {
 				}
 				time.Sleep(5 * farTrip)
 				for _, p := range publishers {
-					w.wantState(ledger.Acknowledged, p.head)
+					w.wantState(wire.Acknowledged, p.head)
 				}
 				w.wantEachFetchedOnce()
 			})
@@ -510,7 +510,7 @@ func TestBacklogsOfSmallAdvertisementsDoNotAllQueueAtTheCatalog(t *testing.T) {
 			t.Errorf("%d steps were in flight", catalog.most)
 		}
 		for _, p := range publishers {
-			w.wantState(ledger.Acknowledged, p.head)
+			w.wantState(wire.Acknowledged, p.head)
 		}
 	})
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
@@ -18,12 +18,12 @@ const batchesAhead = 3
 
 // A job is one advertisement on its way into steps.
 type job struct {
-	op      ledger.Op
+	op      wire.Op
 	context contextKey
 	// place counts the round's advertisements up to this one.
 	place uint32
 	// stamp is the context's, by the verdict.
-	stamp ledger.Token
+	stamp wire.Token
 	// live is whether a rebuild reads it, and a live chain has applied it. skipped and mayPostpone are as in the verdict.
 	live, skipped, mayPostpone bool
 	// theirs is set if another chain has applied it, and the ledger tells of that chain's gap.
@@ -38,7 +38,7 @@ type job struct {
 }
 
 func (j *job) fetches() bool {
-	return (j.op.Action == ledger.Apply || j.op.Action == ledger.Refill) && j.op.Ad.Entries.Defined()
+	return (j.op.Action == wire.Apply || j.op.Action == wire.Refetch) && j.op.Ad.Entries.Defined()
 }
 
 func resumeAt(cursor fetch.Cursor, used int) []byte {
@@ -139,7 +139,7 @@ func (r *round) applyBacklog(atHead bool) error {
 		}
 	}
 	if r.unfit, r.overLimit = nil, nil; !r.progress.Gap.EndUnseen {
-		r.progress.Gap = ledger.Gap{}
+		r.progress.Gap = wire.Gap{}
 	}
 	if atHead {
 		r.reachHead()
@@ -151,11 +151,11 @@ func (r *round) applyBacklog(atHead bool) error {
 // A batch is a segment, or several short ones, that is being put to the ledger.
 type batch struct {
 	segments int
-	ads      ledger.Ads
+	ads      wire.Ads
 	readErr  error
 	// The fields below are a task's until loaded returns.
 	loaded   func()
-	verdicts []ledger.Verdict
+	verdicts []wire.Verdict
 	askErr   error
 	bundles  []*bundle
 }
@@ -163,7 +163,7 @@ type batch struct {
 // wanted returns the entries that the verdicts say are to be fetched.
 func (b *batch) wanted() (roots []cid.Cid) {
 	for i, v := range b.verdicts {
-		if !v.Done && v.Action == ledger.Apply && b.ads[i].Entries.Defined() {
+		if !v.Done && v.Action == wire.Apply && b.ads[i].Entries.Defined() {
 			roots = append(roots, b.ads[i].Entries)
 		}
 	}
@@ -181,7 +181,7 @@ func (a *applier) loadAhead() {
 			if b.segments > 0 && (len(b.ads)+int(rest[0].count) > segmentAds || size >= segmentBytes/2) {
 				break
 			}
-			var ads ledger.Ads
+			var ads wire.Ads
 			ads, b.readErr = a.backlog.read(rest[0])
 			b.ads, b.segments = append(b.ads, ads...), b.segments+1
 			for i := range ads {
@@ -243,9 +243,9 @@ func (a *applier) applyBatch() error {
 }
 
 // comeTo notes an advertisement whose turn it is.
-func (a *applier) comeTo(ad *ledger.Ad) {
+func (a *applier) comeTo(ad *wire.Ad) {
 	if ad.Previous != cmp.Or(a.lastAd, a.chain.Cursor) && ad.Provider != "" {
-		a.progress.Jump = ledger.Link{Ad: ad.CID, Previous: ad.Previous}
+		a.progress.Jump = wire.Link{Ad: ad.CID, Previous: ad.Previous}
 	}
 	a.lastAd = ad.CID
 }
@@ -260,22 +260,22 @@ func (a *applier) discardBacklog(err error) error {
 }
 
 // plan makes a job of each advertisement that an earlier round has not committed.
-func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
+func (a *applier) plan(ads wire.Ads, verdicts []wire.Verdict) {
 	if a.span == nil { // or the ledger has yet to see all of it
 		copy(a.planned[1:], a.planned[:])
 		a.planned[0] = map[contextKey]forecast{}
 	}
 	// The ledger may have forgotten some of what the chain has gone past, and a list keeps what it has only passed.
-	passed := slices.IndexFunc(ads, func(ad ledger.Ad) bool { return ad.CID == a.chain.Cursor })
+	passed := slices.IndexFunc(ads, func(ad wire.Ad) bool { return ad.CID == a.chain.Cursor })
 	for i, ad := range ads {
 		if a.placed++; verdicts[i].Done || i <= passed {
 			a.progress.Lag--
 			continue
 		}
-		j := &job{op: ledger.Op{Action: verdicts[i].Action, Ad: ad}, context: keyOf(&ad), place: a.placed, stamp: verdicts[i].Stamp, live: verdicts[i].Live, skipped: verdicts[i].Skipped}
+		j := &job{op: wire.Op{Action: verdicts[i].Action, Ad: ad}, context: keyOf(&ad), place: a.placed, stamp: verdicts[i].Stamp, live: verdicts[i].Live, skipped: verdicts[i].Skipped}
 		j.theirs, j.mayPostpone = a.gapOf(verdicts[i]), verdicts[i].MayPostpone
 		a.jobs = append(a.jobs, j)
-		if j.op.Action == ledger.Supersede {
+		if j.op.Action == wire.Supersede {
 			j.op.Reason = "its context was removed, before an earlier release dropped its provider's content"
 			continue
 		}
@@ -288,12 +288,12 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 			a.planned[0][j.context] = forecast{removed: true}
 			continue
 		case ad.CID == a.chain.Partial.Ad:
-			j.op.Action, j.op.Continues = ledger.Apply, true
+			j.op.Action, j.op.Continues = wire.Apply, true
 			j.used, j.cursor = readResume(a.chain.Partial.Resume)
 		case slices.Contains(o.links, ad.Entries):
-			j.op.Action = ledger.Reuse
+			j.op.Action = wire.Reuse
 		case o.removed:
-			j.op.Action = ledger.Apply
+			j.op.Action = wire.Apply
 		}
 		o.links = append(o.links[max(len(o.links)-segmentAds, 0):], ad.Entries)
 		a.planned[0][j.context] = o

@@ -6,7 +6,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // A walk ends at what a mirror has applied, so the live cursor may be short of what the publisher serves and lookups show.
@@ -30,7 +30,7 @@ func (r *round) checkHeads(live *round) error {
 		return err
 	}
 	r.resume()
-	return r.commit(&step{Advance: ledger.Advance{HeadsChecked: true}})
+	return r.commit(&step{Advance: wire.Advance{HeadsChecked: true}})
 }
 
 func (r *round) checkAgainstCursor(live *round, inUse cid.Cid) error {
@@ -58,7 +58,7 @@ func (r *round) checkHead(live *round, head, shown, inUse cid.Cid) error {
 		return err
 	}
 	// The ledger may have forgotten later ones, and the live chain does not follow such a head.
-	old := head == inUse && head.Defined() && (head == live.oldHead || head != shown && v.Age == ledger.Old)
+	old := head == inUse && head.Defined() && (head == live.oldHead || head != shown && v.Age == wire.Old)
 	if old {
 		shown = head
 	} else if !shown.Defined() || v.Own {
@@ -76,8 +76,8 @@ func (r *round) checkHead(live *round, head, shown, inUse cid.Cid) error {
 		return err
 	case follows && v.Done:
 		live.borrowGap(v)
-		pass := ledger.Op{Action: ledger.Pass, Ad: ledger.Ad{CID: shown, Previous: cursor}}
-		return cmp.Or(live.commit(&step{Advance: ledger.Advance{Ops: []ledger.Op{pass}}}), errReplan)
+		pass := wire.Op{Action: wire.Pass, Ad: wire.Ad{CID: shown, Previous: cursor}}
+		return cmp.Or(live.commit(&step{Advance: wire.Advance{Ops: []wire.Op{pass}}}), errReplan)
 	case follows, !r.chain.AllRead:
 		return blockedAt(cid.Undef, "another publisher may have applied %s, and this one's chain has yet to come to that: %s", shown, cmp.Or(live.progress.Waiting, "it is on its way"))
 	case old:

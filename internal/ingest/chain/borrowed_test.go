@@ -5,7 +5,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -58,7 +58,7 @@ func TestARebuildKeepsWhatAPublisherServesAndOnlyItsMirrorApplied(t *testing.T) 
 }
 
 func (s *source) revoke(publisher *source) {
-	s.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: s.id, Publisher: publisher.id})
+	s.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: s.id, Publisher: publisher.id})
 }
 
 // Each case leaves a provider with hash 1, which only its mirror has applied, and gives the order to rebuild it without that mirror.
@@ -75,11 +75,11 @@ func TestARebuildWithoutAMirrorLosesNothingOfItsPublisher(t *testing.T) {
 		},
 		"it is denied": func(p, mirror *source, order func()) {
 			_ = mirror.mirrorAt(p.head)
-			p.setStanding(p.id, ledger.Denied)
+			p.setStanding(p.id, wire.Denied)
 			order()
 			p.syncAll()
 			p.wantNoRebuild()
-			p.setStanding(p.id, ledger.Allowed)
+			p.setStanding(p.id, wire.Allowed)
 		},
 		"its walk fails once": func(p, mirror *source, order func()) {
 			_ = mirror.mirrorAt(p.head)
@@ -92,7 +92,7 @@ func TestARebuildWithoutAMirrorLosesNothingOfItsPublisher(t *testing.T) {
 		},
 		"it is stuck, and the stretch starts with an invalid advertisement": func(p, mirror *source, order func()) {
 			p.head = p.chain().Cursor
-			p.publish(ledger.Ad{Invalid: "invalid"})
+			p.publish(wire.Ad{Invalid: "invalid"})
 			_ = mirror.mirrorAt(p.add("second", "m", 1))
 			p.add("stuck", "m", 30)
 			p.stuckAt(30)
@@ -108,7 +108,7 @@ func TestARebuildWithoutAMirrorLosesNothingOfItsPublisher(t *testing.T) {
 			p.stuckAt(30)
 			order()
 			p.syncAll()
-			p.wantRebuild(p.id, ledger.Waiting, "has yet to come to")
+			p.wantRebuild(p.id, wire.Waiting, "has yet to come to")
 		},
 		"it is no longer followed": func(p, mirror *source, order func()) {
 			copied := p.publishersOf(p.id, "copy")[0]
@@ -120,7 +120,7 @@ func TestARebuildWithoutAMirrorLosesNothingOfItsPublisher(t *testing.T) {
 			p.expire()
 			order()
 			_ = copied.try()
-			p.wantRebuild(p.id, ledger.Waiting, "must announce")
+			p.wantRebuild(p.id, wire.Waiting, "must announce")
 		},
 		"the order comes during its round": func(p, mirror *source, order func()) {
 			later := p.publishersOf(p.id, "later")[0]
@@ -247,13 +247,13 @@ func TestAChainGoesOnFromWhatOnlyItsMirrorRejectedInARebuild(t *testing.T) {
 	for range 3 {
 		mirror.fill(p.id, 3)
 	}
-	w.setStanding(p.id, ledger.Denied)
+	w.setStanding(p.id, wire.Denied)
 	p.head = base
-	mirror.head = p.publish(ledger.Ad{Invalid: "invalid"})
+	mirror.head = p.publish(wire.Ad{Invalid: "invalid"})
 	w.forget(p.id)
 	w.syncAll()
 	w.wantNoRebuild()
-	w.setStanding(p.id, ledger.Allowed)
+	w.setStanding(p.id, wire.Allowed)
 	p.add("new", "m", 2)
 	p.sync()
 	w.wantFound(2, "new=m@")

@@ -11,7 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"pgregory.net/rapid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -42,7 +42,7 @@ func (w *world) answersOf(id peer.ID) (all []string) {
 func TestWhatWasDecidedStaysSo(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		w, rules := newWorld(t), ledger.NewestRules()
+		w, rules := newWorld(t), wire.NewestRules()
 		rules.RecentAds, rules.RefreshRows = rapid.Uint64Range(1, 5).Draw(t, "recent"), rapid.Uint64Range(2, 20).Draw(t, "rows")
 		rules.SweepRows, rules.SweepShare = 7, 1<<40
 		w.Adopt(rules)
@@ -55,7 +55,7 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 			w.allowPublisher(own.id, mirror.id)
 			publishers, tenants = append(publishers, own), append(tenants, &tenant{id: own.id, own: own, model: model{"", map[string]string{}, map[string][]int{}}})
 		}
-		w.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
+		w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
 		restart := func(s *source) {
 			s.restart()
 			s.follower.Positions = allAcknowledged
@@ -68,7 +68,7 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 		check := func() {
 			for _, p := range tenants {
 				got := w.answersOf(p.id)
-				if out := p.denied || w.provider(p.id).Refilling; p != changing && (out && len(got) > 0 || !out && !slices.Equal(got, p.model.answers())) {
+				if out := p.denied || w.provider(p.id).Refetching; p != changing && (out && len(got) > 0 || !out && !slices.Equal(got, p.model.answers())) {
 					t.Fatalf("the index shows %q, and the model has %q", got, p.model.answers())
 				}
 			}
@@ -83,7 +83,7 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 		publish := func(t *rapid.T, p *tenant, s *source) {
 			changing = p
 			for range rapid.IntRange(1, 6).Draw(t, "count") {
-				ad := ledger.Ad{ContextID: []byte(rapid.SampledFrom([]string{"", "x", "y"}).Draw(t, "context"))}
+				ad := wire.Ad{ContextID: []byte(rapid.SampledFrom([]string{"", "x", "y"}).Draw(t, "context"))}
 				addrs, hashes, lost := rapid.SliceOfN(rapid.SampledFrom([]string{"/dns4/x/tcp/1", "/dns4/y/tcp/1"}), 0, 1).Draw(t, "addrs"), []int(nil), false
 				kind := rapid.IntRange(0, 9).Draw(t, "kind")
 				if ad.Remove = kind < 3; !ad.Remove {
@@ -98,7 +98,7 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 					ad.Signer = peerID("stranger")
 				case kind == 9 && !p.denied:
 					lost, missing[ad.Entries] = true, fetch.ErrMissing
-					if w.provider(p.id).Refilling || rapid.Bool().Draw(t, "for good") {
+					if w.provider(p.id).Refetching || rapid.Bool().Draw(t, "for good") {
 						hashes = nil
 					}
 				}
@@ -121,7 +121,7 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 		}
 		for _, p := range tenants {
 			restart(p.own)
-			p.own.publish(ledger.Ad{ContextID: []byte("own")}) // or it might repeat the shared chain byte for byte
+			p.own.publish(wire.Ad{ContextID: []byte("own")}) // or it might repeat the shared chain byte for byte
 			publish(t, p, shared)
 		}
 		restart(shared)
@@ -156,7 +156,7 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 			"deny or allow": func(t *rapid.T) {
 				p := pick(t)
 				changing, p.denied = p, !p.denied
-				w.setStanding(p.id, map[bool]ledger.Standing{true: ledger.Denied, false: ledger.Allowed}[p.denied])
+				w.setStanding(p.id, map[bool]wire.Standing{true: wire.Denied, false: wire.Allowed}[p.denied])
 				if rapid.Bool().Draw(t, "the mirror is first") {
 					_ = mirror.round()
 				}
@@ -171,7 +171,7 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 		})
 		for _, p := range tenants {
 			changing, p.denied = p, false
-			w.setStanding(p.id, ledger.Allowed)
+			w.setStanding(p.id, wire.Allowed)
 			shared.syncAsNewer()
 			p.own.syncAsNewer()
 			if mirror.head.Defined() {
@@ -180,9 +180,9 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 			}
 			changing = nil
 			if strings.Contains(w.provider(p.id).Problem.Reason, "is in doubt") { // which after a reindex takes the operator's word
-				w.order(ledger.Order{Verb: ledger.AcceptRollback, Peer: p.id})
+				w.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: p.id})
 			}
-			if check(); w.provider(p.id).Refilling {
+			if check(); w.provider(p.id).Refetching {
 				t.Fatalf("the provider ends as %+v", w.provider(p.id))
 			}
 		}

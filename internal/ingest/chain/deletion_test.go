@@ -8,7 +8,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -38,9 +38,9 @@ func TestPublishersMayReturnFromDeletionInAnyOrder(t *testing.T) {
 					earlier.publishFor(id, earlier.adding("own", "old", 2))
 					earlier.publishFor(id, earlier.adding("updated", "old", 5))
 					earlier.sync()
-					later.publishFor(id, ledger.Ad{ContextID: []byte("updated"), Metadata: []byte("new")})
+					later.publishFor(id, wire.Ad{ContextID: []byte("updated"), Metadata: []byte("new")})
 					later.publishFor(id, later.adding("deal", "new", 3), "/dns4/new/tcp/1")
-					later.publishFor(id, ledger.Ad{ContextID: []byte("shared"), Metadata: []byte("new"), Entries: w.link([]int{4})})
+					later.publishFor(id, wire.Ad{ContextID: []byte("shared"), Metadata: []byte("new"), Entries: w.link([]int{4})})
 					later.sync()
 					before := w.answers(6)
 					earlier.expire()
@@ -107,11 +107,11 @@ func TestMirrorsNeverWaitForEachOtherInACircle(t *testing.T) {
 }
 
 // skipped publishes an advertisement whose entries fail until the operator has skipped it.
-func (s *source) skipped(id peer.ID, ad ledger.Ad) {
+func (s *source) skipped(id peer.ID, ad wire.Ad) {
 	s.publishFor(id, ad)
 	s.failing[ad.Entries] = fetch.ErrMissing
 	_ = s.try()
-	s.order(ledger.Order{Verb: ledger.Skip, Peer: s.id, Ad: s.head})
+	s.order(wire.OperatorCommand{Verb: wire.Skip, Peer: s.id, Ad: s.head})
 	s.sync()
 	clear(s.failing)
 }
@@ -167,8 +167,8 @@ func TestAResetAfterAForkKeepsWhatARevokedSignerAdvertised(t *testing.T) {
 	p.head = branch
 	p.add("present", "m", 3)
 	p.sync()
-	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: signer})
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: signer})
+	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
 	p.sync()
 	w.wantFound(1, "signed=m@")
 	w.wantFound(3, "present=m@")
@@ -191,7 +191,7 @@ func forkedAfterASkip(w *world) *source {
 func TestAResetAfterAForkLeavesASkipAsItWas(t *testing.T) {
 	w := newWorld(t)
 	p := forkedAfterASkip(w)
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
 	p.sync()
 	w.wantFound(1)
 	w.wantFound(2, "present=m@")
@@ -278,7 +278,7 @@ func TestARemovalThatWasSkippedAsMissingCountsOnceItsAdditionDoes(t *testing.T) 
 	p.add("later", "m", 2)
 	w.failing[removal] = fetch.ErrMissing
 	_ = p.try()
-	w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: removal, Accept: true})
+	w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: removal, Accept: true})
 	p.sync()
 	clear(w.failing)
 	p.expire()
@@ -296,20 +296,20 @@ func TestAProviderThatReturnsShowsAfterOnePass(t *testing.T) {
 	p.sync()
 	p.expire()
 	w.wantShown()
-	w.wantState(ledger.Hidden, kept, lost)
+	w.wantState(wire.Hidden, kept, lost)
 
 	w.failing[w.link([]int{1})] = fetch.ErrMissing
 	p.remove("removed")
 	w.afterEachStep(func() { w.wantFound(2) })
 	p.sync()
 	w.wantShown(0)
-	w.wantState(ledger.Skipped, lost)
+	w.wantState(wire.Skipped, lost)
 
 	clear(w.failing)
 	w.now = w.now.Add(time.Hour)
 	p.sync()
 	w.wantShown(0, 1)
-	w.wantState(ledger.Acknowledged, kept, lost)
+	w.wantState(wire.Acknowledged, kept, lost)
 }
 
 func TestARebuildWithoutPublishersFreesTheRowsOfADeletedProvider(t *testing.T) {
@@ -321,7 +321,7 @@ func TestARebuildWithoutPublishersFreesTheRowsOfADeletedProvider(t *testing.T) {
 	p.sync()
 	p.expire()
 	w.forget(p.id)
-	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: p.id})
+	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: p.id})
 	w.wantNoRebuild()
 	if rows := w.sweep() - empty; rows > 6 {
 		t.Fatalf("%d rows are left", rows)

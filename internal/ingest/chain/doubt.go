@@ -5,25 +5,25 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // doubtOf returns the doubt, if any, for which a chain waits with err.
-func doubtOf(err error) ledger.Doubt {
+func doubtOf(err error) wire.Doubt {
 	if errors.Is(err, errExposes) {
-		return ledger.MayExposeGap
+		return wire.MayExposeGap
 	}
-	switch refusal, refused := errors.AsType[*ledger.Refusal](err); {
-	case refused && refusal.Cause == ledger.InDoubt:
-		return ledger.MayPrecedeSkip
-	case refused && refusal.Cause == ledger.Unordered:
-		return ledger.MayBeOlder
+	switch refusal, refused := errors.AsType[*wire.Refusal](err); {
+	case refused && refusal.Cause == wire.InDoubt:
+		return wire.MayPrecedeSkip
+	case refused && refusal.Cause == wire.Unordered:
+		return wire.MayBeOlder
 	}
-	return ledger.NoDoubt
+	return wire.NoDoubt
 }
 
 // mayBeOlder reports whether a doubt is that an advertisement may be older than what is applied.
-func mayBeOlder(d ledger.Doubt) bool { return d == ledger.MayPrecedeSkip || d == ledger.MayBeOlder }
+func mayBeOlder(d wire.Doubt) bool { return d == wire.MayPrecedeSkip || d == wire.MayBeOlder }
 
 // dropDoubtedBacklog makes a chain that may be older than what is applied walk again, once for each head.
 // Only a walk from the head can find an advertisement that was applied later, and so reject those before it.

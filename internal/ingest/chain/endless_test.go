@@ -7,12 +7,12 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 func TestAWalkThatDoesNotEndLeavesFewRowsInTheCatalog(t *testing.T) {
-	w, rules := newWorld(t), ledger.NewestRules()
+	w, rules := newWorld(t), wire.NewestRules()
 	rules.QueuedMarks = 100
 	w.Adopt(rules)
 	p := w.publisher("p")
@@ -25,7 +25,7 @@ func TestAWalkThatDoesNotEndLeavesFewRowsInTheCatalog(t *testing.T) {
 		_ = p.try()
 		marked := 0
 		for _, ad := range ads {
-			if w.status(ad).State != ledger.Unknown {
+			if w.status(ad).State != wire.Unknown {
 				marked++
 			}
 		}
@@ -34,12 +34,12 @@ func TestAWalkThatDoesNotEndLeavesFewRowsInTheCatalog(t *testing.T) {
 		}
 		clear(p.failing)
 		p.sync()
-		p.wantState(ledger.Acknowledged, ads...)
+		p.wantState(wire.Acknowledged, ads...)
 	}
 }
 
 func TestTheQuotaOfAdvertisementsCountsThoseThatTheCatalogKeeps(t *testing.T) {
-	w, rules := newWorld(t), ledger.NewestRules()
+	w, rules := newWorld(t), wire.NewestRules()
 	rules.Quota.Ads, rules.RecentAds = 1500, 10
 	w.Adopt(rules)
 	p := w.publisher("p")

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
@@ -21,9 +21,9 @@ func (a *applier) open(j *job) error {
 	d, effort := &download{sealer: sealer}, fetch.Retry
 	if j.op.Debt != "" {
 		effort = fetch.Aside // new advertisements wait meanwhile
-	} else if j.op.Action == ledger.Refill && a.givingUp {
+	} else if j.op.Action == wire.Refetch && a.givingUp {
 		effort = fetch.Once
-	} else if j.op.Action != ledger.Refill && (a.givingUp || a.lasted(a.failedEntries.since)) {
+	} else if j.op.Action != wire.Refetch && (a.givingUp || a.lasted(a.failedEntries.since)) {
 		// A publisher that has dropped one context's entries has often dropped thousands.
 		if removed, err := a.removedLater(j, j.context); removed && err == nil { // failed meets the error again
 			effort = fetch.Once
@@ -62,7 +62,7 @@ func firstHashes(read ReadEntries, n int) ReadEntries {
 
 // ingest adds all of one advertisement to steps.
 func (a *applier) ingest(j *job) error {
-	if slices.Contains(a.overLimit, j.op.Ad.CID) && j.op.Action == ledger.Apply && !j.op.Ad.Remove {
+	if slices.Contains(a.overLimit, j.op.Ad.CID) && j.op.Action == wire.Apply && !j.op.Ad.Remove {
 		if done, err := a.supersede(j, errors.New("it would pass a limit"), true); done || err != nil {
 			return err
 		}
@@ -152,12 +152,12 @@ func isUnreadable(err error) bool {
 func (a *applier) failed(j *job, p *piece) error {
 	ad, err := j.op.Ad.CID, p.err
 	switch unreadable := isUnreadable(err); {
-	case j.op.Action == ledger.Refill:
+	case j.op.Action == wire.Refetch:
 		return unfilledError{fmt.Errorf("fetching entries %s of context %q of %s again: %w", ad, j.op.Ad.ContextID, j.op.Ad.Provider, err)}
 	case unreadable && j.op.Continues: // Its first pieces cannot be taken back, as a rejection would.
-		return a.giveUp(j, ledger.Op{Action: ledger.SkipMissing, Ad: j.op.Ad, Continues: true, Reason: reason(fmt.Errorf("the rest of its entries cannot be read: %w", err))})
+		return a.giveUp(j, wire.Op{Action: wire.SkipMissing, Ad: j.op.Ad, Continues: true, Reason: reason(fmt.Errorf("the rest of its entries cannot be read: %w", err))})
 	case unreadable:
-		return a.giveUp(j, ledger.Op{Action: ledger.Reject, Ad: ledger.Ad{CID: ad, Previous: j.op.Ad.Previous, Invalid: reason(fmt.Errorf("entries: %w", err))}})
+		return a.giveUp(j, wire.Op{Action: wire.Reject, Ad: wire.Ad{CID: ad, Previous: j.op.Ad.Previous, Invalid: reason(fmt.Errorf("entries: %w", err))}})
 	}
 	if a.failedEntries.note(ad, p); a.givingUp || a.lasted(a.failedEntries.since) {
 		if done, err := a.goOnWithout(j, fmt.Errorf("its entries cannot be had: %w", err)); done || err != nil {
@@ -178,18 +178,18 @@ func (a *applier) goOnWithout(j *job, why error) (done bool, err error) {
 	if done, err := a.supersede(j, why, postpones); done || err != nil || !postpones {
 		return done, err
 	}
-	op := ledger.Op{Action: ledger.Postpone, Ad: j.op.Ad, Reason: reason(why)}
+	op := wire.Op{Action: wire.Postpone, Ad: j.op.Ad, Reason: reason(why)}
 	if j.skipped {
-		op.Action, op.Reason = ledger.SkipMissing, "skipped by the operator, and still missing in a rebuild: "+op.Reason
+		op.Action, op.Reason = wire.SkipMissing, "skipped by the operator, and still missing in a rebuild: "+op.Reason
 	}
 	return true, a.giveUp(j, op)
 }
 
 // giveUp finishes j with op, in place of its entries.
-func (a *applier) giveUp(j *job, op ledger.Op) error {
+func (a *applier) giveUp(j *job, op wire.Op) error {
 	a.unplan(j)
 	a.failedEntries.clear(j.op.Ad.CID)
-	j.op, a.postponedNow = op, a.postponedNow || op.Action == ledger.Postpone
+	j.op, a.postponedNow = op, a.postponedNow || op.Action == wire.Postpone
 	a.widen()
 	return a.add(j, index.Run{}, nil)
 }
@@ -198,8 +198,8 @@ func (a *applier) giveUp(j *job, op ledger.Op) error {
 func (a *applier) unplan(j *job) {
 	a.planned[0][j.context] = forecast{removed: true}
 	for _, next := range a.jobs[1:] {
-		if next.context == j.context && next.op.Action == ledger.Reuse {
-			next.op.Action = ledger.Apply
+		if next.context == j.context && next.op.Action == wire.Reuse {
+			next.op.Action = wire.Apply
 		}
 	}
 }
@@ -207,7 +207,7 @@ func (a *applier) unplan(j *job) {
 // removedLater reports whether a sound advertisement after j removes a context: its own, or that of its notice.
 func (a *applier) removedLater(j *job, context contextKey) (bool, error) {
 	for _, next := range a.jobs[slices.Index(a.jobs, j)+1:] {
-		if next.context == context && next.op.Action == ledger.Apply && next.op.Ad.Remove {
+		if next.context == context && next.op.Action == wire.Apply && next.op.Ad.Remove {
 			return true, nil
 		}
 	}
@@ -231,6 +231,6 @@ func (j *job) heedsNotice(why error) bool {
 }
 
 // noticeKeyOf stands for the removal with which `hushdex publish` says that it is replacing ad's context.
-func noticeKeyOf(ad *ledger.Ad) contextKey {
-	return keyOf(&ledger.Ad{Provider: ad.Provider, ContextID: fetch.Replacement(ad.ContextID)})
+func noticeKeyOf(ad *wire.Ad) contextKey {
+	return keyOf(&wire.Ad{Provider: ad.Provider, ContextID: fetch.Replacement(ad.ContextID)})
 }

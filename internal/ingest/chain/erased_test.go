@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
@@ -68,10 +68,10 @@ func TestTheRebuildOfAnErasedProviderReadsPublishersAllowedSinceTheBackup(t *tes
 
 func TestTheRebuildOfAnErasedProviderHeedsSkipMissing(t *testing.T) {
 	p := erasedForSilence(t)
-	p.Adopt(ledger.NewestRules())
+	p.Adopt(wire.NewestRules())
 	p.failing[p.link([]int{2})] = fetch.ErrMissing
 	_ = p.try()
-	p.wantRebuild(p.id, ledger.Waiting, "provider skip")
+	p.wantRebuild(p.id, wire.Waiting, "provider skip")
 	p.wantShown()
 	p.skipMissing(p.id)
 	p.syncAll()

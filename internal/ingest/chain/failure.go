@@ -8,7 +8,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -59,7 +59,7 @@ func (r *round) blockedInWalk(w *walk, cause error) error {
 func (r *round) riskOfHead(w *walk) string {
 	// A head that leads to nothing known may be among advertisements that the ledger has forgotten, or that an earlier skip has left unseen.
 	switch unseen := r.chain.Horizon > 0 || r.chain.Erased || r.chain.AfterSkip || len(w.mustEndAt) > 0; {
-	case unseen && w.age != ledger.Recent && w.age != ledger.Latest:
+	case unseen && w.age != wire.Recent && w.age != wire.Latest:
 		return "its head cannot be told from an old one, which would bring back removed content; "
 	case r.progress.Head.Defined() && !w.followed.Defined() && !r.mayFork(w.found.head):
 		return "its head may be of another chain, and comes from an address that the publisher's key has not confirmed; "

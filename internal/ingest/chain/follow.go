@@ -16,7 +16,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/ahead"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
@@ -28,7 +28,7 @@ import (
 type Source interface {
 	// Addrs returns the addresses in use, and others that have served the head. Offer takes those back from the record, and adds announced ones to try.
 	Addrs() (inUse, copies []string)
-	Offer(recorded *ledger.Progress, announced []string)
+	Offer(recorded *wire.Progress, announced []string)
 	// Walk and Follow name the head that the next blocks are under. Follow's has been accepted, in this round if isNew.
 	Walk(head cid.Cid)
 	Follow(head cid.Cid, isNew bool)
@@ -93,7 +93,7 @@ type Config struct {
 	Open    bool
 	Timing  Timing
 	Sealer  seal.Sealer
-	Ledger  ledger.Client
+	Ledger  wire.Client
 	Source  Source
 	Runtime Runtime
 	// Shortcuts, if set, are used in goroutines and on the real clock. They need AheadMemory, which all followers of a process share.
@@ -111,7 +111,7 @@ type Config struct {
 	Throttle *Throttle
 	Keys     *KeyFiles
 	// Committed, if set, hears of each step that the ledger has taken.
-	Committed func(*ledger.Advance)
+	Committed func(*wire.Advance)
 	// Notes may be nil.
 	Notes Notes
 }
@@ -120,9 +120,9 @@ type Config struct {
 type Notes interface {
 	// Require comes before a step that applies advertisements. It returns nil once their addresses are noted durably and,
 	// if it removes content, the last of them too.
-	Require(p ledger.Progress, removes bool) error
+	Require(p wire.Progress, removes bool) error
 	// Note follows a step that has applied some, or has reached the head, at a position.
-	Note(ledger.Progress, index.Position)
+	Note(wire.Progress, index.Position)
 }
 
 // ErrForgotten means that the ledger no longer lists the publisher, so following it is over.
@@ -144,7 +144,7 @@ type Follower struct {
 	mostAds uint64
 	// The backlog goes on from where the chain was at token basis, and from
 	// there only steps numbered after basisSteps can have moved it.
-	basis      ledger.Token
+	basis      wire.Token
 	basisSteps uint64
 
 	// backlog is what walks have found and steps have not yet committed.
@@ -172,7 +172,7 @@ type Follower struct {
 	// postponedRest is until when those rest, however busy the chain is.
 	postponedRest time.Time
 	// sides are the followers of the publisher's open lists and rebuilds. The fields after sidesMade belong to such a one.
-	sides     map[ledger.Scope]*Follower
+	sides     map[wire.Scope]*Follower
 	sidesMade uint64
 	list      listReader
 	// nearGoal is set once a rebuild has applied all that one walk has found.
@@ -200,7 +200,7 @@ type Follower struct {
 	reach        Reach
 	failingSince time.Time
 	// reported is the chain's progress as last committed or found.
-	reported ledger.Progress
+	reported wire.Progress
 	// diskFailed is whether the last round could not use its spool.
 	diskFailed bool
 	// probed is whether any probe has come to a result.
@@ -209,15 +209,15 @@ type Follower struct {
 
 // New returns a Follower, which must be closed.
 func New(cfg Config) *Follower {
-	f := &Follower{Config: cfg, turn: turn{turns: cfg.Turns}, sides: map[ledger.Scope]*Follower{}, postponed: map[peer.ID]*postponedPasses{}}
+	f := &Follower{Config: cfg, turn: turn{turns: cfg.Turns}, sides: map[wire.Scope]*Follower{}, postponed: map[peer.ID]*postponedPasses{}}
 	switch {
 	case cfg.Shortcuts == nil:
-	case cfg.Ledger.Scope != ledger.Scope{}:
+	case cfg.Ledger.Scope != wire.Scope{}:
 		f.early = ahead.New(cfg.Shortcuts, nil, cfg.AheadMemory)
 	default:
 		f.early = ahead.New(cfg.Shortcuts, func(ctx context.Context, bookmark string, sampled []cid.Cid) ([]cid.Cid, string, error) {
 			if len(sampled) > 0 { // Nothing waits for these, or misses them if they are lost.
-				cfg.Ledger.Send(cfg.Runtime.Now(), &ledger.Sampled{Publisher: cfg.Publisher, Heads: sampled})
+				cfg.Ledger.Send(cfg.Runtime.Now(), &wire.Sampled{Publisher: cfg.Publisher, Heads: sampled})
 			}
 			return cfg.Ledger.Announces(ctx, cfg.Publisher, bookmark)
 		}, cfg.AheadMemory)
@@ -261,8 +261,8 @@ func (f *Follower) Round(ctx context.Context) (again time.Duration, err error) {
 	now := f.Runtime.Now()
 	complete := err == nil && !r.awaitsAnnounced
 	// A walk is lost if another worker moves the chain meanwhile. Two that did not back off could outdate each other for ever.
-	refusal, refused := errors.AsType[*ledger.Refusal](err)
-	outdated := refused && refusal.Cause == ledger.Outdated
+	refusal, refused := errors.AsType[*wire.Refusal](err)
+	outdated := refused && refusal.Cause == wire.Outdated
 	if r.applied || r.advanced && !outdated || f.retryingSince.IsZero() {
 		f.retryingSince = now
 	}
@@ -290,7 +290,7 @@ func (f *Follower) retryAfter(now time.Time) time.Duration {
 }
 
 // Progress returns the chain's, as last committed or found.
-func (f *Follower) Progress() ledger.Progress { return f.reported }
+func (f *Follower) Progress() wire.Progress { return f.reported }
 
 // Hurry makes the next retries as quick as the first.
 func (f *Follower) Hurry() { f.retryingSince = time.Time{} }

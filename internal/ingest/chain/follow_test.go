@@ -11,7 +11,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -29,7 +29,7 @@ func TestStatusFollowsAnAdvertisement(t *testing.T) {
 	w := newWorld(t)
 	p := w.publisher("p")
 	first := p.add("a", "m", 1)
-	w.wantState(ledger.Unknown, first)
+	w.wantState(wire.Unknown, first)
 	p.sync()
 	before := w.provider(p.id)
 
@@ -38,10 +38,10 @@ func TestStatusFollowsAnAdvertisement(t *testing.T) {
 	if err := p.announce(); err != nil {
 		t.Fatal(err)
 	}
-	w.wantState(ledger.Queued, third)
+	w.wantState(wire.Queued, third)
 	w.failing[w.ads[second].Entries] = fetch.ErrUnreachable
 	_ = p.round()
-	w.wantState(ledger.Waiting, second, third)
+	w.wantState(wire.Waiting, second, third)
 	if s := w.status(second); s.Distance != 1 || s.Lag != 2 || s.Since.IsZero() {
 		t.Fatalf("got %+v", s)
 	}
@@ -49,12 +49,12 @@ func TestStatusFollowsAnAdvertisement(t *testing.T) {
 	clear(w.failing)
 	w.Hold(true)
 	p.sync()
-	w.wantState(ledger.InProgress, second, third)
+	w.wantState(wire.InProgress, second, third)
 	if s := w.provider(p.id); s.LastAd != first || s.Lag != 2 || s.Progress.Waiting != "" {
 		t.Fatalf("before publication: %+v", s)
 	}
 	w.Hold(false)
-	w.wantState(ledger.Acknowledged, second, third)
+	w.wantState(wire.Acknowledged, second, third)
 	if s := w.provider(p.id); s.LastAd != third || s.Lag != 0 || !s.LastAdTime.After(before.LastAdTime) {
 		t.Fatalf("after publication: %+v", s)
 	}
@@ -70,7 +70,7 @@ func TestAnnounceOutsideTheChainBecomesUnknown(t *testing.T) {
 	}
 	p.head = signed
 	p.sync()
-	w.wantState(ledger.Unknown, forged)
+	w.wantState(wire.Unknown, forged)
 	w.wantFound(1, "a=m@")
 }
 
@@ -101,7 +101,7 @@ func TestLargeAdvertisementResumesAfterCrash(t *testing.T) {
 	p := w.publisher("p")
 	const chunk = 40_000 // more than a step holds
 	root := w.link(count(0, chunk), count(chunk, chunk), []int{0, 2 * chunk})
-	ad := p.publish(ledger.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: root})
+	ad := p.publish(wire.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: root})
 	steps := 0
 	w.Intercept = func(step control.Step, apply func() control.Receipt) (control.Receipt, error) {
 		steps += len(step.Runs)
@@ -113,11 +113,11 @@ func TestLargeAdvertisementResumesAfterCrash(t *testing.T) {
 	if p.announce() != nil || p.round() == nil {
 		t.Fatal("want the announce to succeed and the round to fail")
 	}
-	w.wantState(ledger.InProgress, ad)
+	w.wantState(wire.InProgress, ad)
 	w.Intercept = nil
 	p.restart()
 	p.sync()
-	w.wantState(ledger.Acknowledged, ad)
+	w.wantState(wire.Acknowledged, ad)
 	for n := 0; n <= 2*chunk; n += 8 {
 		w.wantFound(n, "a=m@")
 	}
@@ -140,14 +140,14 @@ func TestLongChainSpoolsAndResumesItsWalk(t *testing.T) {
 	if p.try() == nil {
 		t.Fatal("the walk went past a missing advertisement")
 	}
-	w.wantState(ledger.Waiting, ads[500], ads[501], ads[2999])
+	w.wantState(wire.Waiting, ads[500], ads[501], ads[2999])
 	if files, _ := w.fs.List(""); len(files) != 1 {
 		t.Fatalf("spools: %q", files)
 	}
 	clear(w.failing)
 	ads = append(ads, p.add("last", "m", 3000))
 	p.sync()
-	w.wantState(ledger.Acknowledged, ads...)
+	w.wantState(wire.Acknowledged, ads...)
 	if files, _ := w.fs.List(""); len(files) != 0 || w.fetched[ads[2000]] != 1 {
 		t.Fatalf("spools left: %q; an advertisement was fetched %d times", files, w.fetched[ads[2000]])
 	}
@@ -182,16 +182,16 @@ func TestForgeriesHaveNoEffect(t *testing.T) {
 
 	// The provider's signature is real: it does not cover the context ID.
 	thief.head = base
-	removal := thief.publish(ledger.Ad{Provider: p.id, ContextID: []byte("a"), Remove: true})
+	removal := thief.publish(wire.Ad{Provider: p.id, ContextID: []byte("a"), Remove: true})
 	extension := thief.adding("t", "m", 2)
 	extension.Extends, extension.ExtendedSigners = true, []peer.ID{thief.id}
 	extension.Extension.Providers = []seal.Extended{{ID: p.id}}
 	extended := thief.publish(extension)
 	honest := thief.add("t", "m", 3)
 	thief.sync()
-	w.wantState(ledger.Rejected, removal, extended)
+	w.wantState(wire.Rejected, removal, extended)
 	wantText(t, w.status(removal).Reason, "not allowed to publish")
-	w.wantState(ledger.Acknowledged, base, honest)
+	w.wantState(wire.Acknowledged, base, honest)
 	w.wantFound(1, "a=m@")
 	w.wantFound(2)
 
@@ -203,8 +203,8 @@ func TestForgeriesHaveNoEffect(t *testing.T) {
 	unsigned.Signer = thief.id
 	p.publish(unsigned)
 	p.sync()
-	w.wantState(ledger.Acknowledged, removal)
-	w.wantState(ledger.Rejected, p.head)
+	w.wantState(wire.Acknowledged, removal)
+	w.wantState(wire.Rejected, p.head)
 	w.wantFound(1)
 	w.wantFound(4)
 }
@@ -222,11 +222,11 @@ func TestOldHeadsAndForks(t *testing.T) {
 
 	// A branch that was never applied cannot come in through another address.
 	p.head = root
-	p.publish(ledger.Ad{ContextID: []byte("a"), Remove: true, Addrs: []string{"old"}})
+	p.publish(wire.Ad{ContextID: []byte("a"), Remove: true, Addrs: []string{"old"}})
 	p.otherHeads, p.head = []cid.Cid{p.head}, tip
 	p.sync()
 	w.wantFound(2, "a=n@")
-	w.wantState(ledger.Unknown, p.otherHeads...)
+	w.wantState(wire.Unknown, p.otherHeads...)
 
 	// One that goes on from the cursor can: the publisher has moved.
 	p.otherHeads, p.head = []cid.Cid{p.add("b", "m", 3)}, tip
@@ -245,11 +245,11 @@ func TestOldHeadsAndForks(t *testing.T) {
 		t.Fatal("the fork is not flagged")
 	}
 
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
 	p.sync()
 	w.wantShown(2, 3, 4)
 
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
 	p.sync()
 	w.wantShown(1, 4)
 }
@@ -267,16 +267,16 @@ func TestSharedPublisher(t *testing.T) {
 	// By serving part of the chain first, y must not hide x1 from the host's walk.
 	y.head = y1
 	y.sync()
-	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: x.id, Publisher: host.id})
+	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: x.id, Publisher: host.id})
 	host.sync()
-	w.wantState(ledger.Acknowledged, x1, y1, x2)
-	w.wantState(ledger.Rejected, y2)
+	w.wantState(wire.Acknowledged, x1, y1, x2)
+	w.wantState(wire.Rejected, y2)
 
-	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: y.id, Publisher: host.id})
+	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: y.id, Publisher: host.id})
 	host.sync()
-	w.wantState(ledger.Acknowledged, y2)
+	w.wantState(wire.Acknowledged, y2)
 
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: x.id})
+	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: x.id})
 	host.sync()
 	for n, context := range []string{"x1", "y1", "x2", "y2"} {
 		w.wantFound(n+1, context+"=m@")
@@ -285,10 +285,10 @@ func TestSharedPublisher(t *testing.T) {
 		t.Fatalf("y1 was applied %d times", n)
 	}
 
-	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: x.id, Publisher: host.id})
+	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: x.id, Publisher: host.id})
 	late := as(x, "x3", 5)
 	host.sync()
-	w.wantState(ledger.Rejected, late)
+	w.wantState(wire.Rejected, late)
 }
 
 func TestSecondHearingKeepsChainOrder(t *testing.T) {
@@ -299,9 +299,9 @@ func TestSecondHearingKeepsChainOrder(t *testing.T) {
 	early := p.publish(signed)
 	p.remove("a")
 	p.sync()
-	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: helper})
+	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: helper})
 	p.sync()
-	w.wantState(ledger.Rejected, early)
+	w.wantState(wire.Rejected, early)
 	w.wantFound(1)
 }
 
@@ -312,26 +312,26 @@ func TestQuotas(t *testing.T) {
 			aimed = append(aimed, n)
 		}
 	}
-	for name, quota := range map[string]ledger.Quota{
+	for name, quota := range map[string]wire.Quota{
 		"10 hashes": {Hashes: 10}, "2 contexts": {Contexts: 2}, "10 entries crowded": {Crowding: 10}, "4 advertisements": {Ads: 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			p := w.publisher("p")
-			w.order(ledger.Order{Verb: ledger.SetQuota, Quota: quota})
+			w.order(wire.OperatorCommand{Verb: wire.SetQuota, Quota: quota})
 			within := []cid.Cid{p.add("z", "m", 1), p.remove("z"), p.add("a", "m", 1), p.add("b", "m", 2)}
 			over, behind := p.add("c", "m", aimed...), p.add("a", "m", 3)
 			_ = p.try()
-			w.wantState(ledger.Acknowledged, within...)
-			w.wantState(ledger.Waiting, over, behind)
+			w.wantState(wire.Acknowledged, within...)
+			w.wantState(wire.Waiting, over, behind)
 			wantText(t, w.status(over).Reason, "quota of "+name)
 			w.wantFound(aimed[0])
 			if lag := p.chain().Lag; lag != 2 {
 				t.Fatalf("lag is %d", lag)
 			}
-			w.order(ledger.Order{Verb: ledger.SetQuota, Peer: p.id, Quota: ledger.DefaultQuota})
+			w.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.DefaultQuota})
 			p.sync()
-			w.wantState(ledger.Acknowledged, over, behind)
+			w.wantState(wire.Acknowledged, over, behind)
 		})
 	}
 }
@@ -339,17 +339,17 @@ func TestQuotas(t *testing.T) {
 func TestRemovingAContextEndsTheWaitAtItsLimit(t *testing.T) {
 	w := newWorld(t)
 	p := w.publisher("p")
-	w.order(ledger.Order{Verb: ledger.SetQuota, Quota: ledger.Quota{Contexts: 2}})
+	w.order(wire.OperatorCommand{Verb: wire.SetQuota, Quota: wire.Quota{Contexts: 2}})
 	p.add("a", "m", 1)
 	p.add("b", "m", 2)
 	over := []cid.Cid{p.add("c", "m", 3), p.add("c", "m", 3), p.add("d", "m", 4)}
 	p.remove("a")
 	_ = p.try()
-	w.wantState(ledger.Waiting, over...)
+	w.wantState(wire.Waiting, over...)
 	p.remove("c")
 	p.remove("d")
 	p.sync()
-	w.wantState(ledger.Superseded, over...)
+	w.wantState(wire.Superseded, over...)
 	w.wantFound(1)
 	w.wantFound(2, "b=m@")
 	w.wantFound(3)
@@ -361,7 +361,7 @@ func TestAllowListAndDeny(t *testing.T) {
 	p := w.publisher("p")
 	p.add("a", "m", 1)
 	wantText(t, fmt.Sprint(p.announce()), "allow list")
-	allow := ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Allowed}
+	allow := wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Allowed}
 	if _, err := w.Client(auth.Ingest).Send(w.now, &allow)(t.Context()); err == nil {
 		t.Fatal("a worker changed the policy")
 	}
@@ -374,7 +374,7 @@ func TestAllowListAndDeny(t *testing.T) {
 		t.Fatal("an order that changes nothing fenced the chain")
 	}
 
-	w.order(ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Denied})
+	w.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Denied})
 	w.wantFound(1)
 	p.add("b", "m", 2)
 	wantText(t, fmt.Sprint(p.round()), "denied")
@@ -423,7 +423,7 @@ func TestExtendedProviders(t *testing.T) {
 	w := newWorld(t)
 	p := w.publisher("p")
 	extend := func(context string, override bool, names ...string) {
-		ad := ledger.Ad{ContextID: []byte(context), Extends: true, Extension: ledger.Extension{Override: override}}
+		ad := wire.Ad{ContextID: []byte(context), Extends: true, Extension: wire.Extension{Override: override}}
 		for _, name := range names {
 			ad.Extension.Providers = append(ad.Extension.Providers, seal.Extended{ID: peerID(name)})
 			ad.ExtendedSigners = append(ad.ExtendedSigners, peerID(name))
@@ -481,8 +481,8 @@ func TestWalkAfterCrashUsesWaypoints(t *testing.T) {
 	p.restart()
 	p.follower.Runtime = Goroutines{}
 	_ = p.try()
-	w.wantState(ledger.Acknowledged, ads[:900]...)
-	w.wantState(ledger.Waiting, ads[900:]...)
+	w.wantState(wire.Acknowledged, ads[:900]...)
+	w.wantState(wire.Waiting, ads[900:]...)
 	if second := waypoints(); first < 4000/segmentAds || second > first+1000/segmentAds+2 || p.chain().Lag != 4100 {
 		t.Fatalf("%d waypoints, then %d, with a lag of %d", first, second, p.chain().Lag)
 	}
@@ -491,7 +491,7 @@ func TestWalkAfterCrashUsesWaypoints(t *testing.T) {
 	w.fs = vfs.NewMem()
 	p.restart()
 	p.sync()
-	w.wantState(ledger.Acknowledged, ads...)
+	w.wantState(wire.Acknowledged, ads...)
 	if n := waypoints(); n != 0 || w.provider(p.id).Hashes != 5000 {
 		t.Fatalf("%d waypoints are left, and %d hashes were committed", n, w.provider(p.id).Hashes)
 	}
@@ -521,7 +521,7 @@ func TestStepsThatTheCatalogLostAreSentAgain(t *testing.T) {
 	w.Intercept = nil
 	clear(w.failing)
 	p.sync()
-	w.wantState(ledger.Acknowledged, ads...)
+	w.wantState(wire.Acknowledged, ads...)
 }
 
 func TestAFollowerThatKeepsBeingOutdatedBacksOff(t *testing.T) {
@@ -536,8 +536,8 @@ func TestAFollowerThatKeepsBeingOutdatedBacksOff(t *testing.T) {
 		client := p.follower.Ledger
 		chain, err := client.Publisher(t.Context(), p.id, true)
 		if err == nil { // a rival takes the chain
-			rival := ledger.Advance{Publisher: p.id, From: chain.Token, To: ledger.Token{Session: 7, Step: chain.Token.Step + 1}, Open: true}
-			rival.Sealing = ledger.Fingerprint(p.follower.Sealer)
+			rival := wire.Advance{Publisher: p.id, From: chain.Token, To: wire.Token{Session: 7, Step: chain.Token.Step + 1}, Open: true}
+			rival.Sealing = wire.Fingerprint(p.follower.Sealer)
 			_, err = client.Send(w.now, &rival)(t.Context())
 		}
 		if err != nil {
@@ -548,7 +548,7 @@ func TestAFollowerThatKeepsBeingOutdatedBacksOff(t *testing.T) {
 	_ = p.announce()
 	began := w.now
 	for range 20 {
-		if refusal, _ := errors.AsType[*ledger.Refusal](p.round()); refusal == nil || refusal.Cause != ledger.Outdated {
+		if refusal, _ := errors.AsType[*wire.Refusal](p.round()); refusal == nil || refusal.Cause != wire.Outdated {
 			t.Fatalf("a round ended with %v", refusal)
 		}
 	}
@@ -562,27 +562,27 @@ func TestAdvertisementIsAcknowledgedOnlyWhileItsProviderShows(t *testing.T) {
 	p := w.publisher("p")
 	ad := p.add("a", "m", 1)
 	p.sync()
-	w.order(ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Denied})
-	w.wantState(ledger.Hidden, ad)
+	w.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Denied})
+	w.wantState(wire.Hidden, ad)
 	wantText(t, w.status(ad).Reason, "denied")
 
 	w.Hold(true)
-	w.order(ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Allowed})
-	w.wantState(ledger.InProgress, ad)
+	w.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Allowed})
+	w.wantState(wire.InProgress, ad)
 	w.Hold(false)
-	w.wantState(ledger.Acknowledged, ad)
+	w.wantState(wire.Acknowledged, ad)
 }
 
 func TestRevokingAPublisherDeletesNothing(t *testing.T) {
 	w := newWorld(t)
 	p, other := w.publisher("p"), w.publisher("other")
-	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: other.id})
+	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: other.id})
 	p.add("a", "m", 1)
 	p.sync()
-	other.publish(ledger.Ad{Provider: p.id, ContextID: []byte("a"), Metadata: []byte("new")})
+	other.publish(wire.Ad{Provider: p.id, ContextID: []byte("a"), Metadata: []byte("new")})
 	other.sync()
 	p.expire()
-	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: other.id})
+	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: other.id})
 	w.wantFound(1, "a=new@")
 }
 
@@ -608,7 +608,7 @@ func TestSilenceCostsOnlyWhatIsOrderedAndConfirmed(t *testing.T) {
 				_ = p.round()
 			}
 			w.wantFound(1, "a=m@")
-			w.wantState(ledger.Acknowledged, ad)
+			w.wantState(wire.Acknowledged, ad)
 			if silent, err := w.Client(auth.Admin).Silent(t.Context()); err != nil || (len(silent) == 1) != test.named || p.reach != NoHead {
 				t.Fatalf("the silent providers are %v (%v), and the reach is %d", silent, err, p.reach)
 			}
@@ -627,12 +627,12 @@ func TestHiddenProviderReturnsWithoutTheOrder(t *testing.T) {
 			_ = p.round()
 		}
 		w.wantFound(1)
-		w.wantState(ledger.Hidden, ad)
+		w.wantState(wire.Hidden, ad)
 		w.open = open
 		p.restart()
 		_ = p.round()
 		w.wantFound(1, "a=m@")
-		w.wantState(ledger.Acknowledged, ad)
+		w.wantState(wire.Acknowledged, ad)
 	}
 }
 
@@ -660,7 +660,7 @@ func TestProbeAsksForWhatTheChainWaitsAt(t *testing.T) {
 	w := newWorld(t)
 	p := w.publisher("p")
 	entries := w.link([]int{1}, []int{2})
-	p.publish(ledger.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: entries})
+	p.publish(wire.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: entries})
 	p.add("b", "m", 3)
 	for _, test := range []struct {
 		failure error
@@ -691,7 +691,7 @@ func TestAProbeYieldsToAWalkThatAnOutageHasInterrupted(t *testing.T) {
 	}
 	w.failing[first], other.down = fetch.ErrUnreachable, true
 	_ = p.try()
-	probe := func(s *source, want Reach, wantBusy ledger.Token) {
+	probe := func(s *source, want Reach, wantBusy wire.Token) {
 		t.Helper()
 		if _, busy, _ := s.follower.Probe(t.Context()); s.reach != want || busy != wantBusy {
 			t.Fatalf("a probe finds reach %d and %v, want %d and %v", s.reach, busy, want, wantBusy)
@@ -701,9 +701,9 @@ func TestAProbeYieldsToAWalkThatAnOutageHasInterrupted(t *testing.T) {
 	clear(w.failing)
 	other.down = false
 	probe(other, Yields, p.chain().Token)
-	probe(p, Reaches, ledger.Token{})
+	probe(p, Reaches, wire.Token{})
 	p.sync()
-	probe(other, Reaches, ledger.Token{})
+	probe(other, Reaches, wire.Token{})
 }
 
 func TestAWorkerThatIsServedAnOldHeadLeavesTheChainToAnother(t *testing.T) {

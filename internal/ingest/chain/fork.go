@@ -7,11 +7,11 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // maxDeclined bounds a list of declined heads, well above the addresses that could serve them.
-const maxDeclined = 4 * ledger.MaxCandidates
+const maxDeclined = 4 * wire.MaxCandidates
 
 // Anyone can announce an address and replay a signed head there. So most addresses can only add to the chain, never replace it.
 var errUnvouched = errors.New("comes from an address that the publisher's key has not confirmed")
@@ -55,7 +55,7 @@ func (r *round) leavesMirrored(w *walk) (bool, error) {
 	} else if !w.next.Defined() {
 		return true, nil
 	}
-	verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: w.next}, {CID: w.oldest}})
+	verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, wire.Ads{{CID: w.next}, {CID: w.oldest}})
 	return err == nil && verdicts[0].Continued && verdicts[1].By == "", err
 }
 
@@ -82,7 +82,7 @@ func (r *round) appliedBacklog() (bool, error) {
 			r.backlog.clear()
 			return false, blockedAt(cid.Undef, "%w", err)
 		}
-		if ads = slices.DeleteFunc(ads, func(ad ledger.Ad) bool { return ad.Invalid != "" }); len(ads) > 0 {
+		if ads = slices.DeleteFunc(ads, func(ad wire.Ad) bool { return ad.Invalid != "" }); len(ads) > 0 {
 			verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ads[len(ads)-1:])
 			return err == nil && verdicts[0].Done && !verdicts[0].Own, err
 		}
@@ -108,16 +108,16 @@ func (r *round) leavesFollowed(w *walk) bool {
 		return false
 	}
 	// It may also be a stale head that a mirror had applied, which is behind the chain.
-	verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: head}})
-	return err != nil || r.chain.Restart.Head.Defined() || !verdicts[0].Done && verdicts[0].Action != ledger.Pass
+	verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, wire.Ads{{CID: head}})
+	return err != nil || r.chain.Restart.Head.Defined() || !verdicts[0].Done && verdicts[0].Action != wire.Pass
 }
 
 // untriedHeads returns those of heads that may add something. The ledger says which are applied, so that no address is waited for over those.
 func (r *round) untriedHeads(heads []cid.Cid) (untried []cid.Cid, err error) {
-	var ads ledger.Ads
+	var ads wire.Ads
 	for _, head := range heads {
 		if !r.known(head) && !slices.Contains(r.declined, head) && (r.aside == nil || r.aside.found.head != head) {
-			ads = append(ads, ledger.Ad{CID: head})
+			ads = append(ads, wire.Ad{CID: head})
 		}
 	}
 	if len(ads) == 0 {

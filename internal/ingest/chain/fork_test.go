@@ -10,7 +10,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"pgregory.net/rapid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	_ "github.com/hushdex/hushdex/internal/platform/seeded"
 )
 
@@ -30,7 +30,7 @@ func TestRemovalOutlastsItsAdvertisement(t *testing.T) {
 			}
 			p.sync()
 			p.sweep()
-			p.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: signer})
+			p.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: signer})
 		},
 	} {
 		for name, reread := range rereadings {
@@ -38,11 +38,11 @@ func TestRemovalOutlastsItsAdvertisement(t *testing.T) {
 				w := newWorld(t)
 				w.forgetful(10)
 				p, signer := w.publisher("p"), peerID("signer")
-				w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: signer})
+				w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: signer})
 				p.add("kept", "m", 0)
 				p.add("a", "m", 1)
 				last := p.add("a", "m", 2)
-				removal := ledger.Ad{ContextID: []byte("a"), Remove: true}
+				removal := wire.Ad{ContextID: []byte("a"), Remove: true}
 				if loss == "revoked signer" {
 					removal.Signer = signer
 				}
@@ -93,7 +93,7 @@ func TestAForkNeverBringsBackAContextHoweverOld(t *testing.T) {
 				w.forgetful(recent)
 				fill("before", 3*recent)
 				if test.fromRejected {
-					p.publish(ledger.Ad{Invalid: "bad signature"})
+					p.publish(wire.Ad{Invalid: "bad signature"})
 				}
 				beforeRemoval := p.head
 				p.remove("a")
@@ -137,7 +137,7 @@ func TestRemovedContentNeverReturnsAcrossForks(t *testing.T) {
 		p, signer := w.publisher("p"), peerID("signer")
 		mirror, mirrored := w.publisher("mirror"), rapid.Bool().Draw(t, "mirrored")
 		if mirrored {
-			w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: mirror.id})
+			w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: mirror.id})
 		}
 		// Each addition brings a hash of its own, which is its place in ads.
 		ads, gone := []cid.Cid{p.add("first", "m", 0)}, map[int]bool{}
@@ -153,7 +153,7 @@ func TestRemovedContentNeverReturnsAcrossForks(t *testing.T) {
 				case kind < 9:
 					p.remove(id)
 				default:
-					p.publish(ledger.Ad{ContextID: []byte(id), Remove: true, Signer: signer})
+					p.publish(wire.Ad{ContextID: []byte(id), Remove: true, Signer: signer})
 				}
 				ads = append(ads, p.head)
 			}
@@ -166,8 +166,8 @@ func TestRemovedContentNeverReturnsAcrossForks(t *testing.T) {
 					if found && gone[n] {
 						t.Fatalf("hash %d is back", n)
 					}
-					gone[n] = gone[n] || !found && w.status(ad).State == ledger.Acknowledged
-					if string(w.ads[ad].ContextID) == keptContext && (gone[n] || w.status(ad).State == ledger.Superseded) {
+					gone[n] = gone[n] || !found && w.status(ad).State == wire.Acknowledged
+					if string(w.ads[ad].ContextID) == keptContext && (gone[n] || w.status(ad).State == wire.Superseded) {
 						t.Fatalf("hash %d is lost", n)
 					}
 				}
@@ -186,12 +186,12 @@ func TestRemovedContentNeverReturnsAcrossForks(t *testing.T) {
 			},
 			"upkeep": func(*rapid.T) { w.sweep() },
 			"signer": func(t *rapid.T) {
-				verb := rapid.SampledFrom([]ledger.Verb{ledger.AllowPublisher, ledger.RevokePublisher}).Draw(t, "verb")
+				verb := rapid.SampledFrom([]wire.Verb{wire.AllowPublisher, wire.RevokePublisher}).Draw(t, "verb")
 				who := signer
 				if mirrored && rapid.Bool().Draw(t, "of the mirror") {
 					who = mirror.id
 				}
-				w.order(ledger.Order{Verb: verb, Peer: p.id, Publisher: who})
+				w.order(wire.OperatorCommand{Verb: verb, Peer: p.id, Publisher: who})
 			},
 			"reread": func(t *rapid.T) {
 				if w.provider(p.id).ID != "" {
@@ -207,10 +207,10 @@ func TestAMirrorDoesNotForkFromARejectionLongPast(t *testing.T) {
 	w := newWorld(t)
 	w.forgetful(2)
 	p, mirror := w.publisher("p"), w.publisher("mirror")
-	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: mirror.id})
+	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: mirror.id})
 	p.add("kept", "m", 0)
 	p.add("a", "m", 1)
-	rejected := p.publish(ledger.Ad{ContextID: []byte("a"), Remove: true, Signer: peerID("stranger")})
+	rejected := p.publish(wire.Ad{ContextID: []byte("a"), Remove: true, Signer: peerID("stranger")})
 	p.remove("a")
 	for n := range 5 {
 		p.add("later", "m", 10+n)

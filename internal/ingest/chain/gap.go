@@ -11,7 +11,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // A superseded advertisement leaves a gap: until its context is removed, lookups lack entries that the chain has. Content
@@ -53,7 +53,7 @@ func byContextAndPlace(a, b comingRemoval) int {
 }
 
 // list adds the advertisement at a place.
-func (o *outlook) list(ad *ledger.Ad, place uint32) {
+func (o *outlook) list(ad *wire.Ad, place uint32) {
 	if ad.Remove {
 		o.removals = append(o.removals, comingRemoval{keyOf(ad).short(), place, o.additions})
 	} else if ad.Entries.Defined() {
@@ -113,7 +113,7 @@ func (a *applier) lookAhead() error {
 		return err
 	}
 	o, place := &outlook{}, a.placed
-	var ads ledger.Ads
+	var ads wire.Ads
 	for _, j := range a.jobs {
 		ads = append(ads, j.op.Ad)
 	}
@@ -142,9 +142,9 @@ func (a *applier) lookAhead() error {
 }
 
 // listBatch adds ads to the outlook.
-func (a *applier) listBatch(o *outlook, ads ledger.Ads, place func(i int) uint32) (err error) {
-	var verdicts []ledger.Verdict
-	if removals := slices.DeleteFunc(slices.Clone(ads), func(ad ledger.Ad) bool { return !ad.Remove }); len(removals) > 0 {
+func (a *applier) listBatch(o *outlook, ads wire.Ads, place func(i int) uint32) (err error) {
+	var verdicts []wire.Verdict
+	if removals := slices.DeleteFunc(slices.Clone(ads), func(ad wire.Ad) bool { return !ad.Remove }); len(removals) > 0 {
 		if verdicts, err = a.Ledger.Verdicts(a.ctx, a.Publisher, a.Open, removals); err != nil {
 			return err
 		}
@@ -152,7 +152,7 @@ func (a *applier) listBatch(o *outlook, ads ledger.Ads, place func(i int) uint32
 	for i := range ads {
 		if ads[i].Remove {
 			v := verdicts[0]
-			if verdicts = verdicts[1:]; v.Done || v.Action != ledger.Apply {
+			if verdicts = verdicts[1:]; v.Done || v.Action != wire.Apply {
 				if !v.Done && !v.Unsound {
 					o.others = append(o.others, comingRemoval{keyOf(&ads[i]).short(), place(i), o.additions})
 				}
@@ -172,7 +172,7 @@ type span struct {
 	why   error
 	// lag, gap and failure are the chain's before it.
 	lag     uint64
-	gap     ledger.Gap
+	gap     wire.Gap
 	failure failure
 	// flaw is why it cannot be one step, or nil.
 	flaw error
@@ -215,9 +215,9 @@ func (a *applier) supersede(j *job, why error, otherwise bool) (done bool, err e
 		a.progress.Gap.End, a.sharedGap = closer, theirGap{}
 	}
 	a.abandon(j)
-	op := ledger.Op{Action: ledger.Supersede, Ad: j.op.Ad, Reason: reason(fmt.Errorf("a later advertisement removes its context, and %w", why))}
+	op := wire.Op{Action: wire.Supersede, Ad: j.op.Ad, Reason: reason(fmt.Errorf("a later advertisement removes its context, and %w", why))}
 	if key != j.context && unfetched(why) { // After a notice the removal may never come, and the entries still may.
-		op.Action, op.Noticed = ledger.Postpone, true
+		op.Action, op.Noticed = wire.Postpone, true
 	}
 	return true, a.giveUp(j, op)
 }
@@ -237,9 +237,9 @@ func (a *applier) openSpan(j *job, why error) error {
 
 // takeOverGap gives the chain the gap that another one was in, after those advertisements of a batch that it has applied.
 func (a *applier) takeOverGap(b *batch) error {
-	passed := slices.IndexFunc(b.ads, func(ad ledger.Ad) bool { return ad.CID == a.chain.Cursor })
+	passed := slices.IndexFunc(b.ads, func(ad wire.Ad) bool { return ad.CID == a.chain.Cursor })
 	if from := b.ads[0].Previous; a.placed == 0 && passed < 0 && from.Defined() && from != a.chain.Cursor {
-		verdicts, err := a.Ledger.Verdicts(a.ctx, a.Publisher, a.Open, ledger.Ads{{CID: from}})
+		verdicts, err := a.Ledger.Verdicts(a.ctx, a.Publisher, a.Open, wire.Ads{{CID: from}})
 		if err != nil {
 			return err
 		}
@@ -248,7 +248,7 @@ func (a *applier) takeOverGap(b *batch) error {
 	leads := a.span == nil
 	for i := passed + 1; i < len(b.ads); i++ {
 		ad, v := &b.ads[i], b.verdicts[i]
-		if leads = leads && (v.Done || v.Action == ledger.Pass || v.Action == ledger.Reject); leads && v.Done {
+		if leads = leads && (v.Done || v.Action == wire.Pass || v.Action == wire.Reject); leads && v.Done {
 			a.borrowGap(v)
 		}
 		if a.outlook != nil && v.By != "" && ad.Entries.Defined() {
@@ -264,7 +264,7 @@ type theirGap struct {
 	end   uint64
 }
 
-func (r *round) gapOf(v ledger.Verdict) theirGap {
+func (r *round) gapOf(v wire.Verdict) theirGap {
 	if v.By == r.Publisher || !v.Done && !v.GapKnown {
 		return theirGap{}
 	}
@@ -273,12 +273,12 @@ func (r *round) gapOf(v ledger.Verdict) theirGap {
 
 func (r *round) shareGap(theirs theirGap) {
 	if r.sharedGap = theirs; theirs.end != r.progress.Gap.End {
-		r.progress.Gap = ledger.Gap{End: theirs.end, EndUnseen: theirs.end != 0}
+		r.progress.Gap = wire.Gap{End: theirs.end, EndUnseen: theirs.end != 0}
 	}
 }
 
 // borrowGap is for an advertisement that is Done: the chain goes on from where the other one was.
-func (r *round) borrowGap(v ledger.Verdict) {
+func (r *round) borrowGap(v wire.Verdict) {
 	if theirs := r.gapOf(v); theirs.chain != "" {
 		r.shareGap(theirs)
 	}
@@ -311,7 +311,7 @@ func (a *applier) joinGap(j *job) error {
 }
 
 // noteHeadInGap keeps the gap open if a walk starts from a stale head. A new head that does not lead to the gap's end is a fork, which ends the gap.
-func (r *round) noteHeadInGap(head cid.Cid, v ledger.Verdict) {
+func (r *round) noteHeadInGap(head cid.Cid, v wire.Verdict) {
 	if gap := &r.progress.Gap; gap.End != 0 && v.Queued && head != r.progress.Head {
 		gap.EndUnseen = true
 	}
@@ -326,8 +326,8 @@ var errEndUnseen = errors.New("the head does not lead that far")
 // leaveOutOfGap ends the open gap if j closes it. If j's removal could make content vanish within that gap, it supersedes j or, if j is that removal, opens a span.
 func (a *applier) leaveOutOfGap(j *job) error {
 	gap := &a.progress.Gap
-	if a.chain.Accepted == (ledger.Acceptance{Ad: j.op.Ad.CID, Doubt: ledger.MayExposeGap}) && a.span == nil {
-		*gap = ledger.Gap{}
+	if a.chain.Accepted == (wire.Acceptance{Ad: j.op.Ad.CID, Doubt: wire.MayExposeGap}) && a.span == nil {
+		*gap = wire.Gap{}
 	}
 	if gap.End == 0 {
 		return nil
@@ -351,7 +351,7 @@ func (a *applier) leaveOutOfGap(j *job) error {
 	case gap.EndUnseen:
 		return nil
 	case !open || end.place == j.place:
-		*gap, a.span = ledger.Gap{}, nil
+		*gap, a.span = wire.Gap{}, nil
 		return nil
 	case removes && a.span == nil && o.removals[removal].additions < end.additions:
 		return a.openSpan(j, errExposes)
@@ -364,7 +364,7 @@ func (a *applier) leaveOutOfGap(j *job) error {
 	if a.span != nil || o.removals[i].additions < end.additions && !o.exposes(j.place, i) {
 		a.abandon(j)
 		a.unplan(j)
-		j.op = ledger.Op{Action: ledger.Supersede, Ad: j.op.Ad, Reason: "its context is removed no later than that of an earlier advertisement, which was superseded"}
+		j.op = wire.Op{Action: wire.Supersede, Ad: j.op.Ad, Reason: "its context is removed no later than that of an earlier advertisement, which was superseded"}
 	}
 	return nil
 }

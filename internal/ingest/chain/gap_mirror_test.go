@@ -11,7 +11,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -51,7 +51,7 @@ func TestAGapEndsAtARemovalThatAMirrorHasApplied(t *testing.T) {
 			_ = mirror.mirrorAt(p.head) // a step ends inside the gap
 			delete(p.failing, p.link([]int{4}))
 			mirror.sync()
-			p.wantState(ledger.Superseded, superseded)
+			p.wantState(wire.Superseded, superseded)
 			p.sync()
 			p.wantFound(8)
 		})
@@ -67,7 +67,7 @@ func publisherInGap(t *testing.T, rest func(p *source)) (p, mirror *source) {
 	rest(p)
 	p.failing[p.link([]int{1})], p.failing[p.link([]int{3})] = fetch.ErrMissing, fetch.ErrUnreachable
 	_ = p.try()
-	p.wantState(ledger.Superseded, superseded)
+	p.wantState(wire.Superseded, superseded)
 	delete(p.failing, p.link([]int{3}))
 	return p, mirror
 }
@@ -147,7 +147,7 @@ func (s *source) moveThroughGap(provider peer.ID) (removal cid.Cid) {
 func (s *source) stopInGap(head, b cid.Cid) {
 	s.failing[s.link([]int{1, 2})], s.failing[s.link([]int{5})] = fetch.ErrMissing, fetch.ErrUnreachable
 	_ = s.mirrorAt(head)
-	s.wantState(ledger.Superseded, b)
+	s.wantState(wire.Superseded, b)
 	delete(s.failing, s.link([]int{5}))
 }
 
@@ -305,7 +305,7 @@ func playPartialMirrors(t *testing.T, seed uint64) *source {
 		if filled[n][context] {
 			delete(filled[n], context)
 		} else {
-			filled[n][context], ad = true, ledger.Ad{ContextID: []byte(context), Metadata: []byte("m"), Entries: w.link([]int{10 + i}, []int{n})}
+			filled[n][context], ad = true, wire.Ad{ContextID: []byte(context), Metadata: []byte("m"), Entries: w.link([]int{10 + i}, []int{n})}
 		}
 		all[0].publishFor(providers[n], ad)
 		ads, has = append(ads, all[0].head), append(has, [2]bool{len(filled[0]) > 0, len(filled[1]) > 0})
@@ -318,7 +318,7 @@ func playPartialMirrors(t *testing.T, seed uint64) *source {
 		for n, id := range providers {
 			at := 0
 			for i, ad := range ads {
-				if state := w.status(ad).State; w.ads[ad].Provider == id && (state == ledger.Acknowledged || state == ledger.Superseded) {
+				if state := w.status(ad).State; w.ads[ad].Provider == id && (state == wire.Acknowledged || state == wire.Superseded) {
 					at = i
 				}
 			}
@@ -359,11 +359,11 @@ func playPartialMirrors(t *testing.T, seed uint64) *source {
 func TestAListGoesOnInItsChainsGap(t *testing.T) {
 	w := newWorld(t)
 	id := peerID("provider")
-	w.setStanding(id, ledger.Allowed)
+	w.setStanding(id, wire.Allowed)
 	p := w.publishersOf(id, "host")[0]
 	p.publishFor(id, p.adding("pruned", "m", 1, 2))
 	pruned := p.head
-	for _, ad := range []ledger.Ad{p.adding("held", "m", 5), p.adding("middle", "m", 1), p.adding("between", "m", 6), removing("middle"), p.adding("last", "m", 1, 3), removing("pruned")} {
+	for _, ad := range []wire.Ad{p.adding("held", "m", 5), p.adding("middle", "m", 1), p.adding("between", "m", 6), removing("middle"), p.adding("last", "m", 1, 3), removing("pruned")} {
 		p.publishFor(id, ad)
 	}
 	held := [][]int{{5}, {6}, {1, 3}}
@@ -372,10 +372,10 @@ func TestAListGoesOnInItsChainsGap(t *testing.T) {
 	}
 	w.failing[w.link([]int{1, 2})] = fetch.ErrMissing
 	_ = p.try()
-	w.wantState(ledger.Superseded, pruned)
-	w.setStanding(id, ledger.Denied)
+	w.wantState(wire.Superseded, pruned)
+	w.setStanding(id, wire.Denied)
 	p.sync()
-	w.setStanding(id, ledger.Allowed)
+	w.setStanding(id, wire.Allowed)
 	var shown bool
 	for _, hashes := range held {
 		delete(w.failing, w.link(hashes))

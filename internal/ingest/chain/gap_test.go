@@ -5,7 +5,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -50,12 +50,12 @@ func TestContentThatMovesThroughASupersededContextIsAlwaysFound(t *testing.T) {
 		through, removal := p.add("b", "m", 1, 2), p.remove("a")
 		p.add("new", "m", 5)
 		last := w.link([]int{3}, []int{1})
-		p.publish(ledger.Ad{ContextID: []byte(to), Metadata: []byte("m"), Entries: last})
+		p.publish(wire.Ad{ContextID: []byte(to), Metadata: []byte("m"), Entries: last})
 		p.remove("b")
 		w.failing[w.link([]int{1, 2})], w.failing[name(last, byte(1))] = fetch.ErrMissing, fetch.ErrUnreachable
 		w.cutEveryStep()
 		_ = p.try()
-		w.wantState(ledger.Waiting, through, removal)
+		w.wantState(wire.Waiting, through, removal)
 		if s := w.provider(p.id); s.LastAd != first || s.Lag != 5 || s.Progress.Blocked != through {
 			t.Fatalf("the provider waits as %+v", s)
 		}
@@ -63,8 +63,8 @@ func TestContentThatMovesThroughASupersededContextIsAlwaysFound(t *testing.T) {
 		delete(w.failing, name(last, byte(1)))
 		p.restart()
 		p.sync()
-		w.wantState(ledger.Superseded, through)
-		w.wantState(ledger.Acknowledged, removal, p.head)
+		w.wantState(wire.Superseded, through)
+		w.wantState(wire.Acknowledged, removal, p.head)
 		w.wantFound(1, to+"=m@")
 		w.wantFound(4)
 	}
@@ -97,8 +97,8 @@ func TestContentDoesNotComeAndGoWithinAGap(t *testing.T) {
 			mirror.sync()
 		}
 		p.sync()
-		w.wantState(ledger.Superseded, brief)
-		w.wantState(ledger.Acknowledged, later)
+		w.wantState(wire.Superseded, brief)
+		w.wantState(wire.Acknowledged, later)
 		w.wantFound(1, "c=m@")
 	}
 }
@@ -108,15 +108,15 @@ func TestTheChainWaitsBeforeAGapThatIsTooWide(t *testing.T) {
 	for i := range large {
 		large[i] = i + 10
 	}
-	for cure, end := range map[string]func(p *source, ad cid.Cid) ledger.State{
-		"the entries return": func(p *source, _ cid.Cid) ledger.State { clear(p.failing); return ledger.Acknowledged },
-		"skip": func(p *source, ad cid.Cid) ledger.State {
-			p.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: ad})
-			return ledger.Skipped
+	for cure, end := range map[string]func(p *source, ad cid.Cid) wire.State{
+		"the entries return": func(p *source, _ cid.Cid) wire.State { clear(p.failing); return wire.Acknowledged },
+		"skip": func(p *source, ad cid.Cid) wire.State {
+			p.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: ad})
+			return wire.Skipped
 		},
-		"skip-missing": func(p *source, _ cid.Cid) ledger.State {
-			p.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
-			return ledger.Superseded
+		"skip-missing": func(p *source, _ cid.Cid) wire.State {
+			p.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
+			return wire.Superseded
 		},
 	} {
 		t.Run(cure, func(t *testing.T) {
@@ -152,12 +152,12 @@ func TestRemovalsAloneDoNotMakeAGapTooWide(t *testing.T) {
 	p.sync()
 	through := p.add("b", "m", 2)
 	for n := range 40 {
-		p.publish(ledger.Ad{ContextID: []byte("a"), Remove: true, Metadata: make([]byte, 60_000+n)})
+		p.publish(wire.Ad{ContextID: []byte("a"), Remove: true, Metadata: make([]byte, 60_000+n)})
 	}
 	p.remove("b")
 	w.failing[w.link([]int{2})] = fetch.ErrMissing
 	p.sync()
-	w.wantState(ledger.Superseded, through)
+	w.wantState(wire.Superseded, through)
 }
 
 func TestARemovalDoesNotWaitForAGapThatAForkLeavesOpen(t *testing.T) {
@@ -174,7 +174,7 @@ func TestARemovalDoesNotWaitForAGapThatAForkLeavesOpen(t *testing.T) {
 	p.remove("e")
 	p.add("d", "m", 4)
 	p.sync()
-	w.wantState(ledger.Acknowledged, removal, brief, p.head)
+	w.wantState(wire.Acknowledged, removal, brief, p.head)
 	w.wantFound(1)
 	if last := w.provider(p.id).LastAd; last != p.head {
 		t.Fatalf("the last advertisement is %s", last)
@@ -189,7 +189,7 @@ func TestEntriesOnTheirWayToAnotherContextAreNotSuperseded(t *testing.T) {
 	for obstacle, put := range map[string]func(p *source, link cid.Cid){
 		"failure": func(p *source, link cid.Cid) { p.failing[link] = fetch.ErrUnreachable },
 		"quota": func(p *source, _ cid.Cid) {
-			p.order(ledger.Order{Verb: ledger.SetQuota, Peer: p.id, Quota: ledger.Quota{Hashes: 2}})
+			p.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.Quota{Hashes: 2}})
 		},
 	} {
 		t.Run(obstacle, func(t *testing.T) {
@@ -200,15 +200,15 @@ func TestEntriesOnTheirWayToAnotherContextAreNotSuperseded(t *testing.T) {
 			link := w.link([]int{2}, []int{3}, []int{1})
 			put(p, link)
 			w.alwaysFound(1)
-			first := p.publish(ledger.Ad{ContextID: []byte("replacing"), Metadata: []byte("m"), Entries: link})
+			first := p.publish(wire.Ad{ContextID: []byte("replacing"), Metadata: []byte("m"), Entries: link})
 			p.remove("site")
-			p.publish(ledger.Ad{ContextID: []byte("site"), Metadata: []byte("m"), Entries: link})
+			p.publish(wire.Ad{ContextID: []byte("site"), Metadata: []byte("m"), Entries: link})
 			p.remove("replacing")
 			_ = p.try()
-			w.wantState(ledger.Waiting, first)
+			w.wantState(wire.Waiting, first)
 
 			clear(w.failing)
-			w.order(ledger.Order{Verb: ledger.SetQuota, Peer: p.id})
+			w.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id})
 			p.sync()
 			w.wantFound(1, "site=m@")
 		})
@@ -223,7 +223,7 @@ func TestAGapOfManyBatchesMayFillARemovedContextWithItsOldEntries(t *testing.T) 
 	p.add("b", "m", 2)
 	p.remove("a")
 	for range (2 + batchesAhead) * segmentAds {
-		p.publish(ledger.Ad{})
+		p.publish(wire.Ad{})
 	}
 	p.add("a", "m", 1)
 	p.remove("b")
@@ -238,7 +238,7 @@ func TestRemovalsFreeAChainThatHasPassedItsQuotaTwiceInOneGap(t *testing.T) {
 		p := w.publisher("p")
 		p.add("old", "m", 1)
 		p.sync()
-		w.order(ledger.Order{Verb: ledger.SetQuota, Peer: p.id, Quota: ledger.Quota{Hashes: 2}})
+		w.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.Quota{Hashes: 2}})
 		p.add("big", "m", 2, 3, 4)
 		p.remove("old")
 		p.add(second, "m", 2, 3, 4)

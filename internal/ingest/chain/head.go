@@ -8,12 +8,12 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 // askHead returns the head that the publisher signed, or cid.Undef.
-func (f *Follower) askHead(ctx context.Context, chain *ledger.Publisher) (cid.Cid, error) {
+func (f *Follower) askHead(ctx context.Context, chain *wire.Publisher) (cid.Cid, error) {
 	f.Source.Offer(&chain.Progress, chain.Contact.Candidates)
 	head, err := f.Source.Head(ctx, f.expectedHead(chain))
 	if head.Defined() && f.Workers != nil {
@@ -27,7 +27,7 @@ func (f *Follower) askHead(ctx context.Context, chain *ledger.Publisher) (cid.Ci
 
 // expectedHead returns the one head that may as well come from a cache. There is none if a head would show
 // that a restored chain has caught up, how far a rebuild must read, or that the publisher has gone back.
-func (f *Follower) expectedHead(chain *ledger.Publisher) cid.Cid {
+func (f *Follower) expectedHead(chain *wire.Publisher) cid.Cid {
 	head := cmp.Or(lastAnnounced(chain), chain.Head)
 	if chain.CatchUp.UnderWay() || len(chain.Rebuilds) > 0 || head == f.repeatedHead {
 		return cid.Undef

@@ -6,7 +6,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -18,7 +18,7 @@ func TestARestoredChainCatchesUpOnlyPastCaches(t *testing.T) {
 	w.Reindex()
 	p.restart()
 	p.cached = fetch.ErrUnreachable
-	if _ = p.settle(); !p.chain().CatchUp.Behind {
+	if _ = p.settle(); !p.chain().CatchUp.IsBehind() {
 		t.Fatal("it has caught up with a head that may be a cache's")
 	}
 	p.cached = nil
@@ -51,7 +51,7 @@ func TestARebuildGoesBackOnlyWithMoreThanAnOldHead(t *testing.T) {
 			_ = p.settle()
 			w.forget(p.id)
 			_ = p.settle()
-			w.wantRebuild(p.id, ledger.Waiting, "from a cache")
+			w.wantRebuild(p.id, wire.Waiting, "from a cache")
 			w.wantShown(2)
 			cure(p)
 			w.wantShown(1)
@@ -113,7 +113,7 @@ func TestAMovedChainCatchesUpOnlyPastCachesToo(t *testing.T) {
 	p.restart()
 	p.head, p.otherHeads = old, []cid.Cid{cached}
 	for _, p.othersCached = range []error{fetch.ErrUnreachable, fetch.ErrCachedEarlier, nil} {
-		if _ = p.settle(); p.chain().CatchUp.Behind != (p.othersCached != nil) {
+		if _ = p.settle(); p.chain().CatchUp.IsBehind() != (p.othersCached != nil) {
 			t.Fatalf("wrong after a request past caches gave %v", p.othersCached)
 		}
 	}

@@ -6,13 +6,13 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
 
 // force is what `catalog open --force` orders.
-func (w *world) force() { w.order(ledger.Order{Verb: ledger.Skip}) }
+func (w *world) force() { w.order(wire.OperatorCommand{Verb: wire.Skip}) }
 
 // withGone restores a backup in which provider p has hash 1 in context "gone", and hash 2 in "kept".
 func withGone(t *testing.T) *restoral {
@@ -32,7 +32,9 @@ var shortChains = map[string]func(r *restoral) (mend func()){
 		r.p.sync()
 		r.failing[r.link([]int{3})] = fetch.ErrMissing
 		r.restore()
-		return func() { r.order(ledger.Order{Verb: ledger.Skip, Peer: r.p.id, Ad: r.p.chain().Blocked, Accept: true}) }
+		return func() {
+			r.order(wire.OperatorCommand{Verb: wire.Skip, Peer: r.p.id, Ad: r.p.chain().Blocked, Accept: true})
+		}
 	},
 	"the orders are older than the removal": func(r *restoral) func() {
 		r.failing[r.p.remove("gone")] = fetch.ErrUnreachable
@@ -91,7 +93,7 @@ var shortChains = map[string]func(r *restoral) (mend func()){
 	"a publisher that only a worker knows has not announced": func(r *restoral) func() {
 		r.restore()
 		r.other.publishFor(r.p.id, removing("gone"))
-		r.order(ledger.Order{Verb: ledger.Await, Peer: r.other.id})
+		r.order(wire.OperatorCommand{Verb: wire.Await, Peer: r.other.id})
 		r.sweep()
 		return func() { r.other.wantUnordered(); r.other.acceptOrder() }
 	},
@@ -104,7 +106,7 @@ func TestAProviderWhoseChainIsShortStaysOutOfAForcedIndex(t *testing.T) {
 				r := withGone(t)
 				mend := fallShort(r)
 				if end == "accepted before" {
-					r.order(ledger.Order{Verb: ledger.AcceptRollback, Peer: r.p.id})
+					r.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: r.p.id})
 					r.force()
 					r.wantFound(2, "kept=m@")
 					return
@@ -112,18 +114,18 @@ func TestAProviderWhoseChainIsShortStaysOutOfAForcedIndex(t *testing.T) {
 				r.force()
 				for _, publisher := range []*source{r.p, r.other} {
 					_ = publisher.settle()
-					_, _ = r.Client(auth.Admin).Send(r.now, &ledger.Order{Verb: ledger.Skip, Peer: publisher.id})(t.Context())
+					_, _ = r.Client(auth.Admin).Send(r.now, &wire.OperatorCommand{Verb: wire.Skip, Peer: publisher.id})(t.Context())
 				}
 				r.wantFound(1)
-				if p := r.provider(r.p.id); !p.Held || p.State() != ledger.Waiting {
+				if p := r.provider(r.p.id); !p.Held || p.State() != wire.Waiting {
 					t.Fatalf("the provider is %s: %+v", p.State(), p)
 				}
 				wantText(t, r.provider(r.p.id).Problem.Reason, "hushdex provider accept-rollback "+r.p.id.String())
-				if chain := r.p.chain(); chain.State() != ledger.Waiting {
+				if chain := r.p.chain(); chain.State() != wire.Waiting {
 					t.Fatalf("its chain is %s", chain.State())
 				}
 				if end == "accepted" || mend == nil {
-					r.order(ledger.Order{Verb: ledger.AcceptRollback, Peer: r.p.id})
+					r.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: r.p.id})
 					r.wantFound(1, "gone=m@")
 				} else {
 					mend()
@@ -152,7 +154,7 @@ func TestAProviderThatCameAfterTheBackupShowsNoOldState(t *testing.T) {
 	r.p.add("gone", "m", 1)
 	r.p.add("slow", "m", 2)
 	r.p.remove("gone")
-	r.order(ledger.Order{Verb: ledger.Await, Peer: r.p.id})
+	r.order(wire.OperatorCommand{Verb: wire.Await, Peer: r.p.id})
 	r.force()
 	r.sweep()
 	r.failing[r.link([]int{2})] = fetch.ErrUnreachable
@@ -176,7 +178,7 @@ func TestAcceptingOneProviderShowsNoOtherOfItsChain(t *testing.T) {
 	r.p.sync()
 	r.p.head = stale
 	r.restore()
-	r.order(ledger.Order{Verb: ledger.AcceptRollback, Peer: r.p.id})
+	r.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: r.p.id})
 	r.force()
 	r.p.sync()
 	r.wantFound(1, "a=m@")
@@ -235,12 +237,12 @@ func TestAProviderThatIsDeniedToOpenTheIndexIsStillInDoubtWhenAllowed(t *testing
 	r.restore()
 	r.syncAll()
 	wantText(t, r.shortfalls(), "forked since the backup")
-	r.order(ledger.Order{Verb: ledger.SetStanding, Peer: r.p.id, Standing: ledger.Denied})
+	r.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: r.p.id, Standing: wire.Denied})
 	r.wantWhole()
-	r.order(ledger.Order{Verb: ledger.SetStanding, Peer: r.p.id, Standing: ledger.Allowed})
+	r.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: r.p.id, Standing: wire.Allowed})
 	r.syncAll()
 	r.wantShown()
-	r.order(ledger.Order{Verb: ledger.AcceptRollback, Peer: r.p.id})
+	r.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: r.p.id})
 	r.wantShown(1, 2, 3)
 }
 
@@ -269,7 +271,7 @@ func TestDroppingASilentPublisherEndsNoDoubtAboutItsChain(t *testing.T) {
 }
 
 func TestAProviderThatARestoredIndexHasShownReturnsAfterADenial(t *testing.T) {
-	for _, opening := range []ledger.Verb{ledger.Open, ledger.Skip} {
+	for _, opening := range []wire.Verb{wire.Open, wire.Skip} {
 		w := newWorld(t)
 		p := w.publisher("p")
 		late := w.publishersOf(p.id, "late")[0]
@@ -279,14 +281,14 @@ func TestAProviderThatARestoredIndexHasShownReturnsAfterADenial(t *testing.T) {
 		late.expire()
 		w.Reindex()
 		p.sync()
-		w.order(ledger.Order{Verb: opening})
+		w.order(wire.OperatorCommand{Verb: opening})
 		w.skipMissing(p.id)
 		late.publishFor(p.id, p.adding("a", "other metadata", 2))
 		w.failing[w.link([]int{2})] = fetch.ErrMissing
 		late.sync()
 		w.wantShown(1)
-		w.setStanding(p.id, ledger.Denied)
-		w.setStanding(p.id, ledger.Allowed)
+		w.setStanding(p.id, wire.Denied)
+		w.setStanding(p.id, wire.Allowed)
 		w.wantShown(1)
 	}
 }
@@ -310,7 +312,7 @@ func TestADeniedPublishersChainCountsForTheProviderThatItSpokeFor(t *testing.T) 
 	r.other.publishFor(r.p.id, removing("gone"))
 	r.other.sync()
 	r.revoke()
-	r.setStanding(r.other.id, ledger.Denied)
+	r.setStanding(r.other.id, wire.Denied)
 	r.restore()
 	wantText(t, r.shortfalls(), "has not again")
 	r.force()
@@ -344,7 +346,7 @@ func TestASecondRestoreKeepsWhatTheFirstWasShortOf(t *testing.T) {
 
 func TestTakingARightAwayReleasesNoHeldProvider(t *testing.T) {
 	for how, restrict := range map[string]func(*restoral){
-		"denied":                 func(r *restoral) { r.setStanding(r.other.id, ledger.Denied) },
+		"denied":                 func(r *restoral) { r.setStanding(r.other.id, wire.Denied) },
 		"revoked":                (*restoral).revoke,
 		"revoked, and then read": func(r *restoral) { r.revoke(); clear(r.failing) },
 	} {

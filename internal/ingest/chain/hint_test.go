@@ -5,7 +5,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -17,22 +17,22 @@ func TestStrangersAnnounceChangesNoStatus(t *testing.T) {
 	rejected, skipped := p.publish(forged), p.add("b", "m", 2)
 	w.failing[w.link([]int{2})] = fetch.ErrUnreachable
 	_ = p.try()
-	w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: skipped})
+	w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: skipped})
 	p.sync()
 
 	stranger.down = true
 	for _, stranger.head = range []cid.Cid{rejected, skipped} {
 		_ = stranger.try()
 	}
-	w.wantState(ledger.Rejected, rejected)
-	w.wantState(ledger.Skipped, skipped)
+	w.wantState(wire.Rejected, rejected)
+	w.wantState(wire.Skipped, skipped)
 
 	// Nor does a stranger's rejection stand once the provider announces.
 	stranger.down, stranger.head = false, p.add("c", "m", 3)
 	stranger.sync()
-	w.wantState(ledger.Rejected, p.head)
+	w.wantState(wire.Rejected, p.head)
 	if err := p.announce(); err != nil {
 		t.Fatal(err)
 	}
-	w.wantState(ledger.Queued, p.head)
+	w.wantState(wire.Queued, p.head)
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // The ledger lists the advertisements that a chain has rejected for want of a right. Once that is given, they
@@ -58,7 +58,7 @@ func (r *round) readList() error {
 	}
 	r.reachHead()
 	r.settled = true
-	return r.commit(&step{Advance: ledger.Advance{AtHead: true, Through: r.list.through}})
+	return r.commit(&step{Advance: wire.Advance{AtHead: true, Through: r.list.through}})
 }
 
 // applyPartOfList goes as far as it can without the rest of the list, which may have the removal that ends a wait or a gap.
@@ -122,8 +122,8 @@ func (r *round) fetchListed() error {
 }
 
 // fetchAll returns advertisements in order, up to the first that fails.
-func (r *round) fetchAll(ids []cid.Cid) (ledger.Ads, error) {
-	ads, failures, tasks := make(ledger.Ads, len(ids)), make([]error, len(ids)), []func(){}
+func (r *round) fetchAll(ids []cid.Cid) (wire.Ads, error) {
+	ads, failures, tasks := make(wire.Ads, len(ids)), make([]error, len(ids)), []func(){}
 	for i, id := range ids {
 		tasks = append(tasks, r.Runtime.Start(func() { ads[i], failures[i] = r.fetchAd(id) }))
 	}
@@ -136,16 +136,16 @@ func (r *round) fetchAll(ids []cid.Cid) (ledger.Ads, error) {
 	return ads, nil
 }
 
-func (r *round) fetchAd(id cid.Cid) (ledger.Ad, error) {
+func (r *round) fetchAd(id cid.Cid) (wire.Ad, error) {
 	link, err := r.Source.Advertisement(r.ctx, id)
 	if err != nil {
-		return ledger.Ad{}, err
+		return wire.Ad{}, err
 	}
 	return link.Ad(), nil
 }
 
 // addListed adds advertisements to the backlog. One that another chain has applied has overtaken all before it.
-func (r *round) addListed(ads ledger.Ads) error {
+func (r *round) addListed(ads wire.Ads) error {
 	if len(ads) == 0 {
 		return nil
 	}
@@ -153,14 +153,14 @@ func (r *round) addListed(ads ledger.Ads) error {
 	if err != nil {
 		return err
 	}
-	var kept ledger.Ads
+	var kept wire.Ads
 	var removals []contextKey
 	for i, v := range verdicts {
 		if v.By != "" {
 			r.backlog.clear()
 			kept, removals = nil, nil
 		}
-		if kept = append(kept, ads[i]); ads[i].Remove && !v.Done && v.Action == ledger.Apply {
+		if kept = append(kept, ads[i]); ads[i].Remove && !v.Done && v.Action == wire.Apply {
 			removals = append(removals, keyOf(&ads[i]))
 		}
 	}
@@ -176,12 +176,12 @@ func (r *round) addListed(ads ledger.Ads) error {
 
 // unlistOrWait is for a listed advertisement that cannot be fetched. The list goes on only if it need not be.
 func (r *round) unlistOrWait(id cid.Cid, cause error) error {
-	verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: id}})
+	verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, wire.Ads{{CID: id}})
 	if err != nil || verdicts[0].Done {
 		return err
 	}
 	if verdicts[0].By != "" {
-		return r.addListed(ledger.Ads{{CID: id}})
+		return r.addListed(wire.Ads{{CID: id}})
 	}
 	return blockedAt(id, "fetching advertisement %s, which was rejected before: %w; if it is gone for good, `hushdex provider skip %s` leaves it out", id, cause, r.Publisher)
 }
@@ -210,30 +210,30 @@ func (r *round) search() error {
 }
 
 func (r *round) searchStretch(w *walk) error {
-	var ads ledger.Ads
+	var ads wire.Ads
 	var stuck error
 	next := w.next
 	for next.Defined() && len(ads) < fetchesAtOnce && stuck == nil {
-		var ad ledger.Ad
+		var ad wire.Ad
 		if ad, stuck = r.fetchAd(next); stuck == nil {
 			ads, next = append(ads, ad), ad.Previous
 		} else if next == r.chain.Cursor || next == r.chain.Missed {
 			next, stuck = cid.Undef, nil
 		}
 	}
-	ads = slices.DeleteFunc(ads, func(ad ledger.Ad) bool { return ad.Provider != r.Ledger.Scope.List })
+	ads = slices.DeleteFunc(ads, func(ad wire.Ad) bool { return ad.Provider != r.Ledger.Scope.List })
 	verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ads)
 	if err != nil {
 		return err
 	}
-	var listed ledger.Ads
+	var listed wire.Ads
 	var removals []contextKey
 	for i, v := range verdicts {
 		if v.By != "" {
 			next, stuck = cid.Undef, nil
 			break
 		}
-		if !v.Done && v.Action != ledger.Reject {
+		if !v.Done && v.Action != wire.Reject {
 			if listed = append(listed, ads[i]); ads[i].Remove {
 				removals = append(removals, keyOf(&ads[i]))
 			}

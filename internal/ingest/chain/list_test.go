@@ -8,12 +8,12 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
-func (w *world) setStanding(id peer.ID, standing ledger.Standing) {
-	w.order(ledger.Order{Verb: ledger.SetStanding, Peer: id, Standing: standing})
+func (w *world) setStanding(id peer.ID, standing wire.Standing) {
+	w.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: id, Standing: standing})
 }
 
 // sharedChain returns a publisher that speaks for the providers a and b.
@@ -26,7 +26,7 @@ func (w *world) sharedChain() (shared *source, a, b peer.ID) {
 
 func (s *source) fill(provider peer.ID, ads int) {
 	for range ads {
-		s.publishFor(provider, ledger.Ad{ContextID: []byte("filler"), Metadata: []byte("m")})
+		s.publishFor(provider, wire.Ad{ContextID: []byte("filler"), Metadata: []byte("m")})
 	}
 	s.sync()
 	s.sweep()
@@ -48,13 +48,13 @@ func TestAllowingOneProviderRepeatsNothingOfAnother(t *testing.T) {
 		own.fill(b, 1)
 		shared.fill(a, 10)
 
-		w.setStanding(a, ledger.Denied)
+		w.setStanding(a, wire.Denied)
 		shared.publishFor(a, shared.adding("late", "m", 3))
 		shared.sync()
-		w.setStanding(a, ledger.Allowed)
-		w.wantState(ledger.Queued, shared.head)
+		w.setStanding(a, wire.Allowed)
+		w.wantState(wire.Queued, shared.head)
 		if forget {
-			w.order(ledger.Order{Verb: ledger.Reset, Peer: a, Forget: true})
+			w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: a, Forget: true})
 		}
 		shared.sync()
 		w.wantFound(2, "site=m@/dns4/new/tcp/1")
@@ -71,7 +71,7 @@ func TestAllowingAProviderLeavesSkipsAsTheyWere(t *testing.T) {
 	w.failing[lost], w.failing[w.link([]int{1})] = fetch.ErrMissing, fetch.ErrMissing
 	shared.publishFor(a, shared.adding("skipped", "m", 1))
 	skipped := shared.head
-	w.setStanding(b, ledger.Denied)
+	w.setStanding(b, wire.Denied)
 	shared.publishFor(b, shared.adding("late", "m", 2))
 	for range 2 {
 		_ = shared.try()
@@ -80,9 +80,9 @@ func TestAllowingAProviderLeavesSkipsAsTheyWere(t *testing.T) {
 	shared.sync()
 
 	delete(w.failing, w.link([]int{1}))
-	w.setStanding(b, ledger.Allowed)
+	w.setStanding(b, wire.Allowed)
 	shared.sync()
-	w.wantState(ledger.Skipped, lost, skipped)
+	w.wantState(wire.Skipped, lost, skipped)
 	w.wantFound(1)
 	w.wantFound(2, "late=m@")
 }
@@ -90,12 +90,12 @@ func TestAllowingAProviderLeavesSkipsAsTheyWere(t *testing.T) {
 func TestAnOldHeadDoesNotHoldUpAList(t *testing.T) {
 	w := newWorld(t)
 	shared, a, b := w.sharedChain()
-	w.setStanding(a, ledger.Denied)
+	w.setStanding(a, wire.Denied)
 	shared.fill(a, 1)
 	old := shared.head
 	shared.publishFor(a, shared.adding("late", "m", 1))
 	shared.fill(b, 1)
-	w.setStanding(a, ledger.Allowed)
+	w.setStanding(a, wire.Allowed)
 	shared.head = old
 	shared.sync()
 	w.wantFound(1, "late=m@")
@@ -106,15 +106,15 @@ func TestAChainGoesOnAfterAProviderWasAppliedLate(t *testing.T) {
 		w := newWorld(t)
 		w.forgetful(2)
 		shared, a, b := w.sharedChain()
-		w.setStanding(b, ledger.Denied)
+		w.setStanding(b, wire.Denied)
 		shared.publishFor(b, removing("old"))
 		shared.fill(b, 10)
 		shared.publishFor(a, shared.adding("a", "m", 1))
 		shared.sync()
-		w.setStanding(b, ledger.Allowed)
+		w.setStanding(b, wire.Allowed)
 		shared.sync()
 		if forget {
-			w.order(ledger.Order{Verb: ledger.Reset, Peer: b, Forget: true})
+			w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: b, Forget: true})
 			shared.sync()
 		}
 		w.sweep()
@@ -131,11 +131,11 @@ func TestTheRightToSignForAnExtendedProviderReachesItsChain(t *testing.T) {
 	ad.ExtendedSigners = []peer.ID{peerID("key")}
 	shared.publishFor(a, ad)
 	shared.sync()
-	w.wantState(ledger.Rejected, shared.head)
+	w.wantState(wire.Rejected, shared.head)
 	w.sweep()
 	w.allowPublisher(peerID("e"), peerID("key"))
 	shared.sync()
-	w.wantState(ledger.Acknowledged, shared.head)
+	w.wantState(wire.Acknowledged, shared.head)
 }
 
 func TestWhatWasPassedOverStaysSoForMirrorsAndReplays(t *testing.T) {
@@ -196,7 +196,7 @@ func TestALatePublisherReadsWhatWasErasedOnASharedChain(t *testing.T) {
 	shared, a, b := w.sharedChain()
 	shared.publishFor(a, shared.adding("a", "m", 1))
 	shared.fill(b, 1)
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: a, Forget: true})
+	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: a, Forget: true})
 	late := w.publisher("late")
 	w.allowPublisher(a, late.id)
 	late.head = shared.head
@@ -212,7 +212,7 @@ func TestPublishersAreReadInTheOrderThatTheOperatorNames(t *testing.T) {
 	earlier.publishFor(p.id, removing("site"))
 	p.remove("gone")
 	p.add("site", "m", 2)
-	w.order(ledger.Order{Verb: ledger.SetSuccession, Peer: p.id, Succession: []peer.ID{earlier.id, p.id}})
+	w.order(wire.OperatorCommand{Verb: wire.SetSuccession, Peer: p.id, Succession: []peer.ID{earlier.id, p.id}})
 	if wantText(t, fmt.Sprint(p.try()), "is read after"); !p.chain().Awaits {
 		t.Fatal("its announces would be refused")
 	}
@@ -227,8 +227,8 @@ func TestTheSweepLeavesAnotherPublishersWalkAlone(t *testing.T) {
 	p, second := w.publisher("p"), w.publisher("second")
 	w.allowPublisher(p.id, second.id)
 	for range 20 {
-		p.publish(ledger.Ad{ContextID: []byte("filler"), Metadata: []byte("m")})
-		second.publishFor(p.id, ledger.Ad{ContextID: []byte("second"), Metadata: []byte("m")})
+		p.publish(wire.Ad{ContextID: []byte("filler"), Metadata: []byte("m")})
+		second.publishFor(p.id, wire.Ad{ContextID: []byte("second"), Metadata: []byte("m")})
 	}
 	p.sync()
 	if err := second.announce(); err != nil {
@@ -251,12 +251,12 @@ func TestAdvertisementsThatAreInForceKeepTheirStatus(t *testing.T) {
 	p := w.publisher("p")
 	p.add("a", "m", 1)
 	ads := []cid.Cid{
-		p.publish(listing(ledger.Ad{}, peerID("e"))),
-		p.publish(listing(ledger.Ad{ContextID: []byte("without entries")}, peerID("e"))),
-		p.publish(ledger.Ad{Addrs: []string{"/dns4/a/tcp/1"}}),
+		p.publish(listing(wire.Ad{}, peerID("e"))),
+		p.publish(listing(wire.Ad{ContextID: []byte("without entries")}, peerID("e"))),
+		p.publish(wire.Ad{Addrs: []string{"/dns4/a/tcp/1"}}),
 	}
 	p.fill(p.id, 10)
-	w.wantState(ledger.Acknowledged, ads...)
+	w.wantState(wire.Acknowledged, ads...)
 }
 
 func TestOnlyAProvidersOwnPublishersSetAStatus(t *testing.T) {
@@ -264,7 +264,7 @@ func TestOnlyAProvidersOwnPublishersSetAStatus(t *testing.T) {
 	p, mirror, stranger := w.publisher("p"), w.publisher("mirror"), w.publisher("stranger")
 	w.allowPublisher(p.id, mirror.id)
 	p.add("first", "m", 1)
-	rejected := p.publish(ledger.Ad{ContextID: []byte("a"), Remove: true, Signer: stranger.id})
+	rejected := p.publish(wire.Ad{ContextID: []byte("a"), Remove: true, Signer: stranger.id})
 	mirror.head, mirror.lacks = p.remove("b"), w.link([]int{1})
 	_ = mirror.try()
 	skipped := p.add("b", "m", 2)
@@ -273,8 +273,8 @@ func TestOnlyAProvidersOwnPublishersSetAStatus(t *testing.T) {
 	p.sync()
 	stranger.head, stranger.down = skipped, true
 	_ = stranger.try()
-	w.wantState(ledger.Rejected, rejected)
-	w.wantState(ledger.Skipped, skipped)
+	w.wantState(wire.Rejected, rejected)
+	w.wantState(wire.Skipped, skipped)
 
 	t.Log("nor does a stranger's rejection hide a wait")
 	waiting := p.add("c", "m", 3)
@@ -282,13 +282,13 @@ func TestOnlyAProvidersOwnPublishersSetAStatus(t *testing.T) {
 	_ = p.try()
 	stranger.head, stranger.down = waiting, false
 	_ = stranger.try()
-	w.wantState(ledger.Waiting, waiting)
+	w.wantState(wire.Waiting, waiting)
 	other := w.publisher("another stranger")
 	other.head = waiting
 	if err := other.announce(); err != nil {
 		t.Fatal(err)
 	}
-	w.wantState(ledger.Waiting, waiting)
+	w.wantState(wire.Waiting, waiting)
 }
 
 func TestAMirrorRepeatsNothingThatIsForgotten(t *testing.T) {
@@ -300,21 +300,21 @@ func TestAMirrorRepeatsNothingThatIsForgotten(t *testing.T) {
 		w.allowPublisher(a, mirror.id)
 		w.allowPublisher(b, mirror.id)
 		shared.follower.Positions = allAcknowledged
-		shared.publishFor(a, ledger.Ad{Signer: peerID("stranger")}) // after which its rows end no other walk
+		shared.publishFor(a, wire.Ad{Signer: peerID("stranger")}) // after which its rows end no other walk
 		shared.fill(a, 1)
 		if rejectedFirst {
-			w.setStanding(b, ledger.Denied)
+			w.setStanding(b, wire.Denied)
 		}
 		shared.publishFor(b, removing("site"))
 		shared.publishFor(a, shared.adding("kept", "m", 0))
 		if mirror.head = shared.head; rejectedFirst {
 			mirror.sync()
-			w.setStanding(b, ledger.Allowed)
+			w.setStanding(b, wire.Allowed)
 		}
 		shared.sync()
 		shared.publishFor(b, shared.adding("site", "m", 1))
 		shared.sync()
-		shared.publishFor(b, ledger.Ad{})
+		shared.publishFor(b, wire.Ad{})
 		shared.sync()
 		w.sweep()
 		_ = mirror.try()
@@ -329,7 +329,7 @@ func TestAnOldHeadThatAMirrorAppliedIsNoFork(t *testing.T) {
 	p.add("a", "m", 1)
 	p.sync()
 	old := p.add("b", "m", 2)
-	mirror.head = p.publish(ledger.Ad{Signer: peerID("stranger")}) // after which its rows end no other walk
+	mirror.head = p.publish(wire.Ad{Signer: peerID("stranger")}) // after which its rows end no other walk
 	mirror.sync()
 	newest := p.add("c", "m", 3)
 	p.sync()
@@ -351,10 +351,10 @@ func TestTheOrderOfPublishersHoldsForThreeAndOverASecondReset(t *testing.T) {
 			w.allowPublisher(id, s.id)
 			s.sync()
 		}
-		w.order(ledger.Order{Verb: ledger.Reset, Peer: id, Forget: true})
+		w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: id, Forget: true})
 		if twice {
 			first.sync()
-			w.order(ledger.Order{Verb: ledger.Reset, Peer: id, Forget: true})
+			w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: id, Forget: true})
 		}
 		_ = second.try()
 		first.sync()
@@ -369,7 +369,7 @@ func TestTheOrderOfPublishersHoldsForThreeAndOverASecondReset(t *testing.T) {
 func TestANamedOrderOfPublishersGoesOnAndCanBeGivenUp(t *testing.T) {
 	w := newWorld(t)
 	own, present, later := w.publisher("p"), w.publisher("present"), w.publisher("later")
-	w.order(ledger.Order{Verb: ledger.SetSuccession, Peer: own.id, Succession: []peer.ID{own.id, present.id}})
+	w.order(wire.OperatorCommand{Verb: wire.SetSuccession, Peer: own.id, Succession: []peer.ID{own.id, present.id}})
 	w.allowPublisher(own.id, present.id)
 	w.allowPublisher(own.id, later.id)
 	own.add("first", "m", 0)
@@ -378,13 +378,13 @@ func TestANamedOrderOfPublishersGoesOnAndCanBeGivenUp(t *testing.T) {
 	for _, s := range []*source{own, present, later} {
 		s.sync()
 	}
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: own.id, Forget: true})
+	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: own.id, Forget: true})
 	own.down = true
 	_ = own.try()
 	later.sync()
 	present.sync()
-	w.wantRebuild(own.id, ledger.Waiting, own.id.String())
-	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: own.id, Publisher: own.id})
+	w.wantRebuild(own.id, wire.Waiting, own.id.String())
+	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: own.id, Publisher: own.id})
 	present.sync()
 	later.sync()
 	w.wantShown()
@@ -411,17 +411,17 @@ func TestStaleAddressesDoNotHoldUpAChainThatIsJudgedAgain(t *testing.T) {
 	w, denied := newWorld(t), peerID("denied")
 	p := w.publisher("p")
 	w.allowPublisher(denied, p.id)
-	w.setStanding(denied, ledger.Denied)
+	w.setStanding(denied, wire.Denied)
 	var heads []cid.Cid
 	for n := range 3 {
-		p.publish(ledger.Ad{Invalid: fmt.Sprint("flaw ", n)})
+		p.publish(wire.Ad{Invalid: fmt.Sprint("flaw ", n)})
 		p.publishFor(denied, removing("a"))
 		p.publishFor(denied, p.adding("a", "m", n))
 		heads = append(heads, p.add("own", "m", 9))
 	}
 	p.sync()
 	p.head, p.otherHeads = heads[0], heads[1:]
-	w.setStanding(denied, ledger.Allowed)
+	w.setStanding(denied, wire.Allowed)
 	w.afterEachStep(func() { w.wantFound(0) })
 	_ = p.settle()
 	w.wantFound(2, "a=m@")
@@ -434,7 +434,7 @@ func TestAListNeedsNoWalkAndHoldsUpOnlyItsProvider(t *testing.T) {
 	for _, end := range []string{"served", "skipped"} {
 		w := newWorld(t)
 		shared, a, b := w.sharedChain()
-		w.setStanding(a, ledger.Denied)
+		w.setStanding(a, wire.Denied)
 		shared.publishFor(a, shared.adding("site", "m", 1))
 		first := shared.head
 		shared.publishFor(b, shared.adding("other", "m", 10))
@@ -443,14 +443,14 @@ func TestAListNeedsNoWalkAndHoldsUpOnlyItsProvider(t *testing.T) {
 		stuck := shared.head
 		shared.sync()
 		w.failing[pruned], w.failing[stuck] = fetch.ErrMissing, fetch.ErrUnreachable
-		w.setStanding(a, ledger.Allowed)
+		w.setStanding(a, wire.Allowed)
 		shared.publishFor(a, removing("site"))
 		removal := shared.head
 		shared.publishFor(b, shared.adding("other", "m", 11))
 		_ = shared.try()
 		w.wantShown(1, 10, 11)
-		w.wantState(ledger.Acknowledged, first, shared.head)
-		w.wantState(ledger.Waiting, stuck, removal)
+		w.wantState(wire.Acknowledged, first, shared.head)
+		w.wantState(wire.Waiting, stuck, removal)
 
 		want := []int{2, 10, 11}
 		if delete(w.failing, stuck); end == "skipped" {
@@ -459,7 +459,7 @@ func TestAListNeedsNoWalkAndHoldsUpOnlyItsProvider(t *testing.T) {
 		}
 		shared.sync()
 		w.wantShown(want...)
-		if ch := shared.chain(); ch.State() != ledger.Idle || ch.Rejections.Count > 0 {
+		if ch := shared.chain(); ch.State() != wire.Idle || ch.Rejections.Count > 0 {
 			t.Fatalf("the chain ends as %+v", ch)
 		}
 	}
@@ -470,27 +470,27 @@ func TestALaterAdvertisementEmptiesAList(t *testing.T) {
 		w := newWorld(t)
 		p, signer := w.publisher("p"), peerID("signer")
 		later := map[string]*source{"the same chain": p, "another chain": w.publishersOf(p.id, "other")[0]}[on]
-		removal := p.publish(ledger.Ad{ContextID: []byte("site"), Remove: true, Signer: signer})
+		removal := p.publish(wire.Ad{ContextID: []byte("site"), Remove: true, Signer: signer})
 		p.sync()
 		later.publishFor(p.id, later.adding("site", "m", 1))
 		later.sync()
 		w.allowPublisher(p.id, signer)
 		w.syncAll()
 		w.wantShown(1)
-		w.wantState(ledger.Rejected, removal)
-		wantText(t, w.status(removal).Reason, ledger.Overtaken)
+		w.wantState(wire.Rejected, removal)
+		wantText(t, w.status(removal).Reason, wire.Overtaken)
 	}
 }
 
 func TestTheListsOfTwoChainsDoNotOvertakeEachOther(t *testing.T) {
 	w, id := newWorld(t), peerID("p")
 	all := w.publishersOf(id, "a", "b")
-	w.setStanding(id, ledger.Denied)
+	w.setStanding(id, wire.Denied)
 	for n := range 4 {
 		all[n%2].publishFor(id, all[n%2].adding(fmt.Sprint(n), "m", n))
 		all[n%2].sync()
 	}
-	w.setStanding(id, ledger.Allowed)
+	w.setStanding(id, wire.Allowed)
 	w.syncAll()
 	w.wantShown(0, 1, 2, 3)
 }
@@ -500,7 +500,7 @@ func TestAForkDropsWhatItAbandonsOfAList(t *testing.T) {
 		t.Run(story, func(t *testing.T) {
 			w := newWorld(t)
 			shared, a, b := w.sharedChain()
-			w.setStanding(a, ledger.Denied)
+			w.setStanding(a, wire.Denied)
 			shared.publishFor(a, shared.adding("kept", "m", 0))
 			shared.fill(b, 1)
 			base := shared.head
@@ -517,7 +517,7 @@ func TestAForkDropsWhatItAbandonsOfAList(t *testing.T) {
 				shared.publishFor(a, shared.adding("first branch", "m", 3))
 				shared.sync()
 			}
-			w.setStanding(a, ledger.Allowed)
+			w.setStanding(a, wire.Allowed)
 			shared.sync()
 			w.wantShown(want...)
 		})
@@ -529,17 +529,17 @@ func TestAProviderThatWasDeniedAtAReindexWaitsForItsList(t *testing.T) {
 	shared, a, _ := w.sharedChain()
 	shared.publishFor(a, shared.adding("gone", "m", 1))
 	shared.sync()
-	w.setStanding(a, ledger.Denied)
+	w.setStanding(a, wire.Denied)
 	w.Reindex()
 	shared.publishFor(a, removing("gone"))
 	shared.sync()
 	w.failing[shared.head] = fetch.ErrUnreachable
 	w.afterEachStep(func() { w.wantShown() })
-	w.setStanding(a, ledger.Allowed)
+	w.setStanding(a, wire.Allowed)
 	_ = shared.try()
 	clear(w.failing)
 	shared.sync()
-	w.wantState(ledger.Acknowledged, shared.head)
+	w.wantState(wire.Acknowledged, shared.head)
 }
 
 func TestAProvidersListsAreAppliedInTheOrderInWhichTheyCame(t *testing.T) {
@@ -547,7 +547,7 @@ func TestAProvidersListsAreAppliedInTheOrderInWhichTheyCame(t *testing.T) {
 		w, id := newWorld(t), peerID("p")
 		all := w.publishersOf(id, "earlier", "later")
 		earlier, later := all[0], all[1]
-		w.setStanding(id, ledger.Denied)
+		w.setStanding(id, wire.Denied)
 		earlier.publishFor(id, earlier.adding("gone", "m", 1))
 		earlier.publishFor(id, removing("site"))
 		earlier.sync()
@@ -555,10 +555,10 @@ func TestAProvidersListsAreAppliedInTheOrderInWhichTheyCame(t *testing.T) {
 		if later.publishFor(id, later.adding("site", "m", 2)); listed {
 			later.sync()
 		}
-		w.setStanding(id, ledger.Allowed)
+		w.setStanding(id, wire.Allowed)
 		earlier.stuckAt(1)
 		wantText(t, fmt.Sprint(later.try()), earlier.id.String())
-		w.wantState(ledger.Waiting, later.head)
+		w.wantState(wire.Waiting, later.head)
 		clear(w.failing)
 		w.syncAll()
 		w.wantShown(2)
@@ -570,7 +570,7 @@ func TestAMirrorReadsAListThatItsPublisherCannot(t *testing.T) {
 		w, id := newWorld(t), peerID("p")
 		all := w.publishersOf(id, "first", "mirror")
 		first, mirror := all[0], all[1]
-		w.setStanding(id, ledger.Denied)
+		w.setStanding(id, wire.Denied)
 		for n := range 3 {
 			first.publishFor(id, first.adding(fmt.Sprint(n), "m", n))
 		}
@@ -579,7 +579,7 @@ func TestAMirrorReadsAListThatItsPublisherCannot(t *testing.T) {
 		if mirror.publishFor(id, mirror.adding("last", "m", 3)); listed {
 			mirror.sync()
 		}
-		w.setStanding(id, ledger.Allowed)
+		w.setStanding(id, wire.Allowed)
 		mirror.sync()
 		w.wantShown(0, 1, 2, 3)
 	}
@@ -588,11 +588,11 @@ func TestAMirrorReadsAListThatItsPublisherCannot(t *testing.T) {
 func TestADeniedPublishersListHoldsUpNoOtherChain(t *testing.T) {
 	w, id := newWorld(t), peerID("p")
 	all := w.publishersOf(id, "denied", "other")
-	w.setStanding(id, ledger.Denied)
+	w.setStanding(id, wire.Denied)
 	all[0].publishFor(id, all[0].adding("listed", "m", 1))
 	all[0].sync()
-	w.setStanding(all[0].id, ledger.Denied)
-	w.setStanding(id, ledger.Allowed)
+	w.setStanding(all[0].id, wire.Denied)
+	w.setStanding(id, wire.Allowed)
 	all[1].publishFor(id, all[1].adding("new", "m", 2))
 	all[1].sync()
 	w.wantShown(2)
@@ -602,14 +602,14 @@ func TestAListThatWaitsDoesNotRepeatWhatItHasPassed(t *testing.T) {
 	w := newWorld(t)
 	p, mirror := w.publisher("p"), w.publisher("mirror")
 	first := p.add("a", "m", 1)
-	cut := p.publish(ledger.Ad{ContextID: []byte("cut"), Metadata: []byte("m"), Entries: w.link([]int{2}, []int{3})})
+	cut := p.publish(wire.Ad{ContextID: []byte("cut"), Metadata: []byte("m"), Entries: w.link([]int{2}, []int{3})})
 	w.failing[name(w.ads[cut].Entries, byte(1))] = fetch.ErrMissing
 	mirror.head, p.head = cut, first
 	mirror.sync()
 	p.sync()
 	w.allowPublisher(p.id, mirror.id)
 	_ = mirror.round()
-	mirror.follower.side(ledger.Scope{List: p.id}).Committed = func(step *ledger.Advance) {
+	mirror.follower.side(wire.Scope{List: p.id}).Committed = func(step *wire.Advance) {
 		if len(step.Ops) > 0 {
 			t.Errorf("it commits %s again", step.Ops[0].Ad.CID)
 		}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -30,14 +30,14 @@ func TestAHeadIsFollowedAfterAMirrorHasAppliedTheBacklogBeforeIt(t *testing.T) {
 					p.fallBack(false)
 				}
 				if p.add("b", "m", 2); lastIsInvalid {
-					p.publish(ledger.Ad{Invalid: "bad signature"})
+					p.publish(wire.Ad{Invalid: "bad signature"})
 				}
 				p.lacks = w.link([]int{2})
 				_ = p.try()
 				if err := mirror.mirrorAt(p.add("c", "m", 3)); err != nil {
 					t.Fatal(err)
 				}
-				for _, ad := range []ledger.Ad{p.adding("d", "m", 4), removing("a")} {
+				for _, ad := range []wire.Ad{p.adding("d", "m", 4), removing("a")} {
 					newest := p.publish(ad)
 					if err := p.announce(); err != nil {
 						t.Fatal(err)
@@ -46,7 +46,7 @@ func TestAHeadIsFollowedAfterAMirrorHasAppliedTheBacklogBeforeIt(t *testing.T) {
 						p.head, p.otherHeads = old, []cid.Cid{newest}
 					}
 					_ = p.settle()
-					w.wantState(ledger.Acknowledged, newest)
+					w.wantState(wire.Acknowledged, newest)
 					p.head = newest
 				}
 				w.wantFound(1)
@@ -64,11 +64,11 @@ func inGap(t *testing.T, last ...int) (p, mirror *source, ads map[string]cid.Cid
 	ads["add x"] = p.add("x", "m", 5)
 	ads["add d"] = p.add("d", "m", 1)
 	ads["remove d"] = p.remove("d")
-	ads["add c"] = p.publish(ledger.Ad{ContextID: []byte("c"), Metadata: []byte("m"), Entries: w.link(append(last, 3), []int{1})})
+	ads["add c"] = p.publish(wire.Ad{ContextID: []byte("c"), Metadata: []byte("m"), Entries: w.link(append(last, 3), []int{1})})
 	ads["remove b"] = p.remove("b")
 	w.failing[w.link([]int{1, 2})], w.failing[w.link([]int{5})] = fetch.ErrMissing, fetch.ErrUnreachable
 	_ = p.try()
-	w.wantState(ledger.Superseded, ads["add b"])
+	w.wantState(wire.Superseded, ads["add b"])
 	delete(w.failing, w.link([]int{5}))
 	w.cutEveryStep()
 	return p, mirror, ads
@@ -122,7 +122,7 @@ func TestAnOpenGapDoesNotDelayAnotherChainsRemoval(t *testing.T) {
 
 // afterSkip returns a chain that has skipped a missing advertisement, and so has never seen the one before that.
 // first names who has applied an advertisement before those.
-func afterSkip(t *testing.T, first string, unseen, later func(*source) ledger.Ad) (p, mirror *source, unseenAd, missing cid.Cid) {
+func afterSkip(t *testing.T, first string, unseen, later func(*source) wire.Ad) (p, mirror *source, unseenAd, missing cid.Cid) {
 	w := newWorld(t)
 	p = w.publisher("p")
 	mirror = w.publishersOf(p.id, "mirror")[0]
@@ -141,15 +141,15 @@ func afterSkip(t *testing.T, first string, unseen, later func(*source) ledger.Ad
 	return p, mirror, unseenAd, missing
 }
 
-func addingDeal(metadata string) func(*source) ledger.Ad {
-	return func(p *source) ledger.Ad { return p.adding("deal", metadata, 1) }
+func addingDeal(metadata string) func(*source) wire.Ad {
+	return func(p *source) wire.Ad { return p.adding("deal", metadata, 1) }
 }
 
-func removingDeal(*source) ledger.Ad { return removing("deal") }
+func removingDeal(*source) wire.Ad { return removing("deal") }
 
 func TestWhatMayPrecedeAMissingAdvertisementUndoesNothingAfterIt(t *testing.T) {
 	for kind, c := range map[string]struct {
-		unseen, later func(*source) ledger.Ad
+		unseen, later func(*source) wire.Ad
 		want          []string
 	}{
 		"addition": {addingDeal("m"), removingDeal, nil},
@@ -201,15 +201,15 @@ func TestABacklogThatASkipHasOvertakenIsNotApplied(t *testing.T) {
 
 func (s *source) accept() {
 	s.t.Helper()
-	s.order(ledger.Order{Verb: ledger.Accept, Peer: s.id, Ad: s.chain().Blocked})
+	s.order(wire.OperatorCommand{Verb: wire.Accept, Peer: s.id, Ad: s.chain().Blocked})
 }
 
 func TestANewChainAfterASkipWaitsForTheOperatorOnce(t *testing.T) {
-	p, successor, _, _ := afterSkip(t, "nobody", addingDeal("m"), func(p *source) ledger.Ad { return p.adding("kept", "m", 4) })
+	p, successor, _, _ := afterSkip(t, "nobody", addingDeal("m"), func(p *source) wire.Ad { return p.adding("kept", "m", 4) })
 	w := p.world
 	successor.publishFor(p.id, successor.adding("own", "m", 2))
 	wantText(t, fmt.Sprint(successor.try()), "hushdex provider accept "+successor.id.String())
-	w.wantState(ledger.Waiting, successor.head)
+	w.wantState(wire.Waiting, successor.head)
 	if n := w.fetched[successor.head]; n != 2 {
 		t.Fatalf("its head was walked %d times", n)
 	}
@@ -229,7 +229,7 @@ func TestANewChainAfterASkipWaitsForTheOperatorOnce(t *testing.T) {
 	w.failing[w.link([]int{6})] = fetch.ErrUnreachable
 	p.add("slow", "m", 6)
 	_ = p.try()
-	_, err := w.Client(auth.Admin).Send(w.now, &ledger.Order{Verb: ledger.Accept, Peer: p.id, Ad: p.head})(t.Context())
+	_, err := w.Client(auth.Admin).Send(w.now, &wire.OperatorCommand{Verb: wire.Accept, Peer: p.id, Ad: p.head})(t.Context())
 	wantText(t, fmt.Sprint(err), "not in doubt")
 }
 
@@ -247,7 +247,7 @@ func TestTheOperatorMayAcceptARemovalInsideAGap(t *testing.T) {
 		s.wantFound(1, "d=m@")
 		s.accept()
 		s.sync()
-		s.wantState(ledger.Acknowledged, ads["remove d"], s.head)
+		s.wantState(wire.Acknowledged, ads["remove d"], s.head)
 	}
 }
 
@@ -281,7 +281,7 @@ func TestAChainWithASkipMayGoOnFromAMirrorInPieces(t *testing.T) {
 	mirror.head = p.head
 	mirror.sync()
 	p.failing[p.add("lost again", "m", 8)] = fetch.ErrMissing
-	p.publish(ledger.Ad{Invalid: "bad signature"})
+	p.publish(wire.Ad{Invalid: "bad signature"})
 	_ = p.try()
 	p.skipStuck()
 	p.sync()
@@ -289,7 +289,7 @@ func TestAChainWithASkipMayGoOnFromAMirrorInPieces(t *testing.T) {
 	mirror.head = p.add("mirrored", "m", 2)
 	mirror.sync()
 	p.cutEveryStep()
-	p.publish(ledger.Ad{ContextID: []byte("pieces"), Metadata: []byte("m"), Entries: p.link([]int{3}, []int{4})})
+	p.publish(wire.Ad{ContextID: []byte("pieces"), Metadata: []byte("m"), Entries: p.link([]int{3}, []int{4})})
 	p.sync()
 	p.wantFound(4, "pieces=m@")
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"pgregory.net/rapid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -40,7 +40,7 @@ func drawMirrored(t *rapid.T) *mirrored {
 			delete(contexts, context)
 		} else {
 			// The shared hash is in the second chunk, so that a step can end before it.
-			m.ads = append(m.ads, p.publish(ledger.Ad{ContextID: []byte(context), Metadata: []byte("m"), Entries: w.link([]int{10 + i}, []int{n})}))
+			m.ads = append(m.ads, p.publish(wire.Ad{ContextID: []byte(context), Metadata: []byte("m"), Entries: w.link([]int{10 + i}, []int{n})}))
 			contexts[context] = append(contexts[context], n)
 		}
 		m.has = append(m.has, slices.Concat(contexts["a"], contexts["b"], contexts["c"]))
@@ -52,7 +52,7 @@ func drawMirrored(t *rapid.T) *mirrored {
 // applied returns the places of the advertisements that have had their effect.
 func (m *mirrored) applied() (places []int) {
 	for i, ad := range m.ads {
-		if state := m.status(ad).State; state == ledger.Acknowledged || state == ledger.Superseded {
+		if state := m.status(ad).State; state == wire.Acknowledged || state == wire.Superseded {
 			places = append(places, i)
 		}
 	}
@@ -70,7 +70,7 @@ func (m *mirrored) finish(t *rapid.T) {
 		s.head = m.ads[len(m.ads)-1]
 		s.publishFor(peerID("p"), removing("never added"))
 		s.sync()
-		if state := m.status(s.head); state.State != ledger.Acknowledged {
+		if state := m.status(s.head); state.State != wire.Acknowledged {
 			t.Fatalf("the chain ends as %+v", state)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"pgregory.net/rapid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -30,7 +30,7 @@ type model struct {
 	hashes   map[string][]int
 }
 
-func (m model) after(ad ledger.Ad, hashes []int) model {
+func (m model) after(ad wire.Ad, hashes []int) model {
 	if ad.Invalid != "" {
 		return m
 	}
@@ -74,7 +74,7 @@ type history struct {
 }
 
 func (h *history) extend(t *rapid.T) {
-	ad := ledger.Ad{ContextID: []byte(rapid.SampledFrom([]string{"", "a", "b", keptContext}).Draw(t, "context"))}
+	ad := wire.Ad{ContextID: []byte(rapid.SampledFrom([]string{"", "a", "b", keptContext}).Draw(t, "context"))}
 	ad.Addrs = rapid.SliceOfN(rapid.SampledFrom([]string{"x", "y"}), 0, 1).Draw(t, "addrs")
 	chunks := [][]int{nil}
 	switch kind := rapid.IntRange(0, 9).Draw(t, "kind"); kind {
@@ -139,7 +139,7 @@ func (h *history) check(t *rapid.T) {
 	}
 	slices.Sort(got)
 	for i := len(h.ads) - 1; i >= 0 && h.whole[i] > h.seen; i-- {
-		if h.status(h.ads[i]).State == ledger.Acknowledged {
+		if h.status(h.ads[i]).State == wire.Acknowledged {
 			h.seen = h.whole[i]
 		}
 	}
@@ -165,7 +165,7 @@ func TestChainsMatchModel(t *testing.T) {
 			h.extend(t)
 			h.sync()
 			h.mirror = w.publisher(name + "'s mirror")
-			w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: h.id, Publisher: h.mirror.id})
+			w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: h.id, Publisher: h.mirror.id})
 			h.mirror.head = h.head
 			h.mirror.sync()
 			chains = append(chains, h)
@@ -252,17 +252,17 @@ func TestChainsMatchModel(t *testing.T) {
 			h.seen, h.supersedes = len(h.states)-1, false
 			h.check(t)
 			for i, ad := range h.ads {
-				want := ledger.Acknowledged
+				want := wire.Acknowledged
 				if w.ads[ad].Invalid != "" {
-					want = ledger.Rejected
-				} else if supersedes && h.removedFrom(i+1, string(w.ads[ad].ContextID)) && w.status(ad).State == ledger.Superseded {
-					want = ledger.Superseded
+					want = wire.Rejected
+				} else if supersedes && h.removedFrom(i+1, string(w.ads[ad].ContextID)) && w.status(ad).State == wire.Superseded {
+					want = wire.Superseded
 				}
 				w.wantState(want, ad)
 			}
-			state := ledger.Idle
+			state := wire.Idle
 			if w.ads[h.head].Invalid != "" {
-				state = ledger.Rejected
+				state = wire.Rejected
 			}
 			if p := h.chain(); p.State() != state || !p.Forked.IsZero() {
 				t.Fatalf("the chain ends as %+v", p)

@@ -3,7 +3,7 @@ package chain
 import (
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -22,12 +22,12 @@ func TestNoticeOfAReplacementFreesAChainAndRemovesNothing(t *testing.T) {
 		first := p.add("replacing", "m", 3)
 		p.remove(string(fetch.Replacement([]byte("another"))))
 		_ = p.try()
-		w.wantState(ledger.Waiting, stuck)
+		w.wantState(wire.Waiting, stuck)
 
 		p.remove(string(fetch.Replacement([]byte("site"))))
 		p.sync()
-		w.wantState(ledger.Superseded, stuck)
-		w.wantState(ledger.Acknowledged, first)
+		w.wantState(wire.Superseded, stuck)
+		w.wantState(wire.Acknowledged, first)
 		w.wantFound(1, "site=m@")
 	}
 }
@@ -46,14 +46,14 @@ func TestANoticeGivesUpNothingThatMayComeOrWasApplied(t *testing.T) {
 			p.remove(string(fetch.Replacement([]byte("site"))))
 			if c.applied {
 				p.sync()
-				w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+				w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
 			}
 			w.failing[live.Entries] = c.failure
 			_ = p.try()
 			if c.applied {
-				w.wantRebuild(p.id, ledger.Waiting, ad.String())
+				w.wantRebuild(p.id, wire.Waiting, ad.String())
 			} else {
-				w.wantState(ledger.Waiting, ad)
+				w.wantState(wire.Waiting, ad)
 			}
 			clear(w.failing)
 			p.sync()

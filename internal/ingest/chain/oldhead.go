@@ -6,7 +6,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -24,7 +24,7 @@ func (r *round) declineOld(head cid.Cid) error {
 
 // mayBeReplay reports whether a finished walk may have found advertisements that are older than some which are applied.
 func (w *walk) mayBeReplay() bool {
-	return w.age == ledger.Old || w.age != ledger.Latest && slices.ContainsFunc(w.mustEndAt, func(end cid.Cid) bool { return end != w.next })
+	return w.age == wire.Old || w.age != wire.Latest && slices.ContainsFunc(w.mustEndAt, func(end cid.Cid) bool { return end != w.next })
 }
 
 // lookForLeftOut is for a walk that has ended on what may be an abandoned branch. If a rebuild has left
@@ -38,14 +38,14 @@ func (r *round) lookForLeftOut(w *walk) error {
 	}
 	v, err := r.verdictOn(end)
 	if r.probes = nil; v.LeftOut {
-		w.age = ledger.Old
+		w.age = wire.Old
 	}
 	return err
 }
 
 // meet notes the age of an advertisement that the walk has come to.
-func (w *walk) meet(age ledger.Age) {
-	if w.age == ledger.Unseen || age == ledger.Latest {
+func (w *walk) meet(age wire.Age) {
+	if w.age == wire.Unseen || age == wire.Latest {
 		w.age = age
 	}
 }

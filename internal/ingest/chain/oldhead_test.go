@@ -11,14 +11,14 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"pgregory.net/rapid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
 // forgetful makes the ledger drop rows after a few advertisements, and a few at a time.
 func (w *world) forgetful(recent uint64) {
-	rules := ledger.NewestRules()
+	rules := wire.NewestRules()
 	rules.RecentAds, rules.SweepRows, rules.SweepShare = recent, 7, 1<<40
 	w.Adopt(rules)
 }
@@ -47,7 +47,7 @@ func (s *source) expire() {
 
 // rereadings are the ways in which a provider's entries come to be fetched again.
 var rereadings = map[string]func(*source){
-	"reset":   func(s *source) { s.order(ledger.Order{Verb: ledger.Reset, Peer: s.id}) },
+	"reset":   func(s *source) { s.order(wire.OperatorCommand{Verb: wire.Reset, Peer: s.id}) },
 	"expiry":  (*source).expire,
 	"reindex": func(s *source) { s.Reindex(); s.restart() },
 }
@@ -86,7 +86,7 @@ func TestRemovedContentStaysOutDuringARefill(t *testing.T) {
 			w.wantFound(1)
 			w.wantFound(599, "599=m@")
 			w.wantFound(1000, "1=again@")
-			if ch := p.chain(); ch.State() != ledger.Idle {
+			if ch := p.chain(); ch.State() != wire.Idle {
 				t.Fatalf("the chain ends as %+v", ch)
 			}
 		})
@@ -116,7 +116,7 @@ func TestOldHeadIsNotFollowedAfterContentWasDropped(t *testing.T) {
 			w.wantFound(2, "b=m@")
 
 			p.otherHeads = nil
-			w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+			w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
 			p.sync()
 			w.wantFound(1, "a=m@")
 		})
@@ -147,7 +147,7 @@ func TestStandingOrderLetsNoForgottenHeadThrough(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			w.forgetful(2)
-			w.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
+			w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
 			p := w.publisher("p")
 			p.add("kept", "m", 0)
 			withheld, old := p.add("a", "m", 1), p.add("a", "m", 2)
@@ -174,7 +174,7 @@ func TestStandingOrderLetsNoForgottenHeadThrough(t *testing.T) {
 			p.add("c", "m", 4)
 			w.failing[gap] = fetch.ErrMissing
 			_ = p.try()
-			w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: gap, Accept: true})
+			w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: gap, Accept: true})
 			p.sync()
 			w.wantFound(4, "c=m@")
 		})
@@ -184,14 +184,14 @@ func TestStandingOrderLetsNoForgottenHeadThrough(t *testing.T) {
 func TestContentThatAnotherPublisherRemovedStaysOut(t *testing.T) {
 	w := newWorld(t)
 	p, other := w.publisher("p"), w.publisher("other")
-	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: other.id})
+	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: other.id})
 	p.add("a", "m", 1)
 	p.add("b", "m", 2)
 	p.sync()
-	other.publish(ledger.Ad{Provider: p.id, ContextID: []byte("a"), Remove: true})
+	other.publish(wire.Ad{Provider: p.id, ContextID: []byte("a"), Remove: true})
 	other.sync()
 	for range 2 {
-		w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+		w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
 		w.sweep()
 		other.sync()
 		p.sync()
@@ -204,12 +204,12 @@ func TestResetOfOneProviderLeavesTheOthersOfItsChain(t *testing.T) {
 	w := newWorld(t)
 	w.forgetful(2)
 	shared, p, q := w.publisher("shared"), peerID("p"), peerID("q")
-	publish := func(provider peer.ID, ad ledger.Ad) {
+	publish := func(provider peer.ID, ad wire.Ad) {
 		ad.Provider = provider
 		shared.publish(ad)
 	}
 	for n, id := range []peer.ID{p, q} {
-		w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: id, Publisher: shared.id})
+		w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: id, Publisher: shared.id})
 		publish(id, shared.adding("kept", "m", n))
 	}
 	var heads []cid.Cid
@@ -217,7 +217,7 @@ func TestResetOfOneProviderLeavesTheOthersOfItsChain(t *testing.T) {
 		for _, id := range []peer.ID{p, q} {
 			publish(id, shared.adding("brief", "m", 2))
 			heads = append(heads, shared.head)
-			publish(id, ledger.Ad{ContextID: []byte("brief"), Remove: true})
+			publish(id, wire.Ad{ContextID: []byte("brief"), Remove: true})
 		}
 	}
 	shared.sync()
@@ -232,7 +232,7 @@ func TestResetOfOneProviderLeavesTheOthersOfItsChain(t *testing.T) {
 	}
 	for n, id := range []peer.ID{p, p, q} {
 		w.sweep()
-		w.order(ledger.Order{Verb: ledger.Reset, Peer: id})
+		w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: id})
 		replayAll()
 		shared.sync()
 		replayAll()
@@ -251,7 +251,7 @@ func TestChainIsIdleOnlyOnceItIsPublished(t *testing.T) {
 	w.Hold(true)
 	p.add("a", "m", 1)
 	p.sync()
-	for _, want := range []ledger.State{ledger.InProgress, ledger.Idle} {
+	for _, want := range []wire.State{wire.InProgress, wire.Idle} {
 		if ch := p.chain(); ch.State() != want {
 			t.Fatalf("the chain is %s, want %s", ch.State(), want)
 		}
@@ -264,18 +264,18 @@ func TestClearedExtendedProvidersStayOut(t *testing.T) {
 		w := newWorld(t)
 		p, gone := w.publisher("p"), peerID("gone")
 		p.add("a", "m", 1)
-		p.publish(ledger.Ad{
+		p.publish(wire.Ad{
 			ContextID: []byte(context), Extends: true,
-			Extension: ledger.Extension{Providers: []seal.Extended{{ID: gone}}}, ExtendedSigners: []peer.ID{gone},
+			Extension: wire.Extension{Providers: []seal.Extended{{ID: gone}}}, ExtendedSigners: []peer.ID{gone},
 		})
 		p.add("b", "m", 2)
-		p.publish(ledger.Ad{ContextID: []byte(context), Extends: true})
+		p.publish(wire.Ad{ContextID: []byte(context), Extends: true})
 		p.sync()
 		w.failing[w.link([]int{2})] = fetch.ErrRefused
 		for _, reread := range []func(){w.Reindex, p.expire} {
 			reread()
 			_ = p.try()
-			w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id})
+			w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id})
 			if r := w.Find(hash(1)); len(r) != 1 || len(r[0].Provider.Extended)+len(r[0].Context.Extended) > 0 {
 				t.Fatalf("context %q: found %+v", context, r)
 			}
@@ -306,7 +306,7 @@ func TestRowsDoNotOutgrowWhatIsStored(t *testing.T) {
 	p.sync()
 	const removals = recent / 2
 	wantRows("after removals", recent+removals+slack)
-	w.wantState(ledger.Acknowledged, kept, p.head)
+	w.wantState(wire.Acknowledged, kept, p.head)
 
 	newest := p.head
 	p.head = old
@@ -316,7 +316,7 @@ func TestRowsDoNotOutgrowWhatIsStored(t *testing.T) {
 	p.sync()
 	wantRows("after a replay", recent+removals+slack)
 
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
 	p.sync()
 	empty++ // for the order
 	wantRows("after a rebuild", recent+removals+slack)
@@ -335,7 +335,7 @@ func TestRowsDoNotOutgrowWhatIsStored(t *testing.T) {
 
 	p.sync()
 	empty = w.sweep() + 1 // for the order
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
 	p.sync()
 	wantRows("after a refill", 0)
 }
@@ -350,14 +350,14 @@ func TestRemovedContentNeverReturns(t *testing.T) {
 		p, mirror := w.publisher("p"), w.publisher("mirror")
 		mirrored, reindexed := rapid.Bool().Draw(t, "mirrored"), false
 		if mirrored {
-			w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: mirror.id})
+			w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: mirror.id})
 		}
 		// Each addition brings a hash of its own. live lists them by context, and removedBy by removal.
 		ads, live, removedBy, gone := []cid.Cid{p.add("first", "m", 0)}, map[string][]int{"first": {0}}, map[cid.Cid][]int{}, []int{}
 		p.sync()
 		check := func(*rapid.T) {
 			for _, removal := range ads {
-				if hashes := removedBy[removal]; len(hashes) > 0 && w.status(removal).State == ledger.Acknowledged {
+				if hashes := removedBy[removal]; len(hashes) > 0 && w.status(removal).State == wire.Acknowledged {
 					gone, removedBy[removal] = append(gone, hashes...), nil
 				}
 			}
@@ -407,8 +407,8 @@ func TestRemovedContentNeverReturns(t *testing.T) {
 				}
 			},
 			"deny and allow": func(*rapid.T) {
-				w.order(ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Denied})
-				w.order(ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Allowed})
+				w.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Denied})
+				w.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Allowed})
 			},
 			"reread": func(t *rapid.T) {
 				if w.provider(p.id).ID != "" {

@@ -9,19 +9,19 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
 func TestEntriesThatTheProviderSignedAreIndexedAfterTheirMirrorIsGone(t *testing.T) {
-	for _, order := range []func(provider, mirror peer.ID) ledger.Order{
-		func(provider, mirror peer.ID) ledger.Order {
-			return ledger.Order{Verb: ledger.RevokePublisher, Peer: provider, Publisher: mirror}
+	for _, order := range []func(provider, mirror peer.ID) wire.OperatorCommand{
+		func(provider, mirror peer.ID) wire.OperatorCommand {
+			return wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: provider, Publisher: mirror}
 		},
-		func(_, mirror peer.ID) ledger.Order {
-			return ledger.Order{Verb: ledger.SetStanding, Peer: mirror, Standing: ledger.Denied}
+		func(_, mirror peer.ID) wire.OperatorCommand {
+			return wire.OperatorCommand{Verb: wire.SetStanding, Peer: mirror, Standing: wire.Denied}
 		},
 	} {
 		p := skippingPublisher(t)
@@ -30,14 +30,14 @@ func TestEntriesThatTheProviderSignedAreIndexedAfterTheirMirrorIsGone(t *testing
 		ad := p.add("late", "m", 1)
 		mirror.head, mirror.lacks = ad, p.link([]int{1})
 		mirror.sync()
-		p.wantState(ledger.Skipped, ad)
+		p.wantState(wire.Skipped, ad)
 
 		p.order(order(p.id, mirror.id))
 		mirror.lacks = cid.Undef
 		_ = mirror.round()
 		p.wantShown(0)
 		p.followFor(time.Minute)
-		p.wantState(ledger.Acknowledged, ad)
+		p.wantState(wire.Acknowledged, ad)
 		p.wantShown(0, 1)
 	}
 }
@@ -49,9 +49,9 @@ func TestEntriesThatAHelperSignedStayOutOnceItMayNotSign(t *testing.T) {
 	late := helper.adding("a", "m", 1)
 	late.Provider, late.Signer = p.id, helper.id
 	helper.postpone(late)
-	for _, order := range []ledger.Order{
-		{Verb: ledger.AllowServing, Peer: p.id, Publisher: helper.id},
-		{Verb: ledger.SetStanding, Peer: helper.id, Standing: ledger.Denied},
+	for _, order := range []wire.OperatorCommand{
+		{Verb: wire.AllowServing, Peer: p.id, Publisher: helper.id},
+		{Verb: wire.SetStanding, Peer: helper.id, Standing: wire.Denied},
 	} {
 		p.allowPublisher(p.id, helper.id)
 		p.order(order)
@@ -71,25 +71,25 @@ func TestNoStatusCountsAPaymentThatLookupsDoNotShow(t *testing.T) {
 	p.wantShown(0, 1, 2) // which is what is committed
 	p.wantLastAndPostponed(last, 1)
 
-	p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+	p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
 	p.followFor(time.Minute)
-	if got := p.status(ad); got.State == ledger.Acknowledged {
+	if got := p.status(ad); got.State == wire.Acknowledged {
 		t.Fatal("a rebuild has acknowledged it")
 	}
 	p.wantLastAndPostponed(last, 1)
 	p.Hold(false)
-	p.wantState(ledger.Acknowledged, ad)
+	p.wantState(wire.Acknowledged, ad)
 	p.wantLastAndPostponed(last, 0)
 }
 
 func TestStatusSaysWhyEntriesThatHaveComeAreNotTaken(t *testing.T) {
 	p := skippingPublisher(t)
-	p.order(ledger.Order{Verb: ledger.SetQuota, Peer: p.id, Quota: ledger.Quota{Hashes: 3}})
+	p.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.Quota{Hashes: 3}})
 	large, flawed := p.postpone(p.adding("large", "m", 1, 2, 3)), p.postpone(p.adding("flawed", "m", 4))
 	clear(p.failing)
 	p.failing[p.link([]int{4})] = fetch.ErrMalformed
 	p.followFor(time.Minute)
-	p.wantState(ledger.Skipped, large, flawed)
+	p.wantState(wire.Skipped, large, flawed)
 	wantText(t, p.status(large).Reason, "quota of 3 hashes")
 	wantText(t, p.status(flawed).Reason, fetch.ErrMalformed.Error())
 	p.wantShown(0)
@@ -106,9 +106,9 @@ func TestEntriesThatKeepTheirAskerWaitingAreAskedForAgainButNotForEver(t *testin
 		p.followFor(wait)
 		if wait < time.Hour {
 			p.serveAll()
-			p.wantState(ledger.Acknowledged, slow)
+			p.wantState(wire.Acknowledged, slow)
 		}
-		p.wantState(ledger.Acknowledged, next)
+		p.wantState(wire.Acknowledged, next)
 	}
 }
 
@@ -201,11 +201,11 @@ func TestASweepDropsOnlyTheDebtsOfRemovedContexts(t *testing.T) {
 	p.remove("removed")
 	p.sync()
 	p.sweep()
-	if debts, err := p.Client(auth.Ingest).Debts(t.Context(), p.id, ledger.PostponedSince(time.Time{})); err != nil || len(debts) != 1 {
+	if debts, err := p.Client(auth.Ingest).Debts(t.Context(), p.id, wire.PostponedSince(time.Time{})); err != nil || len(debts) != 1 {
 		t.Fatalf("the debts are %+v, %v", debts, err)
 	}
 	p.serveAll()
-	p.wantState(ledger.Acknowledged, kept)
+	p.wantState(wire.Acknowledged, kept)
 }
 
 func TestAContextWithOnlyPostponedEntriesKeepsItsAge(t *testing.T) {
@@ -226,11 +226,11 @@ func TestAContextWithOnlyPostponedEntriesKeepsItsAge(t *testing.T) {
 
 func TestPostponedEntriesCountOnceTowardTheQuota(t *testing.T) {
 	p := skippingPublisher(t)
-	half := ledger.Ad{ContextID: []byte("half"), Metadata: []byte("m"), Entries: p.link([]int{1}, []int{2})}
+	half := wire.Ad{ContextID: []byte("half"), Metadata: []byte("m"), Entries: p.link([]int{1}, []int{2})}
 	p.failing[name(half.Entries, byte(1))] = fetch.ErrMissing
 	ads := []cid.Cid{p.publish(half), p.postpone(p.adding("repeated", "m", 3)), p.postpone(p.adding("repeated", "m", 3))}
 	p.serveAll()
-	if p.wantState(ledger.Acknowledged, ads...); p.provider(p.id).Hashes != 4 {
+	if p.wantState(wire.Acknowledged, ads...); p.provider(p.id).Hashes != 4 {
 		t.Fatalf("%d hashes are counted", p.provider(p.id).Hashes)
 	}
 	p.wantShown(0, 1, 2, 3)
@@ -243,11 +243,11 @@ func TestNothingIsPaidForAProviderThatIsDeniedOrEmptied(t *testing.T) {
 	late := mirror.adding("late", "m", 1)
 	late.Provider, late.Signer = p.id, mirror.id
 	mirror.postpone(late)
-	p.setStanding(p.id, ledger.Denied)
+	p.setStanding(p.id, wire.Denied)
 	if got := mirror.chain().Postponers; len(got) > 0 {
 		t.Fatalf("a denied provider is paid: %v", got)
 	}
-	p.setStanding(p.id, ledger.Allowed)
+	p.setStanding(p.id, wire.Allowed)
 	p.Reindex()
 	if got := mirror.chain().Postponers; len(got) > 0 {
 		t.Fatalf("a provider whose contexts have no generations is paid: %v", got)
@@ -260,7 +260,7 @@ func TestNoStatusCountsEntriesThatARebuildHasYetToShow(t *testing.T) {
 	last := p.add("last", "m", 2)
 	p.sync()
 	p.Hold(true)
-	p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+	p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
 	p.serveAll()
 	p.wantShown(0, 1, 2)
 	p.wantLastAndPostponed(last, 1)
@@ -268,7 +268,7 @@ func TestNoStatusCountsEntriesThatARebuildHasYetToShow(t *testing.T) {
 
 func TestAReindexWaitsForThePiecesThatWerePaid(t *testing.T) {
 	p := skippingPublisher(t)
-	half := ledger.Ad{ContextID: []byte("half"), Metadata: []byte("m"), Entries: p.link([]int{1}, []int{2})}
+	half := wire.Ad{ContextID: []byte("half"), Metadata: []byte("m"), Entries: p.link([]int{1}, []int{2})}
 	p.postpone(half)
 	p.failing = map[cid.Cid]error{name(half.Entries, byte(1)): fetch.ErrMissing}
 	p.followFor(time.Minute)

@@ -5,22 +5,22 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 func TestTheCommittedPiecesOfASkippedAdvertisementAreFetchedAgain(t *testing.T) {
 	for how, refill := range refills {
-		for _, order := range []ledger.Verb{ledger.Skip, ledger.SetOnMissing} {
+		for _, order := range []wire.Verb{wire.Skip, wire.SetOnMissing} {
 			t.Run(how, func(t *testing.T) {
 				w := newWorld(t)
 				p, link := w.publisher("p"), w.link([]int{1, 2}, []int{3}, []int{4})
-				ad := ledger.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: link}
+				ad := wire.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: link}
 				skipped := p.publish(ad)
 				w.cutEveryStep()
 				w.failing[name(link, byte(2))] = fetch.ErrMissing
 				_ = p.try()
-				w.order(ledger.Order{Verb: order, Peer: p.id, Ad: skipped, OnMissing: ledger.MissingIsSkipped})
+				w.order(wire.OperatorCommand{Verb: order, Peer: p.id, Ad: skipped, OnMissing: wire.MissingIsSkipped})
 				p.sync()
 				w.wantFound(3, "a=m@")
 				same := func() {
@@ -28,12 +28,12 @@ func TestTheCommittedPiecesOfASkippedAdvertisementAreFetchedAgain(t *testing.T) 
 					before := w.answers(5)
 					refill(w, p.id)
 					p.sync()
-					if after, s := w.answers(5), w.provider(p.id); !slices.Equal(after, before) || s.Owed != 0 || s.Refilling {
+					if after, s := w.answers(5), w.provider(p.id); !slices.Equal(after, before) || s.Owed != 0 || s.Refetching {
 						t.Fatalf("got %q, want %q; %d are owed", after, before, s.Owed)
 					}
 				}
 				same()
-				if clear(w.failing); order == ledger.SetOnMissing { // which has only postponed the rest
+				if clear(w.failing); order == wire.SetOnMissing { // which has only postponed the rest
 					p.followFor(time.Minute)
 					w.wantFound(4, "a=m@")
 				}
@@ -58,8 +58,8 @@ func TestTheLastAdvertisementIsNeverOneWhoseEntriesWereGivenUp(t *testing.T) {
 	w.failing[w.link([]int{1})] = fetch.ErrUnreachable
 	w.Reindex()
 	_ = p.try()
-	w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id})
-	if w.wantState(ledger.Skipped, last); w.provider(p.id).LastAd.Defined() {
+	w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id})
+	if w.wantState(wire.Skipped, last); w.provider(p.id).LastAd.Defined() {
 		t.Fatal("it is the last advertisement")
 	}
 	clear(w.failing)
@@ -76,7 +76,7 @@ func TestAnUnfinishedAdvertisementThatChangesAddressesMovesTheProvidersTime(t *t
 		p.add("a", "m", 1)
 		p.sync()
 		before, root := w.provider(p.id).LastAdTime, w.link([]int{2}, []int{3})
-		p.publish(ledger.Ad{ContextID: []byte("b"), Metadata: []byte("m"), Entries: root, Addrs: []string{"/dns4/new.example/tcp/1"}})
+		p.publish(wire.Ad{ContextID: []byte("b"), Metadata: []byte("m"), Entries: root, Addrs: []string{"/dns4/new.example/tcp/1"}})
 		if p.lacks = name(root, byte(1)); superseded {
 			p.lacks, w.failing[w.link([]int{4})] = root, fetch.ErrUnreachable
 			p.add("stuck", "m", 4)
@@ -100,12 +100,12 @@ func TestAProviderSaysThatItsLastAdvertisementHasPassedOthers(t *testing.T) {
 		}
 	}
 	want(0)
-	p.publishFor(p.id, ledger.Ad{Invalid: "it is not signed"})
+	p.publishFor(p.id, wire.Ad{Invalid: "it is not signed"})
 	want(1)
 	lost := p.add("lost", "m", 2)
 	w.failing[w.link([]int{2})] = fetch.ErrMissing
 	_ = p.try()
-	w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: lost})
+	w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: lost})
 	want(2)
 }
 
@@ -114,14 +114,14 @@ func TestALaterChunkThatCannotBeDecodedCostsOnlyTheRestOfItsAdvertisement(t *tes
 		p := newWorld(t).publisher("p")
 		link := p.link([]int{1}, []int{2})
 		p.failing[name(link, byte(1))] = flaw
-		ad := p.publish(ledger.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: link})
+		ad := p.publish(wire.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: link})
 		p.add("b", "m", 3)
 		for _, reread := range []func(){func() {}, p.Reindex, func() { p.forget(p.id) }} {
 			reread()
 			p.sync()
 			p.wantShown(1, 3)
-			p.wantState(ledger.Skipped, ad)
-			p.wantState(ledger.Acknowledged, p.head)
+			p.wantState(wire.Skipped, ad)
+			p.wantState(wire.Acknowledged, p.head)
 		}
 	}
 }

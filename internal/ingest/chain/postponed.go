@@ -8,7 +8,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // Postponed entries are asked for until they come. A provider may have millions that never will, so each waits about as long as it has been
@@ -35,14 +35,14 @@ type postponedPasses struct {
 
 // begin starts the passes that are due. The first covers all debts, as does the first at another address.
 func (p *postponedPasses) begin(now time.Time, addrs []string, offset int64) {
-	p.young.bookmark = cmp.Or(p.young.bookmark, ledger.PostponedSince(now.Add(-time.Second<<youngBits)))
+	p.young.bookmark = cmp.Or(p.young.bookmark, wire.PostponedSince(now.Add(-time.Second<<youngBits)))
 	level := bits.Len64(uint64(now.Unix()+offset) ^ uint64(p.oldBegan.Unix()+offset))
 	var since time.Time
 	if level <= fullPassBits && slices.Equal(addrs, p.addrs) {
 		since = now.Add(-time.Second << level)
 	}
 	if p.old.bookmark == "" && (level > youngBits || since.IsZero()) {
-		p.old, p.oldBegan, p.addrs = pass{bookmark: ledger.PostponedSince(since)}, now, addrs
+		p.old, p.oldBegan, p.addrs = pass{bookmark: wire.PostponedSince(since)}, now, addrs
 	}
 }
 
@@ -84,7 +84,7 @@ func (r *round) reportAwaitedPass(provider peer.ID, p *postponedPasses) error {
 		r.askAgainIn(refillTurn)
 		return nil
 	}
-	return r.commit(&step{Advance: ledger.Advance{Lacks: provider}})
+	return r.commit(&step{Advance: wire.Advance{Lacks: provider}})
 }
 
 func (r *round) continuePass(provider peer.ID, p *pass, turn time.Duration) error {

@@ -9,19 +9,19 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
 // postpone has an advertisement applied while its entries are missing.
-func (s *source) postpone(ad ledger.Ad) cid.Cid {
+func (s *source) postpone(ad wire.Ad) cid.Cid {
 	s.t.Helper()
 	s.failing[ad.Entries] = fetch.ErrMissing
 	id := s.publish(ad)
 	s.sync()
-	s.wantState(ledger.Skipped, id)
+	s.wantState(wire.Skipped, id)
 	return id
 }
 
@@ -58,9 +58,9 @@ func TestAnAdvertisementIsAcknowledgedOnlyOnceItsPostponedEntriesShow(t *testing
 	delete(p.failing, p.link([]int{2}))
 	p.Hold(true)
 	p.followFor(time.Minute)
-	p.wantState(ledger.Skipped, ads...)
+	p.wantState(wire.Skipped, ads...)
 	p.Hold(false)
-	p.wantState(ledger.Acknowledged, ads[1])
+	p.wantState(wire.Acknowledged, ads[1])
 	p.wantLastAndPostponed(ads[1], 2)
 
 	delete(p.failing, p.link([]int{1}))
@@ -68,7 +68,7 @@ func TestAnAdvertisementIsAcknowledgedOnlyOnceItsPostponedEntriesShow(t *testing
 	p.wantLastAndPostponed(ads[1], 1)
 	p.restart()
 	p.serveAll()
-	p.wantState(ledger.Acknowledged, ads...)
+	p.wantState(wire.Acknowledged, ads...)
 	p.wantLastAndPostponed(ads[2], 0)
 	p.wantShown(0, 1, 2, 3)
 }
@@ -83,7 +83,7 @@ func TestARemovalEndsPostponedEntriesForGood(t *testing.T) {
 	clear(p.fetched)
 	p.serveAll()
 	p.wantShown(0, 2, 3)
-	p.wantState(ledger.Superseded, ad)
+	p.wantState(wire.Superseded, ad)
 	if p.wantLastAndPostponed(p.head, 0); p.fetched[p.link([]int{1})] > 0 {
 		t.Fatal("they were asked for")
 	}
@@ -92,13 +92,13 @@ func TestARemovalEndsPostponedEntriesForGood(t *testing.T) {
 func TestPostponedEntriesOutliveEveryRereading(t *testing.T) {
 	causes := map[string]func(*source){
 		"reindex": rereadings["reindex"], "expiry": rereadings["expiry"],
-		"reset":   func(p *source) { p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id}) },
+		"reset":   func(p *source) { p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id}) },
 		"rebuild": func(p *source) { p.forget(p.id) },
 	}
 	for cause, reread := range causes {
 		t.Run(cause, func(t *testing.T) {
 			p := skippingPublisher(t)
-			half := ledger.Ad{ContextID: []byte("half"), Metadata: []byte("m"), Entries: p.link([]int{1}, []int{2}, []int{3})}
+			half := wire.Ad{ContextID: []byte("half"), Metadata: []byte("m"), Entries: p.link([]int{1}, []int{2}, []int{3})}
 			p.failing[name(half.Entries, byte(1))], p.failing[name(half.Entries, byte(2))] = fetch.ErrMissing, fetch.ErrMissing
 			ads := []cid.Cid{p.publish(half), p.postpone(p.adding("none", "m", 4))}
 			delete(p.failing, name(half.Entries, byte(1)))
@@ -109,13 +109,13 @@ func TestPostponedEntriesOutliveEveryRereading(t *testing.T) {
 			reread(p)
 			p.followFor(time.Minute)
 			p.wantShown(0, 1, 2, 5)
-			p.wantState(ledger.Skipped, ads...)
+			p.wantState(wire.Skipped, ads...)
 			p.wantLastAndPostponed(last, 2)
 
 			clear(p.failing)
 			p.followFor(5 * time.Minute)
 			p.wantShown(0, 1, 2, 3, 4, 5)
-			p.wantState(ledger.Acknowledged, ads...)
+			p.wantState(wire.Acknowledged, ads...)
 			reread(p)
 			p.followFor(time.Minute)
 			p.wantShown(0, 1, 2, 3, 4, 5)
@@ -130,31 +130,31 @@ func TestARebuildTakesBackNoPostponedEntries(t *testing.T) {
 	p.add("b", "m", 2)
 	p.sync()
 	p.failing[p.link([]int{2})] = fetch.ErrUnreachable
-	p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+	p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
 	p.followFor(10 * time.Second)
 
 	delete(p.failing, p.link([]int{1}))
 	p.followFor(time.Minute)
-	p.wantState(ledger.Skipped, ad) // since the draft lacks them
+	p.wantState(wire.Skipped, ad) // since the draft lacks them
 	p.serveAll()
-	p.wantState(ledger.Acknowledged, ad)
+	p.wantState(wire.Acknowledged, ad)
 
 	p.failing[p.link([]int{1})] = fetch.ErrMissing
-	p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+	p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
 	p.followFor(time.Minute)
-	p.wantRebuild(p.id, ledger.Waiting, ad.String())
+	p.wantRebuild(p.id, wire.Waiting, ad.String())
 	p.wantShown(0, 1, 2)
 }
 
 func TestPostponedEntriesFaceTheQuotaAndHoldUpNoOthers(t *testing.T) {
 	p := skippingPublisher(t)
-	p.order(ledger.Order{Verb: ledger.SetQuota, Peer: p.id, Quota: ledger.Quota{Hashes: 3}})
+	p.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.Quota{Hashes: 3}})
 	before, large, after := p.postpone(p.adding("a", "m", 1)), p.postpone(p.adding("b", "m", 2, 3, 4)), p.postpone(p.adding("c", "m", 5))
 	p.serveAll()
-	p.wantState(ledger.Acknowledged, before, after)
-	p.wantState(ledger.Skipped, large)
+	p.wantState(wire.Acknowledged, before, after)
+	p.wantState(wire.Skipped, large)
 	p.wantShown(0, 1, 5)
-	p.order(ledger.Order{Verb: ledger.SetQuota, Peer: p.id})
+	p.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id})
 	p.sync()
 	p.wantShown(0, 1, 2, 3, 4, 5)
 }
@@ -167,16 +167,16 @@ func TestPostponedEntriesOfARevokedPublisherStayOut(t *testing.T) {
 	p.failing[late.Entries] = fetch.ErrMissing
 	ad := helper.publish(late)
 	helper.sync()
-	p.wantState(ledger.Rejected, ad)
-	p.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: helper.id})
+	p.wantState(wire.Rejected, ad)
+	p.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: helper.id})
 	helper.sync()
-	p.wantState(ledger.Skipped, ad)
+	p.wantState(wire.Skipped, ad)
 
-	p.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: helper.id})
+	p.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: helper.id})
 	p.serveAll()
 	helper.serveAll()
 	p.wantShown(0)
-	p.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: helper.id})
+	p.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: helper.id})
 	helper.sync()
 	p.wantShown(0, 1)
 }
@@ -188,9 +188,9 @@ func TestANoticeOnlyPostpones(t *testing.T) {
 		ad := p.add("site", "m", 1)
 		p.remove(string(fetch.Replacement([]byte("site"))))
 		p.sync()
-		p.wantState(ledger.Superseded, ad)
+		p.wantState(wire.Superseded, ad)
 		p.serveAll()
-		p.wantState(ledger.Acknowledged, ad)
+		p.wantState(wire.Acknowledged, ad)
 		p.wantShown(1)
 	}
 }
@@ -212,7 +212,7 @@ func TestManyPostponedEntriesAreAskedForLessAndLess(t *testing.T) {
 	young := p.postpone(p.adding("young", "m", -1))
 	clear(p.failing)
 	p.followFor(5 * time.Second)
-	if p.wantState(ledger.Acknowledged, young); p.fetched[oldest] > 0 {
+	if p.wantState(wire.Acknowledged, young); p.fetched[oldest] > 0 {
 		t.Fatal("a new debt has the old ones asked for")
 	}
 	p.followFor(24 * time.Hour)
@@ -221,9 +221,9 @@ func TestManyPostponedEntriesAreAskedForLessAndLess(t *testing.T) {
 
 func TestOneOrderFreesManyPrunedChainsAndNoOthers(t *testing.T) {
 	w := newWorld(t)
-	w.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
+	w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
 	own, helper, down, headless := w.publisher("own"), w.publisher("helper"), w.publisher("down"), w.publisher("headless")
-	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: peerID("helped"), Publisher: helper.id})
+	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: peerID("helped"), Publisher: helper.id})
 	all := []*source{own, helper, down, headless}
 	for n, p := range all {
 		w.failing[p.add("old", "m", 10+n)] = fetch.ErrMissing
@@ -264,7 +264,7 @@ func TestOldPostponedEntriesThatFailHoldUpNoNewOnes(t *testing.T) {
 	young := p.postpone(p.adding("young", "m", -1))
 	delete(p.failing, p.link([]int{-1}))
 	p.followFor(3 * time.Second)
-	p.wantState(ledger.Acknowledged, young)
+	p.wantState(wire.Acknowledged, young)
 }
 
 func TestEntriesArePostponedInsideAGapThatIsOneStep(t *testing.T) {
@@ -276,8 +276,8 @@ func TestEntriesArePostponedInsideAGapThatIsOneStep(t *testing.T) {
 	p.remove("b")
 	p.failing[p.link([]int{0, 1})], p.failing[p.link([]int{2})] = fetch.ErrMissing, fetch.ErrMissing
 	p.sync()
-	p.wantState(ledger.Superseded, through)
-	p.wantState(ledger.Skipped, late)
+	p.wantState(wire.Superseded, through)
+	p.wantState(wire.Skipped, late)
 	p.serveAll()
 	p.wantShown(0, 2)
 }

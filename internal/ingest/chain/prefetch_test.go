@@ -11,7 +11,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -68,7 +68,7 @@ func TestFarChainCostsAboutARoundTripForEachAdvertisement(t *testing.T) {
 				for c := range test.chunks {
 					chunks = append(chunks, count((n*test.chunks+c)*test.chunkSize, test.chunkSize))
 				}
-				ads = append(ads, p.publish(ledger.Ad{ContextID: []byte(strconv.Itoa(n)), Metadata: []byte("m"), Entries: w.link(chunks...)}))
+				ads = append(ads, p.publish(wire.Ad{ContextID: []byte(strconv.Itoa(n)), Metadata: []byte("m"), Entries: w.link(chunks...)}))
 			}
 			synctest.Test(t, func(t *testing.T) {
 				far, cfg := &farSource{source: p, turns: NewTurns(4)}, p.follower.Config
@@ -84,7 +84,7 @@ func TestFarChainCostsAboutARoundTripForEachAdvertisement(t *testing.T) {
 					t.Errorf("the budget was passed by %d bytes, and %d stay lent", over, far.turns.Prefetched())
 				}
 			})
-			w.wantState(ledger.Acknowledged, ads...)
+			w.wantState(wire.Acknowledged, ads...)
 			for id, n := range w.fetched {
 				if n != 1 {
 					t.Fatalf("%s was fetched %d times", id, n)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // A probe follows a head back, and only reads. It ends at the chain's start, at the live cursor, or at what it seeks.
@@ -25,7 +25,7 @@ const (
 	leftOutOrKept
 )
 
-func (s sought) is(v ledger.Verdict) bool {
+func (s sought) is(v wire.Verdict) bool {
 	if s == leftOutOrKept {
 		return v.LeftOut || v.By != "" && !v.MayFollowLeftOut
 	}
@@ -76,15 +76,15 @@ func (r *round) furthestFrom(id cid.Cid, p probe) cid.Cid {
 }
 
 // linksFrom returns the CIDs of up to n advertisements of a probe. It has fetched all but the last, which may be undefined.
-func (r *round) linksFrom(id cid.Cid, p probe, n int) (ledger.Ads, error) {
-	ads := ledger.Ads{{CID: id}}
+func (r *round) linksFrom(id cid.Cid, p probe, n int) (wire.Ads, error) {
+	ads := wire.Ads{{CID: id}}
 	for len(ads) < n && id.Defined() && id != p.cursor && (len(ads) == 1 || !r.timeIsUp()) {
 		link, err := r.link(r.ctx, id)
 		if err != nil {
 			return ads, err
 		}
 		id = r.furthestFrom(link.Previous, p)
-		ads = append(ads, ledger.Ad{CID: id})
+		ads = append(ads, wire.Ad{CID: id})
 	}
 	return ads, nil
 }

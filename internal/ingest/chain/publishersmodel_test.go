@@ -11,7 +11,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
@@ -123,7 +123,7 @@ func (m *syndicate) check() {
 		for _, r := range m.Find(hash(i)) {
 			m.contexts[string(r.Context.ID)] = append(m.contexts[string(r.Context.ID)], i)
 		}
-		if !m.inForce[ad] && slices.Contains([]ledger.State{ledger.Acknowledged, ledger.Superseded, ledger.Hidden}, m.status(ad).State) {
+		if !m.inForce[ad] && slices.Contains([]wire.State{wire.Acknowledged, wire.Superseded, wire.Hidden}, m.status(ad).State) {
 			if m.inForce[ad] = true; !slices.Contains(m.applied, ad) {
 				m.applied = append(m.applied, ad)
 			}
@@ -140,7 +140,7 @@ func (m *syndicate) check() {
 // checkAncestors fails if an advertisement has taken effect without an earlier one that a rebuild had dropped.
 func (m *syndicate) checkAncestors(ad cid.Cid) {
 	for _, earlier := range m.branch(ad) {
-		if m.dropped[earlier] && !m.inForce[earlier] && m.status(earlier).State == ledger.Unknown {
+		if m.dropped[earlier] && !m.inForce[earlier] && m.status(earlier).State == wire.Unknown {
 			m.t.Fatalf("the swap has dropped advertisement %d, and %d is applied on top of it", slices.Index(m.made, earlier), slices.Index(m.made, ad))
 		}
 	}
@@ -198,7 +198,7 @@ func (m *syndicate) events() map[string]func() {
 		"skip": func() {
 			s := m.pick()
 			if ad := s.chain().Blocked; ad.Defined() && !s.chain().Walking {
-				m.order(ledger.Order{Verb: ledger.Skip, Peer: s.id, Ad: ad, Accept: true})
+				m.order(wire.OperatorCommand{Verb: wire.Skip, Peer: s.id, Ad: ad, Accept: true})
 			}
 		},
 		"fork": func() {
@@ -223,7 +223,7 @@ func (m *syndicate) events() map[string]func() {
 		"revoke": func() {
 			s := m.publishers[m.between(1, 2)]
 			m.revoked[s] = true
-			m.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: m.rebuilt, Publisher: s.id})
+			m.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: m.rebuilt, Publisher: s.id})
 		},
 		"sweep": func() { m.sweep() },
 	}
@@ -259,8 +259,8 @@ func (m *syndicate) play() {
 	m.run(m.between(3, 14))
 	if m.between(0, 4) == 0 {
 		m.t.Log("deny")
-		m.setStanding(m.rebuilt, ledger.Denied)
-		defer m.setStanding(m.rebuilt, ledger.Allowed)
+		m.setStanding(m.rebuilt, wire.Denied)
+		defer m.setStanding(m.rebuilt, wire.Allowed)
 	}
 	for _, s := range m.publishers {
 		if m.served[s] = slices.Clone(m.recorded[s]); !s.down && s.chain().Silence == 0 && s.chain().Head.Defined() {
@@ -270,7 +270,7 @@ func (m *syndicate) play() {
 	m.t.Log("forget")
 	m.forget(m.rebuilt)
 	m.run(m.between(0, 8))
-	for pass := 0; pass < 30 && m.rebuild(m.rebuilt).State != ledger.NeedsAcceptance; pass++ {
+	for pass := 0; pass < 30 && m.rebuild(m.rebuilt).State != wire.NeedsAcceptance; pass++ {
 		for _, s := range m.publishers {
 			s.down = s.down && pass < 4
 			m.follow(s)
@@ -281,11 +281,11 @@ func (m *syndicate) play() {
 		case pass == 2:
 			clear(m.failing)
 		case pass == 6:
-			m.setStanding(m.rebuilt, ledger.Allowed)
+			m.setStanding(m.rebuilt, wire.Allowed)
 		case pass == 8:
 			m.forget(m.rebuilt, m.other)
 		}
 	}
-	m.wantRebuild(m.rebuilt, ledger.NeedsAcceptance, "")
-	m.order(ledger.Order{Verb: ledger.CancelRebuild, Peer: m.rebuilt})
+	m.wantRebuild(m.rebuilt, wire.NeedsAcceptance, "")
+	m.order(wire.OperatorCommand{Verb: wire.CancelRebuild, Peer: m.rebuilt})
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -84,7 +84,7 @@ func (r *round) noteReach(err error) {
 // Probe finds out whether the follower could fetch what the chain needs, and changes nothing in the
 // ledger. It is for a worker that does not have the chain. It returns when to call it again and,
 // if another follower has a walk or a backlog that a step of this one would undo, that one's last token.
-func (f *Follower) Probe(ctx context.Context) (again time.Duration, busy ledger.Token, err error) {
+func (f *Follower) Probe(ctx context.Context) (again time.Duration, busy wire.Token, err error) {
 	f.silence = silence{}
 	f.early.Stop()
 	chain, err := f.Ledger.Publisher(ctx, f.Publisher, f.Open)
@@ -107,7 +107,7 @@ func (f *Follower) Probe(ctx context.Context) (again time.Duration, busy ledger.
 	case reach != Reaches || chain.Lag == 0:
 	case f.diskFailed && f.reach != Reaches:
 		reach = NoBlocks // only the whole backlog would show whether there is room for it
-	case busy != ledger.Token{}, chain.Waiting == "" && f.reach != Reaches:
+	case busy != wire.Token{}, chain.Waiting == "" && f.reach != Reaches:
 		reach = Yields // a move would cost the chain its walk
 	}
 	f.setReach(reach)
@@ -130,7 +130,7 @@ func (f *Follower) CanFetch(ctx context.Context) bool {
 
 // probe asks for the head, and then for the advertisement that the chain waits at and its next entries.
 // If the chain does not wait and blocks are in doubt, it asks for the newest.
-func (f *Follower) probe(ctx context.Context, chain *ledger.Publisher, doubtsBlocks bool) (Reach, error) {
+func (f *Follower) probe(ctx context.Context, chain *wire.Publisher, doubtsBlocks bool) (Reach, error) {
 	if chain.Barred != "" {
 		return Reaches, nil
 	}
@@ -162,7 +162,7 @@ func (f *Follower) probe(ctx context.Context, chain *ledger.Publisher, doubtsBlo
 }
 
 // outdated reports whether a head is from before the chain's, or is the chain's while a newer one is awaited.
-func (f *Follower) outdated(ctx context.Context, chain *ledger.Publisher, head cid.Cid) bool {
+func (f *Follower) outdated(ctx context.Context, chain *wire.Publisher, head cid.Cid) bool {
 	if head == chain.Head {
 		announced := lastAnnounced(chain)
 		return chain.Unfollowed != "" && announced.Defined() && !f.hasApplied(ctx, announced)
@@ -171,6 +171,6 @@ func (f *Follower) outdated(ctx context.Context, chain *ledger.Publisher, head c
 }
 
 func (f *Follower) hasApplied(ctx context.Context, ad cid.Cid) bool {
-	verdicts, err := f.Ledger.Verdicts(ctx, f.Publisher, f.Open, ledger.Ads{{CID: ad}})
+	verdicts, err := f.Ledger.Verdicts(ctx, f.Publisher, f.Open, wire.Ads{{CID: ad}})
 	return err == nil && verdicts[0].Done
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 const (
@@ -32,9 +32,9 @@ type stretch struct {
 	// The fields below are a task's until checked returns.
 	checked  func()
 	links    []Link
-	ads      ledger.Ads // newest first
+	ads      wire.Ads // newest first
 	unique   []bool
-	verdicts []ledger.Verdict
+	verdicts []wire.Verdict
 	checkErr error
 }
 

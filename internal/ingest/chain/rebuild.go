@@ -8,7 +8,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -94,9 +94,9 @@ func (r *round) checkGoal(live *round) error {
 	return r.commitGoal(goal)
 }
 
-func (r *round) commitGoal(goal ledger.Goal) error {
+func (r *round) commitGoal(goal wire.Goal) error {
 	r.resume()
-	return cmp.Or(r.commit(&step{Advance: ledger.Advance{Goal: goal}}), errReplan)
+	return cmp.Or(r.commit(&step{Advance: wire.Advance{Goal: goal}}), errReplan)
 }
 
 // servedHead returns what the address in use serves. A chain that is barred has not asked.
@@ -108,7 +108,7 @@ func (r *round) servedHead() (cid.Cid, error) {
 }
 
 // hasLeft reports whether the address in use has changed its head since a goal was chosen, other than by adding to that goal.
-func (r *round) hasLeft(goal ledger.Goal) bool {
+func (r *round) hasLeft(goal wire.Goal) bool {
 	head, _ := r.servedHead() // which is undefined with any error
 	if !head.Defined() || head == goal.InUse {
 		return false
@@ -117,9 +117,9 @@ func (r *round) hasLeft(goal ledger.Goal) bool {
 	return err == nil && !adds
 }
 
-func (r *round) chooseGoal(live *round, inUse cid.Cid) (ledger.Goal, error) {
-	goal, announced := ledger.Goal{Chosen: true, Cursor: r.chain.Goal.Cursor, InUse: inUse}, lastAnnounced(&live.chain)
-	if live.progress.Doubt == ledger.MayBeOlder && r.chain.Goal.Head != goal.Cursor { // The rebuild reads a waiting chain to its head.
+func (r *round) chooseGoal(live *round, inUse cid.Cid) (wire.Goal, error) {
+	goal, announced := wire.Goal{Chosen: true, Cursor: r.chain.Goal.Cursor, InUse: inUse}, lastAnnounced(&live.chain)
+	if live.progress.Doubt == wire.MayBeOlder && r.chain.Goal.Head != goal.Cursor { // The rebuild reads a waiting chain to its head.
 		goal.Replaces, goal.Head = true, live.progress.Head
 		return goal, nil
 	}
@@ -194,18 +194,18 @@ func (r *round) mayBeOld(live *round, head cid.Cid) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	verdicts, err := live.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: head}, {CID: end}})
-	return err == nil && (end == head || verdicts[0].LeftOut || end.Defined() && verdicts[1].Age == ledger.Old), err
+	verdicts, err := live.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, wire.Ads{{CID: head}, {CID: end}})
+	return err == nil && (end == head || verdicts[0].LeftOut || end.Defined() && verdicts[1].Age == wire.Old), err
 }
 
 // swapRebuilds makes the step with which the ledger swaps in a rebuild that is ready. The live chain has not moved since the rebuild caught up with it.
-func (r *round) swapRebuilds(chain *ledger.Publisher, stale bool) (err error) {
+func (r *round) swapRebuilds(chain *wire.Publisher, stale bool) (err error) {
 	if stale && len(chain.Rebuilds) > 0 {
 		if *chain, err = r.Ledger.Publisher(r.ctx, r.Publisher, r.Open); err != nil {
 			return err
 		}
 	}
-	if !slices.ContainsFunc(chain.Rebuilds, func(task ledger.RebuildTask) bool { return task.Ready }) {
+	if !slices.ContainsFunc(chain.Rebuilds, func(task wire.RebuildTask) bool { return task.Ready }) {
 		return nil
 	}
 	return cmp.Or(r.commit(&step{}), errPaused)

@@ -13,17 +13,17 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
 func (w *world) forget(id peer.ID, others ...peer.ID) {
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: id, Others: others, Forget: true})
+	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: id, Others: others, Forget: true})
 }
 
-func (w *world) rebuild(id peer.ID) ledger.RebuildStatus {
+func (w *world) rebuild(id peer.ID) wire.RebuildStatus {
 	status, err := w.Client(auth.Admin).Rebuild(context.Background(), id)
 	if err != nil {
 		w.t.Fatal(err)
@@ -31,7 +31,7 @@ func (w *world) rebuild(id peer.ID) ledger.RebuildStatus {
 	return status
 }
 
-func (w *world) wantRebuild(id peer.ID, state ledger.State, reason string) {
+func (w *world) wantRebuild(id peer.ID, state wire.State, reason string) {
 	w.t.Helper()
 	if status := w.rebuild(id); status.State != state || !strings.Contains(status.Reason, reason) {
 		w.t.Fatalf("the rebuild is %+v, want it %s for %q", status, state, reason)
@@ -107,7 +107,7 @@ func TestARebuildShowsTheOldContentUntilItsSwap(t *testing.T) {
 		"served":    {func(p *source) { clear(p.failing) }, []int{0, 2, 3}},
 		"skipped":   {(*source).skipStuck, []int{0, 3}},
 		"removed":   {func(p *source) { p.remove("present") }, []int{0, 3}},
-		"cancelled": {func(p *source) { p.order(ledger.Order{Verb: ledger.CancelRebuild, Peer: p.id}) }, []int{0, 1, 2, 3}},
+		"cancelled": {func(p *source) { p.order(wire.OperatorCommand{Verb: wire.CancelRebuild, Peer: p.id}) }, []int{0, 1, 2, 3}},
 	} {
 		t.Run(end, func(t *testing.T) {
 			w := newWorld(t)
@@ -120,16 +120,16 @@ func TestARebuildShowsTheOldContentUntilItsSwap(t *testing.T) {
 			meanwhile := p.add("meanwhile", "m", 3)
 			_ = p.try()
 			w.forget(p.id) // which changes nothing
-			w.wantRebuild(p.id, ledger.Waiting, "hushdex provider skip")
+			w.wantRebuild(p.id, wire.Waiting, "hushdex provider skip")
 			w.wantShown(0, 1, 2, 3)
-			w.wantState(ledger.Acknowledged, meanwhile)
+			w.wantState(wire.Acknowledged, meanwhile)
 
 			test.free(p)
 			p.sync()
 			w.wantNoRebuild()
 			for range 2 { // before and after the draft's rows have moved
 				w.wantShown(test.want...)
-				w.wantState(ledger.Acknowledged, meanwhile)
+				w.wantState(wire.Acknowledged, meanwhile)
 				w.sweep()
 			}
 			if w.fetched[w.link([]int{0})] != 2 {
@@ -150,14 +150,14 @@ func TestStatusFollowsTheLiveProviderUntilTheSwapIsPublished(t *testing.T) {
 	w.Hold(true)
 	w.forget(p.id)
 	p.sync()
-	w.wantRebuild(p.id, ledger.Rebuilding, "do not show the swap")
-	w.wantState(ledger.InProgress, skipped)
-	w.wantState(ledger.Acknowledged, last)
+	w.wantRebuild(p.id, wire.Rebuilding, "do not show the swap")
+	w.wantState(wire.InProgress, skipped)
+	w.wantState(wire.Acknowledged, last)
 	if now := w.provider(p.id); now.LastAd != last || now.LastAdTime != before.LastAdTime {
 		t.Fatalf("the provider is %+v", now)
 	}
 	w.Hold(false)
-	w.wantState(ledger.Acknowledged, skipped, last)
+	w.wantState(wire.Acknowledged, skipped, last)
 	if now := w.provider(p.id); now.LastAd != last || !now.LastAdTime.After(before.LastAdTime) {
 		t.Fatalf("go-libipni's reader would keep its copy of %+v", now)
 	}
@@ -177,7 +177,7 @@ func TestARebuildGoesBackOnlyIfNoHeadLeadsThroughTheCursor(t *testing.T) {
 	p.otherHeads, p.otherDown = nil, true
 	w.forget(p.id)
 	_ = p.try()
-	w.wantRebuild(p.id, ledger.Waiting, "stopped answering")
+	w.wantRebuild(p.id, wire.Waiting, "stopped answering")
 	p.otherDown = false
 	p.sync()
 	w.wantShown(1)
@@ -199,7 +199,7 @@ func TestMovingTheCursorTakesEveryProviderOfTheChain(t *testing.T) {
 	shared.head = old
 	w.forget(a)
 	_ = shared.try()
-	w.wantRebuild(a, ledger.Waiting, b.String())
+	w.wantRebuild(a, wire.Waiting, b.String())
 	w.wantShown(0, 1, 2, 3)
 	w.forget(a, b)
 	shared.sync()
@@ -234,7 +234,7 @@ func TestARebuildReadsPublishersInTheOrderInWhichTheySpoke(t *testing.T) {
 			earlier.down = true
 			w.forget(p.id)
 			w.syncAll()
-			w.wantRebuild(p.id, ledger.Waiting, earlier.id.String())
+			w.wantRebuild(p.id, wire.Waiting, earlier.id.String())
 			w.wantShown(0, 2, 3)
 			switch end {
 			case "returns":
@@ -242,7 +242,7 @@ func TestARebuildReadsPublishersInTheOrderInWhichTheySpoke(t *testing.T) {
 			case "is empty":
 				earlier.down, earlier.head = false, cid.Undef
 			default:
-				w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: earlier.id})
+				w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: earlier.id})
 			}
 			w.syncAll()
 			w.wantNoRebuild()
@@ -300,10 +300,10 @@ func TestASwapThatMayMisorderPublishersWaitsForTheOperator(t *testing.T) {
 		b.sync()
 		w.forget(id)
 		w.syncAll()
-		w.wantRebuild(id, ledger.NeedsAcceptance, "--accept")
+		w.wantRebuild(id, wire.NeedsAcceptance, "--accept")
 		wantText(t, fmt.Sprint(w.rebuild(id).Differences), `context "deal": would be removed`)
 		w.wantShown(0, 1, 2, 3)
-		w.order(ledger.Order{Verb: ledger.Reset, Peer: id, Forget: true, Accept: true})
+		w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: id, Forget: true, Accept: true})
 		w.wantShown(0, 1, 3)
 	}
 }
@@ -312,17 +312,17 @@ func TestARebuildIgnoresADenialAndWaitsAtAQuota(t *testing.T) {
 	w := newWorld(t)
 	p := w.publisher("p")
 	p.abandonBranch()
-	w.setStanding(p.id, ledger.Denied)
-	w.order(ledger.Order{Verb: ledger.SetQuota, Peer: p.id, Quota: ledger.Quota{Contexts: 1}})
+	w.setStanding(p.id, wire.Denied)
+	w.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.Quota{Contexts: 1}})
 	w.afterEachStep(func() { w.wantShown() })
 	w.forget(p.id)
 	_ = p.settle()
-	w.wantRebuild(p.id, ledger.Waiting, "quota of 1 contexts")
-	w.order(ledger.Order{Verb: ledger.SetQuota, Peer: p.id, Quota: ledger.Quota{Contexts: 2}})
+	w.wantRebuild(p.id, wire.Waiting, "quota of 1 contexts")
+	w.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.Quota{Contexts: 2}})
 	_ = p.settle()
 	w.wantNoRebuild()
 	w.Intercept = nil
-	w.setStanding(p.id, ledger.Allowed)
+	w.setStanding(p.id, wire.Allowed)
 	w.wantShown(0, 2)
 }
 
@@ -334,7 +334,7 @@ func TestASwapShowsNoExtendedProviderThatWasDeniedMeanwhile(t *testing.T) {
 	p.sync()
 	w.forget(p.id)
 	p.stuckAt(2)
-	w.setStanding(peerID("e"), ledger.Denied)
+	w.setStanding(peerID("e"), wire.Denied)
 	w.afterEachStep(func() {
 		if extended := w.Find(hash(1))[0].Context.Extended; len(extended) > 0 {
 			t.Fatalf("lookups give %v", extended)
@@ -381,7 +381,7 @@ func TestTheLiveChainGoesOnDuringALongRebuild(t *testing.T) {
 		began, ad := w.now, p.add("new", "m", n)
 		_ = p.announce()
 		_ = p.round()
-		if w.wantState(ledger.Acknowledged, ad); w.now.Sub(began) > lastStretch+time.Second && w.rebuild(p.id).State != "" || n == 99 {
+		if w.wantState(wire.Acknowledged, ad); w.now.Sub(began) > lastStretch+time.Second && w.rebuild(p.id).State != "" || n == 99 {
 			t.Fatalf("round %d has taken %v", n, w.now.Sub(began))
 		}
 	}
@@ -426,7 +426,7 @@ func TestTurnsCountAlsoOnceTheirRowsAreSwept(t *testing.T) {
 	}
 	w.forget(id)
 	w.syncAll()
-	w.wantRebuild(id, ledger.NeedsAcceptance, "publishers alternated")
+	w.wantRebuild(id, wire.NeedsAcceptance, "publishers alternated")
 	w.wantShown(0, 1)
 }
 
@@ -442,7 +442,7 @@ func TestAForkFromBeforeARebuiltRemovalIsNotAcknowledged(t *testing.T) {
 	p.add("fork", "m", 2)
 	p.sync()
 	w.wantShown(2)
-	w.wantState(ledger.Superseded, addition)
+	w.wantState(wire.Superseded, addition)
 }
 
 func TestMirrorsOfOneChainDoNotTakeTurns(t *testing.T) {
@@ -473,7 +473,7 @@ func TestTheSkipThatARebuildAdvisesGivesUpNothingLive(t *testing.T) {
 	p.stuckAt(1)
 	p.add("live", "m", 2)
 	p.stuckAt(2)
-	w.wantRebuild(p.id, ledger.Waiting, "--ad "+lost.String())
+	w.wantRebuild(p.id, wire.Waiting, "--ad "+lost.String())
 	if err := admin.Skip(t.Context(), w.Client(auth.Admin), io.Discard, p.id, lost, false); err != nil {
 		t.Fatal(err)
 	}
@@ -499,7 +499,7 @@ func TestASkipThatWentWithItsRebuildIsNoLongerInForce(t *testing.T) {
 	if err := skip(); err != nil {
 		t.Fatal(err)
 	}
-	w.order(ledger.Order{Verb: ledger.CancelRebuild, Peer: p.id})
+	w.order(wire.OperatorCommand{Verb: wire.CancelRebuild, Peer: p.id})
 	wantText(t, fmt.Sprint(skip()), "is not waiting at")
 	w.forget(p.id)
 	wantText(t, fmt.Sprint(skip()), "is not waiting at")
@@ -538,13 +538,13 @@ func TestASkipJustAfterASwapLosesNoPieceThatHadShown(t *testing.T) {
 	p.add("kept", "m", 0)
 	entries := w.link([]int{1}, []int{2})
 	w.failing[name(entries, byte(1))] = fetch.ErrMissing
-	cut := p.publish(ledger.Ad{ContextID: []byte("cut"), Metadata: []byte("m"), Entries: entries})
+	cut := p.publish(wire.Ad{ContextID: []byte("cut"), Metadata: []byte("m"), Entries: entries})
 	_ = p.try()
 	w.wantShown(0, 1)
 	for w.forget(p.id); w.rebuild(p.id).State != ""; {
 		_ = p.round()
 	}
-	if w.tryOrder(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: cut, Accept: true}) != nil {
+	if w.tryOrder(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: cut, Accept: true}) != nil {
 		_ = p.try()
 		p.skipStuck()
 	}
@@ -568,7 +568,7 @@ func TestANewHeadThatOnlyARebuildFollowsIsATurn(t *testing.T) {
 	wantText(t, fmt.Sprint(p.try()), "reset --forget")
 	w.forget(p.id)
 	w.syncAll()
-	w.wantRebuild(p.id, ledger.NeedsAcceptance, "may have alternated")
+	w.wantRebuild(p.id, wire.NeedsAcceptance, "may have alternated")
 }
 
 func TestThePiecesOfASkippedAdvertisementAreATurn(t *testing.T) {
@@ -577,13 +577,13 @@ func TestThePiecesOfASkippedAdvertisementAreATurn(t *testing.T) {
 	earlier := p.twoPublishers()
 	entries := w.link([]int{4}, []int{5})
 	w.failing[name(entries, byte(1))] = fetch.ErrMissing
-	earlier.publishFor(p.id, ledger.Ad{ContextID: []byte("removed"), Metadata: []byte("m"), Entries: entries})
+	earlier.publishFor(p.id, wire.Ad{ContextID: []byte("removed"), Metadata: []byte("m"), Entries: entries})
 	_ = earlier.try()
 	earlier.skipStuck()
 	w.forget(p.id)
 	w.syncAll()
 	w.wantShown(0, 2, 3, 4)
-	w.wantRebuild(p.id, ledger.NeedsAcceptance, "publishers alternated")
+	w.wantRebuild(p.id, wire.NeedsAcceptance, "publishers alternated")
 }
 
 func TestAPublisherOfNothingButPiecesKeepsItsPlaceInARebuild(t *testing.T) {
@@ -592,7 +592,7 @@ func TestAPublisherOfNothingButPiecesKeepsItsPlaceInARebuild(t *testing.T) {
 	earlier := w.publishersOf(p.id, "earlier")[0]
 	entries := w.link([]int{1}, []int{2})
 	w.failing[name(entries, byte(1))] = fetch.ErrUnreachable
-	earlier.publishFor(p.id, ledger.Ad{ContextID: []byte("removed"), Metadata: []byte("m"), Entries: entries})
+	earlier.publishFor(p.id, wire.Ad{ContextID: []byte("removed"), Metadata: []byte("m"), Entries: entries})
 	_ = earlier.try()
 	earlier.skipStuck()
 	p.remove("removed")
@@ -641,12 +641,12 @@ func TestARebuildWaitsOnlyForMissingEntriesThatLookupsShow(t *testing.T) {
 		w.failing[w.ads[shown].Entries] = fetch.ErrMissing
 		w.forget(p.id)
 		_ = p.try()
-		w.wantRebuild(p.id, ledger.Waiting, "--ad "+shown.String())
+		w.wantRebuild(p.id, wire.Waiting, "--ad "+shown.String())
 		delete(w.failing, w.ads[shown].Entries)
 		p.sync()
 		w.wantNoRebuild()
 		w.wantShown(0)
-		w.wantState(ledger.Skipped, skipped...)
+		w.wantState(wire.Skipped, skipped...)
 	}
 }
 
@@ -662,14 +662,14 @@ func TestASwapAsksBeforeItDropsOneOfManyLinks(t *testing.T) {
 		p.add("site", "m", 100+n)
 	}
 	p.sync()
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id}) // which leaves no count of hashes to compare
+	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id}) // which leaves no count of hashes to compare
 	w.fault = func(cid.Cid) error { return fetch.ErrMissing }
 	w.syncAll()
 	w.fault = nil
 	w.forget(p.id)
 	w.syncAll()
 	w.wantShown(1)
-	w.wantRebuild(p.id, ledger.NeedsAcceptance, "publishers alternated")
+	w.wantRebuild(p.id, wire.NeedsAcceptance, "publishers alternated")
 }
 
 func TestThePiecesOfASkippedAdvertisementAreNoDifference(t *testing.T) {
@@ -678,7 +678,7 @@ func TestThePiecesOfASkippedAdvertisementAreNoDifference(t *testing.T) {
 	earlier := p.twoPublishers()
 	entries := w.link([]int{4}, []int{5})
 	w.failing[name(entries, byte(1))] = fetch.ErrMissing
-	earlier.publishFor(p.id, ledger.Ad{ContextID: []byte("cut"), Metadata: []byte("m"), Entries: entries})
+	earlier.publishFor(p.id, wire.Ad{ContextID: []byte("cut"), Metadata: []byte("m"), Entries: entries})
 	_ = earlier.try()
 	earlier.skipStuck()
 	w.forget(p.id)
@@ -694,14 +694,14 @@ func TestTurnsThatPublishersTookDuringADenialCount(t *testing.T) {
 		s.publishFor(id, s.adding(s.id.String(), "m", 0))
 		s.sync()
 	}
-	w.setStanding(id, ledger.Denied)
+	w.setStanding(id, wire.Denied)
 	all[1].publishFor(id, removing("site"))
 	all[1].sync()
 	all[0].publishFor(id, all[0].adding("site", "m", 1))
 	all[0].sync()
 	w.forget(id)
 	w.syncAll()
-	w.wantRebuild(id, ledger.NeedsAcceptance, "may have alternated")
+	w.wantRebuild(id, wire.NeedsAcceptance, "may have alternated")
 }
 
 func TestARebuildGoesByNoHeadThatWasServedOnlyForAWhile(t *testing.T) {
@@ -715,7 +715,7 @@ func TestARebuildGoesByNoHeadThatWasServedOnlyForAWhile(t *testing.T) {
 				p.sync()
 				other.publishFor(p.id, p.adding("c", "m", 2))
 				if other.sync(); then == "is denied and goes on" {
-					w.setStanding(p.id, ledger.Denied)
+					w.setStanding(p.id, wire.Denied)
 					newest = p.remove("none")
 				}
 				p.head = map[string]cid.Cid{"older": older}[brief]
@@ -727,7 +727,7 @@ func TestARebuildGoesByNoHeadThatWasServedOnlyForAWhile(t *testing.T) {
 				_ = other.settle()
 				w.syncAll()
 				w.wantNoRebuild()
-				w.setStanding(p.id, ledger.Allowed)
+				w.setStanding(p.id, wire.Allowed)
 				w.wantShown(0, 1, 2)
 			})
 		}
@@ -739,7 +739,7 @@ func TestARebuildReadsANewChainThatNeverRests(t *testing.T) {
 	p := w.publisher("p")
 	p.add("old", "m", 0)
 	p.sync()
-	w.setStanding(p.id, ledger.Denied)
+	w.setStanding(p.id, wire.Denied)
 	p.head = cid.Undef
 	w.forget(p.id)
 	for n := range 10 {

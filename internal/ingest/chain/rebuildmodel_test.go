@@ -9,7 +9,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"pgregory.net/rapid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
@@ -31,7 +31,7 @@ type guest struct {
 func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		w, rules := newWorld(t), ledger.NewestRules()
+		w, rules := newWorld(t), wire.NewestRules()
 		rules.RecentAds, rules.RefreshRows = rapid.Uint64Range(2, 40).Draw(t, "recent"), rapid.Uint64Range(2, 20).Draw(t, "rows")
 		rules.SweepRows, rules.SweepShare = 7, 1<<40
 		w.Adopt(rules)
@@ -59,7 +59,7 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 					g.swappedAt, g.live, g.listed = at, apply(g, empty, g.rebuilt), nil
 				}
 				got, status := w.answersOf(g.id), w.provider(g.id)
-				if out := g.denied || status.Hidden || status.Refilling; !changing && (out && len(got) > 0 || !out && !slices.Equal(got, g.live.answers())) {
+				if out := g.denied || status.Hidden || status.Refetching; !changing && (out && len(got) > 0 || !out && !slices.Equal(got, g.live.answers())) {
 					t.Fatalf("the index shows %q, and the model has %q", got, g.live.answers())
 				}
 			}
@@ -69,7 +69,7 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 		publish := func(t *rapid.T) {
 			before, from := shared.chain().Cursor, len(w.branch(shared.head))
 			for range rapid.IntRange(1, 5).Draw(t, "count") {
-				ad := ledger.Ad{ContextID: []byte(rapid.SampledFrom([]string{"x", "y", "z"}).Draw(t, "context"))}
+				ad := wire.Ad{ContextID: []byte(rapid.SampledFrom([]string{"x", "y", "z"}).Draw(t, "context"))}
 				hashes := []int{rapid.IntRange(0, modelHashes-1).Draw(t, "hash")}
 				if ad.Remove = rapid.IntRange(0, 2).Draw(t, "kind") == 0; !ad.Remove {
 					ad.Metadata, ad.Entries = []byte(rapid.SampledFrom([]string{"m", "n"}).Draw(t, "metadata")), w.link(hashes, []int{modelHashes + len(w.ads)})
@@ -95,7 +95,7 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 		allow := func(g *guest) {
 			changing, g.denied = true, false
 			ads := w.branch(shared.head)
-			w.setStanding(g.id, ledger.Allowed)
+			w.setStanding(g.id, wire.Allowed)
 			shared.sync()
 			g.live = apply(g, g.live, slices.DeleteFunc(g.listed, func(ad cid.Cid) bool { return !slices.Contains(ads, ad) }))
 			changing, g.listed = false, nil
@@ -108,8 +108,8 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 			"fork": func(t *rapid.T) {
 				ads := w.branch(shared.head)
 				base := ads[max(len(ads)-1-rapid.IntRange(1, 4).Draw(t, "back"), 0)]
-				verdicts, _ := shared.follower.Ledger.Verdicts(t.Context(), shared.id, true, ledger.Ads{{CID: base}})
-				if v := verdicts[0]; v.Done && v.Age != ledger.Old {
+				verdicts, _ := shared.follower.Ledger.Verdicts(t.Context(), shared.id, true, wire.Ads{{CID: base}})
+				if v := verdicts[0]; v.Done && v.Age != wire.Old {
 					shared.head = base
 					publish(t)
 				}
@@ -125,8 +125,8 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 				}
 			},
 			"forget": func(t *rapid.T) { w.forget(pick(t).id) },
-			"cancel": func(t *rapid.T) { _ = w.tryOrder(ledger.Order{Verb: ledger.CancelRebuild, Peer: pick(t).id}) },
-			"reset":  func(t *rapid.T) { _ = w.tryOrder(ledger.Order{Verb: ledger.Reset, Peer: pick(t).id}) },
+			"cancel": func(t *rapid.T) { _ = w.tryOrder(wire.OperatorCommand{Verb: wire.CancelRebuild, Peer: pick(t).id}) },
+			"reset":  func(t *rapid.T) { _ = w.tryOrder(wire.OperatorCommand{Verb: wire.Reset, Peer: pick(t).id}) },
 			"delete": func(*rapid.T) {
 				shared.expire()
 				restart()
@@ -148,7 +148,7 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 					allow(g)
 				} else {
 					g.denied = true
-					w.setStanding(g.id, ledger.Denied)
+					w.setStanding(g.id, wire.Denied)
 				}
 			},
 		})

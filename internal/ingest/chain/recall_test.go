@@ -10,6 +10,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
@@ -18,7 +19,7 @@ import (
 
 // recall is what a worker tells a restored catalog.
 func (s *source) recall(head cid.Cid) {
-	if _, err := s.Client(auth.Ingest).Send(s.now, &ledger.Announce{Publisher: s.id, Ad: head, Open: true, Followed: true})(context.Background()); err != nil {
+	if _, err := s.Client(auth.Ingest).Send(s.now, &wire.Announce{Publisher: s.id, Ad: head, Open: true, Followed: true})(context.Background()); err != nil {
 		s.t.Fatal(err)
 	}
 }
@@ -30,14 +31,14 @@ type fakeNotes struct {
 	sinceRemoval []cid.Cid
 }
 
-func (n *fakeNotes) Require(p ledger.Progress, removes bool) error {
+func (n *fakeNotes) Require(p wire.Progress, removes bool) error {
 	if removes {
 		n.sinceRemoval = []cid.Cid{p.Head}
 	}
 	return n.failure
 }
 
-func (n *fakeNotes) Note(p ledger.Progress, _ index.Position) {
+func (n *fakeNotes) Note(p wire.Progress, _ index.Position) {
 	if n.head = p.Head; n.sinceRemoval != nil {
 		n.sinceRemoval = append(n.sinceRemoval, p.Head)
 	}
@@ -58,7 +59,7 @@ func TestARemovalIsNotedAheadOfItsStepAndStaysSo(t *testing.T) {
 
 func TestANoteThatIsRecalledAgainRenewsNoDoubt(t *testing.T) {
 	r := afterBackupOf(t, func(p, _ *source) { p.add("a", "m", 1); p.sync() })
-	note := &ledger.Announce{Publisher: r.p.id, Ad: r.p.head, Open: true, Followed: true, Forked: r.now}
+	note := &wire.Announce{Publisher: r.p.id, Ad: r.p.head, Open: true, Followed: true, Forked: r.now}
 	recall := func() {
 		if _, err := r.Client(auth.Ingest).Send(r.now, note)(t.Context()); err != nil {
 			t.Fatal(err)
@@ -67,7 +68,7 @@ func TestANoteThatIsRecalledAgainRenewsNoDoubt(t *testing.T) {
 	}
 	r.restore()
 	recall()
-	r.order(ledger.Order{Verb: ledger.AcceptRollback, Peer: r.p.id})
+	r.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: r.p.id})
 	recall()
 	r.wantWhole()
 	r.Reindex()
@@ -134,7 +135,7 @@ func TestANoteOfASilentPublisherKeepsNoIndexClosed(t *testing.T) {
 func TestAForkThatOnlyAWorkerKnowsOfIsADoubt(t *testing.T) {
 	r := withGone(t)
 	r.restore()
-	note := &ledger.Announce{Publisher: r.p.id, Ad: r.p.head, Open: true, Followed: true, Forked: r.now}
+	note := &wire.Announce{Publisher: r.p.id, Ad: r.p.head, Open: true, Followed: true, Forked: r.now}
 	if _, err := r.Client(auth.Ingest).Send(r.now, note)(t.Context()); err != nil {
 		t.Fatal(err)
 	}
@@ -148,7 +149,7 @@ func TestAnAcceptedLossKeepsNoLaterReindexClosed(t *testing.T) {
 	r.p.recall(r.p.add("lost", "m", 2))
 	r.p.head = kept
 	_ = r.p.settle()
-	r.order(ledger.Order{Verb: ledger.AcceptRollback, Peer: r.p.id})
+	r.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: r.p.id})
 	r.Reindex()
 	_ = r.p.settle()
 	r.wantWhole()
@@ -176,9 +177,9 @@ func TestANotedHeadStaysReachedHoweverLongAgo(t *testing.T) {
 	churn()
 	r.wantWhole()
 
-	r.order(ledger.Order{Verb: ledger.Open})
+	r.order(wire.OperatorCommand{Verb: wire.Open})
 	churn()
-	r.wantState(ledger.Unknown, ofMirror)
+	r.wantState(wire.Unknown, ofMirror)
 	r.wantWhole()
 }
 
@@ -190,7 +191,7 @@ func TestAChainStaysLeftOutUntilItHasAllThatItsOriginalHad(t *testing.T) {
 		p.sync()
 		later := p.remove("a")
 		w.Edit(func(rows table.Writer) {
-			ledger.LeaveOut(rows, ledger.LeftOut{Publisher: p.id, Head: later, Forked: forked})
+			ledger.LeaveOut(rows, wire.LeftOut{Publisher: p.id, Head: later, Forked: forked})
 		})
 		for _, p.head = range []cid.Cid{old, later} {
 			p.sync()

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
@@ -89,7 +89,7 @@ func (r *round) copyBacklog(name string) error {
 		if err != nil {
 			return err
 		}
-		i := slices.IndexFunc(ads, func(ad ledger.Ad) bool { return ad.CID == r.chain.Cursor })
+		i := slices.IndexFunc(ads, func(ad wire.Ad) bool { return ad.CID == r.chain.Cursor })
 		if i < 0 {
 			continue
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -60,7 +60,7 @@ func TestRestartedFollowerGoesOnFromItsSpool(t *testing.T) {
 		"nothing":              {func(*source, []cid.Cid) {}, 1},
 		"a longer chain":       {func(p *source, _ []cid.Cid) { p.add("more", "m", n) }, 1},
 		"an earlier successor": {func(p *source, ads []cid.Cid) { p.restart(); p.stopAt(ads[2*stop]) }, 1},
-		"an order":             {func(p *source, _ []cid.Cid) { p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id}) }, 2},
+		"an order":             {func(p *source, _ []cid.Cid) { p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id}) }, 2},
 		"a flipped bit":        {damage(func(b []byte) []byte { b[100] ^= 1; return b }), 2},
 		"a torn end":           {damage(func(b []byte) []byte { return b[:len(b)-1] }), 2},
 		"another worker": {func(p *source, ads []cid.Cid) {
@@ -75,7 +75,7 @@ func TestRestartedFollowerGoesOnFromItsSpool(t *testing.T) {
 			test.meanwhile(p, ads)
 			p.restart()
 			p.sync()
-			p.wantState(ledger.Acknowledged, append(ads, p.head)...)
+			p.wantState(wire.Acknowledged, append(ads, p.head)...)
 			for i := range n {
 				p.wantFound(i, fmt.Sprint(i, "=m@"))
 			}
@@ -105,7 +105,7 @@ func TestSpoolOfAnAbandonedBranchIsNotInherited(t *testing.T) {
 	p.wantFound(300)
 	clear(p.failing)
 	p.sync()
-	p.wantState(ledger.Acknowledged, fork...)
+	p.wantState(wire.Acknowledged, fork...)
 	p.wantFound(300)
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
@@ -75,7 +75,7 @@ func isUnfilled(err error) bool {
 
 // reportReturn tells the ledger that the publisher is back, if that has deleted a provider of it, and takes none of its advertisements until then.
 func (r *round) reportReturn() error {
-	if r.chain.Presence == r.progress.Presence || !slices.ContainsFunc(r.chain.Debtors, func(d ledger.Debtor) bool { return d.Deleted }) {
+	if r.chain.Presence == r.progress.Presence || !slices.ContainsFunc(r.chain.Debtors, func(d wire.Debtor) bool { return d.Deleted }) {
 		return nil
 	}
 	return cmp.Or(r.commit(&step{}), errPaused)
@@ -107,8 +107,8 @@ func (r *round) refill(err error) error {
 	if failed != nil {
 		why = reason(fmt.Errorf("%w; if they are gone for good, the operator can run `hushdex provider skip %s`", failed, r.Publisher))
 	}
-	if r.progress.Unfilled != why {
-		r.progress.Unfilled = why
+	if r.progress.RefetchWaiting != why {
+		r.progress.RefetchWaiting = why
 		if err := r.commit(&step{}); err != nil {
 			return err
 		}
@@ -155,14 +155,14 @@ func (r *round) takeTurns() error {
 }
 
 // takeTurn takes a pass to its end, if it can. The ledger is told once the publisher has lacked all that is left for failureGrace.
-func (r *round) takeTurn(d ledger.Debtor, p *pass, began time.Time) (err error) {
+func (r *round) takeTurn(d wire.Debtor, p *pass, began time.Time) (err error) {
 	for more := true; more; {
 		if r.Runtime.Now().Sub(began) > refillTurn {
 			return errPaused
 		}
 		// A repeat costs a node a read of its disk, which the catalog's limit in bytes does not count. All other chains would wait behind those.
 		if d.Optional && p.pageEnds[0] != 0 {
-			if published, err := r.Ledger.Published(r.ctx); err != nil || published < p.pageEnds[0] {
+			if published, err := r.Ledger.Visible(r.ctx); err != nil || published < p.pageEnds[0] {
 				return cmp.Or(err, errAheadOfNodes)
 			}
 		}
@@ -177,7 +177,7 @@ func (r *round) takeTurn(d ledger.Debtor, p *pass, began time.Time) (err error) 
 		return ended.failure
 	}
 	if p.lackingSince = cmp.Or(ended.lackingSince, r.Runtime.Now()); r.lasted(p.lackingSince) {
-		err = r.commit(&step{Advance: ledger.Advance{Lacks: d.Provider}})
+		err = r.commit(&step{Advance: wire.Advance{Lacks: d.Provider}})
 	}
 	return cmp.Or(err, ended.failure)
 }
@@ -192,13 +192,13 @@ func (r *round) refillPage(provider peer.ID, p *pass, until time.Time) (more boo
 	defer a.close()
 	var roots []cid.Cid
 	for _, d := range debts {
-		ad := ledger.Ad{CID: d.Entries, Provider: provider, ContextID: d.ContextID, Entries: d.Entries}
-		j := &job{op: ledger.Op{Action: ledger.Refill, Ad: ad, From: d.From}, context: keyOf(&ad), left: int(d.Left)}
+		ad := wire.Ad{CID: d.Entries, Provider: provider, ContextID: d.ContextID, Entries: d.Entries}
+		j := &job{op: wire.Op{Action: wire.Refetch, Ad: ad, From: d.From}, context: keyOf(&ad), left: int(d.Left)}
 		if len(d.From) > 0 {
 			j.op.Continues = true
 			j.used, j.cursor = readResume(d.From)
 		}
-		if ledger.IsPostponed(d.Bookmark) {
+		if wire.IsPostponed(d.Bookmark) {
 			j.op.Debt = d.Bookmark
 		}
 		if a.jobs = append(a.jobs, j); j.fetches() {
@@ -264,9 +264,9 @@ func (a *applier) pay(j *job) error {
 		err = cmp.Or(a.flushOps(), a.awaitSteps(0), err)
 	}
 	a.abandon(j)
-	if _, refused := errors.AsType[*ledger.Refusal](err); isUnfilled(err) && (refused || isUnreadable(err)) {
-		why := ledger.Op{Action: ledger.Refill, Ad: j.op.Ad, Debt: j.op.Debt, Reason: reason(fmt.Errorf("its entries have come late, and were not taken: %w", err))}
-		err = cmp.Or(a.commit(&step{Advance: ledger.Advance{Ops: []ledger.Op{why}}}), err)
+	if _, refused := errors.AsType[*wire.Refusal](err); isUnfilled(err) && (refused || isUnreadable(err)) {
+		why := wire.Op{Action: wire.Refetch, Ad: j.op.Ad, Debt: j.op.Debt, Reason: reason(fmt.Errorf("its entries have come late, and were not taken: %w", err))}
+		err = cmp.Or(a.commit(&step{Advance: wire.Advance{Ops: []wire.Op{why}}}), err)
 	}
 	return err
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -18,7 +18,7 @@ import (
 
 // refills are the ways in which a provider's entries come to be fetched again.
 var refills = map[string]func(*world, peer.ID){
-	"reset":   func(w *world, id peer.ID) { w.order(ledger.Order{Verb: ledger.Reset, Peer: id}) },
+	"reset":   func(w *world, id peer.ID) { w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: id}) },
 	"reindex": func(w *world, _ peer.ID) { w.Reindex() },
 }
 
@@ -62,19 +62,19 @@ func (w *world) wantWhole() {
 }
 
 func (w *world) allowPublisher(provider, publisher peer.ID) {
-	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: provider, Publisher: publisher})
+	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: provider, Publisher: publisher})
 }
 
 func (w *world) skipMissing(id peer.ID) {
-	w.order(ledger.Order{Verb: ledger.SetOnMissing, Peer: id, OnMissing: ledger.MissingIsSkipped})
+	w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, Peer: id, OnMissing: wire.MissingIsSkipped})
 }
 
-func (s *source) publishFor(provider peer.ID, ad ledger.Ad, addrs ...string) {
+func (s *source) publishFor(provider peer.ID, ad wire.Ad, addrs ...string) {
 	ad.Provider, ad.Addrs = provider, addrs
 	s.publish(ad)
 }
 
-func listing(ad ledger.Ad, ids ...peer.ID) ledger.Ad {
+func listing(ad wire.Ad, ids ...peer.ID) wire.Ad {
 	ad.Extends, ad.ExtendedSigners = true, ids
 	for _, id := range ids {
 		ad.Extension.Providers = append(ad.Extension.Providers, seal.Extended{ID: id})
@@ -82,7 +82,7 @@ func listing(ad ledger.Ad, ids ...peer.ID) ledger.Ad {
 	return ad
 }
 
-func removing(context string) ledger.Ad { return ledger.Ad{ContextID: []byte(context), Remove: true} }
+func removing(context string) wire.Ad { return wire.Ad{ContextID: []byte(context), Remove: true} }
 
 // pasts give provider p a history, and return its other publishers.
 var pasts = map[string]func(p *source) []*source{
@@ -133,18 +133,18 @@ var pasts = map[string]func(p *source) []*source{
 		earlier.sync()
 		p.add("b", "m", 2)
 		p.sync()
-		p.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: earlier.id})
-		p.order(ledger.Order{Verb: ledger.SetStanding, Peer: earlier.id, Standing: ledger.Denied})
+		p.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: earlier.id})
+		p.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: earlier.id, Standing: wire.Denied})
 		p.lacks = p.link([]int{1})
 		return []*source{earlier}
 	},
 	"many links and a lower quota": func(p *source) []*source {
 		for n := range 30 {
-			p.publish(ledger.Ad{ContextID: []byte("a"), Metadata: fmt.Append(nil, n), Entries: p.link([]int{n}, []int{n + 1})})
+			p.publish(wire.Ad{ContextID: []byte("a"), Metadata: fmt.Append(nil, n), Entries: p.link([]int{n}, []int{n + 1})})
 		}
 		p.add("b", "m", 40)
 		p.sync()
-		p.order(ledger.Order{Verb: ledger.SetQuota, Peer: p.id, Quota: ledger.Quota{Hashes: 1, Contexts: 1}})
+		p.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.Quota{Hashes: 1, Contexts: 1}})
 		return nil
 	},
 }
@@ -168,7 +168,7 @@ func (s *source) wantRefillToChangeNothing(how string) {
 		refills[how](s.world, s.id)
 		s.Refresh()
 		status, shown := s.provider(s.id), s.answers(50)
-		if acknowledged := s.status(s.head).State == ledger.Acknowledged; how == "reset" {
+		if acknowledged := s.status(s.head).State == wire.Acknowledged; how == "reset" {
 			if !acknowledged || !slices.Equal(shown, before) || status.Resends == 0 || status.Hashes > 0 {
 				s.t.Fatalf("after the order, the provider is %+v and lookups give %q", status, shown)
 			}
@@ -179,7 +179,7 @@ func (s *source) wantRefillToChangeNothing(how string) {
 		if status, after := s.provider(s.id), s.answers(50); !slices.Equal(before, after) || status.Hashes != hashes || status.Resends > 0 {
 			s.t.Fatalf("%d hashes gave\n%q, and %d give\n%q", hashes, before, status.Hashes, after)
 		}
-		s.wantState(ledger.Acknowledged, s.head)
+		s.wantState(wire.Acknowledged, s.head)
 		s.wantWhole()
 	}
 }
@@ -206,7 +206,7 @@ func TestAResetDropsNothingThatCannotReturn(t *testing.T) {
 	w.failing[w.link([]int{1})] = fetch.ErrMissing
 	p.reset()
 	p.sync()
-	if status := w.provider(p.id); status.Resends != 1 || status.State() != ledger.Acknowledged || sent != len(many)+2 {
+	if status := w.provider(p.id); status.Resends != 1 || status.State() != wire.Acknowledged || sent != len(many)+2 {
 		t.Fatalf("after %d entries, the provider is %+v", sent, status)
 	}
 	w.Intercept = nil
@@ -251,8 +251,8 @@ func TestNothingShowsAfterAReindexUntilItsRefillEnds(t *testing.T) {
 			clear(p.failing)
 			p.add("b", "m", 2)
 		},
-		"skipped":        func(p *source) { p.order(ledger.Order{Verb: ledger.Skip, Peer: p.id}) },
-		"forced":         func(p *source) { p.order(ledger.Order{Verb: ledger.Skip}) },
+		"skipped":        func(p *source) { p.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id}) },
+		"forced":         func(p *source) { p.order(wire.OperatorCommand{Verb: wire.Skip}) },
 		"standing order": func(p *source) { p.skipMissing(p.id) },
 	} {
 		t.Run(end, func(t *testing.T) {
@@ -264,21 +264,21 @@ func TestNothingShowsAfterAReindexUntilItsRefillEnds(t *testing.T) {
 			w.Reindex()
 			later := p.add("c", "m", 3)
 			wantText(t, fmt.Sprint(p.try()), "fetching entries")
-			w.wantState(ledger.Waiting, first, lost, later)
+			w.wantState(wire.Waiting, first, lost, later)
 			if shown := w.answers(4); len(shown) > 0 {
 				t.Fatalf("lookups give %q, which the chain never had", shown)
 			}
 			wantText(t, w.shortfalls(), "the entries of 1 of its advertisements are not back")
-			if ch := p.chain(); ch.State() != ledger.Waiting {
+			if ch := p.chain(); ch.State() != wire.Waiting {
 				t.Fatalf("the chain is %s", ch.State())
 			}
 
 			finish(p)
 			p.sync()
-			w.wantState(ledger.Acknowledged, first, later)
+			w.wantState(wire.Acknowledged, first, later)
 			w.wantFound(1, "a=m@")
 			if end == "skipped" || end == "forced" || end == "standing order" {
-				w.wantState(ledger.Skipped, lost)
+				w.wantState(wire.Skipped, lost)
 				wantText(t, w.shortfalls(), "are not back")
 				clear(w.failing)
 				w.now = w.now.Add(time.Hour)
@@ -287,7 +287,7 @@ func TestNothingShowsAfterAReindexUntilItsRefillEnds(t *testing.T) {
 			if w.wantWhole(); end == "removed" {
 				w.wantFound(2)
 			} else {
-				w.wantState(ledger.Acknowledged, lost)
+				w.wantState(wire.Acknowledged, lost)
 				w.wantFound(2, "b=m@")
 			}
 		})
@@ -305,16 +305,16 @@ func TestADeniedProviderIsRefilledOnceItIsAllowed(t *testing.T) {
 			shared.publishFor(id, shared.adding("kept", "m", 2))
 			shared.publishFor(id, removing("gone"))
 			shared.sync()
-			w.order(ledger.Order{Verb: ledger.SetStanding, Peer: id, Standing: ledger.Denied})
+			w.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: id, Standing: wire.Denied})
 			refill(w, id)
 			shared.sync()
 			w.sweep()
 			w.wantWhole()
 
 			w.failing[w.link([]int{2})] = fetch.ErrRefused
-			w.order(ledger.Order{Verb: ledger.SetStanding, Peer: id, Standing: ledger.Allowed})
+			w.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: id, Standing: wire.Allowed})
 			_ = shared.try()
-			if w.wantFound(1); w.provider(id).Refilling != (how == "reindex") {
+			if w.wantFound(1); w.provider(id).Refetching != (how == "reindex") {
 				t.Fatalf("the provider is %+v", w.provider(id))
 			}
 			clear(w.failing)
@@ -330,7 +330,7 @@ func TestAnUnlistedProviderStaysOutAfterAFork(t *testing.T) {
 		for how, reread := range rereadings {
 			t.Run(context+"/"+how, func(t *testing.T) {
 				w := newWorld(t)
-				p, list := w.publisher("p"), ledger.Ad{ContextID: []byte(context)}
+				p, list := w.publisher("p"), wire.Ad{ContextID: []byte(context)}
 				p.add("a", "m", 1)
 				base := p.publish(listing(list, peerID("gone"), peerID("kept")))
 				p.publish(listing(list, peerID("kept")))
@@ -375,7 +375,7 @@ func TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup(t *testing.T) {
 		}, accepted: true},
 		"an allowed provider without a chain": {
 			after: func(p, other *source) {
-				p.order(ledger.Order{Verb: ledger.SetStanding, Peer: other.id, Standing: ledger.Allowed})
+				p.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: other.id, Standing: wire.Allowed})
 			}, want: "no chain of it is known",
 		},
 		"an allowed publisher without a chain": {after: func(p, other *source) { p.allowPublisher(p.id, other.id) }, want: "it may publish for"},
@@ -391,15 +391,15 @@ func TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup(t *testing.T) {
 			p.sync()
 		}, want: "has forked"},
 		"a later reading anew": {after: func(p, _ *source) {
-			p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+			p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
 			p.sync()
 		}, want: "undoes a rebuild"},
 		"an empty head": {after: func(_, _ *source) {}, during: func(p, _ *source) { p.head = p.ads[p.head].previous }, want: "its chain is empty"},
 		"a signer that was revoked later": {after: func(p, _ *source) {
 			p.allowPublisher(p.id, signer)
-			p.publish(ledger.Ad{ContextID: []byte("a"), Remove: true, Signer: signer})
+			p.publish(wire.Ad{ContextID: []byte("a"), Remove: true, Signer: signer})
 			p.sync()
-			p.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: signer})
+			p.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: signer})
 		}, want: "before the policy changed"},
 		"two publishers": {after: func(p, other *source) {
 			p.allowPublisher(p.id, other.id)
@@ -409,7 +409,7 @@ func TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup(t *testing.T) {
 			p.sync()
 		}, want: "their order is not known"},
 		"a later denial": {after: func(p, _ *source) {
-			p.order(ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Denied})
+			p.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Denied})
 		}},
 	} {
 		t.Run(story, func(t *testing.T) {
@@ -449,7 +449,7 @@ func TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup(t *testing.T) {
 func TestAChainThatIsReadAnewEndsWithTheListThatIsInForce(t *testing.T) {
 	for how, reread := range map[string]func(*source){
 		"expiry": (*source).expire,
-		"forget": func(p *source) { p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true}) },
+		"forget": func(p *source) { p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true}) },
 	} {
 		t.Run(how, func(t *testing.T) {
 			w := newWorld(t)
@@ -479,7 +479,7 @@ func TestADoubtThatWasAcceptedDoesNotHoldUpTheNextReindex(t *testing.T) {
 	w.failing[w.link([]int{2})] = fetch.ErrMissing
 	p.sync()
 	wantText(t, w.shortfalls(), "is now skipped")
-	w.order(ledger.Order{Verb: ledger.Skip})
+	w.order(wire.OperatorCommand{Verb: wire.Skip})
 	w.Reindex()
 	p.sync()
 	p.followFor(time.Minute) // until its postponed entries have been asked for
@@ -493,17 +493,17 @@ func TestAProviderThatWasDeniedAtAReindexShowsOnlyOnceItHasCaughtUp(t *testing.T
 		p.add("gone", "m", 1)
 		p.add("kept", "m", 2)
 		p.sync()
-		w.setStanding(p.id, ledger.Denied)
+		w.setStanding(p.id, wire.Denied)
 		w.Reindex()
 		_ = p.settle()
 		w.wantWhole()
 		w.failing[p.remove("gone")] = fetch.ErrUnreachable
-		w.setStanding(p.id, ledger.Allowed)
+		w.setStanding(p.id, wire.Allowed)
 		_ = p.settle()
 		w.wantFound(1)
 		if p.down = skip; skip {
 			_ = p.settle()
-			w.order(ledger.Order{Verb: ledger.AcceptRollback, Peer: p.id})
+			w.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: p.id})
 		} else {
 			clear(w.failing)
 			p.sync()
@@ -516,7 +516,7 @@ func TestAProviderThatWasDeniedAtAReindexShowsOnlyOnceItHasCaughtUp(t *testing.T
 func TestAnAdvertisementThatHadNoEffectGivesNoAddressWhenItIsSuperseded(t *testing.T) {
 	for how, reread := range map[string]func(*source){
 		"expiry": (*source).expire,
-		"forget": func(p *source) { p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true}) },
+		"forget": func(p *source) { p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true}) },
 	} {
 		t.Run(how, func(t *testing.T) {
 			w := newWorld(t)
@@ -538,10 +538,10 @@ func TestAProviderDoesNotWaitForAMirrorOfAChainThatHasCaughtUp(t *testing.T) {
 	w.allowPublisher(p.id, mirror.id)
 	mirror.head = p.add("a", "m", 1)
 	mirror.sync()
-	w.setStanding(p.id, ledger.Denied)
+	w.setStanding(p.id, wire.Denied)
 	w.Reindex()
 	w.Refresh()
-	w.setStanding(p.id, ledger.Allowed)
+	w.setStanding(p.id, wire.Allowed)
 	p.sync()
 	w.wantFound(1, "a=m@")
 }
@@ -554,7 +554,7 @@ func TestAResetKeepsAnExtendedProviderWhoseSignerWasRevoked(t *testing.T) {
 	ad.ExtendedSigners = []peer.ID{p.id}
 	p.publish(ad)
 	p.abandonBranch()
-	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: extended, Publisher: p.id})
+	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: extended, Publisher: p.id})
 	w.wantShown(0, 1, 2, 3)
 	p.wantRefillToChangeNothing("reset")
 }
@@ -564,7 +564,7 @@ func TestAResetStaysCloseToWhatIsPublished(t *testing.T) {
 	p := w.publisher("p")
 	p.uploads(p.head, 0, 2100)
 	p.sync()
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
 	w.Refresh()
 	w.Hold(true)
 	p.remove("0")
@@ -584,12 +584,12 @@ func TestEntriesThatARefillHasGivenUpAreAskedForAgainSoon(t *testing.T) {
 		lost := p.add("lost", "m", 1)
 		kept := p.add("kept", "m", 2)
 		p.sync()
-		w.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
+		w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
 		rereadings[cause](p)
 		p.lacks = w.link([]int{1})
 		p.followFor(15 * time.Second)
-		w.wantState(ledger.Acknowledged, kept)
-		w.wantState(ledger.Skipped, lost)
+		w.wantState(wire.Acknowledged, kept)
+		w.wantState(wire.Skipped, lost)
 		p.lacks = name("nothing")
 		p.followFor(10 * time.Second)
 		w.wantFound(1, "lost=m@")
@@ -603,11 +603,11 @@ func TestAReindexWaitsForTheEntriesOfAProviderThatWasOnceDeleted(t *testing.T) {
 	p.sync()
 	p.expire()
 	p.followFor(time.Minute)
-	w.wantState(ledger.Acknowledged, ad)
+	w.wantState(wire.Acknowledged, ad)
 	rereadings["reindex"](p)
 	p.lacks = w.link([]int{1})
 	p.followFor(time.Minute)
-	w.wantState(ledger.Waiting, ad)
+	w.wantState(wire.Waiting, ad)
 }
 
 // followFor announces the head, and runs rounds for a time.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -19,7 +19,7 @@ func TestARefusedStepShowsAsWaiting(t *testing.T) {
 		return apply(), nil
 	}
 	_ = p.try()
-	w.wantState(ledger.Waiting, ad)
+	w.wantState(wire.Waiting, ad)
 	wantText(t, w.status(ad).Reason, "too large")
 	w.Intercept = nil
 	p.sync()

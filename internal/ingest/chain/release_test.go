@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/index/envelope"
 )
@@ -36,7 +36,7 @@ func TestAMemberThatReplaysAnOldLogHasTheTableOfOneThatSavedIt(t *testing.T) {
 		saved, _ := replayed(t, release)
 		saved.Load(recording)
 		for _, w := range []*world{replaying, saved} {
-			w.Adopt(ledger.NewestRules())
+			w.Adopt(wire.NewestRules())
 		}
 		got, want := replaying.Rows(), saved.Rows()
 		for key, value := range want {
@@ -55,7 +55,7 @@ func TestAProvisionalBranchOfTheFifthRulesWaitsAfterTheUpgrade(t *testing.T) {
 	p.add("b", "m", 2)
 	p.add("c", "m", 3)
 	wantText(t, fmt.Sprint(p.announce()), "until every catalog member runs the new release")
-	w.Adopt(ledger.NewestRules())
+	w.Adopt(wire.NewestRules())
 	wantText(t, new(w.publisher("s").chain()).Unread(), "skipped unread")
 
 	p.fallBack(false)
@@ -85,7 +85,7 @@ func TestTheLedgersOfEarlierReleasesOpenWhole(t *testing.T) {
 				}
 
 				if how == "reset" { // a reindex takes the table as it is
-					w.Adopt(ledger.NewestRules())
+					w.Adopt(wire.NewestRules())
 				}
 				p, q, earlier := w.publisher("p"), w.publisher("q"), w.publisher("earlier")
 				p.lacks = w.link([]int{2})
@@ -99,7 +99,7 @@ func TestTheLedgersOfEarlierReleasesOpenWhole(t *testing.T) {
 					t.Fatalf("lookups gave\n%q, and give\n%q", before, after)
 				}
 				w.wantWhole()
-				w.wantState(ledger.Acknowledged, p.head, q.head, earlier.head)
+				w.wantState(wire.Acknowledged, p.head, q.head, earlier.head)
 
 				p.remove("site")
 				p.add("last", "n", 39)
@@ -114,7 +114,7 @@ func TestTheLedgersOfEarlierReleasesOpenWhole(t *testing.T) {
 // In the recording, hash 20 is in such a context.
 func TestAContextWhoseExtendedProvidersJSONCannotNameIsMarked(t *testing.T) {
 	w, _ := replayed(t, "949f21bb")
-	w.Adopt(ledger.NewestRules())
+	w.Adopt(wire.NewestRules())
 	p := w.publisher("new")
 	for n, id := range []string{"\xff", "text"} {
 		ad := p.adding(id, "m", 21+n)
@@ -134,7 +134,7 @@ func TestAContextWhoseExtendedProvidersJSONCannotNameIsMarked(t *testing.T) {
 // In the recording, a provisional branch has sent the removal of a context that another publisher had just added.
 func TestAProvisionalStepThatTheFifthRulesRefusedStaysRefused(t *testing.T) {
 	w, _ := replayed(t, "949f21bb-refused-removal")
-	w.Adopt(ledger.NewestRules())
+	w.Adopt(wire.NewestRules())
 	p := w.publisher("p")
 	p.add("x", "m", 2)
 	removal := p.remove("site")
@@ -144,19 +144,19 @@ func TestAProvisionalStepThatTheFifthRulesRefusedStaysRefused(t *testing.T) {
 
 	p.fallBack(true)
 	p.sync()
-	w.wantState(ledger.Acknowledged, removal)
+	w.wantState(wire.Acknowledged, removal)
 	w.wantFound(3)
 }
 
 // In the recording, p has filled all its classes with these contexts.
 func TestAnUpgradeFreesClassesThatNoiseHasFilled(t *testing.T) {
 	w, _ := replayed(t, "949f21bb-noisy-classes")
-	w.Adopt(ledger.NewestRules())
+	w.Adopt(wire.NewestRules())
 	p := w.publisher("p")
 	for n := range index.MaxClasses {
 		p.add(fmt.Sprint(n), string([]byte{0x80 + byte(n), 0x80, 0xc0, 1, 0, byte(n), 9}), n)
 	}
 	bitswap := p.add("plain", "\x80\x12", 20)
 	p.sync()
-	w.wantState(ledger.Acknowledged, bitswap)
+	w.wantState(wire.Acknowledged, bitswap)
 }

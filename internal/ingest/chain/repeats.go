@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -44,10 +44,10 @@ type repeatFilter struct {
 
 // A keyFile is how far a context's file is true.
 type keyFile struct {
-	stamp ledger.Token
+	stamp wire.Token
 	// The records up to end lead to stamp. Those up to before, which lead to beforeStamp, are from before the current advertisement.
 	before, end int64
-	beforeStamp ledger.Token
+	beforeStamp wire.Token
 }
 
 func (f *repeatFilter) recall(context contextKey) (k keyFile, found bool) {
@@ -68,7 +68,7 @@ func (f *repeatFilter) remember(context contextKey, k keyFile) {
 // A removal is a context that a step removes, with the stamp that its verdict gave.
 type removal struct {
 	context contextKey
-	stamp   ledger.Token
+	stamp   wire.Token
 }
 
 // filter drops the repeats from s's sorted runs, and says so in s.
@@ -77,7 +77,7 @@ func (f *repeatFilter) filter(s *step, runs []index.Run) {
 		return
 	}
 	for _, r := range s.removals {
-		if _, found := f.recall(r.context); found || r.stamp != (ledger.Token{}) {
+		if _, found := f.recall(r.context); found || r.stamp != (wire.Token{}) {
 			f.remember(r.context, keyFile{})
 			f.files.remove(r.context)
 		}
@@ -89,7 +89,7 @@ func (f *repeatFilter) filter(s *step, runs []index.Run) {
 		}
 		filter, err := f.filterRun(u, &runs[i], s.To)
 		f.files.note(before-runs[i].Len(), err)
-		if filter != (ledger.Filter{}) {
+		if filter != (wire.Filter{}) {
 			filter.Run = uint32(i + 1)
 			s.Filters = append(s.Filters, filter)
 		}
@@ -97,7 +97,7 @@ func (f *repeatFilter) filter(s *step, runs []index.Run) {
 }
 
 // filterRun returns what the ledger must be told of run, also if it fails.
-func (f *repeatFilter) filterRun(u *unsortedRun, run *index.Run, to ledger.Token) (filter ledger.Filter, err error) {
+func (f *repeatFilter) filterRun(u *unsortedRun, run *index.Run, to wire.Token) (filter wire.Filter, err error) {
 	k, found := f.recall(u.context)
 	if !found {
 		k.stamp = u.stamp
@@ -106,7 +106,7 @@ func (f *repeatFilter) filterRun(u *unsortedRun, run *index.Run, to ledger.Token
 		k.beforeStamp, k.before = k.stamp, k.end
 	}
 	most := readRatio * int64(run.Len()) * index.KeySize
-	if k.beforeStamp != (ledger.Token{}) {
+	if k.beforeStamp != (wire.Token{}) {
 		k.before, err = f.dropKnown(u.context, run, k.beforeStamp, most)
 		switch {
 		case errors.Is(err, errTooLarge):
@@ -126,7 +126,7 @@ func (f *repeatFilter) filterRun(u *unsortedRun, run *index.Run, to ledger.Token
 		if failed := f.files.write(u.context, record, k.end); failed != nil {
 			err = failed
 		} else {
-			filter = ledger.Filter{Relies: k.stamp, Stamps: true}
+			filter = wire.Filter{Relies: k.stamp, Stamps: true}
 			k.stamp, k.end = to, k.end+int64(len(record))
 		}
 	}
@@ -134,19 +134,19 @@ func (f *repeatFilter) filterRun(u *unsortedRun, run *index.Run, to ledger.Token
 	return filter, err
 }
 
-func appendToken(dst []byte, t ledger.Token) []byte {
+func appendToken(dst []byte, t wire.Token) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, t.Session), t.Step)
 }
 
-func readToken(b []byte) ledger.Token {
-	return ledger.Token{Session: binary.BigEndian.Uint64(b), Step: binary.BigEndian.Uint64(b[8:])}
+func readToken(b []byte) wire.Token {
+	return wire.Token{Session: binary.BigEndian.Uint64(b), Step: binary.BigEndian.Uint64(b[8:])}
 }
 
 func checksum(header, keys []byte) uint32 {
 	return crc32.Update(crc32.ChecksumIEEE(header[:headerSize-4]), crc32.IEEETable, keys)
 }
 
-func encodeRecord(previous, stamp ledger.Token, run index.Run) []byte {
+func encodeRecord(previous, stamp wire.Token, run index.Run) []byte {
 	size := run.Len() * index.KeySize
 	record := appendToken(appendToken(make([]byte, 0, headerSize+size), previous), stamp)
 	record = binary.BigEndian.AppendUint32(record, uint32(size))[:headerSize]
@@ -164,8 +164,8 @@ var (
 )
 
 // readRecords gives visit the keys of each record up to the one with stamp, and returns where that ends.
-func readRecords(file vfs.File, stamp ledger.Token, visit func(keys []byte)) (end int64, err error) {
-	var last ledger.Token
+func readRecords(file vfs.File, stamp wire.Token, visit func(keys []byte)) (end int64, err error) {
+	var last wire.Token
 	var keys []byte
 	read := func(into []byte) error {
 		if n, err := file.ReadAt(into, end); n < len(into) && errors.Is(err, io.EOF) {
@@ -197,7 +197,7 @@ func readRecords(file vfs.File, stamp ledger.Token, visit func(keys []byte)) (en
 }
 
 // dropKnown leaves out of run what its context had at stamp. If it fails, run is as it was.
-func (f *repeatFilter) dropKnown(context contextKey, run *index.Run, stamp ledger.Token, most int64) (end int64, err error) {
+func (f *repeatFilter) dropKnown(context contextKey, run *index.Run, stamp wire.Token, most int64) (end int64, err error) {
 	file, err := f.files.open(context, most)
 	if err != nil {
 		return 0, err

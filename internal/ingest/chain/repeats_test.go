@@ -10,7 +10,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"pgregory.net/rapid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -37,7 +37,7 @@ func TestRepeatsAreDroppedAtTheWorker(t *testing.T) {
 	send := func(seed uint64, n, wantDropped int) {
 		t.Helper()
 		*dropped = 0
-		p.publish(ledger.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: w.link(slices.Collect(slices.Chunk(shuffled(seed, count(0, n)), n/3))...)})
+		p.publish(wire.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: w.link(slices.Collect(slices.Chunk(shuffled(seed, count(0, n)), n/3))...)})
 		p.sync()
 		if *dropped != wantDropped {
 			t.Fatalf("%d repeats were dropped, want %d", *dropped, wantDropped)
@@ -63,7 +63,7 @@ func TestRepeatsAreDroppedAtTheWorker(t *testing.T) {
 func TestFilteredStepIsRefusedOnceItsContextHasChanged(t *testing.T) {
 	w := newWorld(t)
 	dropped, p, other := w.filtering(), w.publisher("p"), w.publisher("other")
-	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: other.id})
+	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: other.id})
 	p.add("a", "m", count(0, 1000)...)
 	p.sync()
 	p.add("a", "m", shuffled(1, count(0, 1000))...)
@@ -72,7 +72,7 @@ func TestFilteredStepIsRefusedOnceItsContextHasChanged(t *testing.T) {
 		w.Intercept, other.follower.Keys = nil, nil
 		again := other.adding("a", "m", -1)
 		again.Provider = p.id
-		other.publish(ledger.Ad{Provider: p.id, ContextID: []byte("a"), Remove: true})
+		other.publish(wire.Ad{Provider: p.id, ContextID: []byte("a"), Remove: true})
 		other.publish(again)
 		other.sync()
 		return apply(), nil
@@ -108,7 +108,7 @@ func TestFilterLosesNothing(t *testing.T) {
 			return nil
 		}
 		held, past := map[int]bool{}, vfs.NewMem()
-		p.publish(ledger.Ad{})
+		p.publish(wire.Ad{})
 		p.sync()
 		for range 8 {
 			switch rapid.IntRange(0, 11).Draw(t, "action") {
@@ -118,7 +118,7 @@ func TestFilterLosesNothing(t *testing.T) {
 			case 1:
 				p.restart()
 			case 2:
-				w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+				w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
 				p.sync()
 			case 3:
 				past = vfs.NewMem()
@@ -128,7 +128,7 @@ func TestFilterLosesNothing(t *testing.T) {
 			case 4:
 				w.keys.FS, past = past, vfs.NewMem()
 			case 5:
-				file, _ := w.keys.FS.OpenReadWrite(w.keys.name(keyOf(&ledger.Ad{Provider: p.id, ContextID: []byte("a")})), "")
+				file, _ := w.keys.FS.OpenReadWrite(w.keys.name(keyOf(&wire.Ad{Provider: p.id, ContextID: []byte("a")})), "")
 				_, _ = file.WriteAt([]byte("damage"), random.Int64N(8000))
 				_ = file.Close()
 			default:
@@ -136,7 +136,7 @@ func TestFilterLosesNothing(t *testing.T) {
 				for _, b := range rapid.SliceOfN(rapid.IntRange(0, blocks-1), 1, 2).Draw(t, "blocks") {
 					chunks, held[b] = append(chunks, shuffled(random.Uint64(), count(b*fewestKeys, fewestKeys))), true
 				}
-				p.publish(ledger.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: w.link(chunks...)})
+				p.publish(wire.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: w.link(chunks...)})
 				if random.IntN(3) > 0 {
 					_ = p.round()
 				}

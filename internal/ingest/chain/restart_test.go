@@ -5,7 +5,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 func TestARepeatThatHasNoEffectIsNotAcknowledged(t *testing.T) {
@@ -14,8 +14,8 @@ func TestARepeatThatHasNoEffectIsNotAcknowledged(t *testing.T) {
 		"a removal":   func(p *source) cid.Cid { defer p.add("a", "m", 1); return p.remove("a") },
 		"metadata":    func(p *source) cid.Cid { defer p.add("a", "n", 2); return p.add("a", "m", 1) },
 		"an address": func(p *source) cid.Cid {
-			defer p.publish(ledger.Ad{Addrs: []string{"/dns4/two/tcp/1"}})
-			return p.publish(ledger.Ad{Addrs: []string{"/dns4/one/tcp/1"}})
+			defer p.publish(wire.Ad{Addrs: []string{"/dns4/two/tcp/1"}})
+			return p.publish(wire.Ad{Addrs: []string{"/dns4/one/tcp/1"}})
 		},
 	} {
 		t.Run(undone, func(t *testing.T) {
@@ -27,13 +27,13 @@ func TestARepeatThatHasNoEffectIsNotAcknowledged(t *testing.T) {
 			newest := p.head
 			p.head = repeat
 			_ = p.settle()
-			w.wantState(ledger.Acknowledged, repeat) // without an announce, it is just a stale copy
+			w.wantState(wire.Acknowledged, repeat) // without an announce, it is just a stale copy
 			p.sync()
-			w.wantState(ledger.Waiting, repeat)
+			w.wantState(wire.Waiting, repeat)
 			wantText(t, w.status(repeat).Reason, "reset --forget")
 			for _, p.head = range []cid.Cid{inForce, newest} {
 				p.sync()
-				w.wantState(ledger.Acknowledged, inForce, repeat)
+				w.wantState(wire.Acknowledged, inForce, repeat)
 			}
 		})
 	}
@@ -60,20 +60,20 @@ func TestAChainThatStartsAgainWithTheSameBytesIsAppliedOnceItGoesOn(t *testing.T
 		w.wantFound(4, "old=m@")
 		if !seenAtStart { // it is then a fork
 			w.wantFound(1)
-			w.wantState(ledger.Superseded, first, second)
+			w.wantState(wire.Superseded, first, second)
 			continue
 		}
 		newest := p.head
 		for _, then := range []func(){
 			func() {},
 			func() { p.head = oldHead; p.sync(); p.head = newest },
-			func() { w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id}) },
+			func() { w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id}) },
 		} {
 			then()
 			p.sync()
 			w.wantFound(1, "a=m@")
 			w.wantFound(2, "b=m@")
-			w.wantState(ledger.Acknowledged, first, second, newest)
+			w.wantState(wire.Acknowledged, first, second, newest)
 		}
 	}
 }
@@ -92,7 +92,7 @@ func TestARepeatIsAcknowledgedOnlyWhileAMirrorServesTheNewest(t *testing.T) {
 		other.sync()
 		p.head = repeat
 		p.sync()
-		w.wantState(map[bool]ledger.State{true: ledger.Acknowledged, false: ledger.Waiting}[mirrors], repeat)
+		w.wantState(map[bool]wire.State{true: wire.Acknowledged, false: wire.Waiting}[mirrors], repeat)
 	}
 }
 
@@ -113,7 +113,7 @@ func TestALongChainMayStartAgain(t *testing.T) {
 		}
 		p.sync()
 		w.sweep()
-		w.wantState(ledger.Unknown, second, heads[50])
+		w.wantState(wire.Unknown, second, heads[50])
 		replay := func() {
 			newest := p.head
 			for _, p.head = range heads[:10] {
@@ -136,7 +136,7 @@ func TestALongChainMayStartAgain(t *testing.T) {
 				t.Fatalf("the repeat is at %q", w.find(2))
 			}
 			w.sweep()
-			w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+			w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
 			p.sync()
 		}
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -37,7 +37,7 @@ func (r *restoral) restore() {
 }
 
 func (r *restoral) revoke() {
-	r.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: r.p.id, Publisher: r.other.id})
+	r.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: r.p.id, Publisher: r.other.id})
 }
 
 func TestARestoreKeepsWhatAWiderPolicyLetIn(t *testing.T) {
@@ -71,7 +71,7 @@ func TestARightThatCameAndWentSinceTheBackupIsADoubt(t *testing.T) {
 			p.add("a", "m", 1)
 			p.sync()
 			p.allowPublisher(p.id, other.id)
-			p.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: other.id})
+			p.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: other.id})
 			if other.add("own", "m", 2); rejectedBefore {
 				other.publishFor(p.id, removing("a"))
 			}
@@ -109,13 +109,13 @@ func TestAProviderThatTheIndexOpenedWithoutShowsOnlyOnceItHasCaughtUp(t *testing
 		r.p.add("kept", "m", 2)
 		r.p.remove("gone")
 		if r.p.sync(); !inBackup {
-			r.setStanding(r.p.id, ledger.Denied)
+			r.setStanding(r.p.id, wire.Denied)
 		}
 		r.failing[r.link([]int{2})] = fetch.ErrUnreachable
 		r.restore()
-		r.setStanding(r.p.id, ledger.Denied)
+		r.setStanding(r.p.id, wire.Denied)
 		r.wantWhole()
-		r.setStanding(r.p.id, ledger.Allowed)
+		r.setStanding(r.p.id, wire.Allowed)
 		_ = r.p.settle()
 		r.wantFound(1)
 		clear(r.failing)
@@ -127,9 +127,9 @@ func TestAProviderThatTheIndexOpenedWithoutShowsOnlyOnceItHasCaughtUp(t *testing
 
 func TestAnAnnounceThatTheChainHasOutlivedNeverCountsAgain(t *testing.T) {
 	for how, upset := range map[string]func(*source){
-		"an order":  func(p *source) { p.setStanding(p.id, ledger.Allowed) },
+		"an order":  func(p *source) { p.setStanding(p.id, wire.Allowed) },
 		"a reindex": func(p *source) { p.Reindex() },
-		"a reset":   func(p *source) { p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true}) },
+		"a reset":   func(p *source) { p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true}) },
 	} {
 		t.Run(how, func(t *testing.T) {
 			w := newWorld(t)
@@ -160,15 +160,15 @@ func TestARevokedMirrorDoesNotCatchUpForItsProvider(t *testing.T) {
 		mirror.head = p.head
 		p.sync()
 		mirror.sync()
-		p.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: id, Publisher: mirror.id})
+		p.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: id, Publisher: mirror.id})
 	})
 	r.p.publishFor(id, removing("gone"))
 	r.other.head = r.p.head
 	r.p.sync()
-	r.setStanding(id, ledger.Denied)
+	r.setStanding(id, wire.Denied)
 	r.restore()
 	r.p.down = true
-	r.setStanding(id, ledger.Allowed)
+	r.setStanding(id, wire.Allowed)
 	_, _ = r.p.settle(), r.other.settle()
 	r.wantFound(1)
 }
@@ -180,7 +180,7 @@ func TestASkipByHandWhileCatchingUpIsADoubt(t *testing.T) {
 	r.p.add("last", "m", 3)
 	r.failing[missing] = fetch.ErrMissing
 	r.restore()
-	r.order(ledger.Order{Verb: ledger.Skip, Peer: r.p.id, Ad: missing, Accept: true})
+	r.order(wire.OperatorCommand{Verb: wire.Skip, Peer: r.p.id, Ad: missing, Accept: true})
 	r.p.sync()
 	wantText(t, r.shortfalls(), "is now skipped")
 }
@@ -193,16 +193,16 @@ func TestADoubtAboutADeniedProviderIsToldWhenItIsAllowed(t *testing.T) {
 		r.p.head = cid.Undef
 		r.p.add("new", "m", 2)
 		r.p.sync()
-		r.setStanding(r.p.id, ledger.Denied)
+		r.setStanding(r.p.id, wire.Denied)
 		r.restore()
 		if r.wantWhole(); forced { // for some other provider's sake
-			r.order(ledger.Order{Verb: ledger.Skip})
+			r.order(wire.OperatorCommand{Verb: wire.Skip})
 		}
-		r.setStanding(r.p.id, ledger.Allowed)
+		r.setStanding(r.p.id, wire.Allowed)
 		r.p.sync()
 		r.wantFound(1)
 		wantText(t, r.status(r.p.head).Reason, "has forked since the backup")
-		r.order(ledger.Order{Verb: ledger.AcceptRollback, Peer: r.p.id})
+		r.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: r.p.id})
 		r.wantFound(2, "new=m@")
 		r.wantWhole()
 	}
@@ -276,12 +276,12 @@ func TestAMirrorAndItsPublisherCatchUpInAKnownOrder(t *testing.T) {
 func TestTwoChainsThatBeginOneAdvertisementCatchUpInAKnownOrder(t *testing.T) {
 	r := restoredWithMirror(t)
 	r.cutEveryStep()
-	cut := r.p.publish(ledger.Ad{ContextID: []byte("cut"), Metadata: []byte("m"), Entries: r.link([]int{2}, []int{3})})
+	cut := r.p.publish(wire.Ad{ContextID: []byte("cut"), Metadata: []byte("m"), Entries: r.link([]int{2}, []int{3})})
 	r.other.head, r.failing[name(r.ads[cut].Entries, byte(1))] = cut, fetch.ErrMissing
 	for _, s := range []*source{r.p, r.other} {
 		_ = s.try()
 	}
-	r.order(ledger.Order{Verb: ledger.Skip, Peer: r.p.id, Ad: cut})
+	r.order(wire.OperatorCommand{Verb: wire.Skip, Peer: r.p.id, Ad: cut})
 	r.p.remove("a")
 	if r.p.sync(); strings.Contains(r.shortfalls(), "order is not known") {
 		t.Fatal(r.shortfalls())
@@ -304,7 +304,7 @@ func TestAMirrorThatCatchesUpAfterTheOpeningLeavesNoDoubtForTheNextReindex(t *te
 	r := restoredWithMirror(t)
 	r.p.add("b", "m", 2)
 	r.p.sync()
-	r.order(ledger.Order{Verb: ledger.Skip})
+	r.order(wire.OperatorCommand{Verb: wire.Skip})
 	r.wantShown(1, 2)
 	third := r.publisher("third")
 	r.allowPublisher(r.p.id, third.id)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
@@ -51,7 +51,7 @@ type round struct {
 	heldUntil time.Time
 	// chain is as the ledger had it when the round began. The head is asked for
 	// only afterwards, so the compare-and-swap also fences a head that has grown stale.
-	chain ledger.Publisher
+	chain wire.Publisher
 	// head is what the address in use served, unless headErr is set. headDeclined is whether it is an old one, or a fork that is not followed.
 	head         cid.Cid
 	headErr      error
@@ -59,8 +59,8 @@ type round struct {
 	// otherHeads are what the other addresses served, if they were asked.
 	otherHeads []cid.Cid
 	// token and progress are as they will be once all steps sent are committed.
-	token    ledger.Token
-	progress ledger.Progress
+	token    wire.Token
+	progress wire.Progress
 	pending  []*pendingStep
 	// committedAt is the position of the last step that was committed.
 	committedAt index.Position
@@ -201,10 +201,10 @@ func (r *round) catchUp() error {
 }
 
 // verdictOn returns that of an advertisement which has not been fetched.
-func (r *round) verdictOn(ad cid.Cid) (ledger.Verdict, error) {
-	verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: ad}})
+func (r *round) verdictOn(ad cid.Cid) (wire.Verdict, error) {
+	verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, wire.Ads{{CID: ad}})
 	if err != nil {
-		return ledger.Verdict{}, err
+		return wire.Verdict{}, err
 	}
 	return verdicts[0], nil
 }
@@ -227,7 +227,7 @@ func (r *round) wait(h *blockingError) {
 }
 
 func (r *round) resume() {
-	r.progress.Waiting, r.progress.WaitingSince, r.progress.Blocked, r.progress.Doubt = "", time.Time{}, cid.Undef, ledger.NoDoubt
+	r.progress.Waiting, r.progress.WaitingSince, r.progress.Blocked, r.progress.Doubt = "", time.Time{}, cid.Undef, wire.NoDoubt
 }
 
 // reachHead notes that everything announced before the round began is dealt with.
@@ -243,7 +243,7 @@ func (r *round) report(atHead bool) error {
 		r.reachHead()
 	}
 	p, old := r.progress, r.chain.Progress
-	forget := p.Presence == ledger.Gone || r.abandons(p.Silence)
+	forget := p.Presence == wire.Gone || r.abandons(p.Silence)
 	inUse, copies := r.Source.Addrs()
 	unwalked, behind := r.early.Lag(atHead)
 	if !forget && r.token == r.chain.Token && slices.Equal(inUse, old.Addrs) && slices.Equal(copies, old.Copies) &&
@@ -252,7 +252,7 @@ func (r *round) report(atHead bool) error {
 		p.Served == old.Served && p.Presence == old.Presence && p.Silence == old.Silence && unwalked == old.Unwalked && behind == old.FallsBehind {
 		return nil
 	}
-	if err := r.send(&step{Advance: ledger.Advance{AtHead: atHead, Forget: forget}}); err != nil {
+	if err := r.send(&step{Advance: wire.Advance{AtHead: atHead, Forget: forget}}); err != nil {
 		return err
 	}
 	return r.awaitSteps(0)

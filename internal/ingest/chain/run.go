@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -15,7 +15,7 @@ type unsortedRun struct {
 	parts     [][]byte
 	// stamp is what the context had by the verdict on the run's first advertisement. continues is whether the run starts in the middle of that.
 	context   contextKey
-	stamp     ledger.Token
+	stamp     wire.Token
 	continues bool
 }
 

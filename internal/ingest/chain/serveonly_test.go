@@ -6,7 +6,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
@@ -26,47 +26,47 @@ func (h hosting) add(signer peer.ID, context string, n int) cid.Cid {
 func TestServingIsNotSigning(t *testing.T) {
 	w := newWorld(t)
 	h := hosting{w.publisher("host"), peerID("owner")}
-	give := func(verb ledger.Verb) {
-		w.order(ledger.Order{Verb: verb, Peer: h.owner, Publisher: h.id})
+	give := func(verb wire.Verb) {
+		w.order(wire.OperatorCommand{Verb: verb, Peer: h.owner, Publisher: h.id})
 		h.sync()
 	}
 	early := h.add(h.owner, "a", 1)
-	w.wantState(ledger.Rejected, early)
-	give(ledger.AllowServing)
+	w.wantState(wire.Rejected, early)
+	give(wire.AllowServing)
 	forged := h.add(h.id, "b", 2)
-	give(ledger.AllowServing)
-	w.wantState(ledger.Acknowledged, early)
-	w.wantState(ledger.Rejected, forged)
+	give(wire.AllowServing)
+	w.wantState(wire.Acknowledged, early)
+	w.wantState(wire.Rejected, forged)
 	w.wantShown(1)
 
-	give(ledger.AllowPublisher)
-	w.wantState(ledger.Acknowledged, forged, h.add(h.id, "c", 3))
+	give(wire.AllowPublisher)
+	w.wantState(wire.Acknowledged, forged, h.add(h.id, "c", 3))
 
-	give(ledger.AllowServing)
-	w.wantState(ledger.Rejected, h.add(h.id, "d", 4))
-	w.wantState(ledger.Acknowledged, h.add(h.owner, "e", 5))
+	give(wire.AllowServing)
+	w.wantState(wire.Rejected, h.add(h.id, "d", 4))
+	w.wantState(wire.Acknowledged, h.add(h.owner, "e", 5))
 	w.wantShown(1, 2, 3, 5)
 
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: h.owner, Forget: true})
+	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: h.owner, Forget: true})
 	h.sync()
 	w.wantShown(1, 5)
 
-	give(ledger.RevokePublisher)
-	w.wantState(ledger.Rejected, h.add(h.owner, "f", 6))
-	give(ledger.AllowPublisher)
-	w.wantState(ledger.Acknowledged, h.add(h.id, "g", 7))
+	give(wire.RevokePublisher)
+	w.wantState(wire.Rejected, h.add(h.owner, "f", 6))
+	give(wire.AllowPublisher)
+	w.wantState(wire.Acknowledged, h.add(h.id, "g", 7))
 }
 
 func TestAPublisherThatOnlyServesCannotSignForAnExtendedProvider(t *testing.T) {
 	w := newWorld(t)
 	host, owner := w.publisher("host"), peerID("owner")
-	w.order(ledger.Order{Verb: ledger.AllowServing, Peer: owner, Publisher: host.id})
+	w.order(wire.OperatorCommand{Verb: wire.AllowServing, Peer: owner, Publisher: host.id})
 	ad := host.adding("a", "m", 1)
 	ad.Extends, ad.Extension.Providers, ad.ExtendedSigners = true, []seal.Extended{{ID: owner}}, []peer.ID{host.id}
 	id := host.publish(ad)
 	host.sync()
-	w.wantState(ledger.Rejected, id)
-	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: owner, Publisher: host.id})
+	w.wantState(wire.Rejected, id)
+	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: owner, Publisher: host.id})
 	host.sync()
-	w.wantState(ledger.Acknowledged, id)
+	w.wantState(wire.Acknowledged, id)
 }

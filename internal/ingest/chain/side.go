@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // Beside its live chain, a publisher may have open lists of rejected advertisements, and a part in rebuilds. Each of those
@@ -37,39 +37,39 @@ func (r *round) readOnTheSide(err error) error {
 	if failed != nil {
 		return failed
 	}
-	var scopes, waiting []ledger.Scope
+	var scopes, waiting []wire.Scope
 	for _, l := range now.Lists {
-		scopes = append(scopes, ledger.Scope{List: l.Provider})
+		scopes = append(scopes, wire.Scope{List: l.Provider})
 	}
 	for _, task := range now.Rebuilds {
 		if task.Goal.Replaces && r.hasLeft(task.Goal) {
-			return cmp.Or(r.commit(&step{Advance: ledger.Advance{Misled: task.ID}}), errPaused)
+			return cmp.Or(r.commit(&step{Advance: wire.Advance{Misled: task.ID}}), errPaused)
 		}
 		if task.Due {
-			scopes = append(scopes, ledger.Scope{Rebuild: task.ID})
+			scopes = append(scopes, wire.Scope{Rebuild: task.ID})
 		} else { // it keeps its walk: an earlier chain that is busy takes the turn back again and again
-			waiting = append(waiting, ledger.Scope{Rebuild: task.ID})
+			waiting = append(waiting, wire.Scope{Rebuild: task.ID})
 		}
 	}
 	r.closeSides(slices.Concat(scopes, waiting))
 	for _, scope := range scopes {
 		failed := r.readInScope(scope, len(scopes))
 		if errors.Is(failed, errMisled) {
-			failed = cmp.Or(r.commit(&step{Advance: ledger.Advance{Misled: scope.Rebuild}}), errPaused)
+			failed = cmp.Or(r.commit(&step{Advance: wire.Advance{Misled: scope.Rebuild}}), errPaused)
 		}
 		if err == nil || errors.Is(failed, errPaused) {
 			err = failed
 		}
 	}
 	err = cmp.Or(r.swapRebuilds(&now, len(scopes) > 0), err)
-	if err == nil && slices.ContainsFunc(now.Rebuilds, func(task ledger.RebuildTask) bool { return task.Due }) {
+	if err == nil && slices.ContainsFunc(now.Rebuilds, func(task wire.RebuildTask) bool { return task.Due }) {
 		return errHeadsUnchecked
 	}
 	return err
 }
 
 // readInScope runs one round of a list's or a rebuild's follower, which shares its time with so many.
-func (r *round) readInScope(scope ledger.Scope, sharing int) error {
+func (r *round) readInScope(scope wire.Scope, sharing int) error {
 	side := r.side(scope).newRound(r.ctx)
 	limit := sideTurn
 	if side.nearGoal {
@@ -100,7 +100,7 @@ func (r *round) readInScope(scope ledger.Scope, sharing int) error {
 // So a chain that a rebuild has had to catch up with more than once gives each of the others as long as it would have given its own reading.
 func (r *round) holdForRebuilds() bool {
 	for _, task := range r.chain.Rebuilds {
-		side, hold := r.sides[ledger.Scope{Rebuild: task.ID}], sideTurn*time.Duration(task.Others)
+		side, hold := r.sides[wire.Scope{Rebuild: task.ID}], sideTurn*time.Duration(task.Others)
 		if task.Closing {
 			hold = max(hold, lastStretch)
 		}
@@ -112,7 +112,7 @@ func (r *round) holdForRebuilds() bool {
 }
 
 // side returns the follower of a scope.
-func (f *Follower) side(scope ledger.Scope) *Follower {
+func (f *Follower) side(scope wire.Scope) *Follower {
 	if side := f.sides[scope]; side != nil {
 		return side
 	}
@@ -124,14 +124,14 @@ func (f *Follower) side(scope ledger.Scope) *Follower {
 		cfg.Keys = nil // the files are those of the live contexts
 	}
 	if f.Committed != nil {
-		cfg.Committed = func(step *ledger.Advance) { f.Committed(&ledger.Advance{Ops: step.Ops, Progress: f.reported}) }
+		cfg.Committed = func(step *wire.Advance) { f.Committed(&wire.Advance{Ops: step.Ops, Progress: f.reported}) }
 	}
 	f.sides[scope] = New(cfg)
 	return f.sides[scope]
 }
 
 // closeSides closes the followers of all scopes but these.
-func (f *Follower) closeSides(kept []ledger.Scope) {
+func (f *Follower) closeSides(kept []wire.Scope) {
 	for scope, side := range f.sides {
 		if !slices.Contains(kept, scope) {
 			side.Close()

@@ -3,7 +3,7 @@ package chain
 import (
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // unheardFor is how long a publisher that has never served a head is polled.
@@ -42,7 +42,7 @@ func (r *round) blame() Blame {
 
 // heard notes that the publisher has served a signed head.
 func (r *round) heard() {
-	r.silence, r.progress.Silence, r.progress.Presence = silence{}, 0, ledger.Present
+	r.silence, r.progress.Silence, r.progress.Presence = silence{}, 0, wire.Present
 	if r.reach == NoHead {
 		r.setReach(Reaches)
 	}
@@ -66,7 +66,7 @@ func (r *round) unheard(blame Blame) {
 	if total := p.Silence + s.untold; s.untold >= time.Hour || r.Timing.presence(total) != r.Timing.presence(p.Silence) {
 		p.Silence, s.untold = total, 0
 	}
-	if blame == BlamePublisher && p.Presence != ledger.Unheard {
+	if blame == BlamePublisher && p.Presence != wire.Unheard {
 		p.Presence = r.Timing.presence(p.Silence)
 	}
 }
@@ -86,22 +86,22 @@ func (r *round) uncounted(now time.Time) time.Duration {
 }
 
 // presence returns what the operator has ordered for so long a silence.
-func (t Timing) presence(silence time.Duration) ledger.Presence {
+func (t Timing) presence(silence time.Duration) wire.Presence {
 	switch {
 	case t.Delete > 0 && silence >= t.Delete:
-		return ledger.Gone
+		return wire.Gone
 	case t.Hide > 0 && silence >= t.Hide:
-		return ledger.Silent
+		return wire.Silent
 	}
-	return ledger.Present
+	return wire.Present
 }
 
 // unhide brings back providers that silence has hidden, if no order says so any more.
 func (r *round) unhide() error {
-	if r.progress.Presence != ledger.Silent || r.Timing.presence(r.progress.Silence) != ledger.Present {
+	if r.progress.Presence != wire.Silent || r.Timing.presence(r.progress.Silence) != wire.Present {
 		return nil
 	}
-	r.progress.Presence = ledger.Present
+	r.progress.Presence = wire.Present
 	return r.send(&step{})
 }
 
@@ -109,5 +109,5 @@ func (r *round) unhide() error {
 // Without an order, that is only one that has never had content: a restore leaves
 // unheard each publisher that it knows only from the saved orders or from a worker, and must not open without those.
 func (r *round) abandons(silence time.Duration) bool {
-	return r.progress.Presence == ledger.Unheard && (r.Timing.presence(silence) == ledger.Gone || silence >= unheardFor && !r.chain.Walked && !r.chain.CatchUp.Behind)
+	return r.progress.Presence == wire.Unheard && (r.Timing.presence(silence) == wire.Gone || silence >= unheardFor && !r.chain.Walked && !r.chain.CatchUp.IsBehind())
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multiaddr"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/outside"
 	"github.com/hushdex/hushdex/internal/seal"
@@ -33,7 +33,7 @@ func (Goroutines) Start(task func()) (wait func()) {
 type Remote struct{ *fetch.Client }
 
 // Offer implements Source.
-func (r Remote) Offer(recorded *ledger.Progress, announced []string) {
+func (r Remote) Offer(recorded *wire.Progress, announced []string) {
 	r.Recall(parseAddrs(recorded.Addrs)...)
 	r.RecallManyAddrs(recorded.ManyAddrs || recorded.Provisional)
 	r.RecallHead(recorded.Head)
@@ -91,21 +91,21 @@ func (r Remote) PeekLinks(ctx context.Context, from, until cid.Cid, limit int) (
 
 // linkOf returns a Link that calls use when it is verified.
 func linkOf(ad *fetch.Advertisement, use func()) Link {
-	return Link{Previous: ad.Previous, Size: len(ad.Block), Unique: ad.EnvelopeField(fetch.NonceField) != nil, Verify: func() ledger.Ad {
+	return Link{Previous: ad.Previous, Size: len(ad.Block), Unique: ad.EnvelopeField(fetch.NonceField) != nil, Verify: func() wire.Ad {
 		use()
 		verified, err := verify(ad)
 		if err != nil {
-			return ledger.Ad{CID: ad.CID, Invalid: reason(err)}
+			return wire.Ad{CID: ad.CID, Invalid: reason(err)}
 		}
 		return verified
 	}}
 }
 
-func verify(from *fetch.Advertisement) (ledger.Ad, error) {
+func verify(from *fetch.Advertisement) (wire.Ad, error) {
 	if err := from.Verify(); err != nil {
-		return ledger.Ad{}, err
+		return wire.Ad{}, err
 	}
-	ad := ledger.Ad{
+	ad := wire.Ad{
 		CID: from.CID, Provider: from.Provider, Signer: from.Signer, Addrs: Texts(from.Addrs),
 		ContextID: from.ContextID, Metadata: from.Metadata, Entries: from.EntriesName(), Remove: from.Remove,
 	}
@@ -122,7 +122,7 @@ func verify(from *fetch.Advertisement) (ledger.Ad, error) {
 		ad.InheritMetadata()
 	}
 	if !ad.Fit() {
-		return ad, fmt.Errorf("its fields are past the limit of %d KiB", ledger.MaxAdSize>>10)
+		return ad, fmt.Errorf("its fields are past the limit of %d KiB", wire.MaxAdSize>>10)
 	}
 	return ad, nil
 }

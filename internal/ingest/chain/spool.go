@@ -13,7 +13,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/klauspost/compress/s2"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 const (
@@ -115,7 +115,7 @@ func (s *spool) close() {
 // A contextKey stands for a provider and a context ID.
 type contextKey [sha256.Size]byte
 
-func keyOf(ad *ledger.Ad) contextKey {
+func keyOf(ad *wire.Ad) contextKey {
 	return sha256.Sum256(append([]byte(ad.Provider), ad.ContextID...))
 }
 
@@ -144,7 +144,7 @@ func (b *backlog) clear() {
 	*b = backlog{}
 }
 
-func (b *backlog) add(ads ledger.Ads, removals []contextKey) error {
+func (b *backlog) add(ads wire.Ads, removals []contextKey) error {
 	var keys []byte
 	for _, key := range removals {
 		keys = append(keys, key[:]...)
@@ -196,7 +196,7 @@ func (b *backlog) drop(n int) {
 	}
 }
 
-func (b *backlog) read(s segment) (ledger.Ads, error) {
+func (b *backlog) read(s segment) (wire.Ads, error) {
 	data, err := b.spool.get(s.ads)
 	if err != nil {
 		return nil, err
@@ -204,7 +204,7 @@ func (b *backlog) read(s segment) (ledger.Ads, error) {
 	if data, err = s2.Decode(nil, data); err != nil {
 		return nil, fmt.Errorf("%w: reading the spool: %w", errDisk, err)
 	}
-	return ledger.DecodeAds(data)
+	return wire.DecodeAds(data)
 }
 
 // findRemovals deletes from kept the contexts that any of segments removes.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 func TestAChainOfTheWholeQuotaFitsItsSpool(t *testing.T) {
@@ -23,9 +23,9 @@ func TestAChainOfTheWholeQuotaFitsItsSpool(t *testing.T) {
 		p := newWorld(t).publisher("p")
 		p.add("c", "m", 1)
 		p.sync() // which reads the quota
-		var ads ledger.Ads
+		var ads wire.Ads
 		for i, addrs := 0, []string{string(random(size.addrs))}; i*(400+size.metadata+size.addrs) < segmentBytes && i < segmentAds; i++ {
-			ads = append(ads, ledger.Ad{
+			ads = append(ads, wire.Ad{
 				CID: name(i + 1), Previous: name(i), Entries: name("entries", i), Provider: p.id, Signer: p.id,
 				ContextID: random(size.contextID), Metadata: random(size.metadata), Addrs: addrs,
 			})
@@ -36,7 +36,7 @@ func TestAChainOfTheWholeQuotaFitsItsSpool(t *testing.T) {
 		}
 		each := int64(b.segments[0].ads.size) / int64(len(ads))
 		t.Logf("the %s advertisement takes %d bytes", kind, each)
-		b.spool.onDisk, b.spool.tail = each*int64(ledger.DefaultQuota.Ads), nil
+		b.spool.onDisk, b.spool.tail = each*int64(wire.DefaultQuota.Ads), nil
 		if err := b.add(ads[:1], nil); err != nil {
 			t.Errorf("the last of the %s advertisements: %v", kind, err)
 		}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -35,7 +35,7 @@ var errReplan = errors.New("a step must be cut differently")
 
 // A step is an Advance whose entries are not yet sorted.
 type step struct {
-	ledger.Advance
+	wire.Advance
 	// last is the job of the last op.
 	last     *job
 	runs     []unsortedRun
@@ -60,7 +60,7 @@ func (r *round) newStep() *step {
 	return &step{runOf: map[contextKey]uint32{}, begun: r.Runtime.Now(), mostWork: r.Throttle.stepWork()}
 }
 
-func (s *step) refills() bool { return len(s.Ops) > 0 && s.Ops[0].Action == ledger.Refill }
+func (s *step) refills() bool { return len(s.Ops) > 0 && s.Ops[0].Action == wire.Refetch }
 
 // room returns how many more entries of a size end the step.
 func (s *step) room(stride int) int {
@@ -76,12 +76,12 @@ func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 	}
 	op := &s.Ops[len(s.Ops)-1]
 	op.Resume, j.op.Continues = resume, true
-	a.deferred = a.deferred || op.Action == ledger.Defer
-	if op.Action == ledger.Refill {
+	a.deferred = a.deferred || op.Action == wire.Defer
+	if op.Action == wire.Refetch {
 		j.op.From = resume
 	}
-	s.removes = s.removes || op.Ad.Remove && (op.Action == ledger.Apply || op.Action == ledger.Defer)
-	if op.Action == ledger.Apply && op.Ad.Remove {
+	s.removes = s.removes || op.Ad.Remove && (op.Action == wire.Apply || op.Action == wire.Defer)
+	if op.Action == wire.Apply && op.Ad.Remove {
 		delete(s.runOf, j.context)
 		s.removals = append(s.removals, removal{j.context, j.stamp})
 	}
@@ -98,10 +98,10 @@ func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 		run := &s.runs[op.Run-1]
 		run.parts, s.size = append(run.parts, entries.Data), s.size+len(entries.Data)
 		if !op.Continues && op.Hashes <= a.chain.SmallLimit {
-			s.copies += entries.Len() * ledger.RecordSize(op.Ad.ContextID, op.Ad.Metadata)
+			s.copies += entries.Len() * wire.RecordSize(op.Ad.ContextID, op.Ad.Metadata)
 		}
 	}
-	if resume == nil && op.Action != ledger.Refill {
+	if resume == nil && op.Action != wire.Refetch {
 		s.ads++
 		a.progress.Lag--
 	}
@@ -131,7 +131,7 @@ func (a *applier) flush() error {
 		}
 	}
 	if s.refills() {
-		a.progress.Unfilled = ""
+		a.progress.RefetchWaiting = ""
 	} else if len(s.Ops) > 0 {
 		a.resume()
 	}
@@ -177,9 +177,9 @@ func (r *round) send(s *step) error {
 	}
 	r.steps++
 	s.Publisher, s.Open = r.Publisher, r.Open
-	s.Published, s.Acknowledged = r.Positions()
-	s.Sealing = ledger.Fingerprint(r.Sealer)
-	s.From, s.To = r.token, ledger.Token{Session: r.Session, Step: r.steps}
+	s.Visible, s.Acknowledged = r.Positions()
+	s.Sealing = wire.Fingerprint(r.Sealer)
+	s.From, s.To = r.token, wire.Token{Session: r.Session, Step: r.steps}
 	s.Progress = r.progress
 	s.Progress.Addrs, s.Progress.Copies = r.Source.Addrs()
 	s.Progress.ManyAddrs = r.Source.ManyAddrs()
@@ -205,7 +205,7 @@ func (r *round) send(s *step) error {
 }
 
 // reached returns the step's progress, with the cursor after it as the head. The chain may never come to a later head, and may be served an earlier one.
-func (r *round) reached(s *step) ledger.Progress {
+func (r *round) reached(s *step) wire.Progress {
 	p := s.Progress
 	p.Head = cmp.Or(r.lastCommitted, r.chain.Cursor, p.Head)
 	if n := len(s.Ops); n > 0 {
@@ -268,31 +268,31 @@ func (r *round) aborted(s *step, err error) error {
 		f.sent()
 	}
 	r.pending = nil
-	refusal, ok := errors.AsType[*ledger.Refusal](err)
+	refusal, ok := errors.AsType[*wire.Refusal](err)
 	if errors.Is(err, control.ErrRefused) {
-		refusal, ok = &ledger.Refusal{Cause: ledger.Invalid}, true
+		refusal, ok = &wire.Refusal{Cause: wire.Invalid}, true
 	}
 	if errors.Is(err, control.ErrBusy) && s.span == nil { // A catalog that is short of space still takes a step without entries.
-		if i := slices.IndexFunc(s.Ops, func(op ledger.Op) bool { return op.Run != 0 }); i > 0 {
+		if i := slices.IndexFunc(s.Ops, func(op wire.Op) bool { return op.Run != 0 }); i > 0 {
 			r.barrier = s.Ops[i].Ad.CID
-		} else if i := slices.IndexFunc(s.Ops, ledger.Op.Updates); i > 0 { // In the end, updates wait for a full group too.
+		} else if i := slices.IndexFunc(s.Ops, wire.Op.Updates); i > 0 { // In the end, updates wait for a full group too.
 			r.barrier = s.Ops[i].Ad.CID
 		}
 	}
-	if ok && s.refills() && refusal.Cause == ledger.OverLimit {
+	if ok && s.refills() && refusal.Cause == wire.OverLimit {
 		r.token = s.From
 		return unfilledError{err}
 	} else if !ok || s.refills() {
 		return err
 	}
-	if s.span == nil && (refusal.Op > 0 || len(s.Ops) > 1 && refusal.Cause == ledger.OverLimit) {
+	if s.span == nil && (refusal.Op > 0 || len(s.Ops) > 1 && refusal.Cause == wire.OverLimit) {
 		// Ops share runs, so only one that is alone in its step can be blamed for crowding.
 		r.barrier = s.Ops[max(refusal.Op, 1)].Ad.CID
 		if r.barrier != s.Ops[0].Ad.CID {
 			return fmt.Errorf("%w: %w", errReplan, err)
 		}
 	}
-	if refusal.Cause == ledger.Outdated {
+	if refusal.Cause == wire.Outdated {
 		if s.span == nil || refusal.Op == 0 {
 			return err
 		}
@@ -302,7 +302,7 @@ func (r *round) aborted(s *step, err error) error {
 		}
 		err = fmt.Errorf("%w: %w", errUncut, err)
 	}
-	if refusal.Cause == ledger.OverLimit && len(s.Ops) > 0 {
+	if refusal.Cause == wire.OverLimit && len(s.Ops) > 0 {
 		r.overLimit = withHead(r.overLimit, s.Ops[refusal.Op].Ad.CID)
 	}
 	return r.waitAt(s, err) // The same step would be refused again.
@@ -316,9 +316,9 @@ func (r *round) waitAt(s *step, err error) error {
 	}
 	r.progress.Head, r.progress.Forked, r.progress.Lag = s.Progress.Head, s.Progress.Forked, s.Progress.Lag+s.ads
 	if ad := &s.Ops[0].Ad; ad.Provider != "" {
-		r.progress.Jump = ledger.Link{Ad: ad.CID, Previous: ad.Previous}
+		r.progress.Jump = wire.Link{Ad: ad.CID, Previous: ad.Previous}
 	}
-	r.progress.Presence, r.progress.Silence, r.progress.Provisional = ledger.Present, 0, s.Progress.Provisional
+	r.progress.Presence, r.progress.Silence, r.progress.Provisional = wire.Present, 0, s.Progress.Provisional
 	if r.progress.Gap = cmp.Or(s.Progress.Gap, r.reported.Gap); s.span != nil {
 		return r.blockedBy(s.span, err)
 	}

@@ -8,13 +8,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // A farCatalog takes a while to confirm each step, and notes the most that were unconfirmed at once.
 type farCatalog struct {
-	ledger.Catalog
+	wire.Catalog
 	delay      time.Duration
 	mu         sync.Mutex
 	open, most int
@@ -66,7 +66,7 @@ func TestALoneChainHasMoreStepsInFlightWhileTheCatalogIsQuick(t *testing.T) {
 					t.Errorf("%d steps were in flight, want %d", far.most, test.want)
 				}
 			})
-			w.wantState(ledger.Acknowledged, p.head)
+			w.wantState(wire.Acknowledged, p.head)
 		})
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -34,7 +34,7 @@ func (s *source) churn(id peer.ID) {
 	s.sync()
 }
 
-func (s *source) reset() { s.order(ledger.Order{Verb: ledger.Reset, Peer: s.id}) }
+func (s *source) reset() { s.order(wire.OperatorCommand{Verb: wire.Reset, Peer: s.id}) }
 
 // forkFromBeforeARemoval leaves the provider with hashes 0 and 4, and a chain that has 1 without its removal.
 func (s *source) forkFromBeforeARemoval() {
@@ -190,8 +190,8 @@ func allowBeforeAReplay(p *source) (old cid.Cid) {
 func eraseWhileDenied(p *source) {
 	p.allowPublisher(peerID("other"), p.id)
 	p.churn(peerID("other"))
-	p.setStanding(peerID("other"), ledger.Denied)
-	p.order(ledger.Order{Verb: ledger.Reset, Peer: peerID("other")})
+	p.setStanding(peerID("other"), wire.Denied)
+	p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: peerID("other")})
 	p.sync()
 }
 
@@ -268,8 +268,8 @@ func forkAcrossReleases(p *source) {
 // unlistOnAnAbandonedBranch erases a provider whose chain lists "gone" and "kept", without the advertisement that took "gone" off.
 func unlistOnAnAbandonedBranch(p *source) {
 	p.add("a", "m", 1)
-	base := p.publish(listing(ledger.Ad{}, peerID("gone"), peerID("kept")))
-	p.publish(listing(ledger.Ad{}, peerID("kept")))
+	base := p.publish(listing(wire.Ad{}, peerID("gone"), peerID("kept")))
+	p.publish(listing(wire.Ad{}, peerID("kept")))
 	p.sync()
 	p.head = base
 	p.add("b", "m", 2)

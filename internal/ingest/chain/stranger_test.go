@@ -9,7 +9,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/seal"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -43,13 +43,13 @@ func (s *source) mustAccept(ad cid.Cid) {
 }
 
 func TestAnUnconfirmedForkChangesNothing(t *testing.T) {
-	for name, change := range map[string]ledger.Ad{
+	for name, change := range map[string]wire.Ad{
 		"no more":                   {ContextID: []byte("own"), Metadata: []byte("m")},
 		"removal":                   {ContextID: []byte("a"), Remove: true},
 		"metadata":                  {ContextID: []byte("a"), Metadata: []byte("other")},
-		"a first extended provider": {Extends: true, ExtendedSigners: []peer.ID{peerID("former")}, Extension: ledger.Extension{Providers: []seal.Extended{{ID: peerID("former")}}}},
+		"a first extended provider": {Extends: true, ExtendedSigners: []peer.ID{peerID("former")}, Extension: wire.Extension{Providers: []seal.Extended{{ID: peerID("former")}}}},
 		"addresses":                 {Addrs: []string{"/dns4/old.example/tcp/1"}},
-		"extended providers":        {ContextID: []byte("a"), Extends: true, Extension: ledger.Extension{Override: true}},
+		"extended providers":        {ContextID: []byte("a"), Extends: true, Extension: wire.Extension{Override: true}},
 	} {
 		for cure, confirm := range map[string]func(*source){"proof": func(p *source) { p.fallBack(true) }, "order": func(p *source) { p.mustAccept(cid.Undef) }} {
 			t.Run(name+" until "+cure, func(t *testing.T) {
@@ -71,14 +71,14 @@ func TestAnUnconfirmedForkChangesNothing(t *testing.T) {
 					w.wantFound(1, "a=m@"+at)
 					w.wantFound(2)
 					w.wantFound(3)
-					w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+					w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
 				}
 				if admin.Skip(t.Context(), w.Client(auth.Admin), io.Discard, p.id, ad, true) == nil {
 					t.Fatal("a skip has moved the chain to the fork")
 				}
 				confirm(p)
 				p.sync()
-				w.wantState(ledger.Acknowledged, ad)
+				w.wantState(wire.Acknowledged, ad)
 			})
 		}
 	}
@@ -116,7 +116,7 @@ func TestAForkFromWhatAMirrorHasAppliedNeedsProofToo(t *testing.T) {
 	for _, fromStart := range []bool{false, true} {
 		w := newWorld(t)
 		p, mirror := w.publisher("p"), w.publisher("mirror")
-		w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: mirror.id})
+		w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: mirror.id})
 		root := p.add("a", "m", 1)
 		mirror.head = p.add("b", "m", 2)
 		mirror.sync()
@@ -139,7 +139,7 @@ func TestAForkFromWhatAMirrorHasAppliedNeedsProofToo(t *testing.T) {
 }
 
 func TestARebuildReadsAnUnconfirmedForkOnlyOnceItIsAccepted(t *testing.T) {
-	for _, standing := range []ledger.Standing{ledger.Allowed, ledger.Denied} {
+	for _, standing := range []wire.Standing{wire.Allowed, wire.Denied} {
 		w := newWorld(t)
 		p := w.publisher("p")
 		p.add("a", "m", 1)
@@ -155,7 +155,7 @@ func TestARebuildReadsAnUnconfirmedForkOnlyOnceItIsAccepted(t *testing.T) {
 		}
 		p.mustAccept(cid.Undef)
 		_ = p.settle()
-		w.setStanding(p.id, ledger.Allowed)
+		w.setStanding(p.id, wire.Allowed)
 		p.sync()
 		w.wantFound(1)
 		w.wantFound(2, "b=m@")
@@ -191,7 +191,7 @@ func TestStrangerCannotReplaceAChainThatIsReadAnew(t *testing.T) {
 	old := p.add("a", "m", 2)
 	tip := p.remove("a")
 	p.sync()
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
 	p.fallBack(false)
 	for _, p.head = range []cid.Cid{earlier, old} {
 		wantText(t, fmt.Sprint(p.try()), "has not confirmed")

@@ -8,7 +8,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"pgregory.net/rapid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -17,7 +17,7 @@ import (
 func TestASwapUndoesNothingThatIsStillServed(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		w, rules := newWorld(t), ledger.NewestRules()
+		w, rules := newWorld(t), wire.NewestRules()
 		rules.RecentAds, rules.RefreshRows = rapid.Uint64Range(2, 40).Draw(t, "recent"), rapid.Uint64Range(2, 20).Draw(t, "rows")
 		rules.SweepRows, rules.SweepShare = 7, 1<<40
 		w.Adopt(rules)
@@ -41,7 +41,7 @@ func TestASwapUndoesNothingThatIsStillServed(t *testing.T) {
 				} else if removed[n] && shows && isServed(removals[n]) {
 					t.Fatalf("hash %d is back", n)
 				}
-				removed[n] = !shows && (removed[n] && isServed(removals[n]) || removals[n].Defined() && w.status(removals[n]).State == ledger.Acknowledged)
+				removed[n] = !shows && (removed[n] && isServed(removals[n]) || removals[n].Defined() && w.status(removals[n]).State == wire.Acknowledged)
 				shown[n] = shows
 			}
 		})
@@ -100,8 +100,8 @@ func TestASwapUndoesNothingThatIsStillServed(t *testing.T) {
 				delete(served, s)
 				announce(t, s)
 			},
-			"cancel":  func(*rapid.T) { _ = w.tryOrder(ledger.Order{Verb: ledger.CancelRebuild, Peer: p.id}) },
-			"reset":   func(*rapid.T) { _ = w.tryOrder(ledger.Order{Verb: ledger.Reset, Peer: p.id}) },
+			"cancel":  func(*rapid.T) { _ = w.tryOrder(wire.OperatorCommand{Verb: wire.CancelRebuild, Peer: p.id}) },
+			"reset":   func(*rapid.T) { _ = w.tryOrder(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id}) },
 			"forget":  func(*rapid.T) { w.forget(p.id) },
 			"restart": func(t *rapid.T) { pick(t, all).restart() },
 			"sweep":   func(*rapid.T) { w.sweep() },

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // throttled runs work as fast as th lets it, up to capacity, and returns the Work a second of the last quarter of the time.
@@ -101,7 +101,7 @@ func TestThrottledChainGoesOnAndLetsANewAdvertisementPass(t *testing.T) {
 			t.Errorf("the new advertisement waited %v", waited)
 		}
 	})
-	w.wantState(ledger.Acknowledged, long.head, fresh.head)
+	w.wantState(wire.Acknowledged, long.head, fresh.head)
 }
 
 func TestTheCatalogLimitsSteps(t *testing.T) {

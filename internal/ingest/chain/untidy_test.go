@@ -9,7 +9,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -18,16 +18,16 @@ func TestRefusedEntries(t *testing.T) {
 	for _, test := range []struct {
 		name    string
 		failure error
-		removal ledger.Ad
-		want    ledger.State
+		removal wire.Ad
+		want    wire.State
 	}{
-		{"withdrawn", fetch.ErrRefused, ledger.Ad{ContextID: []byte("a"), Remove: true}, ledger.Superseded},
-		{"time-out", fetch.ErrUnreachable, ledger.Ad{ContextID: []byte("a"), Remove: true}, ledger.Superseded},
-		{"other bytes", fetch.ErrCorrupt, ledger.Ad{ContextID: []byte("a"), Remove: true}, ledger.Superseded},
-		{"no removal", fetch.ErrMissing, ledger.Ad{}, ledger.Waiting},
-		{"other context", fetch.ErrRefused, ledger.Ad{ContextID: []byte("b"), Remove: true}, ledger.Waiting},
-		{"forged removal", fetch.ErrRefused, ledger.Ad{ContextID: []byte("a"), Remove: true, Signer: "thief"}, ledger.Waiting},
-		{"undecodable", fetch.ErrMalformed, ledger.Ad{}, ledger.Rejected},
+		{"withdrawn", fetch.ErrRefused, wire.Ad{ContextID: []byte("a"), Remove: true}, wire.Superseded},
+		{"time-out", fetch.ErrUnreachable, wire.Ad{ContextID: []byte("a"), Remove: true}, wire.Superseded},
+		{"other bytes", fetch.ErrCorrupt, wire.Ad{ContextID: []byte("a"), Remove: true}, wire.Superseded},
+		{"no removal", fetch.ErrMissing, wire.Ad{}, wire.Waiting},
+		{"other context", fetch.ErrRefused, wire.Ad{ContextID: []byte("b"), Remove: true}, wire.Waiting},
+		{"forged removal", fetch.ErrRefused, wire.Ad{ContextID: []byte("a"), Remove: true, Signer: "thief"}, wire.Waiting},
+		{"undecodable", fetch.ErrMalformed, wire.Ad{}, wire.Rejected},
 	} {
 		for _, gap := range []int{0, 2 * segmentAds} {
 			t.Run(fmt.Sprint(test.name, " ", gap), func(t *testing.T) {
@@ -42,16 +42,16 @@ func TestRefusedEntries(t *testing.T) {
 				p.publish(test.removal)
 				after := p.add("c", "m", -2)
 				err := p.try()
-				w.wantState(ledger.Acknowledged, before)
+				w.wantState(wire.Acknowledged, before)
 				w.wantState(test.want, ad, again)
-				if test.want == ledger.Waiting {
+				if test.want == wire.Waiting {
 					wantText(t, w.status(after).Reason, ad.String())
 					w.wantFound(-2)
 					for _, blocked := range []cid.Cid{ad, again} {
-						w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: blocked, Accept: true})
+						w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: blocked, Accept: true})
 						err = p.try()
 					}
-					w.wantState(ledger.Skipped, ad, again)
+					w.wantState(wire.Skipped, ad, again)
 				}
 				if err != nil {
 					t.Fatal(err)
@@ -68,10 +68,10 @@ func TestSkipOfMissingAdvertisement(t *testing.T) {
 	missing, last := p.add("a", "m", 1), p.add("b", "m", 2)
 	w.failing[missing] = fetch.ErrRefused
 	_ = p.try()
-	w.wantState(ledger.Waiting, missing, last)
-	w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: missing, Accept: true})
+	w.wantState(wire.Waiting, missing, last)
+	w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: missing, Accept: true})
 	p.sync()
-	w.wantState(ledger.Skipped, missing)
+	w.wantState(wire.Skipped, missing)
 	w.wantFound(2, "b=m@")
 }
 
@@ -80,7 +80,7 @@ func TestGrowingChainWithFlakyPublisher(t *testing.T) {
 	p := w.publisher("p")
 	first := p.add("0", "m", 0)
 	for n := 1; n < 400; n++ {
-		p.publish(ledger.Ad{})
+		p.publish(wire.Ad{})
 	}
 	requests := 0
 	w.fault = func(cid.Cid) error {
@@ -92,10 +92,10 @@ func TestGrowingChainWithFlakyPublisher(t *testing.T) {
 	}
 	_ = p.announce()
 	for range 10 {
-		p.publish(ledger.Ad{})
+		p.publish(wire.Ad{})
 		_ = p.round()
 	}
-	w.wantState(ledger.Acknowledged, first)
+	w.wantState(wire.Acknowledged, first)
 }
 
 func TestNewChainReplacesAWalkThatCannotEnd(t *testing.T) {
@@ -121,7 +121,7 @@ func TestPassingFailureSupersedesNothing(t *testing.T) {
 	}
 	clear(w.failing)
 	p.sync()
-	w.wantState(ledger.Acknowledged, ad, p.head)
+	w.wantState(wire.Acknowledged, ad, p.head)
 }
 
 func TestBackOffStaysShortWhileAWalkAdvances(t *testing.T) {
@@ -146,7 +146,7 @@ func TestBackOffStaysShortWhileAWalkAdvances(t *testing.T) {
 		t.Fatalf("40 failures cost %v", waited)
 	}
 	p.sync()
-	w.wantState(ledger.Acknowledged, p.head)
+	w.wantState(wire.Acknowledged, p.head)
 }
 
 func TestHeadThatComesAfterItsAnnounceIsFollowedPromptly(t *testing.T) {
@@ -172,18 +172,18 @@ func TestHeadThatComesAfterItsAnnounceIsFollowedPromptly(t *testing.T) {
 }
 
 func TestStandingOrderToSkip(t *testing.T) {
-	const own, all, unset = "p", "", ledger.MissingUnset
+	const own, all, unset = "p", "", wire.MissingUnset
 	for name, test := range map[string]struct {
-		orders  map[string]ledger.OnMissing
+		orders  map[string]wire.OnMissing
 		failure error
-		want    ledger.State
+		want    wire.State
 	}{
-		"none":          {nil, fetch.ErrMissing, ledger.Waiting},
-		"its own":       {map[string]ledger.OnMissing{own: ledger.MissingIsSkipped}, fetch.ErrMissing, ledger.Skipped},
-		"for all":       {map[string]ledger.OnMissing{all: ledger.MissingIsSkipped, own: unset}, fetch.ErrMissing, ledger.Skipped},
-		"an exception":  {map[string]ledger.OnMissing{all: ledger.MissingIsSkipped, own: ledger.MissingWaits}, fetch.ErrMissing, ledger.Waiting},
-		"another's":     {map[string]ledger.OnMissing{"q": ledger.MissingIsSkipped}, fetch.ErrMissing, ledger.Waiting},
-		"other failure": {map[string]ledger.OnMissing{all: ledger.MissingIsSkipped}, fetch.ErrRefused, ledger.Waiting},
+		"none":          {nil, fetch.ErrMissing, wire.Waiting},
+		"its own":       {map[string]wire.OnMissing{own: wire.MissingIsSkipped}, fetch.ErrMissing, wire.Skipped},
+		"for all":       {map[string]wire.OnMissing{all: wire.MissingIsSkipped, own: unset}, fetch.ErrMissing, wire.Skipped},
+		"an exception":  {map[string]wire.OnMissing{all: wire.MissingIsSkipped, own: wire.MissingWaits}, fetch.ErrMissing, wire.Waiting},
+		"another's":     {map[string]wire.OnMissing{"q": wire.MissingIsSkipped}, fetch.ErrMissing, wire.Waiting},
+		"other failure": {map[string]wire.OnMissing{all: wire.MissingIsSkipped}, fetch.ErrRefused, wire.Waiting},
 	} {
 		for _, block := range []string{"entries", "advertisement"} {
 			t.Run(name+" "+block, func(t *testing.T) {
@@ -195,20 +195,20 @@ func TestStandingOrderToSkip(t *testing.T) {
 				p.add("c", "m", 3)
 				w.failing[map[string]cid.Cid{"entries": w.ads[lost].Entries, "advertisement": lost}[block]] = test.failure
 				_ = p.try()
-				w.wantState(ledger.Waiting, lost)
+				w.wantState(wire.Waiting, lost)
 				for who, order := range test.orders {
 					var id peer.ID
 					if who != all {
 						id = peerID(who)
 					}
-					w.order(ledger.Order{Verb: ledger.SetOnMissing, Peer: id, OnMissing: order})
+					w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, Peer: id, OnMissing: order})
 				}
 				_ = p.try()
-				want := map[string]ledger.State{"entries": test.want, "advertisement": ledger.Waiting}[block]
+				want := map[string]wire.State{"entries": test.want, "advertisement": wire.Waiting}[block]
 				w.wantState(want, lost)
 				w.wantFound(1, "a=m@")
 				w.wantFound(2)
-				if want == ledger.Waiting {
+				if want == wire.Waiting {
 					w.wantFound(3)
 					return
 				}
@@ -224,38 +224,38 @@ func TestStandingOrderToSkip(t *testing.T) {
 func TestStandingOrderSkipsNothingThatMayBeThere(t *testing.T) {
 	w := newWorld(t)
 	p := w.publisher("p")
-	w.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
+	w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
 	first, head := p.add("a", "m", 1), p.add("b", "m", 2)
 
 	t.Log("the head itself")
 	w.failing[head] = fetch.ErrMissing
 	_ = p.try()
-	w.wantState(ledger.Waiting, head)
+	w.wantState(wire.Waiting, head)
 
 	t.Log("entries that are late")
 	clear(w.failing)
 	w.failing[w.ads[first].Entries] = fetch.ErrMissing
 	_, _ = p.round(), p.round()
-	w.wantState(ledger.Waiting, first, head)
+	w.wantState(wire.Waiting, first, head)
 
 	t.Log("an order that is withdrawn while the step is on its way")
 	w.now = w.now.Add(failureGrace)
 	w.Intercept = func(_ control.Step, apply func() control.Receipt) (control.Receipt, error) {
 		w.Intercept = nil
-		w.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingWaits})
+		w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingWaits})
 		return apply(), nil
 	}
 	_ = p.round()
-	w.wantState(ledger.Waiting, first, head)
+	w.wantState(wire.Waiting, first, head)
 	clear(w.failing)
 	p.sync()
-	w.wantState(ledger.Acknowledged, first, head)
+	w.wantState(wire.Acknowledged, first, head)
 }
 
 func TestChainStatusSaysWhatHappened(t *testing.T) {
 	w := newWorld(t)
 	p := w.publisher("p")
-	want := func(state ledger.State, reason string) {
+	want := func(state wire.State, reason string) {
 		t.Helper()
 		chain, provider := p.chain(), w.provider(p.id)
 		if chain.State() != state || provider.Problem != chain.Problem() || (reason == "") != (provider.Problem.Reason == "") {
@@ -264,22 +264,22 @@ func TestChainStatusSaysWhatHappened(t *testing.T) {
 		wantText(t, chain.Problem().Reason, reason)
 	}
 	old := p.add("a", "m", 1)
-	bad := p.publish(ledger.Ad{Invalid: "bad signature"})
+	bad := p.publish(wire.Ad{Invalid: "bad signature"})
 	p.sync()
-	want(ledger.Rejected, "bad signature")
+	want(wire.Rejected, "bad signature")
 	tip := p.add("b", "m", 2)
 	p.sync()
-	want(ledger.Idle, "")
+	want(wire.Idle, "")
 	if r := p.chain().Rejections; r.Count != 1 || r.Last != bad {
 		t.Fatalf("got %+v", r)
 	}
 
 	p.head = old
 	p.sync()
-	want(ledger.Unfollowed, "is an old one")
+	want(wire.Unfollowed, "is an old one")
 	p.head = tip
 	p.sync()
-	want(ledger.Idle, "")
+	want(wire.Idle, "")
 
 	announceOnly := func() cid.Cid {
 		announced := p.head
@@ -290,30 +290,30 @@ func TestChainStatusSaysWhatHappened(t *testing.T) {
 	}
 	p.add("unserved", "m", 3)
 	wantText(t, w.status(announceOnly()).Reason, "not under the signed head")
-	want(ledger.Unfollowed, "not under the signed head")
+	want(wire.Unfollowed, "not under the signed head")
 
 	p.head = cid.Undef
 	p.otherHeads = []cid.Cid{p.add("new chain", "m", 4)}
 	announceOnly()
-	want(ledger.Unfollowed, "has not confirmed")
+	want(wire.Unfollowed, "has not confirmed")
 
 	p.add("unannounced", "m", 5)
 	for range 2 {
 		_ = p.round()
-		want(ledger.Idle, "")
+		want(wire.Idle, "")
 	}
 }
 
 func TestRejectionIsNoProblemOnceAnotherPublisherHasGonePastIt(t *testing.T) {
 	w := newWorld(t)
 	p, mirror := w.publisher("p"), w.publisher("mirror")
-	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: mirror.id})
-	p.publish(ledger.Ad{Invalid: "bad signature"})
+	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: mirror.id})
+	p.publish(wire.Ad{Invalid: "bad signature"})
 	p.sync()
 	mirror.head = p.add("a", "m", 1)
 	mirror.sync()
 	p.sync()
-	if chain := p.chain(); chain.State() != ledger.Idle {
+	if chain := p.chain(); chain.State() != wire.Idle {
 		t.Fatalf("the chain is %s", chain.State())
 	}
 }
@@ -322,7 +322,7 @@ func TestFailuresOfTwoPiecesAreNotOneThatLasts(t *testing.T) {
 	w := newWorld(t)
 	p := w.publisher("p")
 	root := w.link([]int{1}, []int{2})
-	ad := p.publish(ledger.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: root})
+	ad := p.publish(wire.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: root})
 	p.remove("a")
 	w.failing[root] = fetch.ErrUnreachable
 	_, _ = p.announce(), p.round()
@@ -332,5 +332,5 @@ func TestFailuresOfTwoPiecesAreNotOneThatLasts(t *testing.T) {
 	_ = p.round()
 	p.follower, w.now = first, w.now.Add(time.Minute)
 	_ = p.round()
-	w.wantState(ledger.Waiting, ad)
+	w.wantState(wire.Waiting, ad)
 }

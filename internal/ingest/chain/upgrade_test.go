@@ -8,8 +8,8 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -34,7 +34,7 @@ func recorded(t *testing.T, tell func(p *source)) *source {
 // upgraded is recorded, with the ledger converted.
 func upgraded(t *testing.T, tell func(p *source)) *source {
 	p := recorded(t, tell)
-	p.Adopt(ledger.NewestRules())
+	p.Adopt(wire.NewestRules())
 	return p
 }
 
@@ -49,7 +49,7 @@ func TestAnUpgradeFinishesWhatAnEarlierReleaseBegan(t *testing.T) {
 						p.Reindex()
 						kept = nil
 					} else {
-						p.Adopt(ledger.NewestRules())
+						p.Adopt(wire.NewestRules())
 					}
 					p.afterEachStep(func() {
 						shown := p.shown(20)
@@ -66,7 +66,7 @@ func TestAnUpgradeFinishesWhatAnEarlierReleaseBegan(t *testing.T) {
 						p.wantWhole()
 					}
 					p.wantNoRebuild()
-					p.wantState(ledger.Acknowledged, p.head)
+					p.wantState(wire.Acknowledged, p.head)
 					p.Intercept = nil
 					p.add("new", "m", 30)
 					p.sync()
@@ -127,7 +127,7 @@ func TestOldHeadIsNotFollowedAfterTheFirstReleaseDroppedContent(t *testing.T) {
 				if reindex {
 					p.Reindex()
 				}
-				p.Adopt(ledger.NewestRules())
+				p.Adopt(wire.NewestRules())
 				p.sweep()
 
 				p.head = old
@@ -162,7 +162,7 @@ func TestWhatTheFirstReleaseRemovedStaysOutAfterAFork(t *testing.T) {
 
 func TestAProviderThatAnEarlierReleaseUnlistedStaysOut(t *testing.T) {
 	p := upgraded(t, unlistOnAnAbandonedBranch)
-	wantText(t, fmt.Sprint(p.tryOrder(ledger.Order{Verb: ledger.CancelRebuild, Peer: p.id})), "only the rebuild brings it back")
+	wantText(t, fmt.Sprint(p.tryOrder(wire.OperatorCommand{Verb: wire.CancelRebuild, Peer: p.id})), "only the rebuild brings it back")
 	p.sync()
 	if extended := p.Find(hash(1))[0].Provider.Extended; len(extended) != 1 || extended[0].ID != peerID("kept") {
 		t.Fatalf("the extended providers are %v", extended)
@@ -202,7 +202,7 @@ func TestAProviderThatWasErasedWhileDeniedShowsNothingRemoved(t *testing.T) {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			p := upgraded(t, eraseWhileDenied)
 			p.afterEachStep(func() { p.wantFound(1) })
-			p.setStanding(peerID("other"), ledger.Allowed)
+			p.setStanding(peerID("other"), wire.Allowed)
 			p.stuckAt(2)
 			clear(p.failing)
 			p.syncAll()
@@ -217,7 +217,7 @@ func TestAForkAfterAnUpgradeUndoesNoEarlierRemoval(t *testing.T) {
 		for how, refill := range rereadings {
 			t.Run(fmt.Sprint(version, "/", how), func(t *testing.T) {
 				p := afterStory(t, "nothing unfinished", version)
-				p.Adopt(ledger.NewestRules())
+				p.Adopt(wire.NewestRules())
 				removal := p.ads[p.head].previous
 				base := p.ads[removal].previous
 				p.head = base
@@ -226,9 +226,9 @@ func TestAForkAfterAnUpgradeUndoesNoEarlierRemoval(t *testing.T) {
 					p.sync()
 					p.sweep()
 					p.wantShown(0, 2, 3, 4)
-					p.wantState(ledger.Acknowledged, base, p.head)
+					p.wantState(wire.Acknowledged, base, p.head)
 					if version > 1 { // the first release's rows do not name their contexts
-						p.wantState(ledger.Superseded, p.ads[base].previous)
+						p.wantState(wire.Superseded, p.ads[base].previous)
 					}
 					refill(p)
 				}

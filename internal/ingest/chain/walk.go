@@ -9,7 +9,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 const (
@@ -41,7 +41,7 @@ type walk struct {
 	// appliers holds the chains that applied those.
 	appliers map[peer.ID]bool
 	// end is the verdict on next, if that was fetched. atStart is whether it is a chain's first advertisement.
-	end     ledger.Verdict
+	end     wire.Verdict
 	atStart bool
 	// unique is whether next has a nonce. A chain that has gone back to it is then an older copy, and has not started again.
 	unique bool
@@ -54,7 +54,7 @@ type walk struct {
 	// followed is the chain's last followed head, if it has found that.
 	followed cid.Cid
 	// age is that of the first advertisement met that the ledger remembers.
-	age ledger.Age
+	age wire.Age
 	// mustEndAt holds the Present of each advertisement found that a rebuild has left out.
 	mustEndAt []cid.Cid
 }
@@ -176,7 +176,7 @@ func (r *round) finish(w *walk, inUse bool) (news bool, err error) {
 		w.meet(r.chain.CursorAge)
 	}
 	if forks && !w.next.Defined() && r.chain.BlindStart && r.chain.Retracts {
-		w.meet(ledger.Old)
+		w.meet(wire.Old)
 	}
 	if w.end.MayFollowLeftOut && w.news && !extends {
 		if err := r.lookForLeftOut(w); err != nil {
@@ -206,7 +206,7 @@ func (r *round) finish(w *walk, inUse bool) (news bool, err error) {
 		return false, err
 	}
 	r.dropAside()
-	r.progress.Head, r.progress.Repeat, r.progress.Unfollowed, r.progress.Unconfirmed = w.found.head, ledger.Repeat{}, "", cid.Undef
+	r.progress.Head, r.progress.Repeat, r.progress.Unfollowed, r.progress.Unconfirmed = w.found.head, wire.Repeat{}, "", cid.Undef
 	if forks {
 		r.progress.Forked = r.Runtime.Now()
 	}
@@ -255,7 +255,7 @@ func (r *round) walk(w *walk) error {
 			}
 		}
 		if s.fetchErr != nil {
-			verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: next}})
+			verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, wire.Ads{{CID: next}})
 			if err != nil {
 				return err
 			}
@@ -279,7 +279,7 @@ func (r *round) settle(w *walk, c *stretch) error {
 		return c.checkErr
 	}
 	ads, next, over, forks := c.ads, c.previous, r.known(c.previous), true
-	if i := slices.IndexFunc(c.verdicts, func(v ledger.Verdict) bool { return v.Done }); i >= 0 {
+	if i := slices.IndexFunc(c.verdicts, func(v wire.Verdict) bool { return v.Done }); i >= 0 {
 		w.end, w.atStart, w.unique = c.verdicts[i], !ads[i].Previous.Defined(), c.unique[i]
 		ads, next, over, forks = ads[:i], ads[i].CID, true, c.verdicts[i].Own
 	}
@@ -289,18 +289,18 @@ func (r *round) settle(w *walk, c *stretch) error {
 	if w.found.ads == 0 && len(ads) > 0 {
 		r.noteHeadInGap(ads[0].CID, c.verdicts[0])
 	}
-	queue := &step{Advance: ledger.Advance{Distance: w.found.ads, Waypoint: c.long}, work: walkWork * Work(len(ads))}
+	queue := &step{Advance: wire.Advance{Distance: w.found.ads, Waypoint: c.long}, work: walkWork * Work(len(ads))}
 	var removals []contextKey
 	for i := range ads {
-		w.news = w.news || c.verdicts[i].Action != ledger.Pass
+		w.news = w.news || c.verdicts[i].Action != wire.Pass
 		w.accepted, w.oldest = w.accepted || ads[i].CID == r.chain.AcceptedHead, ads[i].CID
 		switch ad, action := &ads[i], c.verdicts[i].Action; {
-		case action == ledger.Pass:
+		case action == wire.Pass:
 			w.overtaken[ad.Provider], w.appliers[c.verdicts[i].By] = true, true
-		case action == ledger.Ignore || ad.Provider == "":
+		case action == wire.Ignore || ad.Provider == "":
 		case w.overtaken[ad.Provider] || slices.ContainsFunc(c.verdicts[i].ForgottenBy, w.passedOneOf):
-			*ad = ledger.Ad{CID: ad.CID, Previous: ad.Previous, Invalid: ledger.Overtaken}
-		case action != ledger.Reject && ad.Remove:
+			*ad = wire.Ad{CID: ad.CID, Previous: ad.Previous, Invalid: wire.Overtaken}
+		case action != wire.Reject && ad.Remove:
 			removals = append(removals, keyOf(ad))
 		}
 		if v := c.verdicts[i]; v.LeftOut && ads[i].Invalid == "" && !slices.Contains(w.mustEndAt, v.Present) {
@@ -315,7 +315,7 @@ func (r *round) settle(w *walk, c *stretch) error {
 		if ads[i].CID == r.progress.Blocked {
 			r.resume()
 		}
-		if c.verdicts[i].Action != ledger.Pass && !c.marked {
+		if c.verdicts[i].Action != wire.Pass && !c.marked {
 			queue.Queued = append(queue.Queued, ads[i].CID)
 		}
 	}

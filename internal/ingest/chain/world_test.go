@@ -13,8 +13,8 @@ import (
 	"github.com/multiformats/go-multihash"
 	"pgregory.net/rapid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -58,7 +58,7 @@ type world struct {
 }
 
 type block struct {
-	ledger.Ad
+	wire.Ad
 	previous cid.Cid
 	unique   bool
 }
@@ -102,14 +102,14 @@ func (w *world) link(chunks ...[]int) cid.Cid {
 	return root
 }
 
-func (w *world) tryOrder(o ledger.Order) (err error) {
+func (w *world) tryOrder(o wire.OperatorCommand) (err error) {
 	if !w.recalling {
 		_, err = w.Client(auth.Admin).Send(w.now, &o)(context.Background())
 	}
 	return err
 }
 
-func (w *world) order(o ledger.Order) {
+func (w *world) order(o wire.OperatorCommand) {
 	w.t.Helper()
 	if err := w.tryOrder(o); err != nil {
 		w.t.Fatal(err)
@@ -123,13 +123,13 @@ func (w *world) Reindex() {
 }
 
 func (w *world) refreshInStepsOf(rows uint64) {
-	rules := ledger.NewestRules()
+	rules := wire.NewestRules()
 	if rules.RefreshRows = rows; !w.recalling {
 		w.Adopt(rules)
 	}
 }
 
-func (w *world) status(ad cid.Cid) ledger.AdStatus {
+func (w *world) status(ad cid.Cid) wire.AdStatus {
 	status, err := w.Client(auth.Ingest).Ad(context.Background(), ad)
 	if err != nil {
 		w.t.Fatal(err)
@@ -137,7 +137,7 @@ func (w *world) status(ad cid.Cid) ledger.AdStatus {
 	return status
 }
 
-func (w *world) provider(id peer.ID) ledger.ProviderStatus {
+func (w *world) provider(id peer.ID) wire.ProviderStatus {
 	status, err := w.Client(auth.Ingest).Provider(context.Background(), id)
 	if err != nil {
 		w.t.Fatal(err)
@@ -145,7 +145,7 @@ func (w *world) provider(id peer.ID) ledger.ProviderStatus {
 	return status
 }
 
-func (w *world) wantState(want ledger.State, ads ...cid.Cid) {
+func (w *world) wantState(want wire.State, ads ...cid.Cid) {
 	w.t.Helper()
 	for i, ad := range ads {
 		if got := w.status(ad); got.State != want {
@@ -212,22 +212,22 @@ func (s *source) restart() {
 }
 
 // publish puts an advertisement on top of the chain. Its provider and signer default to the publisher.
-func (s *source) publish(ad ledger.Ad) cid.Cid {
+func (s *source) publish(ad wire.Ad) cid.Cid {
 	if ad.Provider == "" {
 		ad.Provider = s.id
 	}
 	if ad.Signer == "" {
 		ad.Signer = ad.Provider
 	}
-	encoded := ledger.Ads{ad}.Encode()
+	encoded := wire.Ads{ad}.Encode()
 	encoded[0] = 7 // the version of the encoding, as in the recordings
 	ad.CID = name(s.head, encoded)
 	s.ads[ad.CID], s.head = block{Ad: ad, previous: s.head}, ad.CID
 	return ad.CID
 }
 
-func (s *source) adding(context, metadata string, hashes ...int) ledger.Ad {
-	return ledger.Ad{ContextID: []byte(context), Metadata: []byte(metadata), Entries: s.link(hashes)}
+func (s *source) adding(context, metadata string, hashes ...int) wire.Ad {
+	return wire.Ad{ContextID: []byte(context), Metadata: []byte(metadata), Entries: s.link(hashes)}
 }
 
 func (s *source) add(context, metadata string, hashes ...int) cid.Cid {
@@ -235,14 +235,14 @@ func (s *source) add(context, metadata string, hashes ...int) cid.Cid {
 }
 
 func (s *source) remove(context string) cid.Cid {
-	return s.publish(ledger.Ad{ContextID: []byte(context), Remove: true})
+	return s.publish(wire.Ad{ContextID: []byte(context), Remove: true})
 }
 
 func (s *source) announce() error {
 	if s.recalling {
 		return nil
 	}
-	_, err := s.Client(auth.Ingest).Send(s.now, &ledger.Announce{Publisher: s.id, Ad: s.head, Open: s.open})(context.Background())
+	_, err := s.Client(auth.Ingest).Send(s.now, &wire.Announce{Publisher: s.id, Ad: s.head, Open: s.open})(context.Background())
 	return err
 }
 
@@ -278,7 +278,7 @@ func (s *source) sync() {
 	}
 }
 
-func (s *source) chain() ledger.Publisher {
+func (s *source) chain() wire.Publisher {
 	p, err := s.Client(auth.Ingest).Publisher(context.Background(), s.id, s.open)
 	if err != nil {
 		s.t.Fatal(err)
@@ -290,10 +290,10 @@ func (s *source) Report(reach Reach)    { s.reach = reach }
 func (*source) Heard()                  {}
 func (s *source) Blame(time.Time) Blame { return s.blame }
 
-func (*source) Offer(*ledger.Progress, []string) {}
-func (*source) Walk(cid.Cid)                     {}
-func (*source) Follow(cid.Cid, bool)             {}
-func (*source) Addrs() (_, _ []string)           { return nil, nil }
+func (*source) Offer(*wire.Progress, []string) {}
+func (*source) Walk(cid.Cid)                   {}
+func (*source) Follow(cid.Cid, bool)           {}
+func (*source) Addrs() (_, _ []string)         { return nil, nil }
 
 func (s *source) Head(_ context.Context, expected cid.Cid) (cid.Cid, error) {
 	switch {
@@ -326,7 +326,7 @@ func (s *source) OtherHeads(context.Context, cid.Cid) []cid.Cid { return s.other
 
 func (s *source) Advertisement(_ context.Context, id cid.Cid) (Link, error) {
 	b := s.ads[id]
-	return Link{Previous: b.previous, Size: b.Size(), Unique: b.unique, Verify: func() ledger.Ad { return b.Ad }}, s.serve(id)
+	return Link{Previous: b.previous, Size: b.Size(), Unique: b.unique, Verify: func() wire.Ad { return b.Ad }}, s.serve(id)
 }
 
 func (s *source) Entries(root cid.Cid, _ fetch.Effort) ReadEntries {

@@ -10,7 +10,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -119,7 +119,7 @@ type chainNotes struct {
 	of *control.Roster
 }
 
-func (c chainNotes) Require(p ledger.Progress, removes bool) error {
+func (c chainNotes) Require(p wire.Progress, removes bool) error {
 	in, name := &c.w.ingested, c.id.String()
 	lacking := func() bool {
 		saved := in.saved[name][c.of.Cluster]
@@ -137,11 +137,11 @@ func (c chainNotes) Require(p ledger.Progress, removes bool) error {
 	return c.w.saveIngested(lacking)
 }
 
-func (c chainNotes) Note(p ledger.Progress, at index.Position) {
+func (c chainNotes) Note(p wire.Progress, at index.Position) {
 	in, name := &c.w.ingested, c.id.String()
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.origin == c.of.Origin && p.Head.Defined() && p.Presence < ledger.Silent {
+	if in.origin == c.of.Origin && p.Head.Defined() && p.Presence < wire.Silent {
 		in.notes[name], in.stale = in.notes[name].with(c.of, chainNote{head: p.Head, addrs: p.Addrs, forked: p.Forked, at: at, sent: time.Now()}), true
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -64,8 +64,8 @@ func (c chainNotes) take(t *testing.T, r control.Roster, again time.Duration) {
 
 func TestANoteOutlastsARestartAndACatchUpAtTheOldAddress(t *testing.T) {
 	fs, restored := vfs.NewMem(), reindexed(2, 5)
-	moved := startNotes(t, fs, founded).Require(ledger.Progress{Head: newHead, Addrs: []string{"/new\taddress"}, Forked: time.Unix(7, 0)}, false)
-	again := startNotes(t, fs, restored).Require(ledger.Progress{Head: oldHead, Addrs: []string{"/old"}}, false)
+	moved := startNotes(t, fs, founded).Require(wire.Progress{Head: newHead, Addrs: []string{"/new\taddress"}, Forked: time.Unix(7, 0)}, false)
+	again := startNotes(t, fs, restored).Require(wire.Progress{Head: oldHead, Addrs: []string{"/old"}}, false)
 	if err := errors.Join(moved, again); err != nil {
 		t.Fatal(err)
 	}
@@ -84,16 +84,16 @@ func TestAFullDiskHoldsUpOnlyANewAddressOrARemoval(t *testing.T) {
 	var full errorfs.Toggle
 	full.Injector = errorfs.ErrInjected
 	c := startNotes(t, errorfs.Wrap(vfs.NewMem(), &full), control.Roster{Origin: 1})
-	first := c.Require(ledger.Progress{Head: oldHead, Addrs: []string{"/old"}}, false)
+	first := c.Require(wire.Progress{Head: oldHead, Addrs: []string{"/old"}}, false)
 	full.On()
-	if err := errors.Join(first, c.Require(ledger.Progress{Head: newHead, Addrs: []string{"/old"}}, false)); err != nil {
+	if err := errors.Join(first, c.Require(wire.Progress{Head: newHead, Addrs: []string{"/old"}}, false)); err != nil {
 		t.Fatal(err)
 	}
 	for range 2 {
-		if c.Require(ledger.Progress{Head: newHead, Addrs: []string{"/new"}}, false) == nil {
+		if c.Require(wire.Progress{Head: newHead, Addrs: []string{"/new"}}, false) == nil {
 			t.Fatal("an address counts as noted")
 		}
-		if c.Require(ledger.Progress{Head: newHead, Addrs: []string{"/old"}}, true) == nil {
+		if c.Require(wire.Progress{Head: newHead, Addrs: []string{"/old"}}, true) == nil {
 			t.Fatal("a removal counts as noted")
 		}
 	}
@@ -113,7 +113,7 @@ func TestAListOfRelease949f21bbIsRead(t *testing.T) {
 
 func TestANoteThatTheRestoredFilesCoverIsNotRecalled(t *testing.T) {
 	c := startNotes(t, vfs.NewMem(), founded)
-	c.Note(ledger.Progress{Head: oldHead}, 10)
+	c.Note(wire.Progress{Head: oldHead}, 10)
 	c.wantRecalled(t, []index.Position{9}, oldHead)
 	c.wantRecalled(t, []index.Position{10})
 }
@@ -121,7 +121,7 @@ func TestANoteThatTheRestoredFilesCoverIsNotRecalled(t *testing.T) {
 func TestTheNoteOfARemovalOutlastsAPowerCut(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	c := startNotes(t, fs, founded)
-	if err := errors.Join(c.Require(ledger.Progress{Head: oldHead}, false), c.Require(ledger.Progress{Head: newHead}, true)); err != nil {
+	if err := errors.Join(c.Require(wire.Progress{Head: oldHead}, false), c.Require(wire.Progress{Head: newHead}, true)); err != nil {
 		t.Fatal(err)
 	}
 	startNotes(t, fs.CrashClone(vfs.CrashCloneCfg{}), reindexed(2, 5)).wantRecalled(t, []index.Position{5}, newHead)
@@ -150,11 +150,11 @@ func TestAnOpeningSparesOnlyLaterBackupsItsNotes(t *testing.T) {
 	for _, down := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			fs := vfs.NewMem()
-			if err := startNotes(t, fs, founded).Require(ledger.Progress{Head: newHead}, true); err != nil {
+			if err := startNotes(t, fs, founded).Require(wire.Progress{Head: newHead}, true); err != nil {
 				t.Fatal(err)
 			}
 			c := startNotes(t, fs, reindexed(2, 5))
-			c.Note(ledger.Progress{Head: oldHead}, 20)
+			c.Note(wire.Progress{Head: oldHead}, 20)
 			c.w.ingested.told.Store(c.of.Cluster)
 			opened := *c.of
 			if opened.Closed, opened.Published = false, 30; down {
@@ -163,7 +163,7 @@ func TestAnOpeningSparesOnlyLaterBackupsItsNotes(t *testing.T) {
 				c.take(t, opened, settlesIn)
 			}
 			c.take(t, opened, 0)
-			c.Note(ledger.Progress{Head: oldHead}, 40)
+			c.Note(wire.Progress{Head: oldHead}, 40)
 			c.wantRecalled(t, []index.Position{5}, oldHead, newHead)
 			c.wantRecalled(t, []index.Position{5, 30}, oldHead)
 			c.wantRecalled(t, []index.Position{5, 40})
@@ -176,7 +176,7 @@ func TestTheNoteOfAStepThatWasFencedIsNotRecalledForEver(t *testing.T) {
 		c, r := startNotes(t, vfs.NewMem(), founded), founded
 		c.w.ingested.told.Store(r.Cluster)
 		c.take(t, r, settlesIn)
-		if err := c.Require(ledger.Progress{Head: oldHead}, true); err != nil {
+		if err := c.Require(wire.Progress{Head: oldHead}, true); err != nil {
 			t.Fatal(err)
 		}
 		c.take(t, r, settlesIn/2)
@@ -194,7 +194,7 @@ func TestABranchListsNoPublisherThatOnlyItsOriginalHad(t *testing.T) {
 	branch := control.Roster{Origin: 1, Cluster: 3, Inherited: []index.Position{5, math.MaxUint64}}
 	fs, restored := vfs.NewMem(), reindexed(4, 5, math.MaxUint64, 20)
 	c := startNotes(t, fs, founded)
-	c.Note(ledger.Progress{Head: oldHead}, 10)
+	c.Note(wire.Progress{Head: oldHead}, 10)
 	c.w.ingested.noteRead("taken over", new(reindexed(2, 5)))
 	c.w.ingested.noteRead("own", &branch)
 	c.take(t, branch, 0)
@@ -210,7 +210,7 @@ func TestWhatAClosedIndexHasAppliedOutlastsFurtherReindexes(t *testing.T) {
 	for i, head := range served {
 		r := control.Roster{Origin: 1, Cluster: uint64(i) + 1, Closed: i > 0, Inherited: make([]index.Position, min(i, 1))}
 		c := startNotes(t, fs, r)
-		c.Note(ledger.Progress{Head: head}, 10)
+		c.Note(wire.Progress{Head: head}, 10)
 		c.take(t, r, 0)
 	}
 	startNotes(t, fs, founded).wantRecalled(t, []index.Position{0}, oldHead, oldHead, newHead)
@@ -219,7 +219,7 @@ func TestWhatAClosedIndexHasAppliedOutlastsFurtherReindexes(t *testing.T) {
 func TestANoteThatNoIndexHasBeenToldIsNotDated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startNotes(t, vfs.NewMem(), founded)
-		c.Note(ledger.Progress{Head: oldHead}, 10)
+		c.Note(wire.Progress{Head: oldHead}, 10)
 		c.take(t, control.Roster{Origin: 1, Cluster: 2, Inherited: []index.Position{5}, Published: 30}, settlesIn)
 		c.wantRecalled(t, []index.Position{5, 30}, oldHead)
 	})
@@ -227,7 +227,7 @@ func TestANoteThatNoIndexHasBeenToldIsNotDated(t *testing.T) {
 
 func TestAnOpeningDatesNoNoteThatItWasNotTold(t *testing.T) {
 	c, r := startNotes(t, vfs.NewMem(), founded), reindexed(2, 5)
-	c.Note(ledger.Progress{Head: oldHead}, 10)
+	c.Note(wire.Progress{Head: oldHead}, 10)
 	c.take(t, r, 0)
 	r.Closed, r.Published = false, 30
 	c.take(t, r, 0)
@@ -237,7 +237,7 @@ func TestAnOpeningDatesNoNoteThatItWasNotTold(t *testing.T) {
 func TestNoBackupCoversTheNoteOfAnotherRestore(t *testing.T) {
 	fs, first := vfs.NewMem(), reindexed(2, 5)
 	c := startNotes(t, fs, first)
-	c.Note(ledger.Progress{Head: newHead}, 10)
+	c.Note(wire.Progress{Head: newHead}, 10)
 	c.take(t, first, 0)
 	for ancestor, want := range map[uint64]int{first.Cluster: 0, 3: 1} {
 		later := reindexed(4, 5, 30)

@@ -4,7 +4,7 @@ import (
 	"encoding/hex"
 	"net/http"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // A ContextPage is the answer to /providers/{id}/contexts.
@@ -31,7 +31,7 @@ func (w *Worker) getContexts(r *http.Request) (any, error) {
 		return nil, err
 	}
 	from, err := hex.DecodeString(r.URL.Query().Get("from"))
-	if err != nil || len(from) > ledger.MaxNameSize {
+	if err != nil || len(from) > wire.MaxNameSize {
 		return nil, fail(http.StatusBadRequest, "from must be a context ID in hex")
 	}
 	contexts, err := w.ledger.Contexts(r.Context(), id, from)
@@ -41,10 +41,10 @@ func (w *Worker) getContexts(r *http.Request) (any, error) {
 	// Asked second, so that a lag of 0 means that lookups show all that the list does.
 	p, err := w.ledger.Provider(r.Context(), id)
 	page := ContextPage{Lag: p.Lag, Inactive: p.Hidden}
-	page.Contexts = describeAll(contexts, func(c ledger.ContextStatus) ContextStatus {
+	page.Contexts = describeAll(contexts, func(c wire.ContextStatus) ContextStatus {
 		return ContextStatus{c.ID, c.Metadata, c.Hashes, c.Recounting}
 	})
-	if len(contexts) == ledger.ContextsPerPage {
+	if len(contexts) == wire.ContextsPerPage {
 		page.Next = hex.EncodeToString(contexts[len(contexts)-1].ID) + "00"
 	}
 	return page, err

@@ -11,7 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"golang.org/x/time/rate"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -106,7 +106,7 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 			return roster.Published, roster.Acknowledged
 		},
 		FS: w.FS, Dir: w.Dir, Leftovers: w.leftovers(), Turns: w.turns, Throttle: w.throttle, Keys: w.keys,
-		Committed: func(step *ledger.Advance) {
+		Committed: func(step *wire.Advance) {
 			givenUp = step.Forget
 			w.metrics.count(step)
 			w.observe(of, id, c, step.Progress)
@@ -115,7 +115,7 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 	defer f.Close()
 	var last ranking
 	var served streak
-	var busy ledger.Token // the other worker's last, while undoes is set
+	var busy wire.Token // the other worker's last, while undoes is set
 	courtesy := 0
 	for pace := rate.NewLimiter(roundsPerSecond, 4); pace.Wait(ctx) == nil; {
 		turn, interrupt := context.WithCancel(ctx)
@@ -136,16 +136,16 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 		waits := owns && courtesy > 0 && len(ranked) > 1
 		ingests := owns && !waits && (place == 0 || f.Probed() && ranked[place].reach() == reach)
 		if ingests {
-			busy, courtesy = ledger.Token{}, 0
+			busy, courtesy = wire.Token{}, 0
 			w.noteUndoes(c, false)
 			again, err = f.Round(turn)
 			w.observe(of, id, c, f.Progress()) // a chain that was taken over may need no step
 		} else {
-			var now ledger.Token
+			var now wire.Token
 			again, now, err = f.Probe(turn)
 			if turn.Err() == nil && now != busy {
 				busy, courtesy = now, 0
-				if now != (ledger.Token{}) {
+				if now != (wire.Token{}) {
 					courtesy = courtesyProbes
 				}
 				w.noteUndoes(c, courtesy > 0)
@@ -221,7 +221,7 @@ func (w *Worker) drop(id peer.ID, c *followed) bool {
 	return true
 }
 
-func (w *Worker) observe(of *control.Roster, id peer.ID, c *followed, progress ledger.Progress) {
+func (w *Worker) observe(of *control.Roster, id peer.ID, c *followed, progress wire.Progress) {
 	c.lag.Store(progress.Outstanding())
 	c.behind.Store(progress.FallsBehind)
 	if progress.Head.Defined() {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -25,8 +25,8 @@ func (w *Worker) Gossip(ctx context.Context, peers []peer.AddrInfo, topic string
 func untilDecided(ctx context.Context, request func() error) error {
 	for {
 		err := request()
-		refusal, refused := errors.AsType[*ledger.Refusal](err)
-		if err == nil || refused && refusal.Cause != ledger.Outdated || errors.Is(err, control.ErrRefused) {
+		refusal, refused := errors.AsType[*wire.Refusal](err)
+		if err == nil || refused && refusal.Cause != wire.Outdated || errors.Is(err, control.ErrRefused) {
 			return err
 		}
 		select {

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/outside"
 	"github.com/hushdex/hushdex/internal/web"
@@ -38,7 +38,7 @@ const (
 	maxBatches   = 64
 	maxLists     = 32
 	// waitingAnnounces includes those that wait to be among maxAnnounces. All publishers may announce at once, after an outage.
-	waitingAnnounces = ledger.MaxPublishers
+	waitingAnnounces = wire.MaxPublishers
 	announceWait     = 10 * time.Second
 	// afterHangUp is how long a request keeps its place once its client has gone, since what it asked the catalog goes on.
 	afterHangUp = 2 * time.Second
@@ -160,10 +160,10 @@ func (w *Worker) named(h http.Handler) http.Handler {
 	})
 }
 
-var refusalCodes = map[ledger.Cause]int{
-	ledger.Invalid:   http.StatusBadRequest,
-	ledger.Forbidden: http.StatusForbidden,
-	ledger.OverLimit: http.StatusTooManyRequests,
+var refusalCodes = map[wire.Cause]int{
+	wire.Invalid:   http.StatusBadRequest,
+	wire.Forbidden: http.StatusForbidden,
+	wire.OverLimit: http.StatusTooManyRequests,
 }
 
 func (w *Worker) takeAnnounce(senders *senders, g *web.Gate) endpoint {
@@ -185,7 +185,7 @@ func (w *Worker) takeAnnounce(senders *senders, g *web.Gate) endpoint {
 			defer asking.Release(1)
 			return nil, w.Announce(r.Context(), a)
 		})(r)
-		if refusal, ok := errors.AsType[*ledger.Refusal](err); ok {
+		if refusal, ok := errors.AsType[*wire.Refusal](err); ok {
 			return nil, fail(refusalCodes[refusal.Cause], "%s", refusal.Reason)
 		}
 		return nil, err

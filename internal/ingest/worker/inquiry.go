@@ -8,7 +8,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -16,7 +16,7 @@ import (
 // An inquiry asks for one advertisement's status.
 type inquiry struct {
 	ad     cid.Cid
-	answer func(ledger.AdStatus, error)
+	answer func(wire.AdStatus, error)
 }
 
 // polledAds holds the advertisements that were just found to be on their way, and what was published then.
@@ -54,25 +54,25 @@ func (p *polledAds) recent(ad cid.Cid) (published index.Position, ok bool) {
 
 // adStatuses returns the status of each of ads. One who asks again at once after an advertisement that is on its way waits
 // for the next publication, since only that can acknowledge anything. They hear of it sooner than by polling.
-func (w *Worker) adStatuses(ctx context.Context, ads []cid.Cid) ([]ledger.AdStatus, error) {
+func (w *Worker) adStatuses(ctx context.Context, ads []cid.Cid) ([]wire.AdStatus, error) {
 	for _, ad := range ads {
 		if published, ok := w.polled.recent(ad); ok {
-			if _, err := ledger.Promise(func(done func(struct{}, error)) { w.Catalog.AwaitPublication(published, done) })(ctx); err != nil {
+			if _, err := wire.Promise(func(done func(struct{}, error)) { w.Catalog.AwaitPublication(published, done) })(ctx); err != nil {
 				return nil, err
 			}
 			break
 		}
 	}
-	answers := make([]func(context.Context) (ledger.AdStatus, error), len(ads))
+	answers := make([]func(context.Context) (wire.AdStatus, error), len(ads))
 	for i, ad := range ads {
-		answers[i] = ledger.Promise(func(done func(ledger.AdStatus, error)) {
+		answers[i] = wire.Promise(func(done func(wire.AdStatus, error)) {
 			select {
 			case w.inquiries <- inquiry{ad, done}:
 			case <-ctx.Done():
 			}
 		})
 	}
-	statuses := make([]ledger.AdStatus, len(ads))
+	statuses := make([]wire.AdStatus, len(ads))
 	for i, answer := range answers {
 		var err error
 		if statuses[i], err = answer(ctx); err != nil {
@@ -96,16 +96,16 @@ func (w *Worker) answerInquiries(ctx context.Context) {
 		for range len(w.inquiries) {
 			batch = append(batch, <-w.inquiries)
 		}
-		ads := make(ledger.Ads, len(batch))
+		ads := make(wire.Ads, len(batch))
 		for i, q := range batch {
 			ads[i].CID = q.ad
 		}
 		statuses, published, err := w.ledger.AdStatusesAt(ctx, ads)
 		if err != nil {
-			statuses = make([]ledger.AdStatus, len(batch))
+			statuses = make([]wire.AdStatus, len(batch))
 		}
 		for i, q := range batch {
-			if state := statuses[i].State; state == ledger.Queued || state == ledger.InProgress {
+			if state := statuses[i].State; state == wire.Queued || state == wire.InProgress {
 				w.polled.note(q.ad, published)
 			}
 			q.answer(statuses[i], err)

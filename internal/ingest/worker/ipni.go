@@ -6,7 +6,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // ipniForm gives statuses exactly as IPNI's OpenAPI file defines them.
@@ -25,18 +25,18 @@ type ipniAd struct {
 }
 
 // describeForIPNI also returns IPNI's name for the state.
-func describeForIPNI(ad cid.Cid, s ledger.AdStatus) (status ipniAd, state string) {
+func describeForIPNI(ad cid.Cid, s wire.AdStatus) (status ipniAd, state string) {
 	status.Ad = ad.String()
 	switch s.State {
-	case ledger.Unknown:
+	case wire.Unknown:
 		return status, "unknown"
-	case ledger.Acknowledged:
+	case wire.Acknowledged:
 		status.Indexed, status.IndexedTime = true, timeText(s.Since.UTC())
 		return status, "indexed"
-	case ledger.Hidden:
+	case wire.Hidden:
 		status.Frozen = true
 		return status, "indexed"
-	case ledger.Rejected, ledger.Skipped, ledger.Superseded:
+	case wire.Rejected, wire.Skipped, wire.Superseded:
 		status.SkippedTime, status.SkipReason = timeText(s.Since.UTC()), cmp.Or(s.Reason, string(s.State))
 		return status, "skipped"
 	}
@@ -46,7 +46,7 @@ func describeForIPNI(ad cid.Cid, s ledger.AdStatus) (status ipniAd, state string
 	return status, "pending"
 }
 
-func (ipniForm) ad(ad cid.Cid, s ledger.AdStatus) any {
+func (ipniForm) ad(ad cid.Cid, s wire.AdStatus) any {
 	status, state := describeForIPNI(ad, s)
 	return struct {
 		ipniAd
@@ -75,24 +75,24 @@ type processingRun struct {
 	AdsProcessed, AdsTotal, AdsLeft, ErrorCount uint64 `json:",omitempty"`
 }
 
-func describeChainForIPNI(p ledger.Publisher) (status ipniChain) {
+func describeChainForIPNI(p wire.Publisher) (status ipniChain) {
 	status.Provider = p.Provider
 	state, reason := p.State(), p.Problem().Reason
 	done := p.Ads + p.Skips
 	run := processingRun{AdsProcessed: done, AdsTotal: done + p.Outstanding(), AdsLeft: p.Outstanding(), ErrorCount: p.Rejections.Count + p.Skips}
 	switch {
-	case state == ledger.Queued, state == ledger.Waiting && p.Waiting != "" && (p.Walking || p.Lag == 0):
+	case state == wire.Queued, state == wire.Waiting && p.Waiting != "" && (p.Walking || p.Lag == 0):
 		status.Scan = &scanRun{Ongoing: true, CurrentAd: linkText(p.Blocked)}
 		if len(p.Contact.Announced) > 0 {
 			status.Scan.HeadAd = linkText(p.Contact.Announced[0])
 		}
-		if state == ledger.Waiting {
+		if state == wire.Waiting {
 			status.Scan.Error = reason
 		}
 		run.AdsTotal, run.AdsLeft = done, 0
-	case state == ledger.InProgress, state == ledger.Waiting:
+	case state == wire.InProgress, state == wire.Waiting:
 		run.Ongoing, run.CurrentAd = true, linkText(cmp.Or(p.Blocked, p.Partial.Ad, p.Cursor))
-		if state == ledger.Waiting {
+		if state == wire.Waiting {
 			run.Error = reason
 		}
 		status.Processing = &run
@@ -106,9 +106,9 @@ func describeChainForIPNI(p ledger.Publisher) (status ipniChain) {
 	return status
 }
 
-func (ipniForm) chain(p ledger.Publisher) any { return describeChainForIPNI(p) }
+func (ipniForm) chain(p wire.Publisher) any { return describeChainForIPNI(p) }
 
-func (ipniForm) chains(publishers []ledger.Publisher) any {
+func (ipniForm) chains(publishers []wire.Publisher) any {
 	byID := map[string]ipniChain{}
 	for _, p := range publishers {
 		byID[p.ID.String()] = describeChainForIPNI(p)

@@ -9,14 +9,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/ahead"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 )
 
 type metrics struct {
 	steps, hashes, repeats, failedRounds prometheus.Counter
-	ads                                  map[ledger.Action]prometheus.Counter
+	ads                                  map[wire.Action]prometheus.Counter
 	announces                            *prometheus.CounterVec
 	silent                               *prometheus.GaugeVec
 }
@@ -76,14 +76,14 @@ func newMetrics(w *Worker) *metrics {
 		silent: with.NewGaugeVec(prometheus.GaugeOpts{
 			Name: prefix + "provider_silent", Help: "1 for each provider, of any worker, for which no publisher serves a head any more.",
 		}, []string{"provider"}),
-		ads: map[ledger.Action]prometheus.Counter{
-			ledger.Apply:       ads.WithLabelValues("applied"),
-			ledger.Reuse:       ads.WithLabelValues("reused"),
-			ledger.Supersede:   ads.WithLabelValues("superseded"),
-			ledger.Reject:      ads.WithLabelValues("rejected"),
-			ledger.Postpone:    ads.WithLabelValues("skipped"),
-			ledger.SkipMissing: ads.WithLabelValues("skipped"),
-			ledger.Pass:        ads.WithLabelValues("passed"),
+		ads: map[wire.Action]prometheus.Counter{
+			wire.Apply:       ads.WithLabelValues("applied"),
+			wire.Reuse:       ads.WithLabelValues("reused"),
+			wire.Supersede:   ads.WithLabelValues("superseded"),
+			wire.Reject:      ads.WithLabelValues("rejected"),
+			wire.Postpone:    ads.WithLabelValues("skipped"),
+			wire.SkipMissing: ads.WithLabelValues("skipped"),
+			wire.Pass:        ads.WithLabelValues("passed"),
 		},
 	}
 }
@@ -95,7 +95,7 @@ func oneIf(yes bool) int {
 	return 0
 }
 
-func (m *metrics) count(step *ledger.Advance) {
+func (m *metrics) count(step *wire.Advance) {
 	m.steps.Inc()
 	for i := range step.Ops {
 		op := &step.Ops[i]

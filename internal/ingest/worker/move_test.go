@@ -18,8 +18,8 @@ import (
 	"github.com/libp2p/go-libp2p"
 	"github.com/multiformats/go-multiaddr"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
@@ -47,7 +47,7 @@ func TestReplayAtAnotherAddressDoesNotReplaceTheChain(t *testing.T) {
 	w, p, replay := startWorker(t, c, "w"), newProvider(t, 1), newProvider(t, 1)
 	p.publish(p.draft("a", 1))
 	must(0, p.announce(w))
-	w.await(p.head, ledger.Acknowledged)
+	w.await(p.head, wire.Acknowledged)
 
 	replay.publish(replay.draft("b", 2))
 	removal := replay.draft("a")
@@ -59,7 +59,7 @@ func TestReplayAtAnotherAddressDoesNotReplaceTheChain(t *testing.T) {
 		p.publish(p.draft("later", 10+n))
 		must(0, p.announce(w))
 		must(0, replay.announce(w))
-		w.await(p.head, ledger.Acknowledged)
+		w.await(p.head, wire.Acknowledged)
 	}
 	wantFound(t, c, 1, "a=m@/dns4/p.example/tcp/1")
 	wantFound(t, c, 2, "")
@@ -87,7 +87,7 @@ func TestProviderThatMovesIsFollowed(t *testing.T) {
 				moved.publish(moved.draft("a", 1))
 			}
 			must(0, old.announce(w))
-			w.await(old.head, ledger.Acknowledged)
+			w.await(old.head, wire.Acknowledged)
 			if move.oldStops {
 				old.hangs.Store("head")
 			}
@@ -102,7 +102,7 @@ func TestProviderThatMovesIsFollowed(t *testing.T) {
 					w.awaitChain(t, moved, "provider accept")
 					must(0, admin.Accept(t.Context(), c.Client(auth.Admin), io.Discard, moved.id, moved.head))
 				}
-				w.await(moved.head, ledger.Acknowledged)
+				w.await(moved.head, wire.Acknowledged)
 				wantFound(t, c, n, "b=m@"+ad.Addresses[0])
 			}
 		})
@@ -126,10 +126,10 @@ func TestAnOldServerThatStaysUpLeavesTheChainFollowed(t *testing.T) {
 	old.publish(old.draft("a", 1))
 	moved.publish(moved.draft("a", 1))
 	must(0, old.announce(w))
-	w.await(old.head, ledger.Acknowledged)
+	w.await(old.head, wire.Acknowledged)
 	moved.publish(moved.draft("b", 2))
 	must(0, moved.announce(w))
-	w.await(moved.head, ledger.Acknowledged)
+	w.await(moved.head, wire.Acknowledged)
 
 	moved.hangs.Store("head")
 	must(0, moved.announce(w))
@@ -146,7 +146,7 @@ func TestALateAnnounceDoesNotHoldUpANewChain(t *testing.T) {
 	old, moved := newProvider(t, 1), newProvider(t, 1)
 	old.publish(old.draft("a", 1))
 	must(0, old.announce(w))
-	w.await(old.head, ledger.Acknowledged)
+	w.await(old.head, wire.Acknowledged)
 	moved.publish(moved.draft("b", 2))
 	first := moved.head
 	onItsHost := moved.draft("b", 3)
@@ -159,7 +159,7 @@ func TestALateAnnounceDoesNotHoldUpANewChain(t *testing.T) {
 	late.addr, late.head = moved.addr, first
 	must(0, late.announce(w))
 	old.hangs.Store("head")
-	w.await(moved.head, ledger.Acknowledged)
+	w.await(moved.head, wire.Acknowledged)
 }
 
 func TestReplayInAnOutageChangesNothing(t *testing.T) {
@@ -168,7 +168,7 @@ func TestReplayInAnOutageChangesNothing(t *testing.T) {
 	w, p, replay := startWorker(t, c, "w", impatient), newProvider(t, 1), newProvider(t, 1)
 	p.publish(p.draft("a", 1))
 	must(0, p.announce(w))
-	w.await(p.head, ledger.Acknowledged)
+	w.await(p.head, wire.Acknowledged)
 	p.hangs.Store("head")
 
 	replay.publish(replay.draft("b", 2))
@@ -189,7 +189,7 @@ func TestAMovedAddressOutlastsAnnouncesAndARestore(t *testing.T) {
 	old.publish(old.draft("a", 1))
 	moved.publish(moved.draft("a", 1))
 	must(0, old.announce(w))
-	w.await(old.head, ledger.Acknowledged)
+	w.await(old.head, wire.Acknowledged)
 	must(0, moved.announce(w))
 	localtest.Eventually(t, func() error {
 		if copies := must(c.Client(auth.Ingest).Publisher(t.Context(), old.id, true)).Copies; len(copies) != 1 {
@@ -199,8 +199,8 @@ func TestAMovedAddressOutlastsAnnouncesAndARestore(t *testing.T) {
 	})
 	w.stop()
 
-	flood := &ledger.Announce{Publisher: old.id, Ad: old.head, Open: true}
-	for n := range ledger.MaxCandidates {
+	flood := &wire.Announce{Publisher: old.id, Ad: old.head, Open: true}
+	for n := range wire.MaxCandidates {
 		flood.Addrs = append(flood.Addrs, fmt.Sprintf("/ip4/127.0.0.1/tcp/%s/http/http-path/%d", must(old.addr.ValueForProtocol(multiaddr.P_TCP)), n))
 	}
 	must(c.Client(auth.Ingest).Send(time.Now(), flood)(t.Context()))
@@ -208,7 +208,7 @@ func TestAMovedAddressOutlastsAnnouncesAndARestore(t *testing.T) {
 	c.Refresh()
 	old.hangs.Store("head")
 	w = startWorker(t, c, "w", impatient)
-	w.await(moved.publish(moved.draft("b", 2)), ledger.Acknowledged)
+	w.await(moved.publish(moved.draft("b", 2)), wire.Acknowledged)
 	wantFound(t, c, 1, "a=m@/dns4/p.example/tcp/1")
 }
 
@@ -234,7 +234,7 @@ func TestAnErrorPageForEveryPublisherHidesNone(t *testing.T) {
 	startWorker(t, c, "b", hasty)
 	p.publish(p.draft("a", 1))
 	must(0, p.announce(w))
-	w.await(p.head, ledger.Acknowledged)
+	w.await(p.head, wire.Acknowledged)
 
 	blocked.Store(1)
 	for _, asked := range []int64{0, 100} { // until all workers fail, and then for some polls more

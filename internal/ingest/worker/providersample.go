@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 
 // A providerSample lets workers try each other's URLs with a reader's request, at a cost that does not grow with the index.
 type providerSample struct {
-	list func(context.Context) ([]ledger.ProviderStatus, error)
+	list func(context.Context) ([]wire.ProviderStatus, error)
 	// turn covers the rest. Requests wait for it, since a prompt refusal would make a worker that hangs look sound.
 	turn      *semaphore.Weighted
 	providers []json.RawMessage
@@ -28,7 +28,7 @@ type providerSample struct {
 	until time.Time
 }
 
-func newProviderSample(list func(context.Context) ([]ledger.ProviderStatus, error)) *providerSample {
+func newProviderSample(list func(context.Context) ([]wire.ProviderStatus, error)) *providerSample {
 	return &providerSample{list: list, turn: semaphore.NewWeighted(1)}
 }
 

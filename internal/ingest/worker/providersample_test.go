@@ -8,16 +8,16 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 func TestASampleOfTheProvidersIsTheWholeOfAShortListAndCostsLittleOfALongOne(t *testing.T) {
 	for providers, wantLists := range map[int]int{3: 10, 5000: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			lists := 0
-			sample := newProviderSample(func(context.Context) ([]ledger.ProviderStatus, error) {
+			sample := newProviderSample(func(context.Context) ([]wire.ProviderStatus, error) {
 				lists++
-				return make([]ledger.ProviderStatus, providers), nil
+				return make([]wire.ProviderStatus, providers), nil
 			})
 			for range 10 {
 				response := httptest.NewRecorder()

@@ -11,7 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -60,8 +60,8 @@ func (c *recaller) tellOf(ctx context.Context, id peer.ID, notes []chainNote) er
 			return err
 		}
 		// A chain whose permission the restore has undone waits until that is given again.
-		_, err := c.w.ledger.Send(time.Now(), &ledger.Announce{Publisher: id, Ad: n.head, Addrs: n.addrs, Open: true, Followed: true, Forked: n.forked})(ctx)
-		if refusal, refused := errors.AsType[*ledger.Refusal](err); refused && refusal.Cause == ledger.Invalid {
+		_, err := c.w.ledger.Send(time.Now(), &wire.Announce{Publisher: id, Ad: n.head, Addrs: n.addrs, Open: true, Followed: true, Forked: n.forked})(ctx)
+		if refusal, refused := errors.AsType[*wire.Refusal](err); refused && refusal.Cause == wire.Invalid {
 			c.w.Log.Warn("a damaged note is ignored", "publisher", id, "error", err)
 		} else if err != nil {
 			return err

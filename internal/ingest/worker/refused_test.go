@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/worker"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -36,7 +36,7 @@ func TestAnnounceThatThePolicyRefusesNeverReachesTheLog(t *testing.T) {
 
 func TestAnnouncePastTheLimitOfPublishersNeverReachesTheLog(t *testing.T) {
 	var counted countingCatalog
-	catalog, rules := ledgertest.NewUnderFirstRules(t, index.Compact), ledger.NewestRules()
+	catalog, rules := ledgertest.NewUnderFirstRules(t, index.Compact), wire.NewestRules()
 	rules.Publishers = 0
 	catalog.Adopt(rules)
 	w := startWorker(t, catalog, "w", func(cfg *worker.Config) { counted.Catalog, cfg.Catalog = cfg.Catalog, &counted })

@@ -9,20 +9,20 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
 // ownForm gives Hushdex's own statuses, with all of IPNI's fields that do not conflict with them.
 type ownForm struct{ worker *Worker }
 
-func (ownForm) chain(p ledger.Publisher) any      { return describeChain(p) }
-func (ownForm) chains(all []ledger.Publisher) any { return describeAll(all, describeChain) }
+func (ownForm) chain(p wire.Publisher) any      { return describeChain(p) }
+func (ownForm) chains(all []wire.Publisher) any { return describeAll(all, describeChain) }
 
 // An AdStatus is the answer to /sync/status/ad/{cid}.
 type AdStatus struct {
 	ipniAd
-	State     ledger.State
+	State     wire.State
 	Reason    string    `json:",omitempty"`
 	Since     time.Time `json:",omitzero"`
 	Publisher peer.ID   `json:",omitempty"`
@@ -32,16 +32,16 @@ type AdStatus struct {
 	Owed      bool      `json:",omitempty"`
 }
 
-func (f ownForm) ad(ad cid.Cid, s ledger.AdStatus) any {
+func (f ownForm) ad(ad cid.Cid, s wire.AdStatus) any {
 	status := AdStatus{
 		State: s.State, Reason: s.Reason, Since: s.Since,
 		Publisher: s.Publisher, Provider: s.Provider, Distance: s.Distance, Lag: s.Lag, Owed: s.Owed,
 	}
 	status.ipniAd, _ = describeForIPNI(ad, s)
 	switch s.State {
-	case ledger.Queued, ledger.InProgress:
+	case wire.Queued, wire.InProgress:
 		status.Reason = f.worker.roster.Load().Stalled
-	case ledger.Unknown:
+	case wire.Unknown:
 		status.Reason = cmp.Or(s.Reason, "no announce or chain has named this advertisement; for a CID of content, use `hushdex find`")
 	}
 	return status
@@ -51,7 +51,7 @@ func (f ownForm) ad(ad cid.Cid, s ledger.AdStatus) any {
 type ProviderStatus struct {
 	model.ProviderInfo
 	// State is that of the chain's newest advertisements: waiting, in-progress, unfollowed, rejected or acknowledged.
-	State    ledger.State
+	State    wire.State
 	Head     cid.Cid
 	Forked   time.Time `json:",omitzero"`
 	Contexts uint64
@@ -59,7 +59,7 @@ type ProviderStatus struct {
 	PassedOver uint64 `json:",omitempty"`
 }
 
-func describeProvider(p ledger.ProviderStatus) ProviderStatus {
+func describeProvider(p wire.ProviderStatus) ProviderStatus {
 	s := ProviderStatus{State: p.State(), Head: p.Progress.Head, Forked: p.Progress.Forked, Contexts: p.Contexts, PassedOver: p.PassedOver}
 	s.ProviderInfo = model.ProviderInfo{
 		AddrInfo:              addrInfo(p.ID, p.Addrs),
@@ -99,7 +99,7 @@ func describeExtended(list []seal.Extended, provider peer.ID, addrs []string) (p
 type ChainStatus struct {
 	Publisher peer.ID
 	// State is waiting, queued or in-progress, or else unfollowed, rejected or idle.
-	State  ledger.State
+	State  wire.State
 	Reason string    `json:",omitempty"`
 	Since  time.Time `json:",omitzero"`
 	// Blocked is the advertisement that the chain waits at, and Committed is the last that it has gone past.
@@ -117,7 +117,7 @@ type ChainStatus struct {
 	ipniChain
 }
 
-func describeChain(p ledger.Publisher) ChainStatus {
+func describeChain(p wire.Publisher) ChainStatus {
 	problem, blocked, lag := p.Problem(), p.Blocked, p.Outstanding()
 	for _, l := range p.Lists {
 		blocked, lag = cmp.Or(blocked, l.Blocked), lag+l.Lag

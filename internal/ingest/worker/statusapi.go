@@ -9,7 +9,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/outside"
 )
 
@@ -24,9 +24,9 @@ var errNotAnAd = errors.New("not an advertisement's CID, which is DAG-JSON or DA
 
 // A statusForm turns statuses into what one version of the API answers with.
 type statusForm interface {
-	ad(cid.Cid, ledger.AdStatus) any
-	chain(ledger.Publisher) any
-	chains([]ledger.Publisher) any
+	ad(cid.Cid, wire.AdStatus) any
+	chain(wire.Publisher) any
+	chains([]wire.Publisher) any
 }
 
 // A statusAPI serves the paths under /sync/status.
@@ -60,7 +60,7 @@ func (a statusAPI) describeAds(ctx context.Context, texts []string) ([]any, erro
 	}
 	for n, status := range statuses {
 		i := places[n]
-		if codec := ads[n].Type(); status.State == ledger.Unknown && codec != cid.DagJSON && codec != cid.DagCBOR {
+		if codec := ads[n].Type(); status.State == wire.Unknown && codec != cid.DagJSON && codec != cid.DagCBOR {
 			described[i] = refusedAd{Ad: texts[i], Error: errNotAnAd.Error()}
 			continue
 		}

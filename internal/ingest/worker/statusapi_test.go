@@ -14,8 +14,8 @@ import (
 	"github.com/ipfs/go-cid"
 	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -54,7 +54,7 @@ func TestIPNIsStatusAPI(t *testing.T) {
 	blocked, unknown, content := p.publish(lost), cid.NewCidV1(cid.DagCBOR, hash(1)), cid.NewCidV1(cid.Raw, hash(1))
 	last := p.publish(p.draft("c", 3))
 	must(0, p.announce(w))
-	w.await(blocked, ledger.Waiting)
+	w.await(blocked, wire.Waiting)
 
 	status := func(ad cid.Cid, rest string) string { return fmt.Sprintf(`{"Ad":"%s",%s}`, ad, rest) }
 	indexed := status(applied, `"Frozen":false,"Indexed":true,"IndexedTime":TIME,"State":"indexed"`)
@@ -75,7 +75,7 @@ func TestIPNIsStatusAPI(t *testing.T) {
 
 	operator := c.Client(auth.Admin)
 	must(0, admin.Skip(t.Context(), operator, io.Discard, p.id, cid.Undef, true))
-	w.await(last, ledger.Acknowledged)
+	w.await(last, wire.Acknowledged)
 	w.expect(http.MethodGet, "/ipni/sync/status", "",
 		fmt.Sprintf(`{"%s":{"Provider":"%[1]s","ProcessingHistory":[{"AdsProcessed":4,"AdsTotal":4,"ErrorCount":2}]}}`, p.id))
 
@@ -92,7 +92,7 @@ func TestIPNIsStatusAPI(t *testing.T) {
 		}
 	}
 
-	must(operator.Send(time.Now(), &ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Denied})(t.Context()))
+	must(operator.Send(time.Now(), &wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Denied})(t.Context()))
 	w.expect(http.MethodGet, "/ipni/sync/status/ad/"+applied.String(), "", status(applied, `"Frozen":true,"Indexed":false,"State":"indexed"`))
 }
 

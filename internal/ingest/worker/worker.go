@@ -16,7 +16,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/ahead"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
@@ -37,7 +37,7 @@ const (
 
 // A Catalog is an *api.Client.
 type Catalog interface {
-	ledger.Callbacks
+	wire.Callbacks
 	Join(j control.Joining, done func(control.Roster, error))
 	AwaitPublication(past index.Position, done func(struct{}, error))
 }
@@ -66,7 +66,7 @@ type Worker struct {
 	Config
 	// disk is Config.FS, with deadlines.
 	disk     *disk
-	ledger   ledger.Client
+	ledger   wire.Client
 	turns    *chain.Turns
 	throttle *chain.Throttle
 	keys     *chain.KeyFiles
@@ -103,7 +103,7 @@ func New(cfg Config) *Worker {
 	w := &Worker{
 		Config:      cfg,
 		disk:        disk,
-		ledger:      ledger.Client{Catalog: ledger.Blocking(cfg.Catalog)},
+		ledger:      wire.Client{Catalog: wire.Blocking(cfg.Catalog)},
 		turns:       chain.NewTurns(turns),
 		throttle:    chain.NewThrottle(),
 		nudged:      make(chan struct{}, 1),
@@ -219,7 +219,7 @@ func (w *Worker) beat(ctx context.Context) {
 		joining.Origins, joining.Recalled = w.ingested.origins(), w.ingested.told.Load()
 		joining.NotesFail = notes.unwritable && !joining.DiskHangs
 		joining.Ingested, joining.IngestedFor = w.ingested.shown()
-		roster, err := ledger.Promise(func(done func(control.Roster, error)) { w.Catalog.Join(joining, done) })(ctx)
+		roster, err := wire.Promise(func(done func(control.Roster, error)) { w.Catalog.Join(joining, done) })(ctx)
 		notes.keep(ctx, roster)
 		if _, origin := w.ingested.shown(); roster.Closed && origin != joining.IngestedFor {
 			continue // The catalog must have them before this worker helps it to open.
@@ -261,7 +261,7 @@ func (w *Worker) Drain(ctx context.Context) {
 func (w *Worker) leave() {
 	ctx, cancel := context.WithTimeout(context.Background(), heartbeat)
 	defer cancel()
-	_, _ = ledger.Promise(func(done func(control.Roster, error)) {
+	_, _ = wire.Promise(func(done func(control.Roster, error)) {
 		w.Catalog.Join(control.Joining{Worker: w.Self, Stopping: true}, done)
 	})(ctx)
 }
@@ -272,11 +272,11 @@ func (w *Worker) Announce(ctx context.Context, a fetch.Announce) error {
 	if p, err := w.ledger.Publisher(ctx, a.Publisher, w.Open); err != nil {
 		return err
 	} else if p.Barred != "" && !p.Awaits {
-		return &ledger.Refusal{Cause: ledger.Forbidden, Reason: p.Barred}
+		return &wire.Refusal{Cause: wire.Forbidden, Reason: p.Barred}
 	} else if p.NoRoom != "" {
-		return &ledger.Refusal{Cause: ledger.OverLimit, Reason: p.NoRoom}
+		return &wire.Refusal{Cause: wire.OverLimit, Reason: p.NoRoom}
 	}
-	command := &ledger.Announce{Publisher: a.Publisher, Ad: a.Head, Addrs: chain.Texts(a.Addrs), Open: w.Open}
+	command := &wire.Announce{Publisher: a.Publisher, Ad: a.Head, Addrs: chain.Texts(a.Addrs), Open: w.Open}
 	if _, err := w.ledger.Send(time.Now(), command)(ctx); err != nil {
 		return err
 	}

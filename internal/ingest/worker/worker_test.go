@@ -39,8 +39,8 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
@@ -111,15 +111,15 @@ func (w *runningWorker) request(method, path, body string) (code int, answer str
 	return resp.StatusCode, string(must(io.ReadAll(resp.Body)))
 }
 
-func (w *runningWorker) await(ad cid.Cid, want ledger.State) (status worker.AdStatus) {
+func (w *runningWorker) await(ad cid.Cid, want wire.State) (status worker.AdStatus) {
 	w.t.Helper()
 	localtest.Eventually(w.t, func() error {
 		_, body := w.request(http.MethodGet, "/sync/status/ad/"+ad.String(), "")
 		status = worker.AdStatus{}
-		if json.Unmarshal([]byte(body), &status) != nil || status.State != want || status.Indexed != (want == ledger.Acknowledged) {
+		if json.Unmarshal([]byte(body), &status) != nil || status.State != want || status.Indexed != (want == wire.Acknowledged) {
 			return fmt.Errorf("want %s, got %s", want, body)
 		}
-		if (status.IndexedTime == "") == status.Indexed || (status.SkippedTime == "") == (want == ledger.Rejected || want == ledger.Skipped) {
+		if (status.IndexedTime == "") == status.Indexed || (status.SkippedTime == "") == (want == wire.Rejected || want == wire.Skipped) {
 			return fmt.Errorf("the times are wrong in %s", body)
 		}
 		return nil
@@ -248,8 +248,8 @@ func TestStockPublisherAndProviderCache(t *testing.T) {
 	last, forged := extend(partner.key, "/dns4/partner.example/tcp/1"), extend(p.key, "/dns4/forged.example/tcp/1")
 	must(0, p.announce(w))
 
-	w.await(last, ledger.Acknowledged)
-	if a, b := w.await(bad, ledger.Rejected).Reason, w.await(forged, ledger.Rejected).Reason; !strings.Contains(a, "signature") || !strings.Contains(b, "extended provider") {
+	w.await(last, wire.Acknowledged)
+	if a, b := w.await(bad, wire.Rejected).Reason, w.await(forged, wire.Rejected).Reason; !strings.Contains(a, "signature") || !strings.Contains(b, "extended provider") {
 		t.Fatalf("reasons: %q, %q", a, b)
 	}
 	wantFound(t, c, 1, "a=m@/dns4/p.example/tcp/1")
@@ -267,7 +267,7 @@ func TestStockPublisherAndProviderCache(t *testing.T) {
 	moved.Addresses = []string{"/dns4/moved.example/tcp/1"}
 	p.publish(moved)
 	must(0, p.announce(w))
-	w.await(p.head, ledger.Acknowledged)
+	w.await(p.head, wire.Acknowledged)
 	must(0, cache.Refresh(t.Context()))
 	if info := must(cache.Get(t.Context(), p.id)); info.AddrInfo.Addrs[0].String() != moved.Addresses[0] {
 		t.Fatalf("the stock cache kept %v", info.AddrInfo)
@@ -286,7 +286,7 @@ func TestWorkersSharePublishersAndTakeOver(t *testing.T) {
 		providers = append(providers, p)
 	}
 	for _, p := range providers {
-		b.await(p.head, ledger.Acknowledged)
+		b.await(p.head, wire.Acknowledged)
 	}
 	localtest.Eventually(t, func() error {
 		if x, y := a.gauge("chains"), b.gauge("chains"); x+y != len(providers) || min(x, y) < len(providers)/4 {
@@ -299,7 +299,7 @@ func TestWorkersSharePublishersAndTakeOver(t *testing.T) {
 		p.publish(p.draft("unannounced", 100+n))
 	}
 	for n, p := range providers {
-		b.await(p.head, ledger.Acknowledged)
+		b.await(p.head, wire.Acknowledged)
 		wantFound(t, c, 100+n, "unannounced=m@/dns4/p.example/tcp/1")
 	}
 }
@@ -331,7 +331,7 @@ func TestChainsGoToTheOneWorkerThatCanIngestThem(t *testing.T) {
 		providers = append(providers, p)
 	}
 	for n, p := range providers {
-		sound.await(p.head, ledger.Acknowledged)
+		sound.await(p.head, wire.Acknowledged)
 		wantFound(t, c, n, "a=m@/dns4/p.example/tcp/1")
 	}
 	cured.Store(true)
@@ -366,7 +366,7 @@ func TestAHangingDiskStallsNoChain(t *testing.T) {
 	large.Entries = p.put(schema.EntryChunk{Entries: hashes}.ToNode()) // in one chunk, so that one step has enough for a file
 	p.publish(large)
 	must(0, p.announce(frozen))
-	frozen.await(p.head, ledger.Acknowledged)
+	frozen.await(p.head, wire.Acknowledged)
 	wantFound(t, c, 999, "a=m@/dns4/p.example/tcp/1")
 	if frozen.ready() == nil {
 		t.Fatal("it is ready")
@@ -382,7 +382,7 @@ func TestAHangingDiskStallsNoChain(t *testing.T) {
 	}
 	must(0, p.announce(frozen))
 	frozen.awaitChain(t, p, "the disk hangs")
-	startWorker(t, c, "sound").await(p.head, ledger.Acknowledged)
+	startWorker(t, c, "sound").await(p.head, wire.Acknowledged)
 	thaw()
 	localtest.Eventually(t, frozen.ready)
 }
@@ -397,7 +397,7 @@ func TestAWrappedStockPublisherIsReadInBatches(t *testing.T) {
 	}
 	p.publish(p.draft("in chunks", 1000, 1001, 1002))
 	must(0, p.announce(w))
-	w.await(p.head, ledger.Acknowledged)
+	w.await(p.head, wire.Acknowledged)
 	for n, context := range map[int]string{0: "0", 299: "299", 1000: "in chunks", 1002: "in chunks"} {
 		wantFound(t, c, n, context+"=m@/dns4/p.example/tcp/1")
 	}
@@ -515,7 +515,7 @@ func TestHangingPublishersDelayNobody(t *testing.T) {
 	healthy.publish(healthy.draft("a", 1000))
 	must(0, healthy.announce(w))
 	for _, ad := range append(sound, healthy.head) {
-		w.await(ad, ledger.Acknowledged)
+		w.await(ad, wire.Acknowledged)
 	}
 }
 
@@ -530,9 +530,9 @@ func TestOperatorSeesAndSkipsAWaitingChain(t *testing.T) {
 		t.Fatalf("an announce from off the allow list got %v", err)
 	}
 	operator, ids := c.Client(auth.Admin), []peer.ID{p.id}
-	must(operator.Send(time.Now(), &ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Allowed})(t.Context()))
+	must(operator.Send(time.Now(), &wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Allowed})(t.Context()))
 	must(0, p.announce(w))
-	w.await(p.head, ledger.Waiting)
+	w.await(p.head, wire.Waiting)
 
 	var list, show strings.Builder
 	must(0, admin.List(t.Context(), operator, &list, nil))
@@ -544,8 +544,8 @@ func TestOperatorSeesAndSkipsAWaitingChain(t *testing.T) {
 		}
 	}
 	must(0, admin.Skip(t.Context(), operator, io.Discard, ids[0], cid.Undef, false))
-	w.await(blocked, ledger.Skipped)
-	w.await(p.head, ledger.Acknowledged)
+	w.await(blocked, wire.Skipped)
+	w.await(p.head, wire.Acknowledged)
 }
 
 // A switchboard passes calls to whichever catalog is current.
@@ -575,7 +575,7 @@ func TestClusterMadeAnewBeneathAWorker(t *testing.T) {
 	p.publish(p.draft("a", 1))
 	for n := range byte(2) {
 		must(0, p.announce(w))
-		w.await(p.head, ledger.Acknowledged)
+		w.await(p.head, wire.Acknowledged)
 		wantFound(t, catalog.Load(), 1, "a=m@/dns4/p.example/tcp/1")
 		next := ledgertest.New(t, index.Compact)
 		next.Sealing.Secret[1] = n + 1

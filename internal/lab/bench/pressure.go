@@ -9,13 +9,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/lab/load"
 	"github.com/hushdex/hushdex/internal/synth"
 )
 
 // bulkySize leaves room in the largest advertisement for its other fields.
-const bulkySize = ledger.MaxAdSize * 15 / 16
+const bulkySize = wire.MaxAdSize * 15 / 16
 
 // leastBulky is less than any index keeps of those, and twenty times a usual entry with its records.
 const leastBulky = 6 << 10

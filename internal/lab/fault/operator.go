@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/process"
@@ -24,7 +24,7 @@ var changes = []Scenario{
 	}},
 	{Name: "small-contexts", About: "make contexts small, large and small again, while a node loses its disk and the leader dies", run: func(t *trial) {
 		p := aNode.choose(t)
-		t.setSmallLimit(ledger.MaxSmallLimit)
+		t.setSmallLimit(wire.MaxSmallLimit)
 		wipe(t, p)
 		t.restart(p)
 		t.endure()

@@ -13,20 +13,20 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
 // A view is one peer, as a provider, as a publisher, and in the policy. Any part may be zero.
 type view struct {
-	provider  ledger.ProviderStatus
-	publisher ledger.Publisher
-	policy    ledger.Policy
+	provider  wire.ProviderStatus
+	publisher wire.Publisher
+	policy    wire.Policy
 	silent    bool
-	rebuild   ledger.RebuildStatus
+	rebuild   wire.RebuildStatus
 }
 
-func views(ctx context.Context, c ledger.Client) (map[peer.ID]*view, error) {
+func views(ctx context.Context, c wire.Client) (map[peer.ID]*view, error) {
 	all := map[peer.ID]*view{}
 	of := func(id peer.ID) *view {
 		all[id] = cmp.Or(all[id], &view{})
@@ -68,7 +68,7 @@ func views(ctx context.Context, c ledger.Client) (map[peer.ID]*view, error) {
 }
 
 // viewOf returns what views has for one peer, or nil. Listing thousands would hold up the workers' queries.
-func viewOf(ctx context.Context, c ledger.Client, id peer.ID) (v *view, err error) {
+func viewOf(ctx context.Context, c wire.Client, id peer.ID) (v *view, err error) {
 	v = &view{}
 	if v.provider, err = c.Provider(ctx, id); err != nil {
 		return nil, err
@@ -88,7 +88,7 @@ func viewOf(ctx context.Context, c ledger.Client, id peer.ID) (v *view, err erro
 		return nil, err
 	}
 	rules, err := c.Rules(ctx)
-	if i := slices.IndexFunc(rules, func(r ledger.Rule) bool { return r.Peer == id }); i >= 0 {
+	if i := slices.IndexFunc(rules, func(r wire.Rule) bool { return r.Peer == id }); i >= 0 {
 		v.policy = rules[i].Policy
 	} else if v.provider.ID == "" && v.publisher.ID == "" && v.rebuild.State == "" && !v.silent {
 		return nil, err
@@ -97,7 +97,7 @@ func viewOf(ctx context.Context, c ledger.Client, id peer.ID) (v *view, err erro
 }
 
 // summary tells of the provider if there is one, and otherwise of the publisher.
-func (v *view) summary() (state string, lag uint64, progress ledger.Progress) {
+func (v *view) summary() (state string, lag uint64, progress wire.Progress) {
 	switch {
 	case v.provider.ID != "":
 		return string(v.provider.State()), v.provider.Lag, v.provider.Progress
@@ -108,7 +108,7 @@ func (v *view) summary() (state string, lag uint64, progress ledger.Progress) {
 }
 
 // problem is that of the provider if there is one, and otherwise that of the publisher.
-func (v *view) problem() ledger.Problem {
+func (v *view) problem() wire.Problem {
 	if v.provider.ID != "" {
 		return v.provider.Problem
 	}
@@ -135,12 +135,12 @@ type Summary struct {
 	LastError string    `json:"last_error,omitempty"`
 	Forked    time.Time `json:"forked,omitzero"`
 	// Rebuild is the state of the provider's rebuild, if it has one. RebuildReason may hold text from outside.
-	Rebuild       ledger.State `json:"rebuild,omitempty"`
-	RebuildReason string       `json:"rebuild_reason,omitempty"`
+	Rebuild       wire.State `json:"rebuild,omitempty"`
+	RebuildReason string     `json:"rebuild_reason,omitempty"`
 }
 
 // Summaries returns a Summary of every peer, in order of ID.
-func Summaries(ctx context.Context, c ledger.Client) ([]Summary, error) {
+func Summaries(ctx context.Context, c wire.Client) ([]Summary, error) {
 	all, err := views(ctx, c)
 	if err != nil {
 		return nil, err
@@ -159,7 +159,7 @@ func Summaries(ctx context.Context, c ledger.Client) ([]Summary, error) {
 }
 
 // List writes one line for each Summary.
-func List(ctx context.Context, c ledger.Client, out io.Writer, _ []peer.ID) error {
+func List(ctx context.Context, c wire.Client, out io.Writer, _ []peer.ID) error {
 	summaries, err := Summaries(ctx, c)
 	if err != nil {
 		return err
@@ -188,7 +188,7 @@ func List(ctx context.Context, c ledger.Client, out io.Writer, _ []peer.ID) erro
 }
 
 // Show writes all that is known of the peer ids[0]. Text that came from a publisher is quoted.
-func Show(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error {
+func Show(ctx context.Context, c wire.Client, out io.Writer, ids []peer.ID) error {
 	v, err := viewOf(ctx, c, ids[0])
 	if err != nil {
 		return err
@@ -215,7 +215,7 @@ func Show(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) er
 		if p.Resends > 0 || p.Recounting {
 			fmt.Fprintf(w, "To be sent again\tthe entries of %d advertisements%s\n", p.Resends, map[bool]string{true: " so far"}[p.Recounting])
 		}
-		if p.Problem.State == ledger.Waiting && p.Problem.Reason != progress.Waiting || p.Refilling && p.Problem.Reason != "" {
+		if p.Problem.State == wire.Waiting && p.Problem.Reason != progress.Waiting || p.Refetching && p.Problem.Reason != "" {
 			fmt.Fprintf(w, "Problem\t%q\n", p.Problem.Reason)
 		}
 		if p.LastAd.Defined() {
@@ -254,7 +254,7 @@ func Show(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) er
 	for _, l := range v.publisher.Lists {
 		fmt.Fprintf(w, "Judged again\t%d advertisements of %s: %q\n", l.Lag, l.Provider, cmp.Or(l.Waiting, "in progress"))
 	}
-	if v.policy.OnMissing != ledger.MissingUnset {
+	if v.policy.OnMissing != wire.MissingUnset {
 		fmt.Fprintf(w, "When a block is missing\t%s\n", v.policy.OnMissing)
 	}
 	return w.Flush()

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/archive"
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -33,7 +33,7 @@ func ArchiveKeys(catalog *mesh.Credential) (keys []*archive.Key, err error) {
 func SnapshotArchive(ctx context.Context, client ArchiveClient, progress func(control.Snapshot) error) (s control.Snapshot, err error) {
 	for ; ; time.Sleep(2 * pollPeriod) {
 		from := s.From
-		s, err = ledger.Promise(func(done func(control.Snapshot, error)) { client.SnapshotArchive(from, done) })(ctx)
+		s, err = wire.Promise(func(done func(control.Snapshot, error)) { client.SnapshotArchive(from, done) })(ctx)
 		if errors.Is(err, control.ErrUnavailable) && from != 0 { // The next leader goes on with the copy.
 			s = control.Snapshot{From: from, Obstacle: err.Error()}
 		} else if err != nil || s.Done {
@@ -48,7 +48,7 @@ func SnapshotArchive(ctx context.Context, client ArchiveClient, progress func(co
 // VerifyArchive has the catalog's leader read all that a restore would. A new leader starts again.
 func VerifyArchive(ctx context.Context, client ArchiveClient) (control.Verification, error) {
 	for id := rand.Uint64() | 1; ; time.Sleep(2 * pollPeriod) {
-		result, err := ledger.Promise(func(done func(control.Verification, error)) { client.VerifyArchive(id, done) })(ctx)
+		result, err := wire.Promise(func(done func(control.Verification, error)) { client.VerifyArchive(id, done) })(ctx)
 		if err != nil || result.Done {
 			return result, err
 		}
@@ -72,7 +72,7 @@ func VerifyAttached(ctx context.Context, client ArchiveClient, patience time.Dur
 // AwaitArchive returns the cluster's status once it is ready, or else as it is after a wait.
 func AwaitArchive(ctx context.Context, client ArchiveClient, wait time.Duration, ready func(control.Status) bool) (control.Status, error) {
 	for deadline := time.Now().Add(wait); ; time.Sleep(pollPeriod) {
-		status, err := ledger.Promise(client.Status)(ctx)
+		status, err := wire.Promise(client.Status)(ctx)
 		if err == nil && ready(status) || err != nil && !errors.Is(err, control.ErrUnavailable) || time.Now().After(deadline) {
 			return status, err
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/archive"
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/index"
 )
@@ -79,9 +79,9 @@ func describeStep(e *archive.Entry, change index.Change) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	logged, err := ledger.ReadLogged(record.(logstate.Step).Command)
+	logged, err := wire.ReadLogged(record.(logstate.Step).Command)
 	switch command := logged.Command.(type) {
-	case *ledger.Advance:
+	case *wire.Advance:
 		if change.Empty() {
 			return nil, err
 		}
@@ -111,7 +111,7 @@ func describeEffects(by string, change index.Change, advertised bool) (lines []s
 }
 
 // DescribeOrder returns an operator's command, with its reason.
-func DescribeOrder(order ledger.Logged) string {
+func DescribeOrder(order wire.Logged) string {
 	if order.Reason == "" {
 		return fmt.Sprint(order.Command)
 	}
@@ -119,7 +119,7 @@ func DescribeOrder(order ledger.Logged) string {
 }
 
 // describeAdvance has a line for each provider.
-func describeAdvance(step *ledger.Advance) (lines []string) {
+func describeAdvance(step *wire.Advance) (lines []string) {
 	type tally struct {
 		provider         peer.ID
 		first            cid.Cid

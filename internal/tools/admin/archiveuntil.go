@@ -12,6 +12,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog"
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/panel"
@@ -130,7 +131,7 @@ func (b *branching) repeatLater(draft raftlog.Draft) error {
 		if order.kept == nil {
 			continue
 		}
-		if err := b.branch.Order(draft, ledger.EncodeLogged(ledger.Logged{Time: order.Time, Command: order.kept, Reason: order.Reason})); err != nil {
+		if err := b.branch.Order(draft, wire.EncodeLogged(wire.Logged{Time: order.Time, Command: order.kept, Reason: order.Reason})); err != nil {
 			return fmt.Errorf("repeat the operator command at position %d: %w", order.Position, err)
 		}
 	}
@@ -138,7 +139,7 @@ func (b *branching) repeatLater(draft raftlog.Draft) error {
 		if chain.Refusal != nil {
 			continue
 		}
-		err := b.branch.Announce(draft, ledger.EncodeLogged(ledger.Logged{Time: b.Archive.Now(), Command: &chain.Announce}))
+		err := b.branch.Announce(draft, wire.EncodeLogged(wire.Logged{Time: b.Archive.Now(), Command: &chain.Announce}))
 		if b.result.Chains[i].Refusal = err; err != nil && !errors.Is(err, catalog.ErrRefused) {
 			return err
 		}
@@ -206,11 +207,11 @@ func (b *branching) takeLater(s archive.Segment, after uint64) error {
 		}
 		if step, _ := record.(logstate.Step); err == nil && step.By == auth.Admin {
 			order := &LaterOrder{Position: at}
-			order.Logged, err = ledger.ReadLogged(step.Command)
+			order.Logged, err = wire.ReadLogged(step.Command)
 			b.result.Later = append(b.result.Later, order)
 			b.chains.take(order.Logged)
 		} else if step.By == auth.Ingest {
-			if logged, malformed := ledger.ReadLogged(step.Command); malformed == nil { // or the original has refused it
+			if logged, malformed := wire.ReadLogged(step.Command); malformed == nil { // or the original has refused it
 				b.chains.take(logged)
 			}
 		}

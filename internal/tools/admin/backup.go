@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/catalog/table"
@@ -29,7 +29,7 @@ type pageReader = func(first []byte) (pairs, next []byte, err error)
 func pages(ctx context.Context, client *control.Client) pageReader {
 	id := rand.Uint64()
 	return fromOneLeader(func(first []byte) (control.BackupPage, error) {
-		return ledger.Promise(func(done func(control.BackupPage, error)) { client.Backup(id, first, done) })(ctx)
+		return wire.Promise(func(done func(control.BackupPage, error)) { client.Backup(id, first, done) })(ctx)
 	})
 }
 

@@ -11,15 +11,15 @@ import (
 
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/archivepb"
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-func mustOrder(t *testing.T, c ledger.Client, order ledger.Order) {
+func mustOrder(t *testing.T, c wire.Client, order wire.OperatorCommand) {
 	t.Helper()
 	if _, err := c.Send(time.Now(), &order)(t.Context()); err != nil {
 		t.Fatal(err)
@@ -28,7 +28,7 @@ func mustOrder(t *testing.T, c ledger.Client, order ledger.Order) {
 
 func TestOnlyARightThatWasGivenCanBeRevoked(t *testing.T) {
 	c := ledgertest.New(t, index.Compact).Client(auth.Admin)
-	mustOrder(t, c, ledger.Order{Verb: ledger.AllowPublisher, Peer: "provider", Publisher: "publisher"})
+	mustOrder(t, c, wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: "provider", Publisher: "publisher"})
 	for i, ids := range [][]peer.ID{{"publisher", "provider"}, {"provider", "typo"}, {"provider", "provider"}, {"provider", "publisher"}, {"provider", "publisher"}} {
 		if err := Revoke(t.Context(), c, io.Discard, ids); (err == nil) != (i >= 3) {
 			t.Errorf("revocation %d gives %v", i, err)
@@ -38,16 +38,16 @@ func TestOnlyARightThatWasGivenCanBeRevoked(t *testing.T) {
 
 func TestALimitThatIsLeftOutStaysAsItIs(t *testing.T) {
 	c := ledgertest.New(t, index.Compact).Client(auth.Admin)
-	for _, quota := range []ledger.Quota{{Hashes: 7, Contexts: 1}, {Contexts: 100}} {
-		mustOrder(t, c, ledger.Order{Verb: ledger.AmendQuota, Peer: "provider", Quota: quota})
+	for _, quota := range []wire.Quota{{Hashes: 7, Contexts: 1}, {Contexts: 100}} {
+		mustOrder(t, c, wire.OperatorCommand{Verb: wire.AmendQuota, Peer: "provider", Quota: quota})
 	}
-	if rules, err := c.Rules(t.Context()); err != nil || rules[0].Quota != (ledger.Quota{Hashes: 7, Contexts: 100}) {
+	if rules, err := c.Rules(t.Context()); err != nil || rules[0].Quota != (wire.Quota{Hashes: 7, Contexts: 100}) {
 		t.Fatalf("%+v, %v", rules, err)
 	}
 }
 
 func TestTheArchivesLogListsChangesThatNoAdvertisementMade(t *testing.T) {
-	step := control.Step{Command: ledger.EncodeLogged(ledger.Logged{Command: &ledger.Advance{Publisher: "silent"}})}
+	step := control.Step{Command: wire.EncodeLogged(wire.Logged{Command: &wire.Advance{Publisher: "silent"}})}
 	for want, change := range map[string]index.Change{
 		"number 7 deleted": {RemovedProviders: []index.ProviderNumber{7}}, "number 7 hidden": {Providers: []index.Provider{{Number: 7, Hidden: true}}},
 		"number 7 shown": {Providers: []index.Provider{{Number: 7}}}, "2 contexts removed": {Removed: []index.Generation{1, 2}},

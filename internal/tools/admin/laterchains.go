@@ -8,12 +8,13 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 )
 
 // A LaterChain is of a publisher that appeared, returned or moved after the point to which an index was restored. It may never announce again.
 type LaterChain struct {
-	ledger.Announce
+	wire.Announce
 	// Refusal says why the restored index does not follow it, or is nil.
 	Refusal error
 }
@@ -23,7 +24,7 @@ var errMayRepeat = errors.New("that chain could repeat the mistake, or undo anot
 // laterChains is what the original's later log says of the chains.
 type laterChains struct {
 	// last has where each publisher was last read, and speakers has those that advertised for each provider.
-	last     map[peer.ID]ledger.Announce
+	last     map[peer.ID]wire.Announce
 	speakers map[peer.ID][]peer.ID
 	// firstAddrs has where each one's first later advertisements came from.
 	firstAddrs map[peer.ID][]string
@@ -32,19 +33,19 @@ type laterChains struct {
 }
 
 func newLaterChains() laterChains {
-	return laterChains{map[peer.ID]ledger.Announce{}, map[peer.ID][]peer.ID{}, map[peer.ID][]string{}, map[peer.ID]bool{}}
+	return laterChains{map[peer.ID]wire.Announce{}, map[peer.ID][]peer.ID{}, map[peer.ID][]string{}, map[peer.ID]bool{}}
 }
 
-func (l laterChains) take(logged ledger.Logged) {
-	if order, is := logged.Command.(*ledger.Order); is && order.Verb == ledger.Skip {
+func (l laterChains) take(logged wire.Logged) {
+	if order, is := logged.Command.(*wire.OperatorCommand); is && order.Verb == wire.Skip {
 		l.irregular[order.Peer] = true
 	}
-	step, advances := logged.Command.(*ledger.Advance)
+	step, advances := logged.Command.(*wire.Advance)
 	if !advances {
 		return
 	}
 	for _, op := range step.Ops {
-		if op.Action == ledger.SkipMissing || op.Action == ledger.Postpone {
+		if op.Action == wire.SkipMissing || op.Action == wire.Postpone {
 			l.irregular[step.Publisher] = true
 		}
 		if id := op.Ad.Provider; id != "" && !slices.Contains(l.speakers[id], step.Publisher) {
@@ -52,12 +53,12 @@ func (l laterChains) take(logged ledger.Logged) {
 		}
 	}
 	switch {
-	case logged.Scope != (ledger.Scope{}):
+	case logged.Scope != (wire.Scope{}):
 	case step.Forget:
 		delete(l.last, step.Publisher)
 	case step.Progress.Head.Defined() && len(step.Progress.Addrs) > 0:
 		// It is open, so that a chain which the original allowed later waits until this index allows it too.
-		l.last[step.Publisher] = ledger.Announce{Publisher: step.Publisher, Ad: step.Progress.Head, Addrs: step.Progress.Addrs, Open: true, Forked: step.Progress.Forked}
+		l.last[step.Publisher] = wire.Announce{Publisher: step.Publisher, Ad: step.Progress.Head, Addrs: step.Progress.Addrs, Open: true, Forked: step.Progress.Forked}
 		first, read := l.firstAddrs[step.Publisher]
 		if !read && len(step.Ops) > 0 {
 			l.firstAddrs[step.Publisher] = step.Progress.Addrs
@@ -92,8 +93,8 @@ func (l laterChains) unknownTo(t table.Reader) (unknown []LaterChain) {
 }
 
 // leftOut describes one that is refused.
-func (l laterChains) leftOut(chain LaterChain) ledger.LeftOut {
-	left := ledger.LeftOut{Publisher: chain.Publisher, Addrs: chain.Addrs, Head: chain.Ad, Forked: chain.Forked}
+func (l laterChains) leftOut(chain LaterChain) wire.LeftOut {
+	left := wire.LeftOut{Publisher: chain.Publisher, Addrs: chain.Addrs, Head: chain.Ad, Forked: chain.Forked}
 	for provider, publishers := range l.speakers {
 		if slices.Contains(publishers, chain.Publisher) {
 			left.Providers = append(left.Providers, provider)

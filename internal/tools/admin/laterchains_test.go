@@ -9,6 +9,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -17,9 +18,9 @@ import (
 func TestLaterChainsThatShareAProviderAreOnlyListed(t *testing.T) {
 	later := newLaterChains()
 	for publisher, provider := range map[peer.ID]peer.ID{"alone": "alone", "own": "own", "service": "own"} {
-		step := &ledger.Advance{Publisher: publisher, Ops: make([]ledger.Op, 1), Progress: ledger.Progress{Head: cid.MustParse("bafkqaalb"), Addrs: []string{"/a"}}}
+		step := &wire.Advance{Publisher: publisher, Ops: make([]wire.Op, 1), Progress: wire.Progress{Head: cid.MustParse("bafkqaalb"), Addrs: []string{"/a"}}}
 		step.Ops[0].Ad.Provider = provider
-		later.take(ledger.Logged{Command: step})
+		later.take(wire.Logged{Command: step})
 	}
 	chains := later.unknownTo(table.Rows{})
 	if len(chains) != 3 || chains[0].Refusal != nil || chains[1].Refusal == nil || chains[2].Refusal == nil {
@@ -28,19 +29,19 @@ func TestLaterChainsThatShareAProviderAreOnlyListed(t *testing.T) {
 }
 
 func TestAChainIsLeftOutUntilItAnnouncesOrTheOperatorDecides(t *testing.T) {
-	for name, end := range map[string]ledger.Order{
-		"an announce":   {Verb: ledger.Follow, Peer: "publisher", Ad: cid.MustParse("bafkqaalb")},
-		"an acceptance": {Verb: ledger.AcceptRollback, Peer: "provider"},
-		"a revocation":  {Verb: ledger.RevokePublisher, Peer: "provider", Publisher: "publisher"},
-		"a denial":      {Verb: ledger.SetStanding, Peer: "publisher", Standing: ledger.Denied},
+	for name, end := range map[string]wire.OperatorCommand{
+		"an announce":   {Verb: wire.Follow, Peer: "publisher", Ad: cid.MustParse("bafkqaalb")},
+		"an acceptance": {Verb: wire.AcceptRollback, Peer: "provider"},
+		"a revocation":  {Verb: wire.RevokePublisher, Peer: "provider", Publisher: "publisher"},
+		"a denial":      {Verb: wire.SetStanding, Peer: "publisher", Standing: wire.Denied},
 	} {
 		catalog := ledgertest.New(t, index.Compact)
 		c := catalog.Client(auth.Admin)
 		catalog.Edit(func(w table.Writer) {
-			ledger.LeaveOut(w, ledger.LeftOut{Publisher: "publisher", Providers: []peer.ID{"provider"}})
+			ledger.LeaveOut(w, wire.LeftOut{Publisher: "publisher", Providers: []peer.ID{"provider"}})
 		})
-		mustOrder(t, c, ledger.Order{Verb: ledger.SetStanding, Peer: "provider", Standing: ledger.Allowed})
-		mustOrder(t, c, ledger.Order{Verb: ledger.AllowPublisher, Peer: "provider", Publisher: "publisher"})
+		mustOrder(t, c, wire.OperatorCommand{Verb: wire.SetStanding, Peer: "provider", Standing: wire.Allowed})
+		mustOrder(t, c, wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: "provider", Publisher: "publisher"})
 		before, beforeErr := c.LeftOut(t.Context())
 		mustOrder(t, c, end)
 		if after, err := c.LeftOut(t.Context()); len(before) != 1 || len(after) != 0 || err != nil {
@@ -50,21 +51,21 @@ func TestAChainIsLeftOutUntilItAnnouncesOrTheOperatorDecides(t *testing.T) {
 }
 
 func TestANewChainIsFollowedOnlyIfItHasGoneStraightOn(t *testing.T) {
-	step := func(action ledger.Action, addr string, forked time.Time) *ledger.Advance {
-		progress := ledger.Progress{Head: cid.MustParse("bafkqaalb"), Addrs: []string{addr}, Forked: forked}
-		return &ledger.Advance{Publisher: "p", Ops: []ledger.Op{{Action: action, Ad: ledger.Ad{Provider: "p"}}}, Progress: progress}
+	step := func(action wire.Action, addr string, forked time.Time) *wire.Advance {
+		progress := wire.Progress{Head: cid.MustParse("bafkqaalb"), Addrs: []string{addr}, Forked: forked}
+		return &wire.Advance{Publisher: "p", Ops: []wire.Op{{Action: action, Ad: wire.Ad{Provider: "p"}}}, Progress: progress}
 	}
-	plain := step(ledger.Apply, "/a", time.Time{})
-	for name, event := range map[string]ledger.Command{
+	plain := step(wire.Apply, "/a", time.Time{})
+	for name, event := range map[string]wire.Command{
 		"nothing":          plain,
-		"a move":           step(ledger.Apply, "/b", time.Time{}),
-		"a fork":           step(ledger.Apply, "/a", time.Unix(1, 0)),
-		"a standing order": step(ledger.SkipMissing, "/a", time.Time{}),
-		"a skip":           &ledger.Order{Verb: ledger.Skip, Peer: "p"},
+		"a move":           step(wire.Apply, "/b", time.Time{}),
+		"a fork":           step(wire.Apply, "/a", time.Unix(1, 0)),
+		"a standing order": step(wire.SkipMissing, "/a", time.Time{}),
+		"a skip":           &wire.OperatorCommand{Verb: wire.Skip, Peer: "p"},
 	} {
 		later := newLaterChains()
-		for _, command := range []ledger.Command{plain, event, plain} {
-			later.take(ledger.Logged{Command: command})
+		for _, command := range []wire.Command{plain, event, plain} {
+			later.take(wire.Logged{Command: command})
 		}
 		if chains := later.unknownTo(table.Rows{}); len(chains) != 1 || (chains[0].Refusal == nil) != (name == "nothing") {
 			t.Errorf("after %s, the chains are %+v", name, chains)

@@ -8,16 +8,17 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
 // A LaterOrder is one that an operator gave after the point to which an index was restored.
 type LaterOrder struct {
-	ledger.Logged
+	wire.Logged
 	Position index.Position
 	// kept is as much of it as the restored index is given, or nil.
-	kept ledger.Command
+	kept wire.Command
 }
 
 // Kept reports whether the restored index has the order, less any hashes that were allowed again.
@@ -30,14 +31,14 @@ func markRestrictions(orders []*LaterOrder, restored table.Reader) {
 	allowed := map[index.Key]bool{}
 	for _, o := range slices.Backward(orders) {
 		switch command := o.Command.(type) {
-		case *ledger.Takedown:
+		case *wire.Takedown:
 			for _, c := range command.Content {
 				allowed[c.Key] = allowed[c.Key] || !command.Deny
 			}
-			if left := slices.DeleteFunc(slices.Clone(command.Content), func(c ledger.Content) bool { return allowed[c.Key] }); len(left) > 0 {
-				o.kept = &ledger.Takedown{Deny: true, Content: left}
+			if left := slices.DeleteFunc(slices.Clone(command.Content), func(c wire.Content) bool { return allowed[c.Key] }); len(left) > 0 {
+				o.kept = &wire.Takedown{Deny: true, Content: left}
 			}
-		case *ledger.Note:
+		case *wire.Note:
 			if strings.HasPrefix(command.Text, "key ") { // for the history: the keys themselves come with the shard map
 				o.kept = command
 			}
@@ -48,15 +49,15 @@ func markRestrictions(orders []*LaterOrder, restored table.Reader) {
 // markPolicy looks at the last order of each setting.
 func markPolicy(orders []*LaterOrder, restored table.Reader) {
 	type setting struct {
-		verb                ledger.Verb
+		verb                wire.Verb
 		provider, publisher peer.ID
 	}
-	sameAs := map[ledger.Verb]ledger.Verb{
-		ledger.RevokePublisher: ledger.AllowPublisher, ledger.AllowServing: ledger.AllowPublisher, ledger.AmendQuota: ledger.SetQuota,
+	sameAs := map[wire.Verb]wire.Verb{
+		wire.RevokePublisher: wire.AllowPublisher, wire.AllowServing: wire.AllowPublisher, wire.AmendQuota: wire.SetQuota,
 	}
-	last, effects := map[setting]*LaterOrder{}, map[setting]*ledger.Order{}
+	last, effects := map[setting]*LaterOrder{}, map[setting]*wire.OperatorCommand{}
 	for _, o := range orders {
-		effect, isOrder := o.Command.(*ledger.Order)
+		effect, isOrder := o.Command.(*wire.OperatorCommand)
 		if !isOrder {
 			continue
 		}
@@ -67,14 +68,14 @@ func markPolicy(orders []*LaterOrder, restored table.Reader) {
 		last[about], effects[about] = o, effect
 	}
 	for about, o := range last {
-		o.kept = ledger.Restricting(restored, effects[about], effects[setting{verb: ledger.SetQuota}])
+		o.kept = ledger.Restricting(restored, effects[about], effects[setting{verb: wire.SetQuota}])
 	}
 }
 
 // withoutRevoked drops the providers for which a chain's publisher stays revoked. If it was allowed only after the point, the policy cannot show that.
-func withoutRevoked(chain ledger.LeftOut, orders []*LaterOrder) ledger.LeftOut {
+func withoutRevoked(chain wire.LeftOut, orders []*LaterOrder) wire.LeftOut {
 	for _, o := range orders {
-		if kept, is := o.kept.(*ledger.Order); is && kept.Verb == ledger.RevokePublisher && kept.Publisher == chain.Publisher && kept.Peer != kept.Publisher {
+		if kept, is := o.kept.(*wire.OperatorCommand); is && kept.Verb == wire.RevokePublisher && kept.Publisher == chain.Publisher && kept.Peer != kept.Publisher {
 			chain.Providers = slices.DeleteFunc(chain.Providers, func(id peer.ID) bool { return id == kept.Peer })
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
@@ -16,38 +17,38 @@ import (
 )
 
 func TestOnlyRestrictionsThatStillHoldAreKept(t *testing.T) {
-	content := []ledger.Content{{Name: "a"}}
+	content := []wire.Content{{Name: "a"}}
 	cases := []struct {
-		command ledger.Command
+		command wire.Command
 		kept    bool
 	}{
-		{&ledger.Takedown{Deny: true, Content: content}, false},
-		{&ledger.Takedown{Content: content}, false},
-		{&ledger.Takedown{Deny: true, Content: content}, true},
-		{&ledger.Order{Verb: ledger.RevokePublisher, Peer: "p", Publisher: "stolen"}, true},
-		{&ledger.Order{Verb: ledger.RevokePublisher, Peer: "p", Publisher: "back"}, false},
-		{&ledger.Order{Verb: ledger.AllowPublisher, Peer: "p", Publisher: "back"}, false},
-		{&ledger.Order{Verb: ledger.RevokePublisher, Peer: "p", Publisher: "signer"}, false},
-		{&ledger.Order{Verb: ledger.AllowServing, Peer: "p", Publisher: "signer"}, true},
-		{&ledger.Order{Verb: ledger.AllowServing, Peer: "p", Publisher: "new"}, false},
-		{&ledger.Order{Verb: ledger.SetStanding, Peer: "p", Standing: ledger.Denied}, false},
-		{&ledger.Order{Verb: ledger.SetStanding, Peer: "p", Standing: ledger.Allowed}, false},
-		{&ledger.Order{Verb: ledger.SetStanding, Peer: "q", Standing: ledger.Denied}, true},
-		{&ledger.Order{Verb: ledger.Reset, Peer: "q", Forget: true}, false},
-		{&ledger.Order{Verb: ledger.SetStanding, Peer: "thief", Standing: ledger.Unlisted}, true},
-		{&ledger.Order{Verb: ledger.SetStanding, Peer: "denied before", Standing: ledger.Unlisted}, false},
-		{&ledger.Order{Verb: ledger.SetOnMissing, Peer: "p", OnMissing: ledger.MissingIsSkipped}, false},
-		{&ledger.Order{Verb: ledger.SetOnMissing, Peer: "q", OnMissing: ledger.MissingWaits}, true},
-		{&ledger.Order{Verb: ledger.SetQuota, Peer: "p", Quota: ledger.Quota{Hashes: 5}}, false},
-		{&ledger.Order{Verb: ledger.AmendQuota, Peer: "p", Quota: ledger.Quota{Hashes: 1 << 60}}, false},
-		{&ledger.Order{Verb: ledger.AmendQuota, Peer: "q", Quota: ledger.Quota{Hashes: 5}}, true},
+		{&wire.Takedown{Deny: true, Content: content}, false},
+		{&wire.Takedown{Content: content}, false},
+		{&wire.Takedown{Deny: true, Content: content}, true},
+		{&wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: "p", Publisher: "stolen"}, true},
+		{&wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: "p", Publisher: "back"}, false},
+		{&wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: "p", Publisher: "back"}, false},
+		{&wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: "p", Publisher: "signer"}, false},
+		{&wire.OperatorCommand{Verb: wire.AllowServing, Peer: "p", Publisher: "signer"}, true},
+		{&wire.OperatorCommand{Verb: wire.AllowServing, Peer: "p", Publisher: "new"}, false},
+		{&wire.OperatorCommand{Verb: wire.SetStanding, Peer: "p", Standing: wire.Denied}, false},
+		{&wire.OperatorCommand{Verb: wire.SetStanding, Peer: "p", Standing: wire.Allowed}, false},
+		{&wire.OperatorCommand{Verb: wire.SetStanding, Peer: "q", Standing: wire.Denied}, true},
+		{&wire.OperatorCommand{Verb: wire.Reset, Peer: "q", Forget: true}, false},
+		{&wire.OperatorCommand{Verb: wire.SetStanding, Peer: "thief", Standing: wire.Unlisted}, true},
+		{&wire.OperatorCommand{Verb: wire.SetStanding, Peer: "denied before", Standing: wire.Unlisted}, false},
+		{&wire.OperatorCommand{Verb: wire.SetOnMissing, Peer: "p", OnMissing: wire.MissingIsSkipped}, false},
+		{&wire.OperatorCommand{Verb: wire.SetOnMissing, Peer: "q", OnMissing: wire.MissingWaits}, true},
+		{&wire.OperatorCommand{Verb: wire.SetQuota, Peer: "p", Quota: wire.Quota{Hashes: 5}}, false},
+		{&wire.OperatorCommand{Verb: wire.AmendQuota, Peer: "p", Quota: wire.Quota{Hashes: 1 << 60}}, false},
+		{&wire.OperatorCommand{Verb: wire.AmendQuota, Peer: "q", Quota: wire.Quota{Hashes: 5}}, true},
 	}
 	var orders []*LaterOrder
 	for _, c := range cases {
-		orders = append(orders, &LaterOrder{Logged: ledger.Logged{Command: c.command}})
+		orders = append(orders, &LaterOrder{Logged: wire.Logged{Command: c.command}})
 	}
-	markRestrictions(orders, tableAfter(t, &ledger.Order{Verb: ledger.SetStanding, Peer: "denied before", Standing: ledger.Denied},
-		&ledger.Order{Verb: ledger.AllowPublisher, Peer: "p", Publisher: "signer"}))
+	markRestrictions(orders, tableAfter(t, &wire.OperatorCommand{Verb: wire.SetStanding, Peer: "denied before", Standing: wire.Denied},
+		&wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: "p", Publisher: "signer"}))
 	for i, c := range cases {
 		if orders[i].Kept() != c.kept {
 			t.Errorf("order %d, %v: kept is %v", i, c.command, !c.kept)
@@ -56,26 +57,26 @@ func TestOnlyRestrictionsThatStillHoldAreKept(t *testing.T) {
 }
 
 func TestAResetOfAQuotaIsKeptWhereItLowersALimit(t *testing.T) {
-	high := 2 * ledger.DefaultQuota.Hashes
-	reset := func(id peer.ID) *ledger.Order { return &ledger.Order{Verb: ledger.SetQuota, Peer: id} }
-	amend := func(id peer.ID, q ledger.Quota) *ledger.Order {
-		return &ledger.Order{Verb: ledger.AmendQuota, Peer: id, Quota: q}
+	high := 2 * wire.DefaultQuota.Hashes
+	reset := func(id peer.ID) *wire.OperatorCommand { return &wire.OperatorCommand{Verb: wire.SetQuota, Peer: id} }
+	amend := func(id peer.ID, q wire.Quota) *wire.OperatorCommand {
+		return &wire.OperatorCommand{Verb: wire.AmendQuota, Peer: id, Quota: q}
 	}
 	for name, c := range map[string]struct {
 		raised peer.ID
-		later  []*ledger.Order
-		want   ledger.Quota
+		later  []*wire.OperatorCommand
+		want   wire.Quota
 	}{
-		"a provider's":              {"p", []*ledger.Order{reset("p")}, ledger.Quota{Hashes: ledger.DefaultQuota.Hashes}},
-		"the default":               {"", []*ledger.Order{reset("")}, ledger.Quota{Hashes: ledger.DefaultQuota.Hashes}},
-		"and another limit":         {"p", []*ledger.Order{reset("p"), amend("p", ledger.Quota{Ads: 5})}, ledger.Quota{Hashes: ledger.DefaultQuota.Hashes, Ads: 5}},
-		"and a rise of the default": {"p", []*ledger.Order{reset("p"), amend("", ledger.Quota{Hashes: high - 1})}, ledger.Quota{Hashes: high - 1}},
+		"a provider's":              {"p", []*wire.OperatorCommand{reset("p")}, wire.Quota{Hashes: wire.DefaultQuota.Hashes}},
+		"the default":               {"", []*wire.OperatorCommand{reset("")}, wire.Quota{Hashes: wire.DefaultQuota.Hashes}},
+		"and another limit":         {"p", []*wire.OperatorCommand{reset("p"), amend("p", wire.Quota{Ads: 5})}, wire.Quota{Hashes: wire.DefaultQuota.Hashes, Ads: 5}},
+		"and a rise of the default": {"p", []*wire.OperatorCommand{reset("p"), amend("", wire.Quota{Hashes: high - 1})}, wire.Quota{Hashes: high - 1}},
 	} {
 		var orders []*LaterOrder
 		for _, o := range c.later {
-			orders = append(orders, &LaterOrder{Logged: ledger.Logged{Command: o}})
+			orders = append(orders, &LaterOrder{Logged: wire.Logged{Command: o}})
 		}
-		markRestrictions(orders, tableAfter(t, amend(c.raised, ledger.Quota{Hashes: high})))
+		markRestrictions(orders, tableAfter(t, amend(c.raised, wire.Quota{Hashes: high})))
 		orders = slices.DeleteFunc(orders, func(o *LaterOrder) bool { return !o.Kept() })
 		if len(orders) != 1 || !reflect.DeepEqual(orders[0].kept, amend(c.raised, c.want)) {
 			t.Errorf("%s: %d orders are kept, or the wrong limits", name, len(orders))
@@ -84,27 +85,27 @@ func TestAResetOfAQuotaIsKeptWhereItLowersALimit(t *testing.T) {
 }
 
 func TestNoAnnounceIsAwaitedFromAPublisherThatWasAllowedAndRevokedLater(t *testing.T) {
-	order := func(verb ledger.Verb, provider peer.ID) *LaterOrder {
-		return &LaterOrder{Logged: ledger.Logged{Command: &ledger.Order{Verb: verb, Peer: provider, Publisher: "own"}}}
+	order := func(verb wire.Verb, provider peer.ID) *LaterOrder {
+		return &LaterOrder{Logged: wire.Logged{Command: &wire.OperatorCommand{Verb: verb, Peer: provider, Publisher: "own"}}}
 	}
 	orders := []*LaterOrder{
-		order(ledger.AllowPublisher, "revoked"), order(ledger.RevokePublisher, "revoked"),
-		order(ledger.RevokePublisher, "back"), order(ledger.AllowPublisher, "back"), order(ledger.RevokePublisher, "own"),
+		order(wire.AllowPublisher, "revoked"), order(wire.RevokePublisher, "revoked"),
+		order(wire.RevokePublisher, "back"), order(wire.AllowPublisher, "back"), order(wire.RevokePublisher, "own"),
 	}
-	markRestrictions(orders, tableAfter(t, &ledger.Order{Verb: ledger.SetQuota}))
-	left := withoutRevoked(ledger.LeftOut{Publisher: "own", Providers: []peer.ID{"back", "own", "revoked"}}, orders)
+	markRestrictions(orders, tableAfter(t, &wire.OperatorCommand{Verb: wire.SetQuota}))
+	left := withoutRevoked(wire.LeftOut{Publisher: "own", Providers: []peer.ID{"back", "own", "revoked"}}, orders)
 	if !slices.Equal(left.Providers, []peer.ID{"back", "own"}) {
 		t.Errorf("it is awaited for %q", left.Providers)
 	}
 }
 
-func tableAfter(t *testing.T, orders ...*ledger.Order) table.Reader {
+func tableAfter(t *testing.T, orders ...*wire.OperatorCommand) table.Reader {
 	restored, rules := logtest.Rows{Rows: table.Rows{}}, ledger.New()
 	if err := rules.Adopt(restored, rules.Rules()); err != nil {
 		t.Fatal(err)
 	}
 	for i, o := range orders {
-		rules.Apply(restored, control.Sealing{Format: index.Compact}, index.Position(2+i), auth.Admin, control.Step{Command: ledger.EncodeLogged(ledger.Logged{Command: o})})
+		rules.Apply(restored, control.Sealing{Format: index.Compact}, index.Position(2+i), auth.Admin, control.Step{Command: wire.EncodeLogged(wire.Logged{Command: o})})
 	}
 	return restored
 }

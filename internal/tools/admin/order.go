@@ -10,7 +10,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/seal"
@@ -30,12 +30,12 @@ type Operator struct {
 	Reason string
 }
 
-func (o Operator) ledger() ledger.Client {
-	return ledger.Client{Catalog: ledger.Blocking(o.Catalog), Reason: o.Reason}
+func (o Operator) ledger() wire.Client {
+	return wire.Client{Catalog: wire.Blocking(o.Catalog), Reason: o.Reason}
 }
 
 // SetStanding puts peers on a list, or takes them off. Unless unseen is set, it denies none if the index has never heard of one.
-func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing ledger.Standing, unseen bool) error {
+func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing wire.Standing, unseen bool) error {
 	all, err := views(ctx, o.ledger())
 	if err != nil {
 		return err
@@ -45,23 +45,23 @@ func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing ledge
 		return err
 	}
 	// Allowing a provider that was not denied changes no answer, and must work while nothing is published.
-	changesAnswers := standing == ledger.Denied && len(ids) > 0
+	changesAnswers := standing == wire.Denied && len(ids) > 0
 	for _, id := range ids {
-		if standing == ledger.Denied && !unseen && !known(all, id) {
+		if standing == wire.Denied && !unseen && !known(all, id) {
 			return fmt.Errorf("%s is no provider or publisher that this index has seen, so nothing was denied. "+
 				"A content CID can look like a peer ID, and is denied with `hushdex content deny`. To deny a provider before it announces, add --unseen", id)
 		}
-		if standing == ledger.Unlisted && !known(all, id) {
+		if standing == wire.Unlisted && !known(all, id) {
 			return fmt.Errorf("%s is on no list, and this index has never seen it, so nothing was unlisted", id)
 		}
 		v := all[id]
 		// An order that is given again may still be on its way into the records that name an extended provider.
 		changesAnswers = changesAnswers || refreshing && cmp.Or(v, &view{}).policy.Standing == standing
-		changesAnswers = changesAnswers || v != nil && (v.policy.Standing == ledger.Denied || v.provider.Changing || v.provider.Restored && v.provider.Refilling)
+		changesAnswers = changesAnswers || v != nil && (v.policy.Standing == wire.Denied || v.provider.Changing || v.provider.Restored && v.provider.Refetching)
 	}
 	var last index.Position
 	for _, id := range ids {
-		last, err = o.ledger().Send(time.Now(), &ledger.Order{Verb: ledger.SetStanding, Peer: id, Standing: standing})(ctx)
+		last, err = o.ledger().Send(time.Now(), &wire.OperatorCommand{Verb: wire.SetStanding, Peer: id, Standing: standing})(ctx)
 		if err != nil {
 			return fmt.Errorf("%s: %w", id, err)
 		}
@@ -70,11 +70,11 @@ func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing ledge
 		return nil
 	}
 	deadline := time.Now().Add(o.Wait)
-	if err := o.awaitShown(ctx, last); err != nil || standing == ledger.Denied {
+	if err := o.awaitShown(ctx, last); err != nil || standing == wire.Denied {
 		return err
 	}
 	for _, id := range ids {
-		if v := all[id]; v == nil || v.policy.Standing != ledger.Denied && (!v.provider.Refilling || standing == ledger.Unlisted) {
+		if v := all[id]; v == nil || v.policy.Standing != wire.Denied && (!v.provider.Refetching || standing == wire.Unlisted) {
 			continue
 		}
 		if err := o.awaitRefill(ctx, id, deadline); err != nil {
@@ -91,7 +91,7 @@ func (o Operator) awaitRefill(ctx context.Context, id peer.ID, deadline time.Tim
 		switch {
 		case err != nil:
 			return fmt.Errorf("%w: %w", ErrRecorded, err)
-		case !p.Restored || !p.Refilling && !p.Behind:
+		case !p.Restored || !p.Refetching && !p.Behind:
 			return nil
 		case time.Now().After(deadline):
 			return fmt.Errorf("%w, but after %v lookups still lack content of %s, which a reindex left out: %q",
@@ -108,7 +108,7 @@ func known(all map[peer.ID]*view, id peer.ID) bool {
 	}
 	for other, v := range all {
 		if other == id || slices.Contains(v.policy.Publishers, id) || names(v.provider.Extended) ||
-			slices.ContainsFunc(v.provider.Contextual, func(c ledger.ContextExtension) bool { return names(c.Providers) }) {
+			slices.ContainsFunc(v.provider.Contextual, func(c wire.ContextExtension) bool { return names(c.Providers) }) {
 			return true
 		}
 	}
@@ -127,7 +127,7 @@ func (o Operator) awaitShown(ctx context.Context, at index.Position) error {
 		case <-time.After(pollPeriod):
 		}
 	}
-	status, err := ledger.Promise(o.Catalog.Status)(ctx)
+	status, err := wire.Promise(o.Catalog.Status)(ctx)
 	why := status.Stalled
 	if err != nil {
 		why = err.Error()

@@ -5,7 +5,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/archivepb"
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -19,7 +19,7 @@ func TestARefusedOrderUndoesNoTakedownAndIsNotListed(t *testing.T) {
 	for i, reply := range []string{"", "refused"} {
 		change := index.Change{Position: index.Position(2*i + 1)}
 		digest = logstate.NextDigest(digest, control.Outcome{Reply: []byte(reply), Change: change})
-		step := control.Step{Command: ledger.EncodeLogged(ledger.Logged{Command: &ledger.Takedown{Deny: i == 0, Content: []ledger.Content{{Name: "a"}}}})}
+		step := control.Step{Command: wire.EncodeLogged(wire.Logged{Command: &wire.Takedown{Deny: i == 0, Content: []wire.Content{{Name: "a"}}}})}
 		entry := &archive.Entry{Data: logstate.EncodeStep(1, auth.Admin, step.Append(nil)), Change: archive.Change{Change: change, Digest: digest}.Message()}
 		s.Entries = append(s.Entries, entry, &archive.Entry{})
 	}

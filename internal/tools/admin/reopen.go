@@ -10,21 +10,21 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // CheckReindexed lists what a closed index lacks, and then fails unless forced. It returns the position by which the rest is back.
 func CheckReindexed(ctx context.Context, catalog *control.Client, force, acceptRollback bool, out io.Writer) (index.Position, error) {
-	status, err := ledger.Promise(catalog.Status)(ctx)
+	status, err := wire.Promise(catalog.Status)(ctx)
 	if err != nil || !status.Closed {
 		return 0, err
 	}
 	if status.Undone != "" && !acceptRollback { // The catalog would refuse too, but only after force has skipped what is missing.
 		return 0, errors.New(status.Undone)
 	}
-	c := ledger.Client{Catalog: ledger.Blocking(catalog)}
+	c := wire.Client{Catalog: wire.Blocking(catalog)}
 	workers, err := awaitWorkersNotes(ctx, catalog)
 	if err != nil {
 		return 0, err
@@ -47,7 +47,7 @@ func CheckReindexed(ctx context.Context, catalog *control.Client, force, acceptR
 	case len(status.Importing) > 0 && !force:
 		return 0, fmt.Errorf("the import from %q was unfinished before the restore: run `hushdex provider import` again, or give it up with --force", status.Importing)
 	case len(missing) == 0:
-		_, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Open})(ctx)
+		_, err := c.Send(time.Now(), &wire.OperatorCommand{Verb: wire.Open})(ctx)
 		return through, err
 	case !force:
 		return 0, fmt.Errorf("the content of some providers is not back yet, as listed above, such as that of %s; wait, or open without it with --force", missing[0].Peer)
@@ -59,7 +59,7 @@ func CheckReindexed(ctx context.Context, catalog *control.Client, force, acceptR
 func awaitWorkersNotes(ctx context.Context, catalog *control.Client) (control.Roster, error) {
 	const timeout = 10 * time.Second
 	for deadline := time.Now().Add(timeout); ; time.Sleep(pollPeriod) {
-		roster, err := ledger.Promise(func(done func(control.Roster, error)) { catalog.Join(control.Joining{}, done) })(ctx)
+		roster, err := wire.Promise(func(done func(control.Roster, error)) { catalog.Join(control.Joining{}, done) })(ctx)
 		i := slices.IndexFunc(roster.Workers, func(w control.Worker) bool { return slices.Contains(roster.IngestedUnknown, w.Name) })
 		if err != nil || i < 0 {
 			return roster, err
@@ -72,13 +72,13 @@ func awaitWorkersNotes(ctx context.Context, catalog *control.Client) (control.Ro
 }
 
 // openByForce lets into answers what is back of each provider whose chains have caught up, and names the others.
-func openByForce(ctx context.Context, c ledger.Client, unknown []ledger.Shortfall, out io.Writer) (index.Position, error) {
+func openByForce(ctx context.Context, c wire.Client, unknown []wire.Shortfall, out io.Writer) (index.Position, error) {
 	for _, f := range unknown {
-		if _, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Await, Peer: f.Peer})(ctx); err != nil {
+		if _, err := c.Send(time.Now(), &wire.OperatorCommand{Verb: wire.Await, Peer: f.Peer})(ctx); err != nil {
 			return 0, err
 		}
 	}
-	at, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Skip})(ctx)
+	at, err := c.Send(time.Now(), &wire.OperatorCommand{Verb: wire.Skip})(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -94,7 +94,7 @@ func openByForce(ctx context.Context, c ledger.Client, unknown []ledger.Shortfal
 
 // AcceptRollback shows a provider as it is, although a restore has left its chains short of where they had been.
 func (o Operator) AcceptRollback(ctx context.Context, id peer.ID) error {
-	at, err := o.ledger().Send(time.Now(), &ledger.Order{Verb: ledger.AcceptRollback, Peer: id})(ctx)
+	at, err := o.ledger().Send(time.Now(), &wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: id})(ctx)
 	if err != nil {
 		return err
 	}
@@ -102,7 +102,7 @@ func (o Operator) AcceptRollback(ctx context.Context, id peer.ID) error {
 }
 
 // unknownPublishers returns those whose chains some worker has read, and that came after the restored files were saved.
-func unknownPublishers(ctx context.Context, c ledger.Client, read []string) (unknown []ledger.Shortfall, err error) {
+func unknownPublishers(ctx context.Context, c wire.Client, read []string) (unknown []wire.Shortfall, err error) {
 	for _, name := range read {
 		id, err := peer.Decode(name)
 		if err != nil {
@@ -112,9 +112,9 @@ func unknownPublishers(ctx context.Context, c ledger.Client, read []string) (unk
 		if err != nil {
 			return nil, err
 		}
-		recalled := p.CatchUp.Behind && p.Contact.Position != 0 // and so among the shortfalls
+		recalled := p.CatchUp.IsBehind() && p.Contact.Position != 0 // and so among the shortfalls
 		if p.Barred == "" && !recalled && !p.Head.Defined() && !p.Cursor.Defined() {
-			unknown = append(unknown, ledger.Shortfall{Peer: id, Reason: "a worker has read its chain, and the restored catalog knows none: it must announce again"})
+			unknown = append(unknown, wire.Shortfall{Peer: id, Reason: "a worker has read its chain, and the restored catalog knows none: it must announce again"})
 		}
 	}
 	return unknown, nil

@@ -10,11 +10,11 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // Revoke takes away the right of publisher ids[1] to speak for provider ids[0]. It can be repeated, but fails for a right that was never given.
-func Revoke(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
+func Revoke(ctx context.Context, c wire.Client, _ io.Writer, ids []peer.ID) error {
 	provider, publisher := ids[0], ids[1]
 	v, err := viewOf(ctx, c, provider)
 	if err != nil {
@@ -27,6 +27,6 @@ func Revoke(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) er
 	case v.rebuild.State == "" && len(v.policy.Succession) == 0:
 		return fmt.Errorf("nothing was revoked: a provider's own key keeps its right, and no rebuild of %s waits for it. To stop it, use `hushdex provider deny`", provider)
 	}
-	_, err = c.Send(time.Now(), &ledger.Order{Verb: ledger.RevokePublisher, Peer: provider, Publisher: publisher})(ctx)
+	_, err = c.Send(time.Now(), &wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: provider, Publisher: publisher})(ctx)
 	return err
 }

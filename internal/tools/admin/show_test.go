@@ -11,8 +11,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -25,7 +25,7 @@ func TestOnePeersStatusDoesNotReadEveryChain(t *testing.T) {
 		ids = append(ids, peer.ID(hash))
 	}
 	for _, id := range ids[1:] {
-		announce := &ledger.Announce{Publisher: id, Ad: cid.NewCidV1(cid.DagJSON, multihash.Multihash(id)), Open: true}
+		announce := &wire.Announce{Publisher: id, Ad: cid.NewCidV1(cid.DagJSON, multihash.Multihash(id)), Open: true}
 		if _, err := c.Client(auth.Ingest).Send(time.Now(), announce)(t.Context()); err != nil {
 			t.Fatal(err)
 		}

@@ -13,27 +13,27 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // Accept lets a publisher's chain apply the advertisement that it is in doubt about, or follow the head that waits for proof, and says which that was.
 // If ad is defined, it accepts only that one.
-func Accept(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.ID, ad cid.Cid) error {
+func Accept(ctx context.Context, c wire.Client, out io.Writer, publisher peer.ID, ad cid.Cid) error {
 	p, err := c.Publisher(ctx, publisher, true)
 	if err != nil {
 		return err
 	}
-	scope, stuck := p.FirstReading(func(r ledger.Reading) bool { return r.Doubt != ledger.NoDoubt && (!ad.Defined() || r.Blocked == ad) })
+	scope, stuck := p.FirstReading(func(r wire.Reading) bool { return r.Doubt != wire.NoDoubt && (!ad.Defined() || r.Blocked == ad) })
 	waitsAt := stuck.Blocked
 	if !waitsAt.Defined() {
-		scope, stuck = p.FirstReading(func(r ledger.Reading) bool { return ad.Defined() && r.Unconfirmed == ad })
+		scope, stuck = p.FirstReading(func(r wire.Reading) bool { return ad.Defined() && r.Unconfirmed == ad })
 		if !stuck.Unconfirmed.Defined() {
-			scope, stuck = p.FirstReading(func(r ledger.Reading) bool { return r.Unconfirmed.Defined() })
+			scope, stuck = p.FirstReading(func(r wire.Reading) bool { return r.Unconfirmed.Defined() })
 		}
 		waitsAt = stuck.Unconfirmed
 	}
 	if ad.Defined() && ad != waitsAt {
-		if repeated, err := sayIfRepeated(ctx, c, out, &p, &ledger.Order{Verb: ledger.Accept, Peer: p.ID, Ad: ad}); repeated || err != nil {
+		if repeated, err := sayIfRepeated(ctx, c, out, &p, &wire.OperatorCommand{Verb: wire.Accept, Peer: p.ID, Ad: ad}); repeated || err != nil {
 			return err
 		}
 	}
@@ -41,7 +41,7 @@ func Accept(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.
 		return fmt.Errorf("the chain of publisher %s is not waiting for an advertisement to be accepted", p.ID)
 	}
 	c.Scope, ad = scope, cmp.Or(ad, waitsAt)
-	if _, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Accept, Peer: p.ID, Ad: ad})(ctx); err != nil {
+	if _, err := c.Send(time.Now(), &wire.OperatorCommand{Verb: wire.Accept, Peer: p.ID, Ad: ad})(ctx); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, "accepted %s, which waited for %q\n", ad, cmp.Or(stuck.Waiting, stuck.Unfollowed))
@@ -50,7 +50,7 @@ func Accept(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.
 
 // Skip gives up the advertisement at which a publisher's chain waits, and says which that was. If ad is defined, it gives up only that one:
 // the chain, its lists and its rebuilds may each wait at another. It takes dropEarlier to give up one that nothing leads past.
-func Skip(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.ID, ad cid.Cid, dropEarlier bool) error {
+func Skip(ctx context.Context, c wire.Client, out io.Writer, publisher peer.ID, ad cid.Cid, dropEarlier bool) error {
 	p, err := c.Publisher(ctx, publisher, true)
 	if err != nil {
 		return err
@@ -60,14 +60,14 @@ func Skip(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.ID
 	}
 	scope, stuck := p.Stuck(ad)
 	if ad.Defined() && !stuck.Blocked.Defined() {
-		if repeated, err := sayIfRepeated(ctx, c, out, &p, &ledger.Order{Verb: ledger.Skip, Peer: p.ID, Ad: ad}); repeated || err != nil {
+		if repeated, err := sayIfRepeated(ctx, c, out, &p, &wire.OperatorCommand{Verb: wire.Skip, Peer: p.ID, Ad: ad}); repeated || err != nil {
 			return err
 		}
 		return fmt.Errorf("publisher %s is not waiting at advertisement %s", publisher, ad)
 	}
 	// Live content comes before a rebuild.
-	if !ad.Defined() && p.Refilling() && (!stuck.Blocked.Defined() || scope.Rebuild != 0) {
-		if _, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Skip, Peer: p.ID})(ctx); err != nil {
+	if !ad.Defined() && p.Refetching() && (!stuck.Blocked.Defined() || scope.Rebuild != 0) {
+		if _, err := c.Send(time.Now(), &wire.OperatorCommand{Verb: wire.Skip, Peer: p.ID})(ctx); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(out, "gave up waiting for what was to be fetched again: %q\n", p.Problem().Reason)
@@ -76,7 +76,7 @@ func Skip(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.ID
 		return fmt.Errorf("the chain of publisher %s is not waiting at an advertisement", p.ID)
 	}
 	c.Scope = scope
-	if _, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Skip, Peer: p.ID, Ad: stuck.Blocked, Accept: dropEarlier})(ctx); err != nil {
+	if _, err := c.Send(time.Now(), &wire.OperatorCommand{Verb: wire.Skip, Peer: p.ID, Ad: stuck.Blocked, Accept: dropEarlier})(ctx); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, "skipped %s, which waited for %q\n", stuck.Blocked, stuck.Waiting)
@@ -84,8 +84,8 @@ func Skip(ctx context.Context, c ledger.Client, out io.Writer, publisher peer.ID
 }
 
 // sayIfRepeated is for an order that no chain is waiting for. It reports whether the same one was given before, and is still in force.
-func sayIfRepeated(ctx context.Context, c ledger.Client, out io.Writer, p *ledger.Publisher, o *ledger.Order) (bool, error) {
-	if ordered, err := c.WasOrdered(ctx, o.String()); !ordered || err != nil {
+func sayIfRepeated(ctx context.Context, c wire.Client, out io.Writer, p *wire.Publisher, o *wire.OperatorCommand) (bool, error) {
+	if ordered, err := c.HasPastCommand(ctx, o.String()); !ordered || err != nil {
 		return false, err
 	}
 	if holds, err := inForce(ctx, c, p, o); !holds || err != nil {
@@ -97,9 +97,9 @@ func sayIfRepeated(ctx context.Context, c ledger.Client, out io.Writer, p *ledge
 
 // inForce reports whether the chain's state still shows a skip or an acceptance. The history cannot tell: a rebuild comes to
 // the advertisement anew, a cancelled one takes its orders with it, and a restore clears acceptances.
-func inForce(ctx context.Context, c ledger.Client, p *ledger.Publisher, o *ledger.Order) (bool, error) {
+func inForce(ctx context.Context, c wire.Client, p *wire.Publisher, o *wire.OperatorCommand) (bool, error) {
 	for _, r := range p.Rebuilds {
-		c.Scope = ledger.Scope{Rebuild: r.ID}
+		c.Scope = wire.Scope{Rebuild: r.ID}
 		if passed, err := hasPassed(ctx, c, o); !passed || err != nil {
 			return false, err
 		}
@@ -107,9 +107,9 @@ func inForce(ctx context.Context, c ledger.Client, p *ledger.Publisher, o *ledge
 	switch {
 	case len(p.Rebuilds) > 0:
 		return true, nil
-	case o.Verb == ledger.Skip:
+	case o.Verb == wire.Skip:
 		status, err := c.Ad(ctx, o.Ad)
-		return status.State == ledger.Skipped, err
+		return status.State == wire.Skipped, err
 	case slices.Contains([]cid.Cid{p.Accepted.Ad, p.AcceptedHead, p.CatchUp.Accepted}, o.Ad):
 		return true, nil
 	}
@@ -117,14 +117,14 @@ func inForce(ctx context.Context, c ledger.Client, p *ledger.Publisher, o *ledge
 }
 
 // hasPassed reports whether the reading in c's scope is past the advertisement of an order.
-func hasPassed(ctx context.Context, c ledger.Client, o *ledger.Order) (bool, error) {
-	verdicts, err := c.Verdicts(ctx, o.Peer, true, ledger.Ads{{CID: o.Ad}})
-	return slices.ContainsFunc(verdicts, func(v ledger.Verdict) bool { return v.Own || v.InDraft }), err
+func hasPassed(ctx context.Context, c wire.Client, o *wire.OperatorCommand) (bool, error) {
+	verdicts, err := c.Verdicts(ctx, o.Peer, true, wire.Ads{{CID: o.Ad}})
+	return slices.ContainsFunc(verdicts, func(v wire.Verdict) bool { return v.Own || v.InDraft }), err
 }
 
 // SkipPruned frees the chains of some publishers or providers, where they wait at an advertisement that their publisher says it lacks.
 // That loses all unapplied ones before it. A chain that waits for anything else, or whose head may be an old one, is left alone.
-func SkipPruned(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error {
+func SkipPruned(ctx context.Context, c wire.Client, out io.Writer, ids []peer.ID) error {
 	rules, err := c.Rules(ctx)
 	if err != nil {
 		return err
@@ -152,7 +152,7 @@ func SkipPruned(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.
 			_, err = fmt.Fprintf(out, "left %s alone, which needs an order of its own if any: it waits for %q\n", id, p.Waiting)
 		case p.Contact.Position != 0:
 			_, err = fmt.Fprintf(out, "left %s alone: its chain is not waiting at a missing advertisement\n", id)
-		case !slices.ContainsFunc(rules, func(r ledger.Rule) bool { return r.Peer == id || slices.Contains(r.Publishers, id) }):
+		case !slices.ContainsFunc(rules, func(r wire.Rule) bool { return r.Peer == id || slices.Contains(r.Publishers, id) }):
 			err = fmt.Errorf("%s is unknown: it has not been announced, and no policy names it", id)
 		}
 		failures = append(failures, err)

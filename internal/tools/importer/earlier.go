@@ -10,7 +10,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/outside"
 )
@@ -57,14 +57,14 @@ func locate(ctx context.Context, earlier *Provider, list []Provider) (err error)
 }
 
 // AddEarlier puts a publisher's chain before the provider's present one, and after those that were added before.
-func (p *Plan) AddEarlier(ctx context.Context, c ledger.Client, earlier Provider, list []Provider) error {
+func (p *Plan) AddEarlier(ctx context.Context, c wire.Client, earlier Provider, list []Provider) error {
 	i := slices.IndexFunc(p.Providers, func(q Provider) bool { return q.ID == earlier.ID })
 	switch {
 	case i < 0:
 		return errors.New("that provider is not being imported")
 	case p.Providers[i].Publisher == earlier.Publisher:
 		return errors.New("that is its present publisher")
-	case p.policies[earlier.Publisher].Standing == ledger.Denied || p.blocked[earlier.Publisher]:
+	case p.policies[earlier.Publisher].Standing == wire.Denied || p.blocked[earlier.Publisher]:
 		return errors.New("that publisher is denied here or blocked there")
 	}
 	if err := locate(ctx, &earlier, list); err != nil {
@@ -86,7 +86,7 @@ func (p *Plan) AddEarlier(ctx context.Context, c ledger.Client, earlier Provider
 }
 
 // successions returns the orders that make each present chain wait for the earlier ones, also if its publisher announces.
-func (p *Plan) successions() (orders []ledger.Order) {
+func (p *Plan) successions() (orders []wire.OperatorCommand) {
 	for _, provider := range p.Providers {
 		var publishers []peer.ID
 		for _, earlier := range p.Earlier {
@@ -95,21 +95,21 @@ func (p *Plan) successions() (orders []ledger.Order) {
 			}
 		}
 		if len(publishers) > 0 {
-			orders = append(orders, ledger.Order{Verb: ledger.SetSuccession, Peer: provider.ID, Succession: append(publishers, provider.Publisher)})
+			orders = append(orders, wire.OperatorCommand{Verb: wire.SetSuccession, Peer: provider.ID, Succession: append(publishers, provider.Publisher)})
 		}
 	}
 	return orders
 }
 
 // awaited returns the first of a provider's earlier publishers, before the given one, whose chain lookups do not show yet.
-func (p *Plan) awaited(provider, publisher peer.ID, chains map[peer.ID]ledger.Publisher) peer.ID {
+func (p *Plan) awaited(provider, publisher peer.ID, chains map[peer.ID]wire.Publisher) peer.ID {
 	for _, earlier := range p.Earlier {
 		if earlier.ID != provider || !earlier.followable() {
 			continue
 		} else if earlier.Publisher == publisher {
 			break
 		}
-		if chain := chains[earlier.Publisher]; chain.Drained == 0 || !chain.Cursor.Defined() || chain.Unfollowed != "" || len(chain.Lists) > 0 || chain.Unpublished {
+		if chain := chains[earlier.Publisher]; chain.Drained == 0 || !chain.Cursor.Defined() || chain.Unfollowed != "" || len(chain.Lists) > 0 || chain.Unacknowledged {
 			return earlier.Publisher
 		}
 	}

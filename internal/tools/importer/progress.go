@@ -8,7 +8,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // adsPerQuery bounds one query's size.
@@ -41,10 +41,10 @@ func (p Progress) String() string {
 }
 
 // Progress asks the ledger how far each provider has come.
-func (p *Plan) Progress(ctx context.Context, c ledger.Client) (Progress, error) {
-	var lastAds []ledger.AdStatus
+func (p *Plan) Progress(ctx context.Context, c wire.Client) (Progress, error) {
+	var lastAds []wire.AdStatus
 	for providers := range slices.Chunk(p.Providers, adsPerQuery) {
-		ads := make(ledger.Ads, len(providers))
+		ads := make(wire.Ads, len(providers))
 		for i, provider := range providers {
 			ads[i].CID = provider.LastAd
 		}
@@ -63,7 +63,7 @@ func (p *Plan) Progress(ctx context.Context, c ledger.Client) (Progress, error) 
 	if err != nil {
 		return Progress{}, err
 	}
-	stored := map[peer.ID]ledger.ProviderStatus{}
+	stored := map[peer.ID]wire.ProviderStatus{}
 	for _, provider := range providers {
 		stored[provider.ID] = provider
 	}
@@ -76,8 +76,8 @@ func (p *Plan) Progress(ctx context.Context, c ledger.Client) (Progress, error) 
 		if !counted[chain.ID] {
 			counted[chain.ID], progress.Lag = true, progress.Lag+chain.Lag
 		}
-		if state := lastAds[i].State; state != ledger.Unknown {
-			p.passed[provider.ID] = slices.Contains([]ledger.State{ledger.Acknowledged, ledger.Superseded, ledger.Skipped}, state)
+		if state := lastAds[i].State; state != wire.Unknown {
+			p.passed[provider.ID] = slices.Contains([]wire.State{wire.Acknowledged, wire.Superseded, wire.Skipped}, state)
 		}
 		done, obstacle := assess(provider, lastAds[i], p.passed[provider.ID], &chain, &status)
 		skips, cut := p.skipsOf(provider, chains)
@@ -121,7 +121,7 @@ func (p *Plan) Progress(ctx context.Context, c ledger.Client) (Progress, error) 
 }
 
 // skipsOf counts what a provider's chains have skipped, and names a publisher whose chain is cut by a missing advertisement.
-func (p *Plan) skipsOf(provider Provider, chains map[peer.ID]ledger.Publisher) (skips uint64, cut peer.ID) {
+func (p *Plan) skipsOf(provider Provider, chains map[peer.ID]wire.Publisher) (skips uint64, cut peer.ID) {
 	for _, q := range append(slices.Clip(p.Earlier), provider) {
 		if chain := chains[q.Publisher]; q.ID == provider.ID {
 			if skips += chain.Skips; chain.Skips > 0 && chain.Blind > 0 {
@@ -133,8 +133,8 @@ func (p *Plan) skipsOf(provider Provider, chains map[peer.ID]ledger.Publisher) (
 }
 
 // awaiting returns what stops an earlier publisher's chain, if anything does.
-func awaiting(earlier peer.ID, chain ledger.Publisher) string {
-	if state := chain.State(); state == ledger.InProgress || state == ledger.Queued {
+func awaiting(earlier peer.ID, chain wire.Publisher) string {
+	if state := chain.State(); state == wire.InProgress || state == wire.Queued {
 		return ""
 	}
 	return fmt.Sprintf("the chain of its earlier publisher %s is not in: %s", earlier, cmp.Or(chain.Problem().Reason, "it waits for another in turn"))
@@ -142,7 +142,7 @@ func awaiting(earlier peer.ID, chain ledger.Publisher) string {
 
 // Audit counts as stuck each provider whose last advertisement is in, but for which some chain has sound advertisements
 // that were refused here. The other indexer will have taken those, from an earlier publisher or signer. It costs more than Progress.
-func (p *Plan) Audit(ctx context.Context, c ledger.Client, progress *Progress) error {
+func (p *Plan) Audit(ctx context.Context, c wire.Client, progress *Progress) error {
 	if !progress.rejecting {
 		return nil
 	}
@@ -150,7 +150,7 @@ func (p *Plan) Audit(ctx context.Context, c ledger.Client, progress *Progress) e
 	if err != nil {
 		return err
 	}
-	byProvider, byPublisher := map[peer.ID]ledger.Refused{}, map[peer.ID]ledger.Refused{}
+	byProvider, byPublisher := map[peer.ID]wire.Refused{}, map[peer.ID]wire.Refused{}
 	for _, r := range refusals {
 		if id := r.Provider(); id != "" {
 			byProvider[id] = r
@@ -164,7 +164,7 @@ func (p *Plan) Audit(ctx context.Context, c ledger.Client, progress *Progress) e
 	for _, provider := range progress.done {
 		if r := cmp.Or(byProvider[provider.ID], byPublisher[provider.Publisher]); r.Publisher != "" {
 			cure := "If that peer did publish or sign for it, name it with --earlier or, if it is its publisher, use `hushdex provider allow-publisher`"
-			if r.Reason == ledger.Overtaken {
+			if r.Reason == wire.Overtaken {
 				cure = "`hushdex provider reset --forget` reads the chain again in order"
 			}
 			progress.Done--
@@ -176,19 +176,19 @@ func (p *Plan) Audit(ctx context.Context, c ledger.Client, progress *Progress) e
 }
 
 // assess returns whether a provider has caught up, or else what stops it, if anything does.
-func assess(p Provider, lastAd ledger.AdStatus, passed bool, chain *ledger.Publisher, stored *ledger.ProviderStatus) (done bool, obstacle string) {
+func assess(p Provider, lastAd wire.AdStatus, passed bool, chain *wire.Publisher, stored *wire.ProviderStatus) (done bool, obstacle string) {
 	switch {
 	case !p.LastAd.Defined():
 		return true, ""
-	case passed && !stored.Hidden && !stored.Refilling && len(chain.Lists) == 0:
+	case passed && !stored.Hidden && !stored.Refetching && len(chain.Lists) == 0:
 		return true, ""
 	case chain.ID == "":
 		return false, fmt.Sprintf("no address is known for publisher %s, so it must announce to this index", p.Publisher)
-	case lastAd.State == ledger.Rejected:
+	case lastAd.State == wire.Rejected:
 		return false, "its last advertisement was rejected: " + lastAd.Reason
-	case chain.State() == ledger.InProgress || chain.State() == ledger.Queued || stored.Lag > 0 && chain.Waiting == "":
+	case chain.State() == wire.InProgress || chain.State() == wire.Queued || stored.Lag > 0 && chain.Waiting == "":
 		return false, ""
-	case chain.State() == ledger.Idle && lastAd.State == ledger.Unknown:
+	case chain.State() == wire.Idle && lastAd.State == wire.Unknown:
 		return false, fmt.Sprintf("the other indexer has %s, which is not among the recent advertisements under the head that its publisher serves here", p.LastAd)
 	}
 	return false, cmp.Or(chain.Problem().Reason, lastAd.Reason, "its publisher's chain has given nothing that lookups show")

@@ -14,8 +14,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -32,42 +32,42 @@ func must[T any](v T, err error) T {
 }
 
 func TestAnImportIsReadyOnlyWithWhatTheOtherIndexerHas(t *testing.T) {
-	applied := func(name string) ledger.Op {
-		return ledger.Op{Ad: ledger.Ad{CID: adNamed(name), Provider: provider, Signer: provider}}
+	applied := func(name string) wire.Op {
+		return wire.Op{Ad: wire.Ad{CID: adNamed(name), Provider: provider, Signer: provider}}
 	}
 	withoutEntries := applied("first")
-	withoutEntries.Action, withoutEntries.Reason = ledger.Postpone, "missing"
+	withoutEntries.Action, withoutEntries.Reason = wire.Postpone, "missing"
 	withoutEntries.Ad.Entries, withoutEntries.Ad.Metadata = adNamed("entries"), []byte("m")
 	for story, test := range map[string]struct {
-		ops        []ledger.Op
+		ops        []wire.Op
 		done, gaps int
 	}{
-		"all":                     {[]ledger.Op{applied("first"), applied("last")}, 1, 0},
-		"a stale head":            {[]ledger.Op{applied("first")}, 0, 0},
-		"skipped entries":         {[]ledger.Op{withoutEntries, applied("last")}, 1, 1},
-		"a missing advertisement": {[]ledger.Op{applied("last")}, 0, 0},
+		"all":                     {[]wire.Op{applied("first"), applied("last")}, 1, 0},
+		"a stale head":            {[]wire.Op{applied("first")}, 0, 0},
+		"skipped entries":         {[]wire.Op{withoutEntries, applied("last")}, 1, 1},
+		"a missing advertisement": {[]wire.Op{applied("last")}, 0, 0},
 	} {
 		catalog, ctx := ledgertest.New(t, index.Compact), t.Context()
 		admin, worker := catalog.Client(auth.Admin), catalog.Client(auth.Ingest)
-		must(admin.Send(time.Time{}, &ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})(ctx))
+		must(admin.Send(time.Time{}, &wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})(ctx))
 		listed := Provider{ID: provider, Publisher: provider, LastAd: adNamed("last"), Addrs: []multiaddr.Multiaddr{multiaddr.StringCast("/dns4/a.invalid/tcp/443/https")}}
 		plan := must(NewPlan(ctx, admin, []Provider{listed}, false))
 		if err := plan.Start(ctx, admin); err != nil {
 			t.Fatal(err)
 		}
-		advance := func(step ledger.Advance) {
+		advance := func(step wire.Advance) {
 			chain := must(worker.Publisher(ctx, provider, false))
-			step.Publisher, step.From, step.Sealing, step.Progress.Served = provider, chain.Token, ledger.Fingerprint(catalog.Sealer()), chain.Contact.Position
+			step.Publisher, step.From, step.Sealing, step.Progress.Served = provider, chain.Token, wire.Fingerprint(catalog.Sealer()), chain.Contact.Position
 			must(worker.Send(time.Now(), &step)(ctx))
 		}
 		if story == "a missing advertisement" {
-			advance(ledger.Advance{Progress: ledger.Progress{Waiting: "missing", Blocked: adNamed("first"), Walking: true, Pruned: true}})
+			advance(wire.Advance{Progress: wire.Progress{Waiting: "missing", Blocked: adNamed("first"), Walking: true, Pruned: true}})
 			if got := must(plan.Progress(ctx, admin)); len(got.Pruned) != 1 || got.Pruned[0] != provider {
 				t.Errorf("the pruned chains are %v", got.Pruned)
 			}
-			must(admin.Send(time.Time{}, &ledger.Order{Verb: ledger.Skip, Peer: provider, Ad: adNamed("first"), Accept: true})(ctx))
+			must(admin.Send(time.Time{}, &wire.OperatorCommand{Verb: wire.Skip, Peer: provider, Ad: adNamed("first"), Accept: true})(ctx))
 		}
-		advance(ledger.Advance{Ops: test.ops, AtHead: true})
+		advance(wire.Advance{Ops: test.ops, AtHead: true})
 		if got := must(plan.Progress(ctx, admin)); got.Done != test.done || len(got.Stuck) != 1-test.done || len(got.Gaps) != test.gaps {
 			t.Errorf("%s: %+v, stuck %v, gaps %v", story, got, got.Stuck, got.Gaps)
 		}
@@ -76,16 +76,16 @@ func TestAnImportIsReadyOnlyWithWhatTheOtherIndexerHas(t *testing.T) {
 
 func TestARerunOfAnImportKeepsWhatWasDecided(t *testing.T) {
 	admin, ctx := ledgertest.New(t, index.Compact).Client(auth.Admin), t.Context()
-	give := func(order ledger.Order) { must(admin.Send(time.Time{}, &order)(ctx)) }
+	give := func(order wire.OperatorCommand) { must(admin.Send(time.Time{}, &order)(ctx)) }
 	list := []Provider{{ID: provider, Publisher: service}, {ID: service, Publisher: service, Blocked: true}}
-	give(ledger.Order{Verb: ledger.SetStanding, Peer: service, Standing: ledger.Denied})
+	give(wire.OperatorCommand{Verb: wire.SetStanding, Peer: service, Standing: wire.Denied})
 	if got := must(must(NewPlan(ctx, admin, list, false)).Progress(ctx, admin)); len(got.Stuck) != 1 {
 		t.Errorf("the provider of a blocked publisher is not missing: %+v", got)
 	}
 
-	give(ledger.Order{Verb: ledger.SetStanding, Peer: service, Standing: ledger.Unlisted})
-	give(ledger.Order{Verb: ledger.AllowPublisher, Peer: provider, Publisher: service})
-	give(ledger.Order{Verb: ledger.RevokePublisher, Peer: provider, Publisher: service})
+	give(wire.OperatorCommand{Verb: wire.SetStanding, Peer: service, Standing: wire.Unlisted})
+	give(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: provider, Publisher: service})
+	give(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: provider, Publisher: service})
 	if plan := must(NewPlan(ctx, admin, list[:1], false)); len(plan.Providers) > 0 || !strings.Contains(fmt.Sprint(plan.LeftOut), "revoked") {
 		t.Errorf("a revoked publisher would be allowed again: %+v", plan)
 	}

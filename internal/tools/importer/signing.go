@@ -13,7 +13,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -30,11 +30,11 @@ const (
 )
 
 // grant returns the order that lets a provider's publisher serve it, and perhaps sign for it.
-func (p Provider) grant(signs bool) ledger.Order {
+func (p Provider) grant(signs bool) wire.OperatorCommand {
 	if signs {
-		return ledger.Order{Verb: ledger.AllowPublisher, Peer: p.ID, Publisher: p.Publisher}
+		return wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.ID, Publisher: p.Publisher}
 	}
-	return ledger.Order{Verb: ledger.AllowServing, Peer: p.ID, Publisher: p.Publisher}
+	return wire.OperatorCommand{Verb: wire.AllowServing, Peer: p.ID, Publisher: p.Publisher}
 }
 
 // A link is a provider and one of its publishers.
@@ -60,7 +60,7 @@ func (p *Plan) Examine(ctx context.Context, allowPrivate bool) {
 }
 
 // searchAgain gives the permissions for which there were no grounds before. One that the operator has decided on meanwhile stays.
-func (p *Plan) searchAgain(ctx context.Context, c ledger.Client) error {
+func (p *Plan) searchAgain(ctx context.Context, c wire.Client) error {
 	if len(p.unread) == 0 || time.Since(p.searchedAt) < searchPause {
 		return nil
 	}
@@ -72,7 +72,7 @@ func (p *Plan) searchAgain(ctx context.Context, c ledger.Client) error {
 	for _, rule := range rules {
 		for _, publisher := range slices.Concat(rule.Publishers, rule.Revoked) {
 			delete(p.unread, link{rule.Peer, publisher})
-			grants = slices.DeleteFunc(grants, func(o ledger.Order) bool { return o.Peer == rule.Peer && o.Publisher == publisher })
+			grants = slices.DeleteFunc(grants, func(o wire.OperatorCommand) bool { return o.Peer == rule.Peer && o.Publisher == publisher })
 		}
 	}
 	if err = give(ctx, c, grants); err == nil {
@@ -99,7 +99,7 @@ func (p *Plan) Unread(provider Provider) string {
 }
 
 // search returns the grants for the unread chains that can now be read.
-func (p *Plan) search(ctx context.Context) (grants []ledger.Order) {
+func (p *Plan) search(ctx context.Context) (grants []wire.OperatorCommand) {
 	listed := fetch.NewNetwork(fetch.Options{AllowPrivate: p.allowPrivate})
 	defer listed.Close()
 	named := fetch.NewNetwork(fetch.Options{AllowPrivate: true})

@@ -9,7 +9,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 )
 
@@ -24,14 +24,14 @@ type Plan struct {
 	// Denials are those that the other indexer blocks and the policy here says nothing of. An open index would take them unless they are denied.
 	Denials []peer.ID
 	// Grants are the permissions that Examine has found grounds for.
-	Grants  []ledger.Order
+	Grants  []wire.OperatorCommand
 	LeftOut []Note
 	// Doubts are about providers that are taken or left as they are, and that the operator should look at.
 	Doubts []Note
 	// missing are left out although the other indexer answers with them.
 	missing []Note
 
-	policies map[peer.ID]ledger.Policy
+	policies map[peer.ID]wire.Policy
 	blocked  map[peer.ID]bool
 	// unfollowed are the chains that have yet to be started.
 	unfollowed []Provider
@@ -50,12 +50,12 @@ type Note struct {
 }
 
 // NewPlan leaves out whom the operator has denied, whom the other indexer blocks and, unless inactive is set, whom it hides.
-func NewPlan(ctx context.Context, c ledger.Client, list []Provider, inactive bool) (*Plan, error) {
+func NewPlan(ctx context.Context, c wire.Client, list []Provider, inactive bool) (*Plan, error) {
 	rules, err := c.Rules(ctx)
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{policies: map[peer.ID]ledger.Policy{}, blocked: map[peer.ID]bool{}, passed: map[peer.ID]bool{}, unread: map[link]error{}}
+	plan := &Plan{policies: map[peer.ID]wire.Policy{}, blocked: map[peer.ID]bool{}, passed: map[peer.ID]bool{}, unread: map[link]error{}}
 	for _, rule := range rules {
 		plan.policies[rule.Peer] = rule.Policy
 	}
@@ -65,19 +65,19 @@ func NewPlan(ctx context.Context, c ledger.Client, list []Provider, inactive boo
 	for _, p := range list {
 		leaveOut := func(why string) { plan.LeftOut = append(plan.LeftOut, Note{p.ID, why}) }
 		switch standing := plan.policies[p.ID].Standing; {
-		case standing == ledger.Denied:
+		case standing == wire.Denied:
 			leaveOut("it is denied here")
-		case p.Blocked && standing == ledger.Allowed:
+		case p.Blocked && standing == wire.Allowed:
 			plan.Doubts = append(plan.Doubts, Note{p.ID, "the other indexer blocks it, and it is allowed here already; `hushdex provider deny` ends that"})
 		case p.Blocked:
 			plan.Denials = append(plan.Denials, p.ID)
-		case plan.policies[p.Publisher].Standing == ledger.Denied && !plan.blocked[p.Publisher]: // or an earlier run has denied it
+		case plan.policies[p.Publisher].Standing == wire.Denied && !plan.blocked[p.Publisher]: // or an earlier run has denied it
 			leaveOut(fmt.Sprintf("its publisher %s is denied here", p.Publisher))
 		case slices.Contains(plan.policies[p.ID].Revoked, p.Publisher):
 			leaveOut(fmt.Sprintf("its publisher %s is revoked here; `hushdex provider allow-publisher` undoes that", p.Publisher))
 		case p.Inactive && !inactive:
 			leaveOut("the other indexer lists it as inactive; --inactive takes it too")
-		case plan.blocked[p.Publisher] && plan.policies[p.Publisher].Standing != ledger.Allowed:
+		case plan.blocked[p.Publisher] && plan.policies[p.Publisher].Standing != wire.Allowed:
 			plan.missing = append(plan.missing, Note{p.ID, fmt.Sprintf("the other indexer blocks its publisher %s", p.Publisher)})
 		case p.Inactive:
 			plan.Doubts = append(plan.Doubts, Note{p.ID, "it is inactive, and the other indexer does not show whether it is blocked as well"})
@@ -90,10 +90,10 @@ func NewPlan(ctx context.Context, c ledger.Client, list []Provider, inactive boo
 }
 
 // Start allows the providers, gives the Grants, and has the chains followed that need wait for no earlier one. It can be repeated.
-func (p *Plan) Start(ctx context.Context, c ledger.Client) error {
-	var rights []ledger.Order
+func (p *Plan) Start(ctx context.Context, c wire.Client) error {
+	var rights []wire.OperatorCommand
 	for _, provider := range p.Providers {
-		rights = append(rights, ledger.Order{Verb: ledger.SetStanding, Peer: provider.ID, Standing: ledger.Allowed})
+		rights = append(rights, wire.OperatorCommand{Verb: wire.SetStanding, Peer: provider.ID, Standing: wire.Allowed})
 	}
 	for _, provider := range slices.Concat(p.Earlier, p.Providers) {
 		if provider.followable() {
@@ -112,7 +112,7 @@ func (p *Plan) Start(ctx context.Context, c ledger.Client) error {
 }
 
 // Follow starts the chains whose turn has come. One that came later may remove what an earlier one added, so it is read after it.
-func (p *Plan) Follow(ctx context.Context, c ledger.Client) error {
+func (p *Plan) Follow(ctx context.Context, c wire.Client) error {
 	if len(p.unfollowed) == 0 {
 		return nil
 	}
@@ -128,10 +128,10 @@ func (p *Plan) Follow(ctx context.Context, c ledger.Client) error {
 		held[provider.Publisher] = held[provider.Publisher] || p.awaited(provider.ID, provider.Publisher, chains) != ""
 	}
 	due := func(provider Provider) bool { return !held[provider.Publisher] && p.unread[provider.link()] == nil }
-	var follows []ledger.Order
+	var follows []wire.OperatorCommand
 	for _, provider := range p.unfollowed {
 		if due(provider) {
-			follows = append(follows, ledger.Order{Verb: ledger.Follow, Peer: provider.Publisher, Ad: provider.LastAd, Addrs: chain.Texts(provider.Addrs)})
+			follows = append(follows, wire.OperatorCommand{Verb: wire.Follow, Peer: provider.Publisher, Ad: provider.LastAd, Addrs: chain.Texts(provider.Addrs)})
 		}
 	}
 	if err := give(ctx, c, follows); err != nil {
@@ -141,16 +141,16 @@ func (p *Plan) Follow(ctx context.Context, c ledger.Client) error {
 	return nil
 }
 
-func chainsOf(ctx context.Context, c ledger.Client) (map[peer.ID]ledger.Publisher, error) {
+func chainsOf(ctx context.Context, c wire.Client) (map[peer.ID]wire.Publisher, error) {
 	publishers, err := c.Publishers(ctx)
-	chains := map[peer.ID]ledger.Publisher{}
+	chains := map[peer.ID]wire.Publisher{}
 	for _, publisher := range publishers {
 		chains[publisher.ID] = publisher
 	}
 	return chains, err
 }
 
-func give(ctx context.Context, c ledger.Client, orders []ledger.Order) error {
+func give(ctx context.Context, c wire.Client, orders []wire.OperatorCommand) error {
 	giving, ctx := errgroup.WithContext(ctx)
 	giving.SetLimit(maxOrders)
 	for _, order := range orders {

@@ -3,7 +3,7 @@ package status
 import (
 	"fmt"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/ahead"
 	"github.com/hushdex/hushdex/internal/tools/admin"
 )
@@ -23,7 +23,7 @@ func fallingBehind(providers []admin.Summary) (few problemList) {
 }
 
 // leftOut names the providers whose later changes are missing, since the index has gone back in time.
-func leftOut(chains []ledger.LeftOut) (found problemList) {
+func leftOut(chains []wire.LeftOut) (found problemList) {
 	for _, c := range chains {
 		cure := fmt.Sprintf("ask that publisher to announce again, with a head that leads through %s, or run", c.Head)
 		if !c.Forked.IsZero() {

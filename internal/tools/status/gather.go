@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -22,7 +22,7 @@ const electionTimeout = 4 * time.Second
 // Gather asks the catalog for a Report. Without a leader it reports what the
 // other members know, and leaves Leader empty. It fails if no member answers.
 func Gather(ctx context.Context, catalog *control.Client, nodes *Nodes) (Report, error) {
-	known, err := ledger.Promise(catalog.Members)(ctx)
+	known, err := wire.Promise(catalog.Members)(ctx)
 	if err != nil {
 		return Report{}, err
 	}
@@ -34,21 +34,21 @@ func Gather(ctx context.Context, catalog *control.Client, nodes *Nodes) (Report,
 		asking, cancel = context.WithTimeout(ctx, electionTimeout)
 		defer cancel()
 	}
-	cluster, err := ledger.Promise(catalog.RollCall)(asking)
-	queries := ledger.Blocking(catalog)
+	cluster, err := wire.Promise(catalog.RollCall)(asking)
+	queries := wire.Blocking(catalog)
 	if err != nil {
 		newest := members.newest()
 		if newest == "" || ctx.Err() != nil {
 			return Report{}, cmp.Or(ctx.Err(), withoutDeadline(err))
 		}
-		cluster, queries = leaderless(members[newest].Status), ledger.Blocking(memberQueries{catalog, newest})
+		cluster, queries = leaderless(members[newest].Status), wire.Blocking(memberQueries{catalog, newest})
 	}
 	members.describe(ctx, catalog, &cluster)
 	silent := nodes.describe(ctx, cluster.Nodes)
 
-	providers, err := admin.Summaries(ctx, ledger.Client{Catalog: queries})
+	providers, err := admin.Summaries(ctx, wire.Client{Catalog: queries})
 	report := newReport(cluster, providers)
-	chains, chainsErr := ledger.Client{Catalog: queries}.LeftOut(ctx)
+	chains, chainsErr := wire.Client{Catalog: queries}.LeftOut(ctx)
 	report.Problems = append(report.Problems, leftOut(chains)...)
 	if err = cmp.Or(err, chainsErr); err != nil {
 		report.Problems = append(report.Problems, "the providers cannot be listed: "+err.Error())
@@ -84,7 +84,7 @@ func (p probes) ask(ctx context.Context, catalog *control.Client, members []loop
 	var asking sync.WaitGroup
 	for i, addr := range members {
 		asking.Go(func() {
-			if probe, err := ledger.Promise(func(done func(control.Probe, error)) { catalog.Probe(addr, done) })(ctx); err == nil {
+			if probe, err := wire.Promise(func(done func(control.Probe, error)) { catalog.Probe(addr, done) })(ctx); err == nil {
 				answers[i] = &probe
 			}
 		})

@@ -15,6 +15,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/tape"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -54,7 +55,7 @@ type Catalog struct {
 // New returns an empty Catalog, which is closed when the test ends.
 func New(t interface{ Cleanup(func()) }, format index.Format) *Catalog {
 	c := NewUnderFirstRules(t, format)
-	c.Adopt(ledger.NewestRules())
+	c.Adopt(wire.NewestRules())
 	return c
 }
 
@@ -78,7 +79,7 @@ func NewUnderFirstRules(t interface{ Cleanup(func()) }, format index.Format) *Ca
 }
 
 // Adopt puts rules in force.
-func (c *Catalog) Adopt(rules ledger.RuleSet) {
+func (c *Catalog) Adopt(rules wire.RuleSet) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	must(c.ledger.Adopt(&c.table, rules.Encode()))
@@ -173,8 +174,8 @@ type Conn struct {
 }
 
 // Client returns a ledger client with a role's credential.
-func (c *Catalog) Client(role auth.Role) ledger.Client {
-	return ledger.Client{Catalog: ledger.Blocking(Conn{c, role})}
+func (c *Catalog) Client(role auth.Role) wire.Client {
+	return wire.Client{Catalog: wire.Blocking(Conn{c, role})}
 }
 
 // Commit is control.Client's.

@@ -13,6 +13,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -33,7 +34,7 @@ type generator struct {
 	// peers are each a provider and a publisher.
 	peers []peer.ID
 	heads map[peer.ID]cid.Cid
-	ads   map[cid.Cid]ledger.Ad
+	ads   map[cid.Cid]wire.Ad
 	made  []cid.Cid
 	// backup is an earlier table.
 	backup table.Rows
@@ -43,7 +44,7 @@ type generator struct {
 
 // Generate returns a tape that follows from a seed and from this build's replies. It goes on from a part of start, if that is given.
 func Generate(seed uint64, start []Event) []Event {
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), player: NewPlayer(), heads: map[peer.ID]cid.Cid{}, ads: map[cid.Cid]ledger.Ad{}}
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), player: NewPlayer(), heads: map[peer.ID]cid.Cid{}, ads: map[cid.Cid]wire.Ad{}}
 	g.sealing, g.rarity = control.Sealing{Format: pick(g, index.Compact, index.IPNI), Secret: [32]byte{1}}, pick(g, 10, 30, 100)
 	g.follow(start[:g.IntN(len(start)+1)])
 	for n := 2 + g.IntN(3); len(g.peers) < n; {
@@ -51,7 +52,7 @@ func Generate(seed uint64, start []Event) []Event {
 	}
 	_, _ = g.do(Event{Kind: Adopt, Rules: g.rules().Encode()})
 	for range g.IntN(5) {
-		g.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: g.provider(), Publisher: g.peer()})
+		g.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: g.provider(), Publisher: g.peer()})
 	}
 	// Each tape leaves some kinds of move out, so that the others go deeper.
 	moves := slices.Repeat([]func(){g.advertise, g.work, g.work, g.keepUp}, 3)
@@ -77,8 +78,8 @@ func (g *generator) follow(events []Event) {
 			continue
 		}
 		g.sealing, g.at = *e.Sealing, e.At
-		logged, _ := ledger.ReadLogged(e.Step.Command)
-		if advance, ok := logged.Command.(*ledger.Advance); ok {
+		logged, _ := wire.ReadLogged(e.Step.Command)
+		if advance, ok := logged.Command.(*wire.Advance); ok {
 			for _, op := range advance.Ops {
 				if _, known := g.ads[op.Ad.CID]; !known && op.Ad.CID.Defined() && !g.leadsThrough(op.Ad.Previous, op.Ad.CID) {
 					g.ads[op.Ad.CID], g.made = op.Ad, append(g.made, op.Ad.CID)
@@ -116,10 +117,10 @@ func (g *generator) sealer() seal.Sealer { return seal.New(g.sealing.Format, g.s
 func (g *generator) addrs() []string {
 	return []string{fmt.Sprintf("/dns4/h%d.example/tcp/1", g.IntN(2))}
 }
-func (g *generator) worker() ledger.Client { return g.client(auth.Ingest) }
+func (g *generator) worker() wire.Client { return g.client(auth.Ingest) }
 
-func (g *generator) rules() ledger.RuleSet {
-	r := ledger.NewestRules()
+func (g *generator) rules() wire.RuleSet {
+	r := wire.NewestRules()
 	for _, limit := range []*uint64{&r.RecentAds, &r.RecentAds, &r.SweepRows, &r.RefreshRows, &r.Announced, &r.Candidates, &r.QueuedMarks, &r.SmallTiers[0].Entries} {
 		if g.coin() {
 			*limit = 1 + g.Uint64N(4)
@@ -144,8 +145,8 @@ type connection struct {
 	role auth.Role
 }
 
-func (g *generator) client(role auth.Role) ledger.Client {
-	return ledger.Client{Catalog: connection{g, role}}
+func (g *generator) client(role auth.Role) wire.Client {
+	return wire.Client{Catalog: connection{g, role}}
 }
 
 func (c connection) Commit(step control.Step) func(context.Context) (control.Receipt, error) {
@@ -182,5 +183,5 @@ func (g *generator) inspect() {
 	}
 	ad := cmp.Or(g.someAd(), name())
 	_, _ = c.Ad(ctx, ad)
-	_, _ = c.Verdicts(ctx, g.peer(), true, ledger.Ads{{CID: ad}, g.ads[ad]})
+	_, _ = c.Verdicts(ctx, g.peer(), true, wire.Ads{{CID: ad}, g.ads[ad]})
 }

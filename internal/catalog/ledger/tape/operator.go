@@ -4,20 +4,20 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
-func (g *generator) order(o ledger.Order) { g.client(auth.Admin).Send(g.now(), &o) }
+func (g *generator) order(o wire.OperatorCommand) { g.client(auth.Admin).Send(g.now(), &o) }
 
 // operate gives a command of any kind, also of one that does not exist.
 func (g *generator) operate() {
-	o := ledger.Order{
-		Verb: ledger.Verb(1 + g.IntN(20)), Peer: g.peer(), Publisher: g.peer(), Standing: ledger.Standing(g.IntN(3)),
-		OnMissing: ledger.OnMissing(g.IntN(3)), Addrs: g.addrs(), Accept: g.coin(), Succession: []peer.ID{g.peer(), g.peer()},
-		SmallLimit: ledger.SmallLimit{Fixed: g.coin(), Entries: g.Uint64N(8)},
-		Quota:      pick(g, ledger.Quota{}, ledger.Quota{Hashes: 12}, ledger.Quota{Contexts: 2}, ledger.Quota{Ads: 20}),
+	o := wire.OperatorCommand{
+		Verb: wire.Verb(1 + g.IntN(20)), Peer: g.peer(), Publisher: g.peer(), Standing: wire.Standing(g.IntN(3)),
+		OnMissing: wire.OnMissing(g.IntN(3)), Addrs: g.addrs(), Accept: g.coin(), Succession: []peer.ID{g.peer(), g.peer()},
+		SmallLimit: wire.SmallLimit{Fixed: g.coin(), Entries: g.Uint64N(8)},
+		Quota:      pick(g, wire.Quota{}, wire.Quota{Hashes: 12}, wire.Quota{Contexts: 2}, wire.Quota{Ads: 20}),
 	}
 	if g.IntN(5) == 0 {
 		o.Peer = ""
@@ -28,26 +28,26 @@ func (g *generator) operate() {
 }
 
 // free skips or accepts what a reading waits at.
-func (g *generator) free(publisher peer.ID, scope ledger.Scope, ad cid.Cid) {
+func (g *generator) free(publisher peer.ID, scope wire.Scope, ad cid.Cid) {
 	c := g.client(auth.Admin)
 	c.Scope = scope
-	c.Send(g.now(), &ledger.Order{Verb: pick(g, ledger.Skip, ledger.Accept), Peer: publisher, Ad: ad, Accept: g.coin()})
+	c.Send(g.now(), &wire.OperatorCommand{Verb: pick(g, wire.Skip, wire.Accept), Peer: publisher, Ad: ad, Accept: g.coin()})
 }
 
 func (g *generator) changeRights() {
-	g.order(ledger.Order{Verb: pick(g, ledger.AllowPublisher, ledger.AllowPublisher, ledger.RevokePublisher), Peer: g.provider(), Publisher: g.peer()})
+	g.order(wire.OperatorCommand{Verb: pick(g, wire.AllowPublisher, wire.AllowPublisher, wire.RevokePublisher), Peer: g.provider(), Publisher: g.peer()})
 }
 
 func (g *generator) rebuild() {
 	if g.IntN(4) == 0 {
-		g.order(ledger.Order{Verb: ledger.Reset, Peer: g.provider(), Forget: !g.rarely(), Accept: g.coin(), Others: pick(g, nil, g.peers[1:])})
+		g.order(wire.OperatorCommand{Verb: wire.Reset, Peer: g.provider(), Forget: !g.rarely(), Accept: g.coin(), Others: pick(g, nil, g.peers[1:])})
 	}
 }
 
 func (g *generator) takeDown() {
 	content := name("content", g.IntN(16))
-	denied := ledger.Content{Key: seal.ContentHash(content.Hash()).Second().Key(), Name: content.String()}
-	g.client(auth.Admin).Send(g.now(), &ledger.Takedown{Deny: g.coin(), Content: []ledger.Content{denied}})
+	denied := wire.Content{Key: seal.ContentHash(content.Hash()).Second().Key(), Name: content.String()}
+	g.client(auth.Admin).Send(g.now(), &wire.Takedown{Deny: g.coin(), Content: []wire.Content{denied}})
 }
 
 // restore makes one move of a restore: a backup, a reindex from it, or an opening.
@@ -62,11 +62,11 @@ func (g *generator) restore() {
 		if publisher := g.peer(); g.coin() {
 			_, _ = g.do(Event{Kind: KeepPolicy, Rows: newer})
 		} else if g.coin() {
-			_, _ = g.do(Event{Kind: LeaveOut, LeftOut: &ledger.LeftOut{Publisher: publisher, Addrs: g.addrs(), Head: g.heads[publisher]}})
+			_, _ = g.do(Event{Kind: LeaveOut, LeftOut: &wire.LeftOut{Publisher: publisher, Addrs: g.addrs(), Head: g.heads[publisher]}})
 		}
 	case n == 2:
-		g.order(ledger.Order{Verb: pick(g, ledger.Open, ledger.Skip, ledger.Skip)})
+		g.order(wire.OperatorCommand{Verb: pick(g, wire.Open, wire.Skip, wire.Skip)})
 	case n == 3:
-		g.order(ledger.Order{Verb: pick(g, ledger.AcceptRollback, ledger.Await), Peer: g.provider()})
+		g.order(wire.OperatorCommand{Verb: pick(g, wire.AcceptRollback, wire.Await), Peer: g.provider()})
 	}
 }

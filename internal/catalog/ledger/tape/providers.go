@@ -5,7 +5,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
@@ -14,7 +14,7 @@ func (g *generator) advertise() {
 	publisher := g.peer()
 	for range 1 + g.IntN(3) {
 		provider := pick(g, publisher, g.provider())
-		ad := ledger.Ad{
+		ad := wire.Ad{
 			CID: name("ad", len(g.made)), Previous: g.heads[publisher], Provider: provider, Signer: provider,
 			Addrs: g.addrs(), ContextID: fmt.Append(nil, g.IntN(3)),
 		}

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -83,7 +84,7 @@ func (r *Recorder) Apply(t table.Writer, sealing control.Sealing, at index.Posit
 	noted := r.Note(t, Event{Kind: Step, Sealing: &sealing, At: at, Role: by, Step: step})
 	outcome := r.Ledger.Apply(t, sealing, at, by, step)
 	if noted && (at < 200 || at%50 == 0) { // Listings take longer as the table grows.
-		askListings(ledger.Client{Catalog: queried(func(query []byte) ([]byte, error) { return r.Query(t, at, at, query) })})
+		askListings(wire.Client{Catalog: queried(func(query []byte) ([]byte, error) { return r.Query(t, at, at, query) })})
 	}
 	return outcome
 }
@@ -95,7 +96,7 @@ func (r *Recorder) Query(t table.Reader, published, acknowledged index.Position,
 }
 
 // askListings asks what an operator might at any time, so that a tape has those queries too.
-func askListings(c ledger.Client) {
+func askListings(c wire.Client) {
 	ctx := context.Background()
 	_, _ = c.Publishers(ctx)
 	_, _ = c.Providers(ctx)

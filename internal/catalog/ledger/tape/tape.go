@@ -12,7 +12,7 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -45,7 +45,7 @@ type Event struct {
 	Role             auth.Role
 	Step             control.Step
 	Query            []byte
-	LeftOut          *ledger.LeftOut
+	LeftOut          *wire.LeftOut
 }
 
 // ReadFile returns a tape's events. It may end in the middle of one, since processes are killed while they record.

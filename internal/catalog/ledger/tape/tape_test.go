@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -54,8 +55,8 @@ func TestARiseChangesNoProvidersContexts(t *testing.T) {
 	eachReleasedTape(t, func(t *testing.T, events []Event, _ []byte) {
 		p := NewPlayer()
 		p.PlayAll(events)
-		c := ledger.Client{Catalog: queried(func(query []byte) ([]byte, error) { return ledger.New().Query(p.Table(), 1<<40, 1<<40, query) })}
-		contexts := func() (all [][]ledger.ContextStatus) {
+		c := wire.Client{Catalog: queried(func(query []byte) ([]byte, error) { return ledger.New().Query(p.Table(), 1<<40, 1<<40, query) })}
+		contexts := func() (all [][]wire.ContextStatus) {
 			for _, provider := range must(c.Providers(t.Context())) {
 				all = append(all, must(c.Contexts(t.Context(), provider.ID, nil)))
 			}
@@ -99,7 +100,7 @@ func TestARecordedTapeShowsEachKindOfDifference(t *testing.T) {
 	t.Setenv("LEDGER_TAPES", dir)
 	r, rows, sealing := NewRecorder(), newWatchedTable(nil), control.Sealing{Format: index.Compact}
 	note := func(text string) control.Step {
-		return control.Step{Command: ledger.EncodeLogged(ledger.Logged{Command: &ledger.Note{Text: text}})}
+		return control.Step{Command: wire.EncodeLogged(wire.Logged{Command: &wire.Note{Text: text}})}
 	}
 	if err := r.Adopt(rows, r.Rules()); err != nil {
 		t.Fatal(err)

@@ -10,63 +10,63 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
 func (g *generator) announce() {
 	publisher := g.peer()
-	a := &ledger.Announce{Publisher: publisher, Ad: pick(g, g.heads[publisher], g.someAd()), Addrs: g.addrs(), Open: !g.rarely()}
+	a := &wire.Announce{Publisher: publisher, Ad: pick(g, g.heads[publisher], g.someAd()), Addrs: g.addrs(), Open: !g.rarely()}
 	if a.Followed = g.backup != nil && g.coin(); a.Followed && g.rarely() {
 		a.Forked = g.now()
 	}
 	g.worker().Send(g.now(), a)
 	if g.rarely() {
-		g.worker().Send(g.now(), &ledger.Sampled{Publisher: publisher, Heads: []cid.Cid{g.heads[publisher]}})
+		g.worker().Send(g.now(), &wire.Sampled{Publisher: publisher, Heads: []cid.Cid{g.heads[publisher]}})
 	}
 }
 
 // work sends a step for a publisher's live chain, and most likely for each of its lists and rebuilds.
 func (g *generator) work() {
 	publisher := g.peer()
-	live := g.advance(publisher, ledger.Scope{})
+	live := g.advance(publisher, wire.Scope{})
 	if live.Contact.Position == 0 {
-		g.worker().Send(g.now(), &ledger.Announce{Publisher: publisher, Ad: g.heads[publisher], Addrs: g.addrs(), Open: true})
+		g.worker().Send(g.now(), &wire.Announce{Publisher: publisher, Ad: g.heads[publisher], Addrs: g.addrs(), Open: true})
 	}
 	for _, l := range live.Lists {
 		if g.IntN(3) > 0 {
-			g.advance(publisher, ledger.Scope{List: l.Provider})
+			g.advance(publisher, wire.Scope{List: l.Provider})
 		}
 	}
 	for _, r := range live.Rebuilds {
 		if g.IntN(3) > 0 {
-			g.advance(publisher, ledger.Scope{Rebuild: r.ID})
+			g.advance(publisher, wire.Scope{Rebuild: r.ID})
 		}
 	}
 }
 
 // A plan is a step in the making.
 type plan struct {
-	ledger.Advance
-	client ledger.Client
-	state  ledger.Publisher
+	wire.Advance
+	client wire.Client
+	state  wire.Publisher
 	runs   []index.Run
 }
 
 // advance sends one step of a reading, and returns the state that it was planned on.
-func (g *generator) advance(publisher peer.ID, scope ledger.Scope) ledger.Publisher {
+func (g *generator) advance(publisher peer.ID, scope wire.Scope) wire.Publisher {
 	p := &plan{client: g.worker()}
 	p.client.Scope = scope
 	p.state, _ = p.client.Publisher(context.Background(), publisher, true)
-	p.Advance = ledger.Advance{
-		Publisher: publisher, From: p.state.Token, To: ledger.Token{Session: 1, Step: uint64(g.at)}, Open: !g.rarely(),
-		Sealing: ledger.Fingerprint(g.sealer()), Published: g.published, Acknowledged: g.published,
-		Progress: ledger.Progress{Addrs: g.addrs(), Head: g.heads[publisher], Forked: p.state.Forked, Served: p.state.Contact.Position, Presence: ledger.Present},
+	p.Advance = wire.Advance{
+		Publisher: publisher, From: p.state.Token, To: wire.Token{Session: 1, Step: uint64(g.at)}, Open: !g.rarely(),
+		Sealing: wire.Fingerprint(g.sealer()), Visible: g.published, Acknowledged: g.published,
+		Progress: wire.Progress{Addrs: g.addrs(), Head: g.heads[publisher], Forked: p.state.Forked, Served: p.state.Contact.Position, Presence: wire.Present},
 	}
 	if len(p.state.Debtors) > 0 && g.coin() {
 		g.payDebt(p, pick(g, p.state.Debtors...).Provider, "")
 	} else if len(p.state.Postponers) > 0 && g.coin() {
-		g.payDebt(p, pick(g, p.state.Postponers...).Provider, ledger.PostponedSince(time.Time{}))
+		g.payDebt(p, pick(g, p.state.Postponers...).Provider, wire.PostponedSince(time.Time{}))
 	} else {
 		g.addOps(p, g.backlog(p))
 	}
@@ -99,7 +99,7 @@ func (g *generator) backlog(p *plan) (ads []cid.Cid) {
 		head, p.HeadsChecked = goal.Head, p.state.ChecksHeads
 	}
 	for ad := head; ad.Defined(); ad = g.ads[ad].Previous {
-		if verdicts, _ := p.client.Verdicts(ctx, p.Publisher, true, ledger.Ads{g.ads[ad]}); len(verdicts) == 0 || verdicts[0].Done {
+		if verdicts, _ := p.client.Verdicts(ctx, p.Publisher, true, wire.Ads{g.ads[ad]}); len(verdicts) == 0 || verdicts[0].Done {
 			break
 		}
 		ads = append(ads, ad)
@@ -122,24 +122,24 @@ func (g *generator) leadsThrough(head, ad cid.Cid) bool {
 // addOps takes the first few of a backlog, or waits at the next.
 func (g *generator) addOps(p *plan, backlog []cid.Cid) {
 	for most := pick(g, 1, 1, 3, 10); len(backlog) > 0 && len(p.Ops) < most && len(p.runs) == 0; backlog = backlog[1:] {
-		op := ledger.Op{Ad: g.ads[backlog[0]]}
-		verdicts, _ := p.client.Verdicts(context.Background(), p.Publisher, true, ledger.Ads{op.Ad})
+		op := wire.Op{Ad: g.ads[backlog[0]]}
+		verdicts, _ := p.client.Verdicts(context.Background(), p.Publisher, true, wire.Ads{op.Ad})
 		if len(verdicts) == 0 || g.rarely() {
 			p.Progress.Waiting, p.Progress.WaitingSince, p.Progress.Blocked = "the publisher does not answer", g.now(), op.Ad.CID
-			p.Progress.Walking, p.Progress.Doubt, p.Progress.Jump = g.coin(), ledger.Doubt(g.IntN(3)), ledger.Link{Ad: op.Ad.CID, Previous: op.Ad.Previous}
+			p.Progress.Walking, p.Progress.Doubt, p.Progress.Jump = g.coin(), wire.Doubt(g.IntN(3)), wire.Link{Ad: op.Ad.CID, Previous: op.Ad.Previous}
 			break
 		}
 		if op.Action = verdicts[0].Action; g.rarely() {
-			op.Action = pick(g, ledger.Supersede, ledger.SkipMissing, ledger.Postpone, ledger.Action(g.IntN(11)))
-			op.Noticed = op.Action == ledger.Postpone && g.coin()
+			op.Action = pick(g, wire.Supersede, wire.SkipMissing, wire.Postpone, wire.Action(g.IntN(11)))
+			op.Noticed = op.Action == wire.Postpone && g.coin()
 		}
-		if op.Action == ledger.Supersede || op.Action == ledger.SkipMissing || op.Action == ledger.Postpone {
+		if op.Action == wire.Supersede || op.Action == wire.SkipMissing || op.Action == wire.Postpone {
 			op.Reason, p.Progress.Gap.End = "a later one removes it", g.Uint64N(2)
 		}
-		if op.Ad.Entries.Defined() && (op.Action == ledger.Apply || g.rarely()) {
+		if op.Ad.Entries.Defined() && (op.Action == wire.Apply || g.rarely()) {
 			op.Continues = p.state.Partial.Ad == op.Ad.CID
 			g.addEntries(p, &op)
-			p.Filters = []ledger.Filter{{Run: op.Run, Relies: pick(g, ledger.Token{}, verdicts[0].Stamp), Stamps: g.coin()}}
+			p.Filters = []wire.Filter{{Run: op.Run, Relies: pick(g, wire.Token{}, verdicts[0].Stamp), Stamps: g.coin()}}
 		}
 		p.Ops = append(p.Ops, op)
 		if op.Resume != nil {
@@ -150,7 +150,7 @@ func (g *generator) addOps(p *plan, backlog []cid.Cid) {
 }
 
 // addEntries gives an op its run, which may not be the last.
-func (g *generator) addEntries(p *plan, op *ledger.Op) {
+func (g *generator) addEntries(p *plan, op *wire.Op) {
 	sealer, _ := g.sealer().Entries(op.Ad.Provider, op.Ad.ContextID)
 	var entries []string
 	for _, hash := range hashes(op.Ad.Entries) {
@@ -166,13 +166,13 @@ func (g *generator) addEntries(p *plan, op *ledger.Op) {
 func (g *generator) payDebt(p *plan, provider peer.ID, bookmark string) {
 	debts, _ := p.client.Debts(context.Background(), provider, bookmark)
 	if g.rarely() {
-		p.Lacks, p.Progress.Unfilled = provider, "the publisher does not have them"
+		p.Lacks, p.Progress.RefetchWaiting = provider, "the publisher does not have them"
 		return
 	}
 	for _, d := range debts[:min(len(debts), pick(g, 1, 10))] {
-		if !slices.ContainsFunc(p.Ops, func(op ledger.Op) bool { return slices.Equal(op.Ad.ContextID, d.ContextID) }) {
-			op := ledger.Op{Action: ledger.Refill, Ad: ledger.Ad{Provider: provider, ContextID: d.ContextID, Entries: d.Entries}, From: d.From}
-			if ledger.IsPostponed(d.Bookmark) {
+		if !slices.ContainsFunc(p.Ops, func(op wire.Op) bool { return slices.Equal(op.Ad.ContextID, d.ContextID) }) {
+			op := wire.Op{Action: wire.Refetch, Ad: wire.Ad{Provider: provider, ContextID: d.ContextID, Entries: d.Entries}, From: d.From}
+			if wire.IsPostponed(d.Bookmark) {
 				op.Debt = d.Bookmark
 			}
 			g.addEntries(p, &op)
@@ -186,17 +186,17 @@ func (g *generator) reportTrouble(p *plan) {
 	switch g.IntN(8) {
 	case 0, 1, 2:
 		p.Ops, p.runs, p.AtHead = nil, nil, false
-		p.Progress.Presence, p.Progress.Silence = ledger.Presence(g.IntN(4)), time.Minute
-		p.Forget = p.Progress.Presence == ledger.Gone
+		p.Progress.Presence, p.Progress.Silence = wire.Presence(g.IntN(4)), time.Minute
+		p.Forget = p.Progress.Presence == wire.Gone
 	case 3:
 		p.Progress.Unfollowed, p.Progress.Unconfirmed = "its head has gone back", g.someAd()
 	case 4:
 		p.Restart = g.someAd()
 	case 5:
-		p.Misled = ledger.RebuildID(g.IntN(3))
+		p.Misled = wire.RebuildID(g.IntN(3))
 	case 6:
-		p.Progress.Repeat = ledger.Repeat{Head: g.someAd(), Undone: g.coin(), FromStart: g.coin()}
+		p.Progress.Repeat = wire.Repeat{Head: g.someAd(), Undone: g.coin(), FromStart: g.coin()}
 	case 7:
-		p.Progress.Gap, p.Progress.FallsBehind = ledger.Gap{End: 1, EndUnseen: g.coin()}, g.coin()
+		p.Progress.Gap, p.Progress.FallsBehind = wire.Gap{End: 1, EndUnseen: g.coin()}, g.coin()
 	}
 }

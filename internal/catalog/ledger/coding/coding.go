@@ -1,0 +1,208 @@
+// Package coding is the ledger's binary format, for its steps, queries, replies and rows.
+package coding
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+// Every command, query, reply and stored record starts with the version of its encoding.
+const (
+	// First is that of release 92966d8, Second that of 1f2b03a, Third that of 202b94c, Fourth that of f9691e9,
+	// Fifth that of 949f21bb, and Sixth that of ab2859b0. Rows stay in the table as they are until they next change.
+	First   = 2
+	Second  = 5
+	Third   = 6
+	Fourth  = 7
+	Fifth   = 8
+	Sixth   = 9
+	Seventh = 10
+	Newest  = Seventh
+)
+
+// A Coder either writes or reads, so that one method per type lists its fields for both.
+type Coder struct {
+	out      []byte
+	in       *codec.Reader // nil when writing
+	encoding byte
+}
+
+// Has reports whether the fields that an encoding added are there. If not, they keep their zero values.
+func (c *Coder) Has(encoding byte) bool { return c.encoding >= encoding }
+
+// Is reports whether the data has exactly this encoding.
+func (c *Coder) Is(encoding byte) bool { return c.encoding == encoding }
+
+// Reading reports whether the coder fills values, and does not write them.
+func (c *Coder) Reading() bool { return c.in != nil }
+
+// HasMore reports whether data is left to read.
+func (c *Coder) HasMore() bool { return c.in.Len() > 0 }
+
+// Fail marks the data that is being read as malformed.
+func (c *Coder) Fail() { c.in.Fail() }
+
+// SkipNumbers reads past numbers or flags that only an earlier encoding has.
+func (c *Coder) SkipNumbers(n int) {
+	for range n {
+		c.in.Uint64()
+	}
+}
+
+func Readable(data []byte) bool {
+	return len(data) > 0 && (data[0] == First || data[0] >= Second && data[0] <= Newest)
+}
+
+type Coded interface{ Code(*Coder) }
+
+// writers saves growing a buffer for each encoding.
+var writers = sync.Pool{New: func() any { return new(Coder) }}
+
+// write returns one of writers, which holds the parts' encoding.
+func write(encoding byte, parts []Coded) *Coder {
+	c := writers.Get().(*Coder)
+	c.out, c.encoding = append(c.out[:0], encoding), encoding
+	for _, part := range parts {
+		part.Code(c)
+	}
+	return c
+}
+
+func Encode(parts ...Coded) []byte { return EncodeAs(Newest, parts...) }
+
+func EncodeAs(encoding byte, parts ...Coded) []byte {
+	c := write(encoding, parts)
+	defer writers.Put(c)
+	return bytes.Clone(c.out)
+}
+
+func Size(parts ...Coded) int {
+	c := write(Newest, parts)
+	defer writers.Put(c)
+	return len(c.out)
+}
+
+// Decode fills v, which then aliases data.
+func Decode(data []byte, v Coded) error {
+	if !Readable(data) {
+		return fmt.Errorf("%w: not a version of the ledger's format that this program reads", codec.ErrMalformed)
+	}
+	c := Coder{in: codec.NewReader(data[1:]), encoding: data[0]}
+	v.Code(&c)
+	return c.in.Close()
+}
+
+// DecodeAtLeast is decode for a command or a query, which may not have an encoding before the given one.
+func DecodeAtLeast(encoding byte, data []byte, v Coded) error {
+	if Readable(data) && data[0] < encoding {
+		return fmt.Errorf("%w: it is from an earlier release", codec.ErrMalformed)
+	}
+	return Decode(data, v)
+}
+
+func Number[T codec.Unsigned](c *Coder, v *T) {
+	if c.in == nil {
+		c.out = codec.AppendUint(c.out, *v)
+	} else {
+		*v = codec.Uint[T](c.in)
+	}
+}
+
+func Text[T ~string](c *Coder, v *T) {
+	if c.in == nil {
+		c.out = codec.AppendBytes(c.out, *v)
+	} else {
+		*v = T(c.in.Bytes())
+	}
+}
+
+func List[T any](c *Coder, v *[]T, item func(*Coder, *T)) {
+	if c.in != nil {
+		var read *T // one for all, since it escapes
+		*v = codec.List(c.in, func(*codec.Reader) (zero T) {
+			if read == nil {
+				read = new(T)
+			}
+			*read = zero
+			item(c, read)
+			return *read
+		})
+		return
+	}
+	c.out = codec.AppendCount(c.out, len(*v))
+	for i := range *v {
+		item(c, &(*v)[i])
+	}
+}
+
+// Record adapts a type's code method to list.
+func Record[T any, P Pointer[T]](c *Coder, v *T) {
+	P(v).Code(c)
+}
+
+func (c *Coder) Bytes(v *[]byte) {
+	if c.in == nil {
+		c.out = codec.AppendBytes(c.out, *v)
+	} else {
+		*v = c.in.Bytes()
+	}
+}
+
+func (c *Coder) Flag(v *bool) {
+	if c.in == nil {
+		c.out = codec.AppendBool(c.out, *v)
+	} else {
+		*v = c.in.Bool()
+	}
+}
+
+func (c *Coder) CID(v *cid.Cid) {
+	if c.in == nil {
+		c.out = codec.AppendBytes(c.out, v.KeyString())
+	} else if raw := c.in.Bytes(); raw != nil {
+		var err error
+		*v, err = cid.Cast(raw)
+		if err != nil {
+			c.in.Fail()
+		}
+	}
+}
+
+func (c *Coder) Duration(v *time.Duration) {
+	if c.in == nil {
+		c.out = codec.AppendUint(c.out, uint64(*v))
+	} else {
+		*v = time.Duration(c.in.Uint64())
+	}
+}
+
+func (c *Coder) Time(v *time.Time) {
+	switch {
+	case c.in != nil:
+		if micros := c.in.Uint64(); micros != 0 {
+			*v = time.UnixMicro(int64(micros)).UTC()
+		}
+	case v.IsZero():
+		c.out = append(c.out, 0)
+	default:
+		c.out = codec.AppendUint(c.out, uint64(v.UnixMicro()))
+	}
+}
+
+func (c *Coder) Extended(v *seal.Extended) {
+	Text(c, &v.ID)
+	List(c, &v.Addrs, Text)
+	c.Bytes(&v.Metadata)
+}
+
+type Pointer[T any] interface {
+	*T
+	Coded
+}

@@ -1,0 +1,84 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// These go into the rules that this program proposes.
+const (
+	// MaxPublishers bounds the publishers that an open index follows beyond its allow list.
+	MaxPublishers = 10_000
+	// MaxCandidates bounds the announced addresses kept for one publisher.
+	MaxCandidates = 32
+	// MaxNameSize bounds a CID or a peer ID that comes unsigned. They usually have under 40 bytes.
+	MaxNameSize = 256
+)
+
+// A Contact is what has been announced about a publisher. Announces are not
+// signed, so it holds hints only, and a worker never needs a fence against it.
+type Contact struct {
+	// Position is that of the last announce, or of the last order that concerns the publisher.
+	Position index.Position
+	// Candidates are addresses to try, newest first.
+	Candidates []string
+	// Announced are advertisements, newest first.
+	Announced []cid.Cid
+	// Overflowed counts those that have left Announced before the chain had come to them, and the heads that were Sampled.
+	Overflowed uint64
+}
+
+func (ct *Contact) Code(c *coding.Coder) {
+	coding.Number(c, &ct.Position)
+	coding.List(c, &ct.Candidates, coding.Text)
+	coding.List(c, &ct.Announced, (*coding.Coder).CID)
+	if c.Has(coding.Fifth) {
+		coding.Number(c, &ct.Overflowed)
+	}
+}
+
+// An Announce says that a publisher may have something new.
+type Announce struct {
+	Publisher peer.ID
+	Ad        cid.Cid
+	Addrs     []string
+	// Open admits publishers that are not on the allow list.
+	Open bool
+	// Followed is a worker's word that the chain had been followed to Ad before the index was restored.
+	Followed bool
+	// Forked goes with it, and is the chain's Progress.Forked of that time.
+	Forked time.Time
+}
+
+func (*Announce) kind() uint8 { return announceKind }
+
+func (a *Announce) Code(c *coding.Coder) {
+	coding.Text(c, &a.Publisher)
+	c.CID(&a.Ad)
+	coding.List(c, &a.Addrs, coding.Text)
+	c.Flag(&a.Open)
+	if c.Has(coding.Sixth) {
+		if c.Flag(&a.Followed); a.Followed {
+			c.Time(&a.Forked)
+		}
+	}
+}
+
+// A Sampled puts heads that a worker has seen into the ring. They are only places to fetch from, and count as no announce.
+type Sampled struct {
+	Publisher peer.ID
+	// Heads are oldest first.
+	Heads []cid.Cid
+}
+
+func (*Sampled) kind() uint8 { return sampledKind }
+
+func (s *Sampled) Code(c *coding.Coder) {
+	coding.Text(c, &s.Publisher)
+	coding.List(c, &s.Heads, (*coding.Coder).CID)
+}
