@@ -68,9 +68,12 @@ func ownKey(dir string) (crypto.PrivKey, error) {
 
 // Providers returns the peer IDs of those who have a chain in dir.
 func Providers(dir string) (ids []string, _ error) {
-	heads, err := fs.Glob(os.DirFS(dir), "v1/*/head")
-	for _, head := range heads {
-		ids = append(ids, path.Base(path.Dir(head)))
+	// A pattern that ended in "head" would list each chain's folder, which may have a file for every block.
+	chains, err := fs.Glob(os.DirFS(dir), "v1/*")
+	for _, chain := range chains {
+		if _, err := os.Lstat(filepath.Join(dir, chain, "head")); err == nil {
+			ids = append(ids, path.Base(chain))
+		}
 	}
 	return ids, err
 }

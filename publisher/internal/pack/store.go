@@ -24,6 +24,9 @@ import (
 const (
 	// DefaultSize is that of a full pack. Each process reads the last pack whole, and keeps its index in memory.
 	DefaultSize = 128 << 20
+	// maxInherited is how large a process may find the last pack, and still add to it. It closes a larger one, so that a series
+	// of short runs reads little each time, while a service fills whole packs. Smaller packs would slow the search for a block.
+	maxInherited = 4 << 20
 	// MaxAppend bounds the bytes of one Append.
 	MaxAppend = 1 << 30
 
@@ -56,6 +59,8 @@ type Store struct {
 	mu sync.Mutex
 	// last is the pack that grows. Its number is 0 if there is none.
 	last packFile
+	// inherited is the last pack as this process first found it.
+	inherited struct{ number, size int64 }
 }
 
 // A config holds the arguments of New.
@@ -142,6 +147,9 @@ func (s *Store) lockAndCatchUp() (*flock.Flock, error) {
 	}
 	if err := s.catchUp(); err != nil {
 		return nil, errors.Join(err, lock.Close())
+	}
+	if s.inherited.number == 0 {
+		s.inherited.number, s.inherited.size = s.last.number, s.last.end
 	}
 	return lock, nil
 }
@@ -231,7 +239,7 @@ func (s *Store) makeRoom() error {
 	case last.number == 0, last.closed:
 	case last.format1 && !s.upgrading.Load() && last.end < s.fullSize:
 		return wal.SyncDir(vfs.Default, s.dir) // whoever started it may have been killed before that
-	case last.format1, last.records > 1 && last.end >= s.fullSize:
+	case last.format1, last.records > 1 && (last.end >= s.fullSize || last.number == s.inherited.number && s.inherited.size > maxInherited):
 		// This also stops a process of release 949f21bb, which would go on in a pack that is not full.
 		if err := last.close(); err != nil {
 			return err
