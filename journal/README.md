@@ -193,6 +193,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [moving-in](moving-in.md) | `provider import` takes over another indexer's providers and blocks, and says when readers may come. 420 providers took 7 s. | |
 | [balancers](balancers.md) | nginx and HAProxy must repeat failed requests. With a bare `proxy_pass`, a rolling restart failed 39% of lookups. Streams must be counted apart, or a slow front gets every request. | |
 | [first-use](first-use.md) | Following the docs found two faults. `publish` now signs with a nonce, and a publisher gets longer than 10 s for a block. | Partly: the growing wait, by [untidy-publishers](untidy-publishers.md). |
+| [short-publish-runs](short-publish-runs.md) | A process that finds over 4 MiB in the last pack starts a new one, so that a run's work does not grow with its folder. 7,000 runs went from 701 s to 155. | |
 | [overridden-replacements](overridden-replacements.md) | A replacement removes an earlier one only on the index's final word, and sends its first stage again if that needs the room. | |
 | [serving-and-signing](serving-and-signing.md) | Serving a provider's advertisements and signing them are two permissions. An import gives the second only if the chain shows it. | |
 | [staged-replacement](staged-replacement.md) | `publish --replace` has three stages, which any run reads from the chain and continues. | |

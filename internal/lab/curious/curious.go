@@ -39,6 +39,16 @@ var (
 	lengths = []int{1, 2, 3, 5, 10, 20}
 	// windows are in ms. The first is the relay's period, and a random delay at the relay would add to it.
 	windows = []int{4, 8, 16, 100}
+	// models vary one thing at a time.
+	models = []fullscale.Model{
+		fullscale.Usual,
+		{Roots: true, FileBlocks: 4, Candidates: 16},
+		{Roots: true, FileBlocks: 256, Candidates: 16},
+		{Roots: true, FileBlocks: 32, Candidates: 64},
+		{Roots: true, FileBlocks: 32, Candidates: 256},
+		{Roots: true, FileBlocks: 32, Candidates: 4096},
+		{FileBlocks: 32, Candidates: 16},
+	}
 )
 
 // maxUnpadded bounds the costliest guesses: without padding no two sessions look alike, so each is worked out anew.
@@ -54,7 +64,7 @@ type Result struct {
 	// WhoByTiming is simulated at full scale, by the ms to which the operator knows when each of a reader's lookups left the relay.
 	WhoByTiming map[int]fullscale.Named `json:"who_by_timing"`
 	// What asks only what somebody has fetched, which a relay does not hide. It is simulated at full scale too.
-	What fullscale.Named `json:"what"`
+	What []fullscale.Fetched `json:"what"`
 }
 
 // A Reader holds the figures of one kind of reader.
@@ -111,27 +121,26 @@ func Run(ctx context.Context, o Options) (Result, error) {
 		}
 	}
 	o.Log.Info("simulating 69 billion hashes")
-	seed := o.Progress.World().Config.Seed
+	result.simulate(o.Progress.World().Config.Seed, o.Sessions)
+	return result, nil
+}
+
+func (r *Result) simulate(seed uint64, sessions int) {
 	var simulating sync.WaitGroup
 	who := make([]fullscale.Named, len(windows))
 	for i, ms := range windows { // a trial's work grows with its window
 		simulating.Go(func() {
-			who[i] = fullscale.Who(seed, time.Duration(ms)*time.Millisecond, max(o.Sessions/max(2*ms, 20), 1))
+			who[i] = fullscale.Who(fullscale.Usual, seed, time.Duration(ms)*time.Millisecond, max(sessions/max(2*ms, 20), 1))
 		})
 	}
-	result.What = rounded(fullscale.What(seed))
+	r.What = make([]fullscale.Fetched, len(models))
+	for i, m := range models {
+		simulating.Go(func() { r.What[i] = fullscale.What(m, seed) })
+	}
 	simulating.Wait()
 	for i, ms := range windows {
-		result.WhoByTiming[ms] = rounded(who[i])
+		r.WhoByTiming[ms] = who[i]
 	}
-	return result, nil
-}
-
-func rounded(named fullscale.Named) fullscale.Named {
-	for i := range named {
-		named[i] = math.Round(10*named[i]) / 10
-	}
-	return named
 }
 
 func (r *recorder) run(ctx context.Context, sessions [][]*session) (Reader, error) {
