@@ -144,12 +144,16 @@ func readItems(cmd *cobra.Command, args, files []string, read func(name string, 
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
-		for _, title := range list.Titles {
-			cmd.PrintErrf("%s: line %d is skipped as a title: %.100q\n", name, title.Number, title.Text)
-		}
+		reportTitles(cmd, name, list.Titles)
 		items = append(items, list.Items...)
 	}
 	return items, nil
+}
+
+func reportTitles(cmd *cobra.Command, file string, titles []hashlist.Line) {
+	for _, title := range titles {
+		cmd.PrintErrf("%s: line %d is skipped as a title: %.100q\n", file, title.Number, title.Text)
+	}
 }
 
 // A finding is one line of --json. It has either Records or Error.

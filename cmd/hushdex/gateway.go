@@ -1,9 +1,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"math/bits"
 	"net"
+	"os"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,10 +34,10 @@ func logStop(why error) { fmt.Fprintln(logqueue.Stderr, "Every lookup fails from
 
 func init() {
 	var (
-		index            indexFlags
-		listen, fallback string
-		scrapers         *[]string
-		recordsMiB       int
+		index                       indexFlags
+		listen, fallback, allowlist string
+		scrapers                    *[]string
+		recordsMiB                  int
 	)
 	cmd := &cobra.Command{
 		Use:   "gateway --index URL",
@@ -62,7 +64,7 @@ It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
 				return fmt.Errorf("--records-mib %d: want 0 to %d", recordsMiB, 1<<20)
 			}
 			index.options.RecordsBytes = recordsMiB << 20
-			if err := cli.RefuseEmpty(cmd, "fallback"); err != nil {
+			if err := cli.RefuseEmpty(cmd, "fallback", "providers"); err != nil {
 				return err
 			}
 			allowed, err := parseNetworks(*scrapers)
@@ -70,7 +72,13 @@ It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
 				return fmt.Errorf("--metrics-allow: %w", err)
 			}
 			g := gateway.Gateway{Stopped: logStop, Metrics: prometheus.NewRegistry(), Audience: process.Audience{Allowed: allowed}}
-			if fallback != "" {
+			if allowlist != "" && fallback != "" {
+				return errors.New("--providers rules out --fallback, whose answers could name any provider")
+			} else if allowlist != "" {
+				if g.Allowlist, err = readAllowlist(cmd, allowlist); err != nil {
+					return fmt.Errorf("--providers: %w", err)
+				}
+			} else if fallback != "" {
 				if g.Fallback, err = gateway.NewFallback(fallback); err != nil {
 					return fmt.Errorf("--fallback: %w", err)
 				}
@@ -101,6 +109,26 @@ It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7390", "`HOST:PORT` to serve on")
 	cmd.Flags().IntVar(&recordsMiB, "records-mib", 0, "`MiB` of memory for a copy of the index's sealed records, which makes answers a tenth of the size; 0 keeps none (default: about an eighth of the memory, or 0 with --relay)")
 	cmd.Flags().StringVar(&fallback, "fallback", "", "`URL` of another router, which is asked in the clear for what nobody in the index has, and for peers and IPNS")
+	cmd.Flags().StringVar(&allowlist, "providers", "", "`FILE` of the only providers to return: on each line a peer ID and its addresses, which replace the index's")
 	scrapers = addMetricsAllow(cmd)
 	root.AddCommand(cmd)
+}
+
+func readAllowlist(cmd *cobra.Command, path string) (gateway.Allowlist, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	list, titles, err := gateway.ReadAllowlist(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	reportTitles(cmd, path, titles)
+	addrs := 0
+	for _, own := range list {
+		addrs += len(own)
+	}
+	cmd.PrintErrf("Only what %s lists is returned (providers: %d, addresses: %d).\n", path, len(list), addrs)
+	return list, nil
 }

@@ -50,6 +50,8 @@ type Gateway struct {
 	Gather func() (flush func())
 	// Fallback, unless it is nil, is asked for what nobody in the index has, and for peers and IPNS.
 	Fallback *Fallback
+	// Allowlist, unless it is nil, limits every answer. It rules out a Fallback, whose answers are passed on unread.
+	Allowlist Allowlist
 	// Metrics, unless it is nil, gets the gateway's own, and is served to Audience.
 	Metrics  *prometheus.Registry
 	Audience process.Audience

@@ -170,13 +170,13 @@ func TestFiltersAgreeWithBoxo(t *testing.T) {
 		}}
 		protocols := strings.Join(some("transport-bitswap", "Transport-IPFS-Gateway-HTTP", "c", "unknown").Draw(t, "filter-protocols"), ",")
 		addrs := strings.Join(some("tcp", "!tcp", "HTTPS", "!ip6", "udp", "unknown", "other", "!other").Draw(t, "filter-addrs"), ",")
-		whole := peersOf(records, "", "")
+		whole := peersOf(records, "", "", true)
 		if len(whole) != 1 || len(whole[0].addrs) != len(slices.Compact(slices.Sorted(slices.Values(records[0].Addrs)))) {
 			t.Fatalf("without a filter: %v", whole)
 		}
 		want := describePeers(filters.ApplyFiltersToIter(decode(whole), filters.ParseFilter(addrs), filters.ParseFilter(protocols)))
 		q, _ := Gateway{}.parse(request{"GET", "/routing/v1/providers/" + content.String(), "filter-protocols=" + protocols + "&filter-addrs=" + addrs, ""})
-		if got := describePeers(decode(peersOf(records, q.protocols, q.addrs))); !reflect.DeepEqual(got, want) {
+		if got := describePeers(decode(peersOf(records, q.protocols, q.addrs, true))); !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %q, want %q", got, want)
 		}
 	})
@@ -294,7 +294,7 @@ func TestSilenceGetsNoAnswer(t *testing.T) {
 // encodeAnswer appends what a request gets if its lookup finds some records.
 func encodeAnswer(e *encoder, r request, found []client.Record) {
 	if q, refusal := (Gateway{}).parse(r); refusal.status == 0 && q.routing {
-		e.peers(q.contentType, peersOf(found, q.protocols, q.addrs))
+		e.peers(q.contentType, peersOf(found, q.protocols, q.addrs, true))
 	} else if refusal.status == 0 {
 		e.results(q.contentType, q.hash, orderRecords(found))
 	}

@@ -13,6 +13,7 @@ import (
 const (
 	found       = "found"
 	nobody      = "nobody"
+	unlisted    = "unlisted"
 	denied      = "denied"
 	unavailable = "unavailable"
 	overloaded  = "overloaded"
@@ -37,7 +38,7 @@ func newMetrics(registry prometheus.Registerer) metrics {
 		return counters
 	}
 	return metrics{
-		lookups:   byOutcome("hushdex_gateway_lookups_total", "Lookups in the index, by outcome.", found, nobody, denied, unavailable, overloaded, failed),
+		lookups:   byOutcome("hushdex_gateway_lookups_total", "Lookups in the index, by outcome.", found, nobody, unlisted, denied, unavailable, overloaded, failed),
 		fallbacks: byOutcome("hushdex_gateway_fallback_requests_total", "Requests for the fallback, by outcome.", answered, overloaded, failed),
 		seconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "hushdex_gateway_lookup_seconds", Help: "Time from a request's arrival to the index's answer.", Buckets: prometheus.ExponentialBuckets(0.00125, 2, 17),

@@ -23,8 +23,8 @@ type peerRecord struct {
 }
 
 // peersOf merges records by provider, and applies filter-protocols and filter-addrs as IPIP-484 defines them.
-// The filters must be in lower case.
-func peersOf(records []client.Record, protocols, addrs string) []peerRecord {
+// The filters must be in lower case. With implied, it adds the other spellings of each address, which may lead elsewhere.
+func peersOf(records []client.Record, protocols, addrs string, implied bool) []peerRecord {
 	peers := make([]peerRecord, 0, min(len(records), 8))
 	places := map[peer.ID]int{}
 	for i := range records {
@@ -41,7 +41,10 @@ func peersOf(records []client.Record, protocols, addrs string) []peerRecord {
 		if !matches(protocols, p.protocols) {
 			continue
 		}
-		p.addImplied()
+		if implied {
+			p.addImplied()
+		}
+		p.byName, p.asHTTP = nil, nil
 		if addrs != "" && (len(p.addrs) > 0 || !matches(addrs, nil)) {
 			p.addrs = slices.DeleteFunc(p.addrs, func(a *addr) bool { return !a.passes(addrs) })
 			if len(p.addrs) == 0 {
@@ -110,7 +113,6 @@ func (p *peerRecord) addImplied() {
 	if len(p.asHTTP) > 0 && slices.Equal(p.protocols, []string{"transport-ipfs-gateway-http"}) && !slices.ContainsFunc(p.addrs, (*addr).plainHTTP) {
 		p.addrs = append(p.asHTTP, p.addrs...)
 	}
-	p.byName, p.asHTTP = nil, nil
 }
 
 // wantsHTTP reports whether a reader has asked for every address, or one of a record's protocols may use HTTP.

@@ -13,7 +13,7 @@ import (
 
 // shown returns the addresses and protocols of an answer's only provider, or "omitted".
 func shown(records []client.Record, protocols, addrs string) string {
-	peers := peersOf(records, protocols, addrs)
+	peers := peersOf(records, protocols, addrs, true)
 	if len(peers) == 0 {
 		return "omitted"
 	}
@@ -144,7 +144,7 @@ func TestProvidersComeByTheirBestAddressAndThenByChance(t *testing.T) {
 	}
 	for name, order := range map[string]func() []peer.ID{
 		"Delegated Routing": func() (ids []peer.ID) {
-			for _, p := range peersOf(records, "", "") {
+			for _, p := range peersOf(records, "", "", true) {
 				ids = append(ids, p.id)
 			}
 			return ids

@@ -76,6 +76,9 @@ func (r response) send(to web.Response) { to.Send(headOf(r.status, r.contentType
 
 // Serve answers requests on listener until ctx ends.
 func (g Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	if g.Allowlist != nil && g.Fallback != nil {
+		return errors.New("a fallback would name providers that are not on the list")
+	}
 	registry := cmp.Or(g.Metrics, prometheus.NewRegistry())
 	s := &server{Gateway: g, metrics: newMetrics(registry)}
 	s.operators = map[string]web.Handler{
@@ -186,7 +189,13 @@ func (x *exchange) answer(records []client.Record, err error) {
 	m := &x.server.metrics
 	m.underWay.Dec()
 	m.seconds.Observe(time.Since(x.arrived).Seconds())
-	m.lookups.WithLabelValues(outcomeOf(records, err)).Inc()
+	outcome, list := outcomeOf(records, err), x.server.Allowlist
+	if list != nil && outcome == found {
+		if records = list.apply(records); len(records) == 0 {
+			outcome = unlisted
+		}
+	}
+	m.lookups.WithLabelValues(outcome).Inc()
 	switch {
 	case err != nil:
 		x.server.noteFailure(err)
@@ -199,7 +208,7 @@ func (x *exchange) answer(records []client.Record, err error) {
 	case len(records) == 0:
 		x.nobody().send(x.to)
 	case x.routing:
-		peers := peersOf(records, x.protocols, x.addrs)
+		peers := peersOf(records, x.protocols, x.addrs, list == nil)
 		if text, memory := sizeOfPeers(peers); text > partSize {
 			x.sendLargePeers(peers, memory)
 			return

@@ -25,6 +25,12 @@ func plainLines(r io.Reader) iter.Seq2[Line, error] {
 	return joinedLines(r, func(string) bool { return false })
 }
 
+// Lines and Words split another kind of list that people write, as they do one of hashes. Lines stops after the first error.
+func Lines(r io.Reader) iter.Seq2[Line, error] { return plainLines(asText(r)) }
+
+// Words leaves out the spaces, separators, quotation marks and invisible characters between them.
+func Words(line string) []string { return words(line) }
+
 func joinedLines(r io.Reader, startsLongCell func(string) bool) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
 		scanner := bufio.NewScanner(r)
