@@ -97,6 +97,10 @@ type Options struct {
 	// hundred thousand lookups on. Through a relay all the records must fit. Lookups then wait for the first download,
 	// and fail while the copy is over 10 s out of date, or if they need a record for which it has no room.
 	RecordsBytes int
+	// SharedRecordsBytes, if not 0, is how much memory the client may fill with its relays' copies of the records. It takes a copy
+	// from each relay whose own limit fits in what is left. The index sees nothing of that, and lookups do not wait for it: their
+	// answers become smaller once it has arrived. It has no effect without a relay, or with RecordsBytes.
+	SharedRecordsBytes int
 	// OnlyGivenURLs keeps the client from the other nodes that the index names.
 	// It does so anyway if the given URLs are not nodes', as with a load balancer.
 	OnlyGivenURLs bool
@@ -173,7 +177,7 @@ func New(urls []string, o Options) (*Client, error) {
 		return nil, fmt.Errorf("the number of candidates must be from 1 to %d", MaxCandidates)
 	case o.MaxPrefixBits < 0 || o.MaxPrefixBits > index.KeyBits:
 		return nil, fmt.Errorf("the longest prefix must be from 1 to %d bits", index.KeyBits)
-	case o.RecordsBytes < 0:
+	case o.RecordsBytes < 0 || o.SharedRecordsBytes < 0:
 		return nil, errors.New("the size of the copy of the records must not be negative")
 	case o.Timeout < 0:
 		return nil, errors.New("the timeout must be positive")
@@ -246,6 +250,8 @@ func New(urls []string, o Options) (*Client, error) {
 	} else if o.RecordsBytes > 0 {
 		c.records = records.NewCopy(o.RecordsBytes)
 		c.following.Go(c.followRecords)
+	} else if o.SharedRecordsBytes > 0 && relayed {
+		c.relays.followSharedRecords(o.SharedRecordsBytes)
 	}
 	return c, nil
 }

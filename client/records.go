@@ -13,10 +13,10 @@ import (
 const recordsSilence, recordsTimeout = 30 * time.Second, 15 * time.Minute
 
 // withRecordsDeadline returns the context for one update, and a function to call whenever some of that arrives.
-func withRecordsDeadline(ctx context.Context) (_ context.Context, arrived, cancel func()) {
+func withRecordsDeadline(ctx context.Context, patience time.Duration) (_ context.Context, arrived, cancel func()) {
 	ctx, end := context.WithTimeout(ctx, recordsTimeout)
-	silence := time.AfterFunc(recordsSilence, end)
-	return ctx, func() { silence.Reset(recordsSilence) }, func() { silence.Stop(); end() }
+	silence := time.AfterFunc(patience, end)
+	return ctx, func() { silence.Reset(patience) }, func() { silence.Stop(); end() }
 }
 
 // followRecords keeps the client's copy of the records up to date until it is closed. It keeps to
@@ -24,7 +24,7 @@ func withRecordsDeadline(ctx context.Context) (_ context.Context, arrived, cance
 func (c *Client) followRecords() {
 	at := rand.IntN(len(c.given))
 	c.records.Follow(c.life, func(ctx context.Context, request []byte) ([]byte, error) {
-		ctx, arrived, cancel := withRecordsDeadline(ctx)
+		ctx, arrived, cancel := withRecordsDeadline(ctx, recordsSilence)
 		defer cancel()
 		url := c.given[at%len(c.given)]
 		update, _, err := c.fetch(ctx, http.MethodPost, url, records.Path, records.ContentType, request, records.MaxResponseSize, arrived)
@@ -33,7 +33,11 @@ func (c *Client) followRecords() {
 }
 
 // RecordsHeld returns the size of the client's copy of the index's records, and whether it has them all. See Options.RecordsBytes.
+// With Options.SharedRecordsBytes, it returns the size of all the relays' copies, and whether lookups use any.
 func (c *Client) RecordsHeld() (bytes int, complete bool) {
+	if c.records == nil && c.relays != nil {
+		return c.relays.sharedRecordsHeld()
+	}
 	v := c.held()
 	return v.Size(), v.Complete() && (c.relays == nil || c.records.HoldsAll())
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/records/shared"
 	"github.com/hushdex/hushdex/internal/stream"
 )
 
@@ -43,6 +44,8 @@ type relay struct {
 	pool   *ohttp.Pool
 	// Lookups and updates of the records have a stream each, so that neither waits behind the other. Both are nil if the transport allows none.
 	streams, updates *stream.SealedPool
+	// shared is nil unless the reader may keep this relay's copy of the records.
+	shared *shared.Follower
 	// handshakes is nil without TLS, and for a transport that does not tell of its connections.
 	handshakes handshakes
 	// heard is set by any response since it was last examined, and probing while it is being found out whether the relay is down.
@@ -101,7 +104,7 @@ func (rs *relays) order() (order []*relay, up int) {
 	order = slices.Clone(rs.all)
 	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 	for i, r := range order {
-		if !r.down.Load() && !r.offersAnotherIndex() {
+		if _, known := r.shared.Use(); known && !r.down.Load() && !r.offersAnotherIndex() {
 			order[up], order[i] = r, order[up]
 			up++
 		}

@@ -29,18 +29,21 @@ func (l *call) viaRelay() {
 		l.Fail(fmt.Errorf("%w: %d lookups are waiting for the relay", ErrClientBusy, maxRelayed))
 		return
 	}
-	protocol, read := lookup.Protocol1, wholeBucket
-	var kept records.Recent
+	protocol, kept := lookup.Protocol1, c.relays.recentOfEach()
 	if c.records != nil { // whatever it holds, or the index could single a reader out by stalling or padding its updates
-		protocol, read, kept = lookup.Protocol5, namedBucket, c.records.Recent()
+		protocol = lookup.Protocol5
 	}
 	var found relayedAnswer
 	take := func(r *relay, response ohttp.Response) (err error) {
 		if response.ContentType != lookup.ContentType {
 			return statusError("the index behind "+r.url, response.Status)
 		}
-		found, err = read(response.Body)
-		found.via, found.from = r, response.From
+		if bytes.HasPrefix(response.Body, []byte{byte(lookup.Protocol5)}) { // with which no frame's length begins
+			found, err = namedBucket(response.Body)
+		} else {
+			found, err = wholeBucket(response.Body)
+		}
+		found.via, found.from, found.signer = r, response.From, response.Signer
 		return err
 	}
 	err := c.relays.withPin(ctx, func(pin ohttp.Pin) error {
@@ -54,36 +57,27 @@ func (l *call) viaRelay() {
 	if <-c.relays.turns; err == nil {
 		err = asLookupError(found.via.admit(ctx, found.from))
 	}
+	if err == nil && !found.span.IsZero() {
+		found.held, err = found.via.versionFor(ctx, &found, kept)
+	}
 	if err != nil {
 		l.Fail(err)
 		return
 	}
-	if !found.span.IsZero() {
-		select {
-		case <-c.records.Downloaded():
-		case <-ctx.Done():
-			l.Fail(errCopyIncomplete)
-			return
-		}
-	}
-	l.finish(l.openRelayed(found, kept))
+	l.finish(l.openRelayed(found))
 }
 
 // A relayedAnswer is one of status OK. Its span is zero unless it may name records.
 type relayedAnswer struct {
 	candidates
-	span lookup.Span
-	via  *relay
-	from lookup.Identity
+	span   lookup.Span
+	signer string
+	via    *relay
+	from   lookup.Identity
 }
 
 // openRelayed comes after the last try, so a copy that cannot complete the answer changes nothing that is sent.
-func (l *call) openRelayed(a relayedAnswer, kept records.Recent) (_ []Record, err error) {
-	if !a.span.IsZero() {
-		if a.held, err = l.client.records.Within(a.span, kept); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
-		}
-	}
+func (l *call) openRelayed(a relayedAnswer) ([]Record, error) {
 	entries, err := a.of(l.key, new([]lookup.Entry))
 	if (l.probe || errors.Is(err, records.ErrMissing)) && a.held != nil && !a.held.Complete() {
 		return nil, errCopyIncomplete
@@ -145,7 +139,7 @@ func answerError(malformed error, id int, status lookup.Status, format index.For
 // fetchRecords is a records.Fetch. Its requests have the copy's mark, and so show the index which updates are one reader's. They share nothing with a lookup.
 func (rs *relays) fetchRecords(ctx context.Context, request []byte) (update []byte, _ error) {
 	end := time.Now().Add(recordsTimeout)
-	ctx, arrived, cancel := withRecordsDeadline(ctx)
+	ctx, arrived, cancel := withRecordsDeadline(ctx, recordsSilence)
 	defer cancel()
 	var via *relay
 	var from lookup.Identity

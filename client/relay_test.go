@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,8 @@ type fakeGateway struct {
 	span      atomic.Pointer[lookup.Span]
 	update    atomic.Pointer[[]byte]
 	updatedAt []time.Time
+	// signer goes with every answer, if it is set.
+	signer atomic.Pointer[string]
 
 	openedMu sync.Mutex
 	opened   []string
@@ -108,6 +111,10 @@ func (g *fakeGateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Write(pin.Key.Keys())
 		return
 	}
+	if r.URL.Path == records.SignedPath {
+		g.signRecords(w, r)
+		return
+	}
 	sealed, _ := io.ReadAll(r.Body)
 	message, exchange, err := g.keys.Open(sealed)
 	if err != nil {
@@ -136,7 +143,8 @@ func (g *fakeGateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		inner.Body = (&lookup.Request{Protocol: lookup.Protocol2, Held: fakeRecords{}.Held(), Queries: []lookup.Query{q}}).Append(nil)
 	}
 	g.serve(answer, httptest.NewRequestWithContext(g.Context(), inner.Method, inner.Path, bytes.NewReader(inner.Body)), 0)
-	w.Write(exchange.AppendResponse(nil, ohttp.Response{Status: answer.Code, ContentType: answer.Header().Get("Content-Type"), Body: answer.Body.Bytes()}))
+	signer := *cmp.Or(g.signer.Load(), new(string))
+	w.Write(exchange.AppendResponse(nil, ohttp.Response{Status: answer.Code, ContentType: answer.Header().Get("Content-Type"), Signer: signer, Body: answer.Body.Bytes()}))
 }
 
 func (g *fakeGateway) records(request []byte) ohttp.Response {

@@ -123,8 +123,8 @@ func (t *tries) sealAnew(ctx context.Context) {
 	if !t.admitTry(0) {
 		return
 	}
-	sealed, exchange, err := t.key.Seal(t.request)
 	r := t.order[t.sealings%len(t.order)]
+	sealed, exchange, err := t.sealFor(ctx, r)
 	t.newest, t.examined = sealing{relay: r, bytes: sealed, exchange: exchange}, t.others[r]
 	delete(t.others, r)
 	if t.sealings++; err != nil {

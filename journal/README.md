@@ -171,6 +171,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [nonce](nonce.md) | The nonce is a keyed hash of provider and context, stored once. It takes no byte of an entry, where go-libipni's takes 12. | |
 | [oblivious-http](oblivious-http.md) | The key comes from the node credential and a salt in the shard map. The relay serves the pin, and all copies expire together, within 3 s. | Partly: no reader halves a bucket any more, see [bounded-buckets](bounded-buckets.md). |
 | [privacy-lab](privacy-lab.md) | Measured on real traffic: through a relay, sessions of five are named 2% of the time. Unpadded that is 84%, and linked 99%. | |
+| [shared-records](shared-records.md) | The relay fetches signed records once, and tells all its gateways at the same instant whether to use them. Twelve attacks, and what stops each. | |
 | [sealed-streams](sealed-streams.md) | Sealed lookups travel on shared streams, and answers name records for a span of versions. A gateway's lookup went from 18 kB to 2.3, a front's CPU halved, and the relay's fell fourfold. | |
 | [padding](padding.md) | Each front chooses the padding from 1,024 random buckets. With half of the hashes in uploads, a fixed 2 KiB would give the relay over half a point in one index of two. | |
 | [relay-leaks](relay-leaks.md) | Leaks through replays, metrics, a reader's speed and resending were closed. A lookup's 51 copies became one. | |

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -81,4 +82,39 @@ func TestAGatewaysCopyThroughRelaysAcrossAnElectionAndARestore(t *testing.T) {
 	showsChanges()
 	awaitNamedAnswers(t, c, func() { r.expect(changed[:1], p.record("changed", fmt.Sprint(round))) })
 	showsChanges()
+}
+
+func TestGatewaysShareTheirRelaysCopyAcrossARestartAndANewKey(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3, Fronts: 2})
+	succeed(t, "catalog", "small-contexts", "0", "--dir", c.Dir) // since only large ones are held
+	p, r := newProvider(t, "", c.URLs(auth.Ingest)[0]), &reader{t: t}
+	hashes := p.hashes(100)
+	p.add("changed", "m", hashes)
+	p.publish()
+	relay := startRelay(t, c.PublicURLs()...)
+	gateway := startGatewayWith(t, "--relay", relay)
+	awaitNamedAnswers(t, c, func() { must(get(gateway + "/cid/" + exampleCID)) })
+
+	r.add(nil, client.Options{Relay: relay, SharedRecordsBytes: client.GatewayRecordsBytes})
+	awaitNamedAnswers(t, c, func() { r.find(hashes[0]) })
+	round := 0
+	showsChangesFor := func(d time.Duration) {
+		t.Helper()
+		for end := time.Now().Add(d); time.Now().Before(end); round++ {
+			p.addrs = p.newAddrs()
+			p.add("changed", fmt.Sprint(round), nil)
+			p.publish()
+			r.expect(hashes[:20], p.record("changed", fmt.Sprint(round)))
+		}
+	}
+	showsChangesFor(time.Second)
+	front := c.Role(local.Front)[0]
+	front.Kill()
+	startAll(t, front)
+	showsChangesFor(time.Second)
+	succeed(t, "key", "rotate", "--dir", c.Dir)
+	succeed(t, "key", "retire", "--dir", c.Dir)
+	showsChangesFor(2 * time.Second)
+	awaitNamedAnswers(t, c, func() { r.expect(hashes[:1], p.record("changed", fmt.Sprint(round-1))) })
 }

@@ -29,6 +29,21 @@ func defaultRecordsMiB(memory uint64) int {
 	return 1 << (bits.Len64(min(max(memory/7>>20, 1), maxDefaultRecordsMiB)) - 1)
 }
 
+// recordsBytes returns the size that --records-mib gives, or else the default, which is at most mostMiB.
+func recordsBytes(cmd *cobra.Command, mib, mostMiB int) (int, error) {
+	if !cmd.Flags().Changed("records-mib") {
+		memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+		if err != nil {
+			return 0, fmt.Errorf("cannot tell how much memory there is, so give --records-mib: %w", err)
+		}
+		mib = min(defaultRecordsMiB(memory), mostMiB)
+	}
+	if mib < 0 || mib > 1<<20 {
+		return 0, fmt.Errorf("--records-mib %d: want 0 to %d", mib, 1<<20)
+	}
+	return mib << 20, nil
+}
+
 // logStop is for a gateway or a relay whose URLs have led to two indexes. It never blocks.
 func logStop(why error) { fmt.Fprintln(logqueue.Stderr, "Every lookup fails from now on, since", why) }
 
@@ -52,18 +67,16 @@ It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			process.SurviveHangup()
-			// Behind a relay, a copy can fail lookups, and lets the index set the gateway apart by stalling its download.
-			if !cmd.Flags().Changed("records-mib") && len(index.options.Relays) == 0 {
-				memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-				if err != nil {
-					return fmt.Errorf("cannot tell how much memory there is, so give --records-mib: %w", err)
-				}
-				recordsMiB = defaultRecordsMiB(memory)
+			room, err := recordsBytes(cmd, recordsMiB, maxDefaultRecordsMiB)
+			if err != nil {
+				return err
 			}
-			if recordsMiB < 0 || recordsMiB > 1<<20 {
-				return fmt.Errorf("--records-mib %d: want 0 to %d", recordsMiB, 1<<20)
+			// Behind a relay, a copy of the gateway's own can fail lookups, and the index sees its updates.
+			if len(index.options.Relays) > 0 && !cmd.Flags().Changed("records-mib") {
+				index.options.SharedRecordsBytes = room
+			} else {
+				index.options.RecordsBytes = room
 			}
-			index.options.RecordsBytes = recordsMiB << 20
 			if err := cli.RefuseEmpty(cmd, "fallback", "providers"); err != nil {
 				return err
 			}
@@ -107,7 +120,7 @@ It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
 	}
 	index.add(cmd)
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7390", "`HOST:PORT` to serve on")
-	cmd.Flags().IntVar(&recordsMiB, "records-mib", 0, "`MiB` of memory for a copy of the index's sealed records, which makes answers a tenth of the size; 0 keeps none (default: about an eighth of the memory, or 0 with --relay)")
+	cmd.Flags().IntVar(&recordsMiB, "records-mib", 0, "`MiB` of memory for a copy of the index's sealed records, which makes answers a tenth of the size; 0 keeps none (default: about an eighth of the memory; with --relay, that is for the relays' shared copies)")
 	cmd.Flags().StringVar(&fallback, "fallback", "", "`URL` of another router, which is asked in the clear for what nobody in the index has, and for peers and IPNS")
 	cmd.Flags().StringVar(&allowlist, "providers", "", "`FILE` of the only providers to return: on each line a peer ID and its addresses, which replace the index's")
 	scrapers = addMetricsAllow(cmd)

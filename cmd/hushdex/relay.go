@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/cli"
 	"github.com/hushdex/hushdex/internal/platform/logqueue"
@@ -40,6 +41,7 @@ trust the relay not to put in its own key. It needs no credential or disk.`,
 	certFile := flags.String("tls-cert", "", "PEM certificate `file`: serve HTTPS; read again when it changes, and on SIGHUP")
 	keyFile := flags.String("tls-key", "", "PEM key `file` for --tls-cert")
 	allowPlain := flags.Bool("allow-plain-http", false, "allow plain HTTP beyond loopback, on --listen and to --index, although whoever sees both hops knows who asked")
+	recordsMiB := flags.Int("records-mib", 0, "`MiB` for the copy of the index's sealed records that gateways share; only those with as much room take it, and 0 keeps none (default: 256, or less on a machine with under 2 GiB)")
 	scrapers := addMetricsAllow(cmd)
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	cobra.CheckErr(cmd.MarkFlagRequired("index"))
@@ -58,6 +60,11 @@ trust the relay not to put in its own key. It needs no credential or disk.`,
 		}
 		defer r.Close()
 		r.OnStop(logStop)
+		if limit, err := recordsBytes(cmd, *recordsMiB, client.GatewayRecordsBytes>>20); err != nil {
+			return err
+		} else if limit > 0 {
+			r.ShareRecords(limit, metrics)
+		}
 		for _, url := range *urls {
 			if err := ohttp.CheckHop(url); err != nil && !*allowPlain {
 				return fmt.Errorf("--index %w: use https, or give --allow-plain-http", err)

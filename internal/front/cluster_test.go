@@ -33,6 +33,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/socket"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/proto/replication"
+	"github.com/hushdex/hushdex/internal/proto/version"
 	"github.com/hushdex/hushdex/internal/web"
 )
 
@@ -56,6 +57,8 @@ type testCluster struct {
 }
 
 type testNode struct {
+	versionsBehind atomic.Uint64
+
 	*Server
 	cluster  *testCluster
 	public   *web.Server
@@ -147,7 +150,7 @@ func (c *testCluster) start(n *testNode, secure bool) *testNode {
 	}
 	own, local := Replica(n), serve.Replica(n)
 	if n.real != nil {
-		own, local = n.real, serve.ReplicaOf(n.real)
+		own, local = realReplica{n.real, n}, serve.ReplicaOf(n.real)
 	}
 	n.Server = New(Config{
 		Name: fmt.Sprint(len(c.nodes)), Replica: own, Local: serve.New(local, queue, metrics), Queue: queue, Dial: n.dialMesh, TLS: c.secure, Metrics: metrics, Log: log,
@@ -278,6 +281,16 @@ func (n *testNode) AwaitWorker(done func(bool)) {
 
 func (n *testNode) IsFront() bool        { return n.fronts != nil }
 func (n *testNode) Fronts() []index.Node { return n.fronts }
+
+func (n *testNode) ClusterVersion() uint64 { return version.Program - n.versionsBehind.Load() }
+
+// A realReplica has the test's cluster version, since its catalog tells of none.
+type realReplica struct {
+	*replica.Replica
+	node *testNode
+}
+
+func (r realReplica) ClusterVersion() uint64 { return r.node.ClusterVersion() }
 
 func (n *testNode) KnownURLs() []string { return nil }
 

@@ -100,6 +100,8 @@ func (s *Server) handle(r *web.Request) {
 		s.sealed(r)
 	case post && path == records.Path:
 		s.records(r)
+	case post && path == records.SignedPath:
+		s.signedRecords(r)
 	case get && (strings.HasPrefix(path, encryptedPath) || strings.HasPrefix(path, metadataPath)):
 		s.stock(r)
 	case !r.Turn(s.costOf(path)):

@@ -8,6 +8,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/proto/replication"
+	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/route"
 	"github.com/hushdex/hushdex/internal/web"
 )
@@ -17,6 +18,7 @@ type identity struct {
 	lookup.Identity
 	lookupHeads map[headKind]*web.Head
 	sealedHead  *web.Head
+	signedHead  *web.Head
 	wrongKey    response
 }
 
@@ -28,6 +30,7 @@ func newIdentity(cluster replication.ClusterID, name index.Name) *identity {
 		id.Identity = lookup.Identity{Cluster: lookup.FormatName(uint64(cluster)), Index: lookup.FormatName(uint64(name))}
 	}
 	id.sealedHead = newHead(http.StatusOK, ohttp.ResponseType, id.fields()...)
+	id.signedHead = newHead(http.StatusOK, records.ContentType, id.fields()...)
 	id.wrongKey = response{newHead(http.StatusBadRequest, ohttp.ProblemType, id.fields()...), []byte(ohttp.KeyProblem)}
 	for i := range 8 * len(codes) {
 		kind := headKind{lookup.Status(i / 8), i&1 != 0, i&2 != 0, i&4 != 0}

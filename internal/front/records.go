@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"net/http"
 	"time"
@@ -23,11 +24,15 @@ type download struct {
 	conn     *web.Conn
 	request  []byte
 	response web.Response
+	// signing is nil unless the update is to be signed.
+	signing ed25519.PrivateKey
 }
 
-func (s *Server) records(r *web.Request) {
-	d := &download{server: s, conn: r.Conn, request: bytes.Clone(r.Body), response: r.Response}
-	d.job = admission.Job{Ticket: admission.Ticket{Reader: r.Reader, Arrived: r.Arrived, Deadline: r.Arrived.Add(answerTimeout)}, Task: d}
+func (s *Server) records(r *web.Request) { s.download(r, r.Reader, nil) }
+
+func (s *Server) download(r *web.Request, reader *admission.Reader, signing ed25519.PrivateKey) {
+	d := &download{server: s, conn: r.Conn, request: bytes.Clone(r.Body), response: r.Response, signing: signing}
+	d.job = admission.Job{Ticket: admission.Ticket{Reader: reader, Arrived: r.Arrived, Deadline: r.Arrived.Add(answerTimeout)}, Task: d}
 	d.conn.Hold(exchangeSize + len(d.request))
 	s.queue.Add(admission.Bulk, &d.job, nil)
 }
@@ -72,6 +77,8 @@ func (d *download) respond() response {
 		return failure(http.StatusBadRequest, "This is a "+err.Error()+".")
 	case err != nil:
 		return refusals[lookup.Unavailable]
+	case d.signing != nil:
+		return response{d.server.identity().signedHead, records.Sign(d.signing, d.request, body)}
 	}
 	return response{recordsHead, body}
 }

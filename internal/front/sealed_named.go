@@ -97,6 +97,7 @@ func (l *sealedLookup) sealNamed(plain ohttp.Response) {
 	named := !l.naming.span.IsZero()
 	if named {
 		l.server.gateways.named.Inc()
+		plain.Signer = l.server.place().signer()
 	}
 	l.sealAnswer(plain, named)
 }

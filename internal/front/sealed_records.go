@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
@@ -22,19 +23,23 @@ const (
 	fullPage                = 256 << 10
 )
 
-// serveRecords gives the copies that only follow changes a share apart from their relay's. Their lookups fail if they
+// shareFor gives the copies that only follow changes a share apart from their relay's. Their lookups fail if they
 // fall behind, so another of its readers must not crowd them out with requests for pages or for wide prefixes.
+func (s *Server) shareFor(request []byte, relay *admission.Reader) *admission.Reader {
+	if from := s.forwarder.baseline.longest.Load(); from != nil && records.Follows(request, from) {
+		return &s.gateways.followers.Others
+	}
+	return relay
+}
+
 func (l *sealedLookup) serveRecords(body []byte) {
-	s, reader := l.server, l.job.Reader
+	s := l.server
 	if s.gateways.behind.Load() {
 		refusals[lookup.Unavailable].send((*sealedRecords)(l))
 		return
 	}
-	if from := s.forwarder.baseline.longest.Load(); from != nil && records.Follows(body, from) {
-		reader = &s.gateways.followers.Others
-	}
 	s.padding.sample() // which this reader will soon need
-	s.records(&web.Request{Conn: l.conn, Reader: reader, Arrived: l.job.Arrived, Body: body, Response: (*sealedRecords)(l)})
+	s.records(&web.Request{Conn: l.conn, Reader: s.shareFor(body, l.job.Reader), Arrived: l.job.Arrived, Body: body, Response: (*sealedRecords)(l)})
 }
 
 // Send does not pad, since the size of an update depends on no lookup.
@@ -45,7 +50,7 @@ func (l *sealedRecords) Send(head *web.Head, body []byte, _ bool) {
 	}
 	s, now := l.server, time.Now()
 	if len(body) >= fullPage && l.job.Reader != &s.gateways.followers.Others && now.UnixNano()-s.forwarder.baseline.startedAt.Load() < int64(restartLasts) {
-		s.gateways.namesFrom.Store(now.Add(pagePause).UnixNano())
+		s.gateways.namesFrom.Store(max(now.Add(pagePause).UnixNano(), s.gateways.namesFrom.Load()))
 	}
 	(*sealedLookup)(l).seal(plain, func(n int) int { return n })
 }

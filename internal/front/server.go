@@ -31,6 +31,7 @@ import (
 type Replica interface {
 	Map() *index.Map
 	Cluster() replication.ClusterID
+	ClusterVersion() uint64
 	Published() index.Position
 	Records() *replica.Records
 	KeyEstimate() uint64
@@ -195,6 +196,8 @@ type placement struct {
 	nodeDigests func() []string
 	// keyring is nil if the Oblivious HTTP keys cannot be derived.
 	keyring func() *ohttp.Keyring
+	// signer is the records.SignerOf its signing key, or "".
+	signer func() string
 }
 
 // place returns the last map seen, or nil. A replica that starts again with an empty
@@ -217,6 +220,8 @@ func (s *Server) place() *placement {
 		}
 		return keys
 	})}
+	next.signer = sync.OnceValue(func() string { return signerOf(next.keyring()) })
+	s.gateways.noteKeys(s.placement.Load(), next)
 	next.nodeDigests = sync.OnceValue(func() []string { return nodeDigests(m) })
 	next.grouped = !s.replica.IsFront() && next.group != 0
 	s.placement.Store(next)

@@ -25,6 +25,8 @@ const authority = "hushdex.invalid"
 // These are lookup.ClusterHeader and lookup.IndexHeader in lower case.
 const clusterField, indexField = "hushdex-cluster", "hushdex-index"
 
+const signerField = "hushdex-signer"
+
 // ErrMalformed reports a message that was sealed properly, and is not Binary HTTP.
 var ErrMalformed = errors.New("the sealed message is not valid Binary HTTP")
 
@@ -41,7 +43,9 @@ type Response struct {
 	ContentType, RetryAfter string
 	// From has two more fields. It is zero in the response of a server that is too old to name its index there.
 	From lookup.Identity
-	Body []byte
+	// Signer, in an answer that names records, says whose signature makes a relay's copy of them genuine.
+	Signer string
+	Body   []byte
 }
 
 func appendSized[T string | []byte](dst []byte, v T) []byte {
@@ -59,7 +63,7 @@ func (r Request) append(dst []byte) []byte {
 // appendHead appends all that comes before the body's first byte.
 func (r Response) appendHead(dst []byte) []byte {
 	fields := make([]byte, 0, 160)
-	for _, f := range [...][2]string{{"content-type", r.ContentType}, {"retry-after", r.RetryAfter}, {clusterField, r.From.Cluster}, {indexField, r.From.Index}} {
+	for _, f := range [...][2]string{{"content-type", r.ContentType}, {"retry-after", r.RetryAfter}, {clusterField, r.From.Cluster}, {indexField, r.From.Index}, {signerField, r.Signer}} {
 		if f[1] != "" {
 			fields = appendSized(appendSized(fields, f[0]), f[1])
 		}
@@ -177,6 +181,8 @@ func parseResponse(message []byte) (Response, error) {
 			r.From.Cluster = string(value)
 		case indexField:
 			r.From.Index = string(value)
+		case signerField:
+			r.Signer = string(value)
 		}
 	})
 	var err error

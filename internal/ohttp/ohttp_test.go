@@ -45,7 +45,7 @@ func TestARequestAndItsResponseGetThrough(t *testing.T) {
 			t.Fatalf("opened %+v: %v", got, err)
 		}
 		size := rapid.SampledFrom([]int{1, 16 << 10, 64 << 10}).Draw(t, "near") + rapid.IntRange(-80, 80).Draw(t, "off")
-		answer := Response{429, "text/plain", "1", lookup.Identity{Cluster: "c", Index: "i"}, bytes.Repeat([]byte{7}, max(size, 1))}
+		answer := Response{429, "text/plain", "1", lookup.Identity{Cluster: "c", Index: "i"}, "", bytes.Repeat([]byte{7}, max(size, 1))}
 		back := gateway.AppendResponse([]byte("kept"), answer)
 		if padded := len(back) - len("kept") - responseNonceSize - tagSize; padded != 16<<10 && padded != 64<<10 && padded != 256<<10 {
 			t.Fatalf("a body of %d bytes is padded to %d", size, padded)
@@ -164,7 +164,7 @@ func TestEveryFramingOfARequest(t *testing.T) {
 
 func FuzzDecoders(f *testing.F) {
 	f.Add(someLookup.append(nil))
-	f.Add(append(Response{200, "a", "1", lookup.Identity{Cluster: "c"}, []byte("b")}.appendHead(nil), 'b'))
+	f.Add(append(Response{200, "a", "1", lookup.Identity{Cluster: "c"}, "signer", []byte("b")}.appendHead(nil), 'b'))
 	f.Add(KeyConfig{ID: 1}.Keys())
 	keys := must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{}))
 	sealed, _, _ := keys.Offered.Seal(someLookup)

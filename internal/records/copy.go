@@ -21,6 +21,8 @@ const (
 // ErrCannotContinue means that a server could not bring the copy up to date. Another may, and after a few the copy starts again.
 var ErrCannotContinue = errors.New("the server cannot continue from this copy of the records")
 
+var errShrinks = errors.New("an update of the records holds less than the copy")
+
 // A Fetch posts a request to Path on some find URL, and returns the body of a 200, of MaxResponseSize at most.
 // It should turn to another server from time to time. The Copy does not keep the body.
 type Fetch func(ctx context.Context, request []byte) ([]byte, error)
@@ -75,6 +77,12 @@ func (c *Copy) Request() []byte {
 	return request{held, held.Contexts[0].End, uint64(c.maxSize - v.Size())}.append(nil)
 }
 
+// Reset empties the copy.
+func (c *Copy) Reset() {
+	c.refusals = 0
+	c.versions.Store(nil)
+}
+
 // Update takes the response to the last request, and reports whether the next request should follow at once.
 func (c *Copy) Update(response []byte) (more bool, err error) {
 	u, err := parseUpdate(response)
@@ -84,15 +92,14 @@ func (c *Copy) Update(response []byte) (more bool, err error) {
 	if u.status != updated {
 		c.refusals++
 		if c.refusals >= maxAhead || u.status != readerAhead && c.refusals >= maxUnknown {
-			c.refusals = 0
-			c.versions.Store(nil)
+			c.Reset()
 		}
 		return false, ErrCannotContinue
 	}
 	old := c.Current()
 	before := old.Held()
-	if u.end < before.Contexts[0].End || u.lastProvider < before.Providers {
-		return false, errors.New("an update of the records holds less than the copy")
+	if !u.covers(&before) {
+		return false, errShrinks
 	}
 	next := old.after(&u, c.maxSize)
 	c.refusals, more = 0, !next.complete && (next.size > old.Size() || len(response) > pageSize)

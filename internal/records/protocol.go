@@ -84,6 +84,16 @@ type update struct {
 	contexts  []index.Context
 }
 
+// held returns what a copy that has room for the update holds after it.
+func (u *update) held() lookup.Held {
+	return lookup.Held{Mark: u.mark, Providers: u.lastProvider, Contexts: [lookup.MaxRanges]lookup.Generations{{End: u.end}}}
+}
+
+// covers reports whether the update reaches as far as a copy did before it.
+func (u *update) covers(before *lookup.Held) bool {
+	return u.end >= before.Contexts[0].End && u.lastProvider >= before.Providers
+}
+
 func (u *update) append(dst []byte) []byte {
 	dst = append(dst, version, byte(u.status))
 	if u.status != updated {

@@ -52,14 +52,22 @@ func (c *Copy) HoldsAll() bool {
 // Downloaded is closed once a relayed copy has first taken all that fits.
 func (c *Copy) Downloaded() <-chan struct{} { return c.downloaded }
 
-// Within returns a version whose mark lies in a span: the newest complete one, or else the newest. It looks among the present ones and
+// Within returns a version whose mark lies in a span: the newest complete one, or else the newest. It looks among these and
 // those that a lookup began with. On a narrow link, the copy may have left the span before the answer is through.
-func (c *Copy) Within(s lookup.Span, earlier Recent) (*Version, error) {
-	versions := slices.DeleteFunc(slices.Concat(c.Recent(), earlier), func(v *Version) bool { return !s.Contains(v.held.Mark) })
-	if len(versions) == 0 {
+func (r Recent) Within(s lookup.Span, earlier Recent) (newest *Version, _ error) {
+	for _, versions := range [...]Recent{r, earlier} {
+		for _, v := range versions {
+			if within := s.Contains(v.held.Mark); within && v.complete {
+				return v, nil
+			} else if within && newest == nil {
+				newest = v
+			}
+		}
+	}
+	if newest == nil {
 		return nil, ErrOutOfStep
 	}
-	return versions[max(slices.IndexFunc(versions, (*Version).Complete), 0)], nil
+	return newest, nil
 }
 
 // Follows reports whether a request is from a copy that has all of some version, and so needs no more than has changed since.

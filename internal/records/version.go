@@ -19,6 +19,7 @@ type Version struct {
 	held      lookup.Held
 	complete  bool
 	size      int
+	signer    string
 	providers []index.Provider // in order
 	contexts  contextTable
 }
@@ -83,7 +84,7 @@ func findProvider(list []index.Provider, n index.ProviderNumber) (place int, fou
 // after returns the version that u leads to, without as many of its last records as keep it within maxSize.
 func (v *Version) after(u *update, maxSize int) *Version {
 	next := cmp.Or(v, &Version{}).withProviders(u.providers)
-	next.held, next.complete = lookup.Held{Mark: u.mark, Providers: u.lastProvider}, u.complete
+	next.held, next.complete = u.held(), u.complete
 	next.size += next.contexts.set(u.contexts)
 	end := u.end
 	for next.size > maxSize && len(next.contexts.branches) > 0 {

@@ -15,15 +15,19 @@ import (
 type nativeReader struct {
 	clients []*client.Client
 	holding bool // records
+	stalled time.Duration
 }
 
 // copyStalled is how long the copies of the records may stay as they are before Ready takes them for
 // finished. They never get complete if the index has more than fits, or is too old to hand them out.
 const copyStalled = 5 * time.Second
 
+// sharedCopyStalled also allows for the relay's own download, and for its notice.
+const sharedCopyStalled = 20 * time.Second
+
 // Ready waits for the clients' copies of the records.
 func (r nativeReader) Ready(ctx context.Context) error {
-	for most, grew := 0, time.Now(); r.holding && time.Since(grew) < copyStalled; {
+	for most, grew := 0, time.Now(); r.holding && time.Since(grew) < r.stalled; {
 		total, complete := 0, true
 		for _, c := range r.clients {
 			bytes, whole := c.RecordsHeld()

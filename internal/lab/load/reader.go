@@ -80,6 +80,8 @@ type ReaderOptions struct {
 	AppFind []string
 	// RecordsBytes is the client's option of that name, for each gateway.
 	RecordsBytes int
+	// SharedRecords makes it the option SharedRecordsBytes for gateways that go through a relay.
+	SharedRecords bool
 	// Relay, if set, is the URL of the Oblivious HTTP relay that the apps go through, and with RelayGateways the gateways too.
 	Relay         string
 	RelayGateways bool
@@ -110,7 +112,7 @@ func NewReader(o ReaderOptions) (Reader, error) {
 		}
 		return r, nil
 	case Prefix, Exact:
-		r := nativeReader{holding: o.RecordsBytes > 0}
+		r := nativeReader{holding: o.RecordsBytes > 0, stalled: copyStalled}
 		for range cmp.Or(o.Gateways, StandardGateways) {
 			options := client.Options{Exact: o.Protocol == Exact, Candidates: o.Candidates, OnlyGivenURLs: o.OnlyGivenURLs, RecordsBytes: o.RecordsBytes}
 			if o.Posts {
@@ -120,6 +122,9 @@ func NewReader(o ReaderOptions) (Reader, error) {
 			}
 			if o.RelayGateways {
 				options.Relay = o.Relay
+			}
+			if options.Relay != "" && o.SharedRecords {
+				options.RecordsBytes, options.SharedRecordsBytes, r.stalled = 0, o.RecordsBytes, sharedCopyStalled
 			}
 			c, err := client.New(o.Find, options)
 			if err != nil {

@@ -51,6 +51,7 @@ type Relay struct {
 	// describe answers all but POST.
 	describe web.Handler
 	outage   outage
+	records  sharedRecords
 	life     context.Context
 	end      context.CancelFunc
 }
@@ -100,6 +101,7 @@ func New(urls []string, expect string, transport http.RoundTripper, metrics prom
 // Close ends the streams to the index.
 func (r *Relay) Close() {
 	r.end()
+	r.records.close()
 	for _, g := range r.gateways {
 		if g.streams != nil {
 			g.streams.Close()
@@ -135,6 +137,8 @@ func (r *Relay) handle(in *web.Request) {
 		r.serveOptions(in)
 	case in.Method != http.MethodPost:
 		r.describe(in)
+	case r.wantsRecords(in):
+		r.serveRecords(in)
 	case !in.Turn(postCost):
 	case !ohttp.IsType(in.Header("content-type"), ohttp.RequestType):
 		r.count(to.answer(wrongType))

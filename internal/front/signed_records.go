@@ -1,0 +1,41 @@
+package front
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/proto/version"
+	"github.com/hushdex/hushdex/internal/records"
+	"github.com/hushdex/hushdex/internal/web"
+)
+
+// signerPause lets relays find that their copies have the wrong signer, and tell their readers to stop using them.
+const signerPause = 10 * time.Second
+
+// signedRecords serves a relay's copy of the records. It waits for the cluster version, since an older front's answers vouch for no signer.
+func (s *Server) signedRecords(r *web.Request) {
+	keys := s.keyring()
+	if keys == nil || s.gateways.behind.Load() || s.replica.ClusterVersion() < version.Seventh {
+		reject(r, refusals[lookup.Unavailable])
+		return
+	}
+	s.padding.sample() // which the relay's readers will soon need
+	s.download(r, s.shareFor(r.Body, r.Reader), keys.Signing)
+}
+
+// signerOf returns "" for a nil keyring.
+func signerOf(keys *ohttp.Keyring) string {
+	if keys == nil {
+		return ""
+	}
+	return records.SignerOf(keys.Signing.Public().(ed25519.PublicKey))
+}
+
+// noteKeys stops the naming of records for a while if the signing key has changed from one placement to the next. old may be nil.
+func (g *relayedGateways) noteKeys(old, next *placement) {
+	if old != nil && old.OHTTP.Accepted()[0] != next.OHTTP.Accepted()[0] {
+		g.namesFrom.Store(time.Now().Add(signerPause).UnixNano())
+	}
+}
