@@ -46,8 +46,9 @@ func (r *Room) Requests() int { return MaxRoom >> r.halvings }
 // A Depth is how many lookups may be reading from the disk: as many as it finishes in good time.
 // A backlog then forms in the queue, where it can be ordered and refused.
 //
-// The zero value has one core's most, and more are added only while they are used. Reads cannot be
-// recalled, so a flood's first ones could otherwise keep all other readers off the disk for seconds.
+// The zero value has one core's most. Reads cannot be recalled, so with more, a flood's first ones could keep all other readers off
+// a slow disk for seconds. The rest are earned as in TCP's slow start: while half are in use, each read that is quick adds one.
+// So a fast disk has them all within milliseconds.
 type Depth struct {
 	// added is the distance from maxReads. The most is for so many cores, or at least one.
 	added, coreCount int
@@ -86,6 +87,8 @@ func (d *Depth) Waited(wait time.Duration) { d.cores.add(min(wait, 2*Timely)) }
 func (d *Depth) Read(took time.Duration, underWay int, now time.Time) {
 	if d.reads.add(took); took > d.allowed() {
 		d.slow++
+	} else if slots := d.Slots(); d.cut.from == 0 && 2*underWay >= slots && slots < d.most() {
+		d.added++
 	}
 	if underWay <= minReads {
 		d.idle += (took - d.idle) / 8

@@ -3,31 +3,27 @@ package admission
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	dto "github.com/prometheus/client_model/go"
 )
 
 // Seconds are the buckets of the histograms of lookups' times.
-var Seconds = []float64{.00025, .001, .0025, .005, .01, .02, .04, .1, .25, 1, 3}
+var Seconds = bounds[:]
 
 type metrics struct {
-	waits    [Resources]prometheus.Histogram
-	reads    prometheus.Histogram
+	// The histograms need the scheduler's lock.
+	waits    [Resources]histogram
+	reads    histogram
 	refusals [Resources][Expired + 1]prometheus.Counter
 }
 
-func newMetrics(registry prometheus.Registerer, s *Scheduler) (m metrics) {
+func (m *metrics) register(registry prometheus.Registerer, s *Scheduler) {
 	factory := promauto.With(registry)
-	waits := factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "hushdex_queue_wait_seconds", Help: "Time from a request's arrival until its work got a slot of a resource.", Buckets: Seconds,
-	}, []string{"resource"})
+	if registry != nil {
+		registry.MustRegister(histograms{s})
+	}
 	refusals := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "hushdex_queue_refusals_total", Help: "Jobs refused, by the resource that they waited for, and why. One job may hold many lookups.",
 	}, []string{"resource", "cause"})
-	m.reads = factory.NewHistogram(prometheus.HistogramOpts{
-		Name: "hushdex_lookup_disk_seconds", Help: "Time that a lookup's reads took, once it had a slot of the disk.", Buckets: Seconds,
-	})
 	for r := range Resources {
-		m.waits[r] = waits.WithLabelValues(r.String()).(prometheus.Histogram)
 		for _, cause := range []Verdict{Shed, Expired} {
 			m.refusals[r][cause] = refusals.WithLabelValues(r.String(), cause.String())
 		}
@@ -46,7 +42,6 @@ func newMetrics(registry prometheus.Registerer, s *Scheduler) (m metrics) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "hushdex_queue_room", Help: "Requests that each stream may have unanswered: 4, or fewer while the CPU is short.",
 	}, func() float64 { return float64(s.Room()) })
-	return m
 }
 
 // A Tally counts some things, and those of them that were late.
@@ -63,19 +58,8 @@ type Lateness struct{ CPU, DiskQueue, DiskReads Tally }
 
 // Lateness returns the counts since the start.
 func (s *Scheduler) Lateness() Lateness {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	m := &s.metrics
-	return Lateness{tally(m.waits[CPU]), tally(m.waits[Disk]), tally(m.reads)}
-}
-
-// tally counts what took longer than Timely, which is one of Seconds.
-func tally(h prometheus.Histogram) (t Tally) {
-	var m dto.Metric
-	_ = h.Write(&m) // a histogram's never fails
-	t.All = int(m.GetHistogram().GetSampleCount())
-	for _, b := range m.GetHistogram().GetBucket() {
-		if b.GetUpperBound() <= Timely.Seconds() {
-			t.Late = t.All - int(b.GetCumulativeCount())
-		}
-	}
-	return t
+	return Lateness{m.waits[CPU].tally(), m.waits[Disk].tally(), m.reads.tally()}
 }

@@ -5,29 +5,29 @@ import "time"
 // Read queues jobs for the Disk, and runs in p those that have a slot, whoever added them. It takes a whole
 // pass's at once, so that cores seldom meet at the lock. The caller must hold no lock that a job takes.
 func (s *Scheduler) Read(p *Pass, jobs ...*Job) {
-	var room [64]refusal
+	var room [64]decision
 	decided := room[:0]
 	s.mu.Lock()
 	for _, j := range jobs {
 		switch {
 		case s.closed:
-			decided = append(decided, refusal{j, Expired})
+			decided = append(decided, decision{j, Expired})
 		case s.queue.PassesToDisk(j, p.Now):
-			s.metrics.waits[Disk].Observe(0)
-			decided = append(decided, refusal{j, Start})
+			s.metrics.waits[Disk].observe(0)
+			decided = append(decided, decision{j, Start})
 		default:
 			s.queue.Add(Disk, j)
 		}
 	}
-	for j, verdict := s.next(Disk, p.Now); j != nil; j, verdict = s.next(Disk, p.Now) {
-		decided = append(decided, refusal{j, verdict})
+	for d := s.next(Disk, p.Now); d.Job != nil; d = s.next(Disk, p.Now) {
+		decided = append(decided, d)
 	}
 	if s.queue.Len(Disk) > 0 {
 		s.watch()
 	}
 	s.mu.Unlock()
 	for _, d := range decided {
-		s.run(Disk, d.Job, d.Verdict, p)
+		s.carryOut(Disk, d, p)
 	}
 }
 
@@ -38,7 +38,7 @@ func (s *Scheduler) Fetched(p *Pass, began ...time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, at := range began {
-		s.metrics.reads.Observe(p.Now.Sub(at).Seconds())
+		s.metrics.reads.observe(p.Now.Sub(at))
 		s.queue.Fetched(at, p.Now)
 	}
 }

@@ -18,6 +18,8 @@ const (
 	maxStint = 8 * Stint
 	// A worker that finds fewJobs waiting is busy, in the sense of Rounds.Begin.
 	fewJobs = 4
+	// maxHandful is how many apps' lookups a worker takes at once, which is about half a Stint. With one each, 16 cores would queue for the lock.
+	maxHandful = 16
 	// A Bulk slot rests for bulkRest times the cost of each job, and maxRest at most. All such work thus takes a quarter of a core for each slot.
 	bulkRest = 3
 )
@@ -53,7 +55,7 @@ func NewScheduler(registry prometheus.Registerer) *Scheduler {
 	s := &Scheduler{queue: State{Cores: runtime.GOMAXPROCS(0)}, closing: make(chan struct{})}
 	s.queue.depth.coreCount = s.queue.Cores
 	s.wake = make(chan struct{}, s.queue.Cores)
-	s.metrics = newMetrics(registry, s)
+	s.metrics.register(registry, s)
 	s.requests.Store(MaxRoom)
 	for range s.queue.Cores {
 		s.running.Go(s.work)
@@ -171,7 +173,7 @@ func (t turn) Refuse(*Pass, Resource, Verdict) { t <- false }
 func (s *Scheduler) passes(t *Ticket, cost time.Duration, now time.Time) bool {
 	idle := !s.closed && s.queue.Passes(t, cost, now)
 	if s.publishRoom(); idle {
-		s.metrics.waits[CPU].Observe(max(now.Sub(t.Arrived), 0).Seconds())
+		s.metrics.waits[CPU].observe(now.Sub(t.Arrived))
 	}
 	return idle
 }
@@ -189,7 +191,7 @@ func (s *Scheduler) Add(r Resource, j *Job, _ *Pass) {
 	s.mu.Lock()
 	if s.closed {
 		s.mu.Unlock()
-		s.refuse(r, []refusal{{j, Expired}})
+		s.refuse(r, []decision{{j, Expired}})
 		return
 	}
 	if j.Spare {
@@ -212,43 +214,39 @@ func (s *Scheduler) Add(r Resource, j *Job, _ *Pass) {
 }
 
 // Charge counts the time of a core that a reader has had outside its jobs for the CPU.
-func (s *Scheduler) Charge(t Ticket, cost time.Duration) { s.charge(CPU, &t, cost, time.Now()) }
-
-func (s *Scheduler) charge(r Resource, t *Ticket, cost time.Duration, now time.Time) {
-	if r == Spare {
-		r = CPU
-	}
+func (s *Scheduler) Charge(t Ticket, cost time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.queue.Spent(r, t, cost, now)
+	s.queue.Spent(CPU, &t, cost, time.Now())
 }
 
-// run carries out a verdict, and returns what that cost.
-func (s *Scheduler) run(r Resource, j *Job, verdict Verdict, p *Pass) time.Duration {
-	if verdict != Start {
-		if r <= Disk {
-			s.refusedAt.Store(p.Now.UnixNano())
-		}
-		s.metrics.refusals[r][verdict].Inc()
-		j.Task.Refuse(p, r, verdict)
-		return 0
+// A decision is a job that has left the queue.
+type decision struct {
+	*Job
+	Verdict
+}
+
+// carryOut runs or refuses a job, and returns what that cost beyond the job's Cost.
+func (s *Scheduler) carryOut(r Resource, d decision, p *Pass) (extra time.Duration) {
+	if d.Verdict == Start {
+		return d.Task.Run(p)
 	}
-	ticket, cost := j.Ticket, j.Cost // the job may be reused once it has run
-	extra := j.Task.Run(p)
-	if extra > 0 {
-		s.charge(r, &ticket, extra, p.Now)
+	if r <= Disk {
+		s.refusedAt.Store(p.Now.UnixNano())
 	}
-	return cost + extra
+	s.metrics.refusals[r][d.Verdict].Inc()
+	d.Task.Refuse(p, r, d.Verdict)
+	return 0
 }
 
 // next takes a job, and counts its wait if that was its first. It needs mu.
-func (s *Scheduler) next(r Resource, now time.Time) (*Job, Verdict) {
+func (s *Scheduler) next(r Resource, now time.Time) decision {
 	j, verdict, first := s.queue.Take(r, now)
 	if first {
-		s.metrics.waits[r].Observe(now.Sub(j.Arrived).Seconds())
+		s.metrics.waits[r].observe(now.Sub(j.Arrived))
 		s.publishRoom()
 	}
-	return j, verdict
+	return decision{j, verdict}
 }
 
 // wakeIfDue needs mu.
@@ -298,27 +296,62 @@ func (s *Scheduler) sleep(rounds *Rounds) (woken bool) {
 	}
 }
 
+// A handful is the jobs that a worker takes in one visit to the lock. What they cost is charged at its next visit.
+type handful struct {
+	jobs [maxHandful]struct {
+		decision
+		resource Resource
+		// ticket is a copy, since the job may be reused once it has run.
+		ticket Ticket
+		extra  time.Duration
+	}
+	len int
+}
+
 // stint does some jobs for the CPU, and reports whether the worker stays awake. If work is left, it wakes another.
 func (s *Scheduler) stint(p *Pass, length time.Duration) (awake bool) {
-	for began, cost := p.Now, time.Duration(0); ; p.Now = time.Now() {
-		s.mu.Lock()
-		r, due := s.queue.Turn(p.Now)
-		if !due {
-			s.queue.busy[CPU]--
-			s.mu.Unlock()
-			return false
+	var h handful
+	for began, cost := p.Now, time.Duration(0); ; {
+		if awake = s.refill(&h, p.Now, cost < length && p.Now.Sub(began) < length); h.len == 0 {
+			return awake
 		}
-		if cost >= length || p.Now.Sub(began) >= length {
-			if s.queue.busy[CPU] < s.queue.Cores {
-				s.wakeWorker()
+		for i := range h.len {
+			j := &h.jobs[i]
+			if j.ticket = j.Ticket; j.Verdict == Start {
+				cost += j.Cost
 			}
-			s.mu.Unlock()
-			return true
+			j.extra = s.carryOut(j.resource, j.decision, p)
+			cost, p.Now = cost+j.extra, time.Now()
 		}
-		j, verdict := s.next(r, p.Now)
-		s.mu.Unlock()
-		cost += s.run(r, j, verdict, p)
 	}
+}
+
+// refill charges for the last handful, and takes the next if the stint goes on. It reports whether the worker stays awake.
+// A handful ends with the first job that may take long, so that no other waits behind that.
+func (s *Scheduler) refill(h *handful, now time.Time, goesOn bool) (awake bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range h.len {
+		if j := &h.jobs[i]; j.extra > 0 {
+			s.queue.Spent(CPU, &j.ticket, j.extra, now)
+		}
+	}
+	h.len = 0
+	r, due := s.queue.Turn(now)
+	if !due {
+		s.queue.busy[CPU]--
+		return false
+	}
+	if !goesOn && s.queue.busy[CPU] < s.queue.Cores {
+		s.wakeWorker()
+	}
+	for ; due && goesOn; r, due = s.queue.Turn(now) {
+		j := &h.jobs[h.len]
+		j.resource, j.decision = r, s.next(r, now)
+		h.len++
+		goesOn = j.Lone && !j.Spare && h.len < maxHandful
+	}
+	return true
 }
 
 // workOn is one slot for large or bulk work, for as long as jobs wait.
@@ -326,18 +359,22 @@ func (s *Scheduler) workOn(r Resource) {
 	for {
 		now := time.Now()
 		s.mu.Lock()
-		j, verdict := s.next(r, now)
-		if j == nil {
+		d := s.next(r, now)
+		if d.Job == nil {
 			s.queue.busy[r]--
 			s.mu.Unlock()
 			return
 		}
 		s.mu.Unlock()
-		p := Begin(now)
-		cost := s.run(r, j, verdict, p)
+		p, ticket, cost := Begin(now), d.Ticket, time.Duration(0) // the job may be reused once it has run
+		if d.Verdict == Start {
+			cost = d.Cost
+		}
+		extra := s.carryOut(r, d, p)
 		p.End()
 		s.mu.Lock()
-		rest := s.queue.RestAfter(r, cost, time.Now())
+		s.queue.Spent(r, &ticket, extra, now)
+		rest := s.queue.RestAfter(r, cost+extra, time.Now())
 		s.mu.Unlock()
 		if rest > 0 {
 			select {
@@ -348,16 +385,11 @@ func (s *Scheduler) workOn(r Resource) {
 	}
 }
 
-type refusal struct {
-	*Job
-	Verdict
-}
-
-func (s *Scheduler) refuse(r Resource, refusals []refusal) {
+func (s *Scheduler) refuse(r Resource, refusals []decision) {
 	p := Begin(time.Now())
 	defer p.End()
 	for _, refused := range refusals {
-		s.run(r, refused.Job, refused.Verdict, p)
+		s.carryOut(r, refused, p)
 	}
 }
 
@@ -378,10 +410,10 @@ func (s *Scheduler) watch() {
 }
 
 func (s *Scheduler) sweep() (waiting bool) {
-	var refusals [Resources][]refusal
+	var refusals [Resources][]decision
 	s.mu.Lock()
 	for r := range Resources {
-		s.queue.Sweep(r, time.Now(), func(j *Job, v Verdict) { refusals[r] = append(refusals[r], refusal{j, v}) })
+		s.queue.Sweep(r, time.Now(), func(j *Job, v Verdict) { refusals[r] = append(refusals[r], decision{j, v}) })
 		waiting = waiting || s.queue.Len(r) > 0
 	}
 	s.sweeping = waiting
@@ -395,7 +427,7 @@ func (s *Scheduler) sweep() (waiting bool) {
 
 // Close refuses all that waits and all that comes later, and waits for the jobs that it is running.
 func (s *Scheduler) Close() {
-	var refusals [Resources][]refusal
+	var refusals [Resources][]decision
 	s.mu.Lock()
 	if !s.closed {
 		close(s.closing)
@@ -404,7 +436,7 @@ func (s *Scheduler) Close() {
 	for r := range Resources {
 		for s.queue.Len(r) > 0 {
 			j, _ := s.queue.Next(r, time.Now())
-			refusals[r] = append(refusals[r], refusal{j, Expired})
+			refusals[r] = append(refusals[r], decision{j, Expired})
 		}
 	}
 	s.mu.Unlock()

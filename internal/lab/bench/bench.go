@@ -82,7 +82,7 @@ var All = []Benchmark{
 	{Name: "restore", Unit: "MiB a second for each node", About: "one group's disks are lost, then the catalog's, then all, and come back from the archive", nodes: 6, apps: mixed, cold: true, cores: serverCores, run: restore},
 	{Name: "regions", Unit: "ms", About: "worst 10-second p99 in any connected region, with zones 80 to 150 ms apart, and then one cut off", nodes: 6, fronts: 3, apps: mixed, cold: true, cores: 2 * coldCores, run: regions},
 	{Name: "neighbours", Unit: "ms", About: "p99 beside ill-behaved readers and the largest records, at half the held rate", apps: mixed, cold: true, run: neighbours},
-	{Name: "overload", Unit: "share of the held rate", About: "gateways' timely answers at three times their held rate, and apps' at twice and three times theirs", cores: overloadCores, run: overload},
+	{Name: "overload", Unit: "share of the held rate", About: "timely answers at twice the held rate of the cold mix, three times that of gateways, and twice and three times that of apps", apps: mixed, cold: true, run: overload},
 	{Name: "pause", Unit: "lookups refused", About: "all readers stand still for a second and then send what was due, at half the held rate", apps: mixed, cold: true, run: pause},
 	{Name: "slow-disk", Unit: "ms", About: "worst one-second p99 while a node's disk gives a tenth of the reads that it needs; then all give half", apps: mixed, cold: true, run: slowDisk},
 	{Name: "crowded", Unit: "ms", About: "p99 of other lookups while a hash in 26,000 contexts is asked for, at half the held rate", apps: mixed, quick: window, cold: true, run: crowded},

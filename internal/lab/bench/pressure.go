@@ -83,12 +83,9 @@ func (r *rig) checkBulky(ctx context.Context) error {
 	return err
 }
 
-// overloadCores is few enough for six cores to offer three times what they hold.
-const overloadCores = 2
-
 // overload floods the cluster with one kind of reader at a time, and returns the first share.
 func overload(ctx context.Context, r *rig) (value float64, err error) {
-	kinds, err := r.chosen("gateways", "apps", "browsers")
+	kinds, err := r.chosen("mix", "gateways", "apps", "browsers")
 	if err != nil {
 		return 0, err
 	}
@@ -98,13 +95,17 @@ func overload(ctx context.Context, r *rig) (value float64, err error) {
 	if r.reads != load.Prefix {
 		kinds = []string{"gateways"}
 	}
-	rates := map[string]float64{"gateways": r.Rate, "apps": r.AppRate, "browsers": r.BrowserRate}
+	rates := map[string]float64{"mix": r.Rate, "gateways": r.Rate, "apps": r.AppRate, "browsers": r.BrowserRate}
+	appsInMix := r.AppShare
 	var shares []float64
 	for _, kind := range kinds {
 		r.disconnect()
 		r.Rate, r.AppShare, r.browsers = rates[kind], new(1.0), kind == "browsers"
 		multiples := []float64{2, 3}
-		if kind == "gateways" {
+		switch kind {
+		case "mix":
+			r.AppShare, multiples = appsInMix, []float64{2}
+		case "gateways":
 			r.AppShare, multiples = new(0.0), []float64{3}
 		}
 		if err := r.section(kind, func() error {

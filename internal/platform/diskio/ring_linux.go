@@ -1,7 +1,10 @@
 package diskio
 
 import (
+	"encoding/binary"
 	"os"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -55,7 +58,8 @@ type ring struct {
 	reads  [ringSize]*Read
 	blocks [ringSize]iocb
 	free   []uint64 // slots of those two
-	// refused are a poller's reads for which the ring or the device had no room. A thread for each would cost most just when the CPU is short.
+	// refused are the reads for which the ring or the device had no room. They start as others finish.
+	// A thread for each would cost most just when the CPU is short.
 	refused []*Read
 	// served is set by the first read that succeeds. Some devices refuse all that may not wait.
 	served bool
@@ -90,14 +94,8 @@ func newRingWithBell(q *Queue) (*ring, error) {
 func (r *ring) submit(reads []*Read) {
 	for len(reads) > 0 {
 		var room [batchSize]*iocb
-		blocks := r.claim(room[:0], reads[:min(len(reads), batchSize)])
-		if len(blocks) == 0 && r.bell == nil {
-			r.refused = append(r.refused, reads...)
-			return
-		} else if len(blocks) == 0 {
-			for _, read := range reads {
-				r.queue.readPlainly(read)
-			}
+		blocks := r.claim(room[:0], reads)
+		if len(blocks) == 0 {
 			return
 		}
 		if reads = reads[len(blocks):]; r.mayBlock.Load() { // and the caller may be all that reads a listener's connections
@@ -109,11 +107,14 @@ func (r *ring) submit(reads []*Read) {
 	}
 }
 
-// claim describes to the kernel as many of the reads as there are slots for.
+// claim describes to the kernel up to a batch of the reads. If the ring is full, it keeps them all for later instead.
 func (r *ring) claim(blocks []*iocb, reads []*Read) []*iocb {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, read := range reads[:min(len(reads), len(r.free))] {
+	if len(r.free) == 0 {
+		r.refused = append(r.refused, reads...)
+	}
+	for _, read := range reads[:min(len(reads), len(r.free), batchSize)] {
 		slot := r.free[len(r.free)-1]
 		r.free, r.reads[slot] = r.free[:len(r.free)-1], read
 		start, _, length := read.File.span(read.Offset, read.Size)
@@ -150,6 +151,7 @@ func (r *ring) start(blocks []*iocb, mayBlock bool) {
 			read := r.release(blocks[0].slot)
 			r.mu.Unlock()
 			r.queue.readPlainly(read)
+			r.ringIfFreed()
 			n = 1
 		}
 		blocks = blocks[n:]
@@ -167,16 +169,29 @@ func (r *ring) ioSubmit(blocks []*iocb, mayBlock bool) (n, _ uintptr, _ unix.Err
 	return unix.RawSyscall(unix.SYS_IO_SUBMIT, r.context, uintptr(len(blocks)), uintptr(unsafe.Pointer(&blocks[0])))
 }
 
+// ringIfFreed wakes the reaper for a slot that came free without a finished read, since refused reads may be waiting for it.
+func (r *ring) ringIfFreed() {
+	if r.bell != nil {
+		_, _ = r.bell.Write(binary.NativeEndian.AppendUint64(nil, 1)) // fails only once the queue is closed, and no read is left
+	}
+}
+
 // reap never reads the bell: Go's poller is edge-triggered, and hears each ring whatever the count.
+// While a full batch follows another, other goroutines take them, or one core would have to finish all of a backlog.
 func (r *ring) reap() {
 	finished := make([]*Read, 0, batchSize)
 	bell, _ := r.bell.SyscallConn()    // fails only for a nil file
 	_ = bell.Read(func(uintptr) bool { // ends when the bell is closed
 		for more := true; more; {
-			if finished, more = r.take(finished[:0]); len(finished) > 0 {
+			finished, more = r.take(finished[:0])
+			r.resubmit()
+			if more && runtime.GOMAXPROCS(0) > 1 && len(finished) > 0 {
+				batch := slices.Clone(finished)
+				r.reaper.Go(func() { r.queue.done(batch) })
+			} else if len(finished) > 0 {
 				r.queue.done(finished)
-				clear(finished)
 			}
+			clear(finished)
 		}
 		return false
 	})
@@ -195,10 +210,13 @@ func (r *ring) take(finished []*Read) (_ []*Read, more bool) {
 	return r.collect(finished, events[:n]), n == batchSize
 }
 
-// resubmit tries the refused reads again. It is for a poller's ring.
+// resubmit starts the oldest of the refused reads, as many as there is room for.
 func (r *ring) resubmit() {
-	refused := r.refused
-	r.refused = nil
+	r.mu.Lock()
+	n := min(len(r.refused), len(r.free))
+	refused := slices.Clone(r.refused[:n])
+	r.refused = slices.Delete(r.refused, 0, n)
+	r.mu.Unlock()
 	r.submit(refused)
 }
 
