@@ -96,6 +96,8 @@ type Job struct {
 	Cost time.Duration
 	// Lone marks a request of one lookup, whose refusal costs half as much as its answer.
 	Lone bool
+	// Handshake is what its connection cost to make, if this is that connection's first lookup.
+	Handshake time.Duration
 
 	// A job that is added again counts only once toward its network's lateness, and toward the time spent waiting.
 	counted, taken bool

@@ -7,6 +7,9 @@ const (
 	pressing = Timely / 5
 	// Spare work always has one part in 1<<maxHalvings of the cores, and large work one in 1<<largeHalvings.
 	maxHalvings, largeHalvings = 5, 4
+	// Work that lookups have earned has one part in 1<<earnedHalvings. At most maxEarned of all cores' time is kept for it,
+	// which at that pace outlasts a distant client's way from its handshake to its first lookup.
+	earnedHalvings, maxEarned = 1, 200 * time.Millisecond
 	// maxRest keeps one costly job from holding up all others for longer than they may wait.
 	maxRest = timelyIfLarge / 2
 )
@@ -20,6 +23,7 @@ type rest struct {
 	heardAt, changedAt time.Time
 	// The work so far is paid for at paidAt. From owedAt, it has had less than its least part.
 	paidAt, owedAt time.Time
+	earned         time.Duration
 }
 
 // waited counts a lookup's wait for a core.
@@ -45,5 +49,14 @@ func (r *rest) spend(cost time.Duration, now time.Time) {
 	after := func(at time.Time, d time.Duration) time.Time { // only a sweep may notice that a rest has ended
 		return now.Add(min(max(at.Sub(now), -SweepEvery)+d, maxRest))
 	}
-	r.paidAt, r.owedAt = after(r.paidAt, cost<<r.halvings-cost), after(r.owedAt, cost<<maxHalvings)
+	earned := min(cost, r.earned)
+	r.earned -= earned
+	stretched := func(halvings int) time.Duration {
+		return earned<<min(halvings, earnedHalvings) + (cost-earned)<<halvings
+	}
+	r.paidAt, r.owedAt = after(r.paidAt, stretched(r.halvings)-cost), after(r.owedAt, stretched(maxHalvings))
 }
+
+// earn takes the time of all cores that a handshake cost, once it has led to a lookup. That pays for two more,
+// so readers that have to reconnect get in ever faster, while a flood that asks nothing earns nothing.
+func (r *rest) earn(cost time.Duration) { r.earned = min(r.earned+2*cost, maxEarned) }

@@ -111,6 +111,7 @@ func (s *Scheduler) runPassing(p *Pass, found time.Time, jobs []*Job) (rest []*J
 	passed := 0
 	s.mu.Lock()
 	for passed < len(jobs) && s.passes(&jobs[passed].Ticket, jobs[passed].Cost, found) {
+		s.queue.welcome(jobs[passed])
 		passed++
 	}
 	s.mu.Unlock()

@@ -56,6 +56,16 @@ func (s *State) Passes(t *Ticket, cost time.Duration, now time.Time) bool {
 	return true
 }
 
+// welcome counts a handshake as part of the lookup that it was made for, once that starts. So only within its
+// fair share can an address earn time for more handshakes.
+func (s *State) welcome(j *Job) {
+	if j.Handshake > 0 && !j.Spare {
+		s.Charge(CPU, j.Reader, j.Handshake)
+		s.rest.earn(j.Handshake / time.Duration(max(s.Cores, 1)))
+	}
+	j.Handshake = 0
+}
+
 // Spent counts work beyond a job's cost.
 func (s *State) Spent(r Resource, t *Ticket, cost time.Duration, now time.Time) {
 	if s.Charge(s.Place(r, t, now), t.Reader, cost); r == CPU {
@@ -89,9 +99,13 @@ func (s *State) Take(r Resource, now time.Time) (_ *Job, _ Verdict, first bool) 
 	}
 	if r == Disk && verdict == Start {
 		s.busy[Disk]++
+	} else if verdict == Start {
+		s.welcome(j)
 	}
-	if verdict == Start && (r == Spare || r == Disk) { // a read takes a core about as long as the disk
+	if verdict == Start && r == Disk { // a read takes a core about as long as the disk
 		s.spend(&j.Ticket, j.Cost, now)
+	} else if verdict == Start && r == Spare { // also in a lull, or what was left from before it would keep all new lookups waiting
+		s.rest.spend(j.Cost/time.Duration(max(s.Cores, 1)), now)
 	}
 	if first, j.taken = !j.taken, true; first && r == CPU {
 		since := j.Arrived

@@ -5,21 +5,66 @@ import (
 	"time"
 )
 
+const handshake = 300 * time.Microsecond
+
+// storm has handshakes wait without end at a core that lookups from 20 addresses could fill alone. If asks is set, each
+// handshake's lookup comes from that network 100 ms later. It returns the shares of the core over some time.
+func storm(length time.Duration, asks func() *Network) (handshakes, lookups float64) {
+	s, now, newcomers := &State{Cores: 1}, opening, NewNetworks().New()
+	ticket := func(r *Reader) Ticket { return Ticket{Reader: r, Arrived: now, Deadline: now.Add(time.Hour)} }
+	lookup := func(r *Reader) {
+		j := &Job{Ticket: ticket(r), Cost: 100 * time.Microsecond}
+		j.Arrived = now.Add(-2 * pressing)
+		s.Add(CPU, j)
+	}
+	connected := map[*Reader]bool{}
+	for range 20 {
+		r := &NewNetwork(1).Others
+		connected[r] = true
+		lookup(r)
+	}
+	var firstLookups []time.Time
+	for now.Sub(opening) < length {
+		if s.Len(Spare) == 0 {
+			j := &Job{Ticket: ticket(&newcomers.Handshakes), Cost: handshake}
+			j.Patient, j.Spare = true, true
+			s.Add(Spare, j)
+		}
+		for ; len(firstLookups) > 0 && firstLookups[0].Before(now); firstLookups = firstLookups[1:] {
+			s.Add(CPU, &Job{Ticket: ticket(&Reader{Parent: &asks().Reader}), Handshake: handshake})
+		}
+		r, _ := s.Turn(now)
+		j, verdict, _ := s.Take(r, now)
+		if connected[j.Reader] {
+			lookup(j.Reader)
+		}
+		if verdict != Start {
+			continue
+		}
+		if now = now.Add(j.Cost); r == CPU {
+			lookups += float64(j.Cost) / float64(length)
+		} else if handshakes += float64(j.Cost) / float64(length); asks != nil {
+			firstLookups = append(firstLookups, now.Add(100*ms))
+		}
+	}
+	return handshakes, lookups
+}
+
 // Each app of a front that has stopped needs a handshake for its next lookup. These are the upgrade benchmark's, for one core.
-func TestKnownIssueABusyServerTakesAStoppedFrontsAppsTooSlowly(t *testing.T) {
-	const (
-		apps, handshake = 5000, 300 * time.Microsecond
-		// They come within one period, and wait for the other.
-		spread, patience = 7 * time.Second, 5 * time.Second
-	)
-	s, now := &State{Cores: 1}, opening
-	needed := (apps * handshake).Seconds() / (spread + patience).Seconds()
-	if spareShare(s, &now, ms, 1) < needed {
-		t.Fatal("a server whose lookups do not wait is too slow as well")
+func TestABusyServerTakesAStoppedFrontsAppsBeforeTheyGiveUp(t *testing.T) {
+	const apps, patience = 5000, 5 * time.Second
+	handshakes, lookups := storm(patience, func() *Network { return NewNetwork(1) })
+	if needed := (apps * handshake).Seconds() / patience.Seconds(); handshakes < needed || lookups < 0.5 {
+		t.Errorf("handshakes need %.3f of the core and get %.3f, and lookups get %.3f", needed, handshakes, lookups)
 	}
-	got := spareShare(s, &now, 10*ms, 2)
-	if got >= needed {
-		t.Fatal("the bug is gone: make this an ordinary test, and take it out of the README's known issues")
+}
+
+func TestAFloodOfHandshakesLeavesTheCoreToLookups(t *testing.T) {
+	if handshakes, _ := storm(5*time.Second, nil); handshakes > 0.04 {
+		t.Errorf("handshakes that lead to nothing had %.3f of the core", handshakes)
 	}
-	t.Logf("expected failure: the handshakes need %.3f of the core, and get %.3f", needed, got)
+	one := NewNetwork(1)
+	if handshakes, _ := storm(5*time.Second, func() *Network { return one }); handshakes > 3.0/21 {
+		t.Errorf("one address of 21, which asks once on each connection, had %.3f of the core", handshakes)
+	}
 }

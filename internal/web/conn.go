@@ -40,8 +40,9 @@ type Conn struct {
 	behind, queued bool
 	// inTLS is how long the stream's reads have taken while it was behind, since it last had to wait.
 	inTLS time.Duration
-	// shaking is set during the handshake.
+	// shaking is set during the handshake, and shook is what that has cost, until the first job takes it over.
 	shaking bool
+	shook   time.Duration
 
 	// requests counts those that are not yet answered. The times are in Unix nanoseconds: when the last request ended,
 	// when the one that is being read began if there is one, and when the client last took a piece of what is unsent.

@@ -151,12 +151,13 @@ func (c *Conn) step() {
 func (c *Conn) pace(now time.Time, stint time.Duration) {
 	if worked := now.Sub(c.working); worked > stint && !c.peer {
 		// It may have spent some of that time waiting for a core or an answer.
-		ticket := patiently(&c.reader, now)
+		ticket, cost := patiently(&c.reader, now), min(worked, 2*admission.Stint)
 		if c.shaking { // with a new share each, a storm of connections would keep the older ones from their turns
 			ticket = sparingly(&c.network.Handshakes, time.Unix(0, c.begun.Load()))
+			c.shook = min(c.shook+cost, maxHandshakeCost)
 		}
 		c.socket.Detach()
-		c.server.config.Queue.Wait(ticket, min(worked, 2*admission.Stint))
+		c.server.config.Queue.Wait(ticket, cost)
 		c.working = time.Now()
 	}
 }

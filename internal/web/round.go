@@ -26,6 +26,7 @@ func (r *round) End(found time.Time, busy bool) (due bool) {
 // Submit gives the queue a job for the CPU, with the others of its round. Only a Handler or a Receiver may call it, for its own connection.
 func (c *Conn) Submit(job *admission.Job) {
 	c.queued = true
+	job.Handshake, c.shook = c.shook, 0
 	if r, ok := c.socket.Round().(*round); ok {
 		r.jobs = append(r.jobs, job)
 	} else {

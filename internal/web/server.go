@@ -39,6 +39,8 @@ const (
 	RequestCost = 15 * time.Microsecond
 	// handshakeCost is that of TLS 1.3 with ML-KEM and an ECDSA certificate.
 	handshakeCost = 300 * time.Microsecond
+	// maxHandshakeCost is the most that one counts for. An honest one takes that only on a slow or crowded core.
+	maxHandshakeCost = 10 * handshakeCost
 	// peerWeight is the share of a process of the cluster, which asks for many readers.
 	peerWeight = 32
 
@@ -175,14 +177,14 @@ func (s *Server) ServePeer(secure net.Conn, raw *socket.Conn) {
 	}
 }
 
-// awaitHandshakeTurn runs between a client's hello and the costly part of its handshake. All
-// handshakes together have a few readers' shares, so a storm of them delays only itself.
+// awaitHandshakeTurn runs between a client's hello and the costly part of its handshake. Handshakes are
+// spare work unless they lead to lookups, so a storm of them delays only itself.
 func awaitHandshakeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c := hello.Context().Value(connKey{}).(*Conn)
 	if !c.server.config.Queue.Wait(sparingly(&c.network.Handshakes, c.arrived), handshakeCost) {
 		return nil, errors.New("too many handshakes")
 	}
-	c.working = time.Now()
+	c.working, c.shook = time.Now(), c.shook+handshakeCost
 	return nil, nil
 }
 
