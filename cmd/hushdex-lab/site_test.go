@@ -82,10 +82,14 @@ func TestEveryMachineGetsTheSameCommand(t *testing.T) {
 	var sum struct {
 		result
 		Kinds, Machines map[string]any
+		Phases          map[string]struct{ Count float64 }
 		Stream          int `json:"stream_offered"`
 	}
 	must(json.Unmarshal([]byte(line), &sum))
 	if got := sum.Lookups; sum.Wrong != 0 || got.Timely+got.Slow != 400 || len(sum.Kinds) != 3 || sum.Machines["node"] == nil || sum.Stream == 0 {
 		t.Errorf("want 400 right answers to three kinds of reader, during the stream, and what the nodes used: %s", line)
+	}
+	if timed := sum.Phases["front lookup_request"].Count; timed == 0 || timed > 400 {
+		t.Errorf("the front timed %v requests in a step of 400 lookups: %s", timed, line)
 	}
 }

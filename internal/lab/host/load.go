@@ -11,10 +11,14 @@ type Load struct {
 	Busy time.Duration
 	// Stolen is how long they had work while the machine's host ran something else.
 	Stolen time.Duration
+	// OnDisk is how long they were idle while a thread was blocked on a disk. An asynchronous read blocks none.
+	OnDisk time.Duration
 }
 
 // Since returns what was spent after an earlier reading.
-func (l Load) Since(earlier Load) Load { return Load{l.Busy - earlier.Busy, l.Stolen - earlier.Stolen} }
+func (l Load) Since(earlier Load) Load {
+	return Load{l.Busy - earlier.Busy, l.Stolen - earlier.Stolen, l.OnDisk - earlier.OnDisk}
+}
 
 // Shares returns how much of some cores' time during a span was busy or stolen, and how much was stolen.
 func (l Load) Shares(c Cores, span time.Duration) (used, stolen float64) {
@@ -33,6 +37,7 @@ func (c Cores) Load() (load Load, err error) {
 		t := stat.CPU[int64(core)]
 		load.Busy += time.Duration((t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ) * float64(time.Second))
 		load.Stolen += time.Duration(t.Steal * float64(time.Second))
+		load.OnDisk += time.Duration(t.Iowait * float64(time.Second))
 	}
 	return load, err
 }
@@ -40,7 +45,6 @@ func (c Cores) Load() (load Load, err error) {
 // Used returns the time that the cores have been busy or stolen: in all, and less that of the
 // given processes and their ended children. Only their growth means anything.
 func (c Cores) Used(pids []int) (all, others time.Duration, err error) {
-	const tick = 10 * time.Millisecond // Linux's USER_HZ
 	load, err := c.Load()
 	all = load.Busy + load.Stolen
 	others = all

@@ -13,9 +13,12 @@ import (
 	"github.com/prometheus/procfs"
 )
 
+const tick = 10 * time.Millisecond // Linux's USER_HZ
+
 // Usage is what processes have used since they started.
 type Usage struct {
 	CPU           time.Duration // user and system
+	Kernel        time.Duration // the system's part of that
 	Read, Written int64         // bytes from and to storage
 	// Transferred counts the bytes of all reads and writes, those of sockets too, but not those of send and recv.
 	Transferred int64
@@ -23,12 +26,12 @@ type Usage struct {
 
 // Add returns the sum of two usages.
 func (u Usage) Add(v Usage) Usage {
-	return Usage{u.CPU + v.CPU, u.Read + v.Read, u.Written + v.Written, u.Transferred + v.Transferred}
+	return Usage{u.CPU + v.CPU, u.Kernel + v.Kernel, u.Read + v.Read, u.Written + v.Written, u.Transferred + v.Transferred}
 }
 
 // Since returns what was used after an earlier reading.
 func (u Usage) Since(v Usage) Usage {
-	return Usage{u.CPU - v.CPU, u.Read - v.Read, u.Written - v.Written, u.Transferred - v.Transferred}
+	return Usage{u.CPU - v.CPU, u.Kernel - v.Kernel, u.Read - v.Read, u.Written - v.Written, u.Transferred - v.Transferred}
 }
 
 // Used returns the usage of a process.
@@ -42,7 +45,8 @@ func Used(pid int) (Usage, error) {
 	if err := errors.Join(statErr, ioErr); err != nil {
 		return Usage{}, fmt.Errorf("read the usage of process %d: %w", pid, err)
 	}
-	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), int64(io.ReadBytes), int64(io.WriteBytes), int64(io.RChar + io.WChar)}, nil
+	cpu, kernel := tick*time.Duration(stat.UTime+stat.STime), tick*time.Duration(stat.STime)
+	return Usage{cpu, kernel, int64(io.ReadBytes), int64(io.WriteBytes), int64(io.RChar + io.WChar)}, nil
 }
 
 // Memory returns the bytes that a process holds, without the page cache.

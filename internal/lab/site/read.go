@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/lab/load"
 	"github.com/hushdex/hushdex/internal/synth"
 )
@@ -49,12 +48,6 @@ type step struct {
 	// Stream is of the whole reading. So is Faults, which counts the uncounted lookups' wrong answers too.
 	Stream *synth.Ingestion `json:",omitempty"`
 	Faults uint64
-}
-
-// use is in cores, but for MemoryMiB. Its maps are by role, or kind of reader.
-type use struct {
-	Cores, Busy, Stolen float64
-	Used, MemoryMiB     map[string]float64
 }
 
 // Read does this host's part in a reading, and writes its record. Every host notes what its processes use.
@@ -140,61 +133,6 @@ func (s *Site) shares(r Reading) (kinds []string, shares []load.Share, err error
 		kinds, shares = append(kinds, kind), append(shares, load.Share{Reader: o, Share: all.AppShare * float64(o.Apps) / float64(all.Apps)})
 	}
 	return kinds, shares, r.Check()
-}
-
-// watch fills in each step's use. This process counts as its first kind of reader. One that is restarted in a step is left out of it.
-func (s *Site) watch(ctx context.Context, schedule load.Schedule, kinds []string, steps []step) error {
-	cores, err := host.AllowedCores()
-	if err != nil {
-		return err
-	}
-	var loadBefore host.Load
-	var usedBefore map[int]host.Usage
-	for i := range len(steps) + 1 {
-		if err := sleepUntil(ctx, schedule.At(i)); err != nil {
-			return err
-		}
-		names := s.processes()
-		if len(kinds) > 0 {
-			names[os.Getpid()] = kinds[0]
-		}
-		loadNow, err := cores.Load()
-		if err != nil {
-			return err
-		}
-		inCores := func(d time.Duration) float64 { return d.Seconds() / schedule.Duration.Seconds() }
-		spent, usedNow := loadNow.Since(loadBefore), map[int]host.Usage{}
-		u := use{float64(len(cores)), inCores(spent.Busy), inCores(spent.Stolen), map[string]float64{}, map[string]float64{}}
-		for pid, name := range names {
-			used, usedErr := host.Used(pid)
-			memory, memoryErr := host.Memory(pid)
-			if usedErr != nil || memoryErr != nil {
-				continue // it has just ended
-			}
-			usedNow[pid] = used
-			if before, known := usedBefore[pid]; known {
-				u.Used[name], u.MemoryMiB[name] = inCores(used.Since(before).CPU), float64(memory>>20)
-			}
-		}
-		if loadBefore, usedBefore = loadNow, usedNow; i > 0 {
-			steps[i-1].Use = u
-		}
-	}
-	return nil
-}
-
-// processes returns the role of each of this host's, by its ID. A caged node stands in for its keeper.
-func (s *Site) processes() map[int]string {
-	names := map[int]string{}
-	for _, r := range roles {
-		if d := s.running(r); d != nil {
-			if children, _ := host.Children(d.PID); len(children) > 0 { // without any, it is itself the one
-				d.PID = children[0]
-			}
-			names[d.PID] = string(r)
-		}
-	}
-	return names
 }
 
 func writeRecord(path string, steps []step) error {

@@ -3,6 +3,7 @@ package site
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,6 +85,14 @@ func (s *Site) urls(r role) []string {
 		return s.hosts(r).each("https://", ports[r])
 	}
 	return s.hosts(r).each("http://", ports[r])
+}
+
+// addresses returns where this host's processes listen for everyone, and for this host alone.
+func (s *Site) addresses() (everywhere, loopback string) {
+	if address, err := netip.ParseAddr(s.Host); err == nil && address.IsLoopback() {
+		return s.Host, s.Host // so that one machine can play many
+	}
+	return "0.0.0.0", "127.0.0.1"
 }
 
 // public returns where apps and relays go.

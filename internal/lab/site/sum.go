@@ -73,7 +73,8 @@ func sumStep(steps []step) (map[string]any, error) {
 	var all []load.Record
 	var offered, overdue, faults uint64
 	var acknowledge int64
-	byKind, figures := map[string][]load.Record{}, figures{}
+	var readers []readerHost
+	byKind, figures, waits := map[string][]load.Record{}, figures{}, phases{}
 	for _, s := range steps {
 		faults += s.Faults
 		if s.Stream != nil {
@@ -85,15 +86,20 @@ func sumStep(steps []step) (map[string]any, error) {
 				return nil, fmt.Errorf("%s: %w", s.Host, err)
 			}
 			all, byKind[kind] = append(all, record), append(byKind[kind], record)
-			figures.add(kind, "p99_ms", s.Host, load.Milliseconds(alone.Total.Percentile(99)))
+			p99 := load.Milliseconds(alone.Total.Percentile(99))
+			readers = append(readers, readerHost{s.Host, kind, p99, s.Use.shares()})
+			figures.add(kind, "p99_ms", s.Host, p99)
 			figures.add(kind, "lagging_share", s.Host, float64(alone.Total.Lagging)/float64(max(alone.Total.Offered, 1)))
 		}
 		for name, used := range s.Use.Used {
 			figures.add(name, "cores", s.Host, used)
 			figures.add(name, "memory_mib", s.Host, s.Use.MemoryMiB[name])
-			figures.add(name, "machine_busy_share", s.Host, s.Use.Busy/s.Use.Cores)
-			figures.add(name, "machine_stolen_share", s.Host, s.Use.Stolen/s.Use.Cores)
+			figures.add(name, "kernel_cores", s.Host, s.Use.Kernel[name])
+			for what, share := range s.Use.shares() {
+				figures.add(name, "machine_"+what+"_share", s.Host, share)
+			}
 		}
+		waits.add(s.Use.Phases, 1)
 	}
 	result, err := load.Sum(all)
 	if err != nil {
@@ -116,10 +122,23 @@ func sumStep(steps []step) (map[string]any, error) {
 		report["held"], report["not_held"] = false, fmt.Sprintf("the records tell of %.0f of %.0f lookups a second, so some readers' are missing", result.Rate, want)
 	}
 	report["label"], report["kinds"], report["machines"], report["wrong"] = steps[0].Label, kinds, figures, max(faults, uint64(result.Total.Wrong))
+	slices.SortStableFunc(readers, func(a, b readerHost) int { return cmp.Compare(b.P99, a.P99) })
+	report["slowest_readers"], report["phases"] = readers[:min(len(readers), slowestListed)], waits.report()
 	if offered > 0 {
 		report["stream_offered"], report["acknowledged_share"], report["acknowledge_p99_ms"] = offered, acknowledged, acknowledge
 	}
 	return report, nil
+}
+
+// slowestListed is how many readers a report names.
+const slowestListed = 5
+
+// A readerHost shows whether a slow reader's own machine was the cause.
+type readerHost struct {
+	Host    string             `json:"host"`
+	Kind    string             `json:"kind"`
+	P99     float64            `json:"p99_ms"`
+	Machine map[string]float64 `json:"machine"`
 }
 
 // figures holds every host's value, by role or kind of reader and then by name.
@@ -140,9 +159,11 @@ type (
 	}
 )
 
-// MarshalJSON gives the median and the highest, and whose that is.
+// MarshalJSON gives the median, the 90th percentile and the highest, and whose that is.
 func (s spread) MarshalJSON() ([]byte, error) {
 	slices.SortStableFunc(s, func(a, b sample) int { return cmp.Compare(a.value, b.value) })
-	short := func(x sample) float64 { return math.Round(x.value*1000) / 1000 }
-	return json.Marshal(map[string]any{"median": short(s[len(s)/2]), "max": short(s[len(s)-1]), "at": s[len(s)-1].host})
+	last := s[len(s)-1]
+	return json.Marshal(map[string]any{"median": short(s[len(s)/2].value), "p90": short(s[len(s)*9/10].value), "max": short(last.value), "at": last.host})
 }
+
+func short(x float64) float64 { return math.Round(x*1000) / 1000 }

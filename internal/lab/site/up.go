@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -116,10 +115,8 @@ func (s *Site) plan(ctx context.Context, r role, u Setup, dir string) (launch, e
 	if err != nil {
 		return launch{}, err
 	}
-	binary, place, everywhere, loopback := u.Binary, slices.Index(s.hosts(r), s.Host), "0.0.0.0", "127.0.0.1"
-	if address, err := netip.ParseAddr(s.Host); err == nil && address.IsLoopback() {
-		everywhere, loopback = s.Host, s.Host // so that one machine can play many
-	}
+	binary, place := u.Binary, slices.Index(s.hosts(r), s.Host)
+	everywhere, loopback := s.addresses()
 	at := func(host string, offset int) string { return fmt.Sprintf("%s:%d", host, ports[r]+offset) }
 	args := []string{string(r), "--listen", at(everywhere, 0)}
 	if r != relay && r != providers {
