@@ -29,7 +29,7 @@ const defaultBasePort = 7500
 
 func init() {
 	var o local.Options
-	var demo bool
+	var demo, export bool
 	var cache *cacheSize
 	cmd := &cobra.Command{
 		Use:   "up --dir DIR",
@@ -41,11 +41,18 @@ Any provider may publish to it, from loopback too.
 Once it serves, DIR/cluster.json lists its URLs and processes. Logs are in
 DIR/logs. The command stays in the foreground, restarts nothing, and stops the
 cluster on Ctrl-C or SIGTERM. DIR keeps the data, and remembers --members,
---nodes, --fronts, --format, --base-port and --archive. Only --fronts and
---archive can change later.`,
+--nodes, --fronts, --export, --format, --base-port and --archive. Only
+--fronts, --export and --archive can change later.`,
 		Example: "  hushdex up --dir demo --demo",
 		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return up(cmd, o, *cache, demo) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if export {
+				o.Exporters = 1
+			} else if cmd.Flags().Changed("export") {
+				o.Exporters = local.NoExporters
+			}
+			return up(cmd, o, *cache, demo)
+		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.Dir, "dir", "", "`folder` for the cluster's data, credentials and logs (required)")
@@ -56,6 +63,7 @@ cluster on Ctrl-C or SIGTERM. DIR keeps the data, and remembers --members,
 	flags.IntVar(&o.BasePort, "base-port", 0, fmt.Sprintf("first `port` to use; each process takes two (default %d)", defaultBasePort))
 	flags.StringVar(&o.Archive, "archive", "", "make no change visible until it is in the archive at this `URL`: "+archiveURLs)
 	cache = addCacheFlag(cmd, ", in each node and front (by default they share what one would take)")
+	flags.BoolVar(&export, "export", false, "also run an exporter, for 'hushdex copy'")
 	flags.BoolVar(&demo, "demo", false, "also index synthetic providers, and print a lookup to try")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)
@@ -114,6 +122,9 @@ func up(cmd *cobra.Command, o local.Options, cache cacheSize, demo bool) (err er
 		fmt.Fprintf(out, "  name       %s\n", name)
 	}
 	fmt.Fprintf(out, "  announces  %s\n", strings.Join(cluster.URLs(auth.Ingest), " or "))
+	for _, url := range cluster.URLs(local.Export) {
+		fmt.Fprintf(out, "  export     %s\n", url)
+	}
 	fmt.Fprintf(out, "  status     http://%s/\n", page.Addr())
 	fmt.Fprintf(out, "  logs       %s\n", filepath.Join(o.Dir, "logs"))
 

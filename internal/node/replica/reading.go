@@ -15,7 +15,6 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica/pace"
 	"github.com/hushdex/hushdex/internal/node/replica/recall"
 	"github.com/hushdex/hushdex/internal/node/store"
-	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
@@ -30,8 +29,10 @@ var (
 
 // A snapshot is all that lookups need of the node's state, as of one instant.
 type snapshot struct {
-	// disk is only for its methods that any goroutine may call. While it is nil, so is the view.
+	// disk is only for its methods that any goroutine may call. It is nil in a Mirror, and in a node while the view is.
 	disk *disk.Disk
+	// memos are those of the view's store.
+	memos *changeset.Memos
 	disk.Snapshot
 	// replayed is set if the view is known to have caught up with what the node had missed.
 	replayed bool
@@ -43,7 +44,7 @@ type snapshot struct {
 
 // lookups is what the loop shares with the goroutines that answer lookups.
 type lookups struct {
-	env       loop.Env
+	now       func() time.Duration
 	pacer     pace.Pacer
 	estimator *disk.Estimator
 	crowding  crowding
@@ -86,7 +87,7 @@ func (l *lookups) reading() (*Reading, lease.Limits) {
 		return nil, lease.Limits{}
 	}
 	l.readers.Add(1)
-	reading := &Reading{from: l, disk: l.shown.disk, at: l.shown.Snapshot, doubt: ErrInDoubt}
+	reading := &Reading{from: l, disk: l.shown.disk, memos: l.shown.memos, at: l.shown.Snapshot, doubt: ErrInDoubt}
 	reading.at.View = l.shown.View.Retain()
 	reading.at.FormerViews.Retain()
 	return reading, l.shown.limits
@@ -96,9 +97,10 @@ func (l *lookups) reading() (*Reading, lease.Limits) {
 // whole truth at the published position of some instant since then. A reading is
 // safe for concurrent use, and what it returns is valid until Release.
 type Reading struct {
-	from *lookups
-	disk *disk.Disk
-	at   disk.Snapshot
+	from  *lookups
+	disk  *disk.Disk
+	memos *changeset.Memos
+	at    disk.Snapshot
 	// unbounded is set if nothing limits how far publication has come, so that every answer is in doubt.
 	unbounded bool
 	// doubt is the error for an answer in doubt.
@@ -222,7 +224,10 @@ func (v *Reading) Alias(alias []byte, fetch *store.Fetch) (c index.Context, foun
 // formerAlias returns the context that had an alias until a recent removal or swap. Only the last record
 // that was shown will do. If its provider has been hidden since, there is none.
 func (v *Reading) formerAlias(alias []byte, fetch *store.Fetch) (_ index.Context, found bool, _ error) {
-	removed, wasRemoved, err := v.disk.Removed(alias, v.from.env.Now(), fetch == nil)
+	if v.disk == nil { // A mirror has only the log's tombstones.
+		return index.Context{}, false, nil
+	}
+	removed, wasRemoved, err := v.disk.Removed(alias, v.from.now(), fetch == nil)
 	if err != nil {
 		return removed, false, err
 	}
@@ -252,9 +257,9 @@ func (v *Reading) shownOrSwappedOut(n index.ProviderNumber) bool {
 	return v.shownOrRetired(n) || slices.ContainsFunc(v.at.FormerViews.All(), func(f disk.FormerView) bool { return slices.Contains(f.SwappedOut, n) })
 }
 
-// failed has the node suspect whatever damage err reports.
+// failed has the node suspect whatever damage err reports. A mirror must not: its repair would tell others what was looked up.
 func (v *Reading) failed(err error) error {
-	if !errors.Is(err, store.ErrNotFetched) && !errors.Is(err, disk.ErrMustWait) {
+	if v.disk != nil && !errors.Is(err, store.ErrNotFetched) && !errors.Is(err, disk.ErrMustWait) {
 		v.disk.Alarm(err)
 	}
 	return err
@@ -267,15 +272,15 @@ func (v *Reading) Footprint(keys index.Range) *changeset.Footprint {
 
 // Remember keeps a value of about so many bytes, which was made from this reading's scans and must not change.
 func (v *Reading) Remember(f *changeset.Footprint, value any, bytes int) {
-	v.disk.Memos.Remember(f, v.at.View.State().Position, value, bytes)
+	v.memos.Remember(f, v.at.View.State().Position, value, bytes)
 }
 
 // Recall returns the value that was remembered for some keys, if scanning them again would succeed and give the same. Otherwise it returns nil.
 func (v *Reading) Recall(keys index.Range) any {
-	if !v.disk.Memos.MayHave(keys) || v.unbounded || !v.at.Held.Covers(keys.Span()) {
+	if !v.memos.MayHave(keys) || v.unbounded || !v.at.Held.Covers(keys.Span()) {
 		return nil
 	}
-	return v.disk.Memos.Recall(keys, v.at.View.State().Position, &v.at.Recent, v.at.Doubted)
+	return v.memos.Recall(keys, v.at.View.State().Position, &v.at.Recent, v.at.Doubted)
 }
 
 // Answered tells the node how long some lookups took since they arrived, and whether others are being refused.
@@ -287,4 +292,4 @@ func (v *Reading) Answered(lookups int, took time.Duration, shedding bool) {
 func (v *Reading) KeyEstimate() uint64 { return v.from.estimator.Keys() }
 
 // NoteCrowding has the node tell the operator that a provider crowds some bucket.
-func (v *Reading) NoteCrowding(n index.ProviderNumber) { v.from.crowding.note(n, v.from.env.Now()) }
+func (v *Reading) NoteCrowding(n index.ProviderNumber) { v.from.crowding.note(n, v.from.now()) }

@@ -25,7 +25,7 @@ func aliasSlot(alias []byte) index.Span { return index.Exact(index.AliasKey(alia
 
 // earlierAlias does what formerAlias does, for the time before this process had the alias's slot.
 func (v *Reading) earlierAlias(alias []byte, mayWait bool) (_ index.Context, found bool, _ error) {
-	began := v.at.Tenure.Began(aliasSlot(alias), v.from.env.Now())
+	began := v.at.Tenure.Began(aliasSlot(alias), v.from.now())
 	if began.Position == 0 {
 		return index.Context{}, false, nil
 	}

@@ -110,7 +110,7 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 	r.asker = panel.NewAsker(env, r.catalog, r.seat)
 	r.readIndex = readindex.New(env, r.catalog, r.lease, func() index.Position { return r.disk.Manifest().Position() }, r.metrics.readIndexRequests)
 	r.fronts.list.Store(new(replication.FrontList))
-	r.lookups.env, r.lookups.estimator = env, disk.NewEstimator(uint64(r.lease.Incarnation()))
+	r.lookups.now, r.lookups.estimator = env.Now, disk.NewEstimator(uint64(r.lease.Incarnation()))
 	exportActivity(cfg.Metrics, &r.lookups)
 	r.diskConfig = disk.Config{
 		NewID: uint64(r.lease.Incarnation()), Name: cfg.Node.Name, FS: cfg.FS, Dir: cfg.Dir, OpenStore: cfg.OpenStore, Reserve: !cfg.Front,
@@ -263,6 +263,7 @@ func (r *Replica) show() {
 	if d := r.disk; d != nil {
 		stored := d.Manifest().Position()
 		next.disk, next.Snapshot, next.replayed = d, d.Snapshot(next.limits.Bound), r.admitted && stored >= r.replayTo
+		next.memos = &d.Memos
 		r.published.Store(uint64(max(r.catalog.Published(), stored)))
 	}
 	r.lookups.show(next)

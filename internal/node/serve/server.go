@@ -35,18 +35,24 @@ type Reading interface {
 	Source
 }
 
-// ReplicaOf returns r as a Replica.
-func ReplicaOf(r *replica.Replica) Replica { return realReplica{r} }
+// Readings come from a replica.Replica or a replica.Mirror.
+type Readings interface {
+	Begin() (*replica.Reading, error)
+	ReadIndex(done func(*replica.Reading, error))
+}
 
-type realReplica struct{ *replica.Replica }
+// ReplicaOf returns r as a Replica.
+func ReplicaOf(r Readings) Replica { return realReplica{r} }
+
+type realReplica struct{ Readings }
 
 func (r realReplica) Begin() (Reading, error) {
-	v, err := r.Replica.Begin()
+	v, err := r.Readings.Begin()
 	return realReading{v}, err
 }
 
 func (r realReplica) ReadIndex(done func(Reading, error)) {
-	r.Replica.ReadIndex(func(v *replica.Reading, err error) { done(realReading{v}, err) })
+	r.Readings.ReadIndex(func(v *replica.Reading, err error) { done(realReading{v}, err) })
 }
 
 type realReading struct{ *replica.Reading }

@@ -43,7 +43,7 @@ type Update struct {
 type Import any
 
 // A Store is one node's entries and records. Apply and Flush are called by one
-// goroutine, Import, Maintain, Cache, Scrub and Recheck by one each, and the rest by any. A store
+// goroutine, Maintain, Cache, Scrub and Recheck by one each, and the rest by any. A store
 // starts no work by itself, and on a file system in memory it is deterministic.
 //
 // After a crash a store opens exactly as some Apply left it, no earlier than the

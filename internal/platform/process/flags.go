@@ -37,8 +37,13 @@ type Flags struct {
 
 // AddFlags adds the flags of a role to set.
 func AddFlags(set *pflag.FlagSet, role auth.Role) *Flags {
+	return AddFlagsAt(set, role, defaultPorts[role])
+}
+
+// AddFlagsAt is AddFlags with another default for the public port.
+func AddFlagsAt(set *pflag.FlagSet, role auth.Role, port int) *Flags {
 	f := &Flags{role: role}
-	loopback := func(offset int) string { return "127.0.0.1:" + strconv.Itoa(defaultPorts[role]+offset) }
+	loopback := func(offset int) string { return "127.0.0.1:" + strconv.Itoa(port+offset) }
 	set.StringVar(&f.name, "name", "", "this process's `name`, unique in the cluster and kept across restarts (required)")
 	set.StringVar(&f.dir, "dir", "", "`folder` for this process's data (required)")
 	set.StringVar(&f.credentials, "credentials", "", "`folder` that holds the subfolder "+string(role)+" made by 'hushdex credentials' (required)")

@@ -131,6 +131,9 @@ func (l layout) foreignFile(files fs.FS) (name string, err error) {
 	return name, err
 }
 
+// ClaimCopyFolder makes dir, which exists, a local copy's, unless it holds files that are not a copy's.
+func ClaimCopyFolder(dir string) error { return claimFolder(dir, "copy") }
+
 // ClaimCatalogFolder makes dir a catalog member's, unless it holds files that are not a member's.
 func ClaimCatalogFolder(dir string) error {
 	if err := wal.MakeDir(vfs.Default, dir); err != nil {

@@ -28,6 +28,8 @@ const (
 	FrontServing    FrontState = "serving"
 	FrontCutOff     FrontState = "cut off"
 	FrontStopping   FrontState = "stopping"
+	// FrontExporting is an exporter, which follows the log as a front does. It is sent only from cluster version 7 on.
+	FrontExporting FrontState = "exporting"
 )
 
 func (m FrontReport) append(dst []byte) []byte {

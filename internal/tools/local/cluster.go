@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net/url"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -35,15 +36,21 @@ const (
 // Front is the role of a front's process. Its credential is a node's.
 const Front auth.Role = "front"
 
+// Export is the role of an exporter's process. Its credential is a node's.
+const Export auth.Role = "export"
+
+// NoExporters is the Options.Exporters that drops those that a folder remembers.
+const NoExporters = -1
+
 // NoFronts is the Options.Fronts that drops the fronts that a folder remembers.
 const NoFronts = -1
 
 var zones = [...]string{"a", "b", "c"}
 
-// ports counts a cluster's ports. Members, workers, nodes and fronts, in that order, take two each: HTTP, then the mesh.
-func (s settings) ports() int { return 2*(s.Members+workers+s.Nodes+s.Fronts) + sparePorts }
+// ports counts a cluster's ports. Members, workers, nodes, fronts and exporters, in that order, take two each: HTTP, then the mesh.
+func (s settings) ports() int { return 2*(s.Members+workers+s.Nodes+s.Fronts+s.Exporters) + sparePorts }
 
-// Options say what cluster to start. A folder remembers Members, Nodes, Fronts, Format, BasePort and Archive.
+// Options say what cluster to start. A folder remembers Members, Nodes, Fronts, Exporters, Format, BasePort and Archive.
 type Options struct {
 	// Binary is the path of the hushdex program.
 	Binary string
@@ -52,9 +59,10 @@ type Options struct {
 	Members int
 	Nodes   int
 	Format  index.Format
-	// Fronts and Archive, if zero, are the folder's. Unlike the rest, they may differ from one Start to the next.
-	Fronts  int
-	Archive string
+	// Fronts, Exporters and Archive, if zero, are the folder's. Unlike the rest, they may differ from one Start to the next.
+	Fronts    int
+	Exporters int
+	Archive   string
 	// TLS makes nodes and fronts serve HTTPS, with a certificate that Cluster.TLSConfig trusts.
 	TLS bool
 	// BasePort, if zero, is the folder's or the start of any free range.
@@ -73,7 +81,7 @@ type Options struct {
 type Cluster struct {
 	// Dir is an absolute path.
 	Dir string
-	// Processes holds the catalog's members, the workers, the nodes, the fronts, and then any nodes added since Start.
+	// Processes holds the catalog's members, the workers, the nodes, the fronts, the exporters, and then any nodes added since Start.
 	Processes []*Process
 
 	options  Options
@@ -160,7 +168,7 @@ func (c *Cluster) grow() error {
 	for _, wanted := range []struct {
 		role  auth.Role
 		count int
-	}{{auth.Catalog, c.settings.Members}, {auth.Ingest, workers}, {auth.Node, c.settings.Nodes}, {Front, c.settings.Fronts}} {
+	}{{auth.Catalog, c.settings.Members}, {auth.Ingest, workers}, {auth.Node, c.settings.Nodes}, {Front, c.settings.Fronts}, {Export, c.settings.Exporters}} {
 		for number := len(c.Role(wanted.role)); number < wanted.count; number++ {
 			p := c.plan(wanted.role, number)
 			if (wanted.role == auth.Node || wanted.role == Front) && os.Getenv("GOMAXPROCS") == "" {
@@ -191,6 +199,8 @@ func (c *Cluster) plan(role auth.Role, number int) *Process {
 		}
 	case auth.Ingest:
 		flags = []string{"--open", "--allow-private"}
+	case Export:
+		flags = []string{"--to", (&url.URL{Scheme: "file", Path: c.ExportDir()}).String()}
 	default:
 		p.Zone = zones[number%len(zones)]
 		flags = []string{"--zone", p.Zone}
@@ -237,15 +247,19 @@ func (c *Cluster) describe() error {
 	return writeJSON(c.path(process.ClusterFile), struct {
 		Find      []string     `json:"find"`
 		Front     []string     `json:"front"`
+		Export    []string     `json:"export"`
 		Ingest    []string     `json:"ingest"`
 		Catalog   []string     `json:"catalog"`
 		Format    index.Format `json:"format"`
 		Processes []entry      `json:"processes"`
-	}{c.URLs(auth.Node), c.URLs(Front), c.URLs(auth.Ingest), c.Catalog(), c.Format(), processes})
+	}{c.URLs(auth.Node), c.URLs(Front), c.URLs(Export), c.URLs(auth.Ingest), c.Catalog(), c.Format(), processes})
 }
 
 // Format returns the cluster's format.
 func (c *Cluster) Format() index.Format { return c.settings.Format }
+
+// ExportDir returns the folder that the exporters share.
+func (c *Cluster) ExportDir() string { return c.path("export-files") }
 
 // Credentials returns the folder that holds every role's credential.
 func (c *Cluster) Credentials() string { return c.path(process.CredentialsFolder) }
@@ -344,7 +358,7 @@ func (c *Cluster) AddNodes(n int) ([]*Process, error) {
 func (c *Cluster) Close() {
 	_ = os.Remove(c.path(process.ClusterFile)) // the next Start reports one that will not go
 	_ = os.Remove(c.path(process.MembersFile)) // the next Start replaces it
-	for _, role := range []auth.Role{auth.Ingest, Front, auth.Node, auth.Catalog} {
+	for _, role := range []auth.Role{auth.Ingest, Export, Front, auth.Node, auth.Catalog} {
 		var stopping sync.WaitGroup
 		for _, p := range c.Role(role) {
 			stopping.Go(p.Stop)

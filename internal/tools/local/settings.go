@@ -29,13 +29,14 @@ const (
 
 // settings are what a folder remembers of the cluster in it.
 type settings struct {
-	Version  int          `json:"version"`
-	Members  int          `json:"members"`
-	Nodes    int          `json:"nodes"`
-	Fronts   int          `json:"fronts,omitempty"`
-	Format   index.Format `json:"format"`
-	BasePort int          `json:"base_port"`
-	Archive  string       `json:"archive,omitempty"`
+	Version   int          `json:"version"`
+	Members   int          `json:"members"`
+	Nodes     int          `json:"nodes"`
+	Fronts    int          `json:"fronts,omitempty"`
+	Format    index.Format `json:"format"`
+	BasePort  int          `json:"base_port"`
+	Archive   string       `json:"archive,omitempty"`
+	Exporters int          `json:"exporters,omitempty"`
 }
 
 // Exists reports whether a cluster has been made in dir.
@@ -49,7 +50,7 @@ func loadSettings(o Options) (settings, error) {
 	path := filepath.Join(o.Dir, settingsFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		s := settings{settingsVersion, cmp.Or(o.Members, DefaultMembers), cmp.Or(o.Nodes, DefaultNodes), max(o.Fronts, 0), cmp.Or(o.Format, index.DefaultFormat), o.BasePort, o.Archive}
+		s := settings{settingsVersion, cmp.Or(o.Members, DefaultMembers), cmp.Or(o.Nodes, DefaultNodes), max(o.Fronts, 0), cmp.Or(o.Format, index.DefaultFormat), o.BasePort, o.Archive, max(o.Exporters, 0)}
 		return s, s.check()
 	} else if err != nil {
 		return settings{}, err
@@ -62,6 +63,7 @@ func loadSettings(o Options) (settings, error) {
 		return s, fmt.Errorf("%s has version %d, and this hushdex reads version %d", path, s.Version, settingsVersion)
 	}
 	s.Fronts, s.Archive = max(cmp.Or(o.Fronts, s.Fronts), 0), cmp.Or(o.Archive, s.Archive)
+	s.Exporters = max(cmp.Or(o.Exporters, s.Exporters), 0)
 	return s, errors.Join(
 		s.check(),
 		agree(o.Dir, "--members", s.Members, o.Members),

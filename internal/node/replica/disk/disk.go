@@ -93,7 +93,7 @@ func (d *Disk) Start() {
 		d.cfg.Catalog.Join(cluster)
 	}
 	d.writer.start()
-	d.cfg.Estimator.update(d.view, d.store.Stats().Entries, d.manifest.Assignment)
+	d.cfg.Estimator.Update(d.view, d.store.Stats().Entries, d.manifest.Assignment)
 	d.cfg.Node.Show()
 	d.upkeep.maintain()
 	d.upkeep.cache()

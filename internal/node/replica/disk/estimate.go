@@ -60,8 +60,8 @@ func (e *Estimator) outdatedBy(u store.Update, held index.Spans) bool {
 	return outdated || e.added > e.keys.Load()/index.Slots*uint64(held.Len())/keysPerResample
 }
 
-// update takes 0.1 to 0.5 ms, and may wait for the disk. Only the store's one writer calls it.
-func (e *Estimator) update(view store.View, entries int64, d manifest.Assignment) {
+// Update takes 0.1 to 0.5 ms, and may wait for the disk. Only the store's one writer calls it.
+func (e *Estimator) Update(view store.View, entries int64, d manifest.Assignment) {
 	held := d.Held
 	e.held, e.added = held, 0
 	if len(held) == 0 {

@@ -63,7 +63,7 @@ func TestAFewCopiedSlotsDoNotSayThatTheIndexIsEmpty(t *testing.T) {
 	for seed := range uint64(8) {
 		estimate := func(held index.Spans) uint64 {
 			e := Estimator{seed: seed}
-			e.update(view, keys/2, manifest.Assignment{Held: held, Wanted: index.Spans{index.Everything}})
+			e.Update(view, keys/2, manifest.Assignment{Held: held, Wanted: index.Spans{index.Everything}})
 			return e.keys.Load()
 		}
 		if got := estimate(singles); got != 0 {

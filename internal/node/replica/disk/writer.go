@@ -213,7 +213,7 @@ func (w *writer) apply(write repair.Write) {
 		if w.cfg.Estimator.outdatedBy(u, next.Held) {
 			applied := w.store.View()
 			defer applied.Release()
-			w.cfg.Estimator.update(applied, w.store.Stats().Entries, next.Assignment)
+			w.cfg.Estimator.Update(applied, w.store.Stats().Entries, next.Assignment)
 		}
 		return nil
 	}, func(err error) {

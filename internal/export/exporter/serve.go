@@ -1,0 +1,197 @@
+package exporter
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/archive/objects"
+	"github.com/hushdex/hushdex/internal/export"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/web"
+)
+
+const (
+	// MaxBody bounds a request's.
+	MaxBody = 1 << 10
+	// requestTimeout bounds a request's wait for its turn and its answer.
+	requestTimeout = 15 * time.Second
+	// filesAtOnce bounds the files that are being read, and partsAtOnce the parts that the nodes are asked for on behalf of copies.
+	filesAtOnce, partsAtOnce = 16, 4
+	// maxWaiting bounds the requests of each kind that have or wait for a turn. One address may have half.
+	maxWaiting = 128
+)
+
+// publicName matches the files that copies read. Its groups are a base, a file of records, a piece and a part.
+var publicName = regexp.MustCompile(`^` + export.Root + `[a-z0-9]{26}/(?:changes/\d{6}/\d{3}/\d{3}|bases/(\d{6,9})/(?:records/(\d{6,9})|entries/(\d{5})/(\d{4,9})))$`)
+
+// Handler serves copies. It must run under web.Standard.
+func (e *Exporter) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+export.HeadPath, e.handle(serveHead))
+	mux.Handle("POST "+export.SlotsPath, e.handle(inTurns(partsAtOnce, serveSlots)))
+	mux.Handle("GET /"+export.Root, e.handle(inTurns(filesAtOnce, serveFile)))
+	mux.Handle("GET "+export.PinPath, e.handle(func(_ context.Context, s *series, _ *http.Request, header http.Header) ([]byte, error) {
+		header.Set("Content-Type", web.TextType)
+		return fmt.Appendln(nil, export.PinOf(s.key)), nil
+	}))
+	return process.RefuseLookups("an exporter's URL, which `hushdex copy --from` takes", mux)
+}
+
+// A refusal is an error that the asker may see. Others could name the cluster's machines.
+type refusal struct {
+	code int
+	text string
+}
+
+func (r refusal) Error() string { return r.text }
+
+var (
+	errBadRequest = refusal{http.StatusBadRequest, "This is no request of `hushdex copy`."}
+	errNoFile     = refusal{http.StatusNotFound, "This export has no such file."}
+	errBusy       = refusal{http.StatusTooManyRequests, "This exporter is busy."}
+	errBehind     = refusal{http.StatusServiceUnavailable, "This exporter cannot reach its index or its files now."}
+)
+
+type handler func(ctx context.Context, s *series, r *http.Request, header http.Header) ([]byte, error)
+
+func (e *Exporter) handle(h handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
+		defer cancel()
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("Content-Type", "application/octet-stream")
+		body, err := []byte(nil), error(errBehind)
+		if s := e.current.Load(); s != nil {
+			body, err = h(ctx, s, r, w.Header())
+		}
+		if err != nil {
+			why, is := errors.AsType[refusal](err)
+			if !is {
+				why = errBehind
+			}
+			http.Error(w, why.text, why.code)
+			return
+		}
+		e.metrics.served.Add(float64(len(body)))
+		w.Write(body)
+	})
+}
+
+// inTurns runs a few requests at a time.
+func inTurns(atOnce int, h handler) handler {
+	waiting, turns := web.NewGate(maxWaiting), make(chan struct{}, atOnce)
+	return func(ctx context.Context, s *series, r *http.Request, header http.Header) ([]byte, error) {
+		if !waiting.Enter(web.NetworkOf(r)) {
+			return nil, errBusy
+		}
+		defer waiting.Leave(web.NetworkOf(r))
+		select {
+		case turns <- struct{}{}:
+			defer func() { <-turns }()
+			return h(ctx, s, r, header)
+		case <-ctx.Done():
+			return nil, errBusy
+		}
+	}
+}
+
+// serveHead signs only the result of a sync that began after the request had arrived.
+func serveHead(ctx context.Context, s *series, r *http.Request, _ http.Header) ([]byte, error) {
+	nonce, err := io.ReadAll(r.Body)
+	if err != nil || len(nonce) != export.NonceSize {
+		return nil, errBadRequest
+	}
+	last, err := s.awaitSync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return export.Sign(s.key, export.HeadName(nonce), export.Head{Series: s.Series, Last: last, First: s.oldest(), Base: s.offered()}), nil
+}
+
+func serveSlots(ctx context.Context, s *series, r *http.Request, _ http.Header) ([]byte, error) {
+	var request export.SlotsRequest
+	if json.NewDecoder(r.Body).Decode(&request) != nil || request.From.Key.Slot() > request.Last || request.From.Generation > index.MaxGeneration {
+		return nil, errBadRequest
+	}
+	if request.Series != s.ID {
+		return nil, errNoFile
+	}
+	since := s.lastPlace()
+	if request.AtLeast > since.Mark.Position { // The copy has had a later head from another exporter.
+		var err error
+		if since, err = s.awaitSync(ctx); err != nil {
+			return nil, err
+		} else if request.AtLeast > since.Mark.Position {
+			return nil, errBadRequest
+		}
+	}
+	part, pages, err := s.readPart(ctx, request.From, request.Last, since.Mark.Position)
+	if err == nil {
+		err = s.confirm(ctx, part.ReadAt, since)
+	}
+	return export.Sign(s.key, request.Name(), part, pages...), err
+}
+
+// serveFile checks a file before it lets caches keep it for good.
+func serveFile(ctx context.Context, s *series, r *http.Request, header http.Header) ([]byte, error) {
+	name := r.URL.Path[1:]
+	numbers := publicName.FindStringSubmatch(name)
+	if numbers == nil || name[:len(s.Folder())] != s.Folder() {
+		return nil, errNoFile
+	}
+	data, err := s.store.Get(ctx, name)
+	if err == nil {
+		_, err = export.Open(export.PinOf(s.key), name, data, new(struct{}))
+	}
+	if errors.Is(err, objects.ErrNotFound) || errors.Is(err, export.ErrDamaged) {
+		s.noteMissing(ctx, name, numbers[1:], err)
+		return nil, errNoFile
+	} else if err != nil {
+		return nil, err
+	}
+	header.Set("Cache-Control", "public, max-age=86400, immutable")
+	return data, nil
+}
+
+// noteMissing has a file that copies need replaced by a new base. It takes the groups of publicName.
+func (s *series) noteMissing(ctx context.Context, name string, groups []string, why error) {
+	number := func(i int) int {
+		n, _ := strconv.Atoi(groups[i]) // It has a few digits.
+		return n
+	}
+	if n, is := changesNumber(name); is {
+		// The file may have been written since it was looked for, so it is read again.
+		if name == s.ChangesName(n) && s.oldest() <= n && n <= s.lastPlace().Number && s.lacks(ctx, name) {
+			s.exporter.cfg.Log.Warn("a file of changes is gone, so copies that need it take a base", "file", name, "error", why)
+			s.dropBefore(n + 1)
+		}
+		return
+	}
+	base := s.offered()
+	if base == nil {
+		return
+	}
+	folder, piece := s.BaseFolder(base.Number), export.Piece{}
+	needed := name == folder.Records(number(1)) && number(1) < base.RecordFiles
+	if first := index.Slot(number(2)); name == folder.Part(first, number(3)) && int(first)%base.Stride == 0 {
+		_, _, err := s.read(ctx, folder.Piece(first), &piece)
+		needed = number(3) < piece.Parts || errors.Is(err, objects.ErrNotFound) || errors.Is(err, export.ErrDamaged)
+	}
+	if needed && s.lacks(ctx, name) {
+		s.dropBase(base.Number, fmt.Errorf("%s: %w", name, why))
+	}
+}
+
+// lacks reports whether the store has answered, and has no sound file of a name.
+func (s *series) lacks(ctx context.Context, name string) bool {
+	_, _, err := s.read(ctx, name, new(struct{}))
+	return errors.Is(err, objects.ErrNotFound) || errors.Is(err, export.ErrDamaged)
+}

@@ -1,0 +1,195 @@
+package localcopy
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/hushdex/hushdex/internal/archive/objects"
+	"github.com/hushdex/hushdex/internal/export"
+)
+
+const (
+	// A request ends once less than leastProgress bytes have come in a time of patience. That outlasts the exporter's own timeout.
+	patience      = 20 * time.Second
+	leastProgress = 16 << 10
+	// headPatience leaves time for several tries within MaxAge.
+	headPatience = 8 * time.Second
+	// filesAhead is how many numbered files are fetched at once.
+	filesAhead = 16
+)
+
+var (
+	errNotFound = errors.New("the export has no such file")
+	errStalled  = errors.New("the server has stopped sending")
+)
+
+// A source makes all the requests of a copy. It knows nothing of lookups, and is safe for concurrent use.
+type source struct {
+	from, files string
+	pins        []export.Pin
+	client      *http.Client
+	now         func() time.Duration
+	received    prometheus.Counter
+}
+
+func newClient() *http.Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost, transport.DisableCompression, transport.MaxResponseHeaderBytes = 2*filesAhead, true, 64<<10
+	// Downloads are faster on several connections, and one that dies then takes only its own request along.
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP1(true)
+	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+}
+
+// A head is an export.Head that has been checked.
+type head struct {
+	export.Head
+	signer export.Pin
+	// askedAt is the copy's clock from before the nonce was drawn.
+	askedAt time.Duration
+}
+
+// head asks the exporter for the visible position.
+func (s *source) head(ctx context.Context) (*head, error) {
+	ctx, cancel := context.WithTimeout(ctx, headPatience)
+	defer cancel()
+	h, nonce := &head{askedAt: s.now()}, make([]byte, export.NonceSize)
+	rand.Read(nonce)
+	reply, err := s.request(ctx, s.from+export.HeadPath, nonce, false)
+	if err != nil {
+		return nil, err
+	}
+	h.signer = export.Signer(reply)
+	if _, err := export.Open(h.signer, export.HeadName(nonce), reply, &h.Head); err != nil {
+		return nil, fmt.Errorf("%s gave no live reply of an exporter", s.from)
+	}
+	if len(s.pins) > 0 && !slices.Contains(s.pins, h.signer) {
+		return nil, fmt.Errorf("%s signs with the key %s, which is not pinned", s.from, h.signer)
+	}
+	return h, nil
+}
+
+// file fetches a file and fills in its header. If a cache fails or lies, it asks the exporter itself.
+func (s *source) file(ctx context.Context, signer export.Pin, name string, header any) (items [][]byte, size int, err error) {
+	if items, size, err = s.fileFrom(ctx, s.files, false, signer, name, header); err != nil && ctx.Err() == nil {
+		return s.fileFrom(ctx, s.from, true, signer, name, header)
+	}
+	return items, size, err
+}
+
+func (s *source) fileFrom(ctx context.Context, root string, uncached bool, signer export.Pin, name string, header any) (items [][]byte, size int, _ error) {
+	data, err := s.request(ctx, root+"/"+name, nil, uncached)
+	if err == nil {
+		items, err = export.Open(signer, name, data, header)
+	}
+	return items, len(data), err
+}
+
+// slots has the exporter read a part from the nodes.
+func (s *source) slots(ctx context.Context, signer export.Pin, request export.SlotsRequest, part *export.Part) (pages [][]byte, size int, _ error) {
+	body, _ := json.Marshal(request) // It holds only numbers and a string.
+	data, err := s.request(ctx, s.from+export.SlotsPath, body, false)
+	if err == nil {
+		pages, err = export.Open(signer, request.Name(), data, part)
+	}
+	return pages, len(data), err
+}
+
+// request makes a POST if it is given a body, and otherwise a GET.
+func (s *source) request(ctx context.Context, url string, body []byte, uncached bool) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	method, target := http.MethodGet, url
+	if body != nil {
+		method = http.MethodPost
+	} else if uncached { // Many caches ignore a client's Cache-Control.
+		target += "?" + rand.Text()
+	}
+	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("User-Agent", "hushdex-copy")
+	watched := &watchedReader{received: s.received, timer: time.AfterFunc(patience, func() { cancel(errStalled) })}
+	defer watched.timer.Stop()
+	response, err := s.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 200))
+		if response.StatusCode == http.StatusNotFound && method == http.MethodGet {
+			return nil, fmt.Errorf("%s: %w", url, errNotFound)
+		}
+		return nil, fmt.Errorf("%s: status %d: %q", url, response.StatusCode, bytes.TrimSpace(text))
+	}
+	watched.Reader = io.LimitReader(response.Body, objects.MaxSize)
+	data := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), objects.MaxSize)+bytes.MinRead))
+	if _, err := data.ReadFrom(watched); err != nil {
+		return nil, fmt.Errorf("%s: %w", url, err)
+	}
+	return data.Bytes(), nil
+}
+
+// A watchedReader puts off a timer for as long as bytes keep coming.
+type watchedReader struct {
+	io.Reader
+	received prometheus.Counter
+	timer    *time.Timer
+	since    int
+}
+
+func (w *watchedReader) Read(p []byte) (int, error) {
+	n, err := w.Reader.Read(p)
+	w.received.Add(float64(n))
+	if w.since += n; w.since >= leastProgress {
+		w.since = 0
+		w.timer.Reset(patience)
+	}
+	return n, err
+}
+
+// inOrder fetches the numbers from first up to end, several at once, and passes the results to use in order.
+func inOrder[T any](ctx context.Context, first, end uint64, fetch func(context.Context, uint64) (T, error), use func(T) error) error {
+	type result struct {
+		value T
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var ahead []chan result
+	defer func() {
+		cancel()
+		for _, pending := range ahead {
+			<-pending
+		}
+	}()
+	for next := first; next < end || len(ahead) > 0; {
+		for ; next < end && len(ahead) < filesAhead; next++ {
+			pending, number := make(chan result, 1), next
+			ahead = append(ahead, pending)
+			go func() {
+				value, err := fetch(ctx, number)
+				pending <- result{value, err}
+			}()
+		}
+		r := <-ahead[0]
+		if ahead = ahead[1:]; r.err == nil {
+			r.err = use(r.value)
+		}
+		if r.err != nil {
+			return r.err
+		}
+	}
+	return nil
+}
