@@ -40,9 +40,36 @@ type ipniReader struct {
 	turn      atomic.Uint32
 	providers *endpoint
 	known     sync.Map // peer.ID to knownProvider
+	*lookupQueue
+}
 
-	queue   chan ipniLookup
+// A lookupQueue makes a Reader of a function that blocks.
+type lookupQueue struct {
+	waiting chan ipniLookup
 	workers sync.WaitGroup
+}
+
+func newLookupQueue(complete func(ipniLookup) (check.Answer, error)) *lookupQueue {
+	q := &lookupQueue{waiting: make(chan ipniLookup, maxInFlight)}
+	for range connections {
+		q.workers.Go(func() {
+			for l := range q.waiting {
+				l.done(complete(l))
+			}
+		})
+	}
+	return q
+}
+
+func (*lookupQueue) Ready(context.Context) error { return nil }
+
+func (q *lookupQueue) Find(hash []byte, done func(check.Answer, error)) {
+	q.waiting <- ipniLookup{bytes.Clone(hash), time.Now().Add(timeout), done}
+}
+
+func (q *lookupQueue) Close() {
+	close(q.waiting)
+	q.workers.Wait()
 }
 
 type ipniLookup struct {
@@ -57,7 +84,7 @@ type knownProvider struct {
 }
 
 func newIPNIReader(find []string, providers string) (*ipniReader, error) {
-	r := &ipniReader{queue: make(chan ipniLookup, maxInFlight)}
+	r := new(ipniReader)
 	for _, u := range append([]string{providers}, find...) {
 		e, err := newEndpoint(u)
 		if err != nil {
@@ -66,20 +93,8 @@ func newIPNIReader(find []string, providers string) (*ipniReader, error) {
 		r.finds = append(r.finds, e)
 	}
 	r.providers, r.finds = r.finds[0], r.finds[1:]
-	for range connections {
-		r.workers.Go(func() {
-			for l := range r.queue {
-				l.done(r.complete(l))
-			}
-		})
-	}
+	r.lookupQueue = newLookupQueue(r.complete)
 	return r, nil
-}
-
-func (*ipniReader) Ready(context.Context) error { return nil }
-
-func (r *ipniReader) Find(hash []byte, done func(check.Answer, error)) {
-	r.queue <- ipniLookup{bytes.Clone(hash), time.Now().Add(timeout), done}
 }
 
 func (r *ipniReader) complete(l ipniLookup) (answer check.Answer, err error) {
@@ -151,8 +166,7 @@ func (r *ipniReader) addrs(deadline time.Time, id peer.ID) ([]string, error) {
 }
 
 func (r *ipniReader) Close() {
-	close(r.queue)
-	r.workers.Wait()
+	r.lookupQueue.Close()
 	for _, e := range append(r.finds, r.providers) {
 		e.client.CloseIdleConnections()
 	}
