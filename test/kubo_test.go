@@ -65,6 +65,17 @@ func startKubo(t *testing.T, settings ...[2]string) kubo {
 	return k
 }
 
+// addFile gives Kubo a file of several blocks, and returns its content, its root and the path of its CAR.
+func (k kubo) addFile() (content []byte, root, car string) {
+	dir, content := k.t.TempDir(), make([]byte, 3<<20)
+	must(rand.NewChaCha8([32]byte{}).Read(content))
+	file, car := filepath.Join(dir, "file"), filepath.Join(dir, "file.car")
+	check(os.WriteFile(file, content, 0o600))
+	root = strings.TrimSpace(k.ipfs("add", "--quieter", file))
+	check(os.WriteFile(car, []byte(k.ipfs("dag", "export", root)), 0o600))
+	return content, root, car
+}
+
 func TestKuboDownloadsAFileThatItFoundThroughHushdex(t *testing.T) {
 	if _, err := exec.LookPath("ipfs"); err != nil {
 		t.Skip("Kubo's ipfs is not on PATH")
@@ -98,12 +109,8 @@ func testKubo(t *testing.T, startGateway func(*testing.T, *local.Cluster) string
 	holder := startKubo(t)
 	seeker := startKubo(t, [2]string{"Routing.Type", `"delegated"`}, [2]string{"Routing.DelegatedRouters", fmt.Sprintf("[%q]", startGateway(t, c))})
 
-	dir, content := t.TempDir(), make([]byte, 3<<20)
-	must(rand.NewChaCha8([32]byte{}).Read(content))
-	file, car := filepath.Join(dir, "file"), filepath.Join(dir, "file.car")
-	check(os.WriteFile(file, content, 0o600))
-	root := strings.TrimSpace(holder.ipfs("add", "--quieter", file))
-	check(os.WriteFile(car, []byte(holder.ipfs("dag", "export", root)), 0o600))
+	dir := t.TempDir()
+	content, root, car := holder.addFile()
 
 	if found := seeker.ipfs("routing", "findprovs", root) + seeker.ipfs("swarm", "peers"); found != "" {
 		t.Fatalf("before anything is published, the seeker knows of %s", found)

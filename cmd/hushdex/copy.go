@@ -47,12 +47,7 @@ whenever it may be 60 s behind. /ready says when it answers.`,
 			if o.Audience.Allowed, err = parseNetworks(*scrapers); err != nil {
 				return fmt.Errorf("--metrics-allow: %w", err)
 			}
-			size, err := cache.or(defaultCopyCacheSize)
-			if err != nil {
-				return err
-			}
-			o.CacheBytes = int64(size) << 20
-			return runCopy(cmd, o, listen)
+			return runCopy(cmd, o, *cache, listen)
 		},
 	}
 	flags := cmd.Flags()
@@ -67,16 +62,14 @@ whenever it may be 60 s behind. /ready says when it answers.`,
 	root.AddCommand(cmd)
 }
 
-func runCopy(cmd *cobra.Command, o localcopy.Options, listen string) error {
+func runCopy(cmd *cobra.Command, o localcopy.Options, cache cacheSize, listen string) error {
 	process.SurviveHangup()
-	process.UseHugePages()
-	o.Log, o.Metrics = slog.New(slog.NewTextHandler(logqueue.Stderr, nil)), prometheus.NewRegistry()
-	o.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewBuildInfoCollector())
-	c, err := localcopy.Open(cmd.Context(), o)
+	c, err := openCopy(cmd.Context(), o, cache)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
+	c.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewBuildInfoCollector())
 	listener, err := process.Listen(cmd.Context(), listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
@@ -90,11 +83,26 @@ func runCopy(cmd *cobra.Command, o localcopy.Options, listen string) error {
 	if !address.IsLoopback() {
 		cmd.PrintErrln("Lookups from other machines carry their prefixes over the network in the clear.")
 	}
-	ctx, cancel := context.WithCancel(cmd.Context())
+	return keepCopy(cmd.Context(), cmd, c, listener)
+}
+
+func openCopy(ctx context.Context, o localcopy.Options, cache cacheSize) (*localcopy.Copy, error) {
+	size, err := cache.or(defaultCopyCacheSize)
+	if err != nil {
+		return nil, err
+	}
+	process.UseHugePages()
+	o.CacheBytes, o.Log, o.Metrics = int64(size)<<20, slog.New(slog.NewTextHandler(logqueue.Stderr, nil)), prometheus.NewRegistry()
+	return localcopy.Open(ctx, o)
+}
+
+// keepCopy runs a copy until ctx ends, and shows its progress.
+func keepCopy(ctx context.Context, cmd *cobra.Command, c *localcopy.Copy, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	defer cancel()
 	helpers.Go(func() { c.ShowProgress(ctx, cmd.ErrOrStderr()) })
-	helpers.Go(func() { _ = process.LimitGarbage(ctx, uint64(o.CacheBytes)) }) // Go's own default will do if that fails.
+	helpers.Go(func() { _ = process.LimitGarbage(ctx, uint64(c.CacheBytes)) }) // Go's own default will do if that fails.
 	return c.Run(ctx, listener)
 }

@@ -73,7 +73,8 @@ type indexFlags struct {
 	options client.Options
 }
 
-func (f *indexFlags) add(cmd *cobra.Command) {
+// add takes the names of the command's own flags that can stand in for --index.
+func (f *indexFlags) add(cmd *cobra.Command, alternatives ...string) {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.urls, "index", nil, "find `URL` of the index; give several to survive the loss of one")
 	flags.StringVar(&f.options.Expect, "expect", "", expectUsage)
@@ -89,7 +90,7 @@ func (f *indexFlags) add(cmd *cobra.Command) {
 		"`URL` of an Oblivious HTTP relay, which hides from the index who asks; give several to survive the loss of one; the index is then never contacted")
 	flags.BoolVar(&f.options.AllowPlainHTTP, "allow-plain-http", false, "allow a --relay of plain HTTP beyond loopback, although whoever sees both of its hops knows who asked")
 	flags.StringVar(&f.options.Pin, "pin", "", "the index's key and prefix length, as 'hushdex status' prints them, so that neither can be chosen for this reader")
-	cmd.MarkFlagsOneRequired("index", "relay")
+	cmd.MarkFlagsOneRequired(append([]string{"index", "relay"}, alternatives...)...)
 	// An unset shell variable must not send lookups past the relay, or under a key that the relay chooses.
 	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
 		switch o := f.options; { // the client would take 0 for its default

@@ -31,6 +31,7 @@ func (s *Server) layout() response {
 	if layout.Keys == 0 {
 		s.estimateOwed.Store(true)
 	}
+	layout.Copy = s.isCopy
 	layout.Identity, layout.Protocol = p.identity.Identity, lookup.Protocol4
 	var servers []index.Node
 	for _, g := range p.Groups {

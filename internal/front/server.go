@@ -53,6 +53,8 @@ type Config struct {
 	Name, URL string
 	// OwnZone, if set, is the zone whose nodes are asked while they are well. Readers are then told to keep to theirs.
 	OwnZone string
+	// Copy tells readers that this is a local copy.
+	Copy    bool
 	Replica Replica
 	// Local answers from Replica.
 	Local *serve.Server
@@ -72,6 +74,7 @@ type Config struct {
 type Server struct {
 	name, url    string
 	ownZone      string
+	isCopy       bool
 	replica      Replica
 	local        *serve.Server
 	queue        *admission.Scheduler
@@ -107,7 +110,7 @@ type Server struct {
 // New returns a Server.
 func New(c Config) *Server {
 	s := &Server{
-		name: c.Name, url: c.URL, ownZone: c.OwnZone, replica: c.Replica, local: c.Local, queue: c.Queue, ohttpSecrets: c.OHTTPSecrets, log: c.Log,
+		name: c.Name, url: c.URL, isCopy: c.Copy, ownZone: c.OwnZone, replica: c.Replica, local: c.Local, queue: c.Queue, ohttpSecrets: c.OHTTPSecrets, log: c.Log,
 		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
 	}
 	s.metrics = newMetrics(c.Metrics, s)

@@ -16,11 +16,9 @@ import (
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/web"
 )
-
-// Header is in every response of /ready. It tells a gateway that a find URL is a copy's.
-const Header = "Hushdex-Copy"
 
 const stopTimeout = 2 * time.Second
 
@@ -32,7 +30,7 @@ func (c *Copy) serve(ctx context.Context, listener net.Listener) error {
 	var secret [32]byte // No relay should lead here, but the key of Oblivious HTTP must not be one that anyone can derive.
 	rand.Read(secret[:])
 	server := front.New(front.Config{
-		Name: c.self.Name, URL: c.self.URL, Replica: loneNode{c.mirror}, Local: local, Queue: queue, Metrics: c.Metrics, Log: c.Log,
+		Name: c.self.Name, URL: c.self.URL, Copy: true, Replica: loneNode{c.mirror}, Local: local, Queue: queue, Metrics: c.Metrics, Log: c.Log,
 		OHTTPSecrets: auth.Secrets{auth.FirstSet: secret},
 		Dial: func(context.Context, string, string) (net.Conn, error) {
 			return nil, errors.New("a copy passes no lookup on")
@@ -41,7 +39,8 @@ func (c *Copy) serve(ctx context.Context, listener net.Listener) error {
 	config, own := server.Web(), web.Standard(c.ownerRoutes(), process.MetricsCost)
 	lookups := config.Handler
 	config.Metrics, config.Log, config.Handler = c.Metrics, c.Log, func(r *web.Request) {
-		if r.Path == "/health" || r.Path == "/ready" || r.Path == "/metrics" {
+		// The records' path gets 404, so that a reader does not fill its memory with what this machine has already.
+		if r.Path == "/health" || r.Path == "/ready" || r.Path == "/metrics" || r.Path == records.Path {
 			own(r)
 		} else {
 			lookups(r)
@@ -69,7 +68,6 @@ func (c *Copy) ownerRoutes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/health", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("/ready", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set(Header, "1")
 		if err := c.Ready(); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		} else {

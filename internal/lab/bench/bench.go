@@ -58,6 +58,7 @@ var All = []Benchmark{
 	{Name: "lookup-browsers", Unit: perCore, About: "lookup-apps over HTTP/2", nodes: 12, fronts: 2, apps: 1, browsers: true, quick: window, run: lookup},
 	{Name: "lookup-relayed", Unit: perCore, About: "lookup-apps through a relay, whose cores do not count", nodes: 12, fronts: 2, apps: 1, Relayed: true, run: lookupRelayed},
 	{Name: "lookup-private", Unit: perCore, About: "32 gateways through a relay, whose cores do not count, to 12 nodes behind fronts", nodes: 12, fronts: 2, Relayed: true, run: lookupRelayed},
+	{Name: "copy", Unit: "p99 ms", About: "a gateway on its local copy: cold, one core, 6,250 lookups a second, during ingestion; and the copy's first download and lag", cold: true, cores: serverCores, run: localCopy},
 	{Name: "stream", Unit: "server cores", About: "the standard ingestion alone", run: stream},
 	{Name: "lookup-exact", Unit: perCore, About: "exact lookups, during ingestion", reads: load.Exact, quick: window, run: lookup},
 	{Name: "lookup-ipni", Unit: perCore, About: "the stock IPNI requests, during ingestion", format: index.IPNI, reads: load.IPNI, quick: window, run: lookup},

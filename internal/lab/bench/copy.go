@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -56,16 +57,24 @@ func localCopy(ctx context.Context, r *rig) (p99 float64, err error) {
 	if err := r.startOwn(ctx, synth.Config{LoneUploads: max(synth.Uploads(int(probeRate*length.Seconds())), 1)}); err != nil {
 		return 0, err
 	}
-	exporter, err := c.export(ctx)
+	ports, err := local.ReservePorts(2)
 	if err != nil {
 		return 0, err
 	}
-	if c.link, err = newMeter(exporter); err != nil {
+	defer ports.Release()
+	c.dir = filepath.Join(r.index.cluster.Dir, "copy")
+	exported := filepath.Join(r.index.cluster.Dir, "export")
+	defer func() { err = errors.Join(err, os.RemoveAll(c.dir), os.RemoveAll(exported)) }()
+	exporter, err := c.export(ctx, exported, ports)
+	defer exporter.Stop()
+	if err != nil {
+		return 0, err
+	}
+	if c.link, err = newMeter(exporter.URL); err != nil {
 		return 0, err
 	}
 	defer c.link.close()
-	c.dir, c.lagging = filepath.Join(r.index.cluster.Dir, "copy"), check.NewLagging(r.chains.Progress(), promisedLag)
-	defer func() { err = errors.Join(err, os.RemoveAll(c.dir)) }()
+	c.lagging = check.NewLagging(r.chains.Progress(), promisedLag)
 	for _, limit := range parts {
 		if err := r.section("download_at_"+limit, func() error { return c.download(ctx, limit == "link") }); err != nil {
 			return 0, err
@@ -74,18 +83,31 @@ func localCopy(ctx context.Context, r *rig) (p99 float64, err error) {
 	return c.serve(ctx, cached, length)
 }
 
+// export starts an exporter on the servers' cores, and returns once it has a base. It starts after the load, or that base would be empty.
+func (c *copyRig) export(ctx context.Context, dir string, ports *local.Ports) (*local.Process, error) {
+	cluster, addr, began := c.index.cluster, "127.0.0.1:"+strconv.Itoa(ports.Base), time.Now()
+	p := cluster.Companion("export", "http://"+addr, []string{
+		"taskset", "-c", c.servers.String(), c.index.binary, "export", "--name", "export", "--dir", dir, "--listen", addr,
+		"--mesh", "127.0.0.1:" + strconv.Itoa(ports.Base+1), "--credentials", cluster.Credentials(), "--catalog", strings.Join(cluster.Catalog(), ","),
+	})
+	err := c.await(ctx, p)
+	c.note("base_seconds", time.Since(began).Seconds())
+	return p, err
+}
+
 // startCopy runs a command of the product on the copy's core, and returns once that is ready.
 func (c *copyRig) startCopy(ctx context.Context, command string, args ...string) (*local.Process, error) {
 	addr := c.index.cluster.SpareAddr(0)
 	p := c.index.cluster.Companion(command, "http://"+addr, append([]string{"taskset", "-c", c.core.String(), c.index.binary, command, "--listen", addr}, args...))
-	ctx, cancel := context.WithTimeout(ctx, c.patience())
-	defer cancel()
-	return p, errors.Join(p.Start(), p.WaitReady(ctx))
+	return p, c.await(ctx, p)
 }
 
-// patience allows for moving the index's entries at a tenth of the link's speed.
-func (c *copyRig) patience() time.Duration {
-	return stalled + time.Duration(c.chains.Progress().Entries()*32/(copyLink/10))*time.Second
+// await starts a process, and allows it the time to move the index's entries at a tenth of the link's speed.
+func (c *copyRig) await(ctx context.Context, p *local.Process) error {
+	const entrySize = 32
+	ctx, cancel := context.WithTimeout(ctx, stalled+time.Duration(c.chains.Progress().Entries()*entrySize/(copyLink/10))*time.Second)
+	defer cancel()
+	return errors.Join(p.Start(), p.WaitReady(ctx))
 }
 
 // download times a new copy until it is ready, over the slower link or as fast as the disk allows.

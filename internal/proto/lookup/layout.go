@@ -31,6 +31,8 @@ type Layout struct {
 	Away []string `json:"away,omitempty"`
 	// Zones has the URLs of Groups, zone by zone, if the operator wants readers to keep to their own.
 	Zones [][]string `json:"zones,omitempty"`
+	// Copy is set by a local copy of the index.
+	Copy bool `json:"copy,omitempty"`
 }
 
 // ZonesOf returns the URLs of every zone that has one of the given URLs.

@@ -35,6 +35,9 @@ const (
 
 // A Fallback is another router, which gets requests in the clear.
 type Fallback struct {
+	// Veto, unless it is nil, is called before each request. An error goes to the reader, and nothing to the router.
+	Veto func() error
+
 	base   string
 	client http.Client
 	gate   *web.Gate
@@ -62,6 +65,12 @@ func NewFallback(raw string) (*Fallback, error) {
 // askFallback answers a request with the fallback's answer. It does not block.
 func (x *exchange) askFallback() {
 	f := x.server.Fallback
+	if f.Veto != nil {
+		if err := f.Veto(); err != nil {
+			failure(err).send(x.to)
+			return
+		}
+	}
 	if !f.gate.Enter(x.from) {
 		x.refuseFallback("Too many requests are waiting for the fallback.")
 		return

@@ -55,6 +55,8 @@ type Gateway struct {
 	// Metrics, unless it is nil, gets the gateway's own, and is served to Audience.
 	Metrics  *prometheus.Registry
 	Audience process.Audience
+	// MoreMetrics are served with those.
+	MoreMetrics prometheus.Gatherers
 }
 
 type request struct{ method, path, rawQuery, accept string }

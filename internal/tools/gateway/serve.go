@@ -84,7 +84,7 @@ func (g Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	s.operators = map[string]web.Handler{
 		// These lack commonFields, which would let any page read them.
 		"/ready":   web.Standard(&readiness{probe: s.probe}, 2*web.RequestCost),
-		"/metrics": web.Standard(g.Audience.Guard(process.MetricsHandler(registry)), process.MetricsCost),
+		"/metrics": web.Standard(g.Audience.Guard(process.MetricsHandler(append(prometheus.Gatherers{registry}, g.MoreMetrics...))), process.MetricsCost),
 	}
 	return web.Serve(ctx, listener, web.Config{Handler: s.handle, MaxBody: maxBody, Fields: commonFields, Metrics: registry}, stopTimeout)
 }
