@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -57,10 +58,16 @@ func TestKuboDownloadsAFileThroughACopyAndTheIndexCountsNoLookup(t *testing.T) {
 	gateway := startGatewayWith(t, "--copy-from", c.URLs(local.Export)[0], "--copy-dir", filepath.Join(dir, "copy"), "--providers", list)
 	seeker := startKubo(t, [2]string{"Routing.Type", `"delegated"`}, [2]string{"Routing.DelegatedRouters", fmt.Sprintf("[%q]", gateway)})
 
-	// The index names a stranger too, and has a wrong address for the holder, so only the list can lead there.
-	publishWith(t, c, t.TempDir(), "--context", "file", "--car", car, "--addr", addr)
+	// The index names a stranger too, and has a watcher's address for both, so only the list leads to the holder.
+	var watched atomic.Bool
+	watcher := httptest.NewUnstartedServer(nil)
+	watcher.Config.ConnState = func(net.Conn, http.ConnState) { watched.Store(true) }
+	watcher.Start()
+	defer watcher.Close()
+	forged := fmt.Sprintf("/ip4/127.0.0.1/tcp/%d", watcher.Listener.Addr().(*net.TCPAddr).Port)
+	publishWith(t, c, t.TempDir(), "--context", "file", "--car", car, "--addr", forged)
 	key := []string{"--key", filepath.Join(holder.repo, "config"), "--context", "file"}
-	publishWith(t, c, dir, append(key, "--car", car, "--addr", "/ip4/127.0.0.1/tcp/0")...)
+	publishWith(t, c, dir, append(key, "--car", car, "--addr", forged)...)
 	awaitAnswer(t, gateway+"/ready", http.StatusOK)
 	awaitAnswer(t, gateway+"/cid/"+root, http.StatusOK)
 	if got := seeker.ipfs("cat", root); got != string(content) {
@@ -72,8 +79,8 @@ func TestKuboDownloadsAFileThroughACopyAndTheIndexCountsNoLookup(t *testing.T) {
 	if metric(gateway, `hushdex_gateway_lookups_total{outcome="found"}`) < 2 || metric(gateway, "hushdex_copy_received_bytes_total") == 0 {
 		t.Error("the gateway's metrics lack Kubo's lookup, or the copy's bytes")
 	}
-	if n := lookupsCounted(c); n != 0 {
-		t.Errorf("the index has counted %v lookups", n)
+	if n := lookupsCounted(c); n != 0 || watched.Load() {
+		t.Errorf("the index has counted %v lookups, and the watcher has seen a connection: %v", n, watched.Load())
 	}
 	if ends(t, 0, root, "find", "--index", c.PublicURLs()[0], root); lookupsCounted(c) == 0 {
 		t.Error("it does not count a direct lookup either")
