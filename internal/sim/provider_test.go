@@ -12,7 +12,8 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
-	"github.com/hushdex/hushdex/internal/ingest/chain"
+	"github.com/hushdex/hushdex/internal/ingest/ahead"
+	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
@@ -221,16 +222,16 @@ func (s source) Head(context.Context, cid.Cid) (cid.Cid, error) {
 	return head, nil
 }
 
-func (s source) Advertisement(_ context.Context, id cid.Cid) (chain.Link, error) {
+func (s source) Advertisement(_ context.Context, id cid.Cid) (ahead.Link, error) {
 	n := s.place[id]
-	link := chain.Link{Size: 300, Verify: func() wire.Ad { return s.chain[n].Ad }}
+	link := ahead.Link{Size: 300, Verify: func() wire.Ad { return s.chain[n].Ad }}
 	if n > 0 {
 		link.Previous = s.chain[n-1].CID
 	}
 	return link, s.travel()
 }
 
-func (s source) Entries(root cid.Cid, _ fetch.Effort) chain.ReadEntries {
+func (s source) Entries(root cid.Cid, _ fetch.Effort) round.ReadEntries {
 	return func(_ context.Context, at fetch.Cursor) (piece fetch.Piece, err error) {
 		n := len(at)
 		if s.w.Chance(0.02) {

@@ -9,7 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
-// tasks runs blocking code on a loop, as coroutines. It is a chain.Runtime.
+// tasks runs blocking code on a loop, as coroutines. It is a round.Runtime.
 type tasks struct {
 	env     loop.Env
 	running *task

@@ -9,6 +9,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -77,7 +78,7 @@ func TestGracesRunAtTheSameTime(t *testing.T) {
 				p.failing[p.link([]int{n})] = fetch.ErrMissing
 			}
 		}
-		p.failFor(cid.Undef, nil, 4*failureGrace)
+		p.failFor(cid.Undef, nil, 4*round.FailureGrace)
 		p.wantState(wire.Skipped, p.head)
 		wantText(t, p.status(p.head).Reason, fetch.ErrMissing.Error())
 	}

@@ -16,6 +16,9 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/ahead"
+	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
+	"github.com/hushdex/hushdex/internal/ingest/chain/round"
+	"github.com/hushdex/hushdex/internal/ingest/chain/steps"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -63,10 +66,10 @@ func (s *source) uploads(on cid.Cid, first, n int) (ads []cid.Cid) {
 }
 
 // work starts a new worker, which follows the chain until it is killed.
-func (s *busySource) work(turns *Turns) {
+func (s *busySource) work(turns *limits.Turns) {
 	s.restart()
 	cfg := s.follower.Config
-	cfg.Source, cfg.Shortcuts, cfg.AheadMemory, cfg.Runtime, cfg.Turns = s, s, &s.memory, Goroutines{}, turns
+	cfg.Source, cfg.Shortcuts, cfg.AheadMemory, cfg.Runtime, cfg.Turns = s, s, &s.memory, round.Goroutines{}, turns
 	cfg.Committed = func(step *wire.Advance) {
 		for _, op := range step.Ops {
 			if at, ok := s.released.Load(op.Ad.CID); ok {
@@ -75,7 +78,7 @@ func (s *busySource) work(turns *Turns) {
 		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	ended := Goroutines{}.Start(func() {
+	ended := round.Goroutines{}.Start(func() {
 		f := New(cfg)
 		defer f.Close()
 		for ctx.Err() == nil {
@@ -140,19 +143,19 @@ func (s *busySource) Head(ctx context.Context, _ cid.Cid) (cid.Cid, error) {
 
 func (*busySource) MayFork(context.Context, cid.Cid, bool) bool { return true }
 
-func (s *busySource) Advertisement(ctx context.Context, id cid.Cid) (Link, error) {
+func (s *busySource) Advertisement(ctx context.Context, id cid.Cid) (ahead.Link, error) {
 	if err := s.travel(ctx); err != nil {
-		return Link{}, err
+		return ahead.Link{}, err
 	} else if _, has := s.ads[id]; !has {
 		s.misses.Add(1)
-		return Link{}, cmp.Or(s.unknown, fetch.ErrMissing)
+		return ahead.Link{}, cmp.Or(s.unknown, fetch.ErrMissing)
 	}
 	link, err := s.source.Advertisement(ctx, id)
 	link.Size += s.padding
 	return link, err
 }
 
-func (s *busySource) Entries(root cid.Cid, effort fetch.Effort) ReadEntries {
+func (s *busySource) Entries(root cid.Cid, effort fetch.Effort) round.ReadEntries {
 	return func(ctx context.Context, at fetch.Cursor) (fetch.Piece, error) {
 		if err := s.travel(ctx); err != nil {
 			return fetch.Piece{}, err
@@ -176,9 +179,9 @@ func (s *busySource) PeekHead(ctx context.Context) (cid.Cid, error) {
 	return head, err
 }
 
-func (s *busySource) PeekLinks(ctx context.Context, from, until cid.Cid, limit int) ([]Link, error) {
+func (s *busySource) PeekLinks(ctx context.Context, from, until cid.Cid, limit int) ([]ahead.Link, error) {
 	link, err := s.Advertisement(ctx, from)
-	links := []Link{link}
+	links := []ahead.Link{link}
 	for s.batches && err == nil && len(links) < limit && link.Previous.Defined() && link.Previous != until {
 		link, err = s.source.Advertisement(ctx, link.Previous)
 		links = append(links, link)
@@ -229,7 +232,7 @@ func withBusySource(t *testing.T, n, atOnce int, batches bool, test func(s *busy
 	synctest.Test(t, func(t *testing.T) {
 		p := newWorld(t).publisher("p")
 		ads := p.uploads(cid.Undef, 0, n)
-		s, turns := newBusySource(p, atOnce), NewTurns(4)
+		s, turns := newBusySource(p, atOnce), limits.NewTurns(4)
 		s.batches = batches
 		s.work(turns)
 		defer func() { s.kill() }()
@@ -296,7 +299,7 @@ func TestASuccessorStartsFromTheHeadsThatWereSampled(t *testing.T) {
 	withBusySource(t, 2400, 160, false, func(s *busySource, ads []cid.Cid) {
 		s.play(ads[:1], 1, 1)
 		time.Sleep(time.Second)
-		played := Goroutines{}.Start(func() { s.play(ads[1:], 300, 1e9) })
+		played := round.Goroutines{}.Start(func() { s.play(ads[1:], 300, 1e9) })
 		time.Sleep(6 * time.Second)
 		s.kill()
 		s.work(nil)
@@ -339,7 +342,7 @@ func TestWrongAnnouncesCostLittle(t *testing.T) {
 		t.Run(kind, func(t *testing.T) {
 			withBusySource(t, 600, 160, false, func(s *busySource, ads []cid.Cid) {
 				offChain := s.uploads(cid.Undef, 10_000, 6000)
-				stranger := Goroutines{}.Start(func() {
+				stranger := round.Goroutines{}.Start(func() {
 					for i := range 600 {
 						time.Sleep(10 * time.Millisecond)
 						s.tell(wrong(i, offChain))
@@ -470,7 +473,7 @@ func TestNoChainWaitsForAnothersPublisher(t *testing.T) {
 					p.add("c", "m", count(i*hashes, hashes)...)
 					publishers = append(publishers, p)
 				}
-				turns := NewTurns(4)
+				turns := limits.NewTurns(4)
 				for _, p := range publishers {
 					s := newBusySource(p, 32)
 					s.served.Store(p.head)
@@ -491,22 +494,22 @@ func TestNoChainWaitsForAnothersPublisher(t *testing.T) {
 func TestBacklogsOfSmallAdvertisementsDoNotAllQueueAtTheCatalog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const chains = 20
-		w, turns, throttle := newWorld(t), NewTurns(4), NewThrottle()
+		w, turns, throttle := newWorld(t), limits.NewTurns(4), limits.NewThrottle()
 		catalog := &farCatalog{Catalog: w.Client(auth.Ingest).Catalog, delay: time.Second}
-		throttle.LimitSteps(adWork)
+		throttle.LimitSteps(limits.AdWork)
 		var publishers []*source
 		for i := range chains {
 			p := w.publisher(fmt.Sprint(i))
 			p.stopAt(p.uploads(cid.Undef, 100*i, 20)[0]) // so that the walk's steps are over
 			cfg := &p.follower.Config
-			cfg.Ledger.Catalog, cfg.Runtime, cfg.Turns, cfg.Throttle, p.follower.turn.turns = catalog, Goroutines{}, turns, throttle, turns
+			cfg.Ledger.Catalog, cfg.Runtime, cfg.Turns, cfg.Throttle = catalog, round.Goroutines{}, turns, throttle
 			publishers = append(publishers, p)
 		}
 		var all sync.WaitGroup
 		for _, p := range publishers {
 			all.Go(func() { _, _ = p.follower.Round(t.Context()) })
 		}
-		if all.Wait(); catalog.most > chains+4*stepsInFlight {
+		if all.Wait(); catalog.most > chains+4*steps.InFlight {
 			t.Errorf("%d steps were in flight", catalog.most)
 		}
 		for _, p := range publishers {
@@ -520,16 +523,17 @@ func TestAPieceThatFindsNoRoomIsFetchedAgainWithATurn(t *testing.T) {
 		w := newWorld(t)
 		p := w.publisher("p")
 		p.add("c", "m", count(0, 1000)...)
-		s, turns := newBusySource(p, 32), NewTurns(1)
-		turns.lent.Store(SharedPrefetch)
-		turns.common <- struct{}{}
+		s, turns := newBusySource(p, 32), limits.NewTurns(1)
+		lend(turns, limits.SharedPrefetch)
+		another := turns.NewTurn()
+		another.TakeIfFree()
 		s.work(turns)
 		s.play([]cid.Cid{p.head}, 1, 1)
 		time.Sleep(time.Second)
-		if _, waiting := turns.Load(); waiting != 1 || turns.Prefetched() != SharedPrefetch {
-			t.Errorf("%d chains wait, and the budget is passed by %d bytes", waiting, turns.Prefetched()-SharedPrefetch)
+		if _, waiting := turns.Load(); waiting != 1 || turns.Prefetched() != limits.SharedPrefetch {
+			t.Errorf("%d chains wait, and the budget is passed by %d bytes", waiting, turns.Prefetched()-limits.SharedPrefetch)
 		}
-		<-turns.common
+		another.Give()
 		s.wantWithin(2*time.Second, []cid.Cid{p.head})
 		w.wantFound(0, "c=m@")
 		w.wantFound(999, "c=m@")

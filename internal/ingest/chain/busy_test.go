@@ -10,6 +10,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -56,9 +57,8 @@ func TestARebuildEndsWhileAllItsPublishersGoOn(t *testing.T) {
 		for _, s := range all {
 			s.publishFor(p.id, s.adding(fmt.Sprint(n, s.id), "m", n))
 			_ = s.announce()
-			r := s.follower.newRound(t.Context())
-			_ = r.run(r.followChain)
-			r.end()
+			r, _ := s.follower.readLive(t.Context())
+			r.own.End(false)
 		}
 		w.Refresh()
 		_, _ = all[n%len(all)].follower.Round(t.Context())
@@ -76,7 +76,7 @@ type narrowLink struct {
 // Start runs a task only when it is awaited, so that several can be under way.
 func (narrowLink) Start(task func()) func() { return sync.OnceFunc(task) }
 
-func (l narrowLink) Entries(root cid.Cid, effort fetch.Effort) ReadEntries {
+func (l narrowLink) Entries(root cid.Cid, effort fetch.Effort) round.ReadEntries {
 	*l.opened++
 	return func(ctx context.Context, at fetch.Cursor) (fetch.Piece, error) {
 		if *l.opened > 1 {

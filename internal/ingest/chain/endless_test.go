@@ -8,6 +8,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/chain/backlog"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -18,7 +19,7 @@ func TestAWalkThatDoesNotEndLeavesFewRowsInTheCatalog(t *testing.T) {
 	p := w.publisher("p")
 	for round := range 2 {
 		var ads []cid.Cid
-		for i := range 6 * segmentAds {
+		for i := range 6 * backlog.SegmentAds {
 			ads = append(ads, p.add(fmt.Sprint(round, i), "m", i))
 		}
 		p.failing[ads[0]] = fetch.ErrUnreachable
@@ -29,7 +30,7 @@ func TestAWalkThatDoesNotEndLeavesFewRowsInTheCatalog(t *testing.T) {
 				marked++
 			}
 		}
-		if marked < 100 || marked > 100+segmentAds {
+		if marked < 100 || marked > 100+backlog.SegmentAds {
 			t.Errorf("%d of %d advertisements have a row", marked, len(ads))
 		}
 		clear(p.failing)

@@ -12,6 +12,11 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/chain/backlog"
+	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
+	"github.com/hushdex/hushdex/internal/ingest/chain/reach"
+	"github.com/hushdex/hushdex/internal/ingest/chain/round"
+	"github.com/hushdex/hushdex/internal/ingest/chain/silence"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -130,7 +135,7 @@ func TestLongChainSpoolsAndResumesItsWalk(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	p := w.publisher("p")
-	p.follower.Runtime, p.follower.Turns = Goroutines{}, NewTurns(1)
+	p.follower.Runtime, p.follower.Turns = round.Goroutines{}, limits.NewTurns(1)
 	p.follower = New(p.follower.Config)
 	var ads []cid.Cid
 	for n := range 3000 {
@@ -163,7 +168,8 @@ func TestDamagedSpoolIsWalkedAgain(t *testing.T) {
 	}
 	w.failing[w.ads[first].Entries] = fetch.ErrUnreachable
 	_ = p.try()
-	if _, err := p.follower.backlog.spool.file.WriteAt([]byte("damage"), 20_000); err != nil {
+	spool, _ := w.fs.OpenReadWrite(p.spoolName(), vfs.WriteCategoryUnspecified) // in memory, this cannot fail
+	if _, err := spool.WriteAt([]byte("damage"), 20_000); err != nil {
 		t.Fatal(err)
 	}
 	clear(w.failing)
@@ -393,7 +399,7 @@ func TestSilentProviderExpiresAndReturns(t *testing.T) {
 	p.sync()
 	silence := func(d time.Duration) (err error) {
 		p.down = true
-		for end := w.now.Add(d); w.now.Before(end) && !errors.Is(err, ErrForgotten); {
+		for end := w.now.Add(d); w.now.Before(end) && !errors.Is(err, round.ErrForgotten); {
 			err = p.round()
 		}
 		p.down = false
@@ -409,7 +415,7 @@ func TestSilentProviderExpiresAndReturns(t *testing.T) {
 	}
 	w.wantFound(1, "a=m@")
 
-	if err := silence(3 * time.Hour); !errors.Is(err, ErrForgotten) || !w.provider(p.id).Hidden || w.provider(p.id).Hashes > 0 {
+	if err := silence(3 * time.Hour); !errors.Is(err, round.ErrForgotten) || !w.provider(p.id).Hidden || w.provider(p.id).Hashes > 0 {
 		t.Fatalf("got %v, want the provider deleted", err)
 	}
 	if listed, _, _ := w.Client(auth.Ingest).Notices(t.Context(), ""); len(listed) != 0 {
@@ -479,11 +485,11 @@ func TestWalkAfterCrashUsesWaypoints(t *testing.T) {
 	delete(w.failing, w.ads[ads[700]].Entries)
 	w.fs = vfs.NewMem() // each successor is on another machine
 	p.restart()
-	p.follower.Runtime = Goroutines{}
+	p.follower.Runtime = round.Goroutines{}
 	_ = p.try()
 	w.wantState(wire.Acknowledged, ads[:900]...)
 	w.wantState(wire.Waiting, ads[900:]...)
-	if second := waypoints(); first < 4000/segmentAds || second > first+1000/segmentAds+2 || p.chain().Lag != 4100 {
+	if second := waypoints(); first < 4000/backlog.SegmentAds || second > first+1000/backlog.SegmentAds+2 || p.chain().Lag != 4100 {
 		t.Fatalf("%d waypoints, then %d, with a lag of %d", first, second, p.chain().Lag)
 	}
 
@@ -502,7 +508,7 @@ func TestStepsThatTheCatalogLostAreSentAgain(t *testing.T) {
 	w := newWorld(t)
 	p := w.publisher("p")
 	var ads []cid.Cid
-	for n := range 6 * maxStepOps {
+	for n := range 6 * limits.MaxStepOps {
 		ads = append(ads, p.add(strconv.Itoa(n), "m", n))
 	}
 	// From the third step with entries on, each gets a receipt and is then lost.
@@ -590,12 +596,12 @@ func TestSilenceCostsOnlyWhatIsOrderedAndConfirmed(t *testing.T) {
 	ordered := Timing{Poll: time.Hour, Hide: 2 * time.Hour, Delete: 4 * time.Hour}
 	for name, test := range map[string]struct {
 		timing Timing
-		blame  Blame
+		blame  silence.Blame
 		named  bool
 	}{
-		"by default":                   {DefaultTiming, BlamePublisher, true},
-		"while another worker may get": {ordered, BlameOpen, false},
-		"with all workers cut off":     {ordered, BlameEither, true},
+		"by default":                   {DefaultTiming, silence.BlamePublisher, true},
+		"while another worker may get": {ordered, silence.BlameOpen, false},
+		"with all workers cut off":     {ordered, silence.BlameEither, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -609,7 +615,7 @@ func TestSilenceCostsOnlyWhatIsOrderedAndConfirmed(t *testing.T) {
 			}
 			w.wantFound(1, "a=m@")
 			w.wantState(wire.Acknowledged, ad)
-			if silent, err := w.Client(auth.Admin).Silent(t.Context()); err != nil || (len(silent) == 1) != test.named || p.reach != NoHead {
+			if silent, err := w.Client(auth.Admin).Silent(t.Context()); err != nil || (len(silent) == 1) != test.named || p.reach != reach.NoHead {
 				t.Fatalf("the silent providers are %v (%v), and the reach is %d", silent, err, p.reach)
 			}
 		})
@@ -647,10 +653,10 @@ func TestOnlyPublishersThatNeverHadContentAreGivenUp(t *testing.T) {
 		s.restart()
 		s.down, s.follower.Timing.Poll = true, time.Hour
 		err := s.try()
-		for end := w.now.Add(2 * unheardFor); w.now.Before(end) && !errors.Is(err, ErrForgotten); {
+		for end := w.now.Add(2 * silence.UnheardFor); w.now.Before(end) && !errors.Is(err, round.ErrForgotten); {
 			err = s.round()
 		}
-		if errors.Is(err, ErrForgotten) != (s == stranger) {
+		if errors.Is(err, round.ErrForgotten) != (s == stranger) {
 			t.Fatalf("the stranger: %v, and it ends with %v", s == stranger, err)
 		}
 	}
@@ -664,8 +670,8 @@ func TestProbeAsksForWhatTheChainWaitsAt(t *testing.T) {
 	p.add("b", "m", 3)
 	for _, test := range []struct {
 		failure error
-		want    Reach
-	}{{fetch.ErrRefused, NoBlocks}, {fetch.ErrMissing, NoBlocks}, {fetch.ErrUnreachable, NoBlocks}} {
+		want    reach.Reach
+	}{{fetch.ErrRefused, reach.NoBlocks}, {fetch.ErrMissing, reach.NoBlocks}, {fetch.ErrUnreachable, reach.NoBlocks}} {
 		w.failing[name(entries, byte(1))] = test.failure
 		if _ = p.try(); p.reach != test.want {
 			t.Fatalf("%v: rounds find reach %d", test.failure, p.reach)
@@ -677,7 +683,7 @@ func TestProbeAsksForWhatTheChainWaitsAt(t *testing.T) {
 		}
 	}
 	clear(w.failing)
-	if _, _, err := p.follower.Probe(t.Context()); err != nil || p.reach != Reaches {
+	if _, _, err := p.follower.Probe(t.Context()); err != nil || p.reach != reach.Reaches {
 		t.Fatalf("once all is served, the reach is %d: %v", p.reach, err)
 	}
 }
@@ -691,19 +697,19 @@ func TestAProbeYieldsToAWalkThatAnOutageHasInterrupted(t *testing.T) {
 	}
 	w.failing[first], other.down = fetch.ErrUnreachable, true
 	_ = p.try()
-	probe := func(s *source, want Reach, wantBusy wire.Token) {
+	probe := func(s *source, want reach.Reach, wantBusy wire.Token) {
 		t.Helper()
 		if _, busy, _ := s.follower.Probe(t.Context()); s.reach != want || busy != wantBusy {
 			t.Fatalf("a probe finds reach %d and %v, want %d and %v", s.reach, busy, want, wantBusy)
 		}
 	}
-	probe(other, NoHead, p.chain().Token)
+	probe(other, reach.NoHead, p.chain().Token)
 	clear(w.failing)
 	other.down = false
-	probe(other, Yields, p.chain().Token)
-	probe(p, Reaches, wire.Token{})
+	probe(other, reach.Yields, p.chain().Token)
+	probe(p, reach.Reaches, wire.Token{})
 	p.sync()
-	probe(other, Reaches, wire.Token{})
+	probe(other, reach.Reaches, wire.Token{})
 }
 
 func TestAWorkerThatIsServedAnOldHeadLeavesTheChainToAnother(t *testing.T) {
@@ -716,23 +722,23 @@ func TestAWorkerThatIsServedAnOldHeadLeavesTheChainToAnother(t *testing.T) {
 	if err := other.announce(); err != nil {
 		t.Fatal(err)
 	}
-	probe := func(s *source, head cid.Cid, want Reach) {
+	probe := func(s *source, head cid.Cid, want reach.Reach) {
 		t.Helper()
 		s.head = head
 		if _, _, _ = s.follower.Probe(t.Context()); s.reach != want {
 			t.Fatalf("a probe finds reach %d, want %d", s.reach, want)
 		}
 	}
-	for began := w.now; w.now.Sub(began) < 2*failureGrace; {
+	for began := w.now; w.now.Sub(began) < 2*round.FailureGrace; {
 		_ = stale.round()
 	}
-	if stale.reach != NoBlocks {
+	if stale.reach != reach.NoBlocks {
 		t.Fatalf("rounds find reach %d", stale.reach)
 	}
-	probe(other, old, NoBlocks) // as when the announce was false
-	probe(other, newest, Reaches)
+	probe(other, old, reach.NoBlocks) // as when the announce was false
+	probe(other, newest, reach.Reaches)
 	other.sync()
 	w.wantFound(2, "b=m@")
-	probe(stale, old, NoBlocks)
-	probe(stale, newest, Reaches)
+	probe(stale, old, reach.NoBlocks)
+	probe(stale, newest, reach.Reaches)
 }

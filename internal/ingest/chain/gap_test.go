@@ -6,6 +6,8 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/chain/apply"
+	"github.com/hushdex/hushdex/internal/ingest/chain/backlog"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -29,7 +31,7 @@ func (w *world) alwaysFound(n int) {
 // cutEveryStep makes each fetch so slow that a step ends after it.
 func (w *world) cutEveryStep() {
 	w.fault = func(cid.Cid) error {
-		w.now = w.now.Add(stepAge)
+		w.now = w.now.Add(apply.StepAge)
 		return nil
 	}
 }
@@ -222,7 +224,7 @@ func TestAGapOfManyBatchesMayFillARemovedContextWithItsOldEntries(t *testing.T) 
 	p.sync()
 	p.add("b", "m", 2)
 	p.remove("a")
-	for range (2 + batchesAhead) * segmentAds {
+	for range (2 + apply.BatchesAhead) * backlog.SegmentAds {
 		p.publish(wire.Ad{})
 	}
 	p.add("a", "m", 1)

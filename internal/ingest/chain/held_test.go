@@ -7,6 +7,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/chain/silence"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -191,7 +192,7 @@ func TestAPublisherThatOnlyTheOrdersKnowIsNotGivenUp(t *testing.T) {
 	r.p.sync()
 	r.p.down = true
 	r.restore()
-	for began := r.now; r.now.Sub(began) < unheardFor+2*time.Hour; r.now = r.now.Add(DefaultTiming.Poll) {
+	for began := r.now; r.now.Sub(began) < silence.UnheardFor+2*time.Hour; r.now = r.now.Add(DefaultTiming.Poll) {
 		_ = r.p.round()
 	}
 	wantText(t, r.shortfalls(), "has not been read to its head")

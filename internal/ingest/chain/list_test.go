@@ -609,7 +609,7 @@ func TestAListThatWaitsDoesNotRepeatWhatItHasPassed(t *testing.T) {
 	p.sync()
 	w.allowPublisher(p.id, mirror.id)
 	_ = mirror.round()
-	mirror.follower.side(wire.Scope{List: p.id}).Committed = func(step *wire.Advance) {
+	mirror.follower.Committed = func(step *wire.Advance) {
 		if len(step.Ops) > 0 {
 			t.Errorf("it commits %s again", step.Ops[0].Ad.CID)
 		}

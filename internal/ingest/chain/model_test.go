@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/chain/apply"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -201,7 +202,7 @@ func TestChainsMatchModel(t *testing.T) {
 		// a later advertisement removes fail just once, which must never supersede them.
 		failed, failuresLeft := map[cid.Cid]bool{}, map[cid.Cid]int{}
 		w.fault = func(id cid.Cid) error {
-			w.now = w.now.Add(time.Duration(random.IntN(2)) * stepAge) // cuts steps at random places
+			w.now = w.now.Add(time.Duration(random.IntN(2)) * apply.StepAge) // cuts steps at random places
 			if failuresLeft[id] == 0 && random.IntN(12) == 0 {
 				failuresLeft[id] = 1 + random.IntN(2)*random.IntN(12)
 			}

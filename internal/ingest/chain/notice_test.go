@@ -4,11 +4,12 @@ import (
 	"testing"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/chain/backlog"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 func TestNoticeOfAReplacementFreesAChainAndRemovesNothing(t *testing.T) {
-	for _, between := range []int{0, 2 * segmentAds} {
+	for _, between := range []int{0, 2 * backlog.SegmentAds} {
 		w := newWorld(t)
 		p := w.publisher("p")
 		p.add("site", "m", 1)

@@ -12,6 +12,10 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/ahead"
+	"github.com/hushdex/hushdex/internal/ingest/chain/download"
+	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
+	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -24,18 +28,18 @@ const (
 // A farSource takes a round trip for each request.
 type farSource struct {
 	*source
-	turns *Turns
+	turns *limits.Turns
 	// mostLent is the most of SharedPrefetch that was seen in use.
 	seen     sync.Mutex
 	mostLent int
 }
 
-func (s *farSource) Advertisement(ctx context.Context, id cid.Cid) (Link, error) {
+func (s *farSource) Advertisement(ctx context.Context, id cid.Cid) (ahead.Link, error) {
 	time.Sleep(roundTrip)
 	return s.source.Advertisement(ctx, id)
 }
 
-func (s *farSource) Entries(root cid.Cid, effort fetch.Effort) ReadEntries {
+func (s *farSource) Entries(root cid.Cid, effort fetch.Effort) round.ReadEntries {
 	read := s.source.Entries(root, effort)
 	return func(ctx context.Context, at fetch.Cursor) (fetch.Piece, error) {
 		time.Sleep(roundTrip)
@@ -57,7 +61,7 @@ func TestFarChainCostsAboutARoundTripForEachAdvertisement(t *testing.T) {
 	}{
 		"one chunk":      {600, 1, 10, 0, 1.06},
 		"many chunks":    {200, 20, 10, 0, 2},
-		"a tight budget": {40, 8, 512, SharedPrefetch, 5},
+		"a tight budget": {40, 8, 512, limits.SharedPrefetch, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -71,16 +75,16 @@ func TestFarChainCostsAboutARoundTripForEachAdvertisement(t *testing.T) {
 				ads = append(ads, p.publish(wire.Ad{ContextID: []byte(strconv.Itoa(n)), Metadata: []byte("m"), Entries: w.link(chunks...)}))
 			}
 			synctest.Test(t, func(t *testing.T) {
-				far, cfg := &farSource{source: p, turns: NewTurns(4)}, p.follower.Config
-				far.turns.lent.Store(int64(test.lentAlready))
-				cfg.Source, cfg.Runtime, cfg.Turns = far, Goroutines{}, far.turns
+				far, cfg := &farSource{source: p, turns: limits.NewTurns(4)}, p.follower.Config
+				lend(far.turns, test.lentAlready)
+				cfg.Source, cfg.Runtime, cfg.Turns = far, round.Goroutines{}, far.turns
 				p.follower = New(cfg)
 				began := time.Now()
 				p.sync()
 				if trips := float64(time.Since(began)/roundTrip) / float64(test.ads); trips > test.most {
 					t.Errorf("each advertisement took %.2f round trips", trips)
 				}
-				if over := far.mostLent - SharedPrefetch; over > currentPieces*fetchOverhead*usualPiece || far.turns.Prefetched() != test.lentAlready {
+				if over := far.mostLent - limits.SharedPrefetch; over > download.CurrentPieces*limits.FetchOverhead*usualPiece || far.turns.Prefetched() != test.lentAlready {
 					t.Errorf("the budget was passed by %d bytes, and %d stay lent", over, far.turns.Prefetched())
 				}
 			})
@@ -104,7 +108,7 @@ type emptySource struct {
 	served atomic.Int32
 }
 
-func (s *emptySource) Entries(root cid.Cid, _ fetch.Effort) ReadEntries {
+func (s *emptySource) Entries(root cid.Cid, _ fetch.Effort) round.ReadEntries {
 	return func(context.Context, fetch.Cursor) (fetch.Piece, error) {
 		if root == s.stalls {
 			time.Sleep(time.Minute)
@@ -125,11 +129,16 @@ func TestEmptyChunksCountInTheBudget(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		empty, cfg := &emptySource{source: p, stalls: w.link([]int{1})}, p.follower.Config
-		cfg.Source, cfg.Runtime, cfg.Turns = empty, Goroutines{}, NewTurns(4)
+		cfg.Source, cfg.Runtime, cfg.Turns = empty, round.Goroutines{}, limits.NewTurns(4)
 		p.follower = New(cfg)
 		_ = p.round()
-		if n := empty.served.Load(); n == 0 || n > SharedPrefetch/(2<<10) {
+		if n := empty.served.Load(); n == 0 || n > limits.SharedPrefetch/(2<<10) {
 			t.Errorf("%d chunks were held for a later advertisement", n)
 		}
 	})
+}
+
+// lend has another chain take so much of what all chains share.
+func lend(turns *limits.Turns, bytes int) {
+	limits.NewBudget(turns, nil, false).Charge(limits.LightWork + bytes)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -98,8 +99,8 @@ func (m *syndicate) follow(s *source) {
 		_ = s.announce() // which fails if it is denied
 	}
 	err := s.round()
-	for tries := 0; err != nil && tries < 20 && (tries < 2 || !isBlocking(err)); tries++ {
-		m.now = m.now.Add(failureGrace)
+	for tries := 0; err != nil && tries < 20 && (tries < 2 || !round.IsBlocked(err)); tries++ {
+		m.now = m.now.Add(round.FailureGrace)
 		err = s.round()
 	}
 	m.t.Logf("publisher %d at %d has come to %d: %v", slices.Index(m.publishers, s), slices.Index(m.made, s.head), slices.Index(m.made, s.chain().Cursor), err)

@@ -13,6 +13,8 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
+	"github.com/hushdex/hushdex/internal/ingest/chain/reach"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -48,7 +50,7 @@ func TestARemovalIsNotedAheadOfItsStepAndStaysSo(t *testing.T) {
 	w, notes := newWorld(t), &fakeNotes{}
 	p := w.publisher("p")
 	p.follower.Notes = notes
-	for i := range maxStepOps + 1 {
+	for i := range limits.MaxStepOps + 1 {
 		p.add("a", "m", i)
 	}
 	removal := p.remove("a")
@@ -83,7 +85,7 @@ func TestNothingIsAppliedFromAnAddressThatCannotBeNoted(t *testing.T) {
 	head := p.add("a", "m", 1)
 	_ = p.try()
 	w.wantFound(1)
-	if wantText(t, p.chain().Waiting, "no space left"); !p.follower.diskFailed {
+	if wantText(t, p.chain().Waiting, "no space left"); p.reach != reach.NoBlocks {
 		t.Fatal("the chain would not go to another worker")
 	}
 	notes.failure = nil

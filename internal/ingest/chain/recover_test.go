@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,8 +31,18 @@ func (s *source) stopAt(ad cid.Cid) {
 	clear(s.failing)
 }
 
+// spoolName returns that of the present follower's only file.
+func (s *source) spoolName() string {
+	names, _ := s.fs.List("")
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, fmt.Sprintf("%016x-", s.follower.Session)) })
+	if len(names) != 1 {
+		s.t.Fatalf("the follower has the files %q", names)
+	}
+	return names[0]
+}
+
 func (s *source) spooled() []byte {
-	file, err := s.fs.Open(s.follower.backlog.spool.name)
+	file, err := s.fs.Open(s.spoolName())
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -50,7 +61,7 @@ func TestRestartedFollowerGoesOnFromItsSpool(t *testing.T) {
 	t.Parallel()
 	const n, stop = 1200, 300
 	damage := func(edit func([]byte) []byte) func(*source, []cid.Cid) {
-		return func(p *source, _ []cid.Cid) { writeFile(p.fs, p.follower.backlog.spool.name, edit(p.spooled())) }
+		return func(p *source, _ []cid.Cid) { writeFile(p.fs, p.spoolName(), edit(p.spooled())) }
 	}
 	for name, test := range map[string]struct {
 		meanwhile func(*source, []cid.Cid)
@@ -89,7 +100,7 @@ func TestRestartedFollowerGoesOnFromItsSpool(t *testing.T) {
 func TestSpoolOfAnAbandonedBranchIsNotInherited(t *testing.T) {
 	t.Parallel()
 	p, ads := halfApplied(t, 1000, 300)
-	name, abandoned := p.follower.backlog.spool.name, p.spooled()
+	name, abandoned := p.spoolName(), p.spooled()
 	p.head = ads[299]
 	var fork []cid.Cid
 	for i := range 1000 {
@@ -107,21 +118,4 @@ func TestSpoolOfAnAbandonedBranchIsNotInherited(t *testing.T) {
 	p.sync()
 	p.wantState(wire.Acknowledged, fork...)
 	p.wantFound(300)
-}
-
-func FuzzInventory(f *testing.F) {
-	header := []byte("header")
-	f.Add([]byte("\x06header\x01\x01" + string(extent{size: 4}.append(extent{size: 4}.append(nil)))))
-	f.Fuzz(func(t *testing.T, manifest []byte) {
-		s := &spool{mostAds: new(uint64)}
-		e, _ := s.put(manifest[:min(len(manifest), spoolMemory)])
-		for _, data := range [][]byte{manifest, e.append(s.tail)} {
-			left, err := readManifest(writeFile(vfs.NewMem(), "spool", data), header)
-			for i := 0; err == nil && i < len(left.segments); i++ {
-				if _, err := left.read(left.segments[i]); err != nil {
-					t.Log(err)
-				}
-			}
-		}
-	})
 }

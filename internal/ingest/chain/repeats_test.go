@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"encoding/hex"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,13 +12,16 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/chain/apply"
+	"github.com/hushdex/hushdex/internal/ingest/chain/backlog"
+	"github.com/hushdex/hushdex/internal/ingest/chain/repeats"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // filtering gives w's followers a folder of keys, and returns the count of dropped repeats.
 func (w *world) filtering() *int {
 	dropped := new(int)
-	w.keys = &KeyFiles{FS: vfs.NewMem(), Filtered: func(n int, err error) {
+	w.keys = &repeats.KeyFiles{FS: vfs.NewMem(), Filtered: func(n int, err error) {
 		*dropped += n
 		if err != nil {
 			w.t.Errorf("filtering: %v", err)
@@ -104,7 +108,7 @@ func TestFilterLosesNothing(t *testing.T) {
 			return control.Receipt{}, control.ErrUnavailable
 		}
 		w.fault = func(cid.Cid) error {
-			w.now = w.now.Add(time.Duration(random.IntN(2)) * stepAge) // cuts steps at random places
+			w.now = w.now.Add(time.Duration(random.IntN(2)) * apply.StepAge) // cuts steps at random places
 			return nil
 		}
 		held, past := map[int]bool{}, vfs.NewMem()
@@ -128,13 +132,14 @@ func TestFilterLosesNothing(t *testing.T) {
 			case 4:
 				w.keys.FS, past = past, vfs.NewMem()
 			case 5:
-				file, _ := w.keys.FS.OpenReadWrite(w.keys.name(keyOf(&wire.Ad{Provider: p.id, ContextID: []byte("a")})), "")
+				key := backlog.KeyOf(&wire.Ad{Provider: p.id, ContextID: []byte("a")})
+				file, _ := w.keys.FS.OpenReadWrite(hex.EncodeToString(key[:16]), "")
 				_, _ = file.WriteAt([]byte("damage"), random.Int64N(8000))
 				_ = file.Close()
 			default:
 				var chunks [][]int
 				for _, b := range rapid.SliceOfN(rapid.IntRange(0, blocks-1), 1, 2).Draw(t, "blocks") {
-					chunks, held[b] = append(chunks, shuffled(random.Uint64(), count(b*fewestKeys, fewestKeys))), true
+					chunks, held[b] = append(chunks, shuffled(random.Uint64(), count(b*repeats.FewestKeys, repeats.FewestKeys))), true
 				}
 				p.publish(wire.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: w.link(chunks...)})
 				if random.IntN(3) > 0 {
@@ -143,8 +148,8 @@ func TestFilterLosesNothing(t *testing.T) {
 			}
 		}
 		p.sync()
-		for n := 0; n < blocks*fewestKeys; n += 16 {
-			if found := len(w.Find(hash(n))) > 0; found != held[n/fewestKeys] {
+		for n := 0; n < blocks*repeats.FewestKeys; n += 16 {
+			if found := len(w.Find(hash(n))) > 0; found != held[n/repeats.FewestKeys] {
 				t.Fatalf("hash %d: found is %v", n, found)
 			}
 		}
@@ -185,7 +190,7 @@ func TestKeysGiveWay(t *testing.T) {
 	want(1, 3)
 	p.add("d", "m", count(0, 300)...)
 	p.sync()
-	for files, now := range []time.Time{time.Now(), time.Now().Add(keysKept)} {
+	for files, now := range []time.Time{time.Now(), time.Now().Add(repeats.KeysKept)} {
 		if err := w.keys.Trim(now, 1); err != nil {
 			t.Fatal(err)
 		}

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
+	"github.com/hushdex/hushdex/internal/ingest/chain/round"
+	"github.com/hushdex/hushdex/internal/ingest/chain/steps"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -42,9 +45,9 @@ func TestALoneChainHasMoreStepsInFlightWhileTheCatalogIsQuick(t *testing.T) {
 		delay        time.Duration
 		others, want int
 	}{
-		"alone":             {quickCommit / 2, 0, mostStepsInFlight},
-		"among many":        {quickCommit / 2, 8, stepsInFlight},
-		"the catalog waits": {2 * quickCommit, 0, stepsInFlight},
+		"alone":             {steps.QuickCommit / 2, 0, steps.MostInFlight},
+		"among many":        {steps.QuickCommit / 2, 8, steps.InFlight},
+		"the catalog waits": {2 * steps.QuickCommit, 0, steps.InFlight},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -55,10 +58,10 @@ func TestALoneChainHasMoreStepsInFlightWhileTheCatalogIsQuick(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cfg := p.follower.Config
 				far := &farCatalog{Catalog: cfg.Ledger.Catalog, delay: test.delay}
-				cfg.Ledger.Catalog, cfg.Runtime, cfg.Turns, cfg.Throttle = far, Goroutines{}, NewTurns(16), NewThrottle()
-				cfg.Throttle.LimitSteps(adWork)
+				cfg.Ledger.Catalog, cfg.Runtime, cfg.Turns, cfg.Throttle = far, round.Goroutines{}, limits.NewTurns(16), limits.NewThrottle()
+				cfg.Throttle.LimitSteps(limits.AdWork)
 				for range test.others {
-					cfg.Turns.common <- struct{}{}
+					cfg.Turns.NewTurn().TakeIfFree()
 				}
 				p.follower = New(cfg)
 				p.sync()

@@ -10,6 +10,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/chain/backlog"
+	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -29,7 +31,7 @@ func TestRefusedEntries(t *testing.T) {
 		{"forged removal", fetch.ErrRefused, wire.Ad{ContextID: []byte("a"), Remove: true, Signer: "thief"}, wire.Waiting},
 		{"undecodable", fetch.ErrMalformed, wire.Ad{}, wire.Rejected},
 	} {
-		for _, gap := range []int{0, 2 * segmentAds} {
+		for _, gap := range []int{0, 2 * backlog.SegmentAds} {
 			t.Run(fmt.Sprint(test.name, " ", gap), func(t *testing.T) {
 				w := newWorld(t)
 				p := w.publisher("p")
@@ -239,7 +241,7 @@ func TestStandingOrderSkipsNothingThatMayBeThere(t *testing.T) {
 	w.wantState(wire.Waiting, first, head)
 
 	t.Log("an order that is withdrawn while the step is on its way")
-	w.now = w.now.Add(failureGrace)
+	w.now = w.now.Add(round.FailureGrace)
 	w.Intercept = func(_ control.Step, apply func() control.Receipt) (control.Receipt, error) {
 		w.Intercept = nil
 		w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingWaits})

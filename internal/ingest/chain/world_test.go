@@ -16,6 +16,11 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/ahead"
+	"github.com/hushdex/hushdex/internal/ingest/chain/reach"
+	"github.com/hushdex/hushdex/internal/ingest/chain/repeats"
+	"github.com/hushdex/hushdex/internal/ingest/chain/round"
+	"github.com/hushdex/hushdex/internal/ingest/chain/silence"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -42,7 +47,7 @@ type world struct {
 	now      time.Time
 	sessions uint64
 	open     bool
-	keys     *KeyFiles
+	keys     *repeats.KeyFiles
 	sources  map[string]*source
 	// recalling is set while a story only makes its blocks, since the ledger has its outcome already.
 	recalling bool
@@ -189,13 +194,13 @@ type source struct {
 	// lacks is a block that only other publishers serve.
 	lacks cid.Cid
 	// blame is what the other workers say, and reach what they were last told.
-	blame    Blame
-	reach    Reach
+	blame    silence.Blame
+	reach    reach.Reach
 	follower *Follower
 }
 
 func (w *world) publisher(name string) *source {
-	s := &source{world: w, id: peerID(name), blame: BlamePublisher}
+	s := &source{world: w, id: peerID(name), blame: silence.BlamePublisher}
 	w.sources[name] = s
 	s.restart()
 	return s
@@ -286,9 +291,9 @@ func (s *source) chain() wire.Publisher {
 	return p
 }
 
-func (s *source) Report(reach Reach)    { s.reach = reach }
-func (*source) Heard()                  {}
-func (s *source) Blame(time.Time) Blame { return s.blame }
+func (s *source) Report(reach reach.Reach)      { s.reach = reach }
+func (*source) Heard()                          {}
+func (s *source) Blame(time.Time) silence.Blame { return s.blame }
 
 func (*source) Offer(*wire.Progress, []string) {}
 func (*source) Walk(cid.Cid)                   {}
@@ -324,12 +329,12 @@ func (s *source) Uncached(head cid.Cid) error {
 
 func (s *source) OtherHeads(context.Context, cid.Cid) []cid.Cid { return s.otherHeads }
 
-func (s *source) Advertisement(_ context.Context, id cid.Cid) (Link, error) {
+func (s *source) Advertisement(_ context.Context, id cid.Cid) (ahead.Link, error) {
 	b := s.ads[id]
-	return Link{Previous: b.previous, Size: b.Size(), Unique: b.unique, Verify: func() wire.Ad { return b.Ad }}, s.serve(id)
+	return ahead.Link{Previous: b.previous, Size: b.Size(), Unique: b.unique, Verify: func() wire.Ad { return b.Ad }}, s.serve(id)
 }
 
-func (s *source) Entries(root cid.Cid, _ fetch.Effort) ReadEntries {
+func (s *source) Entries(root cid.Cid, _ fetch.Effort) round.ReadEntries {
 	return func(_ context.Context, at fetch.Cursor) (piece fetch.Piece, err error) {
 		n, id := 0, root
 		if len(at) > 0 {

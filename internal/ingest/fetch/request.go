@@ -116,6 +116,12 @@ func MayCome(err error) bool {
 	return ok && status.rateLimited() || errors.Is(err, errPending) || errors.Is(err, ErrPaused) || errors.Is(err, ErrTooSlow)
 }
 
+// Unfetched reports whether err is a failure to get a block that another worker might get.
+// Even a 404 may come from a proxy or a cache that only this worker goes through.
+func Unfetched(err error) bool {
+	return errors.Is(err, ErrUnreachable) || errors.Is(err, ErrCorrupt) || errors.Is(err, ErrRefused)
+}
+
 func timedOut(kind error, r request, wait time.Duration) error {
 	return fmt.Errorf("%w in %v from %.300s", kind, wait, r.url)
 }

@@ -10,7 +10,8 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/ingest/chain"
+	"github.com/hushdex/hushdex/internal/ingest/chain/reach"
+	"github.com/hushdex/hushdex/internal/ingest/chain/silence"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/version"
 )
@@ -26,14 +27,14 @@ const recordSize = len(tag{}) + 1
 // A claim is a worker's on a chain, and the least is best. It is twice its reach, plus 1 if it would undo another's walk.
 type claim uint8
 
-func claimOf(reach chain.Reach, undoes bool) claim {
+func claimOf(reach reach.Reach, undoes bool) claim {
 	if undoes {
 		return claim(2*reach + 1)
 	}
 	return claim(2 * reach)
 }
 
-func (c claim) reach() chain.Reach { return chain.Reach(c / 2) }
+func (c claim) reach() reach.Reach { return reach.Reach(c / 2) }
 
 func tagOf(publisher peer.ID) tag {
 	sum := sha256.Sum256([]byte(publisher))
@@ -72,7 +73,7 @@ type candidate struct {
 	claim
 }
 
-func (c candidate) lacksBlocks() bool { return c.reach() == chain.NoBlocks }
+func (c candidate) lacksBlocks() bool { return c.reach() == reach.NoBlocks }
 
 // A ranking orders the workers for one chain by rendezvous hashing, so a change of workers moves only the chains that it must.
 type ranking []candidate
@@ -100,13 +101,13 @@ func (r ranking) owns(name string) bool {
 // concerns reports whether a worker has the chain, or is trying to get over a failure.
 func (r ranking) concerns(name string) bool {
 	i := r.place(name)
-	return i >= 0 && (r[i].reach() != chain.Reaches || r.owns(name))
+	return i >= 0 && (r[i].reach() != reach.Reaches || r.owns(name))
 }
 
 // failing returns the workers that cannot fetch.
 func (r ranking) failing() (names []string) {
 	for _, c := range r {
-		if c.reach() > chain.Yields {
+		if c.reach() > reach.Yields {
 			names = append(names, c.Name)
 		}
 	}
@@ -130,11 +131,11 @@ func (w *Worker) joining() control.Joining {
 		if c == nil {
 			if waits {
 				t := tagOf(id)
-				records = append(records, append(t[:], byte(claimOf(chain.Waits, false))))
+				records = append(records, append(t[:], byte(claimOf(reach.Waits, false))))
 			}
 			continue
 		}
-		if c.reach != chain.Reaches {
+		if c.reach != reach.Reaches {
 			records = append(records, slices.Concat(c.tag[:], []byte{byte(claimOf(c.reach, c.undoes))}))
 		}
 		for _, name := range c.standsInFor {
@@ -152,7 +153,7 @@ type peers struct {
 	c *followed
 }
 
-func (p peers) Report(reach chain.Reach) {
+func (p peers) Report(reach reach.Reach) {
 	p.w.mu.Lock()
 	defer p.w.mu.Unlock()
 	p.c.reach = reach
@@ -160,15 +161,15 @@ func (p peers) Report(reach chain.Reach) {
 
 func (p peers) Heard() { p.w.heardAt.Store(new(time.Now())) }
 
-func (p peers) Blame(since time.Time) chain.Blame {
+func (p peers) Blame(since time.Time) silence.Blame {
 	p.w.mu.Lock()
 	defer p.w.mu.Unlock()
 	switch {
-	case slices.ContainsFunc(p.c.ranking, func(c candidate) bool { return c.reach() != chain.NoHead }):
-		return chain.BlameOpen
+	case slices.ContainsFunc(p.c.ranking, func(c candidate) bool { return c.reach() != reach.NoHead }):
+		return silence.BlameOpen
 	case p.w.heardAt.Load().After(since):
-		return chain.BlamePublisher
+		return silence.BlamePublisher
 	}
 	signal(p.w.linkInDoubt)
-	return chain.BlameEither
+	return silence.BlameEither
 }

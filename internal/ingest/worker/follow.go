@@ -14,6 +14,9 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
+	"github.com/hushdex/hushdex/internal/ingest/chain/reach"
+	"github.com/hushdex/hushdex/internal/ingest/chain/remote"
+	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/seal"
 )
@@ -44,7 +47,7 @@ type followed struct {
 	// interrupt ends the round or probe that is under way.
 	interrupt context.CancelFunc
 	// reach is this worker's. The ranking has it a heartbeat later.
-	reach chain.Reach
+	reach reach.Reach
 	// undoes is whether a step of this worker would cost another its walk.
 	undoes bool
 	// standsInFor names the workers that cannot fetch what this one does.
@@ -68,7 +71,7 @@ func (w *Worker) assign(ctx context.Context, r *roster, id peer.ID) *followed {
 	switch concerned := ranked.concerns(self); {
 	case c != nil && slices.Equal(ranked, c.ranking):
 		return c
-	case c != nil && (concerned || c.reach != chain.Reaches && len(ranked) > 0):
+	case c != nil && (concerned || c.reach != reach.Reaches && len(ranked) > 0):
 		if !ranked.owns(self) || !c.ranking.owns(self) {
 			c.interrupt()
 		}
@@ -96,11 +99,11 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 	defer c.stop()
 	// A restored catalog does not list the publisher either, so only a step of its own strikes it from those ingested.
 	givenUp := false
-	remote := chain.Remote{Client: w.Publishers.Client(id)}
+	publisher := remote.Publisher{Client: w.Publishers.Client(id)}
 	f := chain.New(chain.Config{
 		Publisher: id, Session: rand.Uint64() | 1<<63, Open: w.Open, Timing: w.Timing,
 		Sealer: seal.New(of.Sealing.Format, of.Sealing.Secret), Ledger: w.ledger, Notes: chainNotes{w, id, of},
-		Source: remote, Shortcuts: remote, AheadMemory: &w.aheadMemory, Runtime: chain.Goroutines{}, Workers: peers{w, c},
+		Source: publisher, Shortcuts: publisher, AheadMemory: &w.aheadMemory, Runtime: round.Goroutines{}, Workers: peers{w, c},
 		Positions: func() (published, acknowledged index.Position) {
 			roster := w.roster.Load()
 			return roster.Published, roster.Acknowledged
@@ -160,7 +163,7 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 		interrupted := turn.Err() != nil
 		interrupt()
 
-		if errors.Is(err, chain.ErrForgotten) && w.drop(id, c) {
+		if errors.Is(err, round.ErrForgotten) && w.drop(id, c) {
 			if givenUp {
 				w.ingested.forget(id)
 			}
@@ -195,7 +198,7 @@ func (w *Worker) noteStandIn(c *followed, s *streak, succeeded bool) time.Durati
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	failing := c.ranking.failing()
-	if !succeeded || c.reach != chain.Reaches || slices.Contains(failing, w.Self.Name) {
+	if !succeeded || c.reach != reach.Reaches || slices.Contains(failing, w.Self.Name) {
 		failing, c.standsInFor = nil, nil
 	}
 	if !slices.Equal(failing, s.failing) {

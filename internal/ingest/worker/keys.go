@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/hushdex/hushdex/internal/ingest/chain"
+	"github.com/hushdex/hushdex/internal/ingest/chain/repeats"
 )
 
 const (
@@ -17,9 +17,9 @@ const (
 	extraRoom = 1 << 30
 )
 
-func (w *Worker) newKeyFiles() *chain.KeyFiles {
+func (w *Worker) newKeyFiles() *repeats.KeyFiles {
 	complaints := rate.Sometimes{Interval: time.Minute}
-	return &chain.KeyFiles{FS: w.FS, Dir: w.KeysDir, Filtered: func(dropped int, err error) {
+	return &repeats.KeyFiles{FS: w.FS, Dir: w.KeysDir, Filtered: func(dropped int, err error) {
 		w.metrics.repeats.Add(float64(dropped))
 		if err != nil {
 			complaints.Do(func() { w.Log.Warn("repeats go to the nodes unfiltered", "error", err) })

@@ -7,7 +7,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/ingest/chain"
+	"github.com/hushdex/hushdex/internal/ingest/chain/remote"
 )
 
 // checkLink asks another worker's publisher for its head whenever none of this worker's own answers.
@@ -46,7 +46,7 @@ func (w *Worker) servesHead(ctx context.Context, id peer.ID) bool {
 	if err != nil || p.Barred != "" {
 		return false
 	}
-	source := chain.Remote{Client: w.Publishers.Client(id)}
+	source := remote.Publisher{Client: w.Publishers.Client(id)}
 	source.Offer(&p.Progress, nil)
 	head, _ := source.Head(ctx, cid.Undef) // why it fails is its own worker's to tell
 	return head.Defined()

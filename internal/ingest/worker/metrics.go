@@ -11,7 +11,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/ahead"
-	"github.com/hushdex/hushdex/internal/ingest/chain"
+	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
 )
 
 type metrics struct {
@@ -61,7 +61,7 @@ func newMetrics(w *Worker) *metrics {
 	gauge("keys_disk_full", "1 while the disk has no room for more of the keys by which repeats are dropped.", func() int {
 		return oneIf(w.keys.Full())
 	})
-	gauge("prefetch_limit_bytes", "Memory that chains may share for entries fetched ahead of their turn.", func() int { return chain.SharedPrefetch })
+	gauge("prefetch_limit_bytes", "Memory that chains may share for entries fetched ahead of their turn.", func() int { return limits.SharedPrefetch })
 	gauge("prefetch_bytes", "How much of that is in use.", w.turns.Prefetched)
 	gauge("read_ahead_limit_bytes", "Memory that chains may share for advertisements fetched ahead of their walks.", func() int { return ahead.SharedMemory })
 	gauge("read_ahead_bytes", "How much of that is in use.", w.aheadMemory.Used)

@@ -20,6 +20,9 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/ahead"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
+	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
+	"github.com/hushdex/hushdex/internal/ingest/chain/remote"
+	"github.com/hushdex/hushdex/internal/ingest/chain/repeats"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -67,9 +70,9 @@ type Worker struct {
 	// disk is Config.FS, with deadlines.
 	disk     *disk
 	ledger   wire.Client
-	turns    *chain.Turns
-	throttle *chain.Throttle
-	keys     *chain.KeyFiles
+	turns    *limits.Turns
+	throttle *limits.Throttle
+	keys     *repeats.KeyFiles
 	metrics  *metrics
 	// aheadMemory counts the advertisements that chains have fetched before their walks.
 	aheadMemory ahead.Memory
@@ -104,8 +107,8 @@ func New(cfg Config) *Worker {
 		Config:      cfg,
 		disk:        disk,
 		ledger:      wire.Client{Catalog: wire.Blocking(cfg.Catalog)},
-		turns:       chain.NewTurns(turns),
-		throttle:    chain.NewThrottle(),
+		turns:       limits.NewTurns(turns),
+		throttle:    limits.NewThrottle(),
 		nudged:      make(chan struct{}, 1),
 		linkInDoubt: make(chan struct{}, 1),
 		inquiries:   make(chan inquiry, maxQueries),
@@ -230,7 +233,7 @@ func (w *Worker) beat(ctx context.Context) {
 			if last := w.roster.Swap(w.roster.Load().next(roster)); last.Workers != nil && roster.Lookups >= last.Lookups && roster.SlowLookups >= last.SlowLookups {
 				w.throttle.Observe(roster.Lookups-last.Lookups, roster.SlowLookups-last.SlowLookups)
 			}
-			w.throttle.LimitSteps(chain.Work(roster.StepEntries))
+			w.throttle.LimitSteps(limits.Work(roster.StepEntries))
 			signal(w.nudged)
 		} else if *was == nil && ctx.Err() == nil {
 			w.Log.Warn("cannot reach the catalog", "error", err)
@@ -276,7 +279,7 @@ func (w *Worker) Announce(ctx context.Context, a fetch.Announce) error {
 	} else if p.NoRoom != "" {
 		return &wire.Refusal{Cause: wire.OverLimit, Reason: p.NoRoom}
 	}
-	command := &wire.Announce{Publisher: a.Publisher, Ad: a.Head, Addrs: chain.Texts(a.Addrs), Open: w.Open}
+	command := &wire.Announce{Publisher: a.Publisher, Ad: a.Head, Addrs: remote.Texts(a.Addrs), Open: w.Open}
 	if _, err := w.ledger.Send(time.Now(), command)(ctx); err != nil {
 		return err
 	}

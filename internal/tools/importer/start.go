@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
-	"github.com/hushdex/hushdex/internal/ingest/chain"
+	"github.com/hushdex/hushdex/internal/ingest/chain/remote"
 )
 
 // maxOrders bounds the orders in flight.
@@ -131,7 +131,7 @@ func (p *Plan) Follow(ctx context.Context, c wire.Client) error {
 	var follows []wire.OperatorCommand
 	for _, provider := range p.unfollowed {
 		if due(provider) {
-			follows = append(follows, wire.OperatorCommand{Verb: wire.Follow, Peer: provider.Publisher, Ad: provider.LastAd, Addrs: chain.Texts(provider.Addrs)})
+			follows = append(follows, wire.OperatorCommand{Verb: wire.Follow, Peer: provider.Publisher, Ad: provider.LastAd, Addrs: remote.Texts(provider.Addrs)})
 		}
 	}
 	if err := give(ctx, c, follows); err != nil {

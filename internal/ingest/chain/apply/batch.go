@@ -1,0 +1,153 @@
+package apply
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/chain/backlog"
+	"github.com/hushdex/hushdex/internal/ingest/chain/download"
+	"github.com/hushdex/hushdex/internal/ingest/chain/round"
+)
+
+// BatchesAhead is how many batches are put to the ledger before their turn. Its answer waits
+// for the steps sent before the question, which takes longer than fetching a batch's entries.
+const BatchesAhead = 3
+
+// A batch is a segment, or several short ones, that is being put to the ledger.
+type batch struct {
+	segments int
+	ads      wire.Ads
+	readErr  error
+	// The fields below are a task's until loaded returns.
+	loaded   func()
+	verdicts []wire.Verdict
+	askErr   error
+	bundles  download.Bundles
+}
+
+// readBatch returns the batch that begins with the first of segments.
+func readBatch(from *backlog.Backlog, segments []backlog.Segment) *batch {
+	b, size := &batch{}, 0
+	for _, s := range segments {
+		if b.readErr != nil || b.segments > 0 && (len(b.ads)+s.Len() > backlog.SegmentAds || size >= backlog.SegmentBytes/2) {
+			break
+		}
+		var ads wire.Ads
+		ads, b.readErr = from.Read(s)
+		b.ads, b.segments = append(b.ads, ads...), b.segments+1
+		for i := range ads {
+			size += ads[i].Size()
+		}
+	}
+	return b
+}
+
+// wanted returns the entries that the verdicts say are to be fetched.
+func (b *batch) wanted() (roots []cid.Cid) {
+	for i, v := range b.verdicts {
+		if !v.Done && v.Action == wire.Apply && b.ads[i].Entries.Defined() {
+			roots = append(roots, b.ads[i].Entries)
+		}
+	}
+	return roots
+}
+
+// indexOf returns the index of an advertisement in the batch, or -1.
+func (b *batch) indexOf(id cid.Cid) int {
+	return slices.IndexFunc(b.ads, func(ad wire.Ad) bool { return ad.CID == id })
+}
+
+// wantsBundles is false while the chain is stuck, since each of its rounds would fetch them again.
+func (b *builder) wantsBundles() bool {
+	return !b.steps.Progress().Blocked.Defined() && b.window.WantsBundles()
+}
+
+func (b *builder) loadAhead() {
+	rest := b.later
+	for _, next := range b.ahead {
+		rest = rest[next.segments:]
+	}
+	for len(b.ahead) < BatchesAhead && len(rest) > 0 {
+		next, bundled := readBatch(b.backlog, rest), b.wantsBundles()
+		next.loaded = b.round.Runtime.Start(func() {
+			next.askErr = b.round.Turns.Judge(b.fetching, len(next.ads), func() (err error) {
+				next.verdicts, err = b.round.Verdicts(next.ads)
+				return err
+			})
+			if bundled {
+				next.bundles = b.window.StartBundles(next.wanted())
+			}
+		})
+		b.ahead, rest = append(b.ahead, next), rest[next.segments:]
+	}
+}
+
+func (b *builder) applyBatch() error {
+	present := b.ahead[0]
+	present.loaded()
+	if present.readErr != nil {
+		return b.discardBacklog(present.readErr)
+	} else if present.askErr != nil {
+		return present.askErr
+	} else if err := b.takeOverGap(present); err != nil {
+		return err
+	}
+	b.later, b.ahead, b.kept = b.later[present.segments:], slices.Delete(b.ahead, 0, 1), nil
+	b.loadAhead()
+	if err := b.window.Use(present.bundles, b.awaitPublisher); err != nil {
+		return err
+	}
+	for b.plan(present); len(b.jobs) > 0; b.jobs = b.jobs[1:] {
+		if err := b.apply(b.jobs[0]); err != nil {
+			return err
+		}
+		b.jobs[0] = nil
+	}
+	b.draft.segments += present.segments
+	return nil
+}
+
+// apply gives the first job its turn.
+func (b *builder) apply(j *job) error {
+	if err := b.pause(); err != nil {
+		return err
+	}
+	ad := &j.op.Ad
+	if ad.Previous != cmp.Or(b.lastAd, b.round.Chain.Cursor) && ad.Provider != "" {
+		b.steps.JumpTo(ad)
+	}
+	if b.lastAd = ad.CID; b.steps.MustStart(ad.CID) {
+		if err := b.flushOps(); err != nil {
+			return err
+		}
+	}
+	if err := b.leaveOutOfGap(j); err != nil {
+		return err
+	}
+	if err := b.joinGap(j); err != nil {
+		return err
+	}
+	return b.ingest(j)
+}
+
+// pause commits what the builder has, and returns round.ErrPaused, if the round's time is up and it has got anywhere.
+func (b *builder) pause() error {
+	if !b.round.TimeIsUp() || b.span != nil {
+		return nil
+	}
+	if pending, _ := b.steps.Pending(); !b.steps.Tally().Applied && pending+len(b.draft.Ops) == 0 {
+		return nil
+	}
+	return cmp.Or(b.commitOps(), round.ErrPaused)
+}
+
+// discardBacklog gives up a backlog that cannot be used. The next round walks again.
+func (b *builder) discardBacklog(err error) error {
+	failed := b.steps.Await()
+	b.backlog.Clear()
+	b.draft, b.span, b.effects.Discarded = newDraft(b.round), nil, true
+	return cmp.Or(failed, round.Blockedf(cid.Undef, "%w", err))
+}

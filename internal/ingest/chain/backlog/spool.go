@@ -1,0 +1,126 @@
+package backlog
+
+import (
+	"fmt"
+	"hash/crc32"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/ingest/chain/round"
+)
+
+const (
+	// spoolMemory is how much a spool holds before it needs a file. Most rounds find a few advertisements.
+	spoolMemory = 32 << 10
+	// A spool may take spoolPerAd for each advertisement of its chain's quota, and leastSpoolLimit in any case.
+	// That is more than the longest context ID, metadata and links take. Addresses that repeat are compressed.
+	spoolPerAd      = 2 << 10
+	leastSpoolLimit = 8 << 30
+	// shareOfFree is how many times the disk's free space one spool may take. So chains without a start never fill it, and always leave room for a shorter one.
+	shareOfFree = 2
+)
+
+func spoolLimit(mostAds uint64) int64 {
+	return max(int64(min(mostAds, math.MaxInt64/spoolPerAd))*spoolPerAd, leastSpoolLimit)
+}
+
+// A Folder is where a worker keeps its spools.
+type Folder struct {
+	FS vfs.FS
+	// Leftovers holds the spools of a process that crashed, and is only read.
+	Dir, Leftovers string
+}
+
+// Spools makes the spools of one reading.
+type Spools struct {
+	folder Folder
+	// A spool is named by the session and by how many have been made.
+	session, made uint64
+	mostAds       uint64
+}
+
+// Configure sets the folder and session of later spools, and the quota of advertisements that bounds each spool.
+func (s *Spools) Configure(folder Folder, session, mostAds uint64) {
+	s.folder, s.session, s.mostAds = folder, session, mostAds
+}
+
+func (s *Spools) newSpool() *spool {
+	s.made++
+	fs := s.folder.FS
+	return &spool{fs: fs, name: fs.PathJoin(s.folder.Dir, fmt.Sprint(spoolPrefix(s.session), s.made)), mostAds: &s.mostAds}
+}
+
+// A spool holds bytes that can be fetched again. It is never synced.
+type spool struct {
+	fs   vfs.FS
+	name string
+	// mostAds is the chain's quota, which may change.
+	mostAds *uint64
+	// The contents are what is in file, and then tail.
+	file   vfs.File
+	onDisk int64
+	tail   []byte
+}
+
+// An extent is something that was put in a spool.
+type extent struct {
+	offset    int64
+	size, sum uint32
+}
+
+func spoolPrefix(session uint64) string { return fmt.Sprintf("%016x-", session) }
+
+func (s *spool) put(data []byte) (e extent, err error) {
+	e = extent{s.onDisk + int64(len(s.tail)), uint32(len(data)), crc32.ChecksumIEEE(data)}
+	if limit := spoolLimit(*s.mostAds); e.offset+int64(len(data)) > limit {
+		return e, fmt.Errorf("the chain's unapplied advertisements are past the limit of %d GiB, which rises with its quota of advertisements", limit>>30)
+	}
+	s.tail = append(s.tail, data...)
+	if len(s.tail) > spoolMemory {
+		if err = s.flush(); err != nil {
+			s.tail = s.tail[:len(s.tail)-len(data)]
+		}
+	}
+	return e, err
+}
+
+func (s *spool) flush() (err error) {
+	// A disk that cannot tell its free space fails below, if it fails at all.
+	if usage, err := s.fs.GetDiskUsage(s.fs.PathDir(s.name)); err == nil && uint64(s.onDisk)/shareOfFree > usage.AvailBytes {
+		return fmt.Errorf("%w: the chain's unapplied advertisements take %d MiB of it, which is over twice what is still free", round.ErrDisk, s.onDisk>>20)
+	}
+	if s.file == nil {
+		s.file, err = s.fs.OpenReadWrite(s.name, vfs.WriteCategoryUnspecified)
+	}
+	if err == nil {
+		_, err = s.file.WriteAt(s.tail, s.onDisk)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: writing the spool: %w", round.ErrDisk, err)
+	}
+	s.onDisk, s.tail = s.onDisk+int64(len(s.tail)), nil
+	return nil
+}
+
+func (s *spool) get(e extent) ([]byte, error) {
+	if e.offset >= s.onDisk {
+		return s.tail[e.offset-s.onDisk:][:e.size], nil
+	}
+	data := make([]byte, e.size)
+	if _, err := s.file.ReadAt(data, e.offset); err != nil {
+		return nil, fmt.Errorf("%w: reading the spool: %w", round.ErrDisk, err)
+	}
+	if crc32.ChecksumIEEE(data) != e.sum {
+		return nil, fmt.Errorf("%w: reading the spool: its checksum is wrong", round.ErrDisk)
+	}
+	return data, nil
+}
+
+func (s *spool) close() {
+	if s != nil && s.file != nil {
+		// The worker clears out the folder when it next starts.
+		_ = s.file.Close()
+		_ = s.fs.Remove(s.name)
+	}
+}

@@ -1,0 +1,141 @@
+// Package limits shares one worker's memory, cores and right to commit among its chains, and makes them yield to lookups.
+package limits
+
+import (
+	"context"
+	"sync/atomic"
+)
+
+// Turns bounds how many chains hold more than LightWork of entries or commit a backlog at the same time, and so
+// the memory that they take and the steps that queue at the catalog. Chains get turns in the order they ask. If another is waiting, they give
+// them up after a step, or while they wait for their publisher. A round's first step needs none if it is light.
+//
+// A quarter of the turns are only for a round's first step, so that a new
+// advertisement does not queue behind every chain that has a backlog.
+type Turns struct {
+	common, reserved chan struct{}
+	waiting          atomic.Int64
+	// judging has a token for each long stretch that is being verified or put to the ledger.
+	judging chan struct{}
+	// lent is how much of SharedPrefetch is in use.
+	lent atomic.Int64
+}
+
+// NewTurns returns Turns for n chains at a time.
+func NewTurns(n int) *Turns {
+	return &Turns{common: make(chan struct{}, n-n/4), reserved: make(chan struct{}, n/4), judging: make(chan struct{}, (n+1)/2)}
+}
+
+// Load returns how many chains have a turn, and how many wait for one.
+func (t *Turns) Load() (taken, waiting int) {
+	return len(t.common) + len(t.reserved), int(t.waiting.Load())
+}
+
+// Share returns how many turns there are for each that is taken.
+func (t *Turns) Share() int {
+	if t == nil {
+		return 1
+	}
+	taken, _ := t.Load()
+	return (cap(t.common) + cap(t.reserved)) / max(taken, 1)
+}
+
+// Prefetched returns how much of SharedPrefetch is in use.
+func (t *Turns) Prefetched() int { return int(t.lent.Load()) }
+
+// CanKeep reports whether SharedPrefetch has room for n more bytes.
+func (t *Turns) CanKeep(n int) bool { return t == nil || t.Prefetched()+n <= SharedPrefetch }
+
+// canLend reports whether a chain may fetch n more bytes ahead. While chains
+// wait for turns, no publisher is the bottleneck, so that would gain nothing.
+func (t *Turns) canLend(n int) bool { return t != nil && t.waiting.Load() == 0 && t.CanKeep(n) }
+
+// CanSpare reports whether a chain may hold n more bytes while it waits for its publisher without a turn.
+// The other half of SharedPrefetch is for pieces that turn out larger than expected.
+func (t *Turns) CanSpare(n int) bool { return t.CanKeep(n + SharedPrefetch/2) }
+
+// shortStretch is how many advertisements may be judged without a wait.
+const shortStretch = 16
+
+// Judge runs f, which verifies so many advertisements or puts them to the ledger. Long stretches wait
+// for each other, or many backlogs would take all cores, and fill the catalog's queue ahead of a new advertisement.
+func (t *Turns) Judge(ctx context.Context, ads int, f func() error) error {
+	if t == nil || ads <= shortStretch {
+		return f()
+	}
+	select {
+	case t.judging <- struct{}{}:
+		defer func() { <-t.judging }()
+		return f()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// A Turn is one round's claim on Turns. With no Turns it does nothing.
+type Turn struct {
+	turns *Turns
+	// held is where its token is, or nil.
+	held chan struct{}
+	busy bool
+}
+
+// NewTurn returns a claim that holds nothing yet.
+func (t *Turns) NewTurn() *Turn { return &Turn{turns: t} }
+
+// Busy reports whether the round has sent a step with advertisements.
+func (t *Turn) Busy() bool { return t.busy }
+
+// SetBusy notes that it has.
+func (t *Turn) SetBusy() { t.busy = true }
+
+// Held reports whether the round has its turn.
+func (t *Turn) Held() bool { return t.turns == nil || t.held != nil }
+
+// Take waits for the turn.
+func (t *Turn) Take(ctx context.Context) error {
+	if t.Held() {
+		return nil
+	}
+	reserved := t.turns.reserved
+	if t.busy || cap(reserved) == 0 {
+		reserved = nil
+	}
+	t.turns.waiting.Add(1)
+	defer t.turns.waiting.Add(-1)
+	select {
+	case t.turns.common <- struct{}{}:
+		t.held = t.turns.common
+	case reserved <- struct{}{}:
+		t.held = reserved
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return nil
+}
+
+// TakeIfFree takes a turn if that needs no wait.
+func (t *Turn) TakeIfFree() {
+	if t.Held() {
+		return
+	}
+	select {
+	case t.turns.common <- struct{}{}:
+		t.held = t.turns.common
+	default:
+	}
+}
+
+// Contested reports whether it is held while another chain waits.
+func (t *Turn) Contested() bool { return t.held != nil && t.turns.waiting.Load() > 0 }
+
+// Wanted reports whether the turn should end with the step just sent.
+func (t *Turn) Wanted() bool { return t.Contested() || t.held != nil && t.held == t.turns.reserved }
+
+// Give gives the turn up, if it is held.
+func (t *Turn) Give() {
+	if t.held != nil {
+		<-t.held
+		t.held = nil
+	}
+}
