@@ -60,6 +60,8 @@ type leader struct {
 	watchers    watchers
 	// detours has, by their own addresses, the nodes whose newest reports came through a follower.
 	detours map[loop.Addr]detour
+	// readingDenied has the exporters whose reply waits for the table.
+	readingDenied map[*session.Session]bool
 	// doubted is what earlier leaders had possibly published, as of the last review.
 	doubted index.Position
 	// reviewAt is when the next review is set to run, if one is.
@@ -72,7 +74,7 @@ type leader struct {
 }
 
 func newLeader(c *Catalog) *leader {
-	l := &leader{Catalog: c, committingAt: c.env.Now(), trusting: map[loop.Addr]trust{}, detours: map[loop.Addr]detour{}}
+	l := &leader{Catalog: c, committingAt: c.env.Now(), trusting: map[loop.Addr]trust{}, detours: map[loop.Addr]detour{}, readingDenied: map[*session.Session]bool{}}
 	log := &logstate.Leader{
 		View: &c.state, Epoch: replication.NewEpoch(c.env.Rand().Uint64()), Since: c.env.Now(), StartedAt: c.startedAt,
 		Now: c.env.Now, Random: c.env.Rand().Uint64, Propose: l.propose, Members: c.members, BytesSince: c.bytesSince, Log: c.cfg.Log,
@@ -190,7 +192,7 @@ func (l *leader) onCommit(record any) {
 		})
 	}
 	for _, s := range l.leases.Committed(record) {
-		l.answerReport(s, l.decideLease(s))
+		l.answerReport(s, l.decideLease(s), nil)
 	}
 	l.review()
 }

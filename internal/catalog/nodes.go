@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/session"
+	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/replication"
@@ -14,6 +15,8 @@ import (
 
 // readIndexWait is how long a read index request is kept. Its node repeats it sooner.
 const readIndexWait = time.Second
+
+const deniedQueue loop.Queue = "denied providers"
 
 // greetNodes spares the nodes their search for a new leader, for which lookups in doubt wait.
 func (l *leader) greetNodes() {
@@ -55,7 +58,7 @@ func (l *leader) onNewestReport(s *session.Session) {
 		l.rollback.NoteBound(l.panels.Bound())
 	}
 	if s.LeaseRequest == replication.RequestLease || s.LeaseRequest == replication.RequestNotice {
-		l.answerReport(s, l.decideLease(s))
+		l.answerReport(s, l.decideLease(s), nil)
 	}
 	l.review()
 }
@@ -66,7 +69,29 @@ func (l *leader) onFrontReport(from loop.Addr, report replication.FrontReport) {
 		if s.Contradicted {
 			decision = replication.Contradicted
 		}
-		l.answerReport(s, decision)
+		if report.State == replication.FrontExporting {
+			l.answerExporter(s, decision)
+		} else {
+			l.answerReport(s, decision, nil)
+		}
+	})
+}
+
+// answerExporter adds the denied providers, whose entries no base may have. Nodes cannot tell them from others that are hidden.
+func (l *leader) answerExporter(s *session.Session, decision replication.LeaseDecision) {
+	if l.readingDenied[s] {
+		return
+	}
+	var denied []index.ProviderNumber
+	var err error
+	serial := s.Serial
+	l.readingDenied[s] = true
+	l.env.Work(deniedQueue, func() {
+		err = l.member.View(func(t table.Reader, _ uint64) { denied = l.cfg.Ledger.DeniedProviders(t) })
+	}, func() {
+		if delete(l.readingDenied, s); err == nil && l.lead == l && s.Serial == serial {
+			l.answerReport(s, decision, denied)
+		}
 	})
 }
 
@@ -92,13 +117,13 @@ func (l *leader) decideLease(s *session.Session) replication.LeaseDecision {
 }
 
 // answerReport replies to a session's newest report, once the next review has confirmed the lead.
-func (l *leader) answerReport(s *session.Session, decision replication.LeaseDecision) {
+func (l *leader) answerReport(s *session.Session, decision replication.LeaseDecision, denied []index.ProviderNumber) {
 	from, serial, sent, incarnation, shortGrace := s.From, s.Serial, s.Sent, s.Incarnation, l.rounds.ShortGrace()
 	l.review()
 	l.replies = append(l.replies, func() {
 		notice := l.rounds.Notice(s)
 		notice.Authoritative = l.answering()
-		notice.ClusterVersion, notice.HasTombstones = l.state.Rules, l.upkeep.HasTombstones()
+		notice.ClusterVersion, notice.HasTombstones, notice.Denied = l.state.Rules, l.upkeep.HasTombstones(), denied
 		notice.Importing = l.state.Imports != "" && !l.outOfDate()
 		l.panels.FillReply(s, &notice)
 		if m := l.state.PublishedMap(); m != nil {

@@ -69,7 +69,7 @@ func (l *leader) status() control.Status {
 	status := l.localStatus()
 	status.Leader, status.LeaderURL, status.Stalled = l.cfg.Self, l.cfg.URL, l.stalled()
 	status.Nodes, status.TakingOver, status.Undone = l.nodes.Statuses(l.leases.Leased), l.planner.TakingOver(), l.orders.DescribeLost()
-	status.Fronts, status.FrontsDown = l.fronts.Statuses(), l.fronts.Down()
+	status.Fronts, status.FrontsDown, status.Exporters = l.fronts.Statuses(), l.fronts.Down(), l.fronts.Exporters()
 	status.Archive, status.Panel, status.Conversion = l.archive.Status(), l.panels.Status(), l.upkeep.Conversion()
 	clash := func(name, first, second string) {
 		status.Clashes = append(status.Clashes, fmt.Sprintf("%q is running at both %q and %q: give each its own --name", name, first, second))

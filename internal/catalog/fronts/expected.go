@@ -20,7 +20,7 @@ func (s *State) Names() (names []string) {
 }
 
 func (r *Roster) down(n index.Node) bool {
-	return !slices.ContainsFunc(r.fronts, func(f *front) bool { return f.Node.Name == n.Name })
+	return !slices.ContainsFunc(r.fronts, func(f *front) bool { return f.Node.Name == n.Name && !f.exports() })
 }
 
 // Down returns the fronts that are expected and silent, by name.

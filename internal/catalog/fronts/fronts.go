@@ -88,7 +88,9 @@ func (r *Roster) Tick() {
 // Refresh forgets the fronts that are silent, and makes the list again.
 func (r *Roster) Refresh() {
 	now := r.log.Now()
-	r.fronts = slices.DeleteFunc(r.fronts, func(f *front) bool { return now-f.HeardAt >= session.SilentAfter })
+	if slices.ContainsFunc(r.fronts, r.forgotten) {
+		r.fronts = slices.DeleteFunc(slices.Clone(r.fronts), r.forgotten)
+	}
 	if r.log.Cluster == 0 || now < r.listFrom {
 		return
 	}
@@ -117,10 +119,12 @@ func (r *Roster) Outdated(s *session.Session) bool {
 	return r.list != nil && r.nodes.Up(s) && s.Fronts != r.digest
 }
 
-// AppendSessions appends those of the fronts.
+// AppendSessions appends those of the fronts and exporters.
 func (r *Roster) AppendSessions(dst []*session.Session) []*session.Session {
 	for _, f := range r.fronts {
-		dst = append(dst, &f.Session)
+		if !r.overtaken(f) {
+			dst = append(dst, &f.Session)
+		}
 	}
 	return dst
 }
@@ -180,8 +184,9 @@ func (r *Roster) serves(g index.Group) bool {
 
 // Statuses describes the fronts that have reported lately.
 func (r *Roster) Statuses() []control.FrontStatus {
-	statuses := make([]control.FrontStatus, len(r.fronts))
-	for i, f := range r.fronts {
+	fronts := slices.DeleteFunc(slices.Clone(r.fronts), (*front).exports)
+	statuses := make([]control.FrontStatus, len(fronts))
+	for i, f := range fronts {
 		statuses[i] = control.FrontStatus{
 			Node: f.Node, State: string(f.state), Position: f.Durable.Position, DiskBytes: f.DiskBytes, Trouble: f.DescribeTrouble(), Vitals: f.Vitals,
 		}

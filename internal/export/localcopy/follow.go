@@ -138,8 +138,11 @@ func (f *follower) catchUp(ctx context.Context, h *head) error {
 		return errors.New("the files of changes do not lead to the exporter's head")
 	}
 	return f.push(ctx, 0, func() error {
-		f.caughtUpAt.Store(int64(h.askedAt))
-		return f.data.confirm(h)
+		err := f.data.confirm(h)
+		if err == nil {
+			f.caughtUpAt.Store(int64(h.askedAt))
+		}
+		return err
 	})
 }
 

@@ -44,6 +44,8 @@ type Status struct {
 	Nodes   []NodeStatus  `json:"nodes"`
 	Fronts  []FrontStatus `json:"fronts"`
 	Workers []Worker      `json:"workers"`
+	// Exporters are those that the leader has heard from in the last hour.
+	Exporters []ExporterStatus `json:"exporters,omitempty"`
 	// FrontsDown are expected, and have not reported lately.
 	FrontsDown []index.Node `json:"fronts_down,omitempty"`
 	// WorkersDown names the workers that are expected, and have not reported lately.
@@ -172,6 +174,18 @@ type FrontStatus struct {
 	DiskBytes uint64             `json:"disk_bytes"`
 	Trouble   string             `json:"trouble,omitempty"`
 	Vitals    replication.Vitals `json:"vitals,omitzero"`
+}
+
+// An ExporterStatus is what the leader knows of an exporter.
+type ExporterStatus struct {
+	index.Node
+	Up       bool           `json:"up"`
+	Position index.Position `json:"position"`
+	// LagSeconds is the time since it last had every visible change.
+	LagSeconds float64 `json:"lag_seconds"`
+	// BaseBytes is the size of its newest base, or 0 while it has none.
+	BaseBytes uint64 `json:"base_bytes"`
+	Trouble   string `json:"trouble,omitempty"`
 }
 
 // An Order is an operator's change to the cluster. It sets one field, or both of the last two, and perhaps ShareZones.

@@ -179,6 +179,8 @@ type Ledger interface {
 	LostSteps(t table.Reader) bool
 	// Tombstones tells whether removals leave any.
 	Tombstones(t table.Reader) Tombstones
+	// DeniedProviders lists, in order, the numbers of those that the operator has denied.
+	DeniedProviders(t table.Reader) []index.ProviderNumber
 	// SmallContexts tells what those may take of the nodes' disks.
 	SmallContexts(t table.Reader) SmallContexts
 	// Query reads t, of whose steps lookups show those through published. It fails for a malformed query.

@@ -99,6 +99,7 @@ func problems(s control.Status) []string {
 	found.addNodes(s)
 	found.addSharedZones(s)
 	found.addFronts(s)
+	found.addExporters(s)
 	return found
 }
 
@@ -120,6 +121,24 @@ func (l *problemList) addFronts(s control.Status) {
 	}
 	l.addAlike(troubled, "fronts are catching up or in trouble")
 	l.addAlike(down, "fronts are down")
+}
+
+// lateExport is the lag, in seconds, that is worth an operator's notice.
+const lateExport = 10
+
+func (l *problemList) addExporters(s control.Status) {
+	anyUp := slices.ContainsFunc(s.Exporters, func(e control.ExporterStatus) bool { return e.Up })
+	for _, e := range s.Exporters {
+		switch {
+		case !e.Up && !anyUp:
+			l.add("exporter %s is down, so local copies refuse lookups: start it or another with the same --to", e.Name)
+		case !e.Up:
+		case e.Trouble != "":
+			l.add("exporter %s: %s", e.Name, e.Trouble)
+		case e.LagSeconds >= lateExport:
+			l.add("exporter %s is %.0f s behind, and local copies refuse lookups within 60", e.Name, e.LagSeconds)
+		}
+	}
 }
 
 func (l *problemList) addMembers(s control.Status) {

@@ -72,6 +72,16 @@ func (r Report) processTable() table {
 	for _, f := range r.Fronts {
 		t.add(f.Trouble != "" || f.Vitals.Slowness != "", f.State, "front", f.Name, f.State+slowDetail(f.Vitals), f.URL, r.versionOf(control.FrontRole, f.Name))
 	}
+	for _, e := range r.Exporters {
+		state := "exporting"
+		if !e.Up {
+			state = "down"
+		} else if e.BaseBytes == 0 {
+			state = "writing a base"
+		}
+		t.add(!e.Up || e.Trouble != "" || e.LagSeconds >= lateExport, state,
+			"export", e.Name, fmt.Sprintf("%s, lag %.0f s", state, e.LagSeconds), e.URL, r.versionOf(control.FrontRole, e.Name))
+	}
 	for _, f := range r.FrontsDown {
 		t.add(true, "down", "front", f.Name, "down", f.URL, r.versionOf(control.FrontRole, f.Name))
 	}
