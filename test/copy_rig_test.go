@@ -90,6 +90,8 @@ type middleman struct {
 	// tamper, if set, may replace a reply. earlier has the last replies of the same method.
 	tamper atomic.Pointer[func(r *http.Request, reply []byte, earlier [][]byte) []byte]
 	cut    atomic.Bool
+	// only, if set, is the one exporter that is asked.
+	only atomic.Pointer[string]
 
 	mu      sync.Mutex
 	seen    []seenRequest
@@ -123,6 +125,9 @@ func (m *middleman) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	earlier := m.earlier[r.Method]
 	m.mu.Unlock()
 	for _, i := range rand.Perm(len(m.exporters)) {
+		if only := m.only.Load(); only != nil && *only != m.exporters[i] {
+			continue
+		}
 		response, err := http.DefaultClient.Do(must(http.NewRequestWithContext(r.Context(), r.Method, m.exporters[i]+r.URL.RequestURI(), bytes.NewReader(body))))
 		if err != nil {
 			continue

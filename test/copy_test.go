@@ -44,6 +44,19 @@ func awaitLog(t *testing.T, p *local.Process, text string) {
 	})
 }
 
+// awaitRise waits until a metric has risen.
+func awaitRise(t *testing.T, p *local.Process, name string) {
+	t.Helper()
+	check(p.WaitReady(t.Context()))
+	before := metric(p.URL, name)
+	localtest.Eventually(t, func() error {
+		if metric(p.URL, name) <= before {
+			return fmt.Errorf("%s of %s stays at %v", name, p.Name, before)
+		}
+		return nil
+	})
+}
+
 // refuseWrites makes every write of a process to a file fail past a size, as on a full disk.
 func refuseWrites(p *local.Process, past uint64) (undo func()) {
 	var old unix.Rlimit
@@ -107,6 +120,45 @@ func TestALocalCopyGivesNoWrongAnswerUnderFaults(t *testing.T) {
 			awaitCopy(t, p)
 			cache.tamper.Store(nil)
 
+			t.Log("the exporters' disk goes back, and the cache keeps the files that it has lost")
+			stopExporters := func(meanwhile func()) {
+				exporters[0].Kill()
+				exporters[1].Kill()
+				meanwhile()
+				check(errors.Join(exporters[0].Start(), exporters[1].Start()))
+			}
+			var olderFiles, lostFiles string
+			stopExporters(func() { olderFiles = copyOf(t, c.ExportDir()) })
+			awaitCopy(t, p)
+			p.Freeze()
+			awaitRise(t, exporters[0], "hushdex_export_changes_bytes")
+			awaitRise(t, exporters[0], "hushdex_export_changes_bytes")
+			stopExporters(func() {
+				lostFiles = filepath.Join(t.TempDir(), "lost")
+				check(errors.Join(os.Rename(c.ExportDir(), lostFiles), os.Rename(olderFiles, c.ExportDir())))
+			})
+			stale := func(r *http.Request, reply []byte, _ [][]byte) []byte {
+				if lost, err := os.ReadFile(filepath.Join(lostFiles, r.URL.Path)); err == nil {
+					return lost
+				}
+				return reply
+			}
+			cache.tamper.Store(&stale)
+			p.Thaw()
+			w.audit(p)
+			cache.tamper.Store(nil)
+
+			t.Log("the copy changes to an exporter that has files of its own, and back")
+			own := filepath.Join(c.Dir, "own-files")
+			exporters[1].Kill()
+			exporters[1].SetFlags("--to", "file://"+own)
+			link.only.Store(&exporters[0].URL)
+			check(errors.Join(exporters[1].Start(), exporters[1].WaitReady(t.Context())))
+			for _, e := range []*local.Process{exporters[0], exporters[1], exporters[0]} {
+				link.only.Store(&e.URL)
+				awaitCopy(t, p)
+			}
+
 			t.Log("the copy's disk goes back, as after a power cut, and is damaged")
 			p.Stop()
 			older := copyOf(t, p.Dir)
@@ -118,8 +170,8 @@ func TestALocalCopyGivesNoWrongAnswerUnderFaults(t *testing.T) {
 			})
 			awaitLog(t, p, "dropped damaged slots")
 			w.audit(p)
-			if restarts := metric(p.URL, "hushdex_copy_restarts_total"); restarts != 0 {
-				t.Errorf("the copy has downloaded the index again %v times", restarts)
+			if log := must(os.ReadFile(p.Log)); bytes.Contains(log, []byte("downloading the index again")) {
+				t.Errorf("the copy has given up its store:\n%s", log)
 			}
 
 			t.Log("disks refuse writes at both ends, while the copy's records are lost")
@@ -400,9 +452,9 @@ func TestALocalCopyTakesANewBaseWhenItMust(t *testing.T) {
 	awaitLog(t, p, "have expired")
 
 	t.Log("the export is lost, and begins again")
+	exporter.Kill()
 	want = update()
 	awaitBase(t, c)
-	awaitLog(t, p, "a new series")
 	awaitCopy(t, p)
 	r.expect(hashes, want)
 

@@ -51,6 +51,11 @@ type Changes struct {
 	Time time.Time
 }
 
+// Continues reports whether the file has all the changes that follow a mark, up to its own end. A file lies in one epoch.
+func (c Changes) Continues(m replication.Mark) bool {
+	return m == c.After || c.After.Position < m.Position && m.Position < c.Through.Mark.Position && m.Epoch == c.Through.Mark.Epoch
+}
+
 // ReadChanges decodes the items of a file of Changes or Records.
 func ReadChanges(items [][]byte) ([]index.Change, error) {
 	changes := make([]index.Change, len(items))

@@ -19,6 +19,8 @@ import (
 
 const (
 	basePoll = 2 * time.Second
+	// maxBaseBackoff spaces the attempts at a base that cannot be finished. Each reads its records and the list of its pieces again.
+	maxBaseBackoff = 30 * time.Second
 	// A file of a base ends once it has fileSize bytes.
 	fileSize = 4 << 20
 	// piecesAtOnce bounds the memory that a base takes, at about three files each.
@@ -32,7 +34,8 @@ const (
 
 // keepBases writes a base whenever one is due, or helps with one that is begun.
 func (s *series) keepBases(ctx context.Context) error {
-	for rest := time.Duration(0); pause(ctx, rest); rest = basePoll {
+	for rest, backoff := time.Duration(0), basePoll; pause(ctx, rest); {
+		rest = basePoll
 		if !s.synced() {
 			if _, err := s.awaitSync(ctx); err != nil {
 				continue
@@ -44,6 +47,11 @@ func (s *series) keepBases(ctx context.Context) error {
 			if errors.Is(err, errOtherLog) || errors.Is(err, export.ErrDamaged) {
 				s.dropBase(number, err)
 			}
+		}
+		if err == nil {
+			backoff = basePoll
+		} else {
+			rest, backoff = backoff, min(2*backoff, maxBaseBackoff)
 		}
 		s.exporter.troubles.Note(ctx, writingBase, err)
 	}

@@ -123,6 +123,22 @@ func (s *series) seek(ctx context.Context) error {
 	return nil
 }
 
+// recentMark returns where a series was a little while before its end, or the zero mark. A series with a new key
+// starts there, so that copies can change over to it. The mark needs no trusted signature, since the catalog checks it.
+func (s *series) recentMark(ctx context.Context) replication.Mark {
+	const filesBack = 60
+	last, _ := outermost(ctx, s.store, s.ChangesFolder(), true) // Without the files, copies download a base.
+	for number := max(last, filesBack+1) - filesBack; number <= last; number++ {
+		var header export.Changes
+		if data, err := s.store.Get(ctx, s.ChangesName(number)); err == nil {
+			if _, err := export.Open(export.Signer(data), s.ChangesName(number), data, &header); err == nil {
+				return header.After
+			}
+		}
+	}
+	return replication.Mark{}
+}
+
 func (s *series) setLast(last export.Changes) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -5,6 +5,7 @@
 package exporter
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -121,7 +122,7 @@ func (e *Exporter) Run(ctx context.Context) error {
 			err = s.run(ctx)
 			e.current.Store(nil)
 			if errors.Is(err, errLost) {
-				e.cfg.Log.Error("starting a new series, so every copy will download the index again", "reason", err)
+				e.cfg.Log.Error("starting a new series, so copies may have to download the index again", "reason", err)
 				lost = s.number
 			}
 		}
@@ -147,6 +148,7 @@ func (e *Exporter) open(ctx context.Context, lost uint64) (*series, error) {
 		return nil, err
 	}
 	number := slices.Max(append(numbers, 0))
+	var start replication.Mark
 	if number > 0 {
 		s, err := e.load(ctx, number)
 		switch {
@@ -154,6 +156,9 @@ func (e *Exporter) open(ctx context.Context, lost uint64) (*series, error) {
 			return nil, errors.New("the export's folder or bucket is another cluster's: empty it, or give this exporter another with --to")
 		case errors.Is(err, errLost):
 			e.cfg.Log.Warn("starting a new series", "reason", err)
+			if s != nil {
+				start = s.recentMark(ctx)
+			}
 		case err != nil || number != lost:
 			return s, err
 		}
@@ -167,7 +172,9 @@ func (e *Exporter) open(ctx context.Context, lost uint64) (*series, error) {
 			return export.Series{}, nil, err
 		}
 		shards := page.Records.Map
-		return export.Series{ID: strings.ToLower(rand.Text()), Cluster: visible.Cluster, Name: shards.Name, Format: shards.Format, Start: page.ReadAt()}, nil, nil
+		return export.Series{
+			ID: strings.ToLower(rand.Text()), Cluster: visible.Cluster, Name: shards.Name, Format: shards.Format, Start: cmp.Or(start, page.ReadAt()),
+		}, nil, nil
 	})
 	if err != nil {
 		return nil, err

@@ -45,6 +45,9 @@ type data struct {
 	writing   sync.Mutex
 	unflushed int
 	dirtyAt   time.Time
+	// failure is why the last flush failed, at failedAt.
+	failure  error
+	failedAt time.Time
 	// confirmed is the last head whose changes are all stored, or nil.
 	confirmed *head
 	// exactFrom is the position from which the store has had exact records, and has been open.
@@ -135,11 +138,12 @@ func (d *data) addRecords(records []index.Change) error {
 }
 
 // addChanges stores the next file of changes.
-func (d *data) addChanges(header *export.Changes, changes []index.Change) error {
+func (d *data) addChanges(through export.Place, changes []index.Change) error {
 	d.writing.Lock()
 	defer d.writing.Unlock()
 	next, view := *d.state(), d.store.View()
-	next.At = header.Through
+	from := next.At.Mark.Position
+	next.At = through
 	for i := range changes {
 		next.Newest = max(next.Newest, changes[i].Newest())
 		for k, run := range changes[i].Runs {
@@ -154,9 +158,18 @@ func (d *data) addChanges(header *export.Changes, changes []index.Change) error 
 		return err
 	}
 	if d.history = d.history.With(next.At.Mark); len(next.Followed) == 0 {
-		d.recent = d.recent.With(header.After.Position, next.At.Mark.Position, []*changeset.Set{changeset.New(changes)})
+		d.recent = d.recent.With(from, next.At.Mark.Position, []*changeset.Set{changeset.New(changes)})
 	}
 	return nil
+}
+
+// relocate gives the store's position its place in another series, or another place in its own.
+func (d *data) relocate(series export.Series, at export.Place) error {
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	next := *d.state()
+	next.Series, next.At = series, at
+	return d.write(store.Update{}, next)
 }
 
 // A piece is the entries of some slots, on disk but not yet in the store.
@@ -236,19 +249,23 @@ func (d *data) show() error {
 	return nil
 }
 
-// flushIfDue returns nil unless it fails. It also reports whether so much is unsaved that no more may be added.
+// flushIfDue also reports whether so much is unsaved that no more may be added.
 func (d *data) flushIfDue() (full bool, _ error) {
 	d.writing.Lock()
 	defer d.writing.Unlock()
 	if !d.mirror.Current() { // An old view keeps the files that merges have replaced.
 		d.mirror.Hide()
 	}
+	if time.Since(d.failedAt) < retryPause {
+		return d.unflushed >= flushSize, d.failure
+	}
 	if d.unflushed == 0 || d.unflushed < flushSize && time.Since(d.dirtyAt) < flushAge && !d.store.Pressure().Flush {
 		return false, nil
 	}
-	err := d.store.Flush()
-	if err == nil {
+	if d.failure = d.store.Flush(); d.failure == nil {
 		d.unflushed = 0
+	} else {
+		d.failedAt = time.Now()
 	}
-	return d.unflushed >= flushSize, err
+	return d.unflushed >= flushSize, d.failure
 }

@@ -13,6 +13,8 @@ import (
 
 const (
 	fillPoll = 200 * time.Millisecond
+	// maxBackoff keeps a copy with a full disk from fetching the same pieces without a break.
+	maxBackoff = 16 * time.Second
 	// piecesAtOnce and importSize bound the memory of a download. A piece that is smaller than that becomes one file of the store.
 	piecesAtOnce = 6
 	importSize   = 64 << 20
@@ -24,7 +26,7 @@ const (
 
 // fill fetches the slots that the store lacks: from the newest base if that is recent enough, and otherwise through the exporter from the nodes.
 func (c *Copy) fill(ctx context.Context, d *data) error {
-	for rest := time.Duration(0); pause(ctx, rest); {
+	for rest, backoff := time.Duration(0), retryPause; pause(ctx, rest); {
 		s, h := d.state(), c.head.Load()
 		rest = fillPoll
 		if len(s.missing()) == 0 || h == nil || h.Series != s.Series || s.RecordFiles < s.Base.RecordFiles || s.At.Mark.Position < s.Base.Through {
@@ -37,9 +39,9 @@ func (c *Copy) fill(ctx context.Context, d *data) error {
 			return err
 		}
 		if c.troubles.Note(ctx, filling, fetchErr); fetchErr != nil {
-			rest = retryPause
+			rest, backoff = backoff, min(2*backoff, maxBackoff)
 		} else if len(pieces) > 0 {
-			rest = 0
+			rest, backoff = 0, retryPause
 		}
 	}
 	return nil

@@ -1,15 +1,19 @@
 package localcopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/hushdex/hushdex/internal/export"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 const (
@@ -17,9 +21,13 @@ const (
 	headPeriod = time.Second
 	// queueBytes and queueFiles bound what is fetched and not yet stored. Within them, fetching never waits for the store, which lookups can slow.
 	queueBytes, queueFiles = 64 << 20, 4096
-	// otherSeriesWait is how long only another series must be on offer before the store is given up. A balancer may have an exporter that has yet to change over.
-	otherSeriesWait = 10 * time.Second
+	// strandedWait is how long no head may fit the store before that is given up. A balancer may have an exporter that has yet to change over.
+	strandedWait = 10 * time.Second
+	distrustFor  = time.Minute
 )
+
+// errStranded reports that an exporter lacks the changes that would continue the store.
+var errStranded = errors.New("the exporter lacks the changes that follow the copy's")
 
 // A follower brings the store's records and changes up to each head. One goroutine fetches, and another applies.
 type follower struct {
@@ -32,8 +40,12 @@ type follower struct {
 	fetched state
 	// starting is set until the process has had a head of its own index.
 	starting bool
-	// otherSince is when heads of another series began, or 0.
-	otherSince time.Duration
+	// astray is set once the store's number for its place has turned out not to be the exporter's.
+	astray bool
+	// distrustUntil is how long caches are passed by after that.
+	distrustUntil atomic.Int64
+	// strandedSince is when heads began to give errStranded, or 0.
+	strandedSince time.Duration
 }
 
 // A job is a write to the store, of about so many bytes.
@@ -62,10 +74,12 @@ func (f *follower) push(ctx context.Context, size int, write func() error) error
 func (f *follower) apply(ctx context.Context) error {
 	for ctx.Err() == nil {
 		full, err := f.data.flushIfDue()
-		if f.troubles.Note(ctx, flushing, err); err != nil || f.data.store.Pressure().Wait {
-			if pause(ctx, retryPause/10); full || err == nil {
-				continue
-			}
+		if f.troubles.Note(ctx, flushing, err); full {
+			pause(ctx, retryPause)
+			continue
+		} else if f.data.store.Pressure().Wait {
+			pause(ctx, retryPause/10)
+			continue
 		}
 		select {
 		case j := <-f.queue:
@@ -85,11 +99,7 @@ func (f *follower) fetch(ctx context.Context) error {
 	for began := time.Now(); ctx.Err() == nil; pause(ctx, headPeriod-time.Since(began)%headPeriod) {
 		h, err := f.source.head(ctx)
 		if err == nil {
-			err = f.check(h)
-		}
-		if err == nil {
-			f.head.Store(h)
-			err = f.catchUp(ctx, h)
+			err = f.take(ctx, h)
 		}
 		if errors.Is(err, errStartOver) || f.starting && errors.Is(err, errOtherIndex) {
 			return err
@@ -99,29 +109,71 @@ func (f *follower) fetch(ctx context.Context) error {
 	return nil
 }
 
-// check returns nil if the store can be brought up to a head.
-func (f *follower) check(h *head) error {
-	at := f.fetched.At
+// take brings the store up to a head, or gives it up once no head has allowed that for a while.
+func (f *follower) take(ctx context.Context, h *head) error {
 	if err := checkIndex(f.fetched.Series.Index(), h); err != nil {
 		return err
 	}
-	if f.starting = false; h.Series != f.fetched.Series {
-		if f.otherSince == 0 {
-			f.otherSince = h.askedAt
-		}
-		if h.askedAt-f.otherSince >= otherSeriesWait && h.Base != nil {
-			return fmt.Errorf("%w: the exporter has begun a new series", errStartOver)
+	f.starting = false
+	err := f.align(ctx, h)
+	if errors.Is(err, errStranded) {
+		if f.strandedSince = cmp.Or(f.strandedSince, h.askedAt); h.askedAt-f.strandedSince >= strandedWait && h.Base != nil {
+			return fmt.Errorf("%w: %w", errStartOver, err)
 		}
 		f.source.client.CloseIdleConnections() // so that a balancer chooses again
-		return errors.New("the exporter has another series")
 	}
-	switch f.otherSince = 0; {
-	case at.Number+1 < h.First:
-		return fmt.Errorf("%w: the changes that it lacks have expired", errStartOver)
-	case h.Last.Number < at.Number || h.Last.Number == at.Number && h.Last.Mark != at.Mark:
-		return fmt.Errorf("%w: the export has lost changes that it has", errStartOver)
+	if err != nil {
+		return err
 	}
-	return nil
+	f.strandedSince = 0
+	f.head.Store(h)
+	return f.catchUp(ctx, h)
+}
+
+// align makes sure that the store's place is one in a head's series. Any series of the same log will do, if it reaches back far enough.
+// So a copy can change to an exporter with other files, or go on with one whose files were rolled back.
+func (f *follower) align(ctx context.Context, h *head) error {
+	at, same := f.fetched.At, h.Series == f.fetched.Series && !f.astray
+	switch {
+	case same && at.Number+1 < h.First:
+		return fmt.Errorf("%w: they have expired", errStranded)
+	case same && (at.Number < h.Last.Number || at == h.Last):
+		return nil
+	case h.Series.Cluster != f.fetched.Series.Cluster:
+		return fmt.Errorf("%w: the index has been built again", errStranded)
+	case h.Series != f.fetched.Series && f.fetched.RecordFiles < f.fetched.Base.RecordFiles:
+		return fmt.Errorf("%w: it has begun a new series", errStranded)
+	}
+	place, err := f.locate(ctx, h, at.Mark)
+	if err != nil {
+		return err
+	}
+	f.fetched.Series, f.fetched.At, f.astray = h.Series, place, false
+	return f.push(ctx, 0, func() error { return f.data.relocate(h.Series, place) })
+}
+
+// locate searches the exporter's own files for the first that goes past a mark, and returns the place before it.
+func (f *follower) locate(ctx context.Context, h *head, mark replication.Mark) (export.Place, error) {
+	if h.Last.Mark == mark {
+		return h.Last, nil
+	}
+	var found export.Changes
+	for low, high := h.First, h.Last.Number+1; low < high; {
+		var header export.Changes
+		middle := (low + high) / 2
+		if _, _, err := f.source.ownFile(ctx, h.signer, h.Series.ChangesName(middle), &header); err != nil {
+			return export.Place{}, err
+		}
+		if header.Through.Mark.Position > mark.Position {
+			found, high = header, middle
+		} else {
+			low = middle + 1
+		}
+	}
+	if found.Through.Number == 0 || !found.Continues(mark) {
+		return export.Place{}, fmt.Errorf("%w: it has begun a new series", errStranded)
+	}
+	return export.Place{Number: found.Through.Number - 1, Mark: mark, Bytes: found.Through.Bytes}, nil
 }
 
 // catchUp queues all that the store lacks of a head, and then the head.
@@ -135,7 +187,7 @@ func (f *follower) catchUp(ctx context.Context, h *head) error {
 		return err
 	}
 	if f.fetched.At.Mark != h.Last.Mark {
-		return errors.New("the files of changes do not lead to the exporter's head")
+		return f.goAstray()
 	}
 	return f.push(ctx, 0, func() error {
 		err := f.data.confirm(h)
@@ -155,7 +207,11 @@ type changesFile struct {
 
 func (f *follower) fetchFile(ctx context.Context, h *head, name string) (file changesFile, err error) {
 	var items [][]byte
-	if items, file.size, err = f.source.file(ctx, h.signer, name, &file.header); err == nil {
+	fetch := f.source.file
+	if int64(h.askedAt) < f.distrustUntil.Load() {
+		fetch = f.source.ownFile
+	}
+	if items, file.size, err = fetch(ctx, h.signer, name, &file.header); err == nil {
 		file.changes, err = export.ReadChanges(items)
 	}
 	return file, err
@@ -175,11 +231,19 @@ func (f *follower) fetchChanges(ctx context.Context, h *head) error {
 	return inOrder(ctx, f.fetched.At.Number+1, h.Last.Number+1, func(ctx context.Context, n uint64) (changesFile, error) {
 		return f.fetchFile(ctx, h, h.Series.ChangesName(n))
 	}, func(file changesFile) error {
-		// A name has had two signed files only if the exporter's store was rolled back, and the copy may have had either.
-		if file.header.After != f.fetched.At.Mark {
-			return fmt.Errorf("%w: the export's changes do not follow its own", errStartOver)
+		from := f.fetched.At.Mark
+		if !file.header.Continues(from) {
+			return f.goAstray()
 		}
+		changes := slices.DeleteFunc(file.changes, func(c index.Change) bool { return c.Position <= from.Position })
 		f.fetched.At = file.header.Through
-		return f.push(ctx, file.size, func() error { return f.data.addChanges(&file.header, file.changes) })
+		return f.push(ctx, file.size, func() error { return f.data.addChanges(file.header.Through, changes) })
 	})
+}
+
+// goAstray is for signed files that do not fit together. The exporter's files were rolled back then, and a cache may have the lost ones.
+func (f *follower) goAstray() error {
+	f.astray = true
+	f.distrustUntil.Store(int64(f.Now() + distrustFor))
+	return errors.New("the files of changes do not fit together")
 }

@@ -41,7 +41,7 @@ func (c *Copy) Progress() Progress {
 		return Progress{Stage: Waiting}
 	}
 	s := d.state()
-	p := Progress{Stage: Waiting, Total: downloadSize(&s.Base, h.Last), Left: max(h.Last.Bytes-s.At.Bytes, 0)}
+	p := Progress{Stage: Waiting, Total: max(downloadSize(&s.Base, h.Last), 0), Left: max(h.Last.Bytes-s.At.Bytes, 0)}
 	p.Left += s.Base.RecordBytes * int64(s.Base.RecordFiles-s.RecordFiles) / int64(max(s.Base.RecordFiles, 1))
 	p.Left += s.Base.EntryBytes * int64(s.missing().Len()) / index.Slots
 	switch current := c.mirror.Current(); {

@@ -82,9 +82,14 @@ func (s *source) head(ctx context.Context) (*head, error) {
 // file fetches a file and fills in its header. If a cache fails or lies, it asks the exporter itself.
 func (s *source) file(ctx context.Context, signer export.Pin, name string, header any) (items [][]byte, size int, err error) {
 	if items, size, err = s.fileFrom(ctx, s.files, false, signer, name, header); err != nil && ctx.Err() == nil {
-		return s.fileFrom(ctx, s.from, true, signer, name, header)
+		return s.ownFile(ctx, signer, name, header)
 	}
 	return items, size, err
+}
+
+// ownFile is file, past any cache.
+func (s *source) ownFile(ctx context.Context, signer export.Pin, name string, header any) (items [][]byte, size int, err error) {
+	return s.fileFrom(ctx, s.from, true, signer, name, header)
 }
 
 func (s *source) fileFrom(ctx context.Context, root string, uncached bool, signer export.Pin, name string, header any) (items [][]byte, size int, _ error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica/health"
 	"github.com/hushdex/hushdex/internal/node/replica/pace"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 )
 
 const (
@@ -73,6 +74,9 @@ func (c *Copy) merger(ctx context.Context, d *data) func() (time.Duration, error
 		idle := began.Sub(changedAt) >= idleAfter && len(s.Followed) == 0
 		more, err := d.store.Maintain(idle)
 		c.troubles.Note(ctx, merging, err)
+		if diskio.Classify(err) == diskio.NoRoom {
+			more, err = d.store.Reclaim()
+		}
 		switch took := time.Since(began); {
 		case err == nil && pressure.Wait:
 			return 0, nil
