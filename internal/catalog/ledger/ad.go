@@ -9,13 +9,10 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
-// judge returns why ad can have no effect when it is served under the head of
-// publisher, or "". An advertisement's own signature leaves out its context ID,
-// so only the head's signature makes it whole.
-func (s *state) judge(publisher peer.ID, ad *wire.Ad, open bool) string {
-	switch flaw := s.flaw(ad); {
-	case flaw != "":
-		return flaw
+// forbids returns why the policy rejects ad when it is served under the head of publisher, or "".
+// An advertisement's own signature leaves out its context ID, so only the head's signature makes it whole.
+func (s *state) forbids(publisher peer.ID, ad *wire.Ad, open bool) string {
+	switch {
 	case !s.speaksFor(publisher, ad.Provider):
 		return fmt.Sprintf("publisher %s is not allowed to publish for provider %s", publisher, ad.Provider)
 	case !s.signsFor(ad.Signer, ad.Provider):
@@ -28,13 +25,7 @@ func (s *state) judge(publisher peer.ID, ad *wire.Ad, open bool) string {
 			return fmt.Sprintf("extended provider %s is signed by %s, who is not allowed to sign for it", extended.ID, signer)
 		}
 	}
-	switch reason := s.bars(ad.Provider, open); {
-	case reason != "":
-		return reason
-	case s.overtaken(ad) || s.skippedAndLeft(publisher, ad):
-		return wire.Overtaken
-	}
-	return ""
+	return s.bars(ad.Provider, open)
 }
 
 // signsFor reports whether a key's signature makes an advertisement the provider's.

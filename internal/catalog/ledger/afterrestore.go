@@ -102,7 +102,7 @@ func (p *provider) follows(ad cid.Cid, row *applied) bool {
 
 // placeAt notes that a publisher's chain has come to an advertisement, and so may have come through a provider's latest, or left it.
 func (x *tx) placeAt(publisher, id peer.ID, ad cid.Cid, row *applied) {
-	if x.rebuild != nil || !x.hasSeveralPublishers(id) || !slices.Contains(x.everSpeakers(id), publisher) {
+	if !x.hasSeveralPublishers(id) || !slices.Contains(x.everSpeakers(id), publisher) {
 		return
 	}
 	current := slices.Clone(x.provider(id).current())
@@ -114,9 +114,9 @@ func (x *tx) placeAt(publisher, id peer.ID, ad cid.Cid, row *applied) {
 	}
 }
 
-// checkAfterRestore is for an advertisement that is about to have its effect.
-func (x *tx) checkAfterRestore(publisher peer.ID, ad *wire.Ad) *wire.Refusal {
-	if x.rebuild != nil || !x.hasSeveralPublishers(ad.Provider) {
+// checkAfterRestore refuses an advertisement, which would get this Sequence, if it may be older than what another chain has applied.
+func (x *tx) checkAfterRestore(publisher peer.ID, ad *wire.Ad, sequence uint64) *wire.Refusal {
+	if !x.hasSeveralPublishers(ad.Provider) {
 		return nil
 	}
 	p, ch := x.editProvider(ad.Provider), x.chain(publisher)
@@ -135,7 +135,7 @@ func (x *tx) checkAfterRestore(publisher peer.ID, ad *wire.Ad) *wire.Refusal {
 				"if this one is newer, run `hushdex provider accept %s`; if it is older, run `hushdex provider reset --forget %[2]s`", latest.Publisher, ad.Provider, publisher)
 		}
 	}
-	p.AfterRestore.Current = []lastAd{{Publisher: publisher, Ad: ad.CID, Sequence: x.sequenceOf(publisher, ad.CID)}}
+	p.AfterRestore.Current = []lastAd{{Publisher: publisher, Ad: ad.CID, Sequence: sequence}}
 	return nil
 }
 
@@ -153,4 +153,36 @@ func (x *tx) putWaitingFirst(r *rebuild) *rebuild {
 		}
 	}
 	return r
+}
+
+// recovery_PlaceAfter notes which providers' latest advertisements a chain has come through, when it goes on from another than its cursor.
+func (x *tx) recovery_PlaceAfter(publisher peer.ID, previous cid.Cid) {
+	from, _ := x.applied(previous)
+	for _, id := range x.spokenFor(publisher) {
+		x.placeAt(publisher, id, previous, &from)
+	}
+}
+
+// recovery_NotePassed notes whether an advertisement that a chain goes past is its provider's latest.
+func (x *tx) recovery_NotePassed(publisher peer.ID, ad *wire.Ad) {
+	if x.provider(ad.Provider).follows(ad.CID, &applied{}) {
+		x.placeAt(publisher, ad.Provider, ad.CID, &applied{})
+	}
+}
+
+// recovery_AcceptOrder is the operator's word that a chain, from this advertisement on, is newer than its provider's others.
+func recovery_AcceptOrder(ch *wire.Chain, ad cid.Cid) { ch.CatchUp.Accepted = ad }
+
+// recovery_Swapped carries over to a rebuilt provider which of its chains may change it, and ends the finding that a restore has undone a rebuild.
+func (x *tx) recovery_Swapped(id peer.ID, old *provider, drafted *state) {
+	x.noteRebuiltAgain(id)
+	p := x.provider(id)
+	p.AfterRestore = old.AfterRestore
+	p.AfterRestore.Current = slices.DeleteFunc(slices.Clone(old.current()), func(l lastAd) bool {
+		_, kept := drafted.applied(l.Ad) // Otherwise the draft's latest takes its place.
+		return !kept
+	})
+	if old.Number == 0 && p.Number != 0 {
+		x.holdBack(id)
+	}
 }

@@ -47,22 +47,13 @@ func (a *afterSkip) drop(publisher peer.ID) {
 	a.Past, a.Separate = slices.DeleteFunc(a.Past, same), slices.DeleteFunc(a.Separate, same)
 }
 
-// trackPlace notes what an op shows of where its chain is, relative to its providers' skips and latest advertisements.
+// trackPlace notes whether an op shows that its chain is past its providers' skips, or may go on all the same.
 func (x *tx) trackPlace(publisher peer.ID, op *wire.Op) {
-	ch, ad := x.chain(publisher), &op.Ad
-	// The cursor does not move between the pieces of an advertisement, and an invalid one may lack all its fields.
-	// A chain that has started again has no cursor.
-	branches := !ch.Cursor.Defined() || (ad.Provider != "" || ad.Previous.Defined()) && ad.Previous != ch.Cursor
-	if branches && x.listOf == "" && !op.Continues {
-		x.placeAfter(publisher, ad.Previous)
-	}
-	if op.Action == wire.Pass && x.provider(ad.Provider).follows(ad.CID, &applied{}) {
-		x.placeAt(publisher, ad.Provider, ad.CID, &applied{})
-	}
+	ad := &op.Ad
 	if op.Action == wire.Pass && x.provider(ad.Provider).AfterSkip.Position != 0 {
 		x.comeThrough(publisher, ad.CID)
 	}
-	if ch.Accepted == (wire.Acceptance{Ad: ad.CID, Doubt: wire.MayPrecedeSkip}) {
+	if x.chain(publisher).Accepted == (wire.Acceptance{Ad: ad.CID, Doubt: wire.MayPrecedeSkip}) {
 		for _, id := range x.spokenFor(publisher) {
 			if !x.provider(id).AfterSkip.admits(publisher) {
 				skip := &x.editProvider(id).AfterSkip
@@ -72,11 +63,11 @@ func (x *tx) trackPlace(publisher peer.ID, op *wire.Op) {
 	}
 }
 
-// placeAfter is for a chain that goes on from another advertisement than its cursor.
+// placeAfter notes which skips a chain is still past, when it goes on from another advertisement than its cursor.
 func (x *tx) placeAfter(publisher peer.ID, previous cid.Cid) {
 	from, _ := x.applied(previous)
 	for _, id := range x.spokenFor(publisher) {
-		if x.placeAt(publisher, id, previous, &from); !x.provider(id).AfterSkip.covers(&from) {
+		if !x.provider(id).AfterSkip.covers(&from) {
 			x.editProvider(id).AfterSkip.drop(publisher)
 		}
 	}

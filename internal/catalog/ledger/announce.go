@@ -10,7 +10,8 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
-func applyAnnounce(a *wire.Announce, x *tx) *wire.Refusal {
+// contacts_Check refuses an announce that is incomplete or too long.
+func (x *tx) contacts_Check(a *wire.Announce) *wire.Refusal {
 	rules := x.rules()
 	if a.Publisher == "" || !a.Ad.Defined() || uint64(max(len(a.Publisher), a.Ad.ByteLen())) > rules.NameSize {
 		return wire.Refuse(wire.Invalid, "an announce needs a publisher and an advertisement, each of at most %d bytes", rules.NameSize)
@@ -18,13 +19,14 @@ func applyAnnounce(a *wire.Announce, x *tx) *wire.Refusal {
 	if rules.LongText(a.Addrs...) {
 		return wire.Refuse(wire.Invalid, "an address may take %d bytes", rules.TextSize)
 	}
-	if a.Followed {
-		return recall(a, x)
-	}
-	return takeAnnounce(a, x)
+	return nil
 }
 
-func takeAnnounce(a *wire.Announce, x *tx) *wire.Refusal {
+// takeAnnounce has a publisher followed, if the policy admits it, and wakes its worker. If it refuses, it has changed nothing.
+func takeAnnounce(x *tx, a *wire.Announce) *wire.Refusal {
+	if refusal := x.contacts_Check(a); refusal != nil {
+		return refusal
+	}
 	rules := x.rules()
 	if reason := x.barred(a.Publisher, a.Open); reason != "" {
 		return wire.Refuse(wire.Forbidden, "%s", reason)
@@ -35,15 +37,7 @@ func takeAnnounce(a *wire.Announce, x *tx) *wire.Refusal {
 			return wire.Refuse(wire.OverLimit, "%s", reason)
 		}
 		x.global.Contacts++
-		ch := x.editChain(a.Publisher)
-		// A chain that returns from silence keeps its place, and its home: whoever announces first may be a stranger.
-		old := ch.Progress
-		if ch.Progress = (wire.Progress{}); ch.Cursor.Defined() {
-			ch.Progress = wire.Progress{Addrs: old.Addrs, Copies: old.Copies, ManyAddrs: old.ManyAddrs, Head: old.Head, Forked: old.Forked, Provisional: old.Provisional, Gap: old.Gap}
-		}
-		if ch.Epoch == 0 && !ch.Cursor.Defined() {
-			ch.Epoch = uint64(x.at) // voids any mark that is left of a chain which was dropped
-		}
+		x.history_Revive(a.Publisher)
 	}
 	contact.Candidates, _ = newestFirst(a.Addrs, contact.Candidates, rules.Candidates)
 	var dropped []cid.Cid
@@ -51,7 +45,6 @@ func takeAnnounce(a *wire.Announce, x *tx) *wire.Refusal {
 	x.keepOverflow(a.Publisher, &contact, dropped)
 	x.unmarkAnnounced(a.Publisher, dropped)
 	x.markOpen(a.Ad, a.Publisher, mark{Kind: markAnnounced})
-	x.reviewLeftOut(a.Publisher, true)
 	x.notice(a.Publisher, contact)
 	return nil
 }
@@ -134,4 +127,27 @@ func (x *tx) forget(publisher peer.ID) {
 		x.global.Contacts--
 		x.noteRows(1)
 	}
+}
+
+// contacts_AddAddrs gives a followed publisher more addresses to try, without announcing anything.
+func (x *tx) contacts_AddAddrs(publisher peer.ID, addrs []string) {
+	contact, _ := x.contact(publisher)
+	contact.Candidates, _ = newestFirst(addrs, contact.Candidates, x.rules().Candidates)
+	x.notice(publisher, x.unspent(publisher, contact))
+}
+
+// contacts_Follow has a publisher followed at some addresses, unless it is already. It is for a restore, and heeds neither policy nor limit.
+func (x *tx) contacts_Follow(publisher peer.ID, addrs []string) {
+	if !x.followed(publisher) {
+		x.global.Contacts++
+		x.notice(publisher, wire.Contact{Candidates: addrs})
+	}
+}
+
+// contacts_Reindexed drops the announces that the chains had moved on from.
+func (x *tx) contacts_Reindexed() {
+	x.scan(key(chainSpace), "", func(publisher string, _ []byte) bool {
+		x.dropSpentAnnounces(peer.ID(publisher))
+		return true
+	})
 }

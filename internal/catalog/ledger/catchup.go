@@ -33,7 +33,7 @@ func (s *state) unreached(publisher peer.ID) cid.Cid {
 func (x *tx) expect(publisher peer.ID, ads ...cid.Cid) {
 	if ads = slices.DeleteFunc(slices.Clone(ads), func(ad cid.Cid) bool { return x.passed(ad, publisher) }); len(ads) > 0 {
 		u := &x.editChain(publisher).CatchUp
-		u.Behind = true
+		fallBehind(u)
 		u.Recalled, _ = newestFirst(ads, u.Recalled, x.rules().Announced)
 	}
 }
@@ -54,7 +54,10 @@ func (x *tx) stopExpecting(provider peer.ID, ad string) {
 }
 
 // recall takes a worker's note. The chain must come that far again, even if it may not be followed now.
-func recall(a *wire.Announce, x *tx) *wire.Refusal {
+func (x *tx) recall(a *wire.Announce) *wire.Refusal {
+	if refusal := x.contacts_Check(a); refusal != nil {
+		return refusal
+	}
 	sum := sha256.Sum256(coding.EncodeAs(coding.Sixth, a)) // in one encoding, so that an upgrade makes no note new
 	u, told := &x.editChain(a.Publisher).CatchUp, binary.BigEndian.Uint64(sum[:])
 	if slices.Contains(u.Told, told) { // The operator may have accepted its loss since.
@@ -65,11 +68,12 @@ func recall(a *wire.Announce, x *tx) *wire.Refusal {
 	if forked {
 		u.Doubt = forkedSinceBackup
 	}
-	if contact, followed := x.contact(a.Publisher); followed && x.passed(a.Ad, a.Publisher) { // An announce would say that the head has gone back.
-		contact.Candidates, _ = newestFirst(a.Addrs, contact.Candidates, x.rules().Candidates)
-		x.notice(a.Publisher, x.unspent(a.Publisher, contact))
+	if x.followed(a.Publisher) && x.passed(a.Ad, a.Publisher) { // An announce would say that the head has gone back.
+		x.contacts_AddAddrs(a.Publisher, a.Addrs)
 	} else {
-		_ = takeAnnounce(a, x) // A refusal has changed nothing.
+		if takeAnnounce(x, a) == nil {
+			x.recovery_Announced(a.Publisher)
+		}
 		x.expect(a.Publisher, a.Ad)
 	}
 	if forked || !x.passed(a.Ad, a.Publisher) {
@@ -92,7 +96,7 @@ func (x *tx) noteNarrowed(id peer.ID, old, now *wire.Policy) {
 // noteNarrowedNow does so for an order that comes before some publishers' chains have caught up.
 func (x *tx) noteNarrowedNow(publishers []peer.ID) {
 	for _, publisher := range publishers {
-		if x.chain(publisher).CatchUp.Behind {
+		if x.chain(publisher).CatchUp.IsBehind() {
 			x.editChain(publisher).CatchUp.Narrowed = true
 		}
 	}
@@ -106,6 +110,53 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *wire.Op, reason string) {
 	}
 	u.Recalled = slices.DeleteFunc(u.Recalled, ad.CID.Equals)
 	if op.Action == wire.Reject && u.UnderWay() && u.Narrowed && ad.Invalid == "" && x.policy(ad.Provider).Standing != wire.Denied {
-		u.Rejected = "advertisement " + ad.CID.String() + " may have been applied before the policy changed, and is now rejected: " + reason
+		u.Rejected = wire.Finding{Text: "advertisement " + ad.CID.String() + " may have been applied before the policy changed, and is now rejected: " + reason}
 	}
+}
+
+// fallBehind is for a chain that is known to have been read before the restore.
+func fallBehind(u *wire.CatchUp) {
+	u.WasUnheard = u.WasUnheard || u.Phase == wire.MayBeBehind
+	u.Phase = max(u.Phase, wire.Behind)
+}
+
+// recovery_ReachedHead ends a chain's catching up, unless its publisher serves a head that it does not follow.
+func (x *tx) recovery_ReachedHead(ch *wire.Chain) {
+	if u := &ch.CatchUp; u.UnderWay() && ch.Unfollowed == "" {
+		u.Phase, u.WasUnheard, u.Narrowed, u.At = wire.CaughtUp, false, false, x.at
+	}
+}
+
+// recovery_Skipped is for an advertisement that a chain gives up. onlyEntries is whether nothing but its entries is lost by that.
+func recovery_Skipped(ch *wire.Chain, ad cid.Cid, onlyEntries bool) {
+	switch u := &ch.CatchUp; {
+	case !u.UnderWay():
+	case onlyEntries:
+		u.Lost = wire.Finding{Text: "advertisement " + ad.String() + " is now skipped, and may have been applied after the backup"}
+	default:
+		u.Doubt = wire.Finding{Text: "advertisement " + ad.String() + " is now skipped, and it or others before it may have been applied after the backup"}
+	}
+}
+
+// recovery_NoRejections is for a chain that has none left, so that none can have been applied before the restore.
+func recovery_NoRejections(ch *wire.Chain) { ch.CatchUp.Rejected = wire.Finding{} }
+
+// recovery_Replaced is for a chain that a rebuild has moved to another branch, where it will not pass what it had before.
+func recovery_Replaced(ch *wire.Chain) { ch.CatchUp.Expected, ch.CatchUp.Recalled = cid.Undef, nil }
+
+// recovery_LostRebuild is for a chain whose rebuild a reindex interrupts.
+func recovery_LostRebuild(ch *wire.Chain) { ch.CatchUp.Lost = wire.UndoneRebuild }
+
+// recovery_Reindexed has every chain catch up, and keeps the index closed until the operator opens it.
+func (x *tx) recovery_Reindexed() {
+	x.scan(key(chainSpace), "", func(publisher string, _ []byte) bool {
+		ch := x.editChain(peer.ID(publisher))
+		if ch.CatchUp.Told = nil; ch.Known() || len(ch.Addrs) > 0 {
+			fallBehind(&ch.CatchUp)
+		}
+		return true
+	})
+	x.awaitUnheard()
+	x.loseOrder()
+	x.global.AwaitsOpening = true
 }

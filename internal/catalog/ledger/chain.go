@@ -19,7 +19,7 @@ func (s *state) resumable(p wire.Partial) bool {
 
 // fence makes every step fail that was planned before now, and wakes the chain's worker.
 func (x *tx) fence(publisher peer.ID) {
-	x.editReading(publisher).Token = wire.Token{Step: uint64(x.at)}
+	x.history_Fence(&x.editChain(publisher).Reading)
 	x.wake(publisher)
 }
 
@@ -58,6 +58,10 @@ type mark struct {
 	Foreign bool
 	// Provider is set if the advertisement is on that provider's list.
 	Provider peer.ID
+	// Overtaken means that it was rejected for good, since a later advertisement of its provider was applied first.
+	// Whose is Provider, and is also known for the rejections of earlier releases. A row has both only in its Reason, so they are set in decoding.
+	Overtaken bool
+	Whose     peer.ID
 }
 
 func (m *mark) Code(c *coding.Coder) {
@@ -80,6 +84,11 @@ func (m *mark) Code(c *coding.Coder) {
 	default: // those releases kept only the words
 		m.Foreign = strings.HasPrefix(m.Reason, "publisher ") || strings.HasSuffix(m.Reason, "nothing leads to the advertisements before it")
 	}
+	if c.Reading() {
+		if m.Overtaken, m.Whose = m.Reason == wire.Overtaken, m.Provider; m.Kind == markRejected && m.Whose == "" {
+			m.Whose = wire.Refused{Reason: m.Reason}.Provider()
+		}
+	}
 }
 
 // holds reports whether m is still true of its chain.
@@ -94,13 +103,15 @@ func (m *mark) holds(ch *wire.Chain) bool {
 	}
 }
 
+// mark writes what a chain knows of an advertisement, at the chain's present Sequence.
 func (x *tx) mark(ad cid.Cid, publisher peer.ID, m mark) {
+	x.markAt(ad, publisher, x.chain(publisher).Sequence, m)
+}
+
+// markAt is mark for an advertisement that has its own place in the chain.
+func (x *tx) markAt(ad cid.Cid, publisher peer.ID, sequence uint64, m mark) {
 	ch := x.chain(publisher)
-	m.Epoch, m.Sequence, m.Position, m.Time = ch.Epoch, ch.Sequence, x.at, x.now
-	if x.listOf != "" {
-		old, _ := x.markOf(ad, publisher)
-		m.Sequence = old.Sequence // which keeps its place in the chain
-	}
+	m.Epoch, m.Sequence, m.Position, m.Time = ch.Epoch, sequence, x.at, x.now
 	if m.Kind >= markRejected && !ch.Settles {
 		x.editChain(publisher).Settles = true
 	}

@@ -37,38 +37,53 @@ func (d *description) Code(c *coding.Coder) {
 	}
 }
 
+// A contextRecord is the row of a context. Each of its parts is named after the only package that writes it, but package classes writes Class.
 type contextRecord struct {
+	ContextContent
+	ContextCrowding
+	ContextRefetch
+	// UnclassedBytes is what it counts toward RuleSet.UnclassedBytes.
+	UnclassedBytes uint64
+}
+
+// ContextContent is what a context holds, and how nodes store it.
+type ContextContent struct {
 	description
 	Hashes uint64
 	// Links are the first entries links that this generation has ingested whole.
 	Links []cid.Cid
-	// Stamp is the token of the last step whose Filter Logged this generation.
+	// Stamp is the token of the last step whose Filter stamped this generation.
 	Stamp wire.Token
+	// Origin is the generation that it had before it was first emptied, or 0.
+	Origin index.Generation
+	// ExtendedBy is the advertisement that gave Extension.
+	ExtendedBy cid.Cid
+	// Distinct counts its keys, also those that a refetch has yet to bring back.
+	Distinct distinctCount
+	// WithinLimit is whether they were few enough for a small context when they were last judged. Small is whether nodes have it as one.
+	WithinLimit, Small bool
+	// MisleadsStock is whether nodes have it marked so.
+	MisleadsStock bool
+}
+
+// ContextCrowding is what a context has added to its provider's measures of crowding.
+type ContextCrowding struct {
 	// Samples counts its entries in sampleSpace, and CopySamples those in copySampleSpace.
 	Samples, CopySamples uint64
-	// Origin is the generation that it had before it was first emptied, or 0. Owed counts its debts.
-	Origin index.Generation
-	Owed   uint64
+	Peaks                []peak
+	// Crowds means that it is never within the limit, since it has an entry where its provider gets no more copies.
+	Crowds bool
+}
+
+// ContextRefetch counts a context's debts.
+type ContextRefetch struct {
+	// Owed counts its links whose entries nodes lack, and Resends those that a reset has yet to send again.
+	Owed, Resends uint64
 	// Cuts counts the links of which this generation has only the first pieces, and all that it should.
 	Cuts uint64
 	// PaidAt is when a debt that had been given up was last paid.
 	PaidAt index.Position
-	Peaks  []peak
-	// ExtendedBy is the advertisement that gave Extension.
-	ExtendedBy cid.Cid
-	// UnclassedBytes is what it counts toward RuleSet.UnclassedBytes.
-	UnclassedBytes uint64
-	// Resends counts its links that a reset has yet to send again.
-	Resends uint64
-	// Distinct counts its keys, also those that a refill has yet to bring back.
-	Distinct distinctCount
-	// WithinLimit is whether they were few enough for a small context when they were last judged. Small is whether nodes have it as one.
-	WithinLimit, Small bool
-	// Crowds means that it is never within the limit, since it has an entry where its provider gets no more copies.
-	Crowds bool
-	// MisleadsStock is whether nodes have it marked so.
-	MisleadsStock bool
-	// Postponed counts its advertisements whose entries are.
+	// Postponed counts its advertisements whose entries are postponed.
 	Postponed uint64
 }
 
@@ -126,59 +141,74 @@ func (s *state) ingested(ad *wire.Ad) bool {
 
 // hasIngested is ingested, with what this step has added.
 func (x *tx) hasIngested(ad *wire.Ad) bool {
-	number := x.provider(ad.Provider).Number
-	return len(x.newLinks) > 0 && x.newLinks[string(linkKey(number, x.context(number, ad.ContextID).Generation, ad.Entries))] || x.ingested(ad)
+	number, added := x.provider(ad.Provider).Number, x.additions().links
+	return len(added) > 0 && added[string(linkKey(number, x.context(number, ad.ContextID).Generation, ad.Entries))] || x.ingested(ad)
 }
 
 func (s *state) hasLink(number index.ProviderNumber, c *contextRecord, link cid.Cid) bool {
 	found := slices.Contains(c.Links, link)
-	if !found && len(c.Links) == inlineLinks {
+	if !found && content_MaySpill(c) {
 		_, found = s.t.Get(linkKey(number, c.Generation, link))
 	}
 	return found
 }
 
-// changeContext applies what an op says about its context.
-func (x *tx) changeContext(p *provider, op *wire.Op) *wire.Refusal {
-	ad := &op.Ad
-	c := x.editContext(ad.Provider, ad.ContextID)
-	if ad.Remove {
-		if len(c.Links) == inlineLinks {
-			x.deleteAll(linkKey(p.Number, c.Generation, cid.Undef))
-		}
-		x.cancelDebts(ad.Provider, c)
-		p.Postponed -= c.Postponed
-		p.release(c)
-		p.level(c)
-		p.declass(c)
-		p.Sampled.Samples -= c.Samples
-		p.Copies.Samples -= min(c.CopySamples, p.Copies.Samples)
-		x.noteRows(c.Samples + c.CopySamples + c.Postponed)
-		x.compareRemoval(ad.Provider, ad.ContextID, c)
-		*c = contextRecord{}
-		return nil
+// additions is what a step has added to its contexts.
+type additions struct {
+	// owners[i] is the context that the step's run i is for, and generations[i] was then its generation.
+	owners      []*contextRecord
+	generations []index.Generation
+	// filled holds those generations.
+	filled Map[index.Generation, bool]
+	// links holds the keys that it has added to linkSpace.
+	links Map[string, bool]
+}
+
+func (x *tx) additions() *additions {
+	a := local[additions](x.state)
+	if a.owners == nil {
+		a.owners, a.generations = make([]*contextRecord, len(x.runs)), make([]index.Generation, len(x.runs))
 	}
-	before, inherited := p.usage, c.Generation != 0 && c.Class == index.Unclassed && c.UnclassedBytes == 0
+	return a
+}
+
+// content_Remove removes a context, and frees what it has used of its provider's quota.
+func (x *tx) content_Remove(p *provider, c *contextRecord) {
+	x.dropSpilledLinks(p, c)
+	if c.life() != 0 {
+		p.Contexts--
+	}
+	p.Hashes, p.ExtendedBytes = p.Hashes-c.Hashes, p.ExtendedBytes-c.Extension.Size()
+	crowding_Removed(p, c)
+	p.declass(c)
+	x.noteRows(c.Samples + c.CopySamples + c.Postponed)
+	*c = contextRecord{}
+}
+
+// content_Update gives a context the entries, metadata and extended providers of an op's advertisement.
+func (x *tx) content_Update(p *provider, c *contextRecord, op *wire.Op) *wire.Refusal {
+	ad := &op.Ad
+	before, hadNoClass := usageOf(p), c.Generation != 0 && c.Class == index.Unclassed && c.UnclassedBytes == 0
 	if ad.Extends && len(ad.ContextID) > 0 {
 		extension := x.extensionOf(ad)
 		p.ExtendedBytes += extension.Size() - c.Extension.Size()
 		c.Extension, c.ExtendedBy = extension, ad.CID
 	}
 	if ad.Entries.Defined() {
-		if refusal := x.addEntries(p, c, op, op.Resume == nil && op.Action != wire.Postpone); refusal != nil {
+		if refusal := x.addEntries(p, c, op, op.EndsEntries()); refusal != nil {
 			return refusal
 		}
 	}
 	if c.life() != 0 && len(ad.Metadata) > 0 {
 		c.Metadata = ad.Metadata
 	}
-	if c.Generation != 0 && !x.classify(p, c) && !inherited {
+	if c.Generation != 0 && !x.classify(p, c) && !hadNoClass {
 		return wire.Refuse(wire.OverLimit, "the provider's contexts would pass the limit of %d different sets of protocols and extended providers", x.rules().Classes)
 	}
-	return p.check(before, x.quota(ad.Provider), x.rules())
+	return x.checkQuota(ad.Provider, before)
 }
 
-// addEntries adds those of an op. Whole is whether the context then has all that its link names.
+// addEntries adds those of an op to its context. whole is whether the context then has all that its link names.
 func (x *tx) addEntries(p *provider, c *contextRecord, op *wire.Op, whole bool) *wire.Refusal {
 	ad := &op.Ad
 	if c.life() == 0 {
@@ -186,14 +216,9 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *wire.Op, whole bool) 
 		c.WithinLimit = x.smallLimit(&x.global) > 0
 	}
 	if c.Generation == 0 {
-		x.global.LastGeneration++
-		c.Generation = x.global.LastGeneration
+		c.Generation = x.newGeneration()
 	}
-	known := x.hasIngested(ad)
-	if op.Action != wire.Postpone {
-		x.compareLink(ad.Provider, ad.ContextID, ad.Entries)
-	}
-	switch {
+	switch known := x.hasIngested(ad); {
 	case op.Action == wire.Reuse && !known:
 		return wire.Refuse(wire.Outdated, "the context of advertisement %s no longer has its entries", ad.CID)
 	case known || !whole:
@@ -201,41 +226,90 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *wire.Op, whole bool) 
 		c.Links = append(c.Links, ad.Entries)
 	default:
 		link := linkKey(p.Number, c.Generation, ad.Entries)
-		x.newLinks[string(link)] = true
+		x.additions().links.Set(string(link), true)
 		x.set(link)
 	}
-	if whole {
-		x.pay(ad.Provider, c, ad.Entries)
-	}
-	if c.Hashes == 0 {
-		x.countAlias(p, c, ad)
+	if c.Hashes == 0 && x.countAlias(p, c, ad) {
+		c.WithinLimit = false
 	}
 	c.Hashes += op.Hashes
 	p.Hashes += op.Hashes
 	if op.Run == 0 {
 		return nil
 	}
-	switch i := int(op.Run - 1); {
+	return x.takeRun(p, c, op)
+}
+
+// takeRun gives a context the run that an op names, unless an earlier op of the step has.
+func (x *tx) takeRun(p *provider, c *contextRecord, op *wire.Op) *wire.Refusal {
+	switch i, added := int(op.Run-1), x.additions(); {
 	case i >= len(x.runs):
-		return wire.Refuse(wire.Invalid, "advertisement %s names a run that the step lacks", ad.CID)
-	case x.generations[i] == 0:
-		x.owners[i], x.generations[i], x.filled[c.Generation] = c, c.Generation, true
-		x.countEntries(c, x.runs[i])
-		x.countCopies(p, c, ad.ContextID, x.runs[i])
-		p.spread(x.runs[i], c, x.rules(), x.sampler(sampleSpace, &contextRecord{}, 0)) // one secret for all contexts
-		if r := x.rules(); op.Action != wire.Refetch && p.Recent.crowdedBy(x.runs[i], r) {
-			return wire.Refuse(wire.OverLimit, "its hashes were chosen to crowd a bucket: %d second hashes lie over %d times closer together than the rest", r.DenseKeys, r.DenseFactor)
+		return wire.Refuse(wire.Invalid, "advertisement %s names a run that the step lacks", op.Ad.CID)
+	case added.generations[i] == 0:
+		added.owners[i], added.generations[i] = c, c.Generation
+		added.filled.Set(c.Generation, true)
+		if x.countEntries(c, x.runs[i]); x.countCopies(p, c, op.Ad.ContextID, x.runs[i]) {
+			c.WithinLimit = false
 		}
-		// The step that passes the quota is applied, so that the finding is kept.
-		before := x.oldProviders[ad.Provider].Sampled
-		if refusal := before.check(x.quota(ad.Provider)); refusal != nil && op.Action != wire.Refetch {
-			return refusal
-		}
-		x.sample(p, c, ad.ContextID, x.runs[i])
-	case x.generations[i] != c.Generation:
-		return wire.Refuse(wire.Invalid, "advertisement %s shares a run with another generation", ad.CID)
+		return x.crowding_Admit(p, c, op, x.runs[i])
+	case added.generations[i] != c.Generation:
+		return wire.Refuse(wire.Invalid, "advertisement %s shares a run with another generation", op.Ad.CID)
 	}
 	return nil
+}
+
+// startsRun reports whether an op is the first of its step to name its run.
+func (x *tx) startsRun(op *wire.Op) bool {
+	return op.Run > 0 && int(op.Run) <= len(x.runs) && x.additions().owners[op.Run-1] == nil
+}
+
+// checkFilter refuses a run from which the worker has left out repeats that its context no longer has.
+// It is called for the first op of the run, once that has had its effect.
+func (x *tx) checkFilter(a *wire.Advance, op *wire.Op) *wire.Refusal {
+	i, c := slices.IndexFunc(a.Filters, func(f wire.Filter) bool { return f.Run == op.Run }), x.additions().owners[op.Run-1]
+	switch {
+	case i < 0 || c == nil:
+	case a.Filters[i].Relies != wire.Token{} && a.Filters[i].Relies != c.Stamp:
+		return wire.Refuse(wire.Outdated, "the context of advertisement %s has changed since its repeats were dropped", op.Ad.CID)
+	case a.Filters[i].Stamps:
+		c.Stamp = a.To
+	}
+	return nil
+}
+
+// content_MaySpill reports whether a context may have links beyond those in its row.
+func content_MaySpill(c *contextRecord) bool { return len(c.Links) == inlineLinks }
+
+// content_ScanSpilled visits those links in order, from after a given one.
+func (s *state) content_ScanSpilled(p *provider, c *contextRecord, after string, visit func(link string) bool) {
+	if content_MaySpill(c) {
+		s.scan(linkKey(p.Number, c.Generation, cid.Undef), after, func(link string, _ []byte) bool { return visit(link) })
+	}
+}
+
+func (x *tx) dropSpilledLinks(p *provider, c *contextRecord) {
+	if content_MaySpill(c) {
+		x.deleteAll(linkKey(p.Number, c.Generation, cid.Undef))
+	}
+}
+
+// content_Recount takes a context's entries out of its provider's usage. They count again as they are sent.
+func content_Recount(p *provider, c *contextRecord) {
+	p.Hashes, c.Hashes = p.Hashes-c.Hashes, 0
+	crowding_Recount(p, c)
+}
+
+// content_Empty takes a context's generation, and with that its entries. It keeps its metadata and extended providers.
+func (x *tx) content_Empty(p *provider, c *contextRecord) {
+	x.dropSpilledLinks(p, c)
+	p.declass(c)
+	c.Origin, c.Generation, c.Links, c.Stamp = c.life(), 0, nil, wire.Token{}
+}
+
+// content_Renumber gives an emptied context a new generation.
+func (x *tx) content_Renumber(p *provider, c *contextRecord) {
+	c.Generation = x.newGeneration()
+	x.classify(p, c) // Without room for a class, it is in every answer.
 }
 
 // deleteStored deletes the rows that are kept under a provider's number.

@@ -7,7 +7,7 @@ import (
 )
 
 // listContexts adds a provider's contexts in order of ID, from the first that is not before from.
-func listContexts(p *wire.Page, s *state, provider peer.ID, from string) {
+func listContexts(s *state, p *wire.Page, provider peer.ID, from string) {
 	owner := s.provider(provider).Number
 	s.scanFrom(key(contextSpace, ordered(owner)), from, func(id string, _ []byte) bool {
 		if c := s.context(owner, []byte(id)); c.life() != 0 {

@@ -38,12 +38,13 @@ func countNear(places []uint64, place, reach uint64) (n uint64) {
 	return n
 }
 
-// countCopies is for a run that a context gets. A large one counts too if a conversion could make it small, since that sees no keys.
-func (x *tx) countCopies(p *provider, c *contextRecord, contextID []byte, run index.Run) {
+// countCopies samples a run that a context gets, and reports whether the context must be large because of it.
+// A large one counts too if a conversion could make it small, since that sees no keys.
+func (x *tx) countCopies(p *provider, c *contextRecord, contextID []byte, run index.Run) (crowds bool) {
 	r, u := x.rules(), &p.Copies
 	convertible := !c.Crowds && c.Distinct.Count <= wire.MaxSmallLimit
 	if !c.WithinLimit && !convertible || r.DenseKeys == 0 {
-		return
+		return false
 	}
 	s, reach := x.sampler(copySampleSpace, c, r.CopySampleBits), reachOf(r, u.Samples)
 	if !c.WithinLimit && c.Distinct.Count > 1<<r.CopySampleBits { // Its samples would take over a row, so only the coarser sample has it.
@@ -52,19 +53,21 @@ func (x *tx) countCopies(p *provider, c *contextRecord, contextID []byte, run in
 	for i := range run.Len() {
 		place := leading(run, i)
 		if countNear(u.Crowded, place, reach) > 0 {
-			c.WithinLimit, c.Crowds = false, true
-			return
+			c.Crowds = true
+			return true
 		}
 		if !s.picks(run.Entry(i)) || !x.keepSample(copySampleSpace, p, c, contextID, run.Entry(i)) {
 			continue
 		}
 		c.CopySamples++
 		u.Samples++
-		x.newCopySamples[p.Number] = append(x.newCopySamples[p.Number], place)
-		if countNear(x.newCopySamples[p.Number], place, reach)+uint64(len(x.samplesNear(copySampleSpace, p.Number, place, reach))) >= r.DenseKeys {
+		added := &local[findings](x.state).copySamples
+		added.Set(p.Number, append((*added)[p.Number], place))
+		if countNear((*added)[p.Number], place, reach)+uint64(len(x.samplesNear(copySampleSpace, p.Number, place, reach))) >= r.DenseKeys {
 			u.noteCrowded(place)
 		}
 	}
+	return false
 }
 
 func (u *copyUsage) noteCrowded(place uint64) {
@@ -85,12 +88,15 @@ func (u *copyUsage) noteSample(place uint64, near []uint64, reach uint64, r *wir
 	}
 }
 
-// countAlias is for a context's first entries, or its first since they were counted afresh. In format ipni, a small one has one more entry.
-func (x *tx) countAlias(p *provider, c *contextRecord, ad *wire.Ad) {
-	if alias := x.sealer.Alias(ad.Provider, ad.ContextID); alias != nil {
-		k := index.AliasKey(alias)
-		x.countCopies(p, c, ad.ContextID, index.Run{Data: k[:]})
+// countAlias is countCopies for a context's alias, which is one more entry of a small context in format ipni.
+// It is called with the context's first entries, or its first since they were counted afresh.
+func (x *tx) countAlias(p *provider, c *contextRecord, ad *wire.Ad) (crowds bool) {
+	alias := x.sealer.Alias(ad.Provider, ad.ContextID)
+	if alias == nil {
+		return false
 	}
+	k := index.AliasKey(alias)
+	return x.countCopies(p, c, ad.ContextID, index.Run{Data: k[:]})
 }
 
 // crowdedRegions returns those in which a provider may have more entries in one bucket than it gets copies.

@@ -24,7 +24,7 @@ func leading(run index.Run, i int) uint64 {
 }
 
 // crowdedBy reports whether run has keys that lie too close together, alone or with the keys before it.
-func (recent *recentKeys) crowdedBy(run index.Run, r *wire.RuleSet) bool {
+func (u *ProviderCrowding) crowdedBy(run index.Run, r *wire.RuleSet) bool {
 	size := int(r.DenseKeys)
 	if size == 0 {
 		return false
@@ -33,15 +33,15 @@ func (recent *recentKeys) crowdedBy(run index.Run, r *wire.RuleSet) bool {
 		return dense(run.Len(), func(i int) uint64 { return leading(run, i) }, r)
 	}
 	for i := range run.Len() {
-		if key := leading(run, i); !slices.Contains(*recent, key) {
-			*recent = append(*recent, key)
+		if key := leading(run, i); !slices.Contains(u.Recent, key) {
+			u.Recent = append(u.Recent, key)
 		}
 	}
-	*recent = (*recent)[max(len(*recent)-4*size, 0):]
-	if !mayBeDense(*recent, r) {
+	u.Recent = u.Recent[max(len(u.Recent)-4*size, 0):]
+	if !mayBeDense(u.Recent, r) {
 		return false
 	}
-	sorted := slices.Clone(*recent)
+	sorted := slices.Clone(u.Recent)
 	slices.Sort(sorted)
 	return dense(len(sorted), func(i int) uint64 { return sorted[i] }, r)
 }

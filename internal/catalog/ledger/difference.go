@@ -37,51 +37,63 @@ func (s *state) liveContext(provider peer.ID, id []byte) *contextRecord {
 	return s.live.context(s.live.provider(provider).Number, id)
 }
 
-// compares reports whether the step is that of a rebuild with more than one publisher.
-func (x *tx) compares() bool { return x.rebuild != nil && len(x.rebuild.Parts) > 1 }
+// comparisons holds the differences that a step has read or changed.
+type comparisons struct{ Map[string, *difference] }
 
-// difference returns a context's, as the step has left it.
-func (x *tx) difference(provider peer.ID, id []byte) *difference {
-	return cached(x.state, x.compared, differenceSpace, string(provider)+string(id))
+// rebuild_Compare is for an op that a draft is about to apply. A rebuild with one publisher cannot misorder anything.
+func (x *tx) rebuild_Compare(op *wire.Op) {
+	switch ad := &op.Ad; {
+	case len(x.rebuild.Parts) < 2 || !op.Action.Changes() || op.Action == wire.Supersede:
+	case ad.Remove:
+		x.compareRemoval(ad.Provider, ad.ContextID)
+	case ad.Entries.Defined() && op.Action != wire.Postpone && !x.isLive(ad.Provider, ad.ContextID, ad.Entries):
+		x.differenceOf(ad.Provider, ad.ContextID).OtherEntries = true
+	}
 }
 
-// compareLink is for entries that a draft's context gets.
-func (x *tx) compareLink(provider peer.ID, id []byte, link cid.Cid) {
-	if x.compares() && !x.isLive(provider, id, link) {
-		x.difference(provider, id).OtherEntries = true
+// differenceOf returns a context's, as the step has left it.
+func (x *tx) differenceOf(provider peer.ID, id []byte) *difference {
+	k, compared := differenceKey(provider, id), local[comparisons](x.state)
+	d := compared.Map[string(k)]
+	if d == nil {
+		d = new(difference)
+		x.load(k, d)
+		compared.Set(string(k), d)
 	}
+	return d
 }
 
 // compareRemoval is for a draft's context that is about to be removed. It reads only the first links, so any others count as live.
-func (x *tx) compareRemoval(provider peer.ID, id []byte, c *contextRecord) {
-	if x.compares() {
-		d, live := x.difference(provider, id), func(link cid.Cid) bool { return x.isLive(provider, id, link) }
-		*d = difference{Dropped: d.Dropped || len(c.Links) == inlineLinks || slices.ContainsFunc(c.Links, live)}
-	}
+func (x *tx) compareRemoval(provider peer.ID, id []byte) {
+	c, d := x.context(x.provider(provider).Number, id), x.differenceOf(provider, id)
+	live := func(link cid.Cid) bool { return x.isLive(provider, id, link) }
+	*d = difference{Dropped: d.Dropped || content_MaySpill(c) || slices.ContainsFunc(c.Links, live)}
 }
 
 // isLive reports whether a live context has ingested a link, or its first pieces.
 func (s *state) isLive(provider peer.ID, id []byte, link cid.Cid) bool {
 	number, c := s.live.provider(provider).Number, s.liveContext(provider, id)
-	return s.hasLink(number, c, link) || c.Owed+c.Cuts > 0 && s.load(debtKey(debtSpace, number, c.life(), link.KeyString()), &debt{})
+	return s.hasLink(number, c, link) || s.refetch_HasDebt(number, c, link)
 }
 
-// compareContext notes whether a context that the step has changed now differs.
-func (x *tx) compareContext(provider peer.ID, id []byte, c *contextRecord) {
-	if !x.compares() {
+// compareContexts notes whether each context that the step has changed now differs.
+func (x *tx) compareContexts() {
+	if len(x.rebuild.Parts) < 2 {
 		return
 	}
-	k, d := differenceKey(provider, id), x.difference(provider, id)
-	if d.describe(x.liveContext(provider, id), c) != "" {
-		x.set(k, d)
-	} else if _, differed := x.t.Get(k); differed {
-		x.delete(k)
+	for _, c := range x.editedContexts() {
+		k, d := differenceKey(c.provider, c.id), x.differenceOf(c.provider, c.id)
+		if d.describe(x.liveContext(c.provider, c.id), c.now) != "" {
+			x.set(k, d)
+		} else if x.has(k) {
+			x.delete(k)
+		}
 	}
 }
 
 // describe says what the swap would do to a context, or returns "".
 func (d *difference) describe(live, next *contextRecord) string {
-	fewer := uint64(len(next.Links))+next.Cuts < uint64(len(live.Links))+live.Cuts+live.Owed || len(next.Links) == inlineLinks && (d.Dropped || next.Cuts < live.Cuts)
+	fewer := uint64(len(next.Links))+next.Cuts < uint64(len(live.Links))+live.Cuts+live.Owed || content_MaySpill(next) && (d.Dropped || next.Cuts < live.Cuts)
 	switch {
 	case live.life() != 0 && next.life() == 0:
 		return "would be removed"

@@ -13,29 +13,18 @@ import (
 // A draft is the state that a rebuild fills. Its chains, providers, rows and marks are the rebuild's own.
 type draft struct{ *state }
 
-// draftOf returns a rebuild's. s is the live state.
-func (s *state) draftOf(r *rebuild) draft {
-	d := stateOf(draftTable{s.t, r.ID})
-	d.live, d.rebuild, d.policies, d.inForce = s, r, s.policies, s.inForce
-	return draft{d}
-}
+// draftOf returns a rebuild's draft. s is the live state.
+func (s *state) draftOf(r *rebuild) draft { return draft{s.drafted(r)} }
 
 func ignoredKey(ad cid.Cid, publisher peer.ID) []byte {
 	return key(ignoredSpace, ad.KeyString(), string(publisher))
 }
 
-// foreign reports whether ad is of a provider that the state's rebuild does not name.
-func (s *state) foreign(ad *wire.Ad) bool {
-	return s.rebuild != nil && ad.Provider != "" && !s.rebuild.names(ad.Provider)
-}
+// foreign reports whether ad is of a provider that the rebuild does not name.
+func (d draft) foreign(ad *wire.Ad) bool { return ad.Provider != "" && !d.rebuild.names(ad.Provider) }
 
-// ignored reports whether a rebuild has gone past ad on publisher's chain, and left it to the live chain.
-func (s *state) ignored(ad cid.Cid, publisher peer.ID) (found bool) {
-	if s.rebuild != nil {
-		_, found = s.t.Get(ignoredKey(ad, publisher))
-	}
-	return found
-}
+// ignored reports whether the rebuild has gone past ad on publisher's chain, and left it to the live chain.
+func (d draft) ignored(ad cid.Cid, publisher peer.ID) bool { return d.has(ignoredKey(ad, publisher)) }
 
 // goal returns a part's, with the live cursor as it is now.
 func (d draft) goal(p *part) wire.Goal {
@@ -136,9 +125,9 @@ func (d draft) barred(p *part, open bool) string {
 	return d.unnamed(p)
 }
 
-// advanceDraft applies a step in the Scope of a rebuild.
-func advanceDraft(a *wire.Advance, x *tx) *wire.Refusal {
-	d, ch, p := draft{x.state}, x.chain(a.Publisher), x.rebuild.part(a.Publisher)
+// rebuild_BeginStep takes what a step in the Scope of a rebuild says of its goal, and refuses it if it has ops out of turn.
+func (x *tx) rebuild_BeginStep(a *wire.Advance) *wire.Refusal {
+	d, p := draft{x.state}, x.rebuild.part(a.Publisher)
 	if p == nil {
 		return wire.Refuse(wire.Outdated, "the rebuild does not read this publisher's chain")
 	}
@@ -158,20 +147,28 @@ func advanceDraft(a *wire.Advance, x *tx) *wire.Refusal {
 	if len(a.Ops) > 0 && (!p.Goal.Chosen || d.awaited(p) != "" || d.barred(p, a.Open) != "") {
 		return wire.Refuse(wire.Outdated, "it is not this chain's turn in the rebuild")
 	}
-	was := ch.Reading
-	noteQueued(a, x)
-	if refusal := applyOps(a, x); refusal != nil {
-		return refusal
-	}
-	if a.AtHead {
-		x.dropWaypoints(a.Publisher)
-		ch.Marked = 0
-	}
-	if (ch.Cursor != was.Cursor || a.Goal.Chosen || a.HeadsChecked) && d.caughtUp(p) || was.Waiting == "" && ch.Waiting != "" && (d.comesLast(p) || d.caughtUp(p)) {
+	return nil
+}
+
+// rebuild_EndStep follows the ops of such a step. The draft's chain had this reading before them.
+func (x *tx) rebuild_EndStep(a *wire.Advance, was *wire.Reading) {
+	d, ch, p := draft{x.state}, x.chain(a.Publisher), x.rebuild.part(a.Publisher)
+	moved, stopped := ch.Cursor != was.Cursor || a.Goal.Chosen || a.HeadsChecked, was.Waiting == "" && ch.Waiting != ""
+	if moved && d.caughtUp(p) || stopped && (d.comesLast(p) || d.caughtUp(p)) {
 		x.wakeOtherParts(x.rebuild, a.Publisher)
 	}
+	x.compareContexts()
 	x.saveRebuild(x.rebuild)
-	return nil
+}
+
+// rebuild_Ignore takes a draft past another provider's advertisement.
+func (x *tx) rebuild_Ignore(ad cid.Cid, publisher peer.ID) { x.set(ignoredKey(ad, publisher)) }
+
+// Describe adds to a publisher's status what the rebuild wants of it.
+func (d draft) Describe(p *wire.Publisher, open bool) {
+	part := d.rebuild.part(p.ID)
+	p.Barred, p.Goal, p.MustPass = d.barred(part, open), d.goal(part), d.rebuild.Converted
+	p.ChecksHeads, p.AllRead = d.caughtUp(part) && d.mayBeShort(part), d.allRead()
 }
 
 func (x *tx) wakeOtherParts(r *rebuild, publisher peer.ID) {
@@ -191,10 +188,7 @@ func (d draft) choose(p *part, goal wire.Goal) *wire.Refusal {
 	case goal.Replaces && goal.Cursor != live.Cursor, p.Goal.Chosen && goal.Replaces != p.Goal.Replaces:
 		return wire.Refuse(wire.Outdated, "the live chain has moved since the rebuild's goal was chosen")
 	case !p.Goal.Chosen:
-		// The draft's marks will hold for the live chain. Those that it has now will not, if it is replaced.
-		if ch.Sequence, ch.Epoch = live.Sequence, live.Epoch; goal.Replaces {
-			ch.Epoch++
-		}
+		history_BeginDraft(ch, live, goal.Replaces)
 	}
 	p.Goal = goal
 	return nil

@@ -3,11 +3,9 @@ package ledger
 import (
 	"slices"
 
-	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
-	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 // A refill starts with a pass that lists the entries links of a provider's contexts. That is work for a refresh, in bounded steps.
@@ -38,17 +36,10 @@ func (x *tx) forgetCrowding(p *provider) {
 	p.Shared = nil
 }
 
-// recount takes a context's entries out of its provider's use. They count again as they are sent.
-func (p *provider) recount(c *contextRecord) {
-	p.Hashes, p.Sampled.Samples = p.Hashes-c.Hashes, p.Sampled.Samples-min(c.Samples, p.Sampled.Samples)
-	p.Copies.Samples -= min(c.CopySamples, p.Copies.Samples)
-	c.Hashes, c.Samples, c.CopySamples, c.Peaks = 0, 0, 0, nil
-}
-
 // reset is the operator's order to send a provider's entries again.
 func (x *tx) reset(id peer.ID) {
 	p := x.editProvider(id)
-	if !p.Refill.Stage.empties() && !p.Refill.Deleted { // or all are to be fetched anyway
+	if !p.Refill.Stage.empties() && !p.Refill.deleted() { // or all are to be fetched anyway
 		x.forgetCrowding(p)
 		x.startStage(p, recounting)
 	}
@@ -62,12 +53,39 @@ func (x *tx) startDropping(p *provider) {
 	x.forgetCrowding(p)
 	x.deleteAll(key(resendSpace, ordered(p.Number)))
 	old := p.Refill
-	p.Refill = refill{Stage: dropping, Unsent: old.Unsent, Owed: old.Owed, Behind: old.Behind, Judged: old.Judged, Deleted: old.Deleted, Returned: old.Returned}
+	p.Refill = refill{Stage: dropping, Gate: gateOf(old.Gate.Behind(), false), Absence: old.Absence, Unsent: old.Unsent, Owed: old.Owed, Judged: old.Judged}
 	if !old.pending() { // That return is over, and excuses nothing now.
-		p.Refill.Returned = false
+		p.Refill.Absence = neverAbsent
 	}
 	if old.Stage == dropping {
 		p.Refill.Context, p.Refill.Link = old.Context, old.Link
+	}
+}
+
+// refetch_Reindexed has all entries fetched again, for nodes that start empty.
+func (x *tx) refetch_Reindexed() {
+	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
+		if x.provider(peer.ID(id)).Number != 0 {
+			p := x.editProvider(peer.ID(id))
+			x.startDropping(p)
+			p.Refill.Unsent, p.Refill.Restored, p.Refill.Judged = true, true, false
+		}
+		return true
+	})
+}
+
+// refetch_Swapped ends the refetch of a provider that has been rebuilt.
+// The draft has come only as far as the live chains, so what a restore holds back stays so.
+func (x *tx) refetch_Swapped(p, old *provider) {
+	p.Refill = refill{Restored: old.Refill.Restored, Judged: old.Refill.Judged && p.Number != 0}
+	if old.Refill.Gate.Behind() {
+		p.Refill.Gate = old.Refill.Gate
+	}
+	if old.Erased || old.Refill.pending() {
+		p.Refill.WholeAt = x.at
+	}
+	if p.SettledAt = old.SettledAt; old.Postponed > 0 {
+		p.SettledAt = x.at
 	}
 }
 
@@ -75,18 +93,15 @@ func (x *tx) startDropping(p *provider) {
 func (x *tx) deleteForSilence(id peer.ID) {
 	p := x.editProvider(id)
 	x.startDropping(p)
-	p.Refill.Deleted, p.Refill.Returned = true, false
-	x.global.Refresh.restart(x.at)
-	if r := x.rebuildOf(id); r != nil {
-		x.interruptRebuild(r)
-	}
+	p.Refill.Absence = absenceDeleted
+	x.restartRefresh()
 }
 
 // welcomeBack starts the refill of a provider that was deleted for silence.
 func (x *tx) welcomeBack(id peer.ID) {
 	p := x.editProvider(id)
 	r := &p.Refill
-	r.Deleted, r.Returned, r.GivenUp, r.Lacking = false, true, false, nil
+	r.Absence, r.Gate, r.Lacking = absenceReturned, gateOf(r.Gate.Behind(), false), nil
 	if r.Stage == noStage {
 		x.startStage(p, numbering)
 	}
@@ -94,36 +109,36 @@ func (x *tx) welcomeBack(id peer.ID) {
 
 func (x *tx) startStage(p *provider, s stage) {
 	p.Refill.begin(s)
-	x.global.Refresh.restart(x.at)
+	x.restartRefresh()
 }
 
-// prepareRefill takes the stage of the refresh's provider a step further, and reports whether it has ended.
-func (x *tx) prepareRefill(r *refresh, left *allowance) (finished bool) {
-	id, p := r.Provider, x.editProvider(r.Provider)
-	was := p.Refill.Stage
+// prepareRefill takes a provider's stage a step further, and reports whether it has ended. Another may follow it, in the next refresh.
+func (x *tx) prepareRefill(id peer.ID, left *allowance) (finished bool) {
+	p := x.editProvider(id)
+	r, was := &p.Refill, p.Refill.Stage
 	if was.empties() {
-		r.ChangedAt = x.at
+		x.noteRefreshed()
 	}
 	if was == numbering && !x.number(id, left) || was != numbering && !x.listLinks(id, left) {
 		return false
 	}
-	p.Refill.begin(noStage)
+	r.begin(noStage)
 	if was == dropping {
-		left.bytes -= len(coding.Encode(&p.listing))
-		p.Refill.Unsent = false
-		p.Refill.Behind = p.Refill.Behind || p.Refill.Restored && p.Hidden
-		if !p.Refill.Deleted {
-			// The table does not show this step's debts yet.
-			p.Refill.Stage, r.Again = numbering, true
+		left.spend(coding.Size(&p.listing))
+		if r.Unsent = false; r.Restored && p.Hidden {
+			r.Gate = gateOf(true, r.Gate.GivenUp())
+		}
+		if !r.deleted() {
+			r.Stage = numbering // The table does not show this step's debts yet.
 			return true
 		}
 	}
-	if was == numbering && !p.Refill.pending() {
+	if was == numbering && !r.pending() {
 		x.endRefill(id)
 	}
 	for _, publisher := range x.sources(id) {
 		if !slices.Contains(x.speakers(id), publisher) {
-			x.set(key(formerSpace, string(publisher), string(id)))
+			x.refetch_KeepSource(publisher, id)
 		}
 		x.wake(publisher)
 	}
@@ -160,14 +175,12 @@ func (x *tx) listContext(p *provider, c *contextRecord, id []byte, left *allowan
 		}
 		x.set(k, &debt{ContextID: id})
 	}
-	spilled := linkKey(p.Number, c.Generation, cid.Undef)
-	if finished = true; len(c.Links) == inlineLinks {
-		x.scan(spilled, r.Link, func(link string, _ []byte) bool {
-			add(link)
-			r.Link, finished = link, left.takeRow()
-			return finished
-		})
-	}
+	finished = true
+	x.content_ScanSpilled(p, c, r.Link, func(link string) bool {
+		add(link)
+		r.Link, finished = link, left.takeRow()
+		return finished
+	})
 	if !finished {
 		return false
 	}
@@ -175,18 +188,14 @@ func (x *tx) listContext(p *provider, c *contextRecord, id []byte, left *allowan
 		add(link.KeyString())
 	}
 	r.Link = ""
-	if p.recount(c); r.Stage == recounting {
+	if content_Recount(p, c); r.Stage == recounting {
 		return true
-	}
-	if len(c.Links) == inlineLinks {
-		x.deleteAll(spilled)
 	}
 	if c.Postponed > 0 { // It may have no debt here, and still needs its turn in the numbering, which drops this row.
 		x.set(debtKey(debtSpace, p.Number, c.life(), ""), &debt{ContextID: id})
 	}
 	c.Owed, r.Owed, c.Cuts, c.Resends = c.Owed+c.Cuts, r.Owed+c.Cuts, 0, 0
-	p.declass(c)
-	c.Origin, c.Generation, c.Links, c.Stamp = c.life(), 0, nil, wire.Token{}
+	x.content_Empty(p, c)
 	return true
 }
 
@@ -204,10 +213,8 @@ func (x *tx) number(id peer.ID, left *allowance) (finished bool) {
 		}
 		if finished && x.context(p.Number, d.ContextID).Generation == 0 {
 			c := x.editContext(id, d.ContextID)
-			x.global.LastGeneration++
-			c.Generation = x.global.LastGeneration
-			x.classify(p, c) // without room for a class, it is in every answer
-			left.bytes -= len(coding.Encode(&c.description))
+			x.content_Renumber(p, c)
+			left.spend(coding.Size(&c.description))
 		}
 		return finished
 	})

@@ -16,7 +16,7 @@ import (
 )
 
 // An earlier release that erased a provider promised that nothing would show which the provider had taken back, even through
-// another publisher or on an abandoned branch. So the rebuild that convert starts for it heeds what that release recorded.
+// another publisher or on an abandoned branch. So the rebuild that the upgrade starts for it heeds what that release recorded.
 
 // oldRow returns the row that an earlier release wrote for ad, if the state is the draft of such a rebuild.
 func (s *state) oldRow(ad *wire.Ad) (row applied, found bool) {
@@ -26,8 +26,8 @@ func (s *state) oldRow(ad *wire.Ad) (row applied, found bool) {
 	return s.live.row(ad.CID)
 }
 
-// takenBack reports whether ad's context is recorded as removed.
-func (s *state) takenBack(ad *wire.Ad) bool {
+// TakenBack reports whether ad's context is recorded as removed.
+func (inherited_Data) TakenBack(s *state, ad *wire.Ad) bool {
 	row, found := s.oldRow(ad)
 	if !found || ad.Remove {
 		return false
@@ -57,8 +57,8 @@ func keptContexts(number index.ProviderNumber) index.Generation {
 	return math.MaxUint64 - index.Generation(number)
 }
 
-// withoutTakenBack leaves out of ad's extension the providers that are recorded as taken off that list.
-func (s *state) withoutTakenBack(ad *wire.Ad, e wire.Extension) wire.Extension {
+// WithoutTakenBack leaves out of ad's extension the providers that are recorded as taken off that list.
+func (inherited_Data) WithoutTakenBack(s *state, ad *wire.Ad, e wire.Extension) wire.Extension {
 	if row, found := s.oldRow(ad); found && (s.live.void(&row) || row.old) {
 		e.Providers = slices.DeleteFunc(e.Providers, func(p seal.Extended) bool {
 			_, unlisted := s.t.Get(key(unlistedSpace, string(ad.Provider), string(p.ID), string(ad.ContextID)))
@@ -68,8 +68,8 @@ func (s *state) withoutTakenBack(ad *wire.Ad, e wire.Extension) wire.Extension {
 	return e
 }
 
-// checkOldOrder is for an advertisement that part p of such a rebuild applies. It notes if one that another part has applied may have come later.
-func (d draft) checkOldOrder(ad cid.Cid, p *part, id peer.ID) {
+// CheckOrder is for an advertisement that part p of such a rebuild applies. It notes if one that another part has applied may have come later.
+func (inherited_Data) CheckOrder(d *state, ad cid.Cid, p *part, id peer.ID) {
 	row, found := d.live.row(ad)
 	latest := d.rebuild.latest(p, id)
 	*latest, p.Undated = max(*latest, cmp.Or(row.rank, row.Position)), !found
@@ -80,9 +80,9 @@ func (d draft) checkOldOrder(ad cid.Cid, p *part, id peer.ID) {
 	}
 }
 
-// awaitsRebuild returns why a chain must wait for such a rebuild, or "". A guessed cursor without
+// Awaited returns why a chain must wait for such a rebuild, or "". A guessed cursor without
 // a row may lie past advertisements that were never applied, and later ones must not show before those.
-func (s *state) awaitsRebuild(publisher peer.ID) string {
+func (inherited_Data) Awaited(s *state, publisher peer.ID) string {
 	ch := s.chain(publisher)
 	if !ch.Guess.Defined() || ch.Guess != ch.Cursor {
 		return ""
@@ -100,9 +100,10 @@ func (s *state) awaitsRebuild(publisher peer.ID) string {
 	return ""
 }
 
-// fallsShort reports whether such a rebuild has yet to come to an advertisement that lookups show. The
+// FallsShort reports whether such a rebuild has yet to come to an advertisement that lookups show. The
 // earliest releases kept too little to tell for sure how far a chain had been, and nobody has ordered to drop anything.
-func (d draft) fallsShort() bool {
+func (inherited_Data) FallsShort(s *state) bool {
+	d := draft{s}
 	return d.rebuild.Converted && slices.ContainsFunc(d.rebuild.Providers, func(id peer.ID) bool {
 		p := d.live.provider(id)
 		return slices.ContainsFunc(p.Guessed, d.shortOfAnyProvider) || !p.Erased && slices.ContainsFunc(p.Furthest, func(l lastAd) bool {
@@ -120,8 +121,8 @@ func (d draft) shortOfAnyProvider(publisher peer.ID) bool {
 	})
 }
 
-// dropRecordsOfErasure is for a provider that has been rebuilt. No row that counts names those removals any more.
-func (x *tx) dropRecordsOfErasure(id peer.ID) {
+// Swapped is for a provider that has been rebuilt. No row that counts names those removals any more.
+func (inherited_Data) Swapped(x *tx, id peer.ID) {
 	x.scanFrom(key(removalSpace, string(id)), ordered(keptContexts(x.global.InheritedProviders)), func(generation string, _ []byte) bool {
 		x.deleteStored(index.ProviderNumber(math.MaxUint64 - binary.BigEndian.Uint64([]byte(generation))))
 		return true

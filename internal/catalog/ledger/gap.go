@@ -57,3 +57,6 @@ func (s *state) gapsAreOver(publisher peer.ID) bool {
 		return slices.ContainsFunc(s.spokenFor(other), s.mayBeInGap)
 	})
 }
+
+// history_NoteNewProvider is for a provider's first advertisement, from which on its row lists the contexts that lack entries.
+func history_NoteNewProvider(p *provider) { p.Lacking = lackingContexts{Known: true} }

@@ -14,20 +14,16 @@ import (
 // may have removed content since the backup. So their providers are held out of answers until they have caught up, or
 // until the operator accepts one's old state by name.
 
-// held reports whether the provider waits for its chains. accepted reports whether the operator has ended that wait.
-func (r *refill) held() bool     { return r.Behind && !r.GivenUp }
-func (r *refill) accepted() bool { return r.Behind && r.GivenUp }
-
 // awaitsAnnounce reports whether a publisher's chain was read before the restore, and nothing says where it is served.
 func (s *state) awaitsAnnounce(publisher peer.ID) bool {
 	ch := s.chain(publisher)
-	return ch.CatchUp.Behind && !ch.Known() && len(ch.Addrs) == 0 && !s.followed(publisher)
+	return ch.CatchUp.IsBehind() && !ch.Known() && len(ch.Addrs) == 0 && !s.followed(publisher)
 }
 
 // await is for a publisher that only a worker remembers.
 func (x *tx) await(publisher peer.ID) {
 	if !x.chain(publisher).Known() {
-		x.editChain(publisher).CatchUp.Behind = true
+		fallBehind(&x.editChain(publisher).CatchUp)
 	}
 }
 
@@ -47,7 +43,7 @@ func (s *state) shortOf(id peer.ID) (short wire.Problem) {
 			} else {
 				problem.Reason += ": " + stuck
 			}
-		case (polled && s.behind(publisher) || u.Awaited) && (s.mustCatchUp(publisher, id) || s.unreached(publisher).Defined()):
+		case (polled && s.behind(publisher) || u.Phase == wire.Awaited) && (s.mustCatchUp(publisher, id) || s.unreached(publisher).Defined()):
 			stuck := ch.Problem()
 			problem.Reason, problem.Since = "has not been read to its head", stuck.Since
 			if stuck.State == "" {
@@ -81,15 +77,14 @@ func (s *state) mustCatchUp(publisher, id peer.ID) bool {
 	}
 	return !slices.ContainsFunc(s.served(id), func(other peer.ID) bool {
 		copied := other == id || publisher != id && other == s.provider(id).Publisher
-		return copied && s.speaksFor(other, id) && s.chain(other).Head == ch.Head && !s.behind(other) && !s.chain(other).CatchUp.Awaited // a revoked one catches up by rejecting
+		return copied && s.speaksFor(other, id) && s.chain(other).Head == ch.Head && !s.behind(other) && s.chain(other).CatchUp.Phase != wire.Awaited // a revoked one catches up by rejecting
 	})
 }
 
-// hold keeps a provider out of answers, also if its entries were given up.
+// hold keeps a provider out of answers, also if its entries were given up, unless the operator has accepted its rollback.
 func (x *tx) hold(id peer.ID) {
-	if !x.provider(id).Refill.Behind {
-		r := &x.editProvider(id).Refill
-		r.Behind, r.GivenUp = true, false
+	if !x.provider(id).Refill.Gate.Behind() {
+		x.refetch_Hold(id)
 	}
 }
 
@@ -99,27 +94,26 @@ func (x *tx) holdLate(publisher peer.ID) {
 	for _, id := range providers {
 		x.unaccept(publisher, id) // The operator had not seen these advertisements.
 	}
-	if x.global.Sweep.Paused { // as it is until the opening
+	if x.global.AwaitsOpening {
 		return
 	}
 	x.scan(key(policySpace), "", func(id string, policy []byte) bool {
 		if bytes.Contains(policy, []byte(publisher)) && slices.Contains(x.policy(peer.ID(id)).Revoked, publisher) {
 			providers = append(providers, peer.ID(id))
-			x.set(key(formerSpace, string(publisher), id))
+			x.refetch_KeepSource(publisher, peer.ID(id))
 		}
 		return true
 	})
 	for _, id := range providers {
 		if x.provider(id).Number != 0 {
-			r := &x.editProvider(id).Refill
-			r.Behind, r.GivenUp = true, false // also if the operator has accepted another loss
+			x.refetch_Hold(id) // also if the operator has accepted another loss
 		}
 	}
 }
 
 // holdIfShort holds a provider of an open index if one of its chains has yet to pass an advertisement that it had passed before the restore.
 func (x *tx) holdIfShort(id peer.ID) {
-	if !x.global.Sweep.Paused && x.provider(id).Number != 0 && slices.ContainsFunc(x.sources(id), func(p peer.ID) bool { return x.unreached(p).Defined() }) {
+	if !x.global.AwaitsOpening && x.provider(id).Number != 0 && slices.ContainsFunc(x.sources(id), func(p peer.ID) bool { return x.unreached(p).Defined() }) {
 		x.hold(id)
 	}
 }
@@ -128,7 +122,7 @@ func (x *tx) holdIfShort(id peer.ID) {
 func (x *tx) holdBack(id peer.ID) {
 	if !x.provider(id).Refill.Judged && slices.ContainsFunc(x.sources(id), func(publisher peer.ID) bool {
 		u := &x.chain(publisher).CatchUp
-		return u.Behind || x.unreached(publisher).Defined() || u.MayLackRemovals() != ""
+		return u.IsBehind() || x.unreached(publisher).Defined() || u.MayLackRemovals() != ""
 	}) {
 		x.hold(id)
 	}
@@ -136,18 +130,17 @@ func (x *tx) holdBack(id peer.ID) {
 
 // noteCaughtUp lets a provider that was held into answers, unless its chains are still short.
 func (x *tx) noteCaughtUp(id peer.ID) {
-	if p := x.provider(id); p.Refill.Behind && !p.Hidden && x.shortOf(id).State == "" {
-		x.editProvider(id).Refill.Behind = false
-		x.endRefill(id)
+	if p := x.provider(id); p.Refill.Gate.Behind() && !p.Hidden && x.shortOf(id).State == "" {
+		x.refetch_CaughtUp(id)
 	}
 }
 
 // noteOpened is for the opening of a restored index, which judges every provider that is not hidden.
 func (x *tx) noteOpened() {
-	x.global.Sweep.Paused = false
+	x.global.AwaitsOpening = false
 	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
 		if p := x.provider(peer.ID(id)); p.Number != 0 && !p.Hidden {
-			x.editProvider(peer.ID(id)).Refill.Judged = true
+			x.refetch_NoteJudged(peer.ID(id))
 			x.holdIfShort(peer.ID(id)) // as for a silent publisher, which the opening does not wait for
 		}
 		return true
@@ -158,14 +151,7 @@ func (x *tx) noteOpened() {
 func (x *tx) openByForce() {
 	x.noteOpened()
 	x.scan(key(chainSpace), "", func(id string, _ []byte) bool {
-		if u := x.chain(peer.ID(id)).CatchUp; (u.Unheard || u.Lost != "") && x.showsAny(peer.ID(id)) {
-			u.Behind = u.Behind || u.Unheard && x.chain(peer.ID(id)).Known()
-			u.Unheard, u.Lost = false, "" // the next restore starts without them
-			x.editChain(peer.ID(id)).CatchUp = u
-		}
-		if x.chain(peer.ID(id)).CatchUp.Behind && x.followed(peer.ID(id)) && x.behind(peer.ID(id)) {
-			x.editChain(peer.ID(id)).CatchUp.Awaited = true
-		}
+		x.stopWaitingFor(peer.ID(id))
 		return true
 	})
 	x.scan(key(providerSpace), "", func(name string, _ []byte) bool {
@@ -182,21 +168,42 @@ func (x *tx) openByForce() {
 	})
 }
 
+// stopWaitingFor settles, at an opening by force, whether a chain is still waited for.
+func (x *tx) stopWaitingFor(publisher peer.ID) {
+	ch := x.chain(publisher)
+	u := &ch.CatchUp
+	if (u.Phase == wire.MayBeBehind || u.WasUnheard || u.Lost != wire.Finding{}) && x.showsAny(publisher) {
+		x.editChain(publisher)
+		if u.Phase == wire.MayBeBehind && ch.Known() {
+			u.Phase = wire.Behind
+		} else if u.Phase == wire.MayBeBehind {
+			u.Phase = wire.CaughtUp
+		}
+		u.WasUnheard, u.Lost = false, wire.Finding{} // The next restore starts without them.
+	}
+	if u.IsBehind() && x.followed(publisher) && x.behind(publisher) {
+		x.editChain(publisher).CatchUp.Phase = wire.Awaited
+	}
+}
+
 // acceptRollback is the operator's order to show what is back of a provider, whatever its chains lack.
 func (x *tx) acceptRollback(id peer.ID) *wire.Refusal {
-	if p := x.provider(id); p.Number == 0 || !p.Refill.Behind && x.shortOf(id).State == "" {
+	if p := x.provider(id); p.Number == 0 || !p.Refill.Gate.Behind() && x.shortOf(id).State == "" {
 		return wire.Refuse(wire.Invalid, "no restore has left the chains of provider %s short of where they had been", id)
 	}
 	x.hold(id)
 	x.giveUp(id)
 	// A chain's doubts are kept for its other providers. Once none is left, the next restore starts without them.
 	for _, publisher := range x.sources(id) {
-		if slices.ContainsFunc(x.spokenFor(publisher), func(other peer.ID) bool { return x.provider(other).Number != 0 && !x.provider(other).Refill.accepted() }) {
+		if slices.ContainsFunc(x.spokenFor(publisher), func(other peer.ID) bool {
+			return x.provider(other).Number != 0 && x.provider(other).Refill.Gate != rollbackAccepted
+		}) {
 			continue
 		}
-		if u := x.chain(publisher).CatchUp; u.Doubted() != "" || u.Expected.Defined() || len(u.Recalled) > 0 || u.Awaited {
+		if u := x.chain(publisher).CatchUp; u.Doubted() != "" || u.Expected.Defined() || len(u.Recalled) > 0 || u.Phase == wire.Awaited {
 			x.withdrawAnnounces(publisher, u.Recalled)
-			u.Doubt, u.Rejected, u.Lost, u.Expected, u.Recalled, u.Awaited = "", "", "", cid.Undef, nil, false
+			u.Doubt, u.Rejected, u.Lost = wire.Finding{}, wire.Finding{}, wire.Finding{}
+			u.Expected, u.Recalled, u.Phase = cid.Undef, nil, min(u.Phase, wire.Behind)
 			x.editChain(publisher).CatchUp = u
 		}
 	}

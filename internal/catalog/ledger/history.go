@@ -166,7 +166,7 @@ func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) wire
 
 // passedLongAgo reports whether publisher's chain went past ad without applying it, and a fork may no longer start there.
 func (s *state) passedLongAgo(ad cid.Cid, publisher peer.ID) bool {
-	if s.settled(ad, publisher) && s.markFor(ad, publisher).Reason == wire.Overtaken && ad != s.chain(publisher).Cursor && !s.neverApplied(ad, publisher) {
+	if s.settled(ad, publisher) && s.markFor(ad, publisher).Overtaken && ad != s.chain(publisher).Cursor && !s.neverApplied(ad, publisher) {
 		return true
 	}
 	return s.settled(ad, publisher) && slices.ContainsFunc(s.sharingWith(publisher), func(other peer.ID) bool {
@@ -186,45 +186,52 @@ func (s *state) passedLatelyByOther(ad cid.Cid, publisher peer.ID) bool {
 func (s *state) neverApplied(ad cid.Cid, publisher peer.ID) bool {
 	return slices.ContainsFunc(s.sharingWith(publisher), func(other peer.ID) bool {
 		m := s.markFor(ad, other)
-		return s.settled(ad, other) && m.Reason != wire.Overtaken && !m.Foreign && m.Sequence < s.chain(other).Sequence
+		return s.settled(ad, other) && !m.Overtaken && !m.Foreign && m.Sequence < s.chain(other).Sequence
 	})
 }
 
-// recordApplied writes the row of an advertisement that has had its whole effect.
-func (x *tx) recordApplied(publisher peer.ID, p *provider, op *wire.Op, sequence uint64) {
-	ad, ch := &op.Ad, x.chain(publisher)
-	row := applied{
+// history_NewRow returns the row of an advertisement that has had its whole effect, in a reading that is now in this gap.
+// Append or Insert then gives it its place in the chain, and Record writes it.
+func (x *tx) history_NewRow(publisher peer.ID, p *provider, op *wire.Op, sequence uint64, gap wire.Gap) *applied {
+	ad := &op.Ad
+	row := &applied{
 		Publisher: publisher, Provider: ad.Provider, Number: p.Number, Position: x.at, Time: x.now, Superseded: op.Reason,
-		Sequence: max(sequence, 1), Generation: x.context(p.Number, ad.ContextID).life(), Gap: x.reading(publisher).Gap.End,
+		Sequence: max(sequence, 1), Generation: x.context(p.Number, ad.ContextID).life(), Gap: gap.End,
 		Postponed: op.Action == wire.Postpone && !op.Noticed,
 	}
 	if row.Generation != 0 || ad.Extends {
 		row.ContextID = ad.ContextID
 	}
-	last := lastAd{publisher, ad.CID, sequence, x.at}
-	if x.listOf == "" {
-		row.First = !ad.Previous.Defined() || ad.Previous != ch.Tip
-		ch.Sequence, ch.Tip = sequence, ad.CID
-		x.noteOpening(ch, ad, &row)
-	} else {
-		previous, _ := x.applied(ad.Previous)
-		m, _ := x.markOf(ad.CID, publisher)
-		last.At = m.Position
-		row.First = previous.Publisher != publisher && !x.settled(ad.Previous, publisher)
-		if x.delist(publisher, ad.CID); ad.CID == ch.Cursor {
-			ch.Tip = ad.CID
-		}
+	return row
+}
+
+// history_Append makes a row the last of its chain.
+func (x *tx) history_Append(ad *wire.Ad, row *applied) {
+	ch := x.chain(row.Publisher)
+	row.First = !ad.Previous.Defined() || ad.Previous != ch.Tip
+	ch.Sequence, ch.Tip = row.Sequence, ad.CID
+	x.noteOpening(ch, ad, row)
+}
+
+// history_Insert is Append for an advertisement that the chain had gone past, and put on a list.
+func (x *tx) history_Insert(ad *wire.Ad, row *applied) {
+	previous, _ := x.applied(ad.Previous)
+	row.First = previous.Publisher != row.Publisher && !x.settled(ad.Previous, row.Publisher)
+	if ch := x.chain(row.Publisher); ad.CID == ch.Cursor {
+		ch.Tip = ad.CID
 	}
-	if x.rebuild != nil {
-		draft{x.state}.compareRow(ad.CID, &row)
-	}
-	x.tellOtherChains(publisher, ad)
-	x.noteTurn(publisher, p, ad)
-	p.noteFurthest(last)
+}
+
+// history_Record writes a row. The chain first came to its advertisement at position at, with this Sequence.
+func (x *tx) history_Record(p *provider, op *wire.Op, row *applied, sequence uint64, at index.Position) {
+	ad := &op.Ad
+	x.tellOtherChains(row.Publisher, ad)
+	x.noteTurn(row.Publisher, p, ad)
+	p.noteFurthest(lastAd{row.Publisher, ad.CID, sequence, at})
 	p.Lacking.note(op)
 	x.noteRows(1)
-	x.set(key(appliedSpace, ad.CID.KeyString()), &row)
-	x.delete(markKey(ad.CID, publisher))
+	x.set(key(appliedSpace, ad.CID.KeyString()), row)
+	x.delete(markKey(ad.CID, row.Publisher))
 }
 
 // tellOtherChains updates the provider's other publishers, which may serve the same advertisements, once ad is applied.
@@ -233,5 +240,21 @@ func (x *tx) tellOtherChains(publisher peer.ID, ad *wire.Ad) {
 		if other := x.chain(speaker); speaker != publisher && ad.Previous.Defined() && (other.Tip == ad.Previous || other.Cursor == ad.Previous) {
 			x.editChain(speaker).Tip = cid.Undef
 		}
+	}
+}
+
+// history_NoteForgotten tells a chain that the sweep has dropped one of its rows. removed is whether its context has that removal.
+func (x *tx) history_NoteForgotten(row *applied, r removal, removed bool) {
+	ch := x.editChain(row.Publisher)
+	ch.Forgotten = min(ch.Forgotten+1, ch.Ads)
+	if raiseHorizon(ch, row.Sequence); removed && r.Own {
+		raiseHorizon(ch, max(r.Sequence, 1)-1)
+	}
+}
+
+// raiseHorizon notes that a chain has forgotten what it had at a Sequence, unless that is 0.
+func raiseHorizon(ch *wire.Chain, sequence uint64) {
+	if sequence > 0 {
+		ch.Horizon = max(ch.Horizon, sequence, ch.Unordered)
 	}
 }

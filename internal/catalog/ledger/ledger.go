@@ -36,7 +36,7 @@ func (Ledger) Check(t table.Reader) error {
 
 // Apply implements control.Ledger. The reply is empty, or a Refusal.
 func (Ledger) Apply(t table.Writer, sealing control.Sealing, at index.Position, by auth.Role, step control.Step) control.Outcome {
-	live := newState(t)
+	live := open(t)
 	switch {
 	case live.frozen() && coding.Readable(step.Command) && step.Command[0] > coding.Sixth:
 		return control.Outcome{Reply: coding.Encode(wire.Refuse(wire.Outdated, wire.AwaitsUpgrade))}
@@ -47,7 +47,7 @@ func (Ledger) Apply(t table.Writer, sealing control.Sealing, at index.Position, 
 	if refusal != nil {
 		return control.Outcome{Reply: coding.Encode(refusal)}
 	}
-	return x.commit()
+	return commit(x)
 }
 
 func applyStep(live *state, sealer seal.Sealer, at index.Position, by auth.Role, step control.Step) (*tx, *wire.Refusal) {
@@ -71,7 +71,7 @@ func applyStep(live *state, sealer seal.Sealer, at index.Position, by auth.Role,
 		return nil, wire.Refuse(wire.Outdated, "the rebuild has ended or started again")
 	}
 	x := newTx(view, sealer, at, s.Time, step.Runs)
-	if refusal := applyCommand(x, s.Command); refusal != nil {
+	if refusal := applyCommand(x, s.Command, s.Scope); refusal != nil {
 		return nil, refusal
 	}
 	if command, ok := s.Command.(keptCommand); ok && (order == nil || order.Verb != wire.Open) { // which gets a Note once it is done
@@ -80,22 +80,41 @@ func applyStep(live *state, sealer seal.Sealer, at index.Position, by auth.Role,
 	return x, nil
 }
 
-func applyCommand(x *tx, command wire.Command) *wire.Refusal {
+func applyCommand(x *tx, command wire.Command, scope wire.Scope) *wire.Refusal {
 	switch c := command.(type) {
 	case *wire.Announce:
-		return applyAnnounce(c, x)
+		if c.Followed {
+			return x.recall(c)
+		}
+		refusal := takeAnnounce(x, c)
+		if refusal == nil {
+			x.recovery_Announced(c.Publisher)
+		}
+		return refusal
 	case *wire.Sampled:
-		return applySampled(c, x)
+		return applySampled(x, c)
 	case *wire.Advance:
-		return applyAdvance(c, x)
+		return reading_Advance(x, reading_Of(x.state, scope, c.Publisher), c)
 	case *wire.OperatorCommand:
-		return applyOperatorCommand(c, x)
+		return applyOperatorCommand(x, c, scope)
 	case *wire.Takedown:
-		return applyTakedown(c, x)
+		return applyTakedown(x, c)
 	case *wire.Note:
 		return applyNote(c)
 	case *wire.Upkeep:
-		return applyUpkeep(c, x)
+		return applyUpkeep(x, c)
 	}
 	panic(fmt.Sprintf("the ledger has decoded a %T, and cannot apply it", command))
+}
+
+// open returns the live state of a table.
+func open(t table.Reader) *state { return newState(t, inherited_Data{}) }
+
+// commit lets each part finish its rows, writes the step, and returns its net effect on the read side.
+func commit(x *tx) control.Outcome {
+	x.commitLists()
+	x.refetch_Commit()
+	generations := x.content_Commit()
+	x.flush()
+	return control.Outcome{Change: x.change, Generations: generations}
 }

@@ -13,9 +13,15 @@ import (
 
 func leftOutKey(publisher peer.ID) []byte { return key(leftOutSpace, string(publisher)) }
 
-// LeaveOut notes one in a restored table. It adds the providers that the table knows the publisher by.
+// LeaveOut tells a restored table of a chain that it does not follow where its original later did.
 func LeaveOut(t table.Writer, l wire.LeftOut) {
 	x := restoring(t)
+	x.recovery_LeaveOut(l)
+	commit(x)
+}
+
+// recovery_LeaveOut notes a chain that the index does not follow, and adds the providers that the table knows its publisher by.
+func (x *tx) recovery_LeaveOut(l wire.LeftOut) {
 	if l.Forked.Equal(x.chain(l.Publisher).Forked) {
 		l.Forked = time.Time{}
 	}
@@ -25,7 +31,6 @@ func LeaveOut(t table.Writer, l wire.LeftOut) {
 		}
 	}
 	x.set(leftOutKey(l.Publisher), &l)
-	x.commit()
 }
 
 // reviewLeftOut is for a publisher that has announced, or whose chain may have moved.
@@ -59,8 +64,8 @@ func (x *tx) acceptLeftOut(id peer.ID) (found bool) {
 }
 
 // listLeftOut passes over what the policy would reject anyway.
-func listLeftOut(p *wire.Page, s *state, after string) {
-	fillPage(p, s, key(leftOutSpace), after, func(publisher string) {
+func listLeftOut(s *state, p *wire.Page, after string) {
+	fillPage(s, p, key(leftOutSpace), after, func(publisher string) {
 		var l wire.LeftOut
 		s.load(leftOutKey(peer.ID(publisher)), &l)
 		l.Providers = slices.DeleteFunc(l.Providers, func(id peer.ID) bool {
@@ -71,3 +76,9 @@ func listLeftOut(p *wire.Page, s *state, after string) {
 		}
 	})
 }
+
+// recovery_Announced is for a publisher that has announced, which a chain that was left out must do.
+func (x *tx) recovery_Announced(publisher peer.ID) { x.reviewLeftOut(publisher, true) }
+
+// recovery_ChainMoved is for a live chain that has taken a step.
+func (x *tx) recovery_ChainMoved(publisher peer.ID) { x.reviewLeftOut(publisher, false) }

@@ -55,11 +55,12 @@ func (s *state) openList(publisher, provider peer.ID) *wire.OpenList {
 		return nil
 	}
 	name := listName(publisher, provider)
-	l, known := s.lists[name]
+	cache := s.cachedLists()
+	l, known := cache.open[name]
 	if stored := new(wire.OpenList); !known && s.load(key(openListSpace, name), stored) {
 		l = stored
 	}
-	s.lists[name] = l
+	cache.open.Set(name, l)
 	return l
 }
 
@@ -69,7 +70,7 @@ func (s *state) openLists(publisher peer.ID) (lists []wire.OpenList) {
 		s.openList(publisher, peer.ID(provider))
 		return true
 	})
-	for name, l := range s.lists {
+	for name, l := range s.cachedLists().open {
 		if l != nil && name == listName(publisher, l.Provider) {
 			lists = append(lists, *l)
 		}
@@ -80,13 +81,18 @@ func (s *state) openLists(publisher peer.ID) (lists []wire.OpenList) {
 
 // setList closes it if l is nil.
 func (x *tx) setList(publisher, provider peer.ID, l *wire.OpenList) {
-	name := listName(publisher, provider)
-	x.lists[name], x.editedLists[name] = l, true
+	name, cache := listName(publisher, provider), x.cachedLists()
+	cache.open.Set(name, l)
+	cache.edited.Set(name, true)
 }
 
 func (x *tx) commitLists() {
-	for _, name := range slices.Sorted(maps.Keys(x.editedLists)) {
-		if l := x.lists[name]; l != nil {
+	cache := x.cachedLists()
+	if len(cache.edited) == 0 {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(cache.edited)) {
+		if l := cache.open[name]; l != nil {
 			x.set(key(openListSpace, name), l)
 		} else {
 			x.delete(key(openListSpace, name))
@@ -164,11 +170,13 @@ func (x *tx) enlist(publisher peer.ID, ad *wire.Ad, reason string) {
 			x.set(key(signerSpace, string(r.Speaker), string(r.Provider), listName(publisher, ad.Provider)))
 		}
 	}
-	ch.Gaps, ch.Sequence = true, ch.Sequence+1
+	ch.Gaps = true
+	sequence := history_TakePlace(ch)
 	x.mark(ad.CID, publisher, mark{Kind: markRejected, Reason: reason, Provider: ad.Provider, Foreign: !x.speaksFor(publisher, ad.Provider)})
-	name, k := listName(publisher, ad.Provider), listKey(publisher, ad.Provider, ch.Sequence)
+	name, k := listName(publisher, ad.Provider), listKey(publisher, ad.Provider, sequence)
 	x.set(k, &item)
-	x.listed[name] = append(x.listed[name], k)
+	cache := x.cachedLists()
+	cache.added.Set(name, append(cache.added[name], k))
 	if reason == "" && x.rebuild == nil && x.openList(publisher, ad.Provider) == nil { // it has closed since the verdict
 		x.readList(publisher, ad.Provider, false)
 	}
@@ -177,24 +185,19 @@ func (x *tx) enlist(publisher peer.ID, ad *wire.Ad, reason string) {
 // onList returns the mark of an advertisement that publisher's chain would apply if it had the right.
 func (s *state) onList(ad cid.Cid, publisher peer.ID) (m mark, found bool) {
 	m, found = s.markOf(ad, publisher)
-	found = found && m.Kind == markRejected && m.Reason != wire.Overtaken && m.holds(s.chain(publisher))
+	found = found && m.Kind == markRejected && !m.Overtaken && m.holds(s.chain(publisher))
 	return m, found && (m.Provider == "" || !s.abandoned(publisher, m.Sequence))
-}
-
-// provider returns whose rejected advertisement a mark is of, if it says. An earlier release kept only the words.
-func (m *mark) provider() peer.ID {
-	return cmp.Or(m.Provider, wire.Refused{Reason: m.Reason}.Provider())
 }
 
 // reason returns why a marked advertisement has no effect. The want of a right is no longer that if a right has come too late.
 func (s *state) reason(publisher peer.ID, m *mark) string {
-	if m.Kind != markRejected || m.Reason == "" || m.Position > s.policy(m.provider()).WidenedAt {
+	if m.Kind != markRejected || m.Reason == "" || m.Position > s.policy(m.Whose).WidenedAt {
 		return m.Reason
 	}
-	overtaken := slices.ContainsFunc(s.provider(m.provider()).Furthest, func(l lastAd) bool {
+	overtaken := slices.ContainsFunc(s.provider(m.Whose).Furthest, func(l lastAd) bool {
 		return l.Publisher == publisher && l.Sequence > m.Sequence || l.Publisher != publisher && l.At > m.Position
 	})
-	if overtaken && s.speaksFor(publisher, m.provider()) && s.standing(m.provider()) != wire.Denied {
+	if overtaken && s.speaksFor(publisher, m.Whose) && s.standing(m.Whose) != wire.Denied {
 		return wire.Overtaken
 	}
 	return m.Reason
@@ -202,18 +205,19 @@ func (s *state) reason(publisher peer.ID, m *mark) string {
 
 // emptyList is for a chain that passes an advertisement of the provider which another chain has applied.
 func (x *tx) emptyList(publisher, provider peer.ID) {
-	name := listName(publisher, provider)
-	emptied, checked := x.emptiedLists[name]
+	name, cache := listName(publisher, provider), x.cachedLists()
+	emptied, checked := cache.emptied[name]
 	if emptied {
-		for _, k := range x.listed[name] {
+		for _, k := range cache.added[name] {
 			x.delete(k)
 		}
 	} else if x.chain(publisher).Gaps {
-		if x.emptiedLists[name] = len(x.listed[name]) > 0 || !checked && x.listsAny(publisher, provider, 0); x.emptiedLists[name] {
+		emptied = len(cache.added[name]) > 0 || !checked && x.listsAny(publisher, provider, 0)
+		if cache.emptied.Set(name, emptied); emptied {
 			x.deleteAll(key(listSpace, name))
 		}
 	}
-	delete(x.listed, name)
+	delete(cache.added, name)
 	if x.openList(publisher, provider) != nil {
 		x.setList(publisher, provider, nil)
 	}
@@ -271,42 +275,15 @@ func (s *state) abandoned(publisher peer.ID, sequence uint64) bool {
 	return sequence > onBranch
 }
 
-// mayBeAbandoned reports whether the list that is being read had rejected ad before its chain skipped a missing advertisement.
+// mayBeAbandoned reports whether an open list had rejected ad before its chain skipped a missing advertisement.
 // Only that one's link could show that the chain has not forked from before ad.
-func (s *state) mayBeAbandoned(publisher peer.ID, ad cid.Cid) bool {
-	if s.listOf == "" {
-		return false
-	}
+func (s *state) mayBeAbandoned(publisher peer.ID, l *wire.OpenList, ad cid.Cid) bool {
 	m := s.markFor(ad, publisher)
-	return m.Provider != "" && m.Reason != "" && m.Sequence < s.openList(publisher, s.listOf).Blind
-}
-
-// advanceList applies a step in the Scope of a list.
-func advanceList(a *wire.Advance, x *tx) *wire.Refusal {
-	l := x.openList(a.Publisher, x.listOf)
-	dropPassed(a, x, l)
-	if refusal := applyOps(a, x); refusal != nil {
-		return refusal
-	}
-	if len(a.Ops) > 0 || a.AtHead {
-		x.wakeOtherLists(a.Publisher)
-	}
-	if !a.AtHead {
-		return nil
-	}
-	if l.Through, l.Search = a.Through, false; !x.listsAny(a.Publisher, l.Provider, a.Through) {
-		x.setList(a.Publisher, l.Provider, nil)
-		ch := x.chain(a.Publisher)
-		if ch.ListClosedAt = x.at; ch.Rejections.Count == 0 {
-			ch.CatchUp.Rejected = ""
-		}
-		x.noteCaughtUp(l.Provider)
-	}
-	return nil
+	return m.Provider != "" && m.Reason != "" && m.Sequence < l.Blind
 }
 
 // dropPassed deletes a list's items up to the last that the step passes, which has overtaken them.
-func dropPassed(a *wire.Advance, x *tx, l *wire.OpenList) {
+func dropPassed(x *tx, a *wire.Advance, l *wire.OpenList) {
 	before := l.Passed
 	for i := range a.Ops {
 		if op := &a.Ops[i]; op.Action == wire.Pass {
@@ -331,12 +308,12 @@ func (x *tx) delist(publisher peer.ID, ad cid.Cid) {
 	if m.Provider != "" {
 		x.delete(listKey(publisher, m.Provider, m.Sequence))
 	}
-	x.uncountRejection(publisher, ad, &m)
+	x.uncountRejection(publisher, ad)
 }
 
 // uncountRejection is for a marked advertisement that leaves its list.
-func (x *tx) uncountRejection(publisher peer.ID, ad cid.Cid, m *mark) {
-	if r := &x.chain(publisher).Rejections; m.Reason != "" {
+func (x *tx) uncountRejection(publisher peer.ID, ad cid.Cid) {
+	if r := &x.chain(publisher).Rejections; x.markFor(ad, publisher).Reason != "" {
 		if r.Count -= min(r.Count, 1); r.Count == 0 {
 			*r = wire.Rejections{}
 		} else if r.Last == ad {
@@ -358,12 +335,12 @@ func (x *tx) sweepListItem(rest string, value []byte) (dropped bool) {
 	return true
 }
 
-// sweepSigner drops a row of signerSpace whose list is empty. A rebuild's list is not in sight.
-func (x *tx) sweepSigner(rest string) (dropped bool) {
+// sweepSigner drops a row of signerSpace whose list is empty. A draft's lists are not in sight, so drafted says whether a publisher has one.
+func (x *tx) sweepSigner(rest string, drafted func(publisher peer.ID) bool) (dropped bool) {
 	_, name := cutPeer(rest)
 	_, name = cutPeer(name)
 	publisher, provider := cutPeer(name)
-	if x.listsAny(publisher, peer.ID(provider), 0) || len(x.rebuildsReading(publisher)) > 0 {
+	if x.listsAny(publisher, peer.ID(provider), 0) || drafted(publisher) {
 		return false
 	}
 	x.delete(key(signerSpace, rest))
@@ -388,24 +365,19 @@ func (s *state) due(publisher peer.ID, l *wire.OpenList, sequence uint64, item *
 // doubtLists is for a provider whose policy has both widened and narrowed since a backup. What stays on its lists may have been applied in between.
 func (x *tx) doubtLists(id peer.ID) {
 	for _, publisher := range x.everSpeakers(id) {
-		doubted := x.chain(publisher).OldRejections && !x.speaksFor(publisher, id)
-		x.scanList(publisher, id, 0, func(_ uint64, item listItem) bool {
-			doubted = doubted || !x.admits(publisher, id, &item, true)
-			return !doubted
-		})
-		if doubted && x.policy(id).Standing != wire.Denied {
-			x.editChain(publisher).CatchUp.Rejected = "advertisements of " + id.String() + " may have been applied before the policy changed, and are now rejected"
+		if x.lists_LacksPermission(publisher, id) && x.policy(id).Standing != wire.Denied {
+			x.editChain(publisher).CatchUp.Rejected = wire.Finding{Text: "advertisements of " + id.String() + " may have been applied before the policy changed, and are now rejected"}
 		}
 	}
 }
 
-func (s *state) listPage(publisher peer.ID, after uint64, open bool) *wire.ListPage {
+func (s *state) listPage(publisher, provider peer.ID, after uint64, open bool) *wire.ListPage {
 	page, read := &wire.ListPage{Through: after}, 0
-	l := s.openList(publisher, s.listOf)
+	l := s.openList(publisher, provider)
 	if l == nil {
 		return page
 	}
-	s.scanList(publisher, s.listOf, max(after, l.Passed), func(sequence uint64, item listItem) bool {
+	s.scanList(publisher, provider, max(after, l.Passed), func(sequence uint64, item listItem) bool {
 		if _, due := s.due(publisher, l, sequence, &item, open); due {
 			page.Ads = append(page.Ads, item.Ad)
 		}
@@ -414,4 +386,94 @@ func (s *state) listPage(publisher peer.ID, after uint64, open bool) *wire.ListP
 		return !page.More
 	})
 	return page
+}
+
+// listCache is what a step or a query has read or changed of the lists. Each map is by listName.
+type listCache struct {
+	// open holds nil for a list that is closed.
+	open Map[string, *wire.OpenList]
+	// heads are as the table has them.
+	heads Map[string, listHead]
+	// edited names the open lists that the step has changed.
+	edited Map[string, bool]
+	// emptied says of each list that the step has checked whether it deletes the stored items.
+	emptied Map[string, bool]
+	// added holds the keys that the step adds to each list.
+	added Map[string, [][]byte]
+}
+
+func (s *state) cachedLists() *listCache { return local[listCache](s) }
+
+// lists_Edit returns an open list that the step may change, or nil if it is closed.
+func (x *tx) lists_Edit(publisher, provider peer.ID) *wire.OpenList {
+	x.cachedLists().edited.Set(listName(publisher, provider), true)
+	return x.openList(publisher, provider)
+}
+
+// lists_EndPass is for a list that has been read up to a Sequence. It closes the list unless more has been added, and reports whether it did.
+func (x *tx) lists_EndPass(publisher peer.ID, l *wire.OpenList, through uint64) (closed bool) {
+	if l.Through, l.Search = through, false; x.listsAny(publisher, l.Provider, through) {
+		return false
+	}
+	x.setList(publisher, l.Provider, nil)
+	x.chain(publisher).ListClosedAt = x.at
+	return true
+}
+
+// lists_NoteGap is for a chain that has left something out, and not put it on a list.
+func lists_NoteGap(ch *wire.Chain) { ch.Gaps = true }
+
+// lists_CountRejection makes ad the last that its chain has rejected.
+func (x *tx) lists_CountRejection(ch *wire.Chain, ad *wire.Ad, reason string) {
+	ch.Rejections = wire.Rejections{Count: ch.Rejections.Count + 1, Last: ad.CID, Provider: ad.Provider, Reason: reason, Time: x.now}
+}
+
+// lists_AcceptAbandoned is the operator's word that the chain has not forked away from what an open list holds.
+func lists_AcceptAbandoned(l *wire.OpenList) { l.Blind = 0 }
+
+// lists_Restarted drops the lists of a chain that starts again.
+func (x *tx) lists_Restarted(publisher peer.ID) {
+	x.dropLists(publisher)
+	x.chain(publisher).Rejections = wire.Rejections{}
+}
+
+// lists_Reindexed has every open list read from its start.
+func (x *tx) lists_Reindexed() {
+	x.scan(key(chainSpace), "", func(publisher string, _ []byte) bool {
+		x.editChain(peer.ID(publisher)).ListClosedAt = 0
+		x.readListsAgain(peer.ID(publisher))
+		return true
+	})
+}
+
+// lists_Swapped replaces the lists of a rebuild's providers on one chain by those of its draft.
+// readAll means that the draft has read all of the chain.
+func (x *tx) lists_Swapped(r *rebuild, p *part, drafted *wire.Chain, readAll bool) {
+	ch := x.chain(p.Publisher)
+	if p.Goal.Replaces {
+		x.dropLists(p.Publisher)
+		ch.Gaps, ch.OldRejections = false, false
+	}
+	ch.Gaps = ch.Gaps || drafted.Gaps
+	for _, id := range x.spokenFor(p.Publisher) {
+		if r.names(id) {
+			x.deleteAll(key(listSpace, listName(p.Publisher, id)))
+			x.setList(p.Publisher, id, nil)
+		} else if p.Goal.Replaces && drafted.Gaps {
+			x.readList(p.Publisher, id, false)
+		}
+	}
+	if readAll {
+		ch.Rejections = drafted.Rejections
+	}
+}
+
+// lists_LacksPermission reports whether the policy rejects something that is on a list.
+func (s *state) lists_LacksPermission(publisher, provider peer.ID) bool {
+	lacks := s.chain(publisher).OldRejections && !s.speaksFor(publisher, provider)
+	s.scanList(publisher, provider, 0, func(_ uint64, item listItem) bool {
+		lacks = lacks || !s.admits(publisher, provider, &item, true)
+		return !lacks
+	})
+	return lacks
 }

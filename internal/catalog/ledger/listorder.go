@@ -21,7 +21,7 @@ type listHead struct {
 
 func (s *state) listHead(publisher, provider peer.ID) listHead {
 	name := listName(publisher, provider)
-	head, known := s.listHeads[name]
+	head, known := s.cachedLists().heads[name]
 	l := s.openList(publisher, provider)
 	if known || l == nil || !s.followed(publisher) || s.standing(publisher) == wire.Denied {
 		return head
@@ -36,7 +36,7 @@ func (s *state) listHead(publisher, provider peer.ID) listHead {
 		}
 		return !head.ad.Defined()
 	})
-	s.listHeads[name] = head
+	s.cachedLists().heads.Set(name, head)
 	return head
 }
 
@@ -48,10 +48,10 @@ func (s *state) otherListsPending(publisher, provider peer.ID) bool {
 }
 
 // checkListTurn refuses a listed advertisement while another chain's list has one that came before. A mirror has that on its own list too.
-func (x *tx) checkListTurn(publisher peer.ID, ad cid.Cid) *wire.Refusal {
+func (x *tx) checkListTurn(publisher, provider peer.ID, ad cid.Cid) *wire.Refusal {
 	m, _ := x.markOf(ad, publisher)
-	for _, other := range x.speakers(x.listOf) {
-		head := x.listHead(other, x.listOf)
+	for _, other := range x.speakers(provider) {
+		head := x.listHead(other, provider)
 		if other == publisher || !head.ad.Defined() || head.at >= m.Position {
 			continue
 		}
@@ -64,9 +64,9 @@ func (x *tx) checkListTurn(publisher peer.ID, ad cid.Cid) *wire.Refusal {
 }
 
 // wakeOtherLists is for a list that has gone on.
-func (x *tx) wakeOtherLists(publisher peer.ID) {
-	for _, other := range x.speakers(x.listOf) {
-		if l := x.openList(other, x.listOf); other != publisher && l != nil && l.Waiting != "" {
+func (x *tx) wakeOtherLists(publisher, provider peer.ID) {
+	for _, other := range x.speakers(provider) {
+		if l := x.openList(other, provider); other != publisher && l != nil && l.Waiting != "" {
 			x.wake(other)
 		}
 	}

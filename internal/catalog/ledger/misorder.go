@@ -33,7 +33,7 @@ func (d draft) checkOrder(ad cid.Cid, publisher, id peer.ID) {
 	}
 	if !r.Converted {
 		*r.latest(p, id), p.Undated = max(*r.latest(p, id), at), p.Goal.Replaces && !once
-	} else if d.checkOldOrder(ad, p, id); d.live.provider(id).Erased {
+	} else if d.inherited.CheckOrder(d.state, ad, p, id); d.live.provider(id).Erased {
 		return // it has no answers to compare with
 	}
 	for _, l := range d.provider(id).Furthest {

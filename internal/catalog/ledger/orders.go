@@ -25,7 +25,7 @@ func PolicyPrefixes() [][]byte {
 
 // policyRows returns a table's rows in policySpaces, and the orders for all as if they were the policy of no peer.
 func policyRows(t table.Reader) table.Rows {
-	s, rows := newState(t), table.Rows{}
+	s, rows := open(t), table.Rows{}
 	for _, space := range policySpaces {
 		s.scan(key(space), "", func(rest string, value []byte) bool {
 			rows[string(key(space, rest))] = value
@@ -44,7 +44,7 @@ func SamePolicy(a, b table.Reader) bool {
 
 // KeepPolicy gives a table that has been through ForgetIngested the standing orders and the publishers of a newer one, which has passed Check.
 func KeepPolicy(t table.Writer, newer table.Reader) {
-	from, before := newState(newer), newState(t)
+	from, before := open(newer), open(t)
 	from.scan(key(policySpace), "", func(id string, _ []byte) bool {
 		before.policy(peer.ID(id)) // which it then remembers
 		return true
@@ -56,12 +56,10 @@ func KeepPolicy(t table.Writer, newer table.Reader) {
 			return true
 		})
 	}
-	x, g := restoring(t), from.globals()
-	x.global.Quota, x.global.OnMissing = g.Quota, g.OnMissing
-	if x.global.SmallLimit != g.SmallLimit {
-		x.global.SmallLimit, x.global.Sizing = g.SmallLimit, sizing{Pending: true}
-	}
-	x.global.Denials.Count, x.global.LastOrder = g.Denials.Count, g.LastOrder
+	x := restoring(t)
+	x.policy_KeepDefaults(from)
+	x.content_KeepSmallLimit(from.globals().SmallLimit)
+	x.takedown_KeepCount(from)
 	var widened []peer.ID
 	x.scan(key(policySpace), "", func(provider string, _ []byte) bool {
 		id := peer.ID(provider)
@@ -69,7 +67,7 @@ func KeepPolicy(t table.Writer, newer table.Reader) {
 			widened = append(widened, id)
 		}
 		x.noteNarrowed(id, before.policy(id), x.policy(id))
-		x.review(id, false)
+		x.review(id)
 		return true
 	})
 	for _, id := range widened {
@@ -78,18 +76,16 @@ func KeepPolicy(t table.Writer, newer table.Reader) {
 			x.doubtLists(id)
 		}
 	}
-	for _, r := range x.allRebuilds() {
-		x.addParts(r)
-	}
+	x.rebuild_PolicyKept()
 	x.keepChains(from)
 	x.awaitUnheard()
-	x.commit()
+	commit(x)
 }
 
 // Restricting returns as much of an order as gives nothing that a table's policy withholds, or nil.
 // defaults is the sum of the orders that have changed the default quota since the table, or nil.
 func Restricting(t table.Reader, o, defaults *wire.OperatorCommand) wire.Command {
-	s := newState(t)
+	s := open(t)
 	switch {
 	case o.Verb == wire.SetStanding && (o.Standing == wire.Denied || o.Standing == wire.Unlisted && s.policy(o.Peer).Standing != wire.Denied),
 		o.Verb == wire.AllowServing && o.Publisher != o.Peer && s.signsFor(o.Publisher, o.Peer),

@@ -51,7 +51,7 @@ func (x *tx) keepOverflow(publisher peer.ID, contact *wire.Contact, dropped []ci
 	}
 }
 
-func applySampled(s *wire.Sampled, x *tx) *wire.Refusal {
+func applySampled(x *tx, s *wire.Sampled) *wire.Refusal {
 	contact, known := x.contact(s.Publisher)
 	if r := x.rules(); !known || r.LongLink(s.Heads...) || uint64(len(s.Heads)) > r.Announced {
 		return wire.Refuse(wire.Invalid, "this takes a known publisher, and up to %d heads of %d bytes", r.Announced, r.NameSize)
@@ -75,7 +75,7 @@ func (x *tx) dropOverflow(publisher peer.ID, contact *wire.Contact) {
 }
 
 // listAnnounces takes a bookmark, which is an earlier Contact.Overflowed.
-func listAnnounces(p *wire.Page, s *state, publisher peer.ID, bookmark string) {
+func listAnnounces(s *state, p *wire.Page, publisher peer.ID, bookmark string) {
 	contact, _ := s.contact(publisher)
 	listed, _ := strconv.ParseUint(bookmark, 10, 64) // the empty one gives 0
 	ads := slices.Clone(contact.Announced)

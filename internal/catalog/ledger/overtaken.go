@@ -53,9 +53,6 @@ func (x *tx) noteTurn(publisher peer.ID, p *provider, ad *wire.Ad) {
 
 // noteUnfinishedTurn is for the first pieces of an advertisement. They stay if the rest is skipped, so their publisher needs a place in the order.
 func (x *tx) noteUnfinishedTurn(publisher peer.ID, p *provider, ad *wire.Ad) {
-	if x.rebuild != nil {
-		draft{x.state}.checkOrder(ad.CID, publisher, ad.Provider)
-	}
 	if x.noteTurn(publisher, p, ad); p.furthestOn(publisher).Publisher == "" {
 		p.noteFurthest(lastAd{Publisher: publisher})
 	}

@@ -1,14 +1,11 @@
 package ledger
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
-	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
@@ -42,42 +39,38 @@ func (s *state) barred(publisher peer.ID, open bool) string {
 	return reason
 }
 
-func applyOperatorCommand(o *wire.OperatorCommand, x *tx) *wire.Refusal {
+// applyOperatorCommand carries out a command. scope names the reading that a Skip or an Accept is for.
+func applyOperatorCommand(x *tx, o *wire.OperatorCommand, scope wire.Scope) *wire.Refusal {
 	switch {
-	case o.Verb == wire.SetQuota && o.Peer == "":
-		x.global.Quota = o.Quota
-		return nil
-	case o.Verb == wire.AmendQuota && o.Peer == "":
-		x.global.Quota = o.Quota.Or(x.global.Quota)
-		return nil
+	case (o.Verb == wire.SetQuota || o.Verb == wire.AmendQuota) && o.Peer == "":
+		x.policy_SetDefaultQuota(o)
 	case o.Verb == wire.SetSmallLimit:
 		return x.setSmallLimit(o.SmallLimit)
 	case o.Verb == wire.SetOnMissing:
 		return x.setOnMissing(o.Peer, o.OnMissing)
 	case o.Verb == wire.Skip && o.Peer == "":
 		x.openByForce()
-		return nil
 	case o.Verb == wire.Open:
 		x.noteOpened()
-		return nil
 	case o.Peer == "":
 		return wire.Refuse(wire.Invalid, "the order names no peer")
 	case o.Verb == wire.Follow:
-		return applyAnnounce((&wire.Announce{Publisher: o.Peer, Ad: o.Ad, Addrs: o.Addrs}), x)
+		if refusal := takeAnnounce(x, &wire.Announce{Publisher: o.Peer, Ad: o.Ad, Addrs: o.Addrs}); refusal != nil {
+			return refusal
+		}
+		x.recovery_Announced(o.Peer)
 	case o.Verb == wire.Skip && !o.Ad.Defined():
 		return x.skipDebts(o.Peer)
+	case o.Verb == wire.Skip:
+		return reading_Skip(x, reading_Of(x.state, scope, o.Peer), o.Ad, o.Accept)
 	case o.Verb == wire.Accept:
-		return x.accept(o.Peer, o.Ad)
+		return reading_Accept(x, reading_Of(x.state, scope, o.Peer), o.Ad)
 	case o.Verb == wire.AcceptRollback:
 		if refusal := x.acceptRollback(o.Peer); !x.acceptLeftOut(o.Peer) {
 			return refusal
 		}
-		return nil
 	case o.Verb == wire.Await:
 		x.await(o.Peer)
-		return nil
-	case o.Verb == wire.Skip:
-		return x.skip(o.Peer, o.Ad, o.Accept)
 	case o.Verb == wire.Reset && o.Forget:
 		return x.orderRebuild(append([]peer.ID{o.Peer}, o.Others...), o.Accept)
 	case o.Verb == wire.CancelRebuild:
@@ -86,114 +79,52 @@ func applyOperatorCommand(o *wire.OperatorCommand, x *tx) *wire.Refusal {
 		return wire.Refuse(wire.Invalid, "nothing is stored for provider %s", o.Peer)
 	case o.Verb == wire.Reset:
 		x.reset(o.Peer)
-		return nil
+	default:
+		return changePolicy(x, o)
 	}
-	return changePolicy(o, x)
+	return nil
 }
 
-func changePolicy(o *wire.OperatorCommand, x *tx) *wire.Refusal {
-	policy, concerned := x.policy(o.Peer), x.speakers(o.Peer)
-	right := key(rightSpace, string(o.Publisher), string(o.Peer))
-	listed := slices.Index(policy.Publishers, o.Publisher)
-	before, was, widened := coding.Encode(policy), policy.Standing, false
-	signed := listed >= 0 && x.signsFor(o.Publisher, o.Peer)
-	isPublisher := func(id peer.ID) bool { return id == o.Publisher }
-	var signers []peer.ID
-	switch {
-	case o.Verb == wire.SetQuota:
-		policy.Quota = o.Quota
-	case o.Verb == wire.AmendQuota:
-		policy.Quota = o.Quota.Or(policy.Quota)
-	case o.Verb == wire.SetSuccession:
-		policy.Succession = o.Succession
-	case o.Verb == wire.SetStanding && o.Standing <= wire.Denied:
-		widened = o.Standing != was && o.Standing != wire.Denied
-		policy.Standing = o.Standing
-	case o.Verb == wire.AllowServing && o.Publisher == o.Peer:
-		return wire.Refuse(wire.Invalid, "a provider's own key always signs for it")
-	case o.Verb.AllowsPublisher() && o.Publisher != "":
-		if widened = !x.speaksFor(o.Publisher, o.Peer); widened {
-			policy.Publishers, policy.Revoked = append(policy.Publishers, o.Publisher), slices.DeleteFunc(policy.Revoked, isPublisher)
-			x.set(right)
-			x.holdIfShort(o.Peer)
-		}
-		if o.Verb == wire.AllowServing && (signed || widened) {
-			policy.ServeOnly = append(policy.ServeOnly, o.Publisher)
-		} else if o.Verb == wire.AllowPublisher && !signed && o.Publisher != o.Peer {
-			policy.ServeOnly, signers, widened = slices.DeleteFunc(policy.ServeOnly, isPublisher), []peer.ID{o.Publisher}, true
-			// It may have signed for Peer as an extended provider, in any of their chains.
-			concerned = append(concerned, x.sharingWith(o.Publisher)...)
-		}
-	case o.Verb == wire.RevokePublisher:
-		// The provider's own key keeps its right, but nothing waits for its chain any more.
-		policy.Succession, policy.ServeOnly = slices.DeleteFunc(policy.Succession, isPublisher), slices.DeleteFunc(policy.ServeOnly, isPublisher)
-		if listed >= 0 {
-			policy.Publishers, policy.Revoked = slices.Delete(policy.Publishers, listed, listed+1), append(policy.Revoked, o.Publisher)
-			x.delete(right)
-			if r := x.provider(o.Peer).Refill; r.wants() || r.Behind {
-				x.set(key(formerSpace, string(o.Publisher), string(o.Peer)))
-			}
-		}
-	default:
-		return wire.Refuse(wire.Invalid, "the order is unknown or incomplete")
+// changePolicy edits a provider's policy, and has each package act on what has changed.
+func changePolicy(x *tx, o *wire.OperatorCommand) *wire.Refusal {
+	change, refusal := x.policy_Edit(o)
+	if refusal != nil {
+		return refusal
 	}
-	if bytes.Equal(before, coding.Encode(policy)) { // a fence would cost the chain its walk
-		if r := x.rebuildOf(o.Peer); r != nil && o.Publisher == o.Peer && (o.Verb == wire.AllowPublisher) == (r.part(o.Peer) == nil) {
-			x.notePolicy(o, false, false, false)
-		}
-		return nil
+	if change.Changed { // Otherwise a fence would cost the chain its walk for nothing.
+		actOnPolicy(x, change)
 	}
-	if widened {
-		policy.Widenings, policy.WidenedAt = policy.Widenings+1, x.at
-		x.reconsider(o.Peer, signers...)
-	}
-	stopsSigning := o.Verb == wire.AllowServing && signed
-	if o.Verb == wire.RevokePublisher && listed >= 0 || stopsSigning || was == wire.Allowed && policy.Standing == wire.Unlisted {
-		policy.Narrowings++
-		x.noteNarrowedNow(concerned)
-	}
-	x.set(key(policySpace, string(o.Peer)), policy)
-	for _, publisher := range concerned {
-		x.fence(publisher)
-	}
-	if was == wire.Denied && x.provider(o.Peer).Refill.wants() {
-		for _, publisher := range policy.Revoked {
-			x.wake(publisher)
-		}
-	}
-	// A publisher that went long ago may be all that a change of rights leaves, and that is no order to delete.
-	x.review(o.Peer, false)
-	x.noteCaughtUp(o.Peer)
-	denialChanged := (was == wire.Denied) != (policy.Standing == wire.Denied)
-	if x.notePolicy(o, widened, stopsSigning, denialChanged); denialChanged {
-		x.global.Refresh.restart(x.at) // others may list it as an extended provider
+	if x.notePolicy(change); change.DenialChanged {
+		x.restartRefresh() // Others may list it as an extended provider.
 		x.refresh()
 	}
 	return nil
 }
 
-func (x *tx) skip(publisher peer.ID, ad cid.Cid, dropEarlier bool) *wire.Refusal {
-	reading := x.editReading(publisher)
-	if reading == nil || !ad.Defined() || reading.Blocked != ad {
-		return wire.Refuse(wire.Invalid, "the chain of publisher %s is not waiting at that advertisement", publisher)
+func actOnPolicy(x *tx, change *policy_Change) {
+	id := change.Command.Peer
+	r := &x.provider(id).Refill
+	if change.Added {
+		x.holdIfShort(id)
 	}
-	if reading.Walking && x.listOf == "" && !dropEarlier {
-		return wire.Refuse(wire.Forbidden, "advertisement %s cannot be read, and only it leads to those before it; "+
-			"skipping it would lose all of those that are not applied yet, including removals: add --drop-earlier to do so", ad)
+	if change.Revoked && (r.wants() || r.Gate.Behind()) {
+		x.refetch_KeepSource(change.Command.Publisher, id)
 	}
-	if jump := reading.Jump; jump.Ad == ad && jump.Previous != reading.Cursor && x.listOf == "" {
-		x.placeAfter(publisher, jump.Previous)
-		x.goOnFrom(publisher, jump.Previous)
+	if change.Widened {
+		x.reconsider(id, change.Signers...)
 	}
-	x.giveUpAd(publisher, ad, reading.Walking, "skipped by the operator while waiting: "+reading.Waiting)
-	x.chain(publisher).CatchUp.NoteSkip(ad, !reading.Walking && reading.Doubt == wire.NoDoubt && x.listOf == "")
-	x.moveCursor(publisher, ad)
-	reading.Blocked, reading.Waiting, reading.Doubt = cid.Undef, "", wire.NoDoubt
-	x.fence(publisher)
-	if x.rebuild != nil {
-		x.wakeOtherParts(x.rebuild, publisher)
-	} else {
-		x.noteMoved(publisher, false)
+	if change.Narrowed {
+		x.noteNarrowedNow(change.Concerned)
 	}
-	return nil
+	for _, publisher := range change.Concerned {
+		x.fence(publisher)
+	}
+	if change.WasDenied && r.wants() {
+		for _, publisher := range x.policy(id).Revoked {
+			x.wake(publisher)
+		}
+	}
+	// This deletes nothing. A publisher that went long ago may be all that a change of permissions leaves.
+	x.review(id)
+	x.noteCaughtUp(id)
 }

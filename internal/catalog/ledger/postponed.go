@@ -41,7 +41,7 @@ func postponedKey(p *provider, bookmark string) []byte {
 }
 
 // postpone records the debt of an op that has had the rest of its effect. Its first pieces may be in.
-func (x *tx) postpone(publisher peer.ID, p *provider, ad *wire.Ad, partial wire.Partial) {
+func (x *tx) postpone(p *provider, ad *wire.Ad, partial wire.Partial) {
 	c := x.context(p.Number, ad.ContextID)
 	d := &postponement{debt{ContextID: ad.ContextID}, ad.CID, ad.Entries, ad.Signer, c.life()}
 	if partial.Ad == ad.CID {
@@ -49,7 +49,6 @@ func (x *tx) postpone(publisher peer.ID, p *provider, ad *wire.Ad, partial wire.
 	}
 	x.set(postponedKey(p, wire.PostponedSince(x.now)+ordered(x.at)+ad.CID.KeyString()), d)
 	c.Postponed, p.Postponed, p.PostponedAt = c.Postponed+1, p.Postponed+1, x.now
-	x.chain(publisher).CatchUp.NoteSkip(ad.CID, true)
 }
 
 // takesPayments reports whether a provider's postponed entries are wanted now. A rebuild reads them for
@@ -65,7 +64,7 @@ func (s *state) payable(id peer.ID, d *postponement) bool {
 }
 
 // payPostponed applies a Refill op that names such a debt. It must be the only op of its step. One with a Reason only records that.
-func payPostponed(a *wire.Advance, x *tx, op *wire.Op) *wire.Refusal {
+func payPostponed(x *tx, a *wire.Advance, op *wire.Op) *wire.Refusal {
 	id := op.Ad.Provider
 	p, c, d := x.editProvider(id), x.editContext(id, op.Ad.ContextID), &postponement{}
 	k := postponedKey(p, op.Debt)
@@ -78,10 +77,10 @@ func payPostponed(a *wire.Advance, x *tx, op *wire.Op) *wire.Refusal {
 		x.editUnpaid(d, func(row *applied) { row.Superseded = op.Reason })
 		return nil
 	}
-	before, admitted := p.usage, *op
+	before, admitted := usageOf(p), *op
 	admitted.Action = wire.Apply
 	if !x.hasIngested(&op.Ad) { // or a repeat would count toward the quotas again
-		if refusal := cmp.Or(x.addEntries(p, c, &admitted, op.Resume == nil), p.check(before, x.quota(id), x.rules())); refusal != nil {
+		if refusal := cmp.Or(x.takeEntries(p, c, &admitted, op.Resume == nil), x.checkQuota(id, before)); refusal != nil {
 			return refusal
 		}
 	}
@@ -113,8 +112,7 @@ func (x *tx) notePaid(p *provider, d *postponement) *wire.Refusal {
 	if !edited || cmp.Or(cmp.Compare(last.Position, row.Position), cmp.Compare(last.Sequence, row.Sequence)) > 0 {
 		return nil
 	}
-	p.trimHistory(x.published, x.acknowledged)
-	return p.note(d.Ad, x.at, x.now, x.rules().History)
+	return x.noteLast(p, d.Ad)
 }
 
 // withoutEntries returns the state of an applied advertisement whose entries lookups lack, and why.
@@ -138,7 +136,7 @@ func (p *provider) shownPostponed(acknowledged index.Position) uint64 {
 }
 
 // listPostponed adds the debts after a bookmark. One that cannot be paid has nothing but its bookmark.
-func listPostponed(p *wire.Page, s *state, id peer.ID, bookmark string) {
+func listPostponed(s *state, p *wire.Page, id peer.ID, bookmark string) {
 	number := s.provider(id).Number
 	s.scan(key(postponedSpace, ordered(number)), bookmark[1:], func(rest string, value []byte) bool {
 		var d postponement
@@ -166,7 +164,7 @@ func (x *tx) sweepPostponed(rest string, value []byte) (dropped bool) {
 // awaitsPayments reports whether a restored index has yet to ask a publisher for a provider's postponed entries. They may have come after the backup.
 func (s *state) awaitsPayments(publisher, id peer.ID) bool {
 	p := s.provider(id)
-	return p.Postponed > 0 && s.globals().Sweep.Paused && !slices.Contains(p.Refill.Asked, publisher) &&
+	return p.Postponed > 0 && s.globals().AwaitsOpening && !slices.Contains(p.Refill.Asked, publisher) &&
 		s.speaksFor(publisher, id) && s.standing(publisher) != wire.Denied && s.chain(publisher).Presence < wire.Silent
 }
 
@@ -177,4 +175,13 @@ func (s *state) postponers(publisher peer.ID, open bool) (all []wire.Postponer) 
 		}
 	}
 	return all
+}
+
+// refetch_Commit notes of each provider whether the step has left it fewer postponed entries.
+func (x *tx) refetch_Commit() {
+	for _, id := range x.editedProviders() {
+		if p := x.provider(id); p.Postponed < x.providerBefore(id).Postponed {
+			p.SettledAt = x.at
+		}
+	}
 }

@@ -34,54 +34,109 @@ func (l *listing) Code(c *coding.Coder) {
 	}
 }
 
+// A provider is the row of one. Each of its parts is named after the only package that writes it.
 type provider struct {
+	ProviderContent
+	ProviderClasses
+	ProviderCrowding
+	ProviderHistory
+	Refill refill
+	Postponements
+	ProviderRecovery
+	ProviderRebuild
+	ProviderInherited
+}
+
+// ProviderContent is what lookups show of a provider, and how much content it has.
+type ProviderContent struct {
 	listing
-	// Publisher served the last advertisement, and Signer signed it.
-	Publisher, Signer peer.ID
-	usage
+	// HiddenAt is the position at which Hidden last changed.
+	HiddenAt index.Position
+	// Draft means that it is a rebuild's.
+	Draft bool
+	// AddrsBy and ExtendedBy are the advertisements that gave Addrs and Extended.
+	AddrsBy, ExtendedBy cid.Cid
+	// These are the sums over its live contexts.
+	Hashes, Contexts, ExtendedBytes uint64
 	// History holds the last advertisement of each recent step, oldest first.
 	History []milestone
 	// Clock is the time of the last milestone. It outlives a rebuild, because
 	// go-libipni's reader keeps its copy of a provider until it sees a later time.
 	Clock time.Time
-	// HiddenAt is the position at which Hidden last changed.
-	HiddenAt index.Position
+}
+
+// ProviderClasses is how a provider's contexts are divided into classes.
+type ProviderClasses struct {
+	Classes classes
+	// Opaque is set once a context of it has had metadata that cannot be read to its end.
+	Opaque bool
+	// UnclassedBytes is the sum of its contexts'.
+	UnclassedBytes uint64
+}
+
+// ProviderCrowding is how evenly a provider's entries are spread over the keys.
+type ProviderCrowding struct {
+	// Crowding is how far the fullest region is past twice the even share.
+	Crowding uint64
+	// Spread counts recent entries by region, or is empty.
+	Spread []uint32
+	// Levelled counts the entries that removals have taken off Spread, or that Shared has kept out of it. They still count toward the even share.
+	Levelled uint64
+	// Shared is by region.
+	Shared  []sharedKeys
+	Recent  recentKeys
+	Sampled sampleUsage
+	Copies  copyUsage
+}
+
+// ProviderHistory is which chains have advertised for a provider, and how far each has come.
+type ProviderHistory struct {
+	// Publisher served the last advertisement, and Signer signed it.
+	Publisher, Signer peer.ID
 	// Handover was the newest generation when Publisher or Signer last changed.
 	Handover index.Generation
-	Classes  classes
-	Recent   recentKeys
-	Sampled  sampleUsage
-	Copies   copyUsage
-	Refill   refill
 	// Furthest lists the publishers that have advertised for it, the latest last.
 	Furthest []lastAd
 	// TookTurns is set once one of them has spoken again after another.
 	TookTurns bool
-	// AddrsBy and ExtendedBy are the advertisements that gave Addrs and Extended.
-	AddrsBy, ExtendedBy cid.Cid
-	// Opaque is set once a context of it has had metadata that cannot be read to its end.
-	Opaque bool
-	// Merged is set until a refresh has classed again the contexts that may share a class under earlier rules only.
-	Merged bool
-	// UnclassedBytes is the sum of its contexts'.
-	UnclassedBytes uint64
-	AfterSkip      afterSkip
-	AfterRestore   afterRestore
+	AfterSkip afterSkip
+	Lacking   lackingContexts
+}
+
+// ProviderRecovery is what a provider needs so that its chains can be put in order after a restore.
+type ProviderRecovery struct{ AfterRestore afterRestore }
+
+// ProviderRebuild tells of a provider's rebuilds.
+type ProviderRebuild struct {
 	// Rebuild is the one under way for it, or 0. SwappedAt is when one last ended, or 0.
 	Rebuild   wire.RebuildID
 	SwappedAt index.Position
-	// Draft means that it is a rebuild's.
-	Draft bool
+}
+
+// ProviderInherited is the work that an earlier release has left on a provider.
+type ProviderInherited struct {
+	// Merged is set until a refresh has classed again the contexts that may share a class under earlier rules only.
+	Merged bool
 	// Erased means that an earlier release has dropped its content, and that it is out of answers until it is rebuilt.
 	// StillShown is set until a refresh has told nodes so.
 	Erased, StillShown bool
 	// Guessed are its publishers whose cursors an upgrade had to guess, until it is rebuilt.
 	Guessed []peer.ID
-	Lacking lackingContexts
-	// Postponed is the sum of its contexts'. PostponedAt is when that last grew, and SettledAt when it last may have fallen.
-	Postponed   uint64
-	PostponedAt time.Time
-	SettledAt   index.Position
+}
+
+// CodeUsage lists the fields that quotas bound.
+func (p *provider) CodeUsage(c *coding.Coder) {
+	coding.Number(c, &p.Hashes)
+	coding.Number(c, &p.Contexts)
+	coding.Number(c, &p.ExtendedBytes)
+	coding.Number(c, &p.Crowding)
+	coding.List(c, &p.Spread, coding.Number)
+	if c.Has(coding.Fourth) {
+		coding.Number(c, &p.Levelled)
+	}
+	if c.Has(coding.Sixth) {
+		coding.List(c, &p.Shared, coding.Record)
+	}
 }
 
 // incomplete reports whether the provider is out of answers because it lacks content that it should have.
@@ -95,14 +150,10 @@ func (p *provider) sent() *listing {
 }
 
 func (p *provider) Code(c *coding.Coder) {
-	if !c.Has(coding.Fifth) {
-		p.readOld(c)
-		return
-	}
 	p.listing.Code(c)
 	coding.Text(c, &p.Publisher)
 	coding.Text(c, &p.Signer)
-	p.usage.Code(c)
+	p.CodeUsage(c)
 	coding.List(c, &p.History, coding.Record)
 	c.Time(&p.Clock)
 	coding.Number(c, &p.HiddenAt)
@@ -167,17 +218,24 @@ func (p *provider) trimHistory(published, acknowledged index.Position) {
 	p.History = slices.DeleteFunc(slices.Clone(p.History), func(m milestone) bool { return m.Position < shown && m.Position != reported })
 }
 
-// note records that ad was applied at a position.
-func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, limit uint64) *wire.Refusal {
-	p.tick(now)
-	last := p.milestoneAt(at)
-	if last.Position == at {
+// noteLast makes ad the provider's last advertisement, once this step is acknowledged.
+func (x *tx) noteLast(p *provider, ad cid.Cid) *wire.Refusal {
+	p.trimHistory(x.published, x.acknowledged)
+	p.tick(x.now)
+	last := p.milestoneAt(x.at)
+	if last.Position == x.at {
 		p.History = p.History[:len(p.History)-1]
-	} else if uint64(len(p.History)) >= limit {
+	} else if limit := x.rules().History; uint64(len(p.History)) >= limit {
 		return wire.Refuse(wire.Outdated, "the provider is at its limit of %d unpublished steps", limit)
 	}
-	p.History = append(p.History, milestone{at, ad, p.Clock, last.Count + 1})
+	p.History = append(p.History, milestone{x.at, ad, p.Clock, last.Count + 1})
 	return nil
+}
+
+// noteRelisted is touch for an op that changes what /providers says, without becoming the last advertisement.
+func (x *tx) noteRelisted(p *provider) {
+	p.trimHistory(x.published, x.acknowledged)
+	x.touch(p)
 }
 
 func (p *provider) tick(now time.Time) {
@@ -187,11 +245,11 @@ func (p *provider) tick(now time.Time) {
 	}
 }
 
-// touch gives the last advertisement a later time from a position on, so that go-libipni's reader replaces its copy of the provider.
-func (p *provider) touch(at index.Position, now time.Time) {
-	if last := p.milestoneAt(at); last.Position != at && last.Ad.Defined() {
-		p.tick(now)
-		p.History = append(p.History, milestone{at, last.Ad, p.Clock, last.Count})
+// touch gives a provider's last advertisement a later time from this step on, so that go-libipni's reader replaces its copy of the provider.
+func (x *tx) touch(p *provider) {
+	if last := p.milestoneAt(x.at); last.Position != x.at && last.Ad.Defined() {
+		p.tick(x.now)
+		p.History = append(p.History, milestone{x.at, last.Ad, p.Clock, last.Count})
 	}
 }
 
@@ -205,34 +263,47 @@ func (p *provider) milestoneAt(at index.Position) milestone {
 	return milestone{}
 }
 
-// review hides or shows a provider, by its policy and the most present of its publishers. If all are Gone, it drops its entries, if it may.
-func (x *tx) review(id peer.ID, mayDelete bool) {
+// review hides or shows a provider, by its policy and the most present of its publishers.
+func (x *tx) review(id peer.ID) {
 	if x.provider(id).Number == 0 {
 		if x.policy(id).Standing == wire.Denied { // A rebuild may just have left it empty.
-			x.dropRetired(id, &x.change)
+			x.dropRetired(id)
 		}
 		return
 	}
-	best := wire.Unheard
-	for _, publisher := range x.speakers(id) {
-		if presence := x.chain(publisher).Presence; presence != wire.Unheard && (best == wire.Unheard || presence < best) {
-			best = presence
-		}
-	}
-	p := x.editProvider(id)
-	if best == wire.Gone && mayDelete && !p.Refill.Deleted {
-		x.deleteForSilence(id)
-	} else if best == wire.Present && p.Refill.Deleted {
+	p, best := x.editProvider(id), x.presenceOf(id)
+	if best == wire.Present && p.Refill.deleted() {
 		x.welcomeBack(id)
 	}
-	if p.Hidden = best == wire.Silent || p.Refill.Deleted || x.policy(id).Standing == wire.Denied; p.Hidden {
+	if content_SetHidden(p, best == wire.Silent || p.Refill.deleted() || x.policy(id).Standing == wire.Denied); p.Hidden {
 		x.holdBack(id)
 	}
 }
 
+// presence_DeleteIfGone drops a provider's entries if all its publishers are Gone, and reports whether it did.
+func (x *tx) presence_DeleteIfGone(id peer.ID) bool {
+	p := x.provider(id)
+	gone := p.Number != 0 && !p.Refill.deleted() && x.presenceOf(id) == wire.Gone
+	if gone {
+		x.deleteForSilence(id)
+	}
+	return gone
+}
+
+// presenceOf returns that of the most present of a provider's publishers.
+func (s *state) presenceOf(id peer.ID) wire.Presence {
+	best := wire.Unheard
+	for _, publisher := range s.speakers(id) {
+		if presence := s.chain(publisher).Presence; presence != wire.Unheard && (best == wire.Unheard || presence < best) {
+			best = presence
+		}
+	}
+	return best
+}
+
 // silent reports whether a provider that is stored and not denied has lost all the publishers that it had.
 func (s *state) silent(id peer.ID) bool {
-	if p := s.provider(id); p.Number == 0 || p.Refill.Deleted || s.policy(id).Standing == wire.Denied {
+	if p := s.provider(id); p.Number == 0 || p.Refill.deleted() || s.policy(id).Standing == wire.Denied {
 		return false
 	}
 	heard := slices.DeleteFunc(s.speakers(id), func(publisher peer.ID) bool { return s.chain(publisher).Presence == wire.Unheard })

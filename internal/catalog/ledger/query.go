@@ -21,7 +21,7 @@ const pageBytes = 1 << 20
 const pageRead = 32 << 20
 
 // fillPage calls add for the keys with a prefix, from after on, until the page is full.
-func fillPage(p *wire.Page, s *state, prefix []byte, after string, add func(rest string)) {
+func fillPage(s *state, p *wire.Page, prefix []byte, after string, add func(rest string)) {
 	var size int
 	p.Next = after
 	s.scan(prefix, after, func(rest string, _ []byte) bool {
@@ -30,17 +30,22 @@ func fillPage(p *wire.Page, s *state, prefix []byte, after string, add func(rest
 		for _, item := range p.Items[n:] {
 			size += len(item)
 		}
-		p.Next, p.More = rest, size >= pageBytes || s.read >= pageRead
+		p.Next, p.More = rest, size >= pageBytes || s.bytesRead() >= pageRead
 		return !p.More
 	})
 }
 
 // Query implements control.Ledger.
 func (Ledger) Query(t table.Reader, published, acknowledged index.Position, data []byte) ([]byte, error) {
-	live := newState(t)
+	live := open(t)
 	if live.frozen() {
 		return rules6.Ledger{}.Query(t, published, acknowledged, data)
 	}
+	return live.view_Answer(published, acknowledged, data)
+}
+
+// view_Answer returns the reply to an encoded query, given the positions that are visible and acknowledged.
+func (live *state) view_Answer(published, acknowledged index.Position, data []byte) ([]byte, error) {
 	var q wire.Query
 	if err := coding.DecodeAtLeast(wire.QueryEncoding, data, &q); err != nil {
 		return nil, fmt.Errorf("the query: %w", err)
@@ -60,13 +65,15 @@ func (Ledger) Query(t table.Reader, published, acknowledged index.Position, data
 	}
 	switch q.Kind {
 	case wire.PublisherQuery:
-		p.Add(s.publisher(q.Peer, q.Open, acknowledged))
+		p.Add(reading_Describe(reading_Of(s, q.Scope, q.Peer), q.Open, acknowledged))
 	case wire.PublishersQuery:
-		fillPage(&p, s, key(contactSpace), q.After, func(id string) { p.Add(s.publisher(peer.ID(id), true, acknowledged)) })
+		fillPage(s, &p, key(contactSpace), q.After, func(id string) {
+			p.Add(reading_Describe(reading_Of(s, q.Scope, peer.ID(id)), true, acknowledged))
+		})
 	case wire.NoticesQuery:
-		fillPage(&p, s, key(noticeSpace), q.After, func(rest string) { p.Add(&wire.Named{ID: peer.ID(rest[orderedSize:])}) })
+		fillPage(s, &p, key(noticeSpace), q.After, func(rest string) { p.Add(&wire.Named{ID: peer.ID(rest[orderedSize:])}) })
 	case wire.VerdictsQuery:
-		listVerdicts(&p, s, &q)
+		reading_ListVerdicts(reading_Of(s, q.Scope, q.Peer), &p, q.Ads, q.Open)
 	case wire.AdQuery:
 		for _, ad := range q.Ads {
 			p.Add(s.adStatus(ad.CID, published, acknowledged))
@@ -74,48 +81,48 @@ func (Ledger) Query(t table.Reader, published, acknowledged index.Position, data
 	case wire.ProviderQuery:
 		addProvider(string(q.Peer))
 	case wire.ProvidersQuery:
-		fillPage(&p, s, key(providerSpace), q.After, addProvider)
+		fillPage(s, &p, key(providerSpace), q.After, addProvider)
 	case wire.PoliciesQuery:
-		fillPage(&p, s, key(policySpace), q.After, func(id string) { p.Add(&wire.Rule{Peer: peer.ID(id), Policy: *s.policy(peer.ID(id))}) })
+		fillPage(s, &p, key(policySpace), q.After, func(id string) { p.Add(&wire.Rule{Peer: peer.ID(id), Policy: *s.policy(peer.ID(id))}) })
 	case wire.ContextsQuery:
-		listContexts(&p, s, q.Peer, q.After)
+		listContexts(s, &p, q.Peer, q.After)
 	case wire.GapsQuery:
 		p.Add(new(wire.YesOrNo(s.gapsAreOver(q.Peer))))
 	case wire.LeftOutQuery:
-		listLeftOut(&p, s, q.After)
+		listLeftOut(s, &p, q.After)
 	case wire.SilentQuery:
-		fillPage(&p, s, key(providerSpace), q.After, func(id string) {
+		fillPage(s, &p, key(providerSpace), q.After, func(id string) {
 			if s.silent(peer.ID(id)) {
 				p.Add(&wire.Named{ID: peer.ID(id)})
 			}
 		})
 	case wire.DenialsQuery:
-		listDenials(&p, s, q.After)
+		listDenials(s, &p, q.After)
 	case wire.NeverDeniedQuery:
-		listNeverDenied(&p, s, q.Content)
+		listNeverDenied(s, &p, q.Content)
 	case wire.DenialCountQuery:
 		p.Add(&wire.Count{N: s.globals().Denials.Count})
 	case wire.PastCommandsQuery:
-		fillPage(&p, s, key(orderSpace), q.After, func(number string) {
-			row, _ := t.Get(key(orderSpace, number))
+		fillPage(s, &p, key(orderSpace), q.After, func(number string) {
+			row, _ := s.t.Get(key(orderSpace, number))
 			p.Items = append(p.Items, row)
 		})
 	case wire.RefusedQuery:
-		listRefused(&p, s, q.After)
+		listRefused(s, &p, q.After)
 	case wire.DebtsQuery:
-		listDebts(&p, s, q.Peer, q.After)
+		listDebts(s, &p, q.Peer, q.After)
 	case wire.ProviderShortfallsQuery:
-		fillPage(&p, s, key(providerSpace), q.After, func(id string) { p.Add(s.providerShortfall(peer.ID(id))) })
+		fillPage(s, &p, key(providerSpace), q.After, func(id string) { p.Add(s.providerShortfall(peer.ID(id))) })
 	case wire.ChainShortfallsQuery:
-		fillPage(&p, s, key(contactSpace), q.After, func(id string) { p.Add(s.chainShortfall(peer.ID(id))) })
+		fillPage(s, &p, key(contactSpace), q.After, func(id string) { p.Add(s.chainShortfall(peer.ID(id))) })
 	case wire.UnheardQuery:
-		fillPage(&p, s, key(policySpace), q.After, func(id string) { listUnheard(&p, s, peer.ID(id)) })
+		fillPage(s, &p, key(policySpace), q.After, func(id string) { listUnheard(s, &p, peer.ID(id)) })
 	case wire.ListedQuery:
-		p.Add(s.listPage(q.Peer, q.Sequence, q.Open))
+		p.Add(s.listPage(q.Peer, q.Scope.List, q.Sequence, q.Open))
 	case wire.RebuildQuery:
 		p.Add(s.rebuildStatus(q.Peer, published))
 	case wire.RebuildsQuery:
-		fillPage(&p, s, key(providerSpace), q.After, func(id string) {
+		fillPage(s, &p, key(providerSpace), q.After, func(id string) {
 			if status := s.rebuildStatus(peer.ID(id), published); status.State != "" {
 				status.Differences = nil
 				p.Add(status)
@@ -124,11 +131,11 @@ func (Ledger) Query(t table.Reader, published, acknowledged index.Position, data
 	case wire.SmallQuery:
 		p.Add(s.smallStatus())
 	case wire.AnnouncesQuery:
-		listAnnounces(&p, s, q.Peer, q.After)
+		listAnnounces(s, &p, q.Peer, q.After)
 	case wire.ShownQuery:
 		p.Add(s.shown(published))
 	case wire.WaypointsQuery:
-		fillPage(&p, s, key(waypointSpace, string(q.Peer)), q.After, func(rest string) {
+		fillPage(s, &p, key(waypointSpace, string(q.Peer)), q.After, func(rest string) {
 			ad, _ := cid.Cast([]byte(rest[orderedSize:]))
 			p.Add(&wire.Waypoint{Ad: ad})
 		})

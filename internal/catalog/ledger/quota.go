@@ -3,7 +3,6 @@ package ledger
 import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
@@ -13,52 +12,24 @@ func (s *state) quotaUnder(provider peer.ID, g globals) wire.Quota {
 
 func (x *tx) quota(provider peer.ID) wire.Quota { return x.quotaUnder(provider, x.global) }
 
-// usage is what a provider's quota bounds.
-type usage struct {
-	Hashes, Contexts, ExtendedBytes uint64
-	// Crowding is how far the fullest region is past twice the even share.
-	Crowding uint64
-	// Spread counts recent entries by region, or is empty.
-	Spread []uint32
-	// Levelled counts the entries that removals have taken off Spread, or that Shared has kept out of it. They still count toward the even share.
-	Levelled uint64
-	// Shared is by region.
-	Shared []sharedKeys
-}
+// A usage is how much of its quota a provider has used.
+type usage struct{ hashes, contexts, crowding, extendedBytes uint64 }
 
-func (u *usage) Code(c *coding.Coder) {
-	coding.Number(c, &u.Hashes)
-	coding.Number(c, &u.Contexts)
-	coding.Number(c, &u.ExtendedBytes)
-	coding.Number(c, &u.Crowding)
-	coding.List(c, &u.Spread, coding.Number)
-	if c.Has(coding.Fourth) {
-		coding.Number(c, &u.Levelled)
-	}
-	if c.Has(coding.Sixth) {
-		coding.List(c, &u.Shared, coding.Record)
-	}
-}
+// usageOf returns a provider's usage as it is now.
+func usageOf(p *provider) usage { return usage{p.Hashes, p.Contexts, p.Crowding, p.ExtendedBytes} }
 
-func (u *usage) release(c *contextRecord) {
-	if c.life() != 0 {
-		u.Contexts--
-	}
-	u.Hashes -= c.Hashes
-	u.ExtendedBytes -= c.Extension.Size()
-}
-
-// check refuses whatever has grown since before and is past its limit. A
+// checkQuota refuses whatever has grown since before and is past its limit. A
 // provider that is over its quota can still remove, and update what it has.
-func (u *usage) check(before usage, q wire.Quota, r *wire.RuleSet) *wire.Refusal {
+func (x *tx) checkQuota(id peer.ID, before usage) *wire.Refusal {
+	now, q := usageOf(x.provider(id)), x.quota(id)
 	for _, limit := range [...]struct {
 		before, now, most uint64
 		name              string
 	}{
-		{before.Hashes, u.Hashes, q.Hashes, "hashes"},
-		{before.Contexts, u.Contexts, q.Contexts, "contexts"},
-		{before.Crowding, u.Crowding, q.Crowding, "entries crowded into one part of the key space"},
-		{before.ExtendedBytes, u.ExtendedBytes, r.ExtendedBytes, "bytes of contextual extended providers"},
+		{before.hashes, now.hashes, q.Hashes, "hashes"},
+		{before.contexts, now.contexts, q.Contexts, "contexts"},
+		{before.crowding, now.crowding, q.Crowding, "entries crowded into one part of the key space"},
+		{before.extendedBytes, now.extendedBytes, x.rules().ExtendedBytes, "bytes of contextual extended providers"},
 	} {
 		if limit.now > limit.before && limit.now > limit.most {
 			return wire.Refuse(wire.OverLimit, "the provider would pass its quota of %d %s", limit.most, limit.name)

@@ -97,13 +97,21 @@ func (r *rebuild) latest(p *part, provider peer.ID) *index.Position {
 	return &p.Latest[slices.Index(r.Providers, provider)]
 }
 
+// rebuildCache holds the rebuilds that a step or a query has read or started, and nil for those that are over.
+type rebuildCache struct{ Map[wire.RebuildID, *rebuild] }
+
+func (s *state) cachedRebuilds() *rebuildCache { return local[rebuildCache](s) }
+
+// hasEnded reports whether this step has ended a rebuild, or started it again.
+func (x *tx) hasEnded(r *rebuild) bool { return x.cachedRebuilds().Map[r.ID] == nil }
+
 // rebuildByID returns nil for one that is over. s is the live state.
 func (s *state) rebuildByID(id wire.RebuildID) *rebuild {
-	r, known := s.rebuilds[id]
+	r, known := s.cachedRebuilds().Map[id]
 	if stored := new(rebuild); !known && id != 0 && s.load(key(rebuildSpace, ordered(id)), stored) {
 		r = stored
 	}
-	s.rebuilds[id] = r
+	s.cachedRebuilds().Set(id, r)
 	return r
 }
 
@@ -119,8 +127,9 @@ func (s *state) allRebuilds() (all []*rebuild) {
 		s.rebuildByID(r.ID)
 		return true
 	})
-	for _, id := range slices.Sorted(maps.Keys(s.rebuilds)) {
-		if r := s.rebuilds[id]; r != nil {
+	cached := s.cachedRebuilds().Map
+	for _, id := range slices.Sorted(maps.Keys(cached)) {
+		if r := cached[id]; r != nil {
 			all = append(all, r)
 		}
 	}
@@ -210,7 +219,8 @@ func (x *tx) interruptRebuild(r *rebuild) {
 // startRebuild gives r an empty draft.
 func (x *tx) startRebuild(r *rebuild) {
 	x.global.LastRebuild++
-	r.ID, x.rebuilds[x.global.LastRebuild] = x.global.LastRebuild, r
+	r.ID = x.global.LastRebuild
+	x.cachedRebuilds().Set(r.ID, r)
 	for _, id := range r.Providers {
 		x.editProvider(id).Rebuild = r.ID
 	}
@@ -288,7 +298,7 @@ func (x *tx) endRebuild(r *rebuild) {
 	for _, id := range r.Providers {
 		x.editProvider(id).Rebuild = 0
 	}
-	x.rebuilds[r.ID] = nil
+	x.cachedRebuilds().Set(r.ID, nil)
 	x.delete(key(rebuildSpace, ordered(r.ID)))
 }
 
@@ -304,9 +314,14 @@ func (x *tx) noteMoved(publisher peer.ID, forked bool) {
 }
 
 // notePolicy brings the rebuilds in line with an order that has changed a policy. One starts again if it might have decided otherwise.
-func (x *tx) notePolicy(o *wire.OperatorCommand, widened, stopsSigning, denialChanged bool) {
+func (x *tx) notePolicy(change *policy_Change) {
+	o := change.Command
+	// A provider's own key cannot lose its permission, so a command about that changes no policy. It still concerns the rebuild.
+	if r := x.rebuildOf(o.Peer); !change.Changed && (r == nil || o.Publisher != o.Peer || (o.Verb == wire.AllowPublisher) != (r.part(o.Peer) == nil)) {
+		return
+	}
 	for _, r := range x.allRebuilds() {
-		if x.rebuilds[r.ID] == nil {
+		if x.hasEnded(r) {
 			continue // another's swap has restarted it
 		}
 		d, named := x.draftOf(r), r.names(o.Peer)
@@ -323,7 +338,7 @@ func (x *tx) notePolicy(o *wire.OperatorCommand, widened, stopsSigning, denialCh
 		case named && o.Verb == wire.SetSuccession:
 			r.Parts = nil
 			r = x.restartRebuild(r)
-		case revoked, named && stopsSigning, widened && rejected && (named || o.Verb == wire.AllowPublisher), denialChanged && extended:
+		case revoked, named && change.StopsSigning, change.Widened && rejected && (named || o.Verb == wire.AllowPublisher), change.DenialChanged && extended:
 			r = x.restartRebuild(r)
 		case named:
 			x.addParts(r)

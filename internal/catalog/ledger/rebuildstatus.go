@@ -71,7 +71,7 @@ func (d draft) progress() (wire.State, string) {
 		}
 		stuck = cmp.Or(stuck, fmt.Sprintf("publisher %s: %s; %s", p.Publisher, why, cure))
 	}
-	if stuck == "" && d.fallsShort() {
+	if stuck == "" && d.inherited.FallsShort(d.state) {
 		stuck = "no head leads through the last advertisement that was applied; " +
 			"if the provider confirms that it serves its newest, `hushdex provider reset --forget` reads up to that" + d.live.adviseCancel(d.rebuild)
 	}

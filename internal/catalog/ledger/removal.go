@@ -30,12 +30,12 @@ func removalKey(provider peer.ID, generation index.Generation) []byte {
 	return key(removalSpace, string(provider), ordered(generation))
 }
 
-// noteRetraction notes what ad, which gets a Sequence, is about to take back.
+// noteRetraction notes who speaks for a provider now, and what ad, which gets a Sequence, is about to take back.
 func (x *tx) noteRetraction(publisher peer.ID, p *provider, ad *wire.Ad, sequence uint64) {
 	if p.Publisher != "" && (p.Publisher != publisher || p.Signer != ad.Signer) {
 		p.Handover = x.global.LastGeneration
 	}
-	p.Signer = ad.Signer
+	p.Publisher, p.Signer = publisher, ad.Signer
 	if !ad.Remove && !ad.Extends {
 		return
 	}

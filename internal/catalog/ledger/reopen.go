@@ -25,7 +25,7 @@ func (s *state) providerShortfall(id peer.ID) *wire.Shortfall {
 		if problem := s.refillProblem(id); problem.State != "" {
 			f.Reason += ": " + problem.Reason
 		}
-	case p.Refill.held():
+	case p.Refill.Gate == heldForChains:
 		f.Reason = s.shortOf(id).Reason
 	case slices.ContainsFunc(s.served(id), func(publisher peer.ID) bool { return s.awaitsPayments(publisher, id) }):
 		f.Reason = fmt.Sprintf("the entries of %d of its advertisements are postponed, may have come after the backup, and have yet to be asked for", p.Postponed)
@@ -37,7 +37,7 @@ func (s *state) providerShortfall(id peer.ID) *wire.Shortfall {
 func (s *state) behind(publisher peer.ID) bool {
 	ch, barred := s.chain(publisher), s.barred(publisher, false)
 	// A restore by release 92966d8 leaves a chain nothing but the addresses that have served it.
-	unread := ch.CatchUp.Behind || ch.CatchUp.Unheard && ch.Known() || ch.Restarting() || len(s.openLists(publisher)) > 0 || len(ch.Addrs) > 0 && (ch.Drained == 0 || !ch.Known())
+	unread := ch.CatchUp.IsBehind() || ch.CatchUp.Phase == wire.MayBeBehind && ch.Known() || ch.Restarting() || len(s.openLists(publisher)) > 0 || len(ch.Addrs) > 0 && (ch.Drained == 0 || !ch.Known())
 	return unread && ch.Presence != wire.Silent && (barred == "" || ch.Waiting != barred)
 }
 
@@ -68,7 +68,7 @@ func (s *state) chainShortfall(publisher peer.ID) *wire.Shortfall {
 
 // listUnheard adds the peers that the policy for id allows and of which no chain is known. They may have begun after the backup.
 // It also adds its revoked publishers whose chains fall short, and count for no other provider.
-func listUnheard(p *wire.Page, s *state, id peer.ID) {
+func listUnheard(s *state, p *wire.Page, id peer.ID) {
 	const reason = "no chain of it is known, so what it advertised after the backup would be missing"
 	policy, known := s.policy(id), func(publisher peer.ID) bool { return s.chain(publisher).Known() }
 	if policy.Standing == wire.Denied {

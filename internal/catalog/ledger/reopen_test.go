@@ -19,12 +19,12 @@ func TestChainOfTheFirstReleasesReindexIsBehindUntilItReachesItsHead(t *testing.
 	}{
 		"unread":         {wire.Chain{Reading: wire.Reading{Progress: wire.Progress{Addrs: addrs}}}, true},
 		"half read":      {wire.Chain{Reading: wire.Reading{Progress: wire.Progress{Addrs: addrs, Head: ad}, Cursor: ad}}, true},
-		"an empty head":  {wire.Chain{Reading: wire.Reading{Progress: wire.Progress{Addrs: addrs}}, Drained: 5}, true},
-		"read":           {wire.Chain{Reading: wire.Reading{Progress: wire.Progress{Addrs: addrs, Head: ad}, Cursor: ad}, Drained: 5}, false},
+		"an empty head":  {wire.Chain{Reading: wire.Reading{Progress: wire.Progress{Addrs: addrs}}, Course: wire.Course{Drained: 5}}, true},
+		"read":           {wire.Chain{Reading: wire.Reading{Progress: wire.Progress{Addrs: addrs, Head: ad}, Cursor: ad}, Course: wire.Course{Drained: 5}}, false},
 		"never answered": {wire.Chain{}, false},
 		"only reset":     {wire.Chain{History: wire.History{Walked: true}}, false},
 	} {
-		s := newState(table.Rows{string(key(chainSpace, "publisher")): coding.Encode(&c.chain)})
+		s := open(table.Rows{string(key(chainSpace, "publisher")): coding.Encode(&c.chain)})
 		if f := s.chainShortfall("publisher"); (f.Reason != "") != c.behind {
 			t.Errorf("%s: the shortfall is %q", name, f.Reason)
 		}

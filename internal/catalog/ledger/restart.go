@@ -13,10 +13,9 @@ import (
 
 // restartChain has a new chain applied on top, from its start up to head.
 func (x *tx) restartChain(publisher peer.ID, head cid.Cid) {
-	x.dropLists(publisher)
 	ch := x.chain(publisher)
 	ch.Cursor, ch.Partial, ch.Tip, ch.Restart = cid.Undef, wire.Partial{}, cid.Undef, wire.Restart{Head: head, At: x.at}
-	ch.Ads, ch.Forgotten, ch.Skips, ch.Rejections, ch.CatchUp.Rejected = 0, 0, 0, wire.Rejections{}, ""
+	ch.Ads, ch.Forgotten, ch.Skips = 0, 0, 0
 	ch.Epoch++
 }
 

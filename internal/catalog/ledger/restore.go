@@ -17,7 +17,7 @@ import (
 const restoredAt index.Position = 1
 
 func restoring(t table.Reader) *tx {
-	return newTx(newState(t), seal.Sealer{}, restoredAt, time.Time{}, nil)
+	return newTx(open(t), seal.Sealer{}, restoredAt, time.Time{}, nil)
 }
 
 // ForgetIngested makes a restored table fetch all entries again, for empty nodes. It keeps all that was decided.
@@ -25,72 +25,36 @@ func ForgetIngested(t table.Writer) error {
 	if err := New().Check(t); err != nil {
 		return err
 	}
-	if newState(t).frozen() {
+	if open(t).frozen() {
 		if err := New().Adopt(t, New().Rules()); err != nil {
 			return err
 		}
 	}
 	x := restoring(t)
-	x.scan(key(chainSpace), "", func(publisher string, _ []byte) bool {
-		ch := x.editChain(peer.ID(publisher))
-		x.dropSpentAnnounces(peer.ID(publisher))
-		ch.CatchUp.Behind = ch.CatchUp.Behind || ch.Known() || len(ch.Addrs) > 0
-		ch.Token, ch.Partial, ch.Drained, ch.ListClosedAt, ch.CatchUp.Told = wire.Token{}, wire.Partial{}, 0, 0, nil
-		for _, l := range x.openLists(peer.ID(publisher)) {
-			x.readList(peer.ID(publisher), l.Provider, false)
-		}
-		ch.Progress = wire.Progress{Addrs: ch.Addrs, Copies: ch.Copies, ManyAddrs: ch.ManyAddrs, Provisional: ch.Provisional, Head: ch.Head, Forked: ch.Forked, Presence: ch.Presence, Silence: ch.Silence}
-		return true
-	})
-	x.awaitUnheard()
-	x.loseOrder()
+	x.contacts_Reindexed()
+	x.history_Reindexed()
+	x.lists_Reindexed()
+	x.recovery_Reindexed()
 	x.forgetTombstones()
-	x.deleteAll(key(waypointSpace))
-	x.scan(key(markSpace), "", func(rest string, value []byte) bool {
-		var m mark
-		mustDecode(value, &m)
-		if m.Kind <= markQueued {
-			x.delete(key(markSpace, rest))
-		}
-		return true
-	})
-	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
-		if x.provider(peer.ID(id)).Number != 0 {
-			p := x.editProvider(peer.ID(id))
-			p.Refill.Unsent = true
-			x.startDropping(p)
-			p.StillShown = false
-			p.Refill.Restored, p.Refill.Judged = true, false
-		}
-		return true
-	})
-	for _, r := range x.allRebuilds() {
-		for _, p := range r.Parts {
-			if !r.Converted && x.chain(p.Publisher).Known() {
-				x.editChain(p.Publisher).CatchUp.Lost = undoesRebuild
-			}
-		}
-		x.interruptRebuild(r)
-	}
-	classing := x.global.Refresh.Classing
+	x.refetch_Reindexed()
+	x.inherited_Reindexed()
+	x.rebuild_Reindexed()
 	x.forgetSentDenials()
-	x.global.Refresh.Classing, x.global.Sweep.Paused = classing, true
-	x.commit()
+	x.upkeep_Reindexed()
+	commit(x)
 	return nil
 }
 
-const forkedSinceBackup = "its chain has forked since the backup, and its head does not lead to all that was applied"
+var forkedSinceBackup = wire.Finding{Text: "its chain has forked since the backup, and its head does not lead to all that was applied"}
 
-const undoesRebuild = "the restore undoes a rebuild of its provider: repeat that `provider reset --forget`"
-
-// noteRebuiltAgain ends that doubt on a provider's chains, also on those that its rebuild leaves out.
+// noteRebuiltAgain ends the finding of an undone rebuild on a provider's chains, also on those that its rebuild leaves out.
 func (x *tx) noteRebuiltAgain(id peer.ID) {
 	for _, publisher := range x.everSpeakers(id) {
 		u := &x.chain(publisher).CatchUp
-		for _, doubt := range []*string{&u.Doubt, &u.Lost} {
-			if *doubt == undoesRebuild {
+		for _, doubt := range []*wire.Finding{&u.Doubt, &u.Lost} {
+			if doubt.UndoneRebuild {
 				x.editChain(publisher)
-				*doubt = ""
+				*doubt = wire.Finding{}
 			}
 		}
 	}
@@ -101,28 +65,24 @@ func (x *tx) keepChains(newer *state) {
 	newer.scan(key(chainSpace), "", func(id string, _ []byte) bool {
 		publisher := peer.ID(id)
 		later := newer.chain(publisher)
-		awaited := later.CatchUp.Behind && newer.followed(publisher) // The newer table is itself of a restore.
+		awaited := later.CatchUp.IsBehind() && newer.followed(publisher) // The newer table is itself of a restore.
 		if !later.Known() && !awaited || later.Presence == wire.Gone {
 			return true
 		}
 		ch := x.editChain(publisher)
-		ch.CatchUp.Behind, ch.CatchUp.Doubt = true, cmp.Or(later.CatchUp.Doubt, ch.CatchUp.Doubt)
+		fallBehind(&ch.CatchUp)
+		ch.CatchUp.Doubt = cmp.Or(later.CatchUp.Doubt, ch.CatchUp.Doubt)
 		if !later.Forked.Equal(ch.Forked) && !later.Forked.IsZero() {
 			ch.CatchUp.Doubt = forkedSinceBackup
 		} else if ch.Known() && (later.Epoch != ch.Epoch || later.Forgets > ch.Forgets) {
-			ch.CatchUp.Doubt = undoesRebuild
+			ch.CatchUp.Doubt = wire.UndoneRebuild
 		}
-		if len(later.Addrs) > 0 {
-			ch.Addrs, ch.Copies, ch.ManyAddrs = later.Addrs, later.Copies, ch.ManyAddrs || later.ManyAddrs
-		}
+		history_KeepAddrs(ch, later)
 		if last := cmp.Or(later.CatchUp.Expected, later.Restart.Head, later.Cursor); !x.passed(last, publisher) {
 			ch.CatchUp.Expected = last
 		}
 		x.expect(publisher, later.CatchUp.Recalled...)
-		if !x.followed(publisher) {
-			x.global.Contacts++
-			x.notice(publisher, wire.Contact{Candidates: later.Addrs})
-		}
+		x.contacts_Follow(publisher, later.Addrs)
 		return true
 	})
 }
@@ -131,8 +91,8 @@ func (x *tx) keepChains(newer *state) {
 func (x *tx) awaitUnheard() {
 	x.scan(key(policySpace), "", func(id string, _ []byte) bool {
 		for _, publisher := range x.everSpeakers(peer.ID(id)) {
-			if !x.chain(publisher).CatchUp.Behind {
-				x.editChain(publisher).CatchUp.Unheard = true
+			if !x.chain(publisher).CatchUp.IsBehind() {
+				x.editChain(publisher).CatchUp.Phase = wire.MayBeBehind
 			}
 		}
 		return true
@@ -141,12 +101,12 @@ func (x *tx) awaitUnheard() {
 
 // Follows reports whether a table has a publisher polled at all of some addresses.
 func Follows(t table.Reader, publisher peer.ID, addrs []string) bool {
-	s := newState(t)
+	s := open(t)
 	return s.followed(publisher) && !slices.ContainsFunc(addrs, func(addr string) bool { return !slices.Contains(s.chain(publisher).Addrs, addr) })
 }
 
 // Stores reports whether a table has a peer as a provider, or has read its chain.
 func Stores(t table.Reader, id peer.ID) bool {
-	s := newState(t)
+	s := open(t)
 	return s.provider(id).Number != 0 || s.chain(id).Known()
 }

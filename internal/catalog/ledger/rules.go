@@ -34,14 +34,16 @@ func (Ledger) Adopt(t table.Writer, next control.Rules) error {
 	if err := coding.Decode(next.Limits, new(wire.RuleSet)); err != nil {
 		return fmt.Errorf("the limits of version %d of the rules: %w", next.Version, err)
 	}
-	rises := newState(t).frozen()
-	if newState(t).rules().Version < rules6.Version {
+	rises := open(t).frozen()
+	if open(t).rules().Version < rules6.Version {
 		if err := old.Adopt(t, old.Rules()); err != nil {
 			return err
 		}
 	}
 	if t.Set(key(rulesSpace), next.Limits); rises {
-		rise(t)
+		x := restoring(t)
+		x.inherited_Rise()
+		commit(x) // This writes the globals in today's encoding, which keeps earlier releases from opening the table.
 	}
 	return nil
 }

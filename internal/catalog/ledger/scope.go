@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/libp2p/go-libp2p/core/peer"
-
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 )
@@ -124,29 +122,10 @@ func (m mergingTable) Scan(first, end []byte, visit func(k, value []byte) bool) 
 // in returns the live state s as a scope sees it, or nil if the scope's rebuild is over.
 func (s *state) in(scope wire.Scope) *state {
 	if scope.Rebuild == 0 {
-		s.listOf = scope.List
 		return s
 	}
 	if r := s.rebuildByID(scope.Rebuild); r != nil {
-		return s.draftOf(r).state
+		return s.drafted(r)
 	}
 	return nil
-}
-
-// reading returns how far the state's scope has read a publisher's advertisements, or nil if its list is not open.
-func (s *state) reading(publisher peer.ID) *wire.Reading {
-	if s.listOf == "" {
-		return &s.chain(publisher).Reading
-	}
-	if l := s.openList(publisher, s.listOf); l != nil {
-		return &l.Reading
-	}
-	return nil
-}
-
-func (x *tx) editReading(publisher peer.ID) *wire.Reading {
-	if x.editChain(publisher); x.listOf != "" {
-		x.editedLists[listName(publisher, x.listOf)] = true
-	}
-	return x.reading(publisher)
 }

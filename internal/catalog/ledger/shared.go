@@ -29,7 +29,7 @@ func (s *sharedKeys) Code(c *coding.Coder) {
 
 // countUnshared returns by how much some keys raise the count of a crowded region. A key counts only
 // when it drops out of the last ones, which a popular block never does. So one passes even if the quota is used up.
-func (u *usage) countUnshared(region uint8, keys []byte) (counted uint64) {
+func (u *ProviderCrowding) countUnshared(region uint8, keys []byte) (counted uint64) {
 	i, found := slices.BinarySearchFunc(u.Shared, region, func(s sharedKeys, region uint8) int { return cmp.Compare(s.Region, region) })
 	if !found {
 		u.Shared = slices.Insert(u.Shared, i, sharedKeys{Region: region})
@@ -68,10 +68,11 @@ const fullCheckEvery = 16
 // A step looks at only one bucket.
 func (x *tx) bucketIsFull(place uint64) bool {
 	const reach = 1 << (leadingBits - 20)
-	if x.checkedBucket {
+	found := local[findings](x.state)
+	if found.checkedBucket {
 		return false
 	}
-	x.checkedBucket = true
+	found.checkedBucket = true
 	left := int(x.rules().DenseKeys * x.rules().SharedWeight)
 	for number := x.nextSampled(0); number != 0 && left >= 0; number = x.nextSampled(number) {
 		left -= len(x.samplesNear(sampleSpace, number, place, reach))

@@ -36,11 +36,11 @@ func (x *tx) countEntries(c *contextRecord, run index.Run) {
 
 // sendContext settles whether a live context is small, and adds to the change what nodes need of it.
 // It reports whether the change must list it as small.
-func (x *tx) sendContext(old *oldContext, c *contextRecord, change *index.Change) (listed bool) {
+func (x *tx) sendContext(old *oldContext, c *contextRecord) (listed bool) {
 	born := old.Generation != c.Generation
 	c.MisleadsStock = x.misleadsStock(old.id, &c.description)
 	changed := born || c.MisleadsStock != old.MisleadsStock || !bytes.Equal(coding.Encode(&old.description), coding.Encode(&c.description))
-	mayBeSmall, filled := c.WithinLimit && c.Extension.Empty(), x.filled[c.Generation]
+	mayBeSmall, filled := c.WithinLimit && c.Extension.Empty(), x.additions().filled[c.Generation]
 	if !changed && mayBeSmall == old.Small && (!old.Small || !filled) {
 		return false
 	}
@@ -48,10 +48,10 @@ func (x *tx) sendContext(old *oldContext, c *contextRecord, change *index.Change
 	c.Small = mayBeSmall && uint64(len(record.Sealed)) <= x.rules().SmallRecord
 	changed = changed || c.Small != old.Small
 	if changed && (!born || !c.Small) {
-		change.Contexts = append(change.Contexts, record)
+		x.change.Contexts = append(x.change.Contexts, record)
 	}
 	if newAlias := record.Alias != nil && (born || !old.Small); c.Small && (filled || newAlias) {
-		change.Inline = append(change.Inline, record)
+		x.change.Inline = append(x.change.Inline, record)
 	}
 	return changed && c.Small
 }
@@ -119,7 +119,7 @@ const growthPerByte = 16
 
 // judgeSizes takes the pass a step further.
 func (x *tx) judgeSizes() {
-	pass, left, finished := &x.global.Sizing, &allowance{int(x.rules().RefreshRows), int(x.rules().RefreshBytes)}, true
+	pass, left, finished := &x.global.Sizing, x.newAllowance(), true
 	before := x.global.Growth.Added
 	x.scanFrom(key(providerSpace), string(pass.Provider), func(id string, _ []byte) bool {
 		if peer.ID(id) != pass.Provider {
@@ -129,7 +129,7 @@ func (x *tx) judgeSizes() {
 		return finished
 	})
 	if g := &x.global.Growth; g.Added > before {
-		g.AddedEach = max(g.AddedEach, (g.Added-before)/uint64(len(x.oldContexts)))
+		g.AddedEach = max(g.AddedEach, (g.Added-before)/uint64(len(x.editedContexts())))
 	}
 	if finished {
 		*pass = sizing{}
@@ -156,7 +156,7 @@ func (x *tx) judgeSizesOfProvider(pass *sizing, left *allowance) (finished bool)
 				added = (c.Distinct.Count + 1) * uint64(wire.RecordSize([]byte(id), c.Metadata))
 			}
 			x.global.Growth.Added += added
-			left.bytes -= max(len(coding.Encode(&c.description)), int(added/growthPerByte))
+			left.spend(max(coding.Size(&c.description), int(added/growthPerByte)))
 		}
 		pass.Judged++
 		return true
@@ -171,7 +171,7 @@ func (s *state) smallStatus() *wire.SmallStatus {
 
 // SmallContexts implements control.Ledger.
 func (Ledger) SmallContexts(t table.Reader) control.SmallContexts {
-	s := newState(t)
+	s := open(t)
 	if s.frozen() {
 		return rules6.Ledger{}.SmallContexts(t)
 	}
@@ -179,5 +179,12 @@ func (Ledger) SmallContexts(t table.Reader) control.SmallContexts {
 	return control.SmallContexts{
 		Entries: status.Limit.Entries, RecordSize: s.rules().SmallRecord,
 		Converting: status.Converting, Judged: status.Judged, Contexts: status.Contexts, Added: growth.Added, AddedEach: growth.AddedEach,
+	}
+}
+
+// content_KeepSmallLimit gives a restored table the limit of a newer one.
+func (x *tx) content_KeepSmallLimit(limit wire.SmallLimit) {
+	if x.global.SmallLimit != limit {
+		x.global.SmallLimit, x.global.Sizing = limit, sizing{Pending: true}
 	}
 }

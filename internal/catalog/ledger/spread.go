@@ -38,7 +38,7 @@ func (p *peak) Code(c *coding.Coder) {
 }
 
 // spread counts a run's entries.
-func (u *usage) spread(run index.Run, c *contextRecord, r *wire.RuleSet, secret sampler) {
+func (u *ProviderCrowding) spread(run index.Run, c *contextRecord, r *wire.RuleSet, secret sampler) {
 	if len(u.Spread) != regions {
 		u.Spread = make([]uint32, regions)
 	}
@@ -108,7 +108,7 @@ func (p *peak) newKeys(keys []byte) []byte {
 }
 
 // level takes off the peaks of a context that is removed.
-func (u *usage) level(c *contextRecord) {
+func (u *ProviderCrowding) level(c *contextRecord) {
 	if len(u.Spread) != regions {
 		return
 	}
@@ -120,14 +120,14 @@ func (u *usage) level(c *contextRecord) {
 	u.measureCrowding()
 }
 
-func (u *usage) measureCrowding() (total uint64) {
+func (u *ProviderCrowding) measureCrowding() (total uint64) {
 	total, fullest := u.total(), uint64(slices.Max(u.Spread))
 	u.Crowding = fullest - min(fullest, 2*total/regions)
 	return total
 }
 
 // total counts the entries that make up the even share.
-func (u *usage) total() uint64 {
+func (u *ProviderCrowding) total() uint64 {
 	total := u.Levelled
 	for _, n := range u.Spread {
 		total += uint64(n)

@@ -90,14 +90,14 @@ func ordered[T codec.Unsigned](v T) string {
 }
 
 // A state reads the table for one step or query. What it returns by pointer it
-// returns again, so a step sees its own changes before they are written.
+// returns again, so a step sees its own changes to those rows before they are written.
 type state struct {
 	t table.Reader
-	// rebuild is set if t is its draft. live is the state under that, or else this one.
+	// rebuild is set if this is its draft. live is the state under that, or else this one.
 	rebuild *rebuild
 	live    *state
-	// listOf is the provider whose list the step or query is about, if any.
-	listOf peer.ID
+	// inherited deals with what earlier releases have left in the table.
+	inherited Inherited
 
 	inForce   *wire.RuleSet
 	stored    *globals
@@ -105,41 +105,69 @@ type state struct {
 	chains    map[peer.ID]*wire.Chain
 	providers map[peer.ID]*provider
 	contexts  map[string]*contextRecord
-	// lists and rebuilds hold nil for one that does not exist.
-	lists    map[string]*wire.OpenList
-	rebuilds map[wire.RebuildID]*rebuild
-	// listHeads are as the table has them.
-	listHeads map[string]listHead
-	// lastMark is the one read last, since a verdict asks about it twice.
-	lastMark markRow
 	// read counts the bytes of the keys that were scanned, and of the chains and providers that were loaded.
 	// Other rows are small, and members may hold them in different encodings.
 	read uint64
+	// locals has one value for each type that local was asked for.
+	locals []any
 }
 
-type markRow struct {
-	ad        cid.Cid
-	publisher peer.ID
-	mark      mark
-	found     bool
+// local returns the one T that belongs to a state, which starts as the zero value. A package keeps
+// its own caches and its notes on a step there, in an unexported type that no other can name.
+func local[T any](s *state) *T {
+	for _, v := range s.locals {
+		if found, ok := v.(*T); ok {
+			return found
+		}
+	}
+	v := new(T)
+	s.locals = append(s.locals, v)
+	return v
+}
+
+// A Map is a map whose zero value can be written to, for use with Local.
+type Map[K comparable, V any] map[K]V
+
+// Set stores v under k.
+func (m *Map[K, V]) Set(k K, v V) {
+	if *m == nil {
+		*m = Map[K, V]{}
+	}
+	(*m)[k] = v
+}
+
+// bytesRead measures the work that has been done with this state. It is the same on every member.
+func (s *state) bytesRead() uint64 { return s.read }
+
+// has reports whether the table has a key.
+func (s *state) has(k []byte) bool {
+	_, found := s.t.Get(k)
+	return found
 }
 
 // newState returns the live state of a table.
-func newState(t table.Reader) *state {
-	s := stateOf(t)
+func newState(t table.Reader, inherited Inherited) *state {
+	s := stateOf(t, inherited)
 	if id := s.globals().Merging; id != 0 {
 		s.t = mergingTable{t, draftTable{t, id}}
 	}
 	return s
 }
 
-func stateOf(t table.Reader) *state {
+func stateOf(t table.Reader, inherited Inherited) *state {
 	s := &state{
-		t: t, policies: map[peer.ID]*wire.Policy{}, chains: map[peer.ID]*wire.Chain{}, providers: map[peer.ID]*provider{},
-		contexts: map[string]*contextRecord{}, lists: map[string]*wire.OpenList{}, rebuilds: map[wire.RebuildID]*rebuild{}, listHeads: map[string]listHead{},
+		t: t, inherited: inherited, policies: map[peer.ID]*wire.Policy{}, chains: map[peer.ID]*wire.Chain{},
+		providers: map[peer.ID]*provider{}, contexts: map[string]*contextRecord{},
 	}
 	s.live = s
 	return s
+}
+
+// drafted returns the state that a rebuild fills. s is the live one.
+func (s *state) drafted(r *rebuild) *state {
+	d := stateOf(draftTable{s.t, r.ID}, s.inherited)
+	d.live, d.rebuild, d.policies, d.inForce = s, r, s.policies, s.inForce
+	return d
 }
 
 // load fills v from the table, or leaves it alone and returns false.
@@ -147,7 +175,9 @@ func (s *state) load(k []byte, v coding.Coded) bool {
 	data, found := s.t.Get(k)
 	if found {
 		if k[1] == chainSpace || k[1] == providerSpace {
-			s.read += uint64(len(data))
+			if s.read += uint64(len(data)); data[0] < coding.Fifth {
+				v = s.inherited.OldLayout(v)
+			}
 		}
 		mustDecode(data, v)
 	}
@@ -219,8 +249,17 @@ func markKey(ad cid.Cid, publisher peer.ID) []byte {
 	return key(markSpace, ad.KeyString(), string(publisher))
 }
 
+// markRow is the mark that was read last, since a verdict asks about it twice.
+type markRow struct {
+	ad        cid.Cid
+	publisher peer.ID
+	mark      mark
+	found     bool
+}
+
+// markOf returns the mark that a publisher's chain had for an advertisement before this step.
 func (s *state) markOf(ad cid.Cid, publisher peer.ID) (m mark, found bool) {
-	last := &s.lastMark
+	last := local[markRow](s)
 	if last.ad != ad || last.publisher != publisher {
 		*last = markRow{ad: ad, publisher: publisher}
 		last.found = s.load(markKey(ad, publisher), &last.mark)
@@ -296,6 +335,8 @@ type globals struct {
 	OldestTombstone index.Position
 	// NoTombstones is set while a group is short of room for those of contexts.
 	NoTombstones bool
+	// AwaitsOpening is set from a reindex until the operator opens the index.
+	AwaitsOpening bool
 	// OrderLost is set once a restore has lost the order in which chains were read.
 	OrderLost bool
 }
@@ -308,7 +349,9 @@ func (g *globals) Code(c *coding.Coder) {
 	if c.Has(coding.Second) {
 		coding.Number(c, &g.OnMissing)
 		g.Refresh.Code(c)
-		g.Sweep.Code(c)
+		if g.Sweep.Code(c); c.Has(coding.Sixth) {
+			c.Flag(&g.AwaitsOpening)
+		}
 		coding.Number(c, &g.Inherited)
 		coding.Number(c, &g.InheritedProviders)
 	}

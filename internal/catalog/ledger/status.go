@@ -36,7 +36,7 @@ func (s *state) adStatus(ad cid.Cid, published, acknowledged index.Position) *wi
 			status.State, status.Reason = wire.Rejected, "its provider is denied by the operator, and its entries have been dropped"
 		case p.Hidden && s.policy(a.Provider).Standing == wire.Denied:
 			status.State, status.Reason = wire.Hidden, "its provider is denied by the operator"
-		case p.Refill.Deleted:
+		case p.Refill.deleted():
 			status.State, status.Reason = wire.Hidden, "the operator deletes silent providers' entries, and they are fetched again once its publisher announces"
 		case p.Hidden:
 			status.State, status.Reason = wire.Hidden, "the operator hides silent providers, and its provider returns once its publisher serves a head"
@@ -124,7 +124,7 @@ func (s *state) listAwaited(ad cid.Cid, publisher peer.ID, m *mark) *wire.OpenLi
 	if _, listed := s.onList(ad, publisher); !listed {
 		return nil
 	}
-	provider := m.provider()
+	provider := m.Whose
 	l := s.openList(publisher, provider)
 	if l == nil || overtakes(l, m) || m.Sequence < s.provider(provider).furthestOn(publisher).Sequence || !l.Search && m.Sequence <= l.Through {
 		return nil
@@ -162,13 +162,13 @@ func (s *state) providerStatus(id peer.ID, published, acknowledged index.Positio
 		status.PassedOver += s.chain(publisher).Rejections.Count + s.chain(publisher).Skips
 	}
 	r := &p.Refill
-	if r.GivenUp {
+	if r.Gate.GivenUp() {
 		status.PassedOver += r.Owed
 	}
 	status.Refetching, status.Restored, status.Owed = p.Erased || r.pending() || r.WholeAt > acknowledged, r.Restored, r.Owed
 	status.Resends, status.Recounting = r.Resends, r.Stage == recounting
-	status.Held = r.held() && !p.Hidden
-	status.Behind = ch.CatchUp.Behind && s.behind(p.Publisher) || ch.CatchUp.At > acknowledged
+	status.Held = r.Gate == heldForChains && !p.Hidden
+	status.Behind = ch.CatchUp.IsBehind() && s.behind(p.Publisher) || ch.CatchUp.At > acknowledged
 	if status.Refetching {
 		status.LastAd, status.LastAdTime, status.Lag = cid.Undef, time.Time{}, status.Lag+r.Owed
 		status.Problem = cmp.Or(s.refillProblem(id), status.Problem)

@@ -15,7 +15,7 @@ import (
 // awaited returns why a publisher's chain must wait for an earlier one or for a rebuild, or "".
 func (s *state) awaited(publisher peer.ID) string {
 	if s.chain(publisher).Walked {
-		return s.awaitsRebuild(publisher)
+		return s.inherited.Awaited(s, publisher)
 	}
 	for _, id := range s.spokenFor(publisher) {
 		policy := s.policy(id)

@@ -21,8 +21,6 @@ type sweep struct {
 	// While the pass runs, it goes on at key From of the space that Stage counts from 1.
 	Stage uint8
 	From  string
-	// Paused is set from a reindex until the index opens. So long, a worker's note may ask whether any advertisement has been applied.
-	Paused bool
 }
 
 func (s *sweep) Code(c *coding.Coder) {
@@ -31,13 +29,13 @@ func (s *sweep) Code(c *coding.Coder) {
 	coding.Number(c, &s.DueAt)
 	coding.Number(c, &s.Stage)
 	coding.Text(c, &s.From)
-	if c.Has(coding.Sixth) {
-		c.Flag(&s.Paused)
-	}
 }
 
-func (s *sweep) due(settled index.Position) bool {
-	return !s.Paused && (s.Stage > 0 || s.DueAt != 0 && s.DueAt <= settled)
+// sweepDue reports whether the sweep has work. It drops nothing before a reindexed cluster opens,
+// since a worker's note may then ask whether any advertisement has been applied.
+func (g *globals) sweepDue(settled index.Position) bool {
+	s := &g.Sweep
+	return !g.AwaitsOpening && (s.Stage > 0 || s.DueAt != 0 && s.DueAt <= settled)
 }
 
 // noteRows counts rows that a sweep may come to drop.
@@ -61,7 +59,7 @@ func (x *tx) sweep(settled index.Position) {
 	}
 	space, finished := sweptSpaces[s.Stage-1], true
 	x.scanFrom(key(space), s.From, func(rest string, value []byte) bool {
-		s.From, finished = rest, left == r.SweepRows || left > 0 && (r.SweepBytes == 0 || x.read < r.SweepBytes)
+		s.From, finished = rest, left == r.SweepRows || left > 0 && (r.SweepBytes == 0 || x.bytesRead() < r.SweepBytes)
 		if !finished {
 			return false
 		}
@@ -77,7 +75,7 @@ func (x *tx) sweep(settled index.Position) {
 		case sampleSpace, copySampleSpace:
 			dropped = x.sweepSample(space, rest, value)
 		case signerSpace:
-			dropped = x.sweepSigner(rest)
+			dropped = x.sweepSigner(rest, func(publisher peer.ID) bool { return len(x.rebuildsReading(publisher)) > 0 })
 		case postponedSpace:
 			dropped = x.sweepPostponed(rest, value)
 		case listSpace:
@@ -120,11 +118,7 @@ func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (drop
 		x.delete(key(markSpace, ad, publisher)) // a chain that had rejected it could otherwise apply it once more
 		return true
 	})
-	ch := x.editChain(row.Publisher)
-	ch.Forgotten = min(ch.Forgotten+1, ch.Ads)
-	if ch.RaiseHorizon(row.Sequence); removed && removal.Own {
-		ch.RaiseHorizon(max(removal.Sequence, 1) - 1)
-	}
+	x.history_NoteForgotten(&row, removal, removed)
 	for _, other := range x.speakers(row.Provider) {
 		// Its worker may hold the advertisement from an earlier walk, and would now take it for new.
 		if ch := x.chain(other); other != row.Publisher && ch.Lag > 0 && ch.Token != (wire.Token{Step: uint64(x.at)}) {

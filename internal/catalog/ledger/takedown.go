@@ -47,7 +47,7 @@ func slotName(slot index.Slot) string {
 	return string(binary.BigEndian.AppendUint16(nil, uint16(slot)))
 }
 
-func applyTakedown(t *wire.Takedown, x *tx) *wire.Refusal {
+func applyTakedown(x *tx, t *wire.Takedown) *wire.Refusal {
 	if len(t.Content) > wire.MaxTakedown {
 		return wire.Refuse(wire.Invalid, "one step may deny or allow %d hashes", wire.MaxTakedown)
 	}
@@ -128,20 +128,18 @@ func (x *tx) newDenialGeneration() index.Generation {
 	// No answer carries these records. An empty one would mean that it is gone.
 	placeholder, g := []byte{0}, &x.global
 	if g.Denials.Provider == 0 {
-		g.LastProvider++
-		g.Denials.Provider = g.LastProvider
-		x.change.Providers = append(x.change.Providers, index.Provider{Number: g.LastProvider, Sealed: placeholder})
+		g.Denials.Provider = x.newProviderNumber()
+		x.change.Providers = append(x.change.Providers, index.Provider{Number: g.Denials.Provider, Sealed: placeholder})
 	}
-	g.LastGeneration++
-	x.change.Contexts = append(x.change.Contexts, index.Context{Generation: g.LastGeneration, Provider: g.Denials.Provider, Sealed: placeholder})
-	return g.LastGeneration
+	generation := x.newGeneration()
+	x.change.Contexts = append(x.change.Contexts, index.Context{Generation: generation, Provider: g.Denials.Provider, Sealed: placeholder})
+	return generation
 }
 
 // forgetSentDenials is for nodes that start empty. A refresh sends them all again, and until then no step counts as shown.
 func (x *tx) forgetSentDenials() {
 	x.deleteAll(key(slotSpace))
 	x.global.Denials = denials{Count: x.global.Denials.Count, Unsent: true}
-	x.global.Refresh = refresh{Pending: true, Since: 1}
 }
 
 // refreshDenials sends some of those that nodes lack.
@@ -156,14 +154,15 @@ func (x *tx) refreshDenials() {
 		if d.Unsent {
 			read += x.sendDenials(d.Next, nil, nil)
 			d.Next++
-			d.Unsent, x.global.Refresh.ChangedAt = d.Next != 0, x.at
+			d.Unsent = d.Next != 0
+			x.noteRefreshed()
 		}
 	}
 }
 
-func listDenials(p *wire.Page, s *state, after string) {
+func listDenials(s *state, p *wire.Page, after string) {
 	var order wire.PastCommand
-	fillPage(p, s, key(denialSpace), after, func(k string) {
+	fillPage(s, p, key(denialSpace), after, func(k string) {
 		var row denialRow
 		s.load(key(denialSpace, k), &row)
 		if row.Order != order.Number {
@@ -173,7 +172,7 @@ func listDenials(p *wire.Page, s *state, after string) {
 	})
 }
 
-func listNeverDenied(p *wire.Page, s *state, content []wire.Content) {
+func listNeverDenied(s *state, p *wire.Page, content []wire.Content) {
 	for _, h := range content {
 		_, denied := s.t.Get(key(denialSpace, string(h.Key[:])))
 		if _, allowed := s.t.Get(key(undeniedSpace, string(h.Key[:]))); !denied && !allowed {
@@ -181,3 +180,6 @@ func listNeverDenied(p *wire.Page, s *state, content []wire.Content) {
 		}
 	}
 }
+
+// takedown_KeepCount is for a restored table that has been given the denials of a newer one.
+func (x *tx) takedown_KeepCount(newer *state) { x.global.Denials.Count = newer.globals().Denials.Count }

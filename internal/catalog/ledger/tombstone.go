@@ -42,7 +42,7 @@ func (x *tx) keepsTombstones() bool { return x.sealer.Format() == index.IPNI }
 
 // Tombstones implements control.Ledger.
 func (Ledger) Tombstones(t table.Reader) control.Tombstones {
-	s := newState(t)
+	s := open(t)
 	if s.frozen() {
 		return control.Tombstones{}
 	}
@@ -51,13 +51,13 @@ func (Ledger) Tombstones(t table.Reader) control.Tombstones {
 }
 
 // leaveTombstone is for a context that this step removes. A provider that lookups do not show needs none.
-func (x *tx) leaveTombstone(name string, old *oldContext, change *index.Change) (_ index.Generation, left bool) {
-	if before := x.oldProviders[old.provider]; !x.keepsTombstones() || before.sent().Hidden || x.provider(old.provider).sent().Hidden {
+func (x *tx) leaveTombstone(old *oldContext) (_ index.Generation, left bool) {
+	if before := x.providerBefore(old.provider); !x.keepsTombstones() || before.sent().Hidden || x.provider(old.provider).sent().Hidden {
 		return 0, false
 	}
 	if x.global.NoTombstones {
 		if old.Small { // Nodes then keep the record in memory, and cannot find a small one's by themselves.
-			change.Inline = append(change.Inline, x.sealed(old, &old.description))
+			x.change.Inline = append(x.change.Inline, x.sealed(old, &old.description))
 		}
 		return 0, false
 	}
@@ -65,9 +65,9 @@ func (x *tx) leaveTombstone(name string, old *oldContext, change *index.Change) 
 	if len(record.Sealed) > index.MaxSmallRecordSize { // which takes more metadata than IPNI allows
 		return 0, false
 	}
-	x.global.LastGeneration++
-	change.Inline = append(change.Inline, record)
-	x.addTombstone(name, tombstone{Generation: record.Generation})
+	x.newGeneration()
+	x.change.Inline = append(x.change.Inline, record)
+	x.addTombstone(old.name, tombstone{Generation: record.Generation})
 	return record.Generation, true
 }
 
@@ -84,15 +84,17 @@ func (x *tx) retire(id peer.ID, old *provider) {
 func (x *tx) addTombstone(name string, t tombstone) {
 	t.At = x.at
 	x.set(key(tombstoneSpace, name), &t)
-	x.newTombstones = append(x.newTombstones, name)
+	written := local[tombstoneNames](x.state)
+	*written = append(*written, name)
 }
 
 // commitTombstones queues those of this step.
 func (x *tx) commitTombstones() {
-	if len(x.newTombstones) == 0 {
+	written := local[tombstoneNames](x.state)
+	if len(*written) == 0 {
 		return
 	}
-	x.set(key(expirySpace, ordered(x.at)), &x.newTombstones)
+	x.set(key(expirySpace, ordered(x.at)), written)
 	x.global.OldestTombstone = cmp.Or(x.global.OldestTombstone, x.at)
 }
 
@@ -104,15 +106,15 @@ func (x *tx) forgetTombstones() {
 }
 
 // dropTombstone removes the one of this name, if it is from no later than a position.
-func (x *tx) dropTombstone(name string, through index.Position, change *index.Change) {
+func (x *tx) dropTombstone(name string, through index.Position) {
 	var t tombstone
 	if x.global.OldestTombstone == 0 || !x.load(key(tombstoneSpace, name), &t) || t.At > through {
 		return
 	}
 	if x.delete(key(tombstoneSpace, name)); t.Number != 0 {
-		change.RemovedProviders = append(change.RemovedProviders, t.Number)
+		x.change.RemovedProviders = append(x.change.RemovedProviders, t.Number)
 	} else {
-		change.Removed = append(change.Removed, t.Generation)
+		x.change.Removed = append(x.change.Removed, t.Generation)
 	}
 }
 
@@ -120,12 +122,12 @@ func (x *tx) dropTombstone(name string, through index.Position, change *index.Ch
 const anyPosition = ^index.Position(0)
 
 // dropRetired is for a provider that is hidden. Nodes do not know which numbers were its own.
-func (x *tx) dropRetired(id peer.ID, change *index.Change) {
+func (x *tx) dropRetired(id peer.ID) {
 	if x.global.OldestTombstone == 0 {
 		return
 	}
 	x.scanFrom(key(tombstoneSpace, retiredName(id)), "", func(number string, _ []byte) bool {
-		x.dropTombstone(retiredName(id)+number, anyPosition, change)
+		x.dropTombstone(retiredName(id)+number, anyPosition)
 		return true
 	})
 }
@@ -146,7 +148,7 @@ func (x *tx) expireTombstones(settled index.Position) {
 		var names tombstoneNames
 		mustDecode(value, &names)
 		for _, name := range names {
-			x.dropTombstone(name, at, &x.change) // unless the context has come and gone again
+			x.dropTombstone(name, at) // unless the context has come and gone again
 		}
 		x.delete(key(expirySpace, position))
 		left -= len(names)
@@ -154,3 +156,6 @@ func (x *tx) expireTombstones(settled index.Position) {
 	})
 	x.global.OldestTombstone = next
 }
+
+// content_SwitchTombstones sets whether removals leave none.
+func (x *tx) content_SwitchTombstones(off bool) { x.global.NoTombstones = off }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/address"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rules6"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
@@ -14,9 +13,9 @@ import (
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
-func applyUpkeep(u *wire.Upkeep, x *tx) *wire.Refusal {
+func applyUpkeep(x *tx, u *wire.Upkeep) *wire.Refusal {
 	if u.Switch {
-		x.global.NoTombstones = u.NoTombstones
+		x.content_SwitchTombstones(u.NoTombstones)
 		return nil
 	} else if u.LostSteps {
 		x.loseOrder()
@@ -35,26 +34,35 @@ func applyUpkeep(u *wire.Upkeep, x *tx) *wire.Refusal {
 		x.expireTombstones(u.Settled)
 	} else if x.global.Sizing.Pending && u.MayConvert {
 		x.judgeSizes()
-	} else if x.global.Sweep.due(u.Settled) {
+	} else if x.global.sweepDue(u.Settled) {
 		x.sweep(u.Settled)
 	}
 	return nil
 }
 
 // Upkeep implements control.Ledger.
-func (l Ledger) Upkeep(t table.Reader, settled index.Position, mayConvert bool) (command []byte, urgent bool) {
-	s := newState(t)
+func (Ledger) Upkeep(t table.Reader, settled index.Position, mayConvert bool) (command []byte, urgent bool) {
+	s := open(t)
 	if s.frozen() {
 		return rules6.Ledger{}.Upkeep(t, settled, mayConvert)
 	}
-	if l.LostSteps(t) {
-		return coding.Encode(&wire.Logged{Command: &wire.Upkeep{LostSteps: true}}), true
-	}
-	g := s.globals()
-	if urgent = g.Refresh.Pending || g.Merging != 0 || g.tombstonesDue(settled); !urgent && (!g.Sizing.Pending || !mayConvert) && !g.Sweep.due(settled) {
+	next, urgent := s.upkeep_Next(settled, mayConvert)
+	if next == nil {
 		return nil, false
 	}
-	return coding.Encode(&wire.Logged{Command: &wire.Upkeep{Settled: settled, MayConvert: mayConvert}}), urgent
+	return coding.Encode(&wire.Logged{Command: next}), urgent
+}
+
+// upkeep_Next returns the step that the leader should log, or nil. It is urgent if lookups or commands wait for it.
+func (s *state) upkeep_Next(settled index.Position, mayConvert bool) (next *wire.Upkeep, urgent bool) {
+	if s.has(key(lostStepsSpace)) {
+		return &wire.Upkeep{LostSteps: true}, true
+	}
+	g := s.globals()
+	if urgent = g.Refresh.Pending || g.Merging != 0 || g.tombstonesDue(settled); !urgent && (!g.Sizing.Pending || !mayConvert) && !g.sweepDue(settled) {
+		return nil, false
+	}
+	return &wire.Upkeep{Settled: settled, MayConvert: mayConvert}, urgent
 }
 
 // A refresh is a pass over the records that nodes keep. It sends again those that lack a class or
@@ -90,12 +98,30 @@ func (r *refresh) Code(c *coding.Coder) {
 	}
 }
 
-func (r *refresh) restart(at index.Position) {
-	if !r.Pending && r.ChangedAt == 0 { // or the last pass may not be published yet
-		r.Since = at
+// restartRefresh has upkeep go through all records from the start.
+func (x *tx) restartRefresh() {
+	r := &x.global.Refresh
+	if !r.Pending && r.ChangedAt == 0 { // Otherwise the last pass may not be visible yet.
+		r.Since = x.at
 	}
 	r.Pending, r.Provider, r.Context = true, "", ""
 }
+
+// noteRefreshed says that this step of a refresh changes what nodes have.
+func (x *tx) noteRefreshed() { x.global.Refresh.ChangedAt = x.at }
+
+// upkeep_Reindexed starts a refresh that holds back every later step from counting as shown, since nodes start empty.
+func (x *tx) upkeep_Reindexed() {
+	x.global.Refresh = refresh{Pending: true, Since: restoredAt, Classing: x.global.Refresh.Classing}
+}
+
+// newAllowance returns that of one step.
+func (s *state) newAllowance() *allowance {
+	return &allowance{int(s.rules().RefreshRows), int(s.rules().RefreshBytes)}
+}
+
+// spend counts bytes that the step sends to nodes.
+func (a *allowance) spend(bytes int) { a.bytes -= bytes }
 
 // An allowance is how much one step of a refresh may still read and send.
 type allowance struct{ rows, bytes int }
@@ -108,7 +134,7 @@ func (a *allowance) takeRow() bool {
 
 // refresh takes the pass a step further.
 func (x *tx) refresh() {
-	r, left, finished := &x.global.Refresh, &allowance{int(x.rules().RefreshRows), int(x.rules().RefreshBytes)}, true
+	r, left, finished := &x.global.Refresh, x.newAllowance(), true
 	x.scanFrom(key(providerSpace), string(r.Provider), func(id string, _ []byte) bool {
 		if peer.ID(id) != r.Provider {
 			r.Provider, r.Context = peer.ID(id), ""
@@ -122,76 +148,54 @@ func (x *tx) refresh() {
 }
 
 func (x *tx) refreshProvider(r *refresh, left *allowance) (finished bool) {
-	p := x.provider(r.Provider)
+	id, p := r.Provider, x.provider(r.Provider)
 	if p.Number == 0 {
 		return true
 	}
-	if r.Holding {
-		x.holdIfShort(r.Provider)
+	x.inherited.BeginRefresh(x, id)
+	if p.Refill.Stage != noStage {
+		if !x.prepareRefill(id, left) {
+			return false
+		}
+		r.Again = r.Again || p.Refill.Stage != noStage
 	}
-	if p.StillShown {
-		x.editProvider(r.Provider).StillShown, r.ChangedAt = false, x.at
-	}
-	if p.Refill.Stage != noStage && !x.prepareRefill(r, left) {
-		return false
-	}
-	if r.Classing && x.dropUndialable(r.Provider) || !slices.Equal(p.Withheld, x.denied(p.Extended)) {
-		x.editProvider(r.Provider).touch(x.at, x.now)
-		r.ChangedAt, left.bytes = x.at, left.bytes-len(coding.Encode(&p.listing))
+	if x.inherited.TrimProvider(x, id) || !slices.Equal(p.Withheld, x.denied(p.Extended)) {
+		x.touch(x.editProvider(id))
+		x.noteRefreshed()
+		left.spend(coding.Size(&p.listing))
 	}
 	space := byte(extensionSpace)
-	if r.Classing || p.Merged {
+	if x.inherited.RefreshesAll(x, p) {
 		space = contextSpace
 	}
 	finished = true
-	x.scanFrom(key(space, ordered(p.Number)), r.Context, func(id string, _ []byte) bool {
-		r.Context, finished = id, left.takeRow()
-		if !finished {
-			return false
+	x.scanFrom(key(space, ordered(p.Number)), r.Context, func(contextID string, _ []byte) bool {
+		if r.Context, finished = contextID, left.takeRow(); finished {
+			x.refreshContext(id, []byte(contextID), left)
 		}
-		c := x.context(p.Number, []byte(id))
-		trimmed := r.Classing && x.dropUndialableOf(r.Provider, []byte(id))
-		relisted := c.Generation != 0 && (trimmed || !slices.Equal(c.Withheld, x.denied(c.Extension.Providers)))
-		if relisted || trimmed {
-			x.editProvider(r.Provider).touch(x.at, x.now)
-		}
-		unmarked := c.MisleadsStock != x.misleadsStock([]byte(id), &c.description)
-		if relisted || c.Generation != 0 && (unmarked || p.Merged && !x.keepsClass(p, c) || r.Classing && c.Class == index.Unclassed) {
-			// A provider that already has too many classes keeps the rest of its contexts unclassed, and so in every answer.
-			x.classify(x.editProvider(r.Provider), x.editContext(r.Provider, []byte(id)))
-			r.ChangedAt, left.bytes = x.at, left.bytes-len(coding.Encode(&c.description))
-		}
-		return true
+		return finished
 	})
-	if finished && p.Merged {
-		x.editProvider(r.Provider).Merged = false
+	if finished {
+		x.inherited.EndRefresh(x, id)
 	}
 	return finished
 }
 
-// dropUndialable drops the addresses that nobody can dial from a provider's record, and reports whether it had any.
-func (x *tx) dropUndialable(id peer.ID) bool {
+func (x *tx) refreshContext(id peer.ID, contextID []byte, left *allowance) {
 	p := x.provider(id)
-	addrs := address.Dialable(p.Addrs)
-	extended, dropped := wire.DialableExtended(p.Extended)
-	if !dropped && len(addrs) == len(p.Addrs) {
-		return false
+	c := x.context(p.Number, contextID)
+	trimmed := x.inherited.TrimContext(x, id, contextID)
+	relisted := c.Generation != 0 && (trimmed || !slices.Equal(c.Withheld, x.denied(c.Extension.Providers)))
+	if relisted || trimmed {
+		x.touch(x.editProvider(id))
 	}
-	p = x.editProvider(id)
-	p.Addrs, p.Extended = addrs, extended
-	return true
-}
-
-// dropUndialableOf does the same for one of a provider's contexts.
-func (x *tx) dropUndialableOf(id peer.ID, contextID []byte) bool {
-	extended, dropped := wire.DialableExtended(x.context(x.provider(id).Number, contextID).Extension.Providers)
-	if dropped {
-		p, c := x.editProvider(id), x.editContext(id, contextID)
-		p.ExtendedBytes -= c.Extension.Size()
-		c.Extension.Providers = extended
-		p.ExtendedBytes += c.Extension.Size()
+	unmarked := c.MisleadsStock != x.misleadsStock(contextID, &c.description)
+	if relisted || c.Generation != 0 && (unmarked || x.inherited.Misclassed(x, p, c)) {
+		// A provider that already has too many classes keeps the rest of its contexts unclassed, and so in every answer.
+		x.classify(x.editProvider(id), x.editContext(id, contextID))
+		x.noteRefreshed()
+		left.spend(coding.Size(&c.description))
 	}
-	return dropped
 }
 
 // denied returns those of some extended providers that the operator has denied.

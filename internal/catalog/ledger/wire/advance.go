@@ -194,3 +194,8 @@ func (op Op) Updates() bool {
 
 // Overtaken is why an advertisement without a row is rejected, if a later one of its provider has one. It may just be forgotten.
 const Overtaken = "a later advertisement of its provider was applied first"
+
+// EndsEntries reports whether the op leaves its context with all the entries that its advertisement links to.
+func (op *Op) EndsEntries() bool {
+	return op.Ad.Entries.Defined() && op.Resume == nil && op.Action != Postpone
+}

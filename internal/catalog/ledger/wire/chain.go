@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -13,43 +12,68 @@ import (
 )
 
 // A Chain is what has been ingested from one publisher. Its cursor goes back only with the publisher: at a fork, or at the swap of a rebuild.
+// Each of its parts has one package that writes it.
 type Chain struct {
+	// Package history writes these three.
 	Reading
+	Course
+	History
+	ChainLists
+	// Package recovery writes this.
+	CatchUp CatchUp
+	ChainRebuild
+	ChainInherited
+}
+
+// A Course is what a chain has gone past, and what it may do next.
+type Course struct {
 	// Ads counts the advertisements that it has gone past, and Forgotten those of them whose rows were dropped.
 	Ads, Forgotten uint64
+	// Skips counts the advertisements that it has skipped.
+	Skips uint64
 	// Marked counts those that it has marked as queued since it last reached its head.
 	Marked uint64
-	// Drained is the position at which the chain last reached its head, and ListClosedAt that at which one of its lists last ended.
-	Drained, ListClosedAt index.Position
+	// Drained is the position at which the chain last reached its head.
+	Drained index.Position
 	// Epoch rises when a new chain repeats or replaces the old one, which voids that one's rejections and skips.
 	Epoch uint64
+	// Settles is set once it has gone past an advertisement without applying it. Until then, no mark need be read to find that out.
+	Settles bool
+	Restart Restart
+	// Accepted is the operator's last Accept command for it.
+	Accepted Acceptance
+	// AcceptedHead may replace the chain by such a command, until the live cursor next moves.
+	AcceptedHead cid.Cid
+}
+
+// ChainLists is what package lists knows of a chain's rejections.
+type ChainLists struct {
 	// Gaps is set once the policy has rejected an advertisement of this chain, or a rebuild has left the chain out.
 	// From then on, what the chain applies says nothing about what came before.
 	Gaps bool
 	// OldRejections means that an earlier release has done so, which kept no lists.
 	OldRejections bool
 	Rejections    Rejections
-	// Skips counts the advertisements that it has skipped.
-	Skips uint64
-	History
-	CatchUp catchUp
-	Restart Restart
-	// Inherited was the newest generation when its provisional branch began.
-	Inherited index.Generation
-	// Forgets counts the rebuilds that the operator has ordered for its providers and not cancelled, and their swaps.
+	// ListClosedAt is the position at which one of its lists last ended.
+	ListClosedAt index.Position
+}
+
+// ChainRebuild is what package rebuild knows of the rebuilds that have read a chain.
+type ChainRebuild struct {
+	// Forgets counts the rebuilds that the operator has asked for its providers and not cancelled, and their swaps.
 	Forgets uint64
-	// Accepted is the operator's last Accept order for it.
-	Accepted Acceptance
-	// AcceptedHead may replace the chain by such an order, until the live cursor next moves.
-	AcceptedHead cid.Cid
 	// PartlyRebuilt is the Sequence up to which its rows may lie on an abandoned branch, of which a rebuild has left out other providers' advertisements.
 	PartlyRebuilt uint64
 	// SwappedAt is when a rebuild that read it last ended, or 0.
 	SwappedAt index.Position
+}
+
+// ChainInherited is what an earlier release has left on a chain.
+type ChainInherited struct {
+	// Inherited was the newest generation when its provisional branch began.
+	Inherited index.Generation
 	// Guess is the cursor that an upgrade gave it, if the earlier release had kept none.
 	Guess cid.Cid
-	// Settles is set once it has gone past an advertisement without applying it. Until then, no mark need be read to find that out.
-	Settles bool
 }
 
 // Known reports whether the publisher has ever served a chain. A reset by release 92966d8 has left Walked on some that never did.
@@ -58,11 +82,6 @@ func (ch *Chain) Known() bool {
 }
 
 func (ch *Chain) Code(c *coding.Coder) {
-	if !c.Has(coding.Fifth) {
-		ch.readOld(c)
-		ch.Settles = true // for all that is known
-		return
-	}
 	ch.Reading.Code(c)
 	coding.Number(c, &ch.Ads)
 	coding.Number(c, &ch.Forgotten)
@@ -166,13 +185,6 @@ func (h *History) Unread() string {
 	return skipped + " was skipped unread, so additions and removals before it may be left out; once it is served, `hushdex provider reset --forget` reads them"
 }
 
-// RaiseHorizon is for a chain that has forgotten what it had at a Sequence, unless that is 0.
-func (h *History) RaiseHorizon(sequence uint64) {
-	if sequence > 0 {
-		h.Horizon = max(h.Horizon, sequence, h.Unordered)
-	}
-}
-
 // Rejections counts a chain's rejected advertisements, and describes the last.
 type Rejections struct {
 	Count uint64
@@ -212,76 +224,4 @@ type Acceptance struct {
 func (a *Acceptance) Code(c *coding.Coder) {
 	c.CID(&a.Ad)
 	coding.Number(c, &a.Doubt)
-}
-
-// A catchUp is what a restored chain must do before the index can be opened. It may have gone on after the backup.
-type catchUp struct {
-	// Behind is set until the chain has reached a head that it follows.
-	Behind bool
-	// Unheard stands in for Behind if the policy allows the chain, and nothing else is known of it. It may never come.
-	Unheard bool
-	// Awaited means that the index was opened by force meanwhile. Its silence then does not end the wait.
-	Awaited bool
-	// At is when it caught up.
-	At index.Position
-	// Expected is an advertisement that the chain is known to have gone past, until it has again.
-	Expected cid.Cid
-	// Recalled are more of those, from the workers' notes.
-	Recalled []cid.Cid
-	// Told has a digest of each such note since the last reindex. A worker that restarts tells them again.
-	Told []uint64
-	// Accepted is the advertisement at which the operator has last accepted the chain as newer than its provider's others.
-	Accepted cid.Cid
-	// Narrowed means that the policy for one of its providers has become stricter since the backup.
-	Narrowed bool
-	// Doubt says why catching up may have ended otherwise than it did before, or is empty.
-	Doubt string
-	// Rejected is such a doubt that judging the chain again settles.
-	Rejected string
-	// Lost is such a doubt that holds no provider out of answers: missing entries, or a rebuild that was under way.
-	Lost string
-}
-
-func (u *catchUp) Code(c *coding.Coder) {
-	c.Flag(&u.Behind)
-	c.Flag(&u.Unheard)
-	coding.Number(c, &u.At)
-	c.CID(&u.Expected)
-	c.Flag(&u.Narrowed)
-	coding.Text(c, &u.Doubt)
-	coding.Text(c, &u.Rejected)
-	if c.Has(coding.Fifth) {
-		coding.Text(c, &u.Lost)
-		c.Flag(&u.Awaited)
-	}
-	if c.Has(coding.Seventh) {
-		coding.List(c, &u.Recalled, (*coding.Coder).CID)
-		coding.List(c, &u.Told, coding.Number)
-		c.CID(&u.Accepted)
-	} else if c.Has(coding.Sixth) {
-		u.codeSixth(c)
-	}
-}
-
-// IsBehind reports whether the chain is known to have been read before the restore, and has yet to catch up.
-func (u catchUp) IsBehind() bool { return u.Behind }
-
-// UnderWay reports whether the chain has yet to catch up.
-func (u *catchUp) UnderWay() bool { return u.Behind || u.Unheard }
-
-// Doubted returns why the chain may have caught up otherwise than it had before the restore, or "".
-func (u *catchUp) Doubted() string { return cmp.Or(u.MayLackRemovals(), u.Lost) }
-
-// MayLackRemovals is Doubted for the doubts that hold the chain's providers out of answers.
-func (u *catchUp) MayLackRemovals() string { return cmp.Or(u.Doubt, u.Rejected) }
-
-// NoteSkip is for an advertisement that the chain gives up. onlyEntries is whether nothing but its entries is lost by that.
-func (u *catchUp) NoteSkip(ad cid.Cid, onlyEntries bool) {
-	switch {
-	case !u.UnderWay():
-	case onlyEntries:
-		u.Lost = "advertisement " + ad.String() + " is now skipped, and may have been applied after the backup"
-	default:
-		u.Doubt = "advertisement " + ad.String() + " is now skipped, and it or others before it may have been applied after the backup"
-	}
 }

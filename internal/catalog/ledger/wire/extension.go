@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/address"
@@ -83,12 +84,23 @@ func DialableExtended(extended []seal.Extended) (kept []seal.Extended, dropped b
 func (r *RuleSet) FitExtension(ad *Ad) (_ Extension, fits bool) {
 	e := ad.Extension
 	e.Providers, _ = DialableExtended(e.Providers)
-	return e.fit(r.ExtensionLimit(ad))
+	return e.fit(r.extensionLimit(ad))
 }
 
-func (r *RuleSet) ExtensionLimit(ad *Ad) uint64 {
+func (r *RuleSet) extensionLimit(ad *Ad) uint64 {
 	if len(ad.ContextID) > 0 {
 		return r.ContextExtension
 	}
 	return r.ProviderExtension
+}
+
+// Flaw returns why ad must be rejected whoever serves it, or "".
+func (r *RuleSet) Flaw(ad *Ad) string {
+	if ad.Invalid != "" || !ad.Extends {
+		return ad.Invalid
+	}
+	if _, fits := r.FitExtension(ad); !fits {
+		return fmt.Sprintf("its %d extended providers are past the limit of %d bytes, even with one address each", len(ad.Extension.Providers), r.extensionLimit(ad))
+	}
+	return ""
 }
