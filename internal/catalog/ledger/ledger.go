@@ -1,16 +1,33 @@
-// Package ledger is the replicated state of ingestion: chains, advertisements,
-// providers, contexts and the operator's policy. The catalog runs a Ledger on
-// every member. Workers and operators reach it through a Client.
+// Package ledger is the replicated state of ingestion: chains, advertisements, providers, contexts and the operator's policy. The
+// catalog runs a Ledger on every member. Workers and operators reach it through a wire.Client.
 //
-// The ledger is on the ingest side. It holds provider records in plaintext and
-// seals them itself. It sees no content hash but those that the operator denies.
+// This package only passes each step, query and restore to the package whose job it is. docs/architecture.md lists those, in the
+// order in which they depend on each other.
+//
+// The ledger is on the ingest side. It holds provider records in plaintext and seals them itself. It sees no content hash but those
+// that the operator denies.
 package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/commands"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/contacts"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/content"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/inherited"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/lists"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/reading"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rebuild"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/recovery"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/refetch"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rules6"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/takedown"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/upkeep"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/view"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
@@ -28,7 +45,7 @@ func New() Ledger { return Ledger{} }
 // Check implements control.Ledger. Every step that changes the table also writes the
 // globals, so they have the encoding of the last program that did.
 func (Ledger) Check(t table.Reader) error {
-	if row, _ := t.Get(key(globalsSpace)); len(row) > 0 && !coding.Readable(row) {
+	if row, _ := t.Get(rows.Key(rows.GlobalsSpace)); len(row) > 0 && !coding.Readable(row) {
 		return fmt.Errorf("the catalog's ledger has version %d, which this program does not read: use the release that wrote it", row[0])
 	}
 	return nil
@@ -38,9 +55,9 @@ func (Ledger) Check(t table.Reader) error {
 func (Ledger) Apply(t table.Writer, sealing control.Sealing, at index.Position, by auth.Role, step control.Step) control.Outcome {
 	live := open(t)
 	switch {
-	case live.frozen() && coding.Readable(step.Command) && step.Command[0] > coding.Sixth:
+	case frozen(live) && coding.Readable(step.Command) && step.Command[0] > coding.Sixth:
 		return control.Outcome{Reply: coding.Encode(wire.Refuse(wire.Outdated, wire.AwaitsUpgrade))}
-	case live.frozen():
+	case frozen(live):
 		return rules6.Ledger{}.Apply(t, sealing, at, by, step)
 	}
 	x, refusal := applyStep(live, seal.New(sealing.Format, sealing.Secret), at, by, step)
@@ -50,71 +67,141 @@ func (Ledger) Apply(t table.Writer, sealing control.Sealing, at index.Position, 
 	return commit(x)
 }
 
-func applyStep(live *state, sealer seal.Sealer, at index.Position, by auth.Role, step control.Step) (*tx, *wire.Refusal) {
+func applyStep(live *rows.State, sealer seal.Sealer, at index.Position, by auth.Role, step control.Step) (*rows.Tx, *wire.Refusal) {
 	var s wire.Logged
 	if err := coding.DecodeAtLeast(coding.Sixth, step.Command, &s); err != nil {
 		return nil, wire.Refuse(wire.Invalid, "command: %v", err)
 	} else if step.Command[0] < coding.Newest && !wire.MeansTheSame(s.Command) {
 		return nil, wire.Refuse(wire.Outdated, "the step was planned before the cluster version rose, or by an earlier release")
 	}
-	order, _ := s.Command.(*wire.OperatorCommand)
+	operated, _ := s.Command.(*wire.OperatorCommand)
 	_, advances := s.Command.(*wire.Advance)
-	view := live.in(s.Scope)
+	scoped := rebuild.StateIn(live, s.Scope)
 	switch needed := s.Sender(); {
 	case by != needed:
 		return nil, wire.Refuse(wire.Forbidden, "this takes a credential of role %s", needed)
 	case len(s.Reason) > wire.MaxReason:
 		return nil, wire.Refuse(wire.Invalid, "a reason may take %d bytes", wire.MaxReason)
-	case s.Scope != wire.Scope{} && !advances && (order == nil || order.Verb != wire.Skip && order.Verb != wire.Accept || !order.Ad.Defined()):
+	case s.Scope != wire.Scope{} && !advances && (operated == nil || operated.Verb != wire.Skip && operated.Verb != wire.Accept || !operated.Ad.Defined()):
 		return nil, wire.Refuse(wire.Invalid, "only a chain's step, or an order to skip or accept, may name a list or a rebuild")
-	case view == nil:
+	case scoped == nil:
 		return nil, wire.Refuse(wire.Outdated, "the rebuild has ended or started again")
 	}
-	x := newTx(view, sealer, at, s.Time, step.Runs)
+	x := rows.NewTx(scoped, sealer, at, s.Time, step.Runs)
 	if refusal := applyCommand(x, s.Command, s.Scope); refusal != nil {
 		return nil, refusal
 	}
-	if command, ok := s.Command.(keptCommand); ok && (order == nil || order.Verb != wire.Open) { // which gets a Note once it is done
-		x.keepOrder(command, s.Reason)
+	if command, ok := s.Command.(policy.Recorded); ok && (operated == nil || operated.Verb != wire.Open) { // An Open gets a Note once it is done.
+		policy.Record(x, command, s.Reason)
 	}
 	return x, nil
 }
 
-func applyCommand(x *tx, command wire.Command, scope wire.Scope) *wire.Refusal {
+func applyCommand(x *rows.Tx, command wire.Command, scope wire.Scope) *wire.Refusal {
 	switch c := command.(type) {
 	case *wire.Announce:
 		if c.Followed {
-			return x.recall(c)
+			return recovery.Recall(x, c)
 		}
-		refusal := takeAnnounce(x, c)
+		refusal := contacts.Announce(x, c)
 		if refusal == nil {
-			x.recovery_Announced(c.Publisher)
+			recovery.Announced(x, c.Publisher)
 		}
 		return refusal
 	case *wire.Sampled:
-		return applySampled(x, c)
+		return contacts.AddSampled(x, c)
 	case *wire.Advance:
-		return reading_Advance(x, reading_Of(x.state, scope, c.Publisher), c)
+		return reading.Advance(x, reading.Of(x.State, scope, c.Publisher), c)
 	case *wire.OperatorCommand:
-		return applyOperatorCommand(x, c, scope)
+		return commands.Apply(x, c, scope)
 	case *wire.Takedown:
-		return applyTakedown(x, c)
+		return takedown.Apply(x, c)
 	case *wire.Note:
-		return applyNote(c)
+		return policy.CheckNote(c)
 	case *wire.Upkeep:
-		return applyUpkeep(x, c)
+		return upkeep.Apply(x, c)
 	}
 	panic(fmt.Sprintf("the ledger has decoded a %T, and cannot apply it", command))
 }
 
 // open returns the live state of a table.
-func open(t table.Reader) *state { return newState(t, inherited_Data{}) }
+func open(t table.Reader) *rows.State { return rows.Open(t, inherited.Data{}) }
 
 // commit lets each part finish its rows, writes the step, and returns its net effect on the read side.
-func commit(x *tx) control.Outcome {
-	x.commitLists()
-	x.refetch_Commit()
-	generations := x.content_Commit()
-	x.flush()
-	return control.Outcome{Change: x.change, Generations: generations}
+func commit(x *rows.Tx) control.Outcome {
+	lists.Commit(x)
+	refetch.Commit(x)
+	generations := content.Commit(x)
+	x.Flush()
+	return control.Outcome{Change: x.Change, Generations: generations}
+}
+
+// Query implements control.Ledger.
+func (Ledger) Query(t table.Reader, visible, acknowledged index.Position, data []byte) ([]byte, error) {
+	live := open(t)
+	if frozen(live) {
+		return rules6.Ledger{}.Query(t, visible, acknowledged, data)
+	}
+	return view.Answer(live, visible, acknowledged, data)
+}
+
+// Upkeep implements control.Ledger.
+func (Ledger) Upkeep(t table.Reader, settled index.Position, mayConvert bool) (command []byte, urgent bool) {
+	s := open(t)
+	if frozen(s) {
+		return rules6.Ledger{}.Upkeep(t, settled, mayConvert)
+	}
+	next, urgent := upkeep.Next(s, settled, mayConvert)
+	if next == nil {
+		return nil, false
+	}
+	return coding.Encode(&wire.Logged{Command: next}), urgent
+}
+
+// Updates implements control.Ledger.
+func (Ledger) Updates(command []byte) bool {
+	var s wire.Logged
+	if coding.Decode(command, &s) != nil {
+		return false
+	}
+	advance, _ := s.Command.(*wire.Advance)
+	return advance != nil && slices.ContainsFunc(advance.Ops, wire.Op.Updates)
+}
+
+// SmallContexts implements control.Ledger.
+func (Ledger) SmallContexts(t table.Reader) control.SmallContexts {
+	s := open(t)
+	if frozen(s) {
+		return rules6.Ledger{}.SmallContexts(t)
+	}
+	status, growth := content.SmallStatus(s), s.Globals().Growth
+	return control.SmallContexts{
+		Entries: status.Limit.Entries, RecordSize: s.Rules().SmallRecord,
+		Converting: status.Converting, Judged: status.Judged, Contexts: status.Contexts, Added: growth.Added, AddedEach: growth.AddedEach,
+	}
+}
+
+// Tombstones implements control.Ledger.
+func (Ledger) Tombstones(t table.Reader) control.Tombstones {
+	s := open(t)
+	if frozen(s) {
+		return control.Tombstones{}
+	}
+	left := !s.Globals().NoTombstones
+	return control.Tombstones{Left: left, Switch: coding.Encode(&wire.Logged{Command: &wire.Upkeep{Switch: true, NoTombstones: left}})}
+}
+
+// LostSteps implements control.Ledger.
+func (Ledger) LostSteps(t table.Reader) bool {
+	_, lost := t.Get(rows.Key(rows.LostStepsSpace))
+	return lost
+}
+
+// DeniedProviders implements control.Ledger.
+func (Ledger) DeniedProviders(t table.Reader) []index.ProviderNumber {
+	s := open(t)
+	if frozen(s) {
+		return nil
+	}
+	return view.DeniedProviders(s)
 }

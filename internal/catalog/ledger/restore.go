@@ -1,23 +1,34 @@
 package ledger
 
 import (
-	"cmp"
+	"bytes"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/contacts"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/content"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/history"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/inherited"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/lists"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/presence"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rebuild"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/recovery"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/refetch"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/takedown"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/upkeep"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
-	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
-// restoredAt stands for the position of a restore or a conversion, which is no step.
-const restoredAt index.Position = 1
-
-func restoring(t table.Reader) *tx {
-	return newTx(open(t), seal.Sealer{}, restoredAt, time.Time{}, nil)
+func restoring(t table.Reader) *rows.Tx {
+	return rows.NewTx(open(t), seal.Sealer{}, rows.RestoredAt, time.Time{}, nil)
 }
 
 // ForgetIngested makes a restored table fetch all entries again, for empty nodes. It keeps all that was decided.
@@ -25,88 +36,119 @@ func ForgetIngested(t table.Writer) error {
 	if err := New().Check(t); err != nil {
 		return err
 	}
-	if open(t).frozen() {
+	if frozen(open(t)) {
 		if err := New().Adopt(t, New().Rules()); err != nil {
 			return err
 		}
 	}
 	x := restoring(t)
-	x.contacts_Reindexed()
-	x.history_Reindexed()
-	x.lists_Reindexed()
-	x.recovery_Reindexed()
-	x.forgetTombstones()
-	x.refetch_Reindexed()
-	x.inherited_Reindexed()
-	x.rebuild_Reindexed()
-	x.forgetSentDenials()
-	x.upkeep_Reindexed()
+	contacts.Reindexed(x)
+	history.Reindexed(x)
+	lists.Reindexed(x)
+	recovery.Reindexed(x)
+	content.ForgetTombstones(x)
+	refetch.Reindexed(x)
+	inherited.Reindexed(x)
+	rebuild.Reindexed(x)
+	takedown.Reindexed(x)
+	upkeep.Reindexed(x)
 	commit(x)
 	return nil
-}
-
-var forkedSinceBackup = wire.Finding{Text: "its chain has forked since the backup, and its head does not lead to all that was applied"}
-
-// noteRebuiltAgain ends the finding of an undone rebuild on a provider's chains, also on those that its rebuild leaves out.
-func (x *tx) noteRebuiltAgain(id peer.ID) {
-	for _, publisher := range x.everSpeakers(id) {
-		u := &x.chain(publisher).CatchUp
-		for _, doubt := range []*wire.Finding{&u.Doubt, &u.Lost} {
-			if doubt.UndoneRebuild {
-				x.editChain(publisher)
-				*doubt = wire.Finding{}
-			}
-		}
-	}
-}
-
-// keepChains gives a restored table what a newer one knows of where publishers are, and of how far their chains have come.
-func (x *tx) keepChains(newer *state) {
-	newer.scan(key(chainSpace), "", func(id string, _ []byte) bool {
-		publisher := peer.ID(id)
-		later := newer.chain(publisher)
-		awaited := later.CatchUp.IsBehind() && newer.followed(publisher) // The newer table is itself of a restore.
-		if !later.Known() && !awaited || later.Presence == wire.Gone {
-			return true
-		}
-		ch := x.editChain(publisher)
-		fallBehind(&ch.CatchUp)
-		ch.CatchUp.Doubt = cmp.Or(later.CatchUp.Doubt, ch.CatchUp.Doubt)
-		if !later.Forked.Equal(ch.Forked) && !later.Forked.IsZero() {
-			ch.CatchUp.Doubt = forkedSinceBackup
-		} else if ch.Known() && (later.Epoch != ch.Epoch || later.Forgets > ch.Forgets) {
-			ch.CatchUp.Doubt = wire.UndoneRebuild
-		}
-		history_KeepAddrs(ch, later)
-		if last := cmp.Or(later.CatchUp.Expected, later.Restart.Head, later.Cursor); !x.passed(last, publisher) {
-			ch.CatchUp.Expected = last
-		}
-		x.expect(publisher, later.CatchUp.Recalled...)
-		x.contacts_Follow(publisher, later.Addrs)
-		return true
-	})
-}
-
-// awaitUnheard marks the publishers that the policy allows, and of which no chain is known. Any of them may have spoken since the backup.
-func (x *tx) awaitUnheard() {
-	x.scan(key(policySpace), "", func(id string, _ []byte) bool {
-		for _, publisher := range x.everSpeakers(peer.ID(id)) {
-			if !x.chain(publisher).CatchUp.IsBehind() {
-				x.editChain(publisher).CatchUp.Phase = wire.MayBeBehind
-			}
-		}
-		return true
-	})
 }
 
 // Follows reports whether a table has a publisher polled at all of some addresses.
 func Follows(t table.Reader, publisher peer.ID, addrs []string) bool {
 	s := open(t)
-	return s.followed(publisher) && !slices.ContainsFunc(addrs, func(addr string) bool { return !slices.Contains(s.chain(publisher).Addrs, addr) })
+	return s.Followed(publisher) && !slices.ContainsFunc(addrs, func(addr string) bool { return !slices.Contains(s.Chain(publisher).Addrs, addr) })
 }
 
 // Stores reports whether a table has a peer as a provider, or has read its chain.
 func Stores(t table.Reader, id peer.ID) bool {
 	s := open(t)
-	return s.provider(id).Number != 0 || s.chain(id).Known()
+	return s.Provider(id).Number != 0 || s.Chain(id).Known()
+}
+
+// NoteLostSteps tells a restored table that its log had gone further. The first step of upkeep acts on
+// that, and no outcome may depend on it: an archive that is replayed from an earlier copy lacks a restore's edits.
+func NoteLostSteps(t table.Writer) { t.Set(rows.Key(rows.LostStepsSpace), nil) }
+
+// LeaveOut tells a restored table of a chain that it does not follow where its original later did.
+func LeaveOut(t table.Writer, l wire.LeftOut) {
+	x := restoring(t)
+	recovery.LeaveOut(x, l)
+	commit(x)
+}
+
+// PolicyPrefixes cover the rows that SamePolicy and KeepPolicy read.
+func PolicyPrefixes() [][]byte {
+	prefixes := [][]byte{rows.Key(rows.GlobalsSpace), rows.Key(rows.ChainSpace)}
+	for _, space := range policy.Spaces {
+		prefixes = append(prefixes, rows.Key(space))
+	}
+	return prefixes
+}
+
+// policyRows returns a table's rows in policy.Spaces, and the settings for all as if they were the policy of no peer.
+func policyRows(t table.Reader) table.Rows {
+	s, found := open(t), table.Rows{}
+	for _, space := range policy.Spaces {
+		s.Scan(rows.Key(space), "", func(rest string, value []byte) bool {
+			found[string(rows.Key(space, rest))] = value
+			return true
+		})
+	}
+	g := s.Globals()
+	found[string(rows.Key(rows.PolicySpace))] = coding.Encode(&wire.Policy{Quota: g.Quota, OnMissing: g.OnMissing}, &g.SmallLimit)
+	return found
+}
+
+// SamePolicy reports whether two tables that have passed Check hold the same settings.
+func SamePolicy(a, b table.Reader) bool {
+	return maps.EqualFunc(policyRows(a), policyRows(b), bytes.Equal)
+}
+
+// KeepPolicy gives a table that has been through ForgetIngested the settings and the publishers of a newer one, which has passed Check.
+func KeepPolicy(t table.Writer, newer table.Reader) {
+	from, before := open(newer), open(t)
+	from.Scan(rows.Key(rows.PolicySpace), "", func(id string, _ []byte) bool {
+		before.Policy(peer.ID(id)) // which it then remembers
+		return true
+	})
+	for _, space := range policy.Spaces {
+		t.DeleteRange(rows.Key(space), table.PrefixEnd(rows.Key(space)))
+		from.Scan(rows.Key(space), "", func(rest string, value []byte) bool {
+			t.Set(rows.Key(space, rest), value)
+			return true
+		})
+	}
+	x := restoring(t)
+	policy.KeepDefaults(x, from)
+	content.KeepSmallLimit(x, from.Globals().SmallLimit)
+	takedown.KeepCount(x, from)
+	var widened []peer.ID
+	x.Scan(rows.Key(rows.PolicySpace), "", func(provider string, _ []byte) bool {
+		id := peer.ID(provider)
+		if before.Policy(id).Widenings != x.Policy(id).Widenings {
+			widened = append(widened, id)
+		}
+		recovery.NoteNarrowed(x, id, before.Policy(id), x.Policy(id))
+		presence.Review(x, id)
+		return true
+	})
+	for _, id := range widened {
+		lists.Reconsider(x, id, policy.EverSpeakers(x.State, id)[1:]...)
+		if before.Policy(id).Narrowings != x.Policy(id).Narrowings {
+			recovery.DoubtLists(x, id)
+		}
+	}
+	rebuild.PolicyKept(x)
+	recovery.KeepChains(x, from)
+	recovery.AwaitUnheard(x)
+	commit(x)
+}
+
+// Restricting returns as much of a command as gives nothing that a table's policy withholds, or nil.
+// defaults is the sum of the commands that have changed the default quota since the table, or nil.
+func Restricting(t table.Reader, o, defaults *wire.OperatorCommand) wire.Command {
+	return policy.Restricting(open(t), o, defaults)
 }

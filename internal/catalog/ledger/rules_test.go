@@ -46,7 +46,7 @@ func TestLimitsComeFromTheLog(t *testing.T) {
 type chain struct {
 	*ledgertest.Catalog
 	steps uint64
-	// speaksFor is the provider of its advertisements, unless that is its publisher.
+	// SpeaksFor is the provider of its advertisements, unless that is its publisher.
 	speaksFor peer.ID
 }
 

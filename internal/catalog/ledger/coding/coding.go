@@ -56,10 +56,12 @@ func (c *Coder) SkipNumbers(n int) {
 	}
 }
 
+// Readable reports whether data starts with an encoding that this program can read.
 func Readable(data []byte) bool {
 	return len(data) > 0 && (data[0] == First || data[0] >= Second && data[0] <= Newest)
 }
 
+// Coded is a value that lists its fields to a Coder.
 type Coded interface{ Code(*Coder) }
 
 // writers saves growing a buffer for each encoding.
@@ -75,14 +77,17 @@ func write(encoding byte, parts []Coded) *Coder {
 	return c
 }
 
+// Encode returns the parts in the newest encoding.
 func Encode(parts ...Coded) []byte { return EncodeAs(Newest, parts...) }
 
+// EncodeAs returns the parts in a given encoding.
 func EncodeAs(encoding byte, parts ...Coded) []byte {
 	c := write(encoding, parts)
 	defer writers.Put(c)
 	return bytes.Clone(c.out)
 }
 
+// Size returns the length of what Encode would.
 func Size(parts ...Coded) int {
 	c := write(Newest, parts)
 	defer writers.Put(c)
@@ -107,6 +112,7 @@ func DecodeAtLeast(encoding byte, data []byte, v Coded) error {
 	return Decode(data, v)
 }
 
+// Number codes an unsigned integer.
 func Number[T codec.Unsigned](c *Coder, v *T) {
 	if c.in == nil {
 		c.out = codec.AppendUint(c.out, *v)
@@ -115,6 +121,7 @@ func Number[T codec.Unsigned](c *Coder, v *T) {
 	}
 }
 
+// Text codes a string.
 func Text[T ~string](c *Coder, v *T) {
 	if c.in == nil {
 		c.out = codec.AppendBytes(c.out, *v)
@@ -123,6 +130,7 @@ func Text[T ~string](c *Coder, v *T) {
 	}
 }
 
+// List codes a slice, with item for each element.
 func List[T any](c *Coder, v *[]T, item func(*Coder, *T)) {
 	if c.in != nil {
 		var read *T // one for all, since it escapes
@@ -202,6 +210,7 @@ func (c *Coder) Extended(v *seal.Extended) {
 	c.Bytes(&v.Metadata)
 }
 
+// Pointer is a pointer to a T that is Coded.
 type Pointer[T any] interface {
 	*T
 	Coded

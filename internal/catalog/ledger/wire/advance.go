@@ -141,7 +141,7 @@ const (
 	Defer
 	// Ignore takes a rebuild past another provider's advertisement.
 	Ignore
-	// Postpone is Apply for an advertisement whose entries are missing. They become a debt. It takes a standing order, or a notice.
+	// Postpone is Apply for an advertisement whose entries are missing. They become a debt. It takes a setting, or a notice.
 	Postpone
 )
 
@@ -160,9 +160,9 @@ type Op struct {
 	Continues bool
 	// Resume is set on every piece but the last, and becomes Partial.Resume.
 	Resume []byte
-	// From is the Resume of the piece before, for Refill.
+	// From is the Resume of the piece before, for Refetch.
 	From []byte
-	// Debt is the Bookmark of the postponed entries that a Refill brings, or is empty.
+	// Debt is the Bookmark of the postponed entries that a Refetch brings, or is empty.
 	Debt string
 	// Noticed means, for Postpone, that a later advertisement gives notice that the context is being replaced.
 	Noticed bool
@@ -183,6 +183,7 @@ func (op *Op) Code(c *coding.Coder) {
 	}
 }
 
+// LacksEntries reports whether the op applies its advertisement without its entries.
 func (op *Op) LacksEntries() bool { return op.Action == Supersede || op.Action == Postpone }
 
 // Updates reports whether the op may give a record new metadata or extended providers.

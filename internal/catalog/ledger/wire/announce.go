@@ -23,7 +23,7 @@ const (
 // A Contact is what has been announced about a publisher. Announces are not
 // signed, so it holds hints only, and a worker never needs a fence against it.
 type Contact struct {
-	// Position is that of the last announce, or of the last order that concerns the publisher.
+	// Position is that of the last announce, or of the last command that concerns the publisher.
 	Position index.Position
 	// Candidates are addresses to try, newest first.
 	Candidates []string

@@ -40,10 +40,12 @@ func (op *Op) checkSizes(r *RuleSet) *Refusal {
 
 func (r *RuleSet) longName(size int) bool { return uint64(size) > r.NameSize }
 
+// LongLink reports whether any of some links is past the limit for unsigned names.
 func (r *RuleSet) LongLink(links ...cid.Cid) bool {
 	return slices.ContainsFunc(links, func(link cid.Cid) bool { return r.longName(link.ByteLen()) })
 }
 
+// LongText reports whether any of some texts is past its limit.
 func (r *RuleSet) LongText(texts ...string) bool {
 	return slices.ContainsFunc(texts, func(text string) bool { return uint64(len(text)) > r.TextSize })
 }

@@ -111,6 +111,7 @@ func (ch *Chain) Code(c *coding.Coder) {
 // MayHaveHoles reports whether the chain may have applied an advertisement without all those before it, so that its rows end no other chain's walk.
 func (ch *Chain) MayHaveHoles() bool { return ch.Gaps || ch.Skips > 0 || ch.Restarting() }
 
+// Restarting reports whether the publisher has started again, and the chain has yet to come to its new head.
 func (ch *Chain) Restarting() bool { return ch.Restart.Head.Defined() }
 
 // Problem returns the chain's, if it has one.
@@ -147,7 +148,7 @@ type History struct {
 	// that leads to an earlier row may be one that was never seen. BlindStart says the same of a head that leads to none.
 	Blind      uint64
 	BlindStart bool
-	// MissedAt is the position of that skip, or 0 if its providers' afterSkip has it from an upgrade.
+	// MissedAt is the position of that skip, or 0 if its providers' AfterSkip has it from an upgrade.
 	MissedAt index.Position
 	// Missed is the advertisement that it skipped then. It is undefined if that was before the sixth rules.
 	Missed cid.Cid
@@ -215,7 +216,7 @@ func (r *Restart) Code(c *coding.Coder) {
 	coding.Number(c, &r.At)
 }
 
-// An Acceptance is the operator's order to apply an advertisement in spite of a doubt.
+// An Acceptance is the operator's command to apply an advertisement in spite of a doubt.
 type Acceptance struct {
 	Ad    cid.Cid
 	Doubt Doubt

@@ -81,6 +81,7 @@ func DialableExtended(extended []seal.Extended) (kept []seal.Extended, dropped b
 	return kept, dropped
 }
 
+// FitExtension returns an advertisement's extended providers as they are kept, and reports whether they are within their limit.
 func (r *RuleSet) FitExtension(ad *Ad) (_ Extension, fits bool) {
 	e := ad.Extension
 	e.Providers, _ = DialableExtended(e.Providers)

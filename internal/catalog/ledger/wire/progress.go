@@ -23,7 +23,7 @@ func (t *Token) Code(c *coding.Coder) {
 	coding.Number(c, &t.Step)
 }
 
-// Presence is what a publisher's silence has cost its providers. It costs nothing without the operator's order.
+// Presence is what a publisher's silence has cost its providers. It costs nothing without the operator's command.
 type Presence uint8
 
 const (
@@ -47,7 +47,7 @@ type Progress struct {
 	ManyAddrs bool
 	// Provisional means that an earlier release has left the chain on a branch that only an unconfirmed address has served.
 	Provisional bool
-	// Unconfirmed is a head that would replace the chain, and that waits for proof or for the operator's Accept order.
+	// Unconfirmed is a head that would replace the chain, and that waits for proof or for the operator's Accept command.
 	Unconfirmed cid.Cid
 	// Head is the last signed head that was followed, or that another chain had applied.
 	Head cid.Cid
@@ -66,7 +66,7 @@ type Progress struct {
 	Walking bool
 	// Pruned means that the publisher says that it lacks Blocked, and serves later ones.
 	Pruned bool
-	// Jump has the link of Blocked, at least if that does not lead to the cursor. A Skip order has none of its own.
+	// Jump has the link of Blocked, at least if that does not lead to the cursor. A Skip command has none of its own.
 	Jump Link
 	// Forked is when the chain last left the branch that had been applied.
 	Forked time.Time
@@ -157,7 +157,7 @@ func (r *Repeat) Code(c *coding.Coder) {
 	c.Flag(&r.FromStart)
 }
 
-// A Doubt is a reason to wait at an advertisement that may do harm. It ends when the chain shows more, or by the operator's Accept order.
+// A Doubt is a reason to wait at an advertisement that may do harm. It ends when the chain shows more, or by the operator's Accept command.
 type Doubt uint8
 
 const (
@@ -219,11 +219,11 @@ type OpenList struct {
 	Through uint64
 	// Search means that its start must be found by following the chain back, since earlier releases kept only marks.
 	Search bool
-	// OvertakenAt is when another chain had last gone on with the provider, at the time of the order that opened the list.
+	// OvertakenAt is when another chain had last gone on with the provider, at the time of the command that opened the list.
 	OvertakenAt index.Position
 	// Passed is the Sequence up to which its items are deleted, because another chain has applied that one.
 	Passed uint64
-	// Blind is the chain's, at the time of that order, or 0 once the operator has accepted what is listed before it.
+	// Blind is the chain's, at the time of that command, or 0 once the operator has accepted what is listed before it.
 	Blind uint64
 }
 

@@ -10,6 +10,7 @@ import (
 
 type queryKind uint8
 
+// The kinds of queries. The methods of Client describe them.
 const (
 	PublisherQuery queryKind = 1 + iota
 	PublishersQuery
@@ -89,12 +90,15 @@ func (p *Page) Code(c *coding.Coder) {
 	c.Flag(&p.More)
 }
 
+// Add appends an item.
 func (p *Page) Add(item coding.Coded) { p.Items = append(p.Items, coding.Encode(item)) }
 
+// A Named is an item that is a peer ID.
 type Named struct{ ID peer.ID }
 
 func (n *Named) Code(c *coding.Coder) { coding.Text(c, &n.ID) }
 
+// A Waypoint is an item that is an advertisement's CID.
 type Waypoint struct{ Ad cid.Cid }
 
 func (w *Waypoint) Code(c *coding.Coder) { c.CID(&w.Ad) }
@@ -110,10 +114,12 @@ func (s *Shown) Code(c *coding.Coder) {
 	c.Flag(&s.Refreshing)
 }
 
+// A Count is an item that is a number.
 type Count struct{ N uint64 }
 
 func (n *Count) Code(c *coding.Coder) { coding.Number(c, &n.N) }
 
+// A YesOrNo is an item that is a flag.
 type YesOrNo bool
 
 func (b *YesOrNo) Code(c *coding.Coder) { c.Flag((*bool)(b)) }

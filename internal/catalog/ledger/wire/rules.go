@@ -26,7 +26,7 @@ type RuleSet struct {
 	Candidates, Announced uint64
 	// NameSize bounds a CID or a peer ID that comes unsigned.
 	NameSize uint64
-	// History bounds a provider's steps that are not known to be published. The
+	// History bounds a provider's steps that are not known to be visible. The
 	// next is refused: dropping a milestone could make LastAdvertisement go back.
 	History uint64
 	// ExtendedBytes bounds all the extended providers of a provider's contexts, since /providers lists them.

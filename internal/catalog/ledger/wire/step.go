@@ -49,6 +49,7 @@ func (r *Refusal) Code(c *coding.Coder) {
 	coding.Number(c, &r.Op)
 }
 
+// Refuse returns a Refusal with a formatted reason.
 func Refuse(cause Cause, format string, args ...any) *Refusal {
 	return &Refusal{Cause: cause, Reason: fmt.Sprintf(format, args...)}
 }

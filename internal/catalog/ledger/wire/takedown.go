@@ -17,7 +17,8 @@ const (
 	// MaxTakedown bounds the hashes in one step.
 	MaxTakedown = 1024
 	// MaxDenials keeps what one step sends again for its slots under 2 MiB.
-	MaxDenials     = 10_000_000
+	MaxDenials = 10_000_000
+	// MaxContentName bounds the name of a hash.
 	MaxContentName = 1024
 )
 
@@ -38,7 +39,7 @@ func (h *Content) Code(c *coding.Coder) {
 	coding.Text(c, &h.Name)
 }
 
-// A Takedown is the operator's order to deny some content, or to allow it again.
+// A Takedown is the operator's command to deny some content, or to allow it again.
 type Takedown struct {
 	Deny bool
 	// Content is in strictly rising order of keys.
@@ -68,7 +69,7 @@ func (t *Takedown) Code(c *coding.Coder) {
 // A Denial is content that is denied.
 type Denial struct {
 	Content
-	// Time and Reason are those of the order.
+	// Time and Reason are those of the command.
 	Time   time.Time
 	Reason string
 }

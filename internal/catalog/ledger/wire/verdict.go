@@ -94,7 +94,7 @@ const (
 
 // A ListPage is a stretch of a list.
 type ListPage struct {
-	// Ads are those that now have every right that they need, in chain order.
+	// Ads are those that now have every permission that they need, in chain order.
 	Ads []cid.Cid
 	// Through is the Sequence at which the page ends. More is set unless the list does too.
 	Through uint64

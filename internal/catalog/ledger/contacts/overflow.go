@@ -1,0 +1,98 @@
+package contacts
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/history"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// Each announce is a place from which a worker can fetch a chain, beside its walk. A Contact has room for only a few.
+// Those that it drops before the chain has come to them go into a ring of rows, where a worker that takes over finds them too.
+// A near chain that keeps up writes none.
+const overflowRows = 4096
+
+// An overflow is an announce in that ring.
+type overflow struct {
+	Ad cid.Cid
+	// Position is that at which it was put there.
+	Position index.Position
+}
+
+func (o *overflow) Code(c *coding.Coder) {
+	c.CID(&o.Ad)
+	coding.Number(c, &o.Position)
+}
+
+func overflowKey(publisher peer.ID, n uint64) []byte {
+	return rows.Key(rows.OverflowSpace, string(publisher), rows.Ordered(n%overflowRows))
+}
+
+// isAhead reports whether a chain has yet to come to an advertisement that was announced.
+func isAhead(s *rows.State, publisher peer.ID, ad cid.Cid) bool {
+	m, marked := history.MarkOf(s, ad, publisher)
+	if !marked || m.Kind > history.Queued || !m.Holds(s.Chain(publisher)) {
+		return false
+	}
+	_, applied := history.Applied(s, ad)
+	return !applied
+}
+
+func keepOverflow(x *rows.Tx, publisher peer.ID, contact *wire.Contact, dropped []cid.Cid) {
+	for _, ad := range dropped {
+		if x.Chain(publisher).Presence != wire.Unheard && isAhead(x.State, publisher, ad) {
+			addOverflow(x, publisher, contact, ad)
+		}
+	}
+}
+
+func addOverflow(x *rows.Tx, publisher peer.ID, contact *wire.Contact, ad cid.Cid) {
+	x.Set(overflowKey(publisher, contact.Overflowed), &overflow{ad, x.At})
+	contact.Overflowed++
+}
+
+func dropOverflow(x *rows.Tx, publisher peer.ID, contact *wire.Contact) {
+	if contact.Overflowed > 0 { // only if needed: range deletions slow reads
+		x.DeleteAll(rows.Key(rows.OverflowSpace, string(publisher)))
+	}
+}
+
+// ListAnnounces takes a bookmark, which is an earlier Contact.Overflowed.
+func ListAnnounces(s *rows.State, p *wire.Page, publisher peer.ID, bookmark string) {
+	contact, _ := s.Contact(publisher)
+	listed, _ := strconv.ParseUint(bookmark, 10, 64) // the empty one gives 0
+	ads := slices.Clone(contact.Announced)
+	for n := contact.Overflowed; n > listed && contact.Overflowed-n < overflowRows; n-- {
+		var row overflow
+		if !s.Load(overflowKey(publisher, n-1), &row) || row.Position <= s.Chain(publisher).Served {
+			break
+		}
+		ads = append(ads, row.Ad)
+	}
+	for _, ad := range slices.Backward(ads) {
+		if _, applied := history.Applied(s, ad); !applied && (!slices.Contains(contact.Announced, ad) || isAhead(s, publisher, ad)) {
+			p.Add(&wire.Waypoint{Ad: ad})
+		}
+	}
+	p.Next = strconv.FormatUint(contact.Overflowed, 10)
+}
+
+// AddSampled keeps heads that a worker has seen, as places from which to fetch the chain.
+func AddSampled(x *rows.Tx, s *wire.Sampled) *wire.Refusal {
+	contact, known := x.Contact(s.Publisher)
+	if r := x.Rules(); !known || r.LongLink(s.Heads...) || uint64(len(s.Heads)) > r.Announced {
+		return wire.Refuse(wire.Invalid, "this takes a known publisher, and up to %d heads of %d bytes", r.Announced, r.NameSize)
+	}
+	for _, head := range s.Heads {
+		addOverflow(x, s.Publisher, &contact, head)
+	}
+	x.Set(rows.Key(rows.ContactSpace, string(s.Publisher)), &contact)
+	return nil
+}

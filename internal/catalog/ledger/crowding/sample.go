@@ -1,0 +1,123 @@
+package crowding
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// A sampleRow names the context of a sampled entry.
+type sampleRow struct {
+	ContextID []byte
+	// Tail is the bits of its key that follow the leading ones.
+	Tail uint16
+}
+
+func (r *sampleRow) Code(c *coding.Coder) {
+	c.Bytes(&r.ContextID)
+	if c.Has(coding.Sixth) {
+		coding.Number(c, &r.Tail)
+	}
+}
+
+// A sampler picks one in 2^bits of a generation's entries.
+type sampler struct{ factor, offset, bits uint64 }
+
+// scramble returns a number whose high bits no provider can choose.
+func (s sampler) scramble(entry []byte) uint64 {
+	return binary.BigEndian.Uint64(entry[index.KeySize-8:])*s.factor + s.offset
+}
+
+func (s sampler) picks(entry []byte) bool { return s.bits > 0 && s.scramble(entry)>>(64-s.bits) == 0 }
+
+// keepSample writes one, and reports whether it is new.
+func keepSample(x *rows.Tx, space byte, p *rows.Provider, c *rows.Context, contextID, entry []byte) bool {
+	head := binary.BigEndian.Uint64(entry)
+	k := rows.Key(space, rows.Ordered(p.Number), rows.Ordered(head>>tailBits), rows.Ordered(c.Generation))
+	_, repeat := x.Table.Get(k)
+	if !repeat {
+		x.Set(k, &sampleRow{contextID, uint16(head)})
+	}
+	return !repeat
+}
+
+// sample adds some of the entries of a run for context c.
+func sample(x *rows.Tx, p *rows.Provider, c *rows.Context, contextID []byte, run index.Run) {
+	s := samplerFor(x, rows.SampleSpace, c, x.Rules().SampleBits)
+	for i := range run.Len() {
+		if !s.picks(run.Entry(i)) || !keepSample(x, rows.SampleSpace, p, c, contextID, run.Entry(i)) {
+			continue
+		}
+		c.Samples++
+		p.Sampled.Samples++
+		place, reach := leading(run, i), reachOf(x.Rules(), p.Sampled.Samples)
+		near := append(samplesNear(x, rows.SampleSpace, p.Number, place, reach), binary.BigEndian.Uint64(run.Entry(i)))
+		noteSample(&p.Copies, place, near, reach, x.Rules())
+		weight := weigh(x.Rules(), near)
+		if all := uint64(len(near)); all > max(weight, x.Rules().DenseKeys) && p.Sampled.Samples%fullCheckEvery == 0 && bucketIsFull(x, place) {
+			weight = all
+		}
+		if weight >= x.Rules().DenseKeys {
+			p.Sampled.Densest = max(p.Sampled.Densest, weight<<s.bits)
+		}
+	}
+}
+
+// reachOf returns half of the span in which DenseKeys of so many samples would lie DenseFactor times closer together than the rest.
+func reachOf(r *wire.RuleSet, samples uint64) uint64 {
+	return 1 << leadingBits / max(samples, r.DenseKeys) * r.DenseKeys / r.DenseFactor / 2
+}
+
+// samplesNear returns the first 64 bits of the keys of a provider's samples within reach of a place. It drops those of removed contexts on the way.
+func samplesNear(x *rows.Tx, space byte, number index.ProviderNumber, place, reach uint64) (live []uint64) {
+	owner, dropped := rows.Ordered(number), uint64(0)
+	x.ScanFrom(rows.Key(space, owner), rows.Ordered(place-min(place, reach)), func(rest string, value []byte) bool {
+		if rest[:rows.OrderedSize] > rows.Ordered(place+reach) {
+			return false
+		}
+		if SweepSample(x, space, owner+rest, value) {
+			dropped++
+		} else {
+			var row sampleRow
+			rows.MustDecode(value, &row)
+			live = append(live, binary.BigEndian.Uint64([]byte(rest))<<tailBits|uint64(row.Tail))
+		}
+		return dropped < x.Rules().SweepRows
+	})
+	return live
+}
+
+// SweepSample drops a sample if its context has been removed.
+func SweepSample(x *rows.Tx, space byte, name string, value []byte) (dropped bool) {
+	var row sampleRow
+	rows.MustDecode(value, &row)
+	owner := index.ProviderNumber(binary.BigEndian.Uint64([]byte(name)))
+	if rows.Ordered(x.Context(owner, row.ContextID).Generation) == name[2*rows.OrderedSize:] {
+		return false
+	}
+	x.Delete(rows.Key(space, name))
+	return true
+}
+
+func checkDensest(u *rows.SampleUsage, q wire.Quota) *wire.Refusal {
+	if u.Densest/2 <= q.Crowding {
+		return nil
+	}
+	return wire.Refuse(wire.OverLimit, "the provider has put about %d entries in one bucket, over twice its crowding quota of %d "+
+		"(a block that many contexts share counts for less, until the bucket is full); "+
+		"it can add hashes again once the operator raises that quota or resets it", u.Densest, q.Crowding)
+}
+
+// samplerFor returns the one for a space. Those of two spaces tell nothing of each other.
+func samplerFor(x *rows.Tx, space byte, c *rows.Context, bits uint64) sampler {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), x.Fingerprint), uint64(c.Generation)))
+	secret := sum[:16]
+	if space == rows.CopySampleSpace {
+		secret = sum[16:]
+	}
+	return sampler{binary.BigEndian.Uint64(secret) | 1, binary.BigEndian.Uint64(secret[8:]), bits}
+}

@@ -1,0 +1,33 @@
+// Package inherited has all of today's code that serves only what earlier releases have left in a table: old layouts of rows,
+// unfinished rebuilds, provisional branches and records that need correcting. The rules reach it only through rows.Inherited.
+package inherited
+
+import (
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/recovery"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
+	"github.com/hushdex/hushdex/internal/catalog/lineage"
+)
+
+// Data implements rows.Inherited, which describes its methods.
+type Data struct{}
+
+// Reindexed is for a table whose nodes start empty, and so show no erased provider.
+func Reindexed(x *rows.Tx) {
+	x.Scan(rows.Key(rows.ProviderSpace), "", func(id string, _ []byte) bool {
+		if x.Provider(peer.ID(id)).Number != 0 {
+			x.EditProvider(peer.ID(id)).StillShown = false
+		}
+		return true
+	})
+}
+
+// Rise brings a table from rules 6 to today's. Every member runs it at the same place in the log, so it must depend on the table alone.
+func Rise(x *rows.Tx) {
+	if lineage.Refounded(x.Table) {
+		recovery.LoseOrder(x)
+		x.RestartRefresh()
+		x.Global.Refresh.Holding = true
+	}
+}

@@ -1,0 +1,39 @@
+package policy
+
+import (
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+)
+
+// Spaces hold the operator's settings, and the past commands that denials refer to. The settings for all providers are in globals.
+var Spaces = []byte{rows.PolicySpace, rows.PermissionSpace, rows.DenialSpace, rows.UndeniedSpace, rows.PastCommandSpace}
+
+// Restricting returns as much of a command as gives nothing that the policy withholds, or nil.
+// defaults is the sum of the later commands that have changed the default quota, or nil.
+func Restricting(s *rows.State, o, defaults *wire.OperatorCommand) wire.Command {
+	switch {
+	case o.Verb == wire.SetStanding && (o.Standing == wire.Denied || o.Standing == wire.Unlisted && s.Policy(o.Peer).Standing != wire.Denied),
+		o.Verb == wire.AllowServing && o.Publisher != o.Peer && SignsFor(s, o.Publisher, o.Peer),
+		o.Verb == wire.RevokePublisher, o.Verb == wire.SetOnMissing && o.OnMissing == wire.MissingWaits:
+		return o
+	case o.Verb == wire.SetQuota || o.Verb == wire.AmendQuota:
+		old, next := QuotaUnder(s, o.Peer, s.Globals()), o.Quota
+		if o.Verb == wire.SetQuota {
+			next = next.Or(defaults.QuotaAfter(s.Globals().Quota)).Or(s.Rules().Quota)
+		}
+		ifLower := func(next, old uint64) uint64 {
+			if next < old {
+				return next
+			}
+			return 0
+		}
+		lower := wire.Quota{
+			Hashes: ifLower(next.Hashes, old.Hashes), Contexts: ifLower(next.Contexts, old.Contexts),
+			Crowding: ifLower(next.Crowding, old.Crowding), Ads: ifLower(next.Ads, old.Ads),
+		}
+		if lower != (wire.Quota{}) {
+			return &wire.OperatorCommand{Verb: wire.AmendQuota, Peer: o.Peer, Quota: lower}
+		}
+	}
+	return nil
+}

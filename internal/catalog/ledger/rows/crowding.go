@@ -1,0 +1,95 @@
+package rows
+
+import "github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+
+// ProviderCrowding is how evenly a provider's entries are spread over the keys.
+type ProviderCrowding struct {
+	// Crowding is how far the fullest region is past twice the even share.
+	Crowding uint64
+	// Spread counts recent entries by region, or is empty.
+	Spread []uint32
+	// Levelled counts the entries that removals have taken off Spread, or that Shared has kept out of it. They still count toward the even share.
+	Levelled uint64
+	// Shared is by region.
+	Shared  []SharedKeys
+	Recent  recentKeys
+	Sampled SampleUsage
+	Copies  CopyUsage
+}
+
+// An honest provider may have one block, such as an empty file, in a million contexts. That adds only one key to
+// a bucket, and a default answer keeps few of its entries. So both measures of crowding count such entries for less.
+
+// SharedKeys are the last keys of a crowded region, oldest first and in the form of peak.Keys.
+type SharedKeys struct {
+	Region uint8
+	Keys   []uint16
+}
+
+func (s *SharedKeys) Code(c *coding.Coder) {
+	coding.Number(c, &s.Region)
+	coding.List(c, &s.Keys, coding.Number)
+}
+
+// Keys are hashes, so only a provider that has searched for them has many close together.
+// A lookup reads all the keys of its bucket, and such keys would burden every reader of it.
+
+// recentKeys holds the leading bits of a provider's last few distinct keys, oldest
+// first. With them, close keys also show if they come in many small advertisements.
+type recentKeys []uint64
+
+// Enough random keys hide close ones from any count within a step or by region, and a node must read
+// every entry of a bucket. So the ledger keeps a sample of each provider's live entries, in key order.
+// Which entries are sampled is secret, and a provider learns nothing of it until it has been stopped.
+
+// A SampleUsage is what the sample has shown of one provider.
+type SampleUsage struct {
+	// Samples counts those of its live contexts.
+	Samples uint64
+	// Densest estimates the most entries that it has ever had in one narrow span of keys. It
+	// never falls, or the provider could find the sampled entries by trial and remove them.
+	Densest uint64
+}
+
+func (u *SampleUsage) Code(c *coding.Coder) {
+	coding.Number(c, &u.Samples)
+	coding.Number(c, &u.Densest)
+}
+
+// A CopyUsage is what that sample has shown of one provider.
+type CopyUsage struct {
+	// Samples counts those of its live contexts.
+	Samples uint64
+	// Crowded has a key's leading bits for each bucket that has all its copies, oldest first.
+	Crowded []uint64
+}
+
+func (u *CopyUsage) Code(c *coding.Coder) {
+	coding.Number(c, &u.Samples)
+	coding.List(c, &u.Crowded, coding.Number)
+}
+
+// ContextCrowding is what a context has added to its provider's measures of crowding.
+type ContextCrowding struct {
+	// Samples counts its entries in SampleSpace, and CopySamples those in CopySampleSpace.
+	Samples, CopySamples uint64
+	Peaks                []Peak
+	// Crowds means that it is never within the limit, since it has an entry where its provider gets no more copies.
+	Crowds bool
+}
+
+// A Peak is by how many entries a context's runs have passed twice the even share in one region.
+type Peak struct {
+	Region  uint8
+	Entries uint64
+	// Keys holds two secret bytes for each of the last peakKeys that were counted, so that their repeats are not.
+	Keys string
+}
+
+func (p *Peak) Code(c *coding.Coder) {
+	coding.Number(c, &p.Region)
+	coding.Number(c, &p.Entries)
+	if c.Has(coding.Sixth) {
+		coding.Text(c, &p.Keys)
+	}
+}

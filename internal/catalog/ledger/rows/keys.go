@@ -1,0 +1,129 @@
+package rows
+
+import (
+	"encoding/binary"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+)
+
+// The second byte of a key is its space, which says what the row holds. Each line has the rest of the key, and then the value.
+// CIDs and peer IDs state their own length, so none is a prefix of another.
+const (
+	GlobalsSpace  = 'g' // Globals
+	RulesSpace    = 'r' // wire.RuleSet
+	ChainSpace    = 'c' // publisher: wire.Chain
+	ProviderSpace = 'p' // provider: Provider
+	DraftSpace    = 'D' // RebuildID, a key of another space: the rebuild's own row
+
+	// Package policy:
+
+	PolicySpace      = 'o' // provider: wire.Policy
+	PermissionSpace  = 's' // publisher, provider: nothing; mirrors Policy.Publishers
+	PastCommandSpace = 'l' // number: wire.PastCommand
+
+	// Package history:
+
+	AppliedSpace  = 'a' // advertisement: Row
+	MarkSpace     = 'm' // advertisement, publisher: Mark
+	WaypointSpace = 'w' // publisher, position, advertisement: nothing
+	RemovalSpace  = 'h' // provider, generation: Removal
+
+	// Package contacts:
+
+	ContactSpace  = 't' // publisher: wire.Contact
+	NoticeSpace   = 'n' // Contact.Position, publisher: nothing
+	OverflowSpace = 'v' // publisher, place in a ring: overflow
+
+	// Package crowding:
+
+	SampleSpace     = 'k' // provider number, a key's leading bits, generation: sampleRow
+	CopySampleSpace = 'i' // as SampleSpace, for the entries that have a copy of their record
+
+	// Package content:
+
+	ContextSpace   = 'x' // provider number, context ID: Context
+	ExtensionSpace = 'y' // provider number, context ID: nothing; the context has an Extension
+	LinkSpace      = 'e' // provider number, generation, entries link: nothing; for those that the context's row has no room for
+	TombstoneSpace = 'T' // provider number, context ID; or 0, provider, a retired number: tombstone
+	ExpirySpace    = 'Z' // position: tombstoneNames
+
+	// Package takedown:
+
+	DenialSpace   = 'd' // key: denialRow
+	UndeniedSpace = 'W' // key: nothing; it has been denied, and allowed again
+	SlotSpace     = 'b' // slot: slotRow
+
+	// Package lists:
+
+	ListSpace      = 'L' // publisher, provider, Sequence: listItem
+	OpenListSpace  = 'O' // publisher, provider: wire.OpenList
+	AbandonedSpace = 'A' // publisher, its Sequence at a fork: the Sequence that it forked from
+	SignerSpace    = 'S' // signer, extended provider, publisher, provider: nothing; that list has an item that lacks that permission
+
+	// Package refetch:
+
+	DebtSpace      = 'f'                    // provider number, a context's life, entries link: debt
+	ResendSpace    = 'F'                    // as DebtSpace
+	PostponedSpace = wire.PostponedBookmark // provider number, time, position, advertisement: postponement
+	FormerSpace    = 'q'                    // publisher, provider: nothing; it may have entries, and has lost its permission
+
+	// Package recovery:
+
+	LeftOutSpace   = 'U' // publisher: wire.LeftOut
+	LostStepsSpace = 'G' // nothing; see ledger.NoteLostSteps
+
+	// Package rebuild, which uses the last two only in a draft:
+
+	RebuildSpace    = 'R' // RebuildID: Rebuild
+	IgnoredSpace    = 'I' // advertisement, publisher: nothing
+	DifferenceSpace = 'X' // provider, context ID: difference
+
+	// Package inherited:
+
+	UnlistedSpace = 'u' // provider, extended provider, context ID: nothing; an earlier release saw it taken off that list
+)
+
+// Key returns the key of a row in a space.
+func Key(space byte, parts ...string) []byte {
+	size := 2
+	for _, part := range parts {
+		size += len(part)
+	}
+	k := append(make([]byte, 0, size), table.LedgerSpace, space)
+	for _, part := range parts {
+		k = append(k, part...)
+	}
+	return k
+}
+
+// CutPeer splits the rest of a key after the peer ID that it starts with.
+func CutPeer(rest string) (peer.ID, string) {
+	size, _, err := multihash.MHFromBytes([]byte(rest))
+	if err != nil {
+		panic("the ledger holds a key without a peer ID: " + err.Error())
+	}
+	return peer.ID(rest[:size]), rest[size:]
+}
+
+// OrderedSize is the length of what Ordered returns.
+const OrderedSize = 8
+
+// Ordered returns a part of a key that sorts as v does.
+func Ordered[T codec.Unsigned](v T) string {
+	return string(binary.BigEndian.AppendUint64(nil, uint64(v)))
+}
+
+func contextName(number index.ProviderNumber, id []byte) string { return Ordered(number) + string(id) }
+
+// DeleteNumbered deletes the rows that are kept under a provider's number.
+func (x *Tx) DeleteNumbered(number index.ProviderNumber) {
+	for _, space := range []byte{ContextSpace, ExtensionSpace, LinkSpace, DebtSpace, ResendSpace, PostponedSpace, SampleSpace, CopySampleSpace, TombstoneSpace} {
+		x.DeleteAll(Key(space, Ordered(number)))
+	}
+}

@@ -1,0 +1,53 @@
+// Package upkeep runs the steps that the catalog's leader logs for work that is too large for one step. It chooses the most urgent,
+// and has two passes of its own: the refresh of records, and the sweep of rows that no longer matter.
+package upkeep
+
+import (
+	"github.com/hushdex/hushdex/internal/catalog/ledger/content"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rebuild"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/recovery"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/takedown"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// Next returns the step that the leader should log, or nil. It is urgent if lookups or commands wait for it.
+func Next(s *rows.State, settled index.Position, mayConvert bool) (next *wire.Upkeep, urgent bool) {
+	if s.Has(rows.Key(rows.LostStepsSpace)) {
+		return &wire.Upkeep{LostSteps: true}, true
+	}
+	g := s.Globals()
+	if urgent = g.Refresh.Pending || g.Merging != 0 || g.TombstonesDue(settled); !urgent && (!g.Sizing.Pending || !mayConvert) && !g.SweepDue(settled) {
+		return nil, false
+	}
+	return &wire.Upkeep{Settled: settled, MayConvert: mayConvert}, urgent
+}
+
+// Apply does one step of the most urgent work.
+func Apply(x *rows.Tx, u *wire.Upkeep) *wire.Refusal {
+	if u.Switch {
+		content.SwitchTombstones(x, u.NoTombstones)
+		return nil
+	} else if u.LostSteps {
+		recovery.LoseOrder(x)
+		return nil
+	}
+	if r := &x.Global.Refresh; r.ChangedAt <= u.Settled {
+		r.ChangedAt = 0
+	}
+	if x.Global.Denials.Unsent {
+		takedown.Refresh(x)
+	} else if x.Global.Refresh.Pending {
+		Refresh(x)
+	} else if x.Global.Merging != 0 {
+		rebuild.Merge(x)
+	} else if x.Global.TombstonesDue(u.Settled) {
+		content.ExpireTombstones(x, u.Settled)
+	} else if x.Global.Sizing.Pending && u.MayConvert {
+		content.JudgeSizes(x)
+	} else if x.Global.SweepDue(u.Settled) {
+		sweep(x, u.Settled)
+	}
+	return nil
+}
