@@ -196,10 +196,10 @@ func (c *copyRig) serve(ctx context.Context, cached float64, length time.Duratio
 
 // lookUpThrough returns once the stream has ended, and the copy has had the time to take in all of it.
 func (c *copyRig) lookUpThrough(ctx context.Context, gateway *local.Process, cacheBytes int64, length time.Duration) (p99 float64, err error) {
-	plan := load.Plan{Rate: cmp.Or(c.Rate, copyRate), Duration: length}
+	plan := load.Plan{Rate: cmp.Or(c.Rate, copyRate), Duration: length, Exact: true}
 	// Each lookup that misses reads a page. A cache that is still not full after a minute only makes the run colder.
 	filling := time.Duration(float64(cacheBytes) / (plan.Rate * 4096 / 2) * float64(time.Second))
-	if _, err := c.run(ctx, load.Plan{Rate: plan.Rate, Duration: min(warmUp+filling, length)}, synth.MixOptions{}, nil); err != nil {
+	if _, err := c.run(ctx, load.Plan{Rate: plan.Rate, Duration: min(warmUp+filling, length), Exact: true}, synth.MixOptions{}, nil); err != nil {
 		return 0, err
 	}
 	if err := c.catchUp(ctx); err != nil {

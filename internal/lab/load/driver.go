@@ -63,6 +63,8 @@ type Plan struct {
 	Excuse func(error) bool
 	// Pauses are the seconds in which nothing is sent. What was due in one is sent at its end.
 	Pauses []int
+	// Exact sends each lookup at its own time, and not at the next tick. That takes 1 ms off the p99, and costs a wake-up for each.
+	Exact bool
 }
 
 // window returns how many lookups one has.
@@ -155,6 +157,12 @@ type pacer struct {
 func (l *pacer) run(ctx context.Context, plan Plan) {
 	defer l.inFlight.Wait()
 	defer l.endRound()
+	sleep := func(d time.Duration) { time.Sleep(max(d, tick)) }
+	if plan.Exact {
+		var release func()
+		sleep, release = exactSleeper()
+		defer release()
+	}
 	var roundBegan time.Duration
 	for i := l.Number; ; i += l.Count {
 		due := time.Duration(float64(i) / plan.Rate * float64(time.Second))
@@ -172,7 +180,7 @@ func (l *pacer) run(ctx context.Context, plan Plan) {
 			roundBegan, now = due, time.Since(l.start)
 		}
 		for ; now < at && ctx.Err() == nil; now = time.Since(l.start) {
-			time.Sleep(min(max(at-now, tick), 100*time.Millisecond))
+			sleep(min(at-now, 100*time.Millisecond))
 		}
 		if ctx.Err() != nil {
 			l.offered = min(now, plan.Duration)
