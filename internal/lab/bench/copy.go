@@ -36,10 +36,11 @@ const (
 // A copyRig is a local copy, with one core of its own, and its way to the exporter.
 type copyRig struct {
 	*rig
-	core    host.Cores
-	dir     string
-	link    *meter
-	lagging *check.Lagging
+	core     host.Cores
+	dir      string
+	exporter *local.Process
+	link     *meter
+	lagging  *check.Lagging
 }
 
 // localCopy times a copy's first download, and then a gateway that runs it. It returns the p99 of that gateway's lookups.
@@ -65,12 +66,12 @@ func localCopy(ctx context.Context, r *rig) (p99 float64, err error) {
 	c.dir = filepath.Join(r.index.cluster.Dir, "copy")
 	exported := filepath.Join(r.index.cluster.Dir, "export")
 	defer func() { err = errors.Join(err, os.RemoveAll(c.dir), os.RemoveAll(exported)) }()
-	exporter, err := c.export(ctx, exported, ports)
-	defer exporter.Stop()
+	c.exporter, err = c.export(ctx, exported, ports)
+	defer c.exporter.Stop()
 	if err != nil {
 		return 0, err
 	}
-	if c.link, err = newMeter(exporter.URL); err != nil {
+	if c.link, err = newMeter(c.exporter.URL); err != nil {
 		return 0, err
 	}
 	defer c.link.close()
@@ -170,6 +171,10 @@ func (c *copyRig) serve(ctx context.Context, cached float64, length time.Duratio
 	}
 	c.checker, c.newReader = c.lagging.Checker, func() (load.Reader, error) { return load.NewPlainReader(gateway.URL) }
 	defer c.disconnect()
+	logged, err := c.loggedBytes(ctx)
+	if err != nil {
+		return 0, err
+	}
 	sent, released, evicted := c.link.sent.Load(), len(c.chains.Released(c.world.Stream)), time.Time{}
 	err = during(ctx, samplePeriod, func() error {
 		if c.lagging.Follow(time.Now()); cached == 1 || time.Since(evicted) < evictPeriod {
@@ -188,10 +193,22 @@ func (c *copyRig) serve(ctx context.Context, cached float64, length time.Duratio
 	for seq := range c.world.LoneUploader.Len() {
 		changes = append(changes[:len(changes):len(changes)], c.world.LoneUploader.Ad(seq))
 	}
-	least, err := bytesOfChanges(c.Format, changes)
-	c.report["taken_in_bytes"], c.report["changes_bytes"] = c.link.sent.Load()-sent, least
-	c.note("taken_in_per_changes_byte", float64(c.link.sent.Load()-sent)/float64(least))
-	return p99, errors.Join(err, c.index.intact())
+	least, leastErr := bytesOfChanges(c.Format, changes)
+	loggedNow, err := c.loggedBytes(ctx)
+	taken := float64(c.link.sent.Load() - sent)
+	c.note("taken_in_mb", taken/1e6)
+	c.note("taken_in_per_logged_byte", taken/(loggedNow-logged))
+	c.note("taken_in_per_new_byte", taken/float64(least))
+	return p99, errors.Join(leastErr, err, c.index.intact())
+}
+
+// loggedBytes returns the size of the log's changes since the exporter started. Those may repeat entries that the index has.
+func (c *copyRig) loggedBytes(ctx context.Context) (float64, error) {
+	scrapes, err := scrapeAll(ctx, []*local.Process{c.exporter})
+	if err != nil {
+		return 0, err
+	}
+	return scrapes[0].values["hushdex_export_changes_bytes"], nil
 }
 
 // lookUpThrough returns once the stream has ended, and the copy has had the time to take in all of it.
