@@ -116,6 +116,7 @@ func (c *ownCopy) serve(ctx context.Context, cmd *cobra.Command, g gateway.Gatew
 			probe(done)
 		}
 	}
+	g.Local = true
 	g.MoreMetrics = prometheus.Gatherers{prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
 		all, err := c.Metrics.Gather() // Those of its server have the same names as the gateway's.
 		return slices.DeleteFunc(all, func(family *dto.MetricFamily) bool { return !strings.HasPrefix(family.GetName(), "hushdex_copy_") }), err

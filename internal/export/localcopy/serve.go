@@ -38,6 +38,7 @@ func (c *Copy) serve(ctx context.Context, listener net.Listener) error {
 	})
 	config, own := server.Web(), web.Standard(c.ownerRoutes(), process.MetricsCost)
 	lookups := config.Handler
+	config.Prompt = true
 	config.Metrics, config.Log, config.Handler = c.Metrics, c.Log, func(r *web.Request) {
 		// The records' path gets 404, so that a reader does not fill its memory with what this machine has already.
 		if r.Path == "/health" || r.Path == "/ready" || r.Path == "/metrics" || r.Path == records.Path {

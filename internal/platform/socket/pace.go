@@ -20,11 +20,13 @@ type pace struct {
 	since               time.Time
 	events, connections int
 	resting             bool
+	// prompt rules rests out.
+	prompt bool
 }
 
 // rests goes by the last whole period.
 func (p *pace) rests(now time.Time) bool {
-	if restLength == 0 {
+	if restLength == 0 || p.prompt {
 		return false
 	}
 	if rests := int(now.Sub(p.since) / restLength); rests >= periodRests {

@@ -37,8 +37,9 @@ type Poller struct {
 }
 
 // NewPoller returns a poller, which must be closed. Each of its loops has one Round, which it uses again after End.
-func NewPoller(newRound func() Round) *Poller {
-	return &Poller{newRound: newRound, wake: make(chan struct{}), closing: make(chan struct{}), stirred: make(chan struct{}, 1)}
+// A prompt one never rests between rounds.
+func NewPoller(newRound func() Round, prompt bool) *Poller {
+	return &Poller{newRound: newRound, pace: pace{prompt: prompt}, wake: make(chan struct{}), closing: make(chan struct{}), stirred: make(chan struct{}, 1)}
 }
 
 // start needs mu.

@@ -86,7 +86,7 @@ func (g Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		"/ready":   web.Standard(&readiness{probe: s.probe}, 2*web.RequestCost),
 		"/metrics": web.Standard(g.Audience.Guard(process.MetricsHandler(append(prometheus.Gatherers{registry}, g.MoreMetrics...))), process.MetricsCost),
 	}
-	return web.Serve(ctx, listener, web.Config{Handler: s.handle, MaxBody: maxBody, Fields: commonFields, Metrics: registry}, stopTimeout)
+	return web.Serve(ctx, listener, web.Config{Handler: s.handle, MaxBody: maxBody, Fields: commonFields, Prompt: g.Local, Metrics: registry}, stopTimeout)
 }
 
 type server struct {
