@@ -25,6 +25,7 @@ import (
 	"github.com/ipni/go-libipni/announce"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
@@ -156,7 +157,9 @@ func TestACredentialAllowsOnlyItsRolesWork(t *testing.T) {
 					t.Errorf("%s has the secret: %v, %v", role, has, err)
 				}
 				// There is no spare, so an operator is refused too, for another reason.
-				_, err = answered(ctx, func(done func(string, error)) { catalog.Administer(control.Order{AddGroups: 1}, done) })
+				_, err = answered(ctx, func(done func(string, error)) {
+					catalog.Administer(operator.Command{Verb: operator.AddGroups, Count: 1}, done)
+				})
 				if !errors.Is(err, control.ErrRefused) || strings.Contains(err.Error(), "admin credential") != (role == auth.Ingest) {
 					t.Errorf("%s adds a group: %v", role, err)
 				}

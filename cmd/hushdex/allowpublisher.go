@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -15,7 +16,7 @@ func allowPublisherCommand(cluster *process.AdminFlags) *cobra.Command {
 	cmd := &cobra.Command{Use: "allow-publisher PROVIDER PUBLISHER", Short: "Let a publisher serve a provider's advertisements, and sign them", Args: cobra.ExactArgs(2)}
 	serveOnly := cmd.Flags().Bool("serve-only", false, "do not let it sign them, and take that right away if it has it")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return withPeers(cmd, cluster, args, func(ctx context.Context, catalog *control.Client, ids []peer.ID) error {
+		return withPeers(cmd, cluster, operator.AllowPublisher, args, func(ctx context.Context, catalog *control.Client, ids []peer.ID) error {
 			o := wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: ids[0], Publisher: ids[1]}
 			if *serveOnly {
 				o.Verb = wire.AllowServing

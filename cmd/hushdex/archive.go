@@ -14,6 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
@@ -69,7 +70,7 @@ and 2 if it could not ask the catalog or the store.`,
 			})
 		} else {
 			err = withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) (err error) {
-				result, err = admin.VerifyArchive(ctx, client)
+				result, err = admin.VerifyArchive(ctx, admin.ArchiveOf(client))
 				return err
 			})
 		}
@@ -139,7 +140,7 @@ command is interrupted. The command fails once the copy has been stuck for 30 s.
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
 			movedAt, toldAt := time.Now(), time.Now()
-			s, err := admin.SnapshotArchive(ctx, client, func(s control.Snapshot) error {
+			s, err := admin.SnapshotArchive(ctx, admin.ArchiveOf(client), func(s control.Snapshot) error {
 				if s.Obstacle == "" {
 					movedAt = time.Now()
 				} else if time.Since(movedAt) >= snapshotPatience {
@@ -173,12 +174,10 @@ catalog marks it as detached as soon as it can be reached.`,
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			guardOrders(flags, client)
-			if err := insist(ctx, client, listed(cmd, control.Order{DetachArchive: true}), cmd.OutOrStdout()); err != nil {
+			if err := give(ctx, cmd, flags, client, operator.Command{Verb: operator.DetachArchive}, cmd.OutOrStdout()); err != nil {
 				return err
 			}
-			noteOrders(ctx, cmd, flags, client)
-			if status, err := admin.AwaitArchive(ctx, client, archiveWait, func(s control.Status) bool { return !s.Archive.Unmarked }); err != nil || status.Archive.Unmarked {
+			if status, err := admin.AwaitArchive(ctx, admin.ArchiveOf(client), archiveWait, func(s control.Status) bool { return !s.Archive.Unmarked }); err != nil || status.Archive.Unmarked {
 				cmd.PrintErrf("The archive is not marked as detached yet. Until it is, a restore trusts it, unless this command was recorded in or beside %s.\n", flags.OrdersFile())
 			}
 			return nil
@@ -202,11 +201,11 @@ have been stuck for 30 s, and the archive then stays attached.`,
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
 			guardOrders(flags, client)
-			if err := insist(ctx, client, listed(cmd, control.Order{AttachArchive: true}), io.Discard); err != nil {
+			if err := administer(ctx, client, listed(cmd, operator.Command{Verb: operator.AttachArchive}), io.Discard); err != nil {
 				return err
 			}
-			result, err := admin.VerifyAttached(ctx, client, snapshotPatience)
-			noteOrders(ctx, cmd, flags, client)
+			result, err := admin.VerifyAttached(ctx, admin.ArchiveOf(client), snapshotPatience)
+			noteOrders(ctx, cmd, flags, client) // only now, since it waits for the archive
 			if err == nil && result.Problem != "" {
 				err = errors.New(asText(result.Problem))
 			}
@@ -227,7 +226,7 @@ func awaitArchived(ctx context.Context, cmd *cobra.Command, client *control.Clie
 		through = cmp.Or(through, s.Committed)
 		return s.Archive.State != control.ArchiveAttached || s.Archive.Archived >= through
 	}
-	status, err := admin.AwaitArchive(ctx, client, archiveWait, done)
+	status, err := admin.AwaitArchive(ctx, admin.ArchiveOf(client), archiveWait, done)
 	if err == nil && !done(status) {
 		cmd.PrintErrln("The archive does not have this change yet, so it is lost if the catalog is. `hushdex status` says why.")
 	}

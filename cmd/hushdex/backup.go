@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -47,9 +48,9 @@ func noteOutcome(ctx context.Context, cmd *cobra.Command, flags *process.AdminFl
 func noteOrders(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, client *control.Client) {
 	const outdated = "No backup has this change yet: run `hushdex catalog backup`."
 	client.StampOrders("")
-	note := control.Order{NoteOrder: whenAndWhere()}
+	note := operator.Command{Verb: operator.NoteChange, Note: whenAndWhere()}
 	var untold strings.Builder
-	err := insist(ctx, client, note, &untold)
+	err := administer(ctx, client, note, &untold)
 	if why := strings.TrimSpace(untold.String()); why != "" {
 		err = errors.New(why)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -47,7 +48,7 @@ func TestCredentialsAreNotRetiredWhileAnExpectedProcessIsUnheard(t *testing.T) {
 
 func TestOnlyAnAddressThatWasAMembersCanBeRemoved(t *testing.T) {
 	four := []control.MemberStatus{{Addr: "a"}, {Addr: "b"}, {Addr: "c"}, {Addr: "d"}}
-	history := []wire.PastCommand{{Text: "catalog remove former"}, {Text: "catalog replace dead c"}, {Text: "catalog replace a d"}}
+	history := []operator.Command{operator.FromLine("catalog remove former"), operator.FromLine("catalog replace dead c"), operator.FromLine("catalog replace a d")}
 	for _, c := range []struct {
 		remove, add loop.Addr
 		members     int
@@ -57,7 +58,7 @@ func TestOnlyAnAddressThatWasAMembersCanBeRemoved(t *testing.T) {
 		{"typo", "", 3, false}, {"form", "", 3, false}, {"typo", "new", 3, false}, {"typo", "new", 4, false}, {"new", "a", 3, false}, {"former", "a", 3, false},
 		{"a", "b", 3, false}, {"a", "d", 4, true},
 	} {
-		err := checkWasMember(control.Order{RemoveMember: c.remove, AddMember: c.add}, control.Status{Members: four[:c.members]}, history)
+		err := checkWasMember(operator.Command{Verb: operator.ReplaceMember, Old: c.remove, New: c.add}, control.Status{Members: four[:c.members]}, history)
 		if (err == nil) != c.ok {
 			t.Errorf("%+v: %v", c, err)
 		}

@@ -1,16 +1,14 @@
 package main
 
 import (
-	"context"
 	"errors"
 
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/platform/process"
-	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
-func endedCommand() *cobra.Command {
+func init() {
 	cmd := &cobra.Command{
 		Use:   "ended NODE...",
 		Short: "Stop waiting for node processes that have surely ended",
@@ -21,16 +19,14 @@ a power cut. Processes that report are not affected.
 
 If one of them is in fact running, or is only paused, nodes can give stale answers.`,
 	}
-	flags := process.AddAdminFlags(cmd.Flags())
 	all := cmd.Flags().Bool("all", false, "say so of every node, also of those that a restored catalog does not know")
-	addReasonFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, names []string) error {
-		if *all == (len(names) > 0) {
-			return errors.New("give either the nodes' names or --all")
+	catalogCommand.AddCommand(giving(cmd, func(names []string) (operator.Command, error) {
+		switch {
+		case *all == (len(names) > 0):
+			return operator.Command{}, errors.New("give either the nodes' names or --all")
+		case *all:
+			return operator.Command{Verb: operator.AllEnded}, nil
 		}
-		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			return insist(ctx, client, listed(cmd, control.Order{Ended: names, AllEnded: *all}), cmd.OutOrStdout())
-		})
-	}
-	return cmd
+		return operator.Command{Verb: operator.Ended, Names: names}, nil
+	}))
 }

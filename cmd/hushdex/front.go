@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/platform/process"
@@ -30,10 +31,10 @@ replace fronts at will: ingestion never waits for one. Status names one that
 died without leaving, until it returns or you run "front forget".`,
 	}
 	addNodeCommand(command, true)
-	addForgetCommand(command, "front", func(name string) control.Order { return control.Order{ForgetFront: name} })
+	addForgetCommand(command, "front", operator.ForgetFront)
 }
 
-func addForgetCommand(command *cobra.Command, role string, order func(name string) control.Order) {
+func addForgetCommand(command *cobra.Command, role string, verb operator.Verb) {
 	forget := &cobra.Command{Use: "forget NAME", Short: "Stop expecting a " + role + " that is down", Args: cobra.ExactArgs(1)}
 	flags := process.AddAdminFlags(forget.Flags())
 	forget.RunE = func(cmd *cobra.Command, args []string) error {
@@ -41,12 +42,9 @@ func addForgetCommand(command *cobra.Command, role string, order func(name strin
 			return errors.New("the name is empty")
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
-			effect, err := wire.Promise(func(done func(string, error)) { catalog.Administer(listed(cmd, order(args[0])), done) })(ctx)
-			if errors.Is(err, control.ErrRefused) && alreadyForgotten(ctx, cmd, catalog, args[0]) {
-				effect, err = role+" "+args[0]+" is forgotten already", nil
-			}
-			if err == nil {
-				fmt.Fprintln(cmd.OutOrStdout(), effect)
+			err := give(ctx, cmd, flags, catalog, operator.Command{Verb: verb, Name: args[0]}, cmd.OutOrStdout())
+			if errors.Is(err, control.ErrRefused) && alreadyForgotten(ctx, cmd, catalog, verb, args[0]) {
+				_, err = fmt.Fprintln(cmd.OutOrStdout(), role, args[0], "is forgotten already")
 			}
 			return err
 		})
@@ -56,10 +54,11 @@ func addForgetCommand(command *cobra.Command, role string, order func(name strin
 }
 
 // alreadyForgotten reports whether cmd is known to repeat an order that is still in force.
-func alreadyForgotten(ctx context.Context, cmd *cobra.Command, catalog *control.Client, name string) bool {
-	ordered, _ := ledgerFor(cmd, catalog).HasPastCommand(ctx, cmd.Parent().Name()+" forget "+name) // After an error, the refusal stands.
+func alreadyForgotten(ctx context.Context, cmd *cobra.Command, catalog *control.Client, verb operator.Verb, name string) bool {
+	history, _ := ledgerFor(cmd, catalog).Given(ctx) // After an error, the refusal stands.
+	given := slices.ContainsFunc(history, func(c operator.Command) bool { return c.Verb == verb && c.Name == name })
 	status, err := wire.Promise(catalog.Status)(ctx)
-	return ordered && err == nil && !slices.Contains(status.WorkersDown, name) &&
+	return given && err == nil && !slices.Contains(status.WorkersDown, name) &&
 		!slices.ContainsFunc(status.Workers, func(w control.Worker) bool { return w.Name == name }) &&
 		!slices.ContainsFunc(status.Fronts, func(f control.FrontStatus) bool { return f.Name == name }) &&
 		!slices.ContainsFunc(status.FrontsDown, func(f index.Node) bool { return f.Name == name })

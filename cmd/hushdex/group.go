@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/process"
@@ -23,19 +24,14 @@ func init() {
 	group := newParent("group", "Grow, shrink or repair the groups of nodes while they serve")
 	flags := process.AddAdminFlags(group.PersistentFlags())
 	wait := group.PersistentFlags().Bool("wait", false, "return only once the data has moved")
-	administer := func(cmd *cobra.Command, order control.Order) error {
+	reshape := func(cmd *cobra.Command, order operator.Command) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
 			before, err := wire.Promise(client.Status)(ctx)
 			if err != nil {
 				return err
 			}
-			begun, err := wire.Promise(func(done func(string, error)) { client.Administer(listed(cmd, order), done) })(ctx)
-			if err != nil {
+			if err := give(ctx, cmd, flags, client, order, cmd.OutOrStdout()); err != nil || !*wait {
 				return err
-			}
-			fmt.Fprintln(cmd.OutOrStdout(), begun)
-			if !*wait {
-				return nil
 			}
 			after, err := awaitMove(ctx, client, before.Map, cmd.ErrOrStderr())
 			if err != nil {
@@ -61,7 +57,7 @@ func init() {
 		if *count < 1 {
 			return errors.New("--count must be 1 or more")
 		}
-		return administer(cmd, control.Order{AddGroups: *count, ShareZones: shareZones})
+		return reshape(cmd, operator.Command{Verb: operator.AddGroups, Count: *count, ShareZones: shareZones})
 	}
 
 	replace := &cobra.Command{
@@ -69,7 +65,7 @@ func init() {
 		Short: "Give a node's place in its group to a spare",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return administer(cmd, control.Order{ReplaceNode: args[0], ShareZones: shareZones})
+			return reshape(cmd, operator.Command{Verb: operator.ReplaceNode, Name: args[0], ShareZones: shareZones})
 		},
 	}
 	for _, cmd := range []*cobra.Command{add, replace} {
@@ -85,7 +81,7 @@ func init() {
 			if err != nil || id == 0 {
 				return fmt.Errorf("%q is not a group's number; `hushdex status` lists them", args[0])
 			}
-			return administer(cmd, control.Order{DrainGroup: index.GroupID(id)})
+			return reshape(cmd, operator.Command{Verb: operator.DrainGroup, Group: index.GroupID(id)})
 		},
 	}, &cobra.Command{
 		Use:   "mend",
@@ -103,12 +99,16 @@ serve. The command waits for each step. If it is stopped, run it again.`,
 		Use:   "cancel",
 		Short: "Cancel every unfinished shard move and node replacement; groups that own no shard become spares",
 		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return administer(cmd, control.Order{CancelMoves: true}) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return reshape(cmd, operator.Command{Verb: operator.CancelMoves})
+		},
 	}, &cobra.Command{
 		Use:   "balance",
 		Short: "Give every group an equal share again, after a move was cancelled half way",
 		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return administer(cmd, control.Order{Balance: true}) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return reshape(cmd, operator.Command{Verb: operator.Balance})
+		},
 	})
 	addReasonFlag(group.Commands()...)
 	root.AddCommand(group)
@@ -117,12 +117,12 @@ serve. The command waits for each step. If it is stopped, run it again.`,
 // mendZones orders one step after another, until the map is mended or the leader refuses.
 func mendZones(ctx context.Context, cmd *cobra.Command, client *control.Client) error {
 	var shards *index.Map
-	for order := listed(cmd, control.Order{MendZones: true}); ; order.History = nil {
+	for order := listed(cmd, operator.Command{Verb: operator.MendZones}); ; order.History = nil {
 		cluster, err := awaitMove(ctx, client, shards, cmd.ErrOrStderr())
 		if err != nil {
 			return errors.New("stopped waiting; `hushdex group mend` goes on from here")
 		}
-		if err := insist(ctx, client, order, cmd.OutOrStdout()); err != nil {
+		if err := administer(ctx, client, order, cmd.OutOrStdout()); err != nil {
 			return err
 		}
 		if shards = cluster.Map; shards != nil && placement.Mended(shards, cluster.Successors()) {
@@ -132,19 +132,19 @@ func mendZones(ctx context.Context, cmd *cobra.Command, client *control.Client) 
 }
 
 // fulfils reports whether a move that has ended did what was ordered.
-func fulfils(before, after *index.Map, order control.Order) bool {
+func fulfils(before, after *index.Map, order operator.Command) bool {
 	uneven, _ := placement.Balance(after) // fails only during a move
 	switch {
 	case before == nil:
 		return true
-	case order.AddGroups != 0:
-		return uneven == nil && len(after.Groups) >= len(before.Groups)+order.AddGroups
-	case order.DrainGroup != 0:
-		return !after.Owns(order.DrainGroup)
-	case order.ReplaceNode != "":
-		return after.GroupOf(order.ReplaceNode) != before.GroupOf(order.ReplaceNode)
+	case order.Verb == operator.AddGroups:
+		return uneven == nil && len(after.Groups) >= len(before.Groups)+order.Count
+	case order.Verb == operator.DrainGroup:
+		return !after.Owns(order.Group)
+	case order.Verb == operator.ReplaceNode:
+		return after.GroupOf(order.Name) != before.GroupOf(order.Name)
 	}
-	return uneven == nil || !order.Balance
+	return uneven == nil || order.Verb != operator.Balance
 }
 
 // awaitedNodes reports whether a move that began at before, which may be nil, still waits for some node, and names those that are down or cannot write.

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/process"
@@ -67,17 +65,4 @@ func reasonOf(cmd *cobra.Command) string {
 // ledgerFor returns a client whose orders have the command's reason.
 func ledgerFor(cmd *cobra.Command, catalog *control.Client) wire.Client {
 	return wire.Client{Catalog: wire.Blocking(catalog), Reason: reasonOf(cmd)}
-}
-
-// listed returns an order that the ledger has no part in, with its line for the history.
-func listed(cmd *cobra.Command, order control.Order) control.Order {
-	words := append(strings.Fields(cmd.CommandPath())[1:], cmd.Flags().Args()...)
-	cmd.Flags().Visit(func(f *pflag.Flag) {
-		if f.Value.Type() == "bool" || f.Value.Type() == "int" { // the others say only where the cluster is
-			words = append(words, "--"+f.Name+"="+f.Value.String())
-		}
-	})
-	note := &wire.Note{Text: strings.Join(words, " ")}
-	order.History = wire.EncodeLogged(wire.Logged{Time: time.Now(), Command: note, Reason: reasonOf(cmd)})
-	return order
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -194,7 +195,7 @@ func (f *importFlags) closeIfUnused(ctx context.Context, catalog *control.Client
 		return err
 	}
 	fmt.Fprintln(out, "Lookups are refused until the import is complete, since the index was empty")
-	return insist(ctx, catalog, control.Order{Import: &control.Import{Source: f.source}}, io.Discard)
+	return administer(ctx, catalog, operator.Command{Verb: operator.NoteImport, Import: operator.Import{Source: f.source}}, io.Discard)
 }
 
 // open undoes that, also for an earlier run. It fails while a reindex, or an import from another indexer, is unfinished.
@@ -205,7 +206,7 @@ func (f *importFlags) open(ctx context.Context, cmd *cobra.Command, catalog *con
 	} else if len(status.Importing) == 0 && !status.Closed {
 		return awaitOpen(ctx, catalog, io.Discard)
 	}
-	if err := insist(ctx, catalog, control.Order{Import: &control.Import{Source: f.source, Done: true}}, io.Discard); err != nil {
+	if err := administer(ctx, catalog, operator.Command{Verb: operator.NoteImport, Import: operator.Import{Source: f.source, Done: true}}, io.Discard); err != nil {
 		return err
 	}
 	refreshOrders(ctx, cmd, f.cluster, catalog, "The import is complete")

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/ingest/worker"
@@ -56,7 +57,7 @@ restored catalog lacks.`,
 	flags.DurationVar(&o.timing.Delete, "delete-after", 0, "delete a provider's entries, and stop polling it, once no worker has had a head from its publishers for this long; an announce brings them back (default never)")
 	flags.StringArrayVar(&o.gossipPeers, "gossip-peer", nil, "`multiaddr`, ending in /p2p/ID, of a peer to take gossipsub announces from (repeatable)")
 	flags.StringVar(&o.gossipTopic, "gossip-topic", fetch.DefaultTopic, "the gossipsub topic of announces")
-	addForgetCommand(cmd, "worker", func(name string) control.Order { return control.Order{ForgetWorker: name} })
+	addForgetCommand(cmd, "worker", operator.ForgetWorker)
 	cmd.AddCommand(resumeIngestionCommand())
 	root.AddCommand(cmd)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/process"
@@ -28,21 +30,19 @@ const maxPlannedHashes = 1e13
 func init() {
 	key := newParent("key", "Change the Oblivious HTTP key for relayed lookups, or the size of the pin, while serving")
 	flags := process.AddAdminFlags(key.PersistentFlags())
-	run := func(order control.Order) func(*cobra.Command, []string) error {
+	run := func(order operator.Command) func(*cobra.Command, []string) error {
 		return func(cmd *cobra.Command, _ []string) error {
 			return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
-				guardOrders(flags, catalog)
-				if _, err := wire.Promise(func(done func(string, error)) { catalog.Administer(listed(cmd, order), done) })(ctx); err != nil {
+				if err := give(ctx, cmd, flags, catalog, order, io.Discard); err != nil {
 					return err
 				}
-				noteOrders(ctx, cmd, flags, catalog)
 				cluster, err := awaitKeys(ctx, catalog)
 				if err != nil {
 					return err
 				}
 				// The file now shows that the change was visible, so that a restore notices its loss. Any trouble with it has been reported.
 				_, _ = admin.SaveOrders(ctx, catalog, flags.OrdersFile())
-				if order.RetireKeys {
+				if order.Verb == operator.RetireKeys {
 					ask := func(ctx context.Context) (control.Status, error) { return wire.Promise(catalog.Status)(ctx) }
 					if cluster, err = awaitFronts(ctx, ask, cluster.Published); err != nil {
 						return err
@@ -62,7 +62,7 @@ func init() {
 		Use:   "rotate",
 		Short: "Add a key and print the new pin; older pins keep working",
 		Args:  cobra.NoArgs,
-		RunE:  run(control.Order{RotateKey: true}),
+		RunE:  run(operator.Command{Verb: operator.RotateKey}),
 	}, &cobra.Command{
 		Use:   "retire",
 		Short: "Drop every key but the newest, after which older pins fail",
@@ -70,7 +70,7 @@ func init() {
 
 Wait until readers have the new pin. Those that take it from a relay follow by themselves.`,
 		Args: cobra.NoArgs,
-		RunE: run(control.Order{RetireKeys: true}),
+		RunE: run(operator.Command{Verb: operator.RetireKeys}),
 	}, &cobra.Command{
 		Use:   "size HASHES",
 		Short: "Size the pin for an index of so many distinct hashes, and print it",
@@ -86,7 +86,7 @@ While the index is smaller, each lookup with that pin hides among fewer hashes. 
 				return fmt.Errorf("%q is not a whole number from 0 to %g, such as 5000000 or 60e9", args[0], maxPlannedHashes)
 			}
 			bits := uint8(lookup.PrefixBits(hashes, ohttp.PinCandidates))
-			return run(control.Order{PinBits: &bits})(cmd, nil)
+			return run(operator.Command{Verb: operator.SizePin, PinBits: bits})(cmd, nil)
 		},
 	})
 	addReasonFlag(key.Commands()...)

@@ -8,23 +8,17 @@ import (
 	"io"
 	"net"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/admin"
-)
-
-const (
-	// insistFor covers several elections, and the outlast period of a node that has just died. A hand-over refuses orders at once, so attempts are insistPause apart.
-	insistFor   = 65 * time.Second
-	insistPause = 200 * time.Millisecond
 )
 
 func init() {
@@ -34,18 +28,22 @@ func init() {
 	catalogCommand.AddCommand(
 		memberCommand("replace OLD NEW", "Give a member's place to one at a new address", 2,
 			startFirst+updateAfter+"\nAt the same address, no command is needed: just start it with an empty --dir.",
-			func(addrs []string) control.Order {
-				return control.Order{RemoveMember: loop.Addr(addrs[0]), AddMember: loop.Addr(addrs[1])}
+			func(addrs []string) operator.Command {
+				return operator.Command{Verb: operator.ReplaceMember, Old: loop.Addr(addrs[0]), New: loop.Addr(addrs[1])}
 			}),
 		memberCommand("add NEW", "Add a member", 1, startFirst+updateAfter,
-			func(addrs []string) control.Order { return control.Order{AddMember: loop.Addr(addrs[0])} }),
+			func(addrs []string) operator.Command {
+				return operator.Command{Verb: operator.AddMember, New: loop.Addr(addrs[0])}
+			}),
 		memberCommand("remove OLD", "Remove a member", 1, updateAfter,
-			func(addrs []string) control.Order { return control.Order{RemoveMember: loop.Addr(addrs[0])} }),
-		backupCommand(), restoreCommand(), openCommand(), endedCommand(), trustCommand(), raiseVersionCommand(),
+			func(addrs []string) operator.Command {
+				return operator.Command{Verb: operator.RemoveMember, Old: loop.Addr(addrs[0])}
+			}),
+		backupCommand(), restoreCommand(), openCommand(), raiseVersionCommand(),
 	)
 }
 
-func memberCommand(use, short string, count int, help string, order func(addrs []string) control.Order) *cobra.Command {
+func memberCommand(use, short string, count int, help string, order func(addrs []string) operator.Command) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Long: short + ". Members are named by their mesh addresses.\n\n" + help, Args: cobra.ExactArgs(count)}
 	flags := process.AddAdminFlags(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, addrs []string) error {
@@ -58,7 +56,7 @@ func memberCommand(use, short string, count int, help string, order func(addrs [
 			if err := checkRemoval(ctx, cmd, client, order(addrs)); err != nil {
 				return err
 			}
-			return insist(ctx, client, listed(cmd, order(addrs)), cmd.OutOrStdout())
+			return give(ctx, cmd, flags, client, order(addrs), cmd.OutOrStdout())
 		})
 	}
 	addReasonFlag(cmd)
@@ -66,16 +64,16 @@ func memberCommand(use, short string, count int, help string, order func(addrs [
 }
 
 // checkRemoval refuses to remove an address that never was a member's, or to replace one member by another. The catalog would skip those steps, so that an order can be repeated.
-func checkRemoval(ctx context.Context, cmd *cobra.Command, client *control.Client, order control.Order) error {
-	if order.RemoveMember == "" {
+func checkRemoval(ctx context.Context, cmd *cobra.Command, client *control.Client, order operator.Command) error {
+	if order.Old == "" {
 		return nil
 	}
 	var status control.Status
-	var history []wire.PastCommand
+	var history []operator.Command
 	for deadline := time.Now().Add(insistFor); ; time.Sleep(insistPause) {
 		var err error
-		if status, err = wire.Promise(client.Status)(ctx); err == nil && (!hasMember(status, order.RemoveMember) || hasMember(status, order.AddMember)) {
-			history, err = ledgerFor(cmd, client).PastCommands(ctx)
+		if status, err = wire.Promise(client.Status)(ctx); err == nil && (!hasMember(status, order.Old) || hasMember(status, order.New)) {
+			history, err = ledgerFor(cmd, client).Given(ctx)
 		}
 		if err == nil {
 			return checkWasMember(order, status, history)
@@ -90,49 +88,23 @@ func hasMember(status control.Status, addr loop.Addr) bool {
 }
 
 // checkWasMember goes by the history, which lists a change of members even if that was cut short.
-func checkWasMember(order control.Order, status control.Status, history []wire.PastCommand) error {
-	old, added := order.RemoveMember, order.AddMember
-	ordered := func(format string, addrs ...any) bool {
-		text := fmt.Sprintf(format, addrs...) + " "
-		return slices.ContainsFunc(history, func(o wire.PastCommand) bool { return strings.HasPrefix(o.Text+" ", text) })
-	}
+func checkWasMember(order operator.Command, status control.Status, history []operator.Command) error {
+	old, added := order.Old, order.New
+	removals := slices.DeleteFunc(slices.Clone(history), func(c operator.Command) bool { return c.Old != old })
+	repeats := slices.ContainsFunc(removals, func(c operator.Command) bool { return c.Verb == operator.ReplaceMember && c.New == added })
 	switch {
-	case hasMember(status, old) && (old == added || !hasMember(status, added)), ordered("catalog replace %s %s", old, added):
+	case hasMember(status, old) && (old == added || !hasMember(status, added)), repeats:
 		return nil
 	case hasMember(status, old):
 		return fmt.Errorf("nothing was changed, since %s is a member already: `hushdex catalog remove` leaves one member fewer", added)
 	case hasMember(status, added):
 		return fmt.Errorf("nothing was changed, since %s is no member and %s is one: name first the member that is to go", old, added)
-	case ordered("catalog replace %s", old), ordered("catalog remove %s", old):
+	case len(removals) > 0:
 		return nil
 	case added != "":
 		return fmt.Errorf("nothing was changed, since %s is no member: `hushdex status` lists them, and `hushdex catalog add` removes none", old)
 	}
 	return fmt.Errorf("nothing was changed, since %s is no member: `hushdex status` lists them", old)
-}
-
-// An administrator is a *control.Client.
-type administrator interface {
-	Administer(order control.Order, done func(string, error))
-}
-
-// insist gives an order that is safe to repeat, and prints its effect.
-func insist(ctx context.Context, client administrator, order control.Order, out io.Writer) error {
-	told := false
-	for deadline := time.Now().Add(insistFor); ; time.Sleep(insistPause) {
-		effect, err := wire.Promise(func(done func(string, error)) { client.Administer(order, done) })(ctx)
-		if err == nil {
-			fmt.Fprintln(out, effect)
-		}
-		if errors.Is(err, control.ErrCatchingUp) {
-			if !told {
-				fmt.Fprintln(out, "waiting for the new member to catch up; if this command is interrupted, run it again")
-			}
-			told, deadline = true, time.Now().Add(insistFor)
-		} else if !errors.Is(err, control.ErrUnavailable) || time.Now().After(deadline) {
-			return err
-		}
-	}
 }
 
 // awaitOpen says that the index is open once every shard has a node that may answer, and no node has yet to hear of that.
@@ -178,7 +150,7 @@ func openCommand() *cobra.Command {
 				case err != nil:
 					return err
 				case shown >= max(through, 1):
-					if err := insist(ctx, client, listed(cmd, control.Order{Open: true, AcceptRollback: *rollback}), io.Discard); err != nil {
+					if err := give(ctx, cmd, flags, client, operator.Command{Verb: operator.OpenIndex, Accept: *rollback}, io.Discard); err != nil {
 						return err
 					}
 					if len(status.Importing) > 0 || status.Undone != "" { // or a reindex would ask about them again

@@ -12,12 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/admin"
 )
-
-const policyAnnotation = "policy"
 
 const skipHelp = `Give up the first of these that a publisher is stuck at:
 
@@ -40,6 +39,9 @@ acknowledged. The most specific setting wins. A rebuild ignores this setting.
 
 An advertisement that is missing itself is never skipped this way: see "provider skip".`
 
+// noVerb is that of a subcommand which only reads.
+const noVerb operator.Verb = 0
+
 // A providerAction is one subcommand of `hushdex provider`. Its arguments are all peer IDs.
 type providerAction func(ctx context.Context, c wire.Client, out io.Writer, ids []peer.ID) error
 
@@ -49,47 +51,42 @@ type operatorAction func(ctx context.Context, o admin.Operator, ids []peer.ID) e
 func init() {
 	parent := newParent("provider", "See and decide which providers are ingested")
 	cluster := process.AddAdminFlags(parent.PersistentFlags())
-	add := func(use, short string, args cobra.PositionalArgs, action providerAction) *cobra.Command {
+	add := func(verb operator.Verb, use, short string, args cobra.PositionalArgs, action providerAction) *cobra.Command {
 		cmd := &cobra.Command{Use: use, Short: short, Args: args, RunE: func(cmd *cobra.Command, args []string) error {
-			return withPeers(cmd, cluster, args, func(ctx context.Context, catalog *control.Client, ids []peer.ID) error {
+			return withPeers(cmd, cluster, verb, args, func(ctx context.Context, catalog *control.Client, ids []peer.ID) error {
 				return action(ctx, ledgerFor(cmd, catalog), cmd.OutOrStdout(), ids)
 			})
 		}}
 		parent.AddCommand(cmd)
 		return cmd
 	}
-	addAwaited := func(use, short string, args cobra.PositionalArgs, action operatorAction) *cobra.Command {
+	addAwaited := func(verb operator.Verb, use, short string, args cobra.PositionalArgs, action operatorAction) *cobra.Command {
 		cmd := &cobra.Command{Use: use, Short: short, Args: args}
 		wait := addWaitFlag(cmd)
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
-			return withPeers(cmd, cluster, args, func(ctx context.Context, catalog *control.Client, ids []peer.ID) error {
+			return withPeers(cmd, cluster, verb, args, func(ctx context.Context, catalog *control.Client, ids []peer.ID) error {
 				return action(ctx, admin.Operator{Catalog: catalog, Wait: *wait, Reason: reasonOf(cmd)}, ids)
 			})
 		}
 		parent.AddCommand(cmd)
 		return cmd
 	}
-	// changesPolicy marks a command whose effect a restore would undo.
-	changesPolicy := func(cmd *cobra.Command) *cobra.Command {
-		cmd.Annotations = map[string]string{policyAnnotation: "changes"}
-		return cmd
-	}
 	one, two, some := cobra.ExactArgs(1), cobra.ExactArgs(2), cobra.MinimumNArgs(1)
 
-	add("list", "List providers and publishers, with their lag and what they wait for", cobra.NoArgs, admin.List)
-	add("status ID", "Show all that is known of one provider or publisher", one, admin.Show)
+	add(noVerb, "list", "List providers and publishers, with their lag and what they wait for", cobra.NoArgs, admin.List)
+	add(noVerb, "status ID", "Show all that is known of one provider or publisher", one, admin.Show)
 	var unseen bool
 	standing := func(s wire.Standing) operatorAction {
 		return func(ctx context.Context, o admin.Operator, ids []peer.ID) error {
 			return o.SetStanding(ctx, ids, s, unseen)
 		}
 	}
-	changesPolicy(addAwaited("allow ID...", "Put providers on the allow list", some, standing(wire.Allowed)))
-	changesPolicy(addAwaited("deny ID...", "Stop ingesting providers, and leave them out of answers", some, standing(wire.Denied))).
+	addAwaited(operator.SetStanding, "allow ID...", "Put providers on the allow list", some, standing(wire.Allowed))
+	addAwaited(operator.SetStanding, "deny ID...", "Stop ingesting providers, and leave them out of answers", some, standing(wire.Denied)).
 		Flags().BoolVar(&unseen, "unseen", false, "accept IDs that the index has never heard of")
-	changesPolicy(addAwaited("unlist ID...", "Undo allow or deny", some, standing(wire.Unlisted)))
-	parent.AddCommand(changesPolicy(allowPublisherCommand(cluster)))
-	changesPolicy(add("revoke-publisher PROVIDER PUBLISHER", "Undo allow-publisher; what was ingested stays", two, admin.Revoke))
+	addAwaited(operator.SetStanding, "unlist ID...", "Undo allow or deny", some, standing(wire.Unlisted))
+	parent.AddCommand(allowPublisherCommand(cluster))
+	add(operator.RevokePublisher, "revoke-publisher PROVIDER PUBLISHER", "Undo allow-publisher; what was ingested stays", two, admin.Revoke)
 	var ad cid.Cid
 	readAd := func(text string) (err error) {
 		if ad, err = cid.Decode(text); err != nil {
@@ -98,7 +95,7 @@ func init() {
 		return nil
 	}
 	var dropEarlier bool
-	skipCmd := add("skip PUBLISHER...", "Give up the advertisement that a chain is waiting at, or the entries that cannot be fetched again", some,
+	skipCmd := add(operator.Skip, "skip PUBLISHER...", "Give up the advertisement that a chain is waiting at, or the entries that cannot be fetched again", some,
 		func(ctx context.Context, c wire.Client, out io.Writer, ids []peer.ID) error {
 			switch {
 			case len(ids) == 1:
@@ -112,16 +109,16 @@ func init() {
 	skip := skipCmd.Flags()
 	skip.Func("ad", "give up only the advertisement with this `CID`, also in a rebuild or among those that are tried again after a late permission", readAd)
 	skip.BoolVar(&dropEarlier, "drop-earlier", false, "skip an advertisement that cannot be read, and so lose all unapplied ones before it, including removals")
-	add("accept PUBLISHER", "Follow a fork from an unconfirmed address, or apply an advertisement that might undo or hide other content", one,
+	add(operator.Accept, "accept PUBLISHER", "Follow a fork from an unconfirmed address, or apply an advertisement that might undo or hide other content", one,
 		func(ctx context.Context, c wire.Client, out io.Writer, ids []peer.ID) error {
 			return admin.Accept(ctx, c, out, ids[0], ad)
 		}).Flags().Func("ad", "accept only the advertisement or head with this `CID`", readAd)
-	addAwaited("accept-rollback PROVIDER", "After a restore, show a provider whose chains have not caught up, with content that it may have removed", one,
+	addAwaited(operator.AcceptRollback, "accept-rollback PROVIDER", "After a restore, show a provider whose chains have not caught up, with content that it may have removed", one,
 		func(ctx context.Context, o admin.Operator, ids []peer.ID) error { return o.AcceptRollback(ctx, ids[0]) })
 
 	var forget, accept, cancel bool
 	var reset *cobra.Command
-	reset = changesPolicy(addAwaited("reset PROVIDER...", "Fetch a provider's entries again or, with --forget, rebuild it from its chains", some,
+	reset = addAwaited(operator.Reset, "reset PROVIDER...", "Fetch a provider's entries again or, with --forget, rebuild it from its chains", some,
 		func(ctx context.Context, o admin.Operator, ids []peer.ID) error {
 			switch {
 			case forget && !cancel:
@@ -132,23 +129,23 @@ func init() {
 				return o.CancelRebuild(ctx, ids[0])
 			}
 			return o.Reset(ctx, ids[0])
-		}))
+		})
 	reset.Flags().BoolVar(&forget, "forget", false, "read the current chains from their start, even from an older head that is announced again or accepted, which brings back removed content, and then drop all that was there before")
 	reset.Flags().BoolVar(&accept, "accept", false, "with --forget: go ahead even if publishers that alternated now give other answers")
 	reset.Flags().BoolVar(&cancel, "cancel", false, "discard the rebuild that --forget has begun")
 
 	var all, off bool
-	skipMissingCmd := changesPolicy(add("skip-missing {ID... | --all}", "Postpone entries that a publisher does not have, and let its chain go on", cobra.ArbitraryArgs,
+	skipMissingCmd := add(operator.SetOnMissing, "skip-missing {ID... | --all}", "Postpone entries that a publisher does not have, and let its chain go on", cobra.ArbitraryArgs,
 		func(ctx context.Context, c wire.Client, _ io.Writer, ids []peer.ID) error {
 			return setOnMissing(ctx, c, ids, all, off)
-		}))
+		})
 	skipMissingCmd.Long = skipMissingHelp
 	skipMissing := skipMissingCmd.Flags()
 	skipMissing.BoolVar(&all, "all", false, "for all providers and publishers that have no setting of their own")
 	skipMissing.BoolVar(&off, "off", false, "wait at what is missing, which is the default")
 
 	var quota quotaFlags
-	quota.addTo(changesPolicy(add("quota [PROVIDER]", "Change one provider's quota, or the default; a limit left out stays as it is", cobra.MaximumNArgs(1),
+	quota.addTo(add(operator.SetQuota, "quota [PROVIDER]", "Change one provider's quota, or the default; a limit left out stays as it is", cobra.MaximumNArgs(1),
 		func(ctx context.Context, c wire.Client, _ io.Writer, ids []peer.ID) error {
 			o, err := quota.order()
 			if err != nil {
@@ -156,7 +153,7 @@ func init() {
 			}
 			o.Peer = append(ids, "")[0]
 			return order(ctx, c, o)
-		})).Flags())
+		}).Flags())
 	for _, cmd := range parent.Commands() {
 		if cmd.Name() != "list" && cmd.Name() != "status" {
 			addReasonFlag(cmd)
@@ -170,7 +167,8 @@ func addWaitFlag(cmd *cobra.Command) *time.Duration {
 	return cmd.Flags().Duration("wait", 30*time.Second, "how long to wait until lookups show the change")
 }
 
-func withPeers(cmd *cobra.Command, cluster *process.AdminFlags, args []string, run func(context.Context, *control.Client, []peer.ID) error) error {
+// withPeers runs a subcommand whose arguments are peer IDs, and saves what it gives if its verb calls for that.
+func withPeers(cmd *cobra.Command, cluster *process.AdminFlags, verb operator.Verb, args []string, run func(context.Context, *control.Client, []peer.ID) error) error {
 	ids := make([]peer.ID, len(args))
 	for i, arg := range args {
 		var err error
@@ -180,7 +178,7 @@ func withPeers(cmd *cobra.Command, cluster *process.AdminFlags, args []string, r
 		}
 	}
 	return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *control.Client) error {
-		if cmd.Annotations[policyAnnotation] == "" {
+		if verb.Survival() == operator.Unsaved {
 			return run(ctx, catalog, ids)
 		}
 		guardOrders(cluster, catalog)

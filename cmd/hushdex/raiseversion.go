@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -33,7 +34,7 @@ After the rise no process can go back, and one that was down must come back with
 			if status.Upgrade == nil {
 				return errors.New("the catalog's leader runs the earlier release: upgrade the members first")
 			}
-			return insist(ctx, client, listed(cmd, control.Order{RaiseVersion: true}), cmd.OutOrStdout())
+			return give(ctx, cmd, flags, client, operator.Command{Verb: operator.RaiseVersion}, cmd.OutOrStdout())
 		})
 	}
 	return cmd

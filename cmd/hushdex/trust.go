@@ -1,16 +1,13 @@
 package main
 
 import (
-	"context"
-
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/platform/process"
-	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
-func trustCommand() *cobra.Command {
-	cmd := &cobra.Command{
+func init() {
+	catalogCommand.AddCommand(giving(&cobra.Command{
 		Use:   "trust",
 		Short: "Let the nodes answer although too few can show that the catalog has lost nothing",
 		Long: `After a power cut, no node answers until the nodes' data shows that the catalog has lost
@@ -23,13 +20,5 @@ has told of a shard map which the catalog lacks.
 
 If they were, nodes can give stale answers until one that has later changes reports.`,
 		Args: cobra.NoArgs,
-	}
-	flags := process.AddAdminFlags(cmd.Flags())
-	addReasonFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			return insist(ctx, client, listed(cmd, control.Order{Trust: true}), cmd.OutOrStdout())
-		})
-	}
-	return cmd
+	}, only(operator.Trust)))
 }

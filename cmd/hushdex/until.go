@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,8 +13,8 @@ import (
 
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/objects"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/platform/process"
-	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
@@ -116,13 +115,5 @@ func describeBranch(out io.Writer, b admin.Branch) error {
 }
 
 func resumeIngestionCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "resume", Short: "Let an index ingest again after 'catalog restore --until'", Args: cobra.NoArgs}
-	flags := process.AddAdminFlags(cmd.Flags())
-	addReasonFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			return insist(ctx, client, listed(cmd, control.Order{ResumeIngestion: true}), cmd.OutOrStdout())
-		})
-	}
-	return cmd
+	return giving(&cobra.Command{Use: "resume", Short: "Let an index ingest again after 'catalog restore --until'", Args: cobra.NoArgs}, only(operator.ResumeIngestion))
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/catalog/upkeep"
@@ -130,7 +131,7 @@ func (s *stage) emptyNodes() {
 	s.w.Run(4 * time.Second)
 }
 
-func (s *stage) order(c *stagedClient, order control.Order) error {
+func (s *stage) order(c *stagedClient, order operator.Command) error {
 	s.Helper()
 	if _, err := outcomeOf(s, c.Status); err != nil { // An order is not sent again, so this finds the leader.
 		return err
@@ -141,7 +142,7 @@ func (s *stage) order(c *stagedClient, order control.Order) error {
 
 func TestBackupAfterARestartHasAllThatWasCommitted(t *testing.T) {
 	s := newStage(t)
-	operator := s.startClient("operator", auth.Admin, s.members...)
+	admin := s.startClient("operator", auth.Admin, s.members...)
 	s.commit()
 	s.w.Run(soon)
 	_, l := s.leader()
@@ -155,7 +156,7 @@ func TestBackupAfterARestartHasAllThatWasCommitted(t *testing.T) {
 			c.env.Work("consensus-apply", func() {}, nil)
 		}
 	}
-	if got := s.headOf(s.mustBackUp(operator)); got < head {
+	if got := s.headOf(s.mustBackUp(admin)); got < head {
 		t.Fatalf("the backup ends at %d, before %d", got, head)
 	}
 }
@@ -163,11 +164,11 @@ func TestBackupAfterARestartHasAllThatWasCommitted(t *testing.T) {
 func TestDeposedLeaderGivesNoBackup(t *testing.T) {
 	s := newStage(t)
 	old, _ := s.leader()
-	operator := s.startClient("operator", auth.Admin, old)
-	s.mustBackUp(operator)
+	admin := s.startClient("operator", auth.Admin, old)
+	s.mustBackUp(admin)
 	others := slices.DeleteFunc(slices.Clone(s.members), func(p *world.Process) bool { return p == old })
-	s.w.Split([]*world.Process{old, operator.process}, others)
-	if _, err := s.backUp(operator); err == nil {
+	s.w.Split([]*world.Process{old, admin.process}, others)
+	if _, err := s.backUp(admin); err == nil {
 		t.Fatal("a leader that no majority confirms gave a backup")
 	}
 }
@@ -291,21 +292,21 @@ func TestReindexKeepsTheFormat(t *testing.T) {
 
 func TestIndexThatWasNeverRestoredCannotBeOpened(t *testing.T) {
 	s := newStage(t)
-	if err := s.order(s.startClient("operator", auth.Admin, s.members...), control.Order{Open: true}); !errors.Is(err, control.ErrRefused) {
+	if err := s.order(s.startClient("operator", auth.Admin, s.members...), operator.Command{Verb: operator.OpenIndex}); !errors.Is(err, control.ErrRefused) {
 		t.Fatal(err)
 	}
 }
 
 func TestRestoreThatUndoesAnOrderStaysClosed(t *testing.T) {
 	s := newStage(t)
-	operator, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
+	admin, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
 	give := func(machine string) (saved []byte) {
 		s.commit()
 		s.w.Run(soon)
-		if err := s.order(operator, control.Order{NoteOrder: machine}); err != nil {
+		if err := s.order(admin, operator.Command{Verb: operator.NoteChange, Note: machine}); err != nil {
 			t.Fatal(err)
 		}
-		return s.mustBackUp(operator)
+		return s.mustBackUp(admin)
 	}
 	first, second := give("on the first machine"), give("on the second machine")
 	memo := s.join(worker, control.Memo{})
@@ -330,7 +331,7 @@ func TestRestoreThatUndoesAnOrderStaysClosed(t *testing.T) {
 		held := s.join(worker, memo)
 		give("while closed") // which must not hide the one that was undone
 		s.join(worker, held)
-		err := s.order(operator, control.Order{Open: true, AcceptRollback: c.accept})
+		err := s.order(admin, operator.Command{Verb: operator.OpenIndex, Accept: c.accept})
 		if c.opens != (err == nil) || err != nil && !strings.Contains(err.Error(), "second machine") {
 			t.Errorf("with %s, opening gave %v", c.name, err)
 		}
@@ -339,11 +340,11 @@ func TestRestoreThatUndoesAnOrderStaysClosed(t *testing.T) {
 
 func TestRestoreSucceedsOnlyWhatItKept(t *testing.T) {
 	s := newStage(t)
-	operator := s.startClient("operator", auth.Admin, s.members...)
+	admin := s.startClient("operator", auth.Admin, s.members...)
 	save := func() (table.Rows, []byte, lineage.Lineage) {
 		s.commit()
 		s.w.Run(soon)
-		backup := s.mustBackUp(operator)
+		backup := s.mustBackUp(admin)
 		rows := s.rowsOf(backup)
 		err := lineage.DropSecret(rows)
 		v, readErr := lineage.Read(rows)

@@ -57,7 +57,7 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 		c.lead.upkeep.NoteWorker()
 	}
 	var worker control.Joining
-	var order control.Order
+	var envelope control.Envelope
 	var ticket control.TicketRequest
 	switch {
 	case request.Kind == control.ProbeMember:
@@ -92,8 +92,8 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 		c.refuse(from, c.lead.otherIndex)
 	case request.Kind == control.Backup:
 		c.lead.onBackup(from, request.Body)
-	case request.Kind == control.Administer && json.Unmarshal(request.Body, &order) == nil:
-		c.lead.stamps.onOrder(from, order)
+	case request.Kind == control.Administer && json.Unmarshal(request.Body, &envelope) == nil:
+		c.lead.stamps.onCommand(from, envelope.Stamp, request.Body)
 	case request.Kind == control.AskTicket && json.Unmarshal(request.Body, &ticket) == nil:
 		c.lead.stamps.tickets.Ask(from, ticket)
 	default:

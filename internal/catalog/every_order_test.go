@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -22,7 +22,7 @@ import (
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
-// A tabledOrder is a control.Order or a ledger.Command, and the orders that it needs first.
+// A tabledOrder is an operator.Command of the leader's or a wire.Command, and the orders that it needs first.
 type tabledOrder struct {
 	order  any
 	first  []any
@@ -38,8 +38,8 @@ const somePeer, otherPeer = "\x00\x01p", "\x00\x01q"
 var (
 	allowPeer    = &wire.OperatorCommand{Verb: wire.SetStanding, Peer: somePeer, Standing: wire.Allowed}
 	allowOther   = &wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: somePeer, Publisher: otherPeer}
-	addGroup     = control.Order{AddGroups: 1}
-	beginImport  = control.Order{Import: &control.Import{Source: "other"}}
+	addGroup     = operator.Command{Verb: operator.AddGroups, Count: 1}
+	beginImport  = operator.Command{Verb: operator.NoteImport, Import: operator.Import{Source: "other"}}
 	someTakedown = &wire.Takedown{Deny: true, Content: []wire.Content{{Name: "content"}}}
 )
 
@@ -60,41 +60,40 @@ var everyOrder = map[string]tabledOrder{
 	"provider reset":            {order: &wire.OperatorCommand{Verb: wire.Reset, Peer: somePeer}, subject: (*stage).storeProvider, leaves: "1 resends"},
 	"provider import":           {order: beginImport},
 	"catalog small-contexts":    {order: &wire.OperatorCommand{Verb: wire.SetSmallLimit, SmallLimit: wire.SmallLimit{Fixed: true, Entries: 4}}},
-	"catalog open":              {order: control.Order{Open: true, AcceptRollback: true}, first: []any{beginImport}},
-	"catalog remove":            {order: control.Order{RemoveMember: "m4"}, first: []any{control.Order{AddMember: "m4"}}},
-	"catalog add":               {order: control.Order{AddMember: "m4"}},
-	"catalog ended":             {order: control.Order{Ended: []string{"a"}, AllEnded: true}},
-	"catalog trust":             {order: control.Order{Trust: true}},
-	"catalog raise-version":     {order: control.Order{RaiseVersion: true}},
-	"group add":                 {order: control.Order{AddGroups: 1, ShareZones: true}, spares: true},
-	"group replace":             {order: control.Order{ReplaceNode: "a"}, spares: true},
-	"group drain":               {order: control.Order{DrainGroup: 1}},
-	"group cancel":              {order: control.Order{CancelMoves: true}, first: []any{addGroup}, spares: true},
-	"group balance":             {order: control.Order{Balance: true}},
-	"group mend":                {order: control.Order{MendZones: true}},
-	"key rotate":                {order: control.Order{RotateKey: true}},
-	"key retire":                {order: control.Order{RetireKeys: true}, first: []any{control.Order{RotateKey: true}}},
-	"key size":                  {order: control.Order{PinBits: new(uint8(9))}},
-	"ingest resume":             {order: control.Order{ResumeIngestion: true}},
-	"ingest forget":             {order: control.Order{ForgetWorker: "w"}, subject: (*stage).loseWorker, leaves: "0 workers down"},
-	"front forget":              {order: control.Order{ForgetFront: "f"}, subject: (*stage).loseFront, leaves: "0 fronts down"},
-	"archive attach":            {order: control.Order{AttachArchive: true}, subject: (*stage).detachArchive, leaves: "archived true"},
-	"archive detach":            {order: control.Order{DetachArchive: true}, subject: (*stage).attachArchive, leaves: "archived false"},
+	"catalog open":              {order: operator.Command{Verb: operator.OpenIndex, Accept: true}, first: []any{beginImport}},
+	"catalog remove":            {order: operator.Command{Verb: operator.RemoveMember, Old: "m4"}, first: []any{operator.Command{Verb: operator.AddMember, New: "m4"}}},
+	"catalog add":               {order: operator.Command{Verb: operator.AddMember, New: "m4"}},
+	"catalog ended":             {order: operator.Command{Verb: operator.Ended, Names: []string{"a"}}},
+	"catalog ended --all":       {order: operator.Command{Verb: operator.AllEnded}},
+	"catalog replace":           {order: operator.Command{Verb: operator.ReplaceMember, Old: "gone", New: "m4"}},
+	"catalog trust":             {order: operator.Command{Verb: operator.Trust}},
+	"catalog raise-version":     {order: operator.Command{Verb: operator.RaiseVersion}},
+	"group add":                 {order: operator.Command{Verb: operator.AddGroups, Count: 1, ShareZones: true}, spares: true},
+	"group replace":             {order: operator.Command{Verb: operator.ReplaceNode, Name: "a"}, spares: true},
+	"group drain":               {order: operator.Command{Verb: operator.DrainGroup, Group: 1}},
+	"group cancel":              {order: operator.Command{Verb: operator.CancelMoves}, first: []any{addGroup}, spares: true},
+	"group balance":             {order: operator.Command{Verb: operator.Balance}},
+	"group mend":                {order: operator.Command{Verb: operator.MendZones}},
+	"key rotate":                {order: operator.Command{Verb: operator.RotateKey}},
+	"key retire":                {order: operator.Command{Verb: operator.RetireKeys}, first: []any{operator.Command{Verb: operator.RotateKey}}},
+	"key size":                  {order: operator.Command{Verb: operator.SizePin, PinBits: 9}},
+	"ingest resume":             {order: operator.Command{Verb: operator.ResumeIngestion}},
+	"ingest forget":             {order: operator.Command{Verb: operator.ForgetWorker, Name: "w"}, subject: (*stage).loseWorker, leaves: "0 workers down"},
+	"front forget":              {order: operator.Command{Verb: operator.ForgetFront, Name: "f"}, subject: (*stage).loseFront, leaves: "0 fronts down"},
+	"archive attach":            {order: operator.Command{Verb: operator.AttachArchive}, subject: (*stage).detachArchive, leaves: "archived true"},
+	"archive detach":            {order: operator.Command{Verb: operator.DetachArchive}, subject: (*stage).attachArchive, leaves: "archived false"},
 }
 
 func TestTheTableHasEveryOrderOfTheCatalog(t *testing.T) {
-	covered := []string{"Stamp", "History", "NoteOrder", "VerifyArchive", "SnapshotArchive"} // which are no commands' orders
-	fields := reflect.VisibleFields(reflect.TypeFor[control.Order]())
+	covered := []operator.Verb{operator.NoteChange, operator.VerifyArchive, operator.SnapshotArchive} // which the history does not list
 	for _, row := range everyOrder {
-		for _, field := range fields {
-			if order, is := row.order.(control.Order); is && !reflect.ValueOf(order).FieldByIndex(field.Index).IsZero() {
-				covered = append(covered, field.Name)
-			}
+		if order, is := row.order.(operator.Command); is {
+			covered = append(covered, order.Verb)
 		}
 	}
-	for _, field := range fields {
-		if !slices.Contains(covered, field.Name) {
-			t.Errorf("everyOrder lacks %s", field.Name)
+	for _, verb := range operator.Verbs() {
+		if verb.IsLeaders() && !slices.Contains(covered, verb) {
+			t.Errorf("everyOrder lacks verb %d (%s)", verb, verb.Words())
 		}
 	}
 }
@@ -121,7 +120,7 @@ func (s *stage) runCommand(name string, order any, hold func(c *command, send fu
 	})
 	c.process.Start()
 	switch order := order.(type) {
-	case control.Order:
+	case operator.Command:
 		order.History = noteOf(name)
 		c.Administer(order, func(_ string, err error) { c.outcome = &err })
 	case wire.Command:
@@ -156,9 +155,9 @@ func (s *stage) finish(c *command, refused bool) {
 }
 
 func (row tabledOrder) stage(t *testing.T) *stage {
-	order, _ := row.order.(control.Order)
+	order, _ := row.order.(operator.Command)
 	nodes := []string{"a", "b", "c"}
-	if order.DrainGroup != 0 {
+	if order.Verb == operator.DrainGroup {
 		nodes = append(nodes, "d", "e", "f")
 	}
 	s := newStageOf(t, nodes...)
@@ -167,7 +166,7 @@ func (row tabledOrder) stage(t *testing.T) *stage {
 			s.startNode(name)
 		}
 	}
-	if order.AddMember+order.RemoveMember != "" {
+	if order.Old+order.New != "" {
 		s.members = append(s.members, s.w.Add("m4", auth.Catalog, func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
 			return Open(env, Config{Self: "m4", Members: []loop.Addr{"m1", "m2", "m3", "m4"}, FS: fs, Dir: "catalog", Ledger: ledger.New(), Format: index.Compact, Nodes: 3, Log: log})
 		}))

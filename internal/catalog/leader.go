@@ -49,7 +49,7 @@ type leader struct {
 	archive   *archiving.Gate
 	stamps    *stamps
 
-	// trusting is what each member has last reported. operatorTrusts is set by control.Order.Trust.
+	// trusting is what each member has last reported. operatorTrusts is set by operator.Trust.
 	trusting       map[loop.Addr]trust
 	operatorTrusts bool
 	// otherIndex is what describeOtherIndex returned at the last tick.

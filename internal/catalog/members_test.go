@@ -12,6 +12,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -29,7 +30,7 @@ func (s *stage) startMember(addr loop.Addr, members []loop.Addr, retention int64
 func TestClientFollowsTheMembers(t *testing.T) {
 	s := newStage(t)
 	leader, _ := s.leader()
-	operator, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
+	admin, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
 	list := []loop.Addr{"m1", "m2", "m3"}
 	for i, old := range s.members {
 		if old == leader {
@@ -38,7 +39,7 @@ func TestClientFollowsTheMembers(t *testing.T) {
 		list = slices.Clone(list)
 		list[i] = "new " + old.Addr
 		s.members[i] = s.startMember(list[i], list, 0)
-		if err := s.order(operator, control.Order{RemoveMember: old.Addr, AddMember: list[i]}); err != nil {
+		if err := s.order(admin, operator.Command{Verb: operator.ReplaceMember, Old: old.Addr, New: list[i]}); err != nil {
 			t.Fatal(err)
 		}
 		old.Crash(true)

@@ -9,6 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -55,7 +56,7 @@ func (s *stage) holdProvider() {
 	}
 	s.reindex(backup, nil)
 	s.finish(s.runCommand("force", &wire.OperatorCommand{Verb: wire.Skip}, atOnce), false)
-	s.finish(s.runCommand("open", control.Order{Open: true, AcceptRollback: true}, atOnce), false)
+	s.finish(s.runCommand("open", operator.Command{Verb: operator.OpenIndex, Accept: true}, atOnce), false)
 }
 
 func (s *stage) loseWorker() {
@@ -90,5 +91,5 @@ func (s *stage) attachArchive() {
 
 func (s *stage) detachArchive() {
 	s.attachArchive()
-	s.finish(s.runCommand("detach", control.Order{DetachArchive: true}, atOnce), false)
+	s.finish(s.runCommand("detach", operator.Command{Verb: operator.DetachArchive}, atOnce), false)
 }

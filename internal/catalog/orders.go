@@ -9,6 +9,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/catalog/reshape"
 	"github.com/hushdex/hushdex/internal/catalog/session"
@@ -21,40 +22,40 @@ import (
 // noteTimeout is how long an order waits for a worker that is alive, and does not store its note.
 const noteTimeout = 2 * time.Second
 
-func (l *leader) onOrder(from caller, order control.Order) {
-	switch {
-	case order.RemoveMember != "" || order.AddMember != "":
-		l.changeMembers(from, order, l.env.Now())
-	case len(order.Ended) > 0 || order.AllEnded:
-		l.onEnded(from, order.Ended)
-	case order.Trust:
+func (l *leader) carryOut(from caller, c operator.Command) {
+	switch c.Verb {
+	case operator.ReplaceMember, operator.RemoveMember, operator.AddMember:
+		l.changeMembers(from, c, l.env.Now())
+	case operator.Ended, operator.AllEnded:
+		l.onEnded(from, c.Names)
+	case operator.Trust:
 		l.onTrust(from)
-	case order.RaiseVersion:
+	case operator.RaiseVersion:
 		l.onRaiseVersion(from)
-	case order.Open:
-		l.onOpen(from, order.AcceptRollback)
-	case order.Import != nil:
-		l.proposeOrder(from, logstate.Import(*order.Import).Encode(), "the import is noted")
-	case order.NoteOrder != "":
-		l.noteOrder(from, order.NoteOrder)
-	case order.AttachArchive:
+	case operator.OpenIndex:
+		l.onOpen(from, c.Accept)
+	case operator.NoteImport:
+		l.proposeOrder(from, logstate.Import(c.Import).Encode(), "the import is noted")
+	case operator.NoteChange:
+		l.noteOrder(from, c.Note)
+	case operator.AttachArchive:
 		l.changeArchive(from, l.archive.Attach, "the archive is attached")
-	case order.DetachArchive:
+	case operator.DetachArchive:
 		l.changeArchive(from, l.archive.Detach, "the archive is detached, and changes no longer wait for it")
-	case order.ResumeIngestion:
+	case operator.ResumeIngestion:
 		l.proposeOrder(from, archiving.EndOfPause(), "ingestion goes on")
-	case order.VerifyArchive != 0:
-		result, err := l.archive.Verify(order.VerifyArchive)
+	case operator.VerifyArchive:
+		result, err := l.archive.Verify(c.Request)
 		l.replyOrRefuse(from, result, err)
-	case order.SnapshotArchive != nil:
-		result, err := l.archive.Snapshot(*order.SnapshotArchive)
+	case operator.SnapshotArchive:
+		result, err := l.archive.Snapshot(c.Request)
 		l.replyOrRefuse(from, result, err)
-	case order.ForgetWorker != "":
-		l.forget(from, l.workers, "worker", order.ForgetWorker)
-	case order.ForgetFront != "":
-		l.forget(from, l.fronts, "front", order.ForgetFront)
+	case operator.ForgetWorker:
+		l.forget(from, l.workers, "worker", c.Name)
+	case operator.ForgetFront:
+		l.forget(from, l.fronts, "front", c.Name)
 	default:
-		l.reshape(from, order)
+		l.reshape(from, c)
 	}
 }
 
@@ -75,15 +76,15 @@ func (l *leader) replyWhenApplied(from caller, at index.Position, effect string)
 	l.onceApplied(from, at, func() { l.replyJSON(from, effect) })
 }
 
-func (l *leader) reshape(from caller, order control.Order) {
+func (l *leader) reshape(from caller, c operator.Command) {
 	if at := l.planner.ChangedAt(); at > l.state.Committed { // the order is planned from the map that is on its way
-		l.onceApplied(from, at, func() { l.reshape(from, order) })
+		l.onceApplied(from, at, func() { l.reshape(from, c) })
 		return
 	}
 	defer l.stamps.actFor(from)()
-	switch next, why, err := l.planner.Plan(order, l.rounds.Proposed()); {
+	switch next, why, err := l.planner.Plan(c, l.rounds.Proposed()); {
 	case err != nil && l.log.Age() < session.SilentAfter: // The nodes that it lacks may have yet to report to this leader.
-		l.once(from, func() bool { return l.log.Age() >= session.SilentAfter }, func() { l.reshape(from, order) })
+		l.once(from, func() bool { return l.log.Age() >= session.SilentAfter }, func() { l.reshape(from, c) })
 	case errors.Is(err, reshape.ErrNoGroups):
 		l.refuse(from, l.stalled())
 	case err != nil:
@@ -91,7 +92,7 @@ func (l *leader) reshape(from caller, order control.Order) {
 	case next == nil:
 		l.confirm(func() { l.replyJSON(from, why) })
 	case l.planner.Propose(next, why):
-		if order.CancelMoves {
+		if c.Verb == operator.CancelMoves {
 			l.rounds.NoteCancel(l.planner.ChangedAt())
 		}
 		l.replyWhenApplied(from, l.planner.ChangedAt(), why)
@@ -173,12 +174,12 @@ func (l *leader) onEnded(from caller, names []string) {
 }
 
 // changeMembers first waits to hear from every panel, as Keeper.Unreached explains. The caller asks again, unless that would take long.
-func (l *leader) changeMembers(from caller, order control.Order, asked time.Duration) {
+func (l *leader) changeMembers(from caller, c operator.Command, asked time.Duration) {
 	decided := func() bool { return l.panels.Unreached(asked) == "" || l.env.Now()-asked >= session.SilentAfter }
 	l.once(from, decided, func() {
 		switch reason := l.panels.Unreached(asked); {
 		case reason == "":
-			l.replaceMember(from, order)
+			l.replaceMember(from, c)
 		case l.panels.Status().Wait > time.Minute:
 			l.refuse(from, "the members cannot change while the catalog is "+reason)
 		default:
@@ -187,8 +188,8 @@ func (l *leader) changeMembers(from caller, order control.Order, asked time.Dura
 	})
 }
 
-func (l *leader) replaceMember(from caller, order control.Order) {
-	l.member.Replace(order.RemoveMember, order.AddMember, from.order.ownEntry(), func(err error) {
+func (l *leader) replaceMember(from caller, c operator.Command) {
+	l.member.Replace(c.Old, c.New, from.order.ownEntry(), func(err error) {
 		switch {
 		case errors.Is(err, raftlog.ErrNotLeader):
 			l.reply(from, control.Unavailable, nil)

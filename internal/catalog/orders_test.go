@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/rollback"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -13,14 +14,14 @@ import (
 )
 
 // giveOrder notes an order, and returns the backup that follows it.
-func (s *stage) giveOrder(operator *stagedClient, machine string) []byte {
+func (s *stage) giveOrder(admin *stagedClient, machine string) []byte {
 	s.Helper()
 	s.commit()
 	s.w.Run(soon)
-	if err := s.order(operator, control.Order{NoteOrder: machine}); err != nil {
+	if err := s.order(admin, operator.Command{Verb: operator.NoteChange, Note: machine}); err != nil {
 		s.Fatal(err)
 	}
-	return s.mustBackUp(operator)
+	return s.mustBackUp(admin)
 }
 
 func (s *stage) lineageOf(backup []byte) lineage.Lineage {
@@ -34,16 +35,16 @@ func (s *stage) lineageOf(backup []byte) lineage.Lineage {
 
 func TestForkThatPassesAnOrderDoesNotSucceedIt(t *testing.T) {
 	s := newStage(t)
-	operator := s.startClient("operator", auth.Admin, s.members...)
-	night := s.giveOrder(operator, "before the fork")
-	production := s.lineageOf(s.giveOrder(operator, "the takedown"))
+	admin := s.startClient("operator", auth.Admin, s.members...)
+	night := s.giveOrder(admin, "before the fork")
+	production := s.lineageOf(s.giveOrder(admin, "the takedown"))
 	if err := s.restore(night, Resume); err != nil {
 		t.Fatal(err)
 	}
 	s.emptyNodes()
 	var fork lineage.Lineage
 	for fork.Head <= production.Head {
-		fork = s.lineageOf(s.giveOrder(operator, "in the fork"))
+		fork = s.lineageOf(s.giveOrder(admin, "in the fork"))
 	}
 	if before, after := fork.Succeeds(s.lineageOf(night)), fork.Succeeds(production); before != nil || after == nil {
 		t.Errorf("against what it was restored from: %v; against the takedown: %v", before, after)
@@ -52,12 +53,12 @@ func TestForkThatPassesAnOrderDoesNotSucceedIt(t *testing.T) {
 
 func TestLateNoteIsToldUntilTheOperatorAcceptsIt(t *testing.T) {
 	s := newStage(t)
-	operator, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
-	first := s.giveOrder(operator, "on the first machine")
-	s.giveOrder(operator, "on the second machine")
+	admin, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
+	first := s.giveOrder(admin, "on the first machine")
+	s.giveOrder(admin, "on the second machine")
 	memo := s.join(worker, control.Memo{})
 	s.reindex(first, s.rowsOf(first))
-	if err := s.order(operator, control.Order{Open: true}); err != nil {
+	if err := s.order(admin, operator.Command{Verb: operator.OpenIndex}); err != nil {
 		t.Fatal(err)
 	}
 	s.w.Run(soon)
@@ -71,7 +72,7 @@ func TestLateNoteIsToldUntilTheOperatorAcceptsIt(t *testing.T) {
 			m.Crash(true)
 			m.Start()
 		}
-		s.mustBackUp(operator)
+		s.mustBackUp(admin)
 	}
 	if held := s.join(worker, memo); !held.Equal(memo) || !told() {
 		t.Fatalf("the worker is to keep %q, and the operator is told: %v", held, told())
@@ -87,7 +88,7 @@ func TestLateNoteIsToldUntilTheOperatorAcceptsIt(t *testing.T) {
 	if restart(); !told() || answers() {
 		t.Fatal("the next leader does not know of the order")
 	}
-	if err := s.order(operator, control.Order{Open: true, AcceptRollback: true}); err != nil {
+	if err := s.order(admin, operator.Command{Verb: operator.OpenIndex, Accept: true}); err != nil {
 		t.Fatal(err)
 	}
 	restart()
@@ -98,30 +99,30 @@ func TestLateNoteIsToldUntilTheOperatorAcceptsIt(t *testing.T) {
 
 func TestOrdersThatARestoreLeftOutAmendItsBackup(t *testing.T) {
 	s := newStage(t)
-	operator := s.startClient("operator", auth.Admin, s.members...)
-	first, second := s.giveOrder(operator, "on the first machine"), s.giveOrder(operator, "on the second machine")
+	admin := s.startClient("operator", auth.Admin, s.members...)
+	first, second := s.giveOrder(admin, "on the first machine"), s.giveOrder(admin, "on the second machine")
 	s.reindex(first, s.rowsOf(first))
-	closed := s.lineageOf(s.mustBackUp(operator))
+	closed := s.lineageOf(s.mustBackUp(admin))
 	if !s.lineageOf(second).Amends(closed) || s.lineageOf(first).Amends(closed) {
 		t.Error("only the orders that were left out amend the backup")
 	}
-	if s.lineageOf(second).Amends(s.lineageOf(s.giveOrder(operator, "while closed"))) {
+	if s.lineageOf(second).Amends(s.lineageOf(s.giveOrder(admin, "while closed"))) {
 		t.Error("an order since the restore would be undone")
 	}
 }
 
 func TestLateNoteStopsLookupsAlsoAfterASecondRestore(t *testing.T) {
 	s := newStage(t)
-	operator, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
-	backup := s.giveOrder(operator, "on the first machine")
-	s.giveOrder(operator, "on the second machine")
+	admin, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
+	backup := s.giveOrder(admin, "on the first machine")
+	s.giveOrder(admin, "on the second machine")
 	memo := s.join(worker, control.Memo{})
 	for range 2 {
 		s.reindex(backup, s.rowsOf(backup))
-		if err := s.order(operator, control.Order{Open: true}); err != nil {
+		if err := s.order(admin, operator.Command{Verb: operator.OpenIndex}); err != nil {
 			t.Fatal(err)
 		}
-		backup = s.mustBackUp(operator)
+		backup = s.mustBackUp(admin)
 	}
 	s.w.Run(rollback.ReportWait)
 	s.expectDecision(s.nodes[len(s.nodes)-1], replication.Granted)
@@ -131,11 +132,11 @@ func TestLateNoteStopsLookupsAlsoAfterASecondRestore(t *testing.T) {
 
 func TestAnOrderThatNoWorkerHasNotedSaysSo(t *testing.T) {
 	s := newStage(t)
-	operator, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
-	s.mustBackUp(operator)
+	admin, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
+	s.mustBackUp(admin)
 	for _, running := range []bool{false, true} {
 		var untold *string
-		operator.Administer(control.Order{NoteOrder: "here"}, func(effect string, _ error) { untold = &effect })
+		admin.Administer(operator.Command{Verb: operator.NoteChange, Note: "here"}, func(effect string, _ error) { untold = &effect })
 		for memo := (control.Memo{}); untold == nil; s.w.Run(tickPeriod) {
 			if running {
 				memo = s.join(worker, memo)

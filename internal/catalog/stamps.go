@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/receipts"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
@@ -66,26 +67,27 @@ func (s *stamps) take(from caller, stamp control.Stamp, history []byte, carryOut
 	}
 }
 
-func (s *stamps) onOrder(from caller, order control.Order) {
-	if order.Stamp == nil {
-		s.l.onOrder(from, order)
-		return
-	}
-	s.take(from, *order.Stamp, order.History, func(from caller) { s.l.onOrder(from, order) },
-		func(from caller, _ *receipts.Receipt) {
-			if loggedAhead(order) {
-				s.l.onOrder(from, order)
+// onCommand takes the request for a command, which may have no stamp.
+func (s *stamps) onCommand(from caller, stamp *control.Stamp, request []byte) {
+	command, err := operator.FromRequest(request)
+	carryOut := func(from caller) { s.l.carryOut(from, command) }
+	switch {
+	case err != nil:
+		s.l.refuse(from, "the request is malformed")
+	case stamp == nil:
+		carryOut(from)
+	default:
+		s.take(from, *stamp, command.History, carryOut, func(from caller, _ *receipts.Receipt) {
+			if command.Verb.Repeat() == operator.Unfinished {
+				carryOut(from)
 			} else {
 				s.l.replyJSON(from, "the command is recorded")
 			}
 		})
+	}
 }
 
-// loggedAhead reports whether no single record has an order's effect. Its entry then comes first, and does not show that it is done. Each can be repeated.
-func loggedAhead(o control.Order) bool {
-	return o.RemoveMember != "" || o.AddMember != "" || len(o.Ended) > 0 || o.AllEnded || o.Trust
-}
-
+// logAhead logs a command whose Repeat is operator.Unfinished, before its effect.
 func (l *leader) logAhead(from caller) {
 	if entry := from.order.ownEntry(); entry != nil {
 		l.propose(entry) // If that fails, end tries again.

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -56,12 +57,12 @@ var orderKinds = map[string]func(c *stagedClient, name string, done func(error))
 	"step": func(c *stagedClient, name string, done func(error)) {
 		c.Commit(control.Step{Source: "operator", Command: noteOf(name)}, func(_ control.Receipt, err error) { done(err) })
 	},
-	"map":       administering(control.Order{PinBits: new(uint8)}),
-	"row":       administering(control.Order{ResumeIngestion: true}),
-	"no record": administering(control.Order{Trust: true}),
+	"map":       administering(operator.Command{Verb: operator.SizePin}),
+	"row":       administering(operator.Command{Verb: operator.ResumeIngestion}),
+	"no record": administering(operator.Command{Verb: operator.Trust}),
 }
 
-func administering(order control.Order) func(*stagedClient, string, func(error)) {
+func administering(order operator.Command) func(*stagedClient, string, func(error)) {
 	return func(c *stagedClient, name string, done func(error)) {
 		order := order
 		order.History = noteOf(name)

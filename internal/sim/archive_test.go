@@ -17,6 +17,7 @@ import (
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/node/replica/archival"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -82,7 +83,7 @@ func archivedCluster(t *testing.T, w *world.World) *cluster {
 	c := newCluster(t, w, s)
 	c.keepCheckingArchive()
 	c.await("the first answer", func() bool { return c.status.Map != nil && c.tally.atOnce > 0 })
-	c.repeat(w.Millis(4000, 60000), func() { c.orders = append(c.orders, control.Order{SnapshotArchive: new(uint64)}) })
+	c.repeat(w.Millis(4000, 60000), func() { c.orders = append(c.orders, operator.Command{Verb: operator.SnapshotArchive}) })
 	return c
 }
 
@@ -171,7 +172,7 @@ func stillArchived(t *testing.T, w *world.World, nodes int, refused string) *clu
 func (c *cluster) snapshot() {
 	for range 2 {
 		last := c.status.Archive.IndexCopied
-		c.orders = append(c.orders, control.Order{SnapshotArchive: new(uint64)})
+		c.orders = append(c.orders, operator.Command{Verb: operator.SnapshotArchive})
 		c.await("a copy", func() bool { return c.status.Archive.IndexCopied.After(last) })
 	}
 }
@@ -187,7 +188,7 @@ func TestAnAddedGroupIsRefilledFromTheLogAlone(t *testing.T) {
 		c := stillArchived(t, w, 3, string(archive.IndexCopy))
 		c.startSpares()
 		w.Run(5 * time.Second)
-		c.give(control.Order{AddGroups: 1})
+		c.give(operator.Command{Verb: operator.AddGroups, Count: 1})
 		c.await("the move", func() bool { return !c.status.Moving })
 		w.Run(2 * time.Second) // for the former owners to drop their shards
 		c.keepCheckingArchive()
@@ -323,10 +324,10 @@ func TestGroupsAreLostWhileShardsMove(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
 		c := stillArchived(t, w, 6, "")
 		c.keepCheckingArchive()
-		c.repeat(w.Millis(3000, 60000), func() { c.orders = append(c.orders, control.Order{SnapshotArchive: new(uint64)}) })
+		c.repeat(w.Millis(3000, 60000), func() { c.orders = append(c.orders, operator.Command{Verb: operator.SnapshotArchive}) })
 		c.startSpares()
 		w.Run(5 * time.Second)
-		for _, order := range []control.Order{{AddGroups: 1}, {DrainGroup: 1}} {
+		for _, order := range []operator.Command{{Verb: operator.AddGroups, Count: 1}, {Verb: operator.DrainGroup, Group: 1}} {
 			c.give(order)
 			w.Run(w.Upto(4 * time.Second))
 			lost := c.groupNodes(w.Rand.IntN(len(c.status.Map.Groups)))
@@ -349,7 +350,7 @@ func TestANewGroupIsLostWithTheCatalogJustAfterItsHandOver(t *testing.T) {
 		c.startSpares()
 		w.Run(5 * time.Second)
 		crash(c.workers...)
-		c.orders = append(c.orders, control.Order{AddGroups: 1})
+		c.orders = append(c.orders, operator.Command{Verb: operator.AddGroups, Count: 1})
 		if !w.RunUntil(recoveryTimeout, func() bool { return c.newestState().PublishedMap().Owns(2) }) {
 			t.Fatal("no hand-over")
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/tape"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/store"
@@ -54,7 +55,7 @@ type cluster struct {
 	// status is what the operator last saw.
 	status control.Status
 	// orders are those that the operator gives next.
-	orders []control.Order
+	orders []operator.Command
 	// closed is set while no node may answer, since the index is being restored.
 	closed bool
 	// calm stops the providers and the operator.

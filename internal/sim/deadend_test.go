@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -27,7 +27,7 @@ func clusterWithSpares(t *testing.T, w *world.World, nodes, spares int) *cluster
 }
 
 // give has the operator give an order, and waits until its status shows a later map.
-func (c *cluster) give(order control.Order) {
+func (c *cluster) give(order operator.Command) {
 	c.Helper()
 	version := c.status.Map.Version
 	c.orders = append(c.orders, order)
@@ -62,7 +62,7 @@ func stalledMove(t *testing.T, w *world.World) (c *cluster, owners, targets []*w
 	targets = c.nodesOf(0)
 	owners = slices.Clone(c.nodes[:c.shape.Nodes])
 	w.Split(targets, owners)
-	c.give(control.Order{AddGroups: 1})
+	c.give(operator.Command{Verb: operator.AddGroups, Count: 1})
 	w.Run(w.Upto(3 * time.Second))
 	return c, owners, targets
 }
@@ -77,7 +77,7 @@ func TestALostMoveTargetHoldsUpNobodyAndCanBeGivenUp(t *testing.T) {
 		leader.Crash(false)
 		leader.Start()
 		c.awaitProgress()
-		c.give(world.Pick(w, []control.Order{{CancelMoves: true}, {DrainGroup: groups[len(groups)-1].ID}}))
+		c.give(world.Pick(w, []operator.Command{{Verb: operator.CancelMoves}, {Verb: operator.DrainGroup, Group: groups[len(groups)-1].ID}}))
 		c.awaitRecovery()
 		if len(c.status.Map.Groups) != len(groups)-1 {
 			t.Fatalf("the map is %+v", c.status.Map)
@@ -107,12 +107,12 @@ func TestADrainIsCancelledHalfWayAndEvenedOut(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
 		c := clusterWithSpares(t, w, 9, 0)
 		mend := w.Split(c.nodesOf(1), c.nodesOf(3))
-		c.give(control.Order{DrainGroup: 1})
+		c.give(operator.Command{Verb: operator.DrainGroup, Group: 1})
 		c.await("one part to pass", func() bool { return c.status.Map.Shards[0].Owner == 2 && c.status.Map.Shards[0].FormerOwner == 0 })
-		c.give(control.Order{CancelMoves: true})
+		c.give(operator.Command{Verb: operator.CancelMoves})
 		c.await("the move to end", func() bool { return !c.status.Moving })
 		mend()
-		c.give(control.Order{Balance: true})
+		c.give(operator.Command{Verb: operator.Balance})
 		c.awaitRecovery()
 		if next, err := placement.Balance(c.status.Map); next != nil || err != nil || len(c.status.Map.Groups) != 3 {
 			t.Fatalf("the map is %+v", c.status.Map)
@@ -133,7 +133,7 @@ func TestAGroupThatLosesTwoNodesIsMendedUnderANewLeader(t *testing.T) {
 		}
 		c.await("the group to be mended", func() bool { return strings.Contains(c.status.Stalled, "too few nodes have kept their data") })
 		c.expectRefusing(c.nodesOf(1)...) // One node cannot show that the members were not rolled back, and the spares know only what it does.
-		c.orders = []control.Order{{Trust: true}}
+		c.orders = []operator.Command{{Verb: operator.Trust}}
 		c.awaitProgress()
 		c.awaitRecovery()
 	})
@@ -175,7 +175,7 @@ func lostHandOver(t *testing.T, w *world.World) (c *cluster, targets []*world.Pr
 	c = clusterWithSpares(t, w, 3, 3)
 	owners, targets := c.nodesOf(1), c.nodesOf(0)
 	mendCopy := w.Split(targets, owners)
-	c.give(control.Order{AddGroups: 1})
+	c.give(operator.Command{Verb: operator.AddGroups, Count: 1})
 	w.Run(2 * time.Second)
 	mend := w.Split(owners[:2], c.members) // so that the hand-over cannot be published
 	w.Run(time.Second)
@@ -210,7 +210,7 @@ func TestAHandOverThatIsNotPublishedIsCancelled(t *testing.T) {
 			start(c.servers()...)
 			w.Run(2 * pastLease)
 		}
-		c.give(control.Order{CancelMoves: true})
+		c.give(operator.Command{Verb: operator.CancelMoves})
 		c.awaitProgress()
 		c.awaitRecovery()
 		if len(c.status.Map.Groups) != 1 {
@@ -225,7 +225,7 @@ func TestAHandOverIsNotTakenBackByAGroupThatIsDown(t *testing.T) {
 		crash(c.nodesOf(1)[:2]...)
 		w.Run(pastLease)
 		version := c.status.Map.Version
-		c.orders = append(c.orders, control.Order{CancelMoves: true})
+		c.orders = append(c.orders, operator.Command{Verb: operator.CancelMoves})
 		w.Run(5 * time.Second)
 		if c.status.Map.Version != version {
 			t.Fatalf("the map is %+v", c.status.Map)

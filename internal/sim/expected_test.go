@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
@@ -33,7 +34,7 @@ func TestAWorkerThatDiesIsMissedUntilItIsForgotten(t *testing.T) {
 		expect("dies")
 		join("succeeds", false)
 		expect("succeeds")
-		client.Administer(control.Order{ForgetWorker: "succeeds"}, func(string, error) {})
+		client.Administer(operator.Command{Verb: operator.ForgetWorker, Name: "succeeds"}, func(string, error) {})
 		expect()
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
@@ -54,7 +55,7 @@ func TestOneGroupOfTwoAnswersAloneAfterAPowerCutOnTheOperatorsWord(t *testing.T)
 		if c.expectRefusing(left...); !strings.Contains(c.status.Stalled, "hushdex catalog trust") {
 			t.Fatalf("the status says %q", c.status.Stalled)
 		}
-		c.orders = []control.Order{{Trust: true}}
+		c.orders = []operator.Command{{Verb: operator.Trust}}
 		c.w.Run(3 * time.Second)
 		c.expectAnswering(left...)
 		for _, p := range c.members { // The members pass the word on.
@@ -96,7 +97,7 @@ func TestWithoutTheCatalogAPanelThatOnlyADiskRemembersIsOutlived(t *testing.T) {
 		c.shape.Outlast = 0
 		start(c.members...)
 		c.startTwin(numbers[0], copied)
-		c.orders = []control.Order{{Trust: true}} // It is mistaken, and must not end the wait for that panel.
+		c.orders = []operator.Command{{Verb: operator.Trust}} // It is mistaken, and must not end the wait for that panel.
 		c.publishChanges()
 		w.Run(time.Second)
 		c.expectRefusing(cutOff...)
@@ -144,7 +145,7 @@ func TestWithoutTheCatalogARestoreWaitsOutATermThatOnlyAWorkerRemembers(t *testi
 		}
 		old.expectRefusing(survivors...)
 		c.awaitAcknowledged()
-		c.closed, c.orders = false, []control.Order{{Open: true}}
+		c.closed, c.orders = false, []operator.Command{{Verb: operator.OpenIndex}}
 		c.awaitRecovery()
 		c.w.Run(time.Second)
 	})

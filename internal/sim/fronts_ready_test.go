@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
@@ -28,7 +29,7 @@ func TestAFrontThatMissesANewKeyIsUnreadyWithinALease(t *testing.T) {
 		c.w.Split([]*world.Process{a}, c.members)
 		c.w.Run(5 * time.Second)
 		old := c.status.Map.Version
-		c.give(control.Order{RotateKey: true})
+		c.give(operator.Command{Verb: operator.RotateKey})
 		c.await("the nodes to have the key", func() bool {
 			return !slices.ContainsFunc(c.nodes, func(p *world.Process) bool { return p.Program().(node).Map().Version == old })
 		})
@@ -46,7 +47,7 @@ func TestAFrontOrSpareThatCannotStoreNewKeysIsUnreadyWithinALease(t *testing.T) 
 		a.Slowness, stuck.Slowness = time.Hour, time.Hour
 		c.w.Run(5 * time.Second)
 		old := c.status.Map.Version
-		c.give(control.Order{RotateKey: true})
+		c.give(operator.Command{Verb: operator.RotateKey})
 		c.await("the nodes to have the key", func() bool {
 			return !slices.ContainsFunc(serving, func(p *world.Process) bool { return p.Program().(node).Map().Version == old })
 		})
@@ -94,7 +95,7 @@ func TestASpareThatHearsOnlyTheCatalogAndCannotStoreNewKeysIsUnready(t *testing.
 		stuck.Slowness = time.Hour
 		c.w.Run(5 * time.Second)
 		old := c.status.Map.Version
-		c.give(control.Order{RotateKey: true})
+		c.give(operator.Command{Verb: operator.RotateKey})
 		c.await("the nodes to have the key", func() bool {
 			return !slices.ContainsFunc(serving, func(p *world.Process) bool { return p.Program().(node).Map().Version == old })
 		})
@@ -153,7 +154,7 @@ func TestASpareThatReturnsIsReadyOnlyWithTheKeysThatChangedMeanwhile(t *testing.
 		c.await("the spares", c.allReady)
 		spare, old := c.nodes[len(c.nodes)-1], c.status.Map.OHTTP.IDs()
 		spare.Crash(false)
-		c.give(control.Order{RotateKey: true})
+		c.give(operator.Command{Verb: operator.RotateKey})
 		c.w.Run(5 * time.Second)
 		spare.Start()
 		if !c.w.RunUntil(recoveryTimeout, func() bool { return ready(spare) == nil }) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -46,7 +46,7 @@ func TestAGroupsLastNodeThatIsTradedKeepsItsShards(t *testing.T) {
 				c.await("the new zones", func() bool { return c.groupsSharingAZone() == 2 && c.allReady() })
 				last, failed, version := first[1], []*world.Process{first[0], first[2]}, c.status.Map.Version
 				crash(failed...)
-				if c.give(control.Order{MendZones: true}); c.status.Map.GroupOf(string(last.Addr)) != 2 {
+				if c.give(operator.Command{Verb: operator.MendZones}); c.status.Map.GroupOf(string(last.Addr)) != 2 {
 					t.Fatalf("the map is %+v", c.status.Map)
 				}
 				w.Run(3 * time.Second)
@@ -54,7 +54,7 @@ func TestAGroupsLastNodeThatIsTradedKeepsItsShards(t *testing.T) {
 					crash(last)
 				}
 				if end != "no command" {
-					c.give(control.Order{CancelMoves: true})
+					c.give(operator.Command{Verb: operator.CancelMoves})
 				}
 				c.await("the trade to be taken back", func() bool { return c.status.Map.Version == version+2 && !c.status.Moving })
 				start(last)
@@ -73,13 +73,13 @@ func TestAGroupThatIsLostDuringAMoveIsFilledFromItsTarget(t *testing.T) {
 				c := trimmedGroups(t, w, 2)
 				staying, drained := c.nodesOf(1), c.nodesOf(2)
 				mendOne := w.Split(staying[2:], drained)
-				c.give(control.Order{DrainGroup: 2})
+				c.give(operator.Command{Verb: operator.DrainGroup, Group: 2})
 				c.await("two whole copies", func() bool {
 					return c.copies.disks[staying[0].Addr].slots.Len()+c.copies.disks[staying[1].Addr].slots.Len() == 2<<16
 				})
 				mendAll := w.Split(staying, drained)
 				if cancelled {
-					c.give(control.Order{CancelMoves: true})
+					c.give(operator.Command{Verb: operator.CancelMoves})
 					c.awaitProgress()
 				}
 				startEmpty(drained...)
@@ -97,7 +97,7 @@ func TestAnAddedGroupOutlastsReadErrorsOnAllItsDisks(t *testing.T) {
 		c := youngCluster(t, w)
 		c.startSpares()
 		c.await("the spares", func() bool { return len(c.status.Nodes) == 6 && c.allReady() })
-		c.give(control.Order{AddGroups: 1})
+		c.give(operator.Command{Verb: operator.AddGroups, Count: 1})
 		c.awaitRecovery()
 		c.restartWithReadErrors(c.nodesOf(2)...)
 		c.awaitRecovery()
@@ -107,7 +107,7 @@ func TestAnAddedGroupOutlastsReadErrorsOnAllItsDisks(t *testing.T) {
 func TestAFirstGroupWhoseStoresAreAllDamagedIsFilledFromTheWholeLog(t *testing.T) {
 	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
 		c := youngCluster(t, w)
-		c.give(control.Order{RotateKey: true})
+		c.give(operator.Command{Verb: operator.RotateKey})
 		c.awaitRecovery()
 		w.Run(6 * time.Second)
 		crash(c.nodes...)
@@ -182,7 +182,7 @@ func TestANodeThatCannotWriteHoldsUpNoMoveAndIsReplaced(t *testing.T) {
 	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
 		c := clusterWithSpares(t, w, 3, 3)
 		sick, mend := c.nodes[3], w.Split(c.nodes[:3], c.nodes[3:])
-		c.give(control.Order{AddGroups: 1})
+		c.give(operator.Command{Verb: operator.AddGroups, Count: 1})
 		sick.Disk.ReadOnly = true
 		mend()
 		c.await("the move to end", func() bool { return !c.status.Moving })
@@ -219,7 +219,7 @@ func TestAHandOverToAGroupThatIsLostIsTakenBack(t *testing.T) {
 func TestADamagedStoreIsReplacedWhileAnotherGroupIsDown(t *testing.T) {
 	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
 		c := clusterWithSpares(t, w, 9, 0)
-		c.give(control.Order{RotateKey: true})
+		c.give(operator.Command{Verb: operator.RotateKey})
 		c.awaitRecovery()
 		w.Run(6 * time.Second)
 		damaged, down := c.nodesOf(1)[0], c.nodesOf(2)

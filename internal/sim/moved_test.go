@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -28,7 +28,7 @@ func TestAFrontFollowsNodesToNewAddressesWhileChangesWait(t *testing.T) {
 			t.Fatal("changes do not wait")
 		}
 		c.holds("the front reaches the nodes", time.Second, func() bool { return knowsAll() && ready(front) == nil })
-		c.orders = append(c.orders, control.Order{AllEnded: true})
+		c.orders = append(c.orders, operator.Command{Verb: operator.AllEnded})
 		c.holds("the front knows the nodes", 20*time.Second, knowsAll)
 		if c.published() == before {
 			t.Fatal("the addresses are still not published")

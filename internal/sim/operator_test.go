@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
@@ -35,15 +36,18 @@ func (w *worker) inspect(status control.Status, err error) {
 	c.status = status
 	if c.shape.Reshaping && !c.calm && status.Map != nil && c.w.Chance(0.25) {
 		group := world.Pick(c.w, status.Map.Groups)
-		order := world.Pick(c.w, []control.Order{
-			{AddGroups: 1}, {DrainGroup: group.ID}, {ReplaceNode: world.Pick(c.w, group.Nodes).Name}, {CancelMoves: status.Moving, Balance: !status.Moving},
+		order := world.Pick(c.w, []operator.Command{
+			{Verb: operator.AddGroups, Count: 1}, {Verb: operator.DrainGroup, Group: group.ID}, {Verb: operator.ReplaceNode, Name: world.Pick(c.w, group.Nodes).Name}, {Verb: operator.Balance},
 		})
+		if order.Verb == operator.Balance && status.Moving {
+			order.Verb = operator.CancelMoves
+		}
 		c.orders = append(c.orders, order)
 	}
 	for _, order := range c.orders {
 		w.client.Administer(order, func(effect string, err error) {
 			w.log.Info("ordered", "effect", effect, "error", err)
-			if (errors.Is(err, control.ErrUnavailable) || errors.Is(err, control.ErrCatchingUp)) && order.AddMember+order.RemoveMember != "" {
+			if (errors.Is(err, control.ErrUnavailable) || errors.Is(err, control.ErrCatchingUp)) && order.Old+order.New != "" {
 				c.orders = append(c.orders, order) // as the command does
 			}
 		})

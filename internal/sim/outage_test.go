@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
@@ -393,7 +394,7 @@ func TestWithoutTheCatalogADrainedGroupThatIsCutOffHidesNothing(t *testing.T) {
 		c := quietCluster(t, w, 6, 0)
 		drained, staying := c.nodesOf(1), c.nodesOf(2)
 		mendCopy := w.Split(drained, staying)
-		c.give(control.Order{DrainGroup: 1})
+		c.give(operator.Command{Verb: operator.DrainGroup, Group: 1})
 		w.Run(time.Second)
 		mend := w.Split(drained, c.members)
 		mendCopy()
@@ -418,7 +419,7 @@ func TestWithoutTheCatalogAMoveTargetDoesNotAnswer(t *testing.T) {
 		c := quietCluster(t, w, 3, 3)
 		owners, targets := c.nodesOf(1), c.nodesOf(0)
 		mendCopy := w.Split(owners, targets)
-		c.give(control.Order{AddGroups: 1})
+		c.give(operator.Command{Verb: operator.AddGroups, Count: 1})
 		w.Run(time.Second)
 		w.Split(targets, c.members)
 		mendCopy()
@@ -480,7 +481,7 @@ func TestWithoutTheCatalogARestoreThatIsNotOpenStaysClosed(t *testing.T) {
 		c.expectRefusing(c.nodes...)
 		mend()
 		w.Run(time.Second) // The cut has closed the panel. Its successor's seats must then come with the first leases.
-		c.closed, c.orders = false, []control.Order{{Open: true}}
+		c.closed, c.orders = false, []operator.Command{{Verb: operator.OpenIndex}}
 		c.awaitRecovery()
 		crash(c.members...)
 		w.Run(pastLease)

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/panel"
-	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -120,9 +120,9 @@ func TestThePanelFollowsGrowthAndADrain(t *testing.T) {
 		c := quietCluster(t, w, 3, 3)
 		c.outlast(longTerm)
 		first := c.nodesOf(1)
-		c.give(control.Order{AddGroups: 1})
+		c.give(operator.Command{Verb: operator.AddGroups, Count: 1})
 		c.await("six seats", func() bool { return len(c.status.Panel.Seats) == 6 && !c.status.Moving })
-		c.give(control.Order{DrainGroup: 1})
+		c.give(operator.Command{Verb: operator.DrainGroup, Group: 1})
 		c.await("the drain", func() bool { return len(c.nodesOf(1)) == 0 && !c.status.Moving })
 		c.lose(first...)
 		c.publishChangesSoon()
@@ -144,7 +144,7 @@ func TestAfterAPowerCutChangesWaitForTheTermOrTheOperatorsWord(t *testing.T) {
 		c.change()
 		enough := len(seats.Seats) - seats.Quorum + 1
 		c.w.Run(10 * time.Second)
-		c.orders = []control.Order{{Ended: seats.Seats[1:enough]}}
+		c.orders = []operator.Command{{Verb: operator.Ended, Names: seats.Seats[1:enough]}}
 		c.w.Run(panel.RestoreWait)
 		c.expectAnswering(c.nodes...)
 		if !strings.Contains(c.status.Stalled, "hushdex catalog ended "+seats.Seats[0]) || c.status.Panel.Wait < longTerm || !c.status.Panel.Ready() {
@@ -152,7 +152,7 @@ func TestAfterAPowerCutChangesWaitForTheTermOrTheOperatorsWord(t *testing.T) {
 		}
 		c.restartAfter(c.leader(), time.Second)
 		c.w.Run(10 * time.Second)
-		c.orders = []control.Order{world.Pick(c.w, []control.Order{{Ended: seats.Seats[:1]}, {AllEnded: true}})}
+		c.orders = []operator.Command{world.Pick(c.w, []operator.Command{{Verb: operator.Ended, Names: seats.Seats[:1]}, {Verb: operator.AllEnded}})}
 		c.publishChangesSoon()
 	})
 }

@@ -5,11 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
-func replacementOf(p *world.Process) control.Order { return control.Order{ReplaceNode: string(p.Addr)} }
+func replacementOf(p *world.Process) operator.Command {
+	return operator.Command{Verb: operator.ReplaceNode, Name: string(p.Addr)}
+}
 
 func (c *cluster) nodeStatus(p *world.Process) control.NodeStatus {
 	return c.status.Nodes[slices.IndexFunc(c.status.Nodes, func(n control.NodeStatus) bool { return n.Name == string(p.Addr) })]
@@ -23,7 +26,7 @@ func TestASpareThatIsBehindIsNotComplete(t *testing.T) {
 		for _, p := range spares {
 			p.Disk.Full = true
 		}
-		c.orders = []control.Order{replacementOf(old[0]), replacementOf(old[1]), replacementOf(old[2])}
+		c.orders = []operator.Command{replacementOf(old[0]), replacementOf(old[1]), replacementOf(old[2])}
 		w.Run(4 * time.Second)
 		seated := slices.DeleteFunc(c.nodesOf(1), func(p *world.Process) bool { return slices.Contains(old, p) })
 		if len(seated) != 1 || c.nodeStatus(seated[0]).Complete {
@@ -75,7 +78,7 @@ func TestCancelTakesBackSeatingsThatAreNotPublished(t *testing.T) {
 					for i, p := range slices.Concat(first, second, c.nodesOf(3)) {
 						zones[slices.Index(c.nodes, p)] = "aabbccabc"[i]
 					}
-					c.zones, order = string(zones), control.Order{MendZones: true}
+					c.zones, order = string(zones), operator.Command{Verb: operator.MendZones}
 					crash(c.nodes...)
 					start(c.nodes...)
 					c.await("the new zones", func() bool { return c.groupsSharingAZone() == 2 && c.allReady() })
@@ -91,7 +94,7 @@ func TestCancelTakesBackSeatingsThatAreNotPublished(t *testing.T) {
 					t.Fatalf("the map is %+v", c.status.Map)
 				}
 				w.Run(3 * time.Second)
-				c.give(control.Order{CancelMoves: true})
+				c.give(operator.Command{Verb: operator.CancelMoves})
 				w.Run(3 * time.Second)
 				if w.Chance(0.5) {
 					crash(first...)
@@ -112,10 +115,10 @@ func TestReplacementsAndCancelsAmidFaults(t *testing.T) {
 		c := clusterWithSpares(t, w, world.Pick(w, []int{3, 6}), 3)
 		c.repeat(2*time.Second, func() {
 			for _, n := range world.Pick(w, c.status.Map.Groups).Nodes {
-				c.orders = append(c.orders, control.Order{ReplaceNode: n.Name})
+				c.orders = append(c.orders, operator.Command{Verb: operator.ReplaceNode, Name: n.Name})
 			}
 		})
-		c.repeat(5*time.Second, func() { c.orders = append(c.orders, control.Order{CancelMoves: true}) })
+		c.repeat(5*time.Second, func() { c.orders = append(c.orders, operator.Command{Verb: operator.CancelMoves}) })
 		c.chaos().Run(20*time.Second, t.Failed)
 		c.awaitRecovery()
 	})
@@ -140,7 +143,7 @@ func TestANewLeaderHearsFromTheSparesBeforeItRefusesAGroup(t *testing.T) {
 		old.Program().(member).Drain(func() {})
 		c.await("a new leader", func() bool { return c.status.Leader != old.Addr })
 		var outcomes []error
-		c.operator.Program().(*worker).client.Administer(control.Order{AddGroups: 1}, func(_ string, err error) { outcomes = append(outcomes, err) })
+		c.operator.Program().(*worker).client.Administer(operator.Command{Verb: operator.AddGroups, Count: 1}, func(_ string, err error) { outcomes = append(outcomes, err) })
 		w.Run(100 * time.Millisecond)
 		mend()
 		if w.Run(3 * time.Second); len(outcomes) != 1 || outcomes[0] != nil {

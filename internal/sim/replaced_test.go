@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
@@ -80,7 +81,7 @@ func TestAWorkerThatKnowsOfAReplacementDisputesALogThatLacksIt(t *testing.T) {
 
 		c.stopReading()
 		start(c.workers[0])
-		c.orders = []control.Order{{Trust: true}}
+		c.orders = []operator.Command{{Verb: operator.Trust}}
 		w.Run(5 * time.Second)
 		crash(c.leader())
 		start(c.members...)
@@ -96,7 +97,7 @@ func TestANodeOutsideTheShardMapDisputesALogThatLacksItsPlace(t *testing.T) {
 		c.memo = control.Memo{}
 		start(c.workers[0], c.successors[0])
 		c.expectStopped("knows of a shard map")
-		c.orders = []control.Order{{Trust: true}}
+		c.orders = []operator.Command{{Verb: operator.Trust}}
 		c.expectStopped("knows of a shard map")
 	})
 }
@@ -138,7 +139,7 @@ func TestKnownIssueAnArchiveRolledBackWithTheMembersVouchesForThem(t *testing.T)
 func TestAfterAPowerCutTwoNodesAnswerOnceTheThirdOrTheOperatorSpeaks(t *testing.T) {
 	for name, speak := range map[string]func(*replacedCluster){
 		"the third":    func(c *replacedCluster) { start(c.nodes[0]) },
-		"the operator": func(c *replacedCluster) { c.orders = []control.Order{{Trust: true}} },
+		"the operator": func(c *replacedCluster) { c.orders = []operator.Command{{Verb: operator.Trust}} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {

@@ -12,10 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
-	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
 	"github.com/hushdex/hushdex/internal/tools/admin"
 )
@@ -102,7 +102,7 @@ func TestRestoreWithAReindexAmidFaults(t *testing.T) {
 		c.awaitAcknowledged()
 		c.closed = false
 		c.await("the opening", func() bool { // As the command does, it asks again if the lead changes.
-			c.orders = []control.Order{{Open: true}}
+			c.orders = []operator.Command{{Verb: operator.OpenIndex}}
 			return c.status.Map != nil && !c.status.Closed
 		})
 		c.awaitRecovery()

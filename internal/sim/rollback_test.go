@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
@@ -147,7 +148,7 @@ func TestRemovingTheMembersThatWereRolledBackEndsNoDoubt(t *testing.T) {
 		w.Run(10 * time.Second)
 		for _, p := range rest {
 			c.await("a member's removal", func() bool {
-				c.orders = []control.Order{{RemoveMember: p.Addr}}
+				c.orders = []operator.Command{{Verb: operator.RemoveMember, Old: p.Addr}}
 				return !slices.ContainsFunc(c.status.Members, func(m control.MemberStatus) bool { return m.Addr == p.Addr })
 			})
 		}
@@ -223,7 +224,7 @@ func (c *cluster) trustOneGroupOfTwo(half []*world.Process) {
 	if len(half) == 3 {
 		c.w.Run(10 * time.Second)
 		c.expectRefusing(half...)
-		c.orders = []control.Order{{Trust: true}}
+		c.orders = []operator.Command{{Verb: operator.Trust}}
 	}
 }
 

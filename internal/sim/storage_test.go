@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -126,7 +126,7 @@ func TestFullDisksThatCannotDropMovedSlotsGoOnServing(t *testing.T) {
 		for _, p := range owners {
 			p.Disk.Cramped = manifestDraft
 		}
-		c.give(control.Order{AddGroups: 1})
+		c.give(operator.Command{Verb: operator.AddGroups, Count: 1})
 		c.await("the move to end", func() bool { return !c.status.Moving })
 		c.publishChanges()
 		c.awaitRecovery()

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/panel"
-	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -95,7 +95,7 @@ func TestWithoutTheCatalogARestoreWaitsOutTheOldNodes(t *testing.T) {
 		old.expectAnswering(survivors...)
 		c.awaitAcknowledged()
 		old.expectRefusing(survivors...)
-		c.closed, c.orders = false, []control.Order{{Open: true}}
+		c.closed, c.orders = false, []operator.Command{{Verb: operator.OpenIndex}}
 		c.awaitRecovery()
 		w.Run(time.Second)
 	})
@@ -109,9 +109,9 @@ func TestWithoutTheCatalogARestoreWaitsOutNodesThatJoinedLater(t *testing.T) {
 		old.outlast(70 * time.Second)
 		old.startSpares()
 		w.Run(time.Second)
-		old.give(control.Order{AddGroups: 1})
+		old.give(operator.Command{Verb: operator.AddGroups, Count: 1})
 		old.await("the move", func() bool { return !old.status.Moving })
-		old.give(control.Order{DrainGroup: 1})
+		old.give(operator.Command{Verb: operator.DrainGroup, Group: 1})
 		old.await("the drain", func() bool { return !old.status.Moving })
 		w.Run(10 * time.Second)
 		late := old.nodes[3:]
@@ -123,7 +123,7 @@ func TestWithoutTheCatalogARestoreWaitsOutNodesThatJoinedLater(t *testing.T) {
 		old.expectAnswering(late...)
 		c.awaitAcknowledged()
 		old.expectRefusing(late...)
-		c.closed, c.orders = false, []control.Order{{Open: true}}
+		c.closed, c.orders = false, []operator.Command{{Verb: operator.OpenIndex}}
 		c.awaitRecovery()
 		w.Run(time.Second)
 	})
@@ -226,7 +226,7 @@ func TestWithoutTheCatalogAPairAnswersDuringADrain(t *testing.T) {
 		mend := w.Split(drained, c.nodesOf(2))
 		crash(drained[0])
 		w.Run(pastLease + time.Second)
-		c.give(control.Order{DrainGroup: 1})
+		c.give(operator.Command{Verb: operator.DrainGroup, Group: 1})
 		w.Run(2 * pastLease)
 		crash(c.members...)
 		mend()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
@@ -14,7 +15,7 @@ func unpublishedHandOver(t *testing.T, w *world.World) (c *cluster, former, targ
 	c = clusterWithSpares(t, w, 9, 3)
 	former, targets = c.nodesOf(1), c.nodesOf(0)
 	mendCopy := w.Split(targets, c.nodes[:9])
-	c.give(control.Order{AddGroups: 1})
+	c.give(operator.Command{Verb: operator.AddGroups, Count: 1})
 	c.awaitProgress()
 	mend = w.Split(slices.Concat(former[:2], c.nodesOf(2)[:2]), c.members)
 	w.Run(time.Second)
@@ -67,7 +68,7 @@ func TestAHandOverToNodesWhoseDisksHangHoldsUpNoChange(t *testing.T) {
 		for _, p := range targets[:2] {
 			p.Slowness = 1000 * time.Hour
 		}
-		c.orders = append(c.orders, control.Order{RotateKey: true}) // so that the round moves past what they have logged
+		c.orders = append(c.orders, operator.Command{Verb: operator.RotateKey}) // so that the round moves past what they have logged
 		w.Run(3 * time.Second)
 		mend()
 		before := c.published()

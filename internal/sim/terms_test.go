@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -219,7 +220,7 @@ func TestLookupsOutlastALeaderThatIsLostAsAChangeOfMembersReturns(t *testing.T) 
 		old, added, done := followers[0], c.addMember("new"), false
 		c.catalog = append(slices.DeleteFunc(slices.Clone(c.catalog), func(a loop.Addr) bool { return a == old.Addr }), added.Addr)
 		added.Start()
-		c.operator.Program().(*worker).client.Administer(control.Order{RemoveMember: old.Addr, AddMember: added.Addr}, func(_ string, err error) { done = err == nil })
+		c.operator.Program().(*worker).client.Administer(operator.Command{Verb: operator.ReplaceMember, Old: old.Addr, New: added.Addr}, func(_ string, err error) { done = err == nil })
 		if !w.RunUntil(control.CallTimeout, func() bool { return done }) {
 			t.Fatal("the members did not change")
 		}
@@ -251,6 +252,6 @@ func (c *cluster) addMember(addr loop.Addr) *world.Process {
 func (c *cluster) changeMembers(remove loop.Addr, add *world.Process) {
 	c.catalog = append(slices.DeleteFunc(slices.Clone(c.catalog), func(a loop.Addr) bool { return a == remove }), add.Addr)
 	add.Start()
-	c.orders = append(c.orders, control.Order{RemoveMember: remove, AddMember: add.Addr})
+	c.orders = append(c.orders, operator.Command{Verb: operator.ReplaceMember, Old: remove, New: add.Addr})
 	c.await("the change of members", func() bool { return ready(add) == nil })
 }

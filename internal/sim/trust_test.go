@@ -5,10 +5,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/rollback"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
-	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
@@ -50,6 +50,6 @@ func (c *cluster) trustAfterPowerCut() {
 	}
 	asked := strings.Contains(c.status.Stalled, "to show that the catalog has lost nothing") && strings.Contains(c.status.Stalled, "hushdex catalog trust")
 	if asked && 2*restarted > len(c.members) && len(c.orders) == 0 && rollback.EnoughToPublish(m, besideEmptied) {
-		c.orders = []control.Order{{Trust: true}}
+		c.orders = []operator.Command{{Verb: operator.Trust}}
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -110,7 +110,7 @@ func TestAPairEndsOnceTheThirdNodeIsBack(t *testing.T) {
 		crash(c.servers()...)
 		c.lose(c.nodes[numbers[0]])
 		start(c.servers()...)
-		c.orders = []control.Order{{Trust: true}} // A power cut has cost a node. That word ends no seat.
+		c.orders = []operator.Command{{Verb: operator.Trust}} // A power cut has cost a node. That word ends no seat.
 		c.publishChanges()
 	})
 }

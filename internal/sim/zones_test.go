@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -25,13 +25,13 @@ func TestGroupsTradeNodesUnderRandomFaults(t *testing.T) {
 			p.Start()
 		}
 		c.await("the new zones", func() bool { return c.groupsSharingAZone() == 2 && c.allReady() })
-		c.repeat(time.Second, func() { c.orders = append(c.orders, control.Order{MendZones: true}) })
+		c.repeat(time.Second, func() { c.orders = append(c.orders, operator.Command{Verb: operator.MendZones}) })
 		chaos := c.chaos()
 		chaos.MayForget = func(*world.Process) bool { return false } // the node that moves is its group's minority
 		chaos.Run(10*time.Second, t.Failed)
 		c.await("three zones in each group", func() bool {
 			if len(c.orders) == 0 {
-				c.orders = append(c.orders, control.Order{MendZones: true})
+				c.orders = append(c.orders, operator.Command{Verb: operator.MendZones})
 			}
 			return c.groupsSharingAZone() == 0
 		})

@@ -4,12 +4,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/platform/codec"
-	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // An Import is the record of that order.
-type Import control.Import
+type Import operator.Import
 
 // Encode returns the record.
 func (i Import) Encode() []byte {

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // ErrNoGroups means that an order needs a shard map, and there is none yet.
@@ -17,47 +17,47 @@ var ErrNoGroups = errors.New("there are no groups yet")
 
 // Plan returns the map that fulfils an order, or none if it is already fulfilled.
 // proposed is the newest position whose publication is in the log, which a cancel cannot take back.
-func (p *Planner) Plan(order control.Order, proposed index.Position) (next *index.Map, why string, err error) {
-	zoning := placement.Zoning(order.ShareZones)
+func (p *Planner) Plan(c operator.Command, proposed index.Position) (next *index.Map, why string, err error) {
+	zoning := placement.Zoning(c.ShareZones)
 	switch {
-	case p.log.Shards == nil && order.AddGroups != 0:
-		next, err = p.planFirst(order.AddGroups, zoning)
+	case p.log.Shards == nil && c.Verb == operator.AddGroups:
+		next, err = p.planFirst(c.Count, zoning)
 		return next, "forming the first groups", err
 	case p.log.Shards == nil:
 		return nil, "", ErrNoGroups
-	case order.RotateKey:
+	case c.Verb == operator.RotateKey:
 		var salt [16]byte
 		p.log.FillRandom(salt[:])
 		keys, err := p.log.Shards.OHTTP.Stage(salt, string(p.cfg.Credentials))
 		return placement.WithKeys(p.log.Shards, keys), "adding an Oblivious HTTP key", err
-	case order.PinBits != nil:
-		keys, err := p.log.Shards.OHTTP.Size(*order.PinBits)
+	case c.Verb == operator.SizePin:
+		keys, err := p.log.Shards.OHTTP.Size(c.PinBits)
 		return placement.WithKeys(p.log.Shards, keys), "sizing the pin", err
-	case order.RetireKeys:
+	case c.Verb == operator.RetireKeys:
 		keys, err := p.log.Shards.OHTTP.Retire()
 		return placement.WithKeys(p.log.Shards, keys), "retiring the older Oblivious HTTP keys", err
-	case order.AddGroups != 0:
-		next, err = placement.Grow(p.log.Shards, p.successors(), order.AddGroups, zoning)
+	case c.Verb == operator.AddGroups:
+		next, err = placement.Grow(p.log.Shards, p.successors(), c.Count, zoning)
 		if unfit := len(p.nodes.Spares()) - len(p.successors()); err != nil && unfit > 0 {
 			err = fmt.Errorf("%w; %d spares do not count, since they cannot write to their disks", err, unfit)
 		}
-		return next, fmt.Sprintf("growing to %d groups", len(p.log.Shards.Groups)+order.AddGroups), err
-	case order.CancelMoves:
+		return next, fmt.Sprintf("growing to %d groups", len(p.log.Shards.Groups)+c.Count), err
+	case c.Verb == operator.CancelMoves:
 		return p.planCancel(p.log.MapFor(proposed))
-	case order.MendZones:
+	case c.Verb == operator.MendZones:
 		return p.planMend()
-	case order.Balance:
+	case c.Verb == operator.Balance:
 		next, err = placement.Balance(p.log.Shards)
 		return next, "giving every group an equal share", err
-	case order.DrainGroup != 0:
-		if next, err = placement.Drain(p.log.Shards, order.DrainGroup); next != nil {
+	case c.Verb == operator.DrainGroup:
+		if next, err = placement.Drain(p.log.Shards, c.Group); next != nil {
 			err = p.checkEndedMoves(next)
 		}
-		return next, fmt.Sprintf("draining group %d", order.DrainGroup), err
-	case p.log.Shards.GroupOf(order.ReplaceNode) != 0:
-		return p.planReplacement(p.log.Shards.Group(p.log.Shards.GroupOf(order.ReplaceNode)), order.ReplaceNode, p.successors(), zoning)
+		return next, fmt.Sprintf("draining group %d", c.Group), err
+	case p.log.Shards.GroupOf(c.Name) != 0:
+		return p.planReplacement(p.log.Shards.Group(p.log.Shards.GroupOf(c.Name)), c.Name, p.successors(), zoning)
 	default:
-		return nil, "", fmt.Errorf("no group has a node named %q", order.ReplaceNode)
+		return nil, "", fmt.Errorf("no group has a node named %q", c.Name)
 	}
 }
 

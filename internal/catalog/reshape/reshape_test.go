@@ -8,10 +8,10 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
-	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
@@ -44,7 +44,7 @@ func TestTheFirstGroupsWaitForEnoughNodesInThreeZones(t *testing.T) {
 	if f.run(time.Second, "a1", "a2", "b1"); f.Shards != nil || !strings.Contains(f.AwaitedNodes(), "three zones") {
 		t.Fatalf("the map is %+v, and status says %q", f.Shards, f.AwaitedNodes())
 	}
-	if _, _, err := f.Plan(control.Order{Balance: true}, 0); !errors.Is(err, ErrNoGroups) {
+	if _, _, err := f.Plan(operator.Command{Verb: operator.Balance}, 0); !errors.Is(err, ErrNoGroups) {
 		t.Fatalf("an order gives %v", err)
 	}
 	f.nodes.Record("c1", f.Report("c1", f.Head))
@@ -87,11 +87,11 @@ func TestASpareIsKeptForADegradedGroup(t *testing.T) {
 func TestACompleteNodeLeavesOnlyAWholeGroup(t *testing.T) {
 	f := newFixture(1)
 	f.run(time.Second, "a1", "b1", "a9")
-	if _, _, err := f.Plan(control.Order{ReplaceNode: "a1"}, f.Published); err == nil {
+	if _, _, err := f.Plan(operator.Command{Verb: operator.ReplaceNode, Name: "a1"}, f.Published); err == nil {
 		t.Fatal("one of two copies may leave")
 	}
 	f.run(time.Second, "a1", "b1", "c1", "a9")
-	if next, _, err := f.Plan(control.Order{ReplaceNode: "a1"}, f.Published); err != nil || next.GroupOf("a9") != 1 {
+	if next, _, err := f.Plan(operator.Command{Verb: operator.ReplaceNode, Name: "a1"}, f.Published); err != nil || next.GroupOf("a9") != 1 {
 		t.Fatalf("the plan is %+v, %v", next, err)
 	}
 }
@@ -117,7 +117,7 @@ func TestANodeThatCannotFollowTheLogIsNoSoundCopy(t *testing.T) {
 			f.run(time.Second, "a1", "b1", "a9")
 			f.hear("c1", test.change)
 		}
-		if _, _, err := f.Plan(control.Order{ReplaceNode: "a1"}, f.Published); (err == nil) != test.sound {
+		if _, _, err := f.Plan(operator.Command{Verb: operator.ReplaceNode, Name: "a1"}, f.Published); (err == nil) != test.sound {
 			t.Errorf("%s: replacing another node gives %v", name, err)
 		}
 	}
@@ -126,12 +126,12 @@ func TestANodeThatCannotFollowTheLogIsNoSoundCopy(t *testing.T) {
 func TestAMoveWhoseTargetHasTheOnlyCopyIsNotEnded(t *testing.T) {
 	f := newFixture(1)
 	f.run(time.Second, "a2", "b2", "c2")
-	next, why, _ := f.Plan(control.Order{AddGroups: 1}, f.Published)
+	next, why, _ := f.Plan(operator.Command{Verb: operator.AddGroups, Count: 1}, f.Published)
 	f.Propose(next, why)
 	f.Publish()
 	for _, copied := range []index.Spans{nil, {{Last: 9}}} {
 		f.hear("a2", func(r *replication.Report) { r.Whole = copied })
-		for _, order := range []control.Order{{CancelMoves: true}, {DrainGroup: 2}} {
+		for _, order := range []operator.Command{{Verb: operator.CancelMoves}, {Verb: operator.DrainGroup, Group: 2}} {
 			if _, _, err := f.Plan(order, f.Published); (err == nil) != (copied == nil) {
 				t.Errorf("with %v copied, %+v gives %v", copied, order, err)
 			}
@@ -144,7 +144,7 @@ func TestASpareThatCannotWriteGetsNoPlace(t *testing.T) {
 	f.hear("a2", func(r *replication.Report) { r.NoRoom = true })
 	f.hear("a3", func(r *replication.Report) { r.WritesFail = true })
 	f.run(time.Second, "a1", "b1", "c1", "a9", "b9", "c9")
-	for _, order := range []control.Order{{ReplaceNode: "a1"}, {AddGroups: 1}} {
+	for _, order := range []operator.Command{{Verb: operator.ReplaceNode, Name: "a1"}, {Verb: operator.AddGroups, Count: 1}} {
 		if next, _, err := f.Plan(order, f.Published); err != nil || next.GroupOf("a9") == 0 {
 			t.Errorf("%+v gives %+v, %v", order, next, err)
 		}

@@ -54,11 +54,6 @@ type Verification struct {
 	SpareProblem string `json:"spare_problem,omitempty"`
 }
 
-// VerifyArchive asks the leader to read the archive. It is called with the same random id until the result is Done.
-func (c *Client) VerifyArchive(id uint64, done func(Verification, error)) {
-	callJSON(c, Administer, Order{VerifyArchive: id}, done)
-}
-
 // A Snapshot says how far a new copy of the nodes' entries is.
 type Snapshot struct {
 	// From names the request, or is 0 while the leader cannot take it yet.
@@ -69,9 +64,4 @@ type Snapshot struct {
 	Percent int    `json:"percent"`
 	// Obstacle says why the copy is getting nowhere, or is empty.
 	Obstacle string `json:"obstacle,omitempty"`
-}
-
-// SnapshotArchive asks for a new copy of the nodes' entries. It is called with 0, and then with the last result's From until that is Done.
-func (c *Client) SnapshotArchive(from uint64, done func(Snapshot, error)) {
-	callJSON(c, Administer, Order{SnapshotArchive: &from}, done)
 }

@@ -141,15 +141,6 @@ func (c *Client) Members(done func([]loop.Addr, error)) {
 	c.env.Post(func() { done(slices.Clone(c.members), nil) })
 }
 
-// Administer carries out an order, and tells what it has set going. It needs the admin credential.
-func (c *Client) Administer(order Order, done func(string, error)) {
-	if c.stamp == nil || order.NoteOrder != "" {
-		callJSON(c, Administer, order, done)
-	} else {
-		c.giveOrder(order, asJSON(done))
-	}
-}
-
 // A BackupPage is a part of the catalog's table. Next is where the following one starts, or nil.
 type BackupPage struct {
 	// Epoch is that of the leader that served it.

@@ -36,14 +36,14 @@ type TicketRequest struct {
 	Overtaken bool
 }
 
-// A Stamp goes with an order: in an Order, or as JSON after a Step.
+// A Stamp goes with an order: in an Envelope, or as JSON after a Step.
 type Stamp struct {
 	Ticket
 	// ID is random, and the same in every attempt.
 	ID uint64
 	// Earlier is the ticket of the first attempt whose fate is unknown, if any.
 	Earlier *Ticket `json:",omitempty"`
-	// Note is set for a change of keys or policy, and is as Order.NoteOrder.
+	// Note is set for a change of keys or policy, and says when and where that was made.
 	Note string `json:",omitempty"`
 }
 
@@ -53,6 +53,33 @@ func (c *Client) StampOrders(note string) { c.stamp, c.beforeOrder = &Stamp{Note
 
 // BeforeOrders follows StampOrders. It has a function called on the loop once a leader has answered, and before an order is sent to it.
 func (c *Client) BeforeOrders(f func()) { c.beforeOrder = f }
+
+// A Command is one that the leader carries out. Package catalog/operator declares them.
+type Command interface {
+	// AppendRequest adds the command's fields to a JSON object.
+	AppendRequest(object []byte) []byte
+	// Stamped reports whether it goes with a Stamp, if the client gives those.
+	Stamped() bool
+}
+
+// An Envelope is what the request for a Command has besides that.
+type Envelope struct {
+	Stamp *Stamp `json:",omitempty"`
+}
+
+// Administer carries out a command, and tells what it has set going. It needs the admin credential.
+func (c *Client) Administer(command Command, done func(string, error)) {
+	if c.stamp == nil || !command.Stamped() {
+		Inquire(c, command, done)
+	} else {
+		c.give(Administer, func(s Stamp) []byte { return command.AppendRequest(toJSON(Envelope{&s})) }, asJSON(done))
+	}
+}
+
+// Inquire is Administer for a command that needs no Stamp, and whose reply is a T.
+func Inquire[T any](c *Client, command Command, done func(T, error)) {
+	callJSON(c, Administer, json.RawMessage(command.AppendRequest(toJSON(Envelope{}))), done)
+}
 
 // A giving is one order on its way. Its methods run on the loop.
 type giving struct {
@@ -75,13 +102,6 @@ func (c *Client) give(kind Kind, encode func(Stamp) []byte, done func([]byte, er
 
 func (c *Client) giveStep(step []byte, done func([]byte, error)) {
 	c.give(Commit, func(s Stamp) []byte { return slices.Concat(step, toJSON(s)) }, done)
-}
-
-func (c *Client) giveOrder(order Order, done func([]byte, error)) {
-	c.give(Administer, func(s Stamp) []byte {
-		order.Stamp = &s
-		return toJSON(order)
-	}, done)
 }
 
 func (g *giving) attempt() {

@@ -9,15 +9,31 @@ import (
 
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-// An ArchiveClient is the part of a control.Client that follows the archive.
+// An ArchiveClient asks the catalog about its archive.
 type ArchiveClient interface {
 	Status(done func(control.Status, error))
 	SnapshotArchive(from uint64, done func(control.Snapshot, error))
 	VerifyArchive(id uint64, done func(control.Verification, error))
+}
+
+// ArchiveOf returns the ArchiveClient of a catalog.
+func ArchiveOf(catalog *control.Client) ArchiveClient { return archiveClient{catalog} }
+
+type archiveClient struct{ *control.Client }
+
+// SnapshotArchive is called with 0, and then with the last result's From until that is Done.
+func (c archiveClient) SnapshotArchive(from uint64, done func(control.Snapshot, error)) {
+	control.Inquire(c.Client, operator.Command{Verb: operator.SnapshotArchive, Request: from}, done)
+}
+
+// VerifyArchive is called with the same random id until the result is Done.
+func (c archiveClient) VerifyArchive(id uint64, done func(control.Verification, error)) {
+	control.Inquire(c.Client, operator.Command{Verb: operator.VerifyArchive, Request: id}, done)
 }
 
 // ArchiveKeys returns the keys by which the catalog's credential may unlock an archive: one for each of its sets, newest first.

@@ -1,14 +1,13 @@
 package admin
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 )
@@ -39,7 +38,7 @@ func markRestrictions(orders []*LaterOrder, restored table.Reader) {
 				o.kept = &wire.Takedown{Deny: true, Content: left}
 			}
 		case *wire.Note:
-			if strings.HasPrefix(command.Text, "key ") { // for the history: the keys themselves come with the shard map
+			if operator.FromLine(command.Text).Verb.Survival() == operator.SavedKeys { // for the history: the keys themselves come with the shard map
 				o.kept = command
 			}
 		}
@@ -52,16 +51,13 @@ func markPolicy(orders []*LaterOrder, restored table.Reader) {
 		verb                wire.Verb
 		provider, publisher peer.ID
 	}
-	sameAs := map[wire.Verb]wire.Verb{
-		wire.RevokePublisher: wire.AllowPublisher, wire.AllowServing: wire.AllowPublisher, wire.AmendQuota: wire.SetQuota,
-	}
 	last, effects := map[setting]*LaterOrder{}, map[setting]*wire.OperatorCommand{}
 	for _, o := range orders {
 		effect, isOrder := o.Command.(*wire.OperatorCommand)
-		if !isOrder {
+		if !isOrder || effect.Verb.Survival() != operator.SavedPolicy {
 			continue
 		}
-		about := setting{cmp.Or(sameAs[effect.Verb], effect.Verb), effect.Peer, effect.Publisher}
+		about := setting{effect.Verb.Setting(), effect.Peer, effect.Publisher}
 		if earlier := effects[about]; earlier != nil {
 			effect = effect.After(earlier)
 		}

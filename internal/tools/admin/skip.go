@@ -14,6 +14,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 // Accept lets a publisher's chain apply the advertisement that it is in doubt about, or follow the head that waits for proof, and says which that was.
@@ -85,13 +86,14 @@ func Skip(ctx context.Context, c wire.Client, out io.Writer, publisher peer.ID, 
 
 // sayIfRepeated is for an order that no chain is waiting for. It reports whether the same one was given before, and is still in force.
 func sayIfRepeated(ctx context.Context, c wire.Client, out io.Writer, p *wire.Publisher, o *wire.OperatorCommand) (bool, error) {
-	if ordered, err := c.HasPastCommand(ctx, o.String()); !ordered || err != nil {
+	given, err := c.Given(ctx)
+	if err != nil || !slices.ContainsFunc(given, func(g operator.Command) bool { return g.Verb == o.Verb && g.Peer == o.Peer && g.Ad == o.Ad }) {
 		return false, err
 	}
 	if holds, err := inForce(ctx, c, p, o); !holds || err != nil {
 		return false, err
 	}
-	_, err := fmt.Fprintf(out, "`%s` was ordered before, and is in force\n", o)
+	_, err = fmt.Fprintf(out, "`%s` was ordered before, and is in force\n", o)
 	return true, err
 }
 

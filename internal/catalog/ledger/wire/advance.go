@@ -49,7 +49,7 @@ type Advance struct {
 	Misled RebuildID
 }
 
-func (*Advance) kind() uint8 { return advanceKind }
+func (*Advance) StepKind() uint8 { return advanceKind }
 
 func (a *Advance) Code(c *coding.Coder) {
 	coding.Text(c, &a.Publisher)

@@ -55,7 +55,7 @@ type Announce struct {
 	Forked time.Time
 }
 
-func (*Announce) kind() uint8 { return announceKind }
+func (*Announce) StepKind() uint8 { return announceKind }
 
 func (a *Announce) Code(c *coding.Coder) {
 	coding.Text(c, &a.Publisher)
@@ -76,7 +76,7 @@ type Sampled struct {
 	Heads []cid.Cid
 }
 
-func (*Sampled) kind() uint8 { return sampledKind }
+func (*Sampled) StepKind() uint8 { return sampledKind }
 
 func (s *Sampled) Code(c *coding.Coder) {
 	coding.Text(c, &s.Publisher)

@@ -10,6 +10,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -270,10 +271,13 @@ func (c Client) PastCommands(ctx context.Context) ([]PastCommand, error) {
 	return ask[PastCommand](ctx, c, &Query{Kind: PastCommandsQuery})
 }
 
-// HasPastCommand reports whether the history has an order with some Text.
-func (c Client) HasPastCommand(ctx context.Context, text string) (bool, error) {
-	orders, err := c.PastCommands(ctx)
-	return slices.ContainsFunc(orders, func(o PastCommand) bool { return o.Text == text }), err
+// Given returns the commands in the history, oldest first, as far as operator.FromLine knows them.
+func (c Client) Given(ctx context.Context) (given []operator.Command, err error) {
+	past, err := c.PastCommands(ctx)
+	for _, p := range past {
+		given = append(given, operator.FromLine(p.Text))
+	}
+	return given, err
 }
 
 // Rebuild returns the status of a provider's rebuild.

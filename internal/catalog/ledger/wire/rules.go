@@ -151,17 +151,6 @@ func (t *SmallTier) Code(c *coding.Coder) {
 // MaxSmallLimit bounds the limit that an operator may set. The records of one context then take up to 16 MiB.
 const MaxSmallLimit = 16384
 
-// A SmallLimit is the operator's. Unless it is Fixed, the rules' tiers hold.
-type SmallLimit struct {
-	Fixed   bool
-	Entries uint64
-}
-
-func (l *SmallLimit) Code(c *coding.Coder) {
-	c.Flag(&l.Fixed)
-	coding.Number(c, &l.Entries)
-}
-
 // RecordSize returns a little more than the size of the sealed record of a context without extended providers.
 func RecordSize(contextID, metadata []byte) int {
 	return 128 + len(contextID) + 2*len(metadata) // format ipni has the metadata twice

@@ -10,6 +10,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -57,17 +58,17 @@ func Refuse(cause Cause, format string, args ...any) *Refusal {
 // A Command is an *Announce, a *Sampled, an *Advance, an *OperatorCommand, a *Takedown, a *Note or an *Upkeep.
 type Command interface {
 	coding.Coded
-	kind() uint8
+	StepKind() uint8
 }
 
 const (
-	announceKind uint8 = 1 + iota
-	advanceKind
-	operatorKind
-	upkeepKind
-	takedownKind
-	noteKind
-	sampledKind
+	announceKind uint8 = 1
+	advanceKind  uint8 = 2
+	operatorKind       = operator.StepKind
+	upkeepKind   uint8 = 4
+	takedownKind uint8 = 5
+	noteKind     uint8 = 6
+	sampledKind  uint8 = 7
 )
 
 // senders holds the role that each kind of command needs.
@@ -89,7 +90,7 @@ type Logged struct {
 func (s *Logged) Code(c *coding.Coder) {
 	var kind uint8
 	if s.Command != nil {
-		kind = s.Command.kind()
+		kind = s.Command.StepKind()
 	}
 	coding.Number(c, &kind)
 	c.Time(&s.Time)
@@ -120,7 +121,7 @@ func (s *Logged) Code(c *coding.Coder) {
 }
 
 // Sender returns the role whose credential the command takes.
-func (s *Logged) Sender() auth.Role { return senders[s.Command.kind()] }
+func (s *Logged) Sender() auth.Role { return senders[s.Command.StepKind()] }
 
 // ReadLogged decodes a step's command.
 func ReadLogged(command []byte) (l Logged, _ error) {
@@ -186,7 +187,7 @@ type Upkeep struct {
 	LostSteps bool
 }
 
-func (*Upkeep) kind() uint8 { return upkeepKind }
+func (*Upkeep) StepKind() uint8 { return upkeepKind }
 
 func (u *Upkeep) Code(c *coding.Coder) {
 	coding.Number(c, &u.Settled)

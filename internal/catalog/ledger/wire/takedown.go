@@ -59,7 +59,7 @@ func (t *Takedown) String() string {
 	return strings.Join(words, " ")
 }
 
-func (*Takedown) kind() uint8 { return takedownKind }
+func (*Takedown) StepKind() uint8 { return takedownKind }
 
 func (t *Takedown) Code(c *coding.Coder) {
 	c.Flag(&t.Deny)
