@@ -163,7 +163,7 @@ func TestACredentialAllowsOnlyItsRolesWork(t *testing.T) {
 				if !errors.Is(err, control.ErrRefused) || strings.Contains(err.Error(), "admin credential") != (role == auth.Ingest) {
 					t.Errorf("%s adds a group: %v", role, err)
 				}
-				allow := &wire.OperatorCommand{Verb: wire.SetStanding, Peer: id, Standing: wire.Allowed}
+				allow := &operator.Command{Verb: operator.SetStanding, Peer: id, Standing: operator.Allowed}
 				for err = control.ErrUnavailable; errors.Is(err, control.ErrUnavailable); {
 					_, err = wire.Client{Catalog: wire.Blocking(catalog)}.Send(time.Now(), allow)(ctx)
 				}

@@ -6,7 +6,6 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -17,9 +16,9 @@ func allowPublisherCommand(cluster *process.AdminFlags) *cobra.Command {
 	serveOnly := cmd.Flags().Bool("serve-only", false, "do not let it sign them, and take that right away if it has it")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return withPeers(cmd, cluster, operator.AllowPublisher, args, func(ctx context.Context, catalog *control.Client, ids []peer.ID) error {
-			o := wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: ids[0], Publisher: ids[1]}
+			o := operator.Command{Verb: operator.AllowPublisher, Peer: ids[0], Publisher: ids[1]}
 			if *serveOnly {
-				o.Verb = wire.AllowServing
+				o.Verb = operator.AllowServing
 			}
 			return order(ctx, ledgerFor(cmd, catalog), o)
 		})

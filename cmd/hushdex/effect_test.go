@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -15,9 +14,9 @@ import (
 )
 
 func TestOnlyResetLiftsALimit(t *testing.T) {
-	for args, want := range map[string]wire.Verb{"": 0, "--hashes 0": 0, "--hashes 0 --contexts 1": 0, "--contexts 1": wire.AmendQuota, "--reset": wire.SetQuota} {
+	for args, want := range map[string]operator.Verb{"": 0, "--hashes 0": 0, "--hashes 0 --contexts 1": 0, "--contexts 1": operator.AmendQuota, "--reset": operator.SetQuota} {
 		var f quotaFlags
-		var order wire.OperatorCommand
+		var order operator.Command
 		flags := pflag.NewFlagSet("quota", pflag.ContinueOnError)
 		flags.SetOutput(io.Discard)
 		f.addTo(flags)

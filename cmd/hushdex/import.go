@@ -120,7 +120,7 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 		return nil
 	}
 	guardOrders(f.cluster, catalog)
-	err = admin.Operator{Catalog: catalog, Wait: denialWait}.SetStanding(ctx, plan.Denials, wire.Denied, true)
+	err = admin.Operator{Catalog: catalog, Wait: denialWait}.SetStanding(ctx, plan.Denials, operator.Denied, true)
 	if err == nil {
 		err = f.closeIfUnused(ctx, catalog, out)
 	}
@@ -177,7 +177,7 @@ func (f *importFlags) printPermissions(out io.Writer, plan *importer.Plan) {
 		}
 	}
 	for _, g := range plan.Grants {
-		fmt.Fprintf(out, "%s %s to publish for %s, %s\n", verb, g.Publisher, g.Peer, map[bool]string{true: "and to sign for it", false: "but not to sign for it"}[g.Verb == wire.AllowPublisher])
+		fmt.Fprintf(out, "%s %s to publish for %s, %s\n", verb, g.Publisher, g.Peer, map[bool]string{true: "and to sign for it", false: "but not to sign for it"}[g.Verb == operator.AllowPublisher])
 	}
 	for _, p := range plan.Providers {
 		if why := plan.Unread(p); why != "" {

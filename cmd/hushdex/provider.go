@@ -76,15 +76,15 @@ func init() {
 	add(noVerb, "list", "List providers and publishers, with their lag and what they wait for", cobra.NoArgs, admin.List)
 	add(noVerb, "status ID", "Show all that is known of one provider or publisher", one, admin.Show)
 	var unseen bool
-	standing := func(s wire.Standing) operatorAction {
+	standing := func(s operator.Standing) operatorAction {
 		return func(ctx context.Context, o admin.Operator, ids []peer.ID) error {
 			return o.SetStanding(ctx, ids, s, unseen)
 		}
 	}
-	addAwaited(operator.SetStanding, "allow ID...", "Put providers on the allow list", some, standing(wire.Allowed))
-	addAwaited(operator.SetStanding, "deny ID...", "Stop ingesting providers, and leave them out of answers", some, standing(wire.Denied)).
+	addAwaited(operator.SetStanding, "allow ID...", "Put providers on the allow list", some, standing(operator.Allowed))
+	addAwaited(operator.SetStanding, "deny ID...", "Stop ingesting providers, and leave them out of answers", some, standing(operator.Denied)).
 		Flags().BoolVar(&unseen, "unseen", false, "accept IDs that the index has never heard of")
-	addAwaited(operator.SetStanding, "unlist ID...", "Undo allow or deny", some, standing(wire.Unlisted))
+	addAwaited(operator.SetStanding, "unlist ID...", "Undo allow or deny", some, standing(operator.Unlisted))
 	parent.AddCommand(allowPublisherCommand(cluster))
 	add(operator.RevokePublisher, "revoke-publisher PROVIDER PUBLISHER", "Undo allow-publisher; what was ingested stays", two, admin.Revoke)
 	var ad cid.Cid
@@ -186,7 +186,7 @@ func withPeers(cmd *cobra.Command, cluster *process.AdminFlags, verb operator.Ve
 	})
 }
 
-func order(ctx context.Context, c wire.Client, o wire.OperatorCommand) error {
+func order(ctx context.Context, c wire.Client, o operator.Command) error {
 	_, err := c.Send(time.Now(), &o)(ctx)
 	return err
 }
@@ -197,9 +197,9 @@ func setOnMissing(ctx context.Context, c wire.Client, ids []peer.ID, all, off bo
 	} else if all {
 		ids = []peer.ID{""}
 	}
-	o := wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped}
+	o := operator.Command{Verb: operator.SetOnMissing, OnMissing: operator.MissingIsSkipped}
 	if off {
-		o.OnMissing = wire.MissingWaits
+		o.OnMissing = operator.MissingWaits
 	}
 	for _, id := range ids {
 		o.Peer = id

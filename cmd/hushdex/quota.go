@@ -8,11 +8,12 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 // quotaFlags are those of `provider quota`.
 type quotaFlags struct {
-	limits wire.Quota
+	limits operator.Quota
 	reset  bool
 }
 
@@ -33,12 +34,12 @@ func (f *quotaFlags) addTo(flags *pflag.FlagSet) {
 }
 
 // order returns the order, less its peer.
-func (f *quotaFlags) order() (wire.OperatorCommand, error) {
+func (f *quotaFlags) order() (operator.Command, error) {
 	switch {
 	case f.reset:
-		return wire.OperatorCommand{Verb: wire.SetQuota, Quota: f.limits}, nil
-	case f.limits == wire.Quota{}:
-		return wire.OperatorCommand{}, errors.New("nothing was changed: give a limit, or --reset for the defaults")
+		return operator.Command{Verb: operator.SetQuota, Quota: f.limits}, nil
+	case f.limits == operator.Quota{}:
+		return operator.Command{}, errors.New("nothing was changed: give a limit, or --reset for the defaults")
 	}
-	return wire.OperatorCommand{Verb: wire.AmendQuota, Quota: f.limits}, nil
+	return operator.Command{Verb: operator.AmendQuota, Quota: f.limits}, nil
 }

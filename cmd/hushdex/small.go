@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -30,13 +31,13 @@ and changes no answer. That waits while a node is short of room: see "hushdex st
 	flags := process.AddAdminFlags(cmd.Flags())
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		order := wire.OperatorCommand{Verb: wire.SetSmallLimit}
+		order := operator.Command{Verb: operator.SetSmallLimit}
 		if len(args) > 0 && args[0] != "auto" {
 			entries, err := strconv.ParseUint(args[0], 10, 64)
 			if err != nil || entries > wire.MaxSmallLimit {
 				return fmt.Errorf("%q is neither \"auto\" nor a whole number from 0 to %d", args[0], wire.MaxSmallLimit)
 			}
-			order.SmallLimit = wire.SmallLimit{Fixed: true, Entries: entries}
+			order.SmallLimit = operator.SmallLimit{Fixed: true, Entries: entries}
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
 			if len(args) > 0 {

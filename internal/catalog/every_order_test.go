@@ -36,8 +36,8 @@ type tabledOrder struct {
 const somePeer, otherPeer = "\x00\x01p", "\x00\x01q"
 
 var (
-	allowPeer    = &wire.OperatorCommand{Verb: wire.SetStanding, Peer: somePeer, Standing: wire.Allowed}
-	allowOther   = &wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: somePeer, Publisher: otherPeer}
+	allowPeer    = &operator.Command{Verb: operator.SetStanding, Peer: somePeer, Standing: operator.Allowed}
+	allowOther   = &operator.Command{Verb: operator.AllowPublisher, Peer: somePeer, Publisher: otherPeer}
 	addGroup     = operator.Command{Verb: operator.AddGroups, Count: 1}
 	beginImport  = operator.Command{Verb: operator.NoteImport, Import: operator.Import{Source: "other"}}
 	someTakedown = &wire.Takedown{Deny: true, Content: []wire.Content{{Name: "content"}}}
@@ -47,19 +47,19 @@ var everyOrder = map[string]tabledOrder{
 	"content deny":              {order: someTakedown},
 	"content allow":             {order: &wire.Takedown{Content: someTakedown.Content}, first: []any{someTakedown}},
 	"provider allow":            {order: allowPeer},
-	"provider deny":             {order: &wire.OperatorCommand{Verb: wire.SetStanding, Peer: somePeer, Standing: wire.Denied}},
-	"provider unlist":           {order: &wire.OperatorCommand{Verb: wire.SetStanding, Peer: somePeer}, first: []any{allowPeer}},
+	"provider deny":             {order: &operator.Command{Verb: operator.SetStanding, Peer: somePeer, Standing: operator.Denied}},
+	"provider unlist":           {order: &operator.Command{Verb: operator.SetStanding, Peer: somePeer}, first: []any{allowPeer}},
 	"provider allow-publisher":  {order: allowOther},
-	"provider revoke-publisher": {order: &wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: somePeer, Publisher: otherPeer}, first: []any{allowOther}},
-	"provider quota":            {order: &wire.OperatorCommand{Verb: wire.AmendQuota, Quota: wire.Quota{Hashes: 5}}},
-	"provider quota --reset":    {order: &wire.OperatorCommand{Verb: wire.SetQuota}},
-	"provider skip-missing":     {order: &wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped}},
-	"provider skip":             {order: &wire.OperatorCommand{Verb: wire.Skip, Peer: somePeer, Ad: secondAd}, subject: (*stage).blockChain, leaves: "cursor " + secondAd.String()},
-	"provider accept":           {order: &wire.OperatorCommand{Verb: wire.Accept, Peer: somePeer, Ad: secondAd}, subject: (*stage).blockChain, leaves: "accepted " + secondAd.String()},
-	"provider accept-rollback":  {order: &wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: somePeer}, subject: (*stage).holdProvider, leaves: "held false"},
-	"provider reset":            {order: &wire.OperatorCommand{Verb: wire.Reset, Peer: somePeer}, subject: (*stage).storeProvider, leaves: "1 resends"},
+	"provider revoke-publisher": {order: &operator.Command{Verb: operator.RevokePublisher, Peer: somePeer, Publisher: otherPeer}, first: []any{allowOther}},
+	"provider quota":            {order: &operator.Command{Verb: operator.AmendQuota, Quota: operator.Quota{Hashes: 5}}},
+	"provider quota --reset":    {order: &operator.Command{Verb: operator.SetQuota}},
+	"provider skip-missing":     {order: &operator.Command{Verb: operator.SetOnMissing, OnMissing: operator.MissingIsSkipped}},
+	"provider skip":             {order: &operator.Command{Verb: operator.Skip, Peer: somePeer, Ad: secondAd}, subject: (*stage).blockChain, leaves: "cursor " + secondAd.String()},
+	"provider accept":           {order: &operator.Command{Verb: operator.Accept, Peer: somePeer, Ad: secondAd}, subject: (*stage).blockChain, leaves: "accepted " + secondAd.String()},
+	"provider accept-rollback":  {order: &operator.Command{Verb: operator.AcceptRollback, Peer: somePeer}, subject: (*stage).holdProvider, leaves: "held false"},
+	"provider reset":            {order: &operator.Command{Verb: operator.Reset, Peer: somePeer}, subject: (*stage).storeProvider, leaves: "1 resends"},
 	"provider import":           {order: beginImport},
-	"catalog small-contexts":    {order: &wire.OperatorCommand{Verb: wire.SetSmallLimit, SmallLimit: wire.SmallLimit{Fixed: true, Entries: 4}}},
+	"catalog small-contexts":    {order: &operator.Command{Verb: operator.SetSmallLimit, SmallLimit: operator.SmallLimit{Fixed: true, Entries: 4}}},
 	"catalog open":              {order: operator.Command{Verb: operator.OpenIndex, Accept: true}, first: []any{beginImport}},
 	"catalog remove":            {order: operator.Command{Verb: operator.RemoveMember, Old: "m4"}, first: []any{operator.Command{Verb: operator.AddMember, New: "m4"}}},
 	"catalog add":               {order: operator.Command{Verb: operator.AddMember, New: "m4"}},

@@ -55,7 +55,7 @@ func (s *stage) holdProvider() {
 		s.Fatal(err)
 	}
 	s.reindex(backup, nil)
-	s.finish(s.runCommand("force", &wire.OperatorCommand{Verb: wire.Skip}, atOnce), false)
+	s.finish(s.runCommand("force", &operator.Command{Verb: operator.Skip}, atOnce), false)
 	s.finish(s.runCommand("open", operator.Command{Verb: operator.OpenIndex, Accept: true}, atOnce), false)
 }
 

@@ -58,23 +58,23 @@ func (w *worker) inspect(status control.Status, err error) {
 // police hides the first provider for a while now and then, and resets the second.
 func (w *worker) police() {
 	c := w.c
-	give := func(order wire.OperatorCommand) {
+	give := func(order operator.Command) {
 		w.sleep(c.w.Upto(2 * time.Second))
 		_, err := wire.Client{Catalog: w}.Send(w.Now(), &order)(context.Background())
 		w.log.Info("ordered", "verb", order.Verb, "standing", order.Standing, "error", err)
 	}
-	standing := wire.OperatorCommand{Verb: wire.SetStanding, Peer: c.providers[0].id}
+	standing := operator.Command{Verb: operator.SetStanding, Peer: c.providers[0].id}
 	c.providers[0].denied = true
 	for !c.calm {
 		if c.w.Chance(0.3) {
 			c.providers[1].reset = true
-			give(wire.OperatorCommand{Verb: wire.Reset, Peer: c.providers[1].id})
+			give(operator.Command{Verb: operator.Reset, Peer: c.providers[1].id})
 		}
-		standing.Standing = world.Pick(c.w, []wire.Standing{wire.Denied, wire.Allowed})
+		standing.Standing = world.Pick(c.w, []operator.Standing{operator.Denied, operator.Allowed})
 		give(standing)
 	}
 	// A denial that was held up in the network may land at any time.
-	for standing.Standing = wire.Allowed; ; w.sleep(5 * time.Second) {
+	for standing.Standing = operator.Allowed; ; w.sleep(5 * time.Second) {
 		give(standing)
 	}
 }

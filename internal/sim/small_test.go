@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
@@ -13,8 +14,8 @@ import (
 // moveSmallLimit keeps turning contexts from small to large, and back.
 func (w *worker) moveSmallLimit() {
 	for c := w.c; !c.calm; w.sleep(c.w.Upto(6 * time.Second)) {
-		limit := wire.SmallLimit{Fixed: true, Entries: world.Pick(c.w, []uint64{0, 3, 8, 100})}
-		_, err := wire.Client{Catalog: w}.Send(w.Now(), &wire.OperatorCommand{Verb: wire.SetSmallLimit, SmallLimit: limit})(context.Background())
+		limit := operator.SmallLimit{Fixed: true, Entries: world.Pick(c.w, []uint64{0, 3, 8, 100})}
+		_, err := wire.Client{Catalog: w}.Send(w.Now(), &operator.Command{Verb: operator.SetSmallLimit, SmallLimit: limit})(context.Background())
 		w.log.Info("set the limit of small contexts", "entries", limit.Entries, "error", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -59,7 +60,7 @@ func TestAliasesCountAsCopies(t *testing.T) {
 
 // convert sets the limit, and counts the contexts that upkeep then makes small.
 func (u *uploader) convert(limit uint64) (small int) {
-	if err := send(u.Catalog, auth.Admin, &wire.OperatorCommand{Verb: wire.SetSmallLimit, SmallLimit: wire.SmallLimit{Fixed: true, Entries: limit}}); err != nil {
+	if err := send(u.Catalog, auth.Admin, &operator.Command{Verb: operator.SetSmallLimit, SmallLimit: operator.SmallLimit{Fixed: true, Entries: limit}}); err != nil {
 		u.t.Fatal(err)
 	}
 	for u.KeepUp() {

@@ -29,6 +29,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/upkeep"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/view"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -74,7 +75,7 @@ func applyStep(live *rows.State, sealer seal.Sealer, at index.Position, by auth.
 	} else if step.Command[0] < coding.Newest && !wire.MeansTheSame(s.Command) {
 		return nil, wire.Refuse(wire.Outdated, "the step was planned before the cluster version rose, or by an earlier release")
 	}
-	operated, _ := s.Command.(*wire.OperatorCommand)
+	operated, _ := s.Command.(*operator.Command)
 	_, advances := s.Command.(*wire.Advance)
 	scoped := rebuild.StateIn(live, s.Scope)
 	switch needed := s.Sender(); {
@@ -82,7 +83,7 @@ func applyStep(live *rows.State, sealer seal.Sealer, at index.Position, by auth.
 		return nil, wire.Refuse(wire.Forbidden, "this takes a credential of role %s", needed)
 	case len(s.Reason) > wire.MaxReason:
 		return nil, wire.Refuse(wire.Invalid, "a reason may take %d bytes", wire.MaxReason)
-	case s.Scope != wire.Scope{} && !advances && (operated == nil || operated.Verb != wire.Skip && operated.Verb != wire.Accept || !operated.Ad.Defined()):
+	case s.Scope != wire.Scope{} && !advances && (operated == nil || operated.Verb != operator.Skip && operated.Verb != operator.Accept || !operated.Ad.Defined()):
 		return nil, wire.Refuse(wire.Invalid, "only a chain's step, or an order to skip or accept, may name a list or a rebuild")
 	case scoped == nil:
 		return nil, wire.Refuse(wire.Outdated, "the rebuild has ended or started again")
@@ -91,7 +92,7 @@ func applyStep(live *rows.State, sealer seal.Sealer, at index.Position, by auth.
 	if refusal := applyCommand(x, s.Command, s.Scope); refusal != nil {
 		return nil, refusal
 	}
-	if command, ok := s.Command.(policy.Recorded); ok && (operated == nil || operated.Verb != wire.Open) { // An Open gets a Note once it is done.
+	if command, ok := s.Command.(policy.Recorded); ok && (operated == nil || operated.Verb != operator.Open) { // An Open gets a Note once it is done.
 		policy.Record(x, command, s.Reason)
 	}
 	return x, nil
@@ -112,7 +113,7 @@ func applyCommand(x *rows.Tx, command wire.Command, scope wire.Scope) *wire.Refu
 		return contacts.AddSampled(x, c)
 	case *wire.Advance:
 		return reading.Advance(x, reading.Of(x.State, scope, c.Publisher), c)
-	case *wire.OperatorCommand:
+	case *operator.Command:
 		return commands.Apply(x, c, scope)
 	case *wire.Takedown:
 		return takedown.Apply(x, c)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -75,8 +76,8 @@ func TestRefusals(t *testing.T) {
 		"missing run":             {auth.Ingest, advance(1, with(add(2, "b"), func(op *wire.Op) { op.Run = 2 })), wire.Invalid},
 		"run of two contexts":     {auth.Ingest, advance(1, with(add(2, "b"), inRun), with(add(3, "c"), inRun)), wire.Invalid},
 		"step from a node":        {auth.Node, advance(1, add(2, "b")), wire.Forbidden},
-		"order from a worker":     {auth.Ingest, &wire.OperatorCommand{Verb: wire.Reset, Peer: provider}, wire.Forbidden},
-		"skip of nothing":         {auth.Admin, &wire.OperatorCommand{Verb: wire.Skip, Peer: provider, Ad: name(2)}, wire.Invalid},
+		"order from a worker":     {auth.Ingest, &operator.Command{Verb: operator.Reset, Peer: provider}, wire.Forbidden},
+		"skip of nothing":         {auth.Admin, &operator.Command{Verb: operator.Skip, Peer: provider, Ad: name(2)}, wire.Invalid},
 		"announce of a huge name": {auth.Ingest, &wire.Announce{Publisher: peer.ID(make([]byte, 300)), Ad: name(2), Open: true}, wire.Invalid},
 		"announce off the list":   {auth.Ingest, &wire.Announce{Publisher: stranger, Ad: name(2)}, wire.Forbidden},
 	} {
@@ -127,7 +128,7 @@ func TestPublishersAreBoundedAndPaged(t *testing.T) {
 	}
 	client := c.Client(auth.Admin)
 	_, bookmark, _ := client.Notices(t.Context(), "")
-	if err := errors.Join(send(c, auth.Admin, &wire.OperatorCommand{Verb: wire.SetStanding, Peer: provider, Standing: wire.Allowed}), announce(provider)); err != nil {
+	if err := errors.Join(send(c, auth.Admin, &operator.Command{Verb: operator.SetStanding, Peer: provider, Standing: operator.Allowed}), announce(provider)); err != nil {
 		t.Fatal(err)
 	}
 	if news, _, err := client.Notices(t.Context(), bookmark); err != nil || len(news) != 1 || news[0] != provider {
@@ -147,7 +148,7 @@ func FuzzLedger(f *testing.F) {
 	}
 	_ = send(seeds, auth.Ingest, advance(1, add(2, "b"), remove(3, "a")))
 	_ = send(seeds, auth.Ingest, &wire.Announce{Publisher: provider, Ad: name(1), Addrs: []string{"a"}, Open: true})
-	_ = send(seeds, auth.Admin, &wire.OperatorCommand{Verb: wire.Reset, Peer: provider})
+	_ = send(seeds, auth.Admin, &operator.Command{Verb: operator.Reset, Peer: provider})
 	f.Add(wire.Ads{add(1, "a").Ad}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := ledgertest.New(t, index.Compact)
@@ -182,7 +183,7 @@ func TestADenialIsNotShownEarlyBecauseAnotherFollows(t *testing.T) {
 	}
 	admin := c.Client(auth.Admin)
 	deny := func(id peer.ID) index.Position {
-		at, err := admin.Send(time.Time{}, &wire.OperatorCommand{Verb: wire.SetStanding, Peer: id, Standing: wire.Denied})(t.Context())
+		at, err := admin.Send(time.Time{}, &operator.Command{Verb: operator.SetStanding, Peer: id, Standing: operator.Denied})(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}

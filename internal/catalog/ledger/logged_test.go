@@ -9,6 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rules6"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -18,7 +19,7 @@ import (
 
 func TestOnlyWhatBothRulesHaveIsAppliedAcrossTheRise(t *testing.T) {
 	const publisher = "\x00\x01p"
-	order := wire.Logged{Command: &wire.OperatorCommand{Verb: wire.SetStanding, Peer: "\x00\x01q", Standing: wire.Allowed}}
+	order := wire.Logged{Command: &operator.Command{Verb: operator.SetStanding, Peer: "\x00\x01q", Standing: operator.Allowed}}
 	announce := wire.Logged{Command: &wire.Announce{Publisher: publisher, Open: true, Ad: cid.MustParse("bafkqaaa"), Addrs: []string{"/dns/p/tcp/443/https"}}}
 	advance := wire.Logged{Command: &wire.Advance{Publisher: publisher, Sealing: wire.Fingerprint(seal.New(index.Compact, [32]byte{}))}}
 	rows, at := logtest.Rows{Rows: table.Rows{}}, index.Position(1)

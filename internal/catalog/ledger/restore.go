@@ -23,6 +23,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/takedown"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/upkeep"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/seal"
 )
@@ -149,6 +150,6 @@ func KeepPolicy(t table.Writer, newer table.Reader) {
 
 // Restricting returns as much of a command as gives nothing that a table's policy withholds, or nil.
 // defaults is the sum of the commands that have changed the default quota since the table, or nil.
-func Restricting(t table.Reader, o, defaults *wire.OperatorCommand) wire.Command {
+func Restricting(t table.Reader, o, defaults *operator.Command) wire.Command {
 	return policy.Restricting(open(t), o, defaults)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -261,7 +262,7 @@ func TestAddressesThatNobodyCanDialGoWithTheFirstRules(t *testing.T) {
 		}
 		// The first release's row for a denied peer, and records with no address to drop, which nothing else would send again.
 		const firstEncoding = 2
-		rows := [][2][]byte{{append([]byte{table.LedgerSpace, 'o'}, stranger...), {firstEncoding, byte(wire.Denied), 0, 0, 0, 0, 0}}}
+		rows := [][2][]byte{{append([]byte{table.LedgerSpace, 'o'}, stranger...), {firstEncoding, byte(operator.Denied), 0, 0, 0, 0, 0}}}
 		dialable := strings.NewReplacer("/ip4/0.0.0.0/", "/ip4/1.2.3.4/", "/ip6/::/", "/dns4/a/")
 		for _, row := range c.Save().Rows {
 			rows = append(rows, [2][]byte{row[0], []byte(dialable.Replace(string(row[1])))})
@@ -341,7 +342,7 @@ func TestDenialReachesExtendedProvidersInSeveralSteps(t *testing.T) {
 		}
 	}
 	admin := c.Client(auth.Admin)
-	at, err := admin.Send(time.Time{}, &wire.OperatorCommand{Verb: wire.SetStanding, Peer: stranger, Standing: wire.Denied})(t.Context())
+	at, err := admin.Send(time.Time{}, &operator.Command{Verb: operator.SetStanding, Peer: stranger, Standing: operator.Denied})(t.Context())
 	for more := true; more; more = c.KeepUp() {
 		listed := slices.ContainsFunc(c.Find(hash), func(r ledgertest.Record) bool { return len(r.Context.Extended) > 0 })
 		if shown, queryErr := admin.Shown(t.Context()); err != nil || queryErr != nil || listed == (shown >= at) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -105,7 +106,7 @@ func TestPaddingDoesNotHideACrowdedBucket(t *testing.T) {
 			if err := p.add("another try", aimed(p)...); !stopped(err) {
 				t.Errorf("after removing the last sample: %v", err)
 			}
-			raise := &wire.OperatorCommand{Verb: wire.SetQuota, Peer: provider, Quota: wire.Quota{Crowding: 10 * paddedQuota}}
+			raise := &operator.Command{Verb: operator.SetQuota, Peer: provider, Quota: operator.Quota{Crowding: 10 * paddedQuota}}
 			if _, err := p.Client(auth.Admin).Send(time.Time{}, raise)(context.Background()); err != nil {
 				t.Fatal(err)
 			}

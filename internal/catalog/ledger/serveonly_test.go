@@ -10,22 +10,23 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
 
 func TestARestoreKeepsALaterLossOfTheRightToSign(t *testing.T) {
 	backup, present := ledgertest.New(t, index.Compact), ledgertest.New(t, index.Compact)
-	order := func(c *ledgertest.Catalog, verb wire.Verb, publisher peer.ID) {
-		if err := give(c.Client(auth.Admin), time.Time{}, &wire.OperatorCommand{Verb: verb, Peer: "p", Publisher: publisher}); err != nil {
+	order := func(c *ledgertest.Catalog, verb operator.Verb, publisher peer.ID) {
+		if err := give(c.Client(auth.Admin), time.Time{}, &operator.Command{Verb: verb, Peer: "p", Publisher: publisher}); err != nil {
 			t.Fatal(err)
 		}
 	}
 	for _, c := range []*ledgertest.Catalog{backup, present} {
-		order(c, wire.AllowPublisher, "signer")
-		order(c, wire.AllowPublisher, "host")
+		order(c, operator.AllowPublisher, "signer")
+		order(c, operator.AllowPublisher, "host")
 	}
-	order(present, wire.AllowServing, "host")
+	order(present, operator.AllowServing, "host")
 	backup.ReindexKeeping(present)
 
 	rules, err := backup.Client(auth.Admin).Rules(t.Context())

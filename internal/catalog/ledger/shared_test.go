@@ -6,6 +6,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -61,7 +62,7 @@ func TestKnownIssueABlockInMillionsOfContextsStopsItsProvider(t *testing.T) {
 
 func TestProvidersShareTheAllowanceForOneBlock(t *testing.T) {
 	c := sharingByMillions(t)
-	if err := send(c.Catalog, auth.Admin, &wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: stranger, Publisher: provider}); err != nil {
+	if err := send(c.Catalog, auth.Admin, &operator.Command{Verb: operator.AllowPublisher, Peer: stranger, Publisher: provider}); err != nil {
 		t.Fatal(err)
 	}
 	if err := c.upload(1_500_000>>11, 1); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/seal"
@@ -131,11 +132,11 @@ func TestTheLimitFollowsTheIndexUntilTheOperatorSetsIt(t *testing.T) {
 	u.advertise("0", 0, 0, removal)
 	u.advertise("1", 0, 0, removal)
 	u.expect("a repeat once the index has shrunk", u.advertise("later", 0, 5), "inline")
-	if got, want := u.status(), (wire.SmallStatus{Limit: wire.SmallLimit{Entries: 2}, Contexts: 5}); got != want {
+	if got, want := u.status(), (wire.SmallStatus{Limit: operator.SmallLimit{Entries: 2}, Contexts: 5}); got != want {
 		t.Errorf("the status is %+v", got)
 	}
 	for _, test := range []struct{ limit, records, small int }{{5, 4, 4}, {5, 0, 0}, {0, 5, 0}} {
-		order := &wire.OperatorCommand{Verb: wire.SetSmallLimit, SmallLimit: wire.SmallLimit{Fixed: true, Entries: uint64(test.limit)}}
+		order := &operator.Command{Verb: operator.SetSmallLimit, SmallLimit: operator.SmallLimit{Fixed: true, Entries: uint64(test.limit)}}
 		if err := send(u.Catalog, auth.Admin, order); err != nil {
 			t.Fatal(err)
 		}
@@ -147,7 +148,7 @@ func TestTheLimitFollowsTheIndexUntilTheOperatorSetsIt(t *testing.T) {
 			t.Errorf("a limit of %d sends %q", test.limit, all)
 		}
 	}
-	if send(u.Catalog, auth.Admin, &wire.OperatorCommand{Verb: wire.SetSmallLimit, SmallLimit: wire.SmallLimit{Fixed: true, Entries: wire.MaxSmallLimit + 1}}) == nil {
+	if send(u.Catalog, auth.Admin, &operator.Command{Verb: operator.SetSmallLimit, SmallLimit: operator.SmallLimit{Fixed: true, Entries: wire.MaxSmallLimit + 1}}) == nil {
 		t.Error("a limit past the highest was taken")
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -76,8 +77,8 @@ func TestEachOrderIsKeptWithItsTimeAndReason(t *testing.T) {
 	c, noon := ledgertest.New(t, index.Compact), time.Date(2027, 1, 6, 12, 0, 0, 0, time.UTC)
 	admin := c.Client(auth.Admin)
 	for i, command := range []wire.Command{
-		takedownOf(true, index.Key{1}), takedownOf(true, index.Key{1}, index.Key{2}), &wire.OperatorCommand{Verb: wire.Reset, Peer: provider},
-		&wire.OperatorCommand{Verb: wire.SetStanding, Peer: provider, Standing: wire.Denied}, &wire.Note{Text: "key rotate"},
+		takedownOf(true, index.Key{1}), takedownOf(true, index.Key{1}, index.Key{2}), &operator.Command{Verb: operator.Reset, Peer: provider},
+		&operator.Command{Verb: operator.SetStanding, Peer: provider, Standing: operator.Denied}, &wire.Note{Text: "key rotate"},
 	} {
 		admin.Reason = fmt.Sprint("case ", i)
 		if err := give(admin, noon.Add(time.Duration(i)*time.Hour), command); (err != nil) != (i == 2) { // there is nothing to reset

@@ -7,6 +7,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -119,7 +120,7 @@ func TestAPublisherThatARebuildLeftOutCannotReplayItsChain(t *testing.T) {
 	old := earlier.head
 	earlier.publishFor(p.id, p.adding("last", "m", 4))
 	earlier.sync()
-	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: earlier.id})
+	w.order(operator.Command{Verb: operator.RevokePublisher, Peer: p.id, Publisher: earlier.id})
 	w.forget(p.id)
 	p.sync()
 	w.sweep()
@@ -188,19 +189,19 @@ func TestAForkWhoseFirstAdvertisementIsSkippedStillAbandonsWhatWasListed(t *test
 		p.publishFor(provider, p.adding("kept", "m", 1))
 		base := p.head
 		p.sync()
-		w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: provider, Publisher: p.id})
+		w.order(operator.Command{Verb: operator.RevokePublisher, Peer: provider, Publisher: p.id})
 		p.publishFor(provider, removing("kept"))
 		abandoned := p.head
 		p.sync()
 		p.head = base
 		lost := p.add("lost", "m", 2, 3)
 		if overQuota {
-			w.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.Quota{Hashes: 1}})
+			w.order(operator.Command{Verb: operator.SetQuota, Peer: p.id, Quota: operator.Quota{Hashes: 1}})
 		} else {
 			w.failing[w.link([]int{2, 3})] = fetch.ErrMissing
 		}
 		_ = p.try()
-		w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: lost})
+		w.order(operator.Command{Verb: operator.Skip, Peer: p.id, Ad: lost})
 		w.allowPublisher(provider, p.id)
 		p.sync()
 		w.wantState(wire.Rejected, abandoned)
@@ -208,20 +209,20 @@ func TestAForkWhoseFirstAdvertisementIsSkippedStillAbandonsWhatWasListed(t *test
 }
 
 func TestWhatWasListedBeforeAMissingAdvertisementWaitsForTheOperator(t *testing.T) {
-	for verb, want := range map[wire.Verb][]string{wire.Skip: {"kept=m@"}, wire.Accept: nil} {
+	for verb, want := range map[operator.Verb][]string{operator.Skip: {"kept=m@"}, operator.Accept: nil} {
 		w := newWorld(t)
 		p, provider := w.publisher("p"), peerID("provider")
 		w.allowPublisher(provider, p.id)
 		p.publishFor(provider, p.adding("kept", "m", 1))
 		p.sync()
-		w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: provider, Publisher: p.id})
+		w.order(operator.Command{Verb: operator.RevokePublisher, Peer: provider, Publisher: p.id})
 		p.publishFor(provider, removing("kept"))
 		doubted := p.head
-		if verb == wire.Accept { // which is for the whole list
+		if verb == operator.Accept { // which is for the whole list
 			p.publishFor(provider, p.adding("more", "m", 4))
 		}
 		p.sync()
-		w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
+		w.order(operator.Command{Verb: operator.SetOnMissing, OnMissing: operator.MissingIsSkipped})
 		w.failing[p.add("lost", "m", 2)] = fetch.ErrMissing
 		p.publishFor(provider, p.adding("new", "m", 3))
 		p.syncPruned()
@@ -229,9 +230,9 @@ func TestWhatWasListedBeforeAMissingAdvertisementWaitsForTheOperator(t *testing.
 		_ = p.try()
 		w.wantState(wire.Waiting, doubted)
 		w.wantFound(1, "kept=m@")
-		operator := w.Client(auth.Admin)
-		operator.Scope.List = provider
-		if _, err := operator.Send(w.now, &wire.OperatorCommand{Verb: verb, Peer: p.id, Ad: doubted})(t.Context()); err != nil {
+		asAdmin := w.Client(auth.Admin)
+		asAdmin.Scope.List = provider
+		if _, err := asAdmin.Send(w.now, &operator.Command{Verb: verb, Peer: p.id, Ad: doubted})(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		p.sync()
@@ -246,12 +247,12 @@ func TestAListThatIsOpenAtASkipWaitsForTheOperatorToo(t *testing.T) {
 	w.allowPublisher(provider, p.id)
 	p.publishFor(provider, p.adding("kept", "m", 1))
 	p.sync()
-	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: provider, Publisher: p.id})
+	w.order(operator.Command{Verb: operator.RevokePublisher, Peer: provider, Publisher: p.id})
 	p.publishFor(provider, removing("kept"))
 	doubted := p.head
 	p.add("own", "m", 4)
 	p.sync()
-	w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
+	w.order(operator.Command{Verb: operator.SetOnMissing, OnMissing: operator.MissingIsSkipped})
 	w.failing[doubted] = fetch.ErrUnreachable
 	w.allowPublisher(provider, p.id)
 	w.failing[p.add("lost", "m", 2)] = fetch.ErrMissing

@@ -9,6 +9,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -28,7 +29,7 @@ func skippingPublisher(t *testing.T) *source {
 	p := newWorld(t).publisher("p")
 	p.add("first", "m", 0)
 	p.sync()
-	p.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
+	p.order(operator.Command{Verb: operator.SetOnMissing, OnMissing: operator.MissingIsSkipped})
 	return p
 }
 
@@ -46,7 +47,7 @@ func TestABlockIsSkippedOnlyAfterAnUnbrokenAbsence(t *testing.T) {
 				block = late.Entries
 			case "listed advertisement":
 				p.sync()
-				p.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: other, Publisher: p.id})
+				p.order(operator.Command{Verb: operator.AllowPublisher, Peer: other, Publisher: p.id})
 			}
 			for range 3 {
 				p.failFor(block, fetch.ErrUnreachable, 3*time.Second)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -16,8 +17,8 @@ func TestADenialShowsInStatusWhileAcknowledgementsWait(t *testing.T) {
 	ad := p.add("a", "m", 1)
 	p.sync()
 	w.Acknowledged = p.chain().Drained
-	w.setStanding(p.id, wire.Denied)
+	w.setStanding(p.id, operator.Denied)
 	w.wantState(wire.Hidden, ad)
-	w.setStanding(p.id, wire.Allowed)
+	w.setStanding(p.id, operator.Allowed)
 	w.wantState(wire.Acknowledged, ad)
 }

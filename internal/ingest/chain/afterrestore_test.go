@@ -11,6 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -76,7 +77,7 @@ func (s *source) syncAsNewer() {
 }
 
 func (r *restoral) acceptSwap() {
-	r.order(wire.OperatorCommand{Verb: wire.Reset, Peer: r.p.id, Forget: true, Accept: true})
+	r.order(operator.Command{Verb: operator.Reset, Peer: r.p.id, Forget: true, Accept: true})
 	r.syncAll()
 	r.wantNoRebuild()
 }
@@ -294,7 +295,7 @@ func TestANoteOfASilentPublisherHoldsItsProviderAtTheOpening(t *testing.T) {
 	r.other.follower.Timing.Hide = DefaultTiming.Poll
 	r.other.followFor(10 * DefaultTiming.Poll)
 	r.wantWhole()
-	r.order(wire.OperatorCommand{Verb: wire.Open})
+	r.order(operator.Command{Verb: operator.Open})
 	r.wantShown()
 	r.other.down = false
 	r.other.wantUnordered()
@@ -345,7 +346,7 @@ func TestAnAcceptanceDoesNotCoverWhatALaterNoteShows(t *testing.T) {
 
 func TestARebuildsEarlierAcceptanceOrdersNoWaitingChain(t *testing.T) {
 	r := openedWithoutWorker(t, func(_, _ *source) {})
-	r.order(wire.OperatorCommand{Verb: wire.Reset, Peer: r.p.id, Forget: true, Accept: true})
+	r.order(operator.Command{Verb: operator.Reset, Peer: r.p.id, Forget: true, Accept: true})
 	r.other.publishFor(r.p.id, removing("kept"))
 	r.other.wantUnordered()
 	r.forget(r.p.id)
@@ -392,7 +393,7 @@ func TestTheOpeningWaitsUntilPostponedEntriesHaveBeenAskedFor(t *testing.T) {
 
 func TestASuccessorThatTheOperatorHasNamedTakesOverUnasked(t *testing.T) {
 	r := openedWithoutWorker(t, func(_, _ *source) {})
-	r.order(wire.OperatorCommand{Verb: wire.SetSuccession, Peer: r.p.id, Succession: []peer.ID{r.p.id, r.other.id}})
+	r.order(operator.Command{Verb: operator.SetSuccession, Peer: r.p.id, Succession: []peer.ID{r.p.id, r.other.id}})
 	r.other.publishFor(r.p.id, removing("kept"))
 	r.other.sync()
 	r.p.add("kept", "m", 2)
@@ -468,7 +469,7 @@ func TestANewNoteHoldsAProviderWhoseRollbackWasAccepted(t *testing.T) {
 	r := openedWithoutWorker(t, addedThenRemovedByProvider)
 	r.other.recall(r.other.head)
 	r.other.wantUnordered()
-	r.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: r.p.id})
+	r.order(operator.Command{Verb: operator.AcceptRollback, Peer: r.p.id})
 	r.other.wantUnordered()
 	r.wantShown(1)
 	r.p.recall(r.p.remove("kept"))

@@ -15,6 +15,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/ahead"
 	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
 	"github.com/hushdex/hushdex/internal/ingest/chain/round"
@@ -274,7 +275,7 @@ func TestABacklogIsReadInBatches(t *testing.T) {
 		s.wantFound(1234, "1234=m@")
 
 		before := s.requests.Load()
-		s.order(wire.OperatorCommand{Verb: wire.Reset, Peer: s.id})
+		s.order(operator.Command{Verb: operator.Reset, Peer: s.id})
 		s.Refresh()
 		s.work(nil)
 		time.Sleep(3 * time.Second)

@@ -6,6 +6,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -58,7 +59,7 @@ func TestARebuildKeepsWhatAPublisherServesAndOnlyItsMirrorApplied(t *testing.T) 
 }
 
 func (s *source) revoke(publisher *source) {
-	s.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: s.id, Publisher: publisher.id})
+	s.order(operator.Command{Verb: operator.RevokePublisher, Peer: s.id, Publisher: publisher.id})
 }
 
 // Each case leaves a provider with hash 1, which only its mirror has applied, and gives the order to rebuild it without that mirror.
@@ -75,11 +76,11 @@ func TestARebuildWithoutAMirrorLosesNothingOfItsPublisher(t *testing.T) {
 		},
 		"it is denied": func(p, mirror *source, order func()) {
 			_ = mirror.mirrorAt(p.head)
-			p.setStanding(p.id, wire.Denied)
+			p.setStanding(p.id, operator.Denied)
 			order()
 			p.syncAll()
 			p.wantNoRebuild()
-			p.setStanding(p.id, wire.Allowed)
+			p.setStanding(p.id, operator.Allowed)
 		},
 		"its walk fails once": func(p, mirror *source, order func()) {
 			_ = mirror.mirrorAt(p.head)
@@ -247,13 +248,13 @@ func TestAChainGoesOnFromWhatOnlyItsMirrorRejectedInARebuild(t *testing.T) {
 	for range 3 {
 		mirror.fill(p.id, 3)
 	}
-	w.setStanding(p.id, wire.Denied)
+	w.setStanding(p.id, operator.Denied)
 	p.head = base
 	mirror.head = p.publish(wire.Ad{Invalid: "invalid"})
 	w.forget(p.id)
 	w.syncAll()
 	w.wantNoRebuild()
-	w.setStanding(p.id, wire.Allowed)
+	w.setStanding(p.id, operator.Allowed)
 	p.add("new", "m", 2)
 	p.sync()
 	w.wantFound(2, "new=m@")

@@ -9,7 +9,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
@@ -30,7 +30,7 @@ func TestEachTurnOfALongListAppliesSomeAndCountsTheRest(t *testing.T) {
 		p.publishFor(id, p.adding(fmt.Sprint(n), "m", n))
 	}
 	p.sync()
-	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: id, Publisher: p.id})
+	w.order(operator.Command{Verb: operator.AllowPublisher, Peer: id, Publisher: p.id})
 	w.slowBy(10 * time.Millisecond)
 	for range 3 {
 		before := w.provider(id).Contexts
@@ -51,7 +51,7 @@ func TestARebuildEndsWhileAllItsPublishersGoOn(t *testing.T) {
 	all := append(w.publishersOf(p.id, "second", "third"), p)
 	for n := range 30 {
 		if n == len(all) {
-			w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true, Accept: true})
+			w.order(operator.Command{Verb: operator.Reset, Peer: p.id, Forget: true, Accept: true})
 		}
 		// Each turn for the rebuild is so long that all other live chains get a round.
 		for _, s := range all {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 // Each range deletion costs a member work for all that came before it.
@@ -12,7 +12,7 @@ func TestLongChainsMakeFewRangeDeletions(t *testing.T) {
 	const ads = 1000
 	for name, story := range map[string]func(p, mirror *source){
 		"a late mirror passes its list": func(p, mirror *source) {
-			p.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: mirror.id})
+			p.order(operator.Command{Verb: operator.AllowPublisher, Peer: p.id, Publisher: mirror.id})
 			mirror.lacks = p.link([]int{0})
 			_ = mirror.round()
 			p.sync()
@@ -20,7 +20,7 @@ func TestLongChainsMakeFewRangeDeletions(t *testing.T) {
 		},
 		"contexts are removed during a reset": func(p, _ *source) {
 			p.sync()
-			p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
+			p.order(operator.Command{Verb: operator.Reset, Peer: p.id})
 			for n := range ads {
 				p.remove(fmt.Sprint(n))
 			}

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -55,7 +56,7 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 			w.allowPublisher(own.id, mirror.id)
 			publishers, tenants = append(publishers, own), append(tenants, &tenant{id: own.id, own: own, model: model{"", map[string]string{}, map[string][]int{}}})
 		}
-		w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
+		w.order(operator.Command{Verb: operator.SetOnMissing, OnMissing: operator.MissingIsSkipped})
 		restart := func(s *source) {
 			s.restart()
 			s.follower.Positions = allAcknowledged
@@ -156,7 +157,7 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 			"deny or allow": func(t *rapid.T) {
 				p := pick(t)
 				changing, p.denied = p, !p.denied
-				w.setStanding(p.id, map[bool]wire.Standing{true: wire.Denied, false: wire.Allowed}[p.denied])
+				w.setStanding(p.id, map[bool]operator.Standing{true: operator.Denied, false: operator.Allowed}[p.denied])
 				if rapid.Bool().Draw(t, "the mirror is first") {
 					_ = mirror.round()
 				}
@@ -171,7 +172,7 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 		})
 		for _, p := range tenants {
 			changing, p.denied = p, false
-			w.setStanding(p.id, wire.Allowed)
+			w.setStanding(p.id, operator.Allowed)
 			shared.syncAsNewer()
 			p.own.syncAsNewer()
 			if mirror.head.Defined() {
@@ -180,7 +181,7 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 			}
 			changing = nil
 			if strings.Contains(w.provider(p.id).Problem.Reason, "is in doubt") { // which after a reindex takes the operator's word
-				w.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: p.id})
+				w.order(operator.Command{Verb: operator.AcceptRollback, Peer: p.id})
 			}
 			if check(); w.provider(p.id).Refetching {
 				t.Fatalf("the provider ends as %+v", w.provider(p.id))

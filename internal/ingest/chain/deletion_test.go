@@ -9,6 +9,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -111,7 +112,7 @@ func (s *source) skipped(id peer.ID, ad wire.Ad) {
 	s.publishFor(id, ad)
 	s.failing[ad.Entries] = fetch.ErrMissing
 	_ = s.try()
-	s.order(wire.OperatorCommand{Verb: wire.Skip, Peer: s.id, Ad: s.head})
+	s.order(operator.Command{Verb: operator.Skip, Peer: s.id, Ad: s.head})
 	s.sync()
 	clear(s.failing)
 }
@@ -167,8 +168,8 @@ func TestAResetAfterAForkKeepsWhatARevokedSignerAdvertised(t *testing.T) {
 	p.head = branch
 	p.add("present", "m", 3)
 	p.sync()
-	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: signer})
-	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
+	w.order(operator.Command{Verb: operator.RevokePublisher, Peer: p.id, Publisher: signer})
+	w.order(operator.Command{Verb: operator.Reset, Peer: p.id})
 	p.sync()
 	w.wantFound(1, "signed=m@")
 	w.wantFound(3, "present=m@")
@@ -191,7 +192,7 @@ func forkedAfterASkip(w *world) *source {
 func TestAResetAfterAForkLeavesASkipAsItWas(t *testing.T) {
 	w := newWorld(t)
 	p := forkedAfterASkip(w)
-	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
+	w.order(operator.Command{Verb: operator.Reset, Peer: p.id})
 	p.sync()
 	w.wantFound(1)
 	w.wantFound(2, "present=m@")
@@ -278,7 +279,7 @@ func TestARemovalThatWasSkippedAsMissingCountsOnceItsAdditionDoes(t *testing.T) 
 	p.add("later", "m", 2)
 	w.failing[removal] = fetch.ErrMissing
 	_ = p.try()
-	w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: removal, Accept: true})
+	w.order(operator.Command{Verb: operator.Skip, Peer: p.id, Ad: removal, Accept: true})
 	p.sync()
 	clear(w.failing)
 	p.expire()
@@ -321,7 +322,7 @@ func TestARebuildWithoutPublishersFreesTheRowsOfADeletedProvider(t *testing.T) {
 	p.sync()
 	p.expire()
 	w.forget(p.id)
-	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: p.id})
+	w.order(operator.Command{Verb: operator.RevokePublisher, Peer: p.id, Publisher: p.id})
 	w.wantNoRebuild()
 	if rows := w.sweep() - empty; rows > 6 {
 		t.Fatalf("%d rows are left", rows)

@@ -12,6 +12,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/chain/backlog"
 	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
 	"github.com/hushdex/hushdex/internal/ingest/chain/reach"
@@ -251,11 +252,11 @@ func TestOldHeadsAndForks(t *testing.T) {
 		t.Fatal("the fork is not flagged")
 	}
 
-	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
+	w.order(operator.Command{Verb: operator.Reset, Peer: p.id})
 	p.sync()
 	w.wantShown(2, 3, 4)
 
-	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
+	w.order(operator.Command{Verb: operator.Reset, Peer: p.id, Forget: true})
 	p.sync()
 	w.wantShown(1, 4)
 }
@@ -273,16 +274,16 @@ func TestSharedPublisher(t *testing.T) {
 	// By serving part of the chain first, y must not hide x1 from the host's walk.
 	y.head = y1
 	y.sync()
-	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: x.id, Publisher: host.id})
+	w.order(operator.Command{Verb: operator.AllowPublisher, Peer: x.id, Publisher: host.id})
 	host.sync()
 	w.wantState(wire.Acknowledged, x1, y1, x2)
 	w.wantState(wire.Rejected, y2)
 
-	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: y.id, Publisher: host.id})
+	w.order(operator.Command{Verb: operator.AllowPublisher, Peer: y.id, Publisher: host.id})
 	host.sync()
 	w.wantState(wire.Acknowledged, y2)
 
-	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: x.id})
+	w.order(operator.Command{Verb: operator.Reset, Peer: x.id})
 	host.sync()
 	for n, context := range []string{"x1", "y1", "x2", "y2"} {
 		w.wantFound(n+1, context+"=m@")
@@ -291,7 +292,7 @@ func TestSharedPublisher(t *testing.T) {
 		t.Fatalf("y1 was applied %d times", n)
 	}
 
-	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: x.id, Publisher: host.id})
+	w.order(operator.Command{Verb: operator.RevokePublisher, Peer: x.id, Publisher: host.id})
 	late := as(x, "x3", 5)
 	host.sync()
 	w.wantState(wire.Rejected, late)
@@ -305,7 +306,7 @@ func TestSecondHearingKeepsChainOrder(t *testing.T) {
 	early := p.publish(signed)
 	p.remove("a")
 	p.sync()
-	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: helper})
+	w.order(operator.Command{Verb: operator.AllowPublisher, Peer: p.id, Publisher: helper})
 	p.sync()
 	w.wantState(wire.Rejected, early)
 	w.wantFound(1)
@@ -318,13 +319,13 @@ func TestQuotas(t *testing.T) {
 			aimed = append(aimed, n)
 		}
 	}
-	for name, quota := range map[string]wire.Quota{
+	for name, quota := range map[string]operator.Quota{
 		"10 hashes": {Hashes: 10}, "2 contexts": {Contexts: 2}, "10 entries crowded": {Crowding: 10}, "4 advertisements": {Ads: 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			p := w.publisher("p")
-			w.order(wire.OperatorCommand{Verb: wire.SetQuota, Quota: quota})
+			w.order(operator.Command{Verb: operator.SetQuota, Quota: quota})
 			within := []cid.Cid{p.add("z", "m", 1), p.remove("z"), p.add("a", "m", 1), p.add("b", "m", 2)}
 			over, behind := p.add("c", "m", aimed...), p.add("a", "m", 3)
 			_ = p.try()
@@ -335,7 +336,7 @@ func TestQuotas(t *testing.T) {
 			if lag := p.chain().Lag; lag != 2 {
 				t.Fatalf("lag is %d", lag)
 			}
-			w.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.DefaultQuota})
+			w.order(operator.Command{Verb: operator.SetQuota, Peer: p.id, Quota: wire.DefaultQuota})
 			p.sync()
 			w.wantState(wire.Acknowledged, over, behind)
 		})
@@ -345,7 +346,7 @@ func TestQuotas(t *testing.T) {
 func TestRemovingAContextEndsTheWaitAtItsLimit(t *testing.T) {
 	w := newWorld(t)
 	p := w.publisher("p")
-	w.order(wire.OperatorCommand{Verb: wire.SetQuota, Quota: wire.Quota{Contexts: 2}})
+	w.order(operator.Command{Verb: operator.SetQuota, Quota: operator.Quota{Contexts: 2}})
 	p.add("a", "m", 1)
 	p.add("b", "m", 2)
 	over := []cid.Cid{p.add("c", "m", 3), p.add("c", "m", 3), p.add("d", "m", 4)}
@@ -367,7 +368,7 @@ func TestAllowListAndDeny(t *testing.T) {
 	p := w.publisher("p")
 	p.add("a", "m", 1)
 	wantText(t, fmt.Sprint(p.announce()), "allow list")
-	allow := wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Allowed}
+	allow := operator.Command{Verb: operator.SetStanding, Peer: p.id, Standing: operator.Allowed}
 	if _, err := w.Client(auth.Ingest).Send(w.now, &allow)(t.Context()); err == nil {
 		t.Fatal("a worker changed the policy")
 	}
@@ -380,7 +381,7 @@ func TestAllowListAndDeny(t *testing.T) {
 		t.Fatal("an order that changes nothing fenced the chain")
 	}
 
-	w.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Denied})
+	w.order(operator.Command{Verb: operator.SetStanding, Peer: p.id, Standing: operator.Denied})
 	w.wantFound(1)
 	p.add("b", "m", 2)
 	wantText(t, fmt.Sprint(p.round()), "denied")
@@ -568,12 +569,12 @@ func TestAdvertisementIsAcknowledgedOnlyWhileItsProviderShows(t *testing.T) {
 	p := w.publisher("p")
 	ad := p.add("a", "m", 1)
 	p.sync()
-	w.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Denied})
+	w.order(operator.Command{Verb: operator.SetStanding, Peer: p.id, Standing: operator.Denied})
 	w.wantState(wire.Hidden, ad)
 	wantText(t, w.status(ad).Reason, "denied")
 
 	w.Hold(true)
-	w.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Allowed})
+	w.order(operator.Command{Verb: operator.SetStanding, Peer: p.id, Standing: operator.Allowed})
 	w.wantState(wire.InProgress, ad)
 	w.Hold(false)
 	w.wantState(wire.Acknowledged, ad)
@@ -582,13 +583,13 @@ func TestAdvertisementIsAcknowledgedOnlyWhileItsProviderShows(t *testing.T) {
 func TestRevokingAPublisherDeletesNothing(t *testing.T) {
 	w := newWorld(t)
 	p, other := w.publisher("p"), w.publisher("other")
-	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: other.id})
+	w.order(operator.Command{Verb: operator.AllowPublisher, Peer: p.id, Publisher: other.id})
 	p.add("a", "m", 1)
 	p.sync()
 	other.publish(wire.Ad{Provider: p.id, ContextID: []byte("a"), Metadata: []byte("new")})
 	other.sync()
 	p.expire()
-	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: other.id})
+	w.order(operator.Command{Verb: operator.RevokePublisher, Peer: p.id, Publisher: other.id})
 	w.wantFound(1, "a=new@")
 }
 

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	_ "github.com/hushdex/hushdex/internal/platform/seeded"
 )
 
@@ -30,7 +31,7 @@ func TestRemovalOutlastsItsAdvertisement(t *testing.T) {
 			}
 			p.sync()
 			p.sweep()
-			p.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: signer})
+			p.order(operator.Command{Verb: operator.RevokePublisher, Peer: p.id, Publisher: signer})
 		},
 	} {
 		for name, reread := range rereadings {
@@ -38,7 +39,7 @@ func TestRemovalOutlastsItsAdvertisement(t *testing.T) {
 				w := newWorld(t)
 				w.forgetful(10)
 				p, signer := w.publisher("p"), peerID("signer")
-				w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: signer})
+				w.order(operator.Command{Verb: operator.AllowPublisher, Peer: p.id, Publisher: signer})
 				p.add("kept", "m", 0)
 				p.add("a", "m", 1)
 				last := p.add("a", "m", 2)
@@ -137,7 +138,7 @@ func TestRemovedContentNeverReturnsAcrossForks(t *testing.T) {
 		p, signer := w.publisher("p"), peerID("signer")
 		mirror, mirrored := w.publisher("mirror"), rapid.Bool().Draw(t, "mirrored")
 		if mirrored {
-			w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: mirror.id})
+			w.order(operator.Command{Verb: operator.AllowPublisher, Peer: p.id, Publisher: mirror.id})
 		}
 		// Each addition brings a hash of its own, which is its place in ads.
 		ads, gone := []cid.Cid{p.add("first", "m", 0)}, map[int]bool{}
@@ -186,12 +187,12 @@ func TestRemovedContentNeverReturnsAcrossForks(t *testing.T) {
 			},
 			"upkeep": func(*rapid.T) { w.sweep() },
 			"signer": func(t *rapid.T) {
-				verb := rapid.SampledFrom([]wire.Verb{wire.AllowPublisher, wire.RevokePublisher}).Draw(t, "verb")
+				verb := rapid.SampledFrom([]operator.Verb{operator.AllowPublisher, operator.RevokePublisher}).Draw(t, "verb")
 				who := signer
 				if mirrored && rapid.Bool().Draw(t, "of the mirror") {
 					who = mirror.id
 				}
-				w.order(wire.OperatorCommand{Verb: verb, Peer: p.id, Publisher: who})
+				w.order(operator.Command{Verb: verb, Peer: p.id, Publisher: who})
 			},
 			"reread": func(t *rapid.T) {
 				if w.provider(p.id).ID != "" {
@@ -207,7 +208,7 @@ func TestAMirrorDoesNotForkFromARejectionLongPast(t *testing.T) {
 	w := newWorld(t)
 	w.forgetful(2)
 	p, mirror := w.publisher("p"), w.publisher("mirror")
-	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: mirror.id})
+	w.order(operator.Command{Verb: operator.AllowPublisher, Peer: p.id, Publisher: mirror.id})
 	p.add("kept", "m", 0)
 	p.add("a", "m", 1)
 	rejected := p.publish(wire.Ad{ContextID: []byte("a"), Remove: true, Signer: peerID("stranger")})

@@ -12,6 +12,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -359,7 +360,7 @@ func playPartialMirrors(t *testing.T, seed uint64) *source {
 func TestAListGoesOnInItsChainsGap(t *testing.T) {
 	w := newWorld(t)
 	id := peerID("provider")
-	w.setStanding(id, wire.Allowed)
+	w.setStanding(id, operator.Allowed)
 	p := w.publishersOf(id, "host")[0]
 	p.publishFor(id, p.adding("pruned", "m", 1, 2))
 	pruned := p.head
@@ -373,9 +374,9 @@ func TestAListGoesOnInItsChainsGap(t *testing.T) {
 	w.failing[w.link([]int{1, 2})] = fetch.ErrMissing
 	_ = p.try()
 	w.wantState(wire.Superseded, pruned)
-	w.setStanding(id, wire.Denied)
+	w.setStanding(id, operator.Denied)
 	p.sync()
-	w.setStanding(id, wire.Allowed)
+	w.setStanding(id, operator.Allowed)
 	var shown bool
 	for _, hashes := range held {
 		delete(w.failing, w.link(hashes))

@@ -6,6 +6,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/chain/apply"
 	"github.com/hushdex/hushdex/internal/ingest/chain/backlog"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
@@ -113,11 +114,11 @@ func TestTheChainWaitsBeforeAGapThatIsTooWide(t *testing.T) {
 	for cure, end := range map[string]func(p *source, ad cid.Cid) wire.State{
 		"the entries return": func(p *source, _ cid.Cid) wire.State { clear(p.failing); return wire.Acknowledged },
 		"skip": func(p *source, ad cid.Cid) wire.State {
-			p.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: ad})
+			p.order(operator.Command{Verb: operator.Skip, Peer: p.id, Ad: ad})
 			return wire.Skipped
 		},
 		"skip-missing": func(p *source, _ cid.Cid) wire.State {
-			p.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
+			p.order(operator.Command{Verb: operator.SetOnMissing, OnMissing: operator.MissingIsSkipped})
 			return wire.Superseded
 		},
 	} {
@@ -191,7 +192,7 @@ func TestEntriesOnTheirWayToAnotherContextAreNotSuperseded(t *testing.T) {
 	for obstacle, put := range map[string]func(p *source, link cid.Cid){
 		"failure": func(p *source, link cid.Cid) { p.failing[link] = fetch.ErrUnreachable },
 		"quota": func(p *source, _ cid.Cid) {
-			p.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.Quota{Hashes: 2}})
+			p.order(operator.Command{Verb: operator.SetQuota, Peer: p.id, Quota: operator.Quota{Hashes: 2}})
 		},
 	} {
 		t.Run(obstacle, func(t *testing.T) {
@@ -210,7 +211,7 @@ func TestEntriesOnTheirWayToAnotherContextAreNotSuperseded(t *testing.T) {
 			w.wantState(wire.Waiting, first)
 
 			clear(w.failing)
-			w.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id})
+			w.order(operator.Command{Verb: operator.SetQuota, Peer: p.id})
 			p.sync()
 			w.wantFound(1, "site=m@")
 		})
@@ -240,7 +241,7 @@ func TestRemovalsFreeAChainThatHasPassedItsQuotaTwiceInOneGap(t *testing.T) {
 		p := w.publisher("p")
 		p.add("old", "m", 1)
 		p.sync()
-		w.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.Quota{Hashes: 2}})
+		w.order(operator.Command{Verb: operator.SetQuota, Peer: p.id, Quota: operator.Quota{Hashes: 2}})
 		p.add("big", "m", 2, 3, 4)
 		p.remove("old")
 		p.add(second, "m", 2, 3, 4)

@@ -7,13 +7,14 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/chain/silence"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
 
 // force is what `catalog open --force` orders.
-func (w *world) force() { w.order(wire.OperatorCommand{Verb: wire.Skip}) }
+func (w *world) force() { w.order(operator.Command{Verb: operator.Skip}) }
 
 // withGone restores a backup in which provider p has hash 1 in context "gone", and hash 2 in "kept".
 func withGone(t *testing.T) *restoral {
@@ -34,7 +35,7 @@ var shortChains = map[string]func(r *restoral) (mend func()){
 		r.failing[r.link([]int{3})] = fetch.ErrMissing
 		r.restore()
 		return func() {
-			r.order(wire.OperatorCommand{Verb: wire.Skip, Peer: r.p.id, Ad: r.p.chain().Blocked, Accept: true})
+			r.order(operator.Command{Verb: operator.Skip, Peer: r.p.id, Ad: r.p.chain().Blocked, Accept: true})
 		}
 	},
 	"the orders are older than the removal": func(r *restoral) func() {
@@ -94,7 +95,7 @@ var shortChains = map[string]func(r *restoral) (mend func()){
 	"a publisher that only a worker knows has not announced": func(r *restoral) func() {
 		r.restore()
 		r.other.publishFor(r.p.id, removing("gone"))
-		r.order(wire.OperatorCommand{Verb: wire.Await, Peer: r.other.id})
+		r.order(operator.Command{Verb: operator.Await, Peer: r.other.id})
 		r.sweep()
 		return func() { r.other.wantUnordered(); r.other.acceptOrder() }
 	},
@@ -107,7 +108,7 @@ func TestAProviderWhoseChainIsShortStaysOutOfAForcedIndex(t *testing.T) {
 				r := withGone(t)
 				mend := fallShort(r)
 				if end == "accepted before" {
-					r.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: r.p.id})
+					r.order(operator.Command{Verb: operator.AcceptRollback, Peer: r.p.id})
 					r.force()
 					r.wantFound(2, "kept=m@")
 					return
@@ -115,7 +116,7 @@ func TestAProviderWhoseChainIsShortStaysOutOfAForcedIndex(t *testing.T) {
 				r.force()
 				for _, publisher := range []*source{r.p, r.other} {
 					_ = publisher.settle()
-					_, _ = r.Client(auth.Admin).Send(r.now, &wire.OperatorCommand{Verb: wire.Skip, Peer: publisher.id})(t.Context())
+					_, _ = r.Client(auth.Admin).Send(r.now, &operator.Command{Verb: operator.Skip, Peer: publisher.id})(t.Context())
 				}
 				r.wantFound(1)
 				if p := r.provider(r.p.id); !p.Held || p.State() != wire.Waiting {
@@ -126,7 +127,7 @@ func TestAProviderWhoseChainIsShortStaysOutOfAForcedIndex(t *testing.T) {
 					t.Fatalf("its chain is %s", chain.State())
 				}
 				if end == "accepted" || mend == nil {
-					r.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: r.p.id})
+					r.order(operator.Command{Verb: operator.AcceptRollback, Peer: r.p.id})
 					r.wantFound(1, "gone=m@")
 				} else {
 					mend()
@@ -155,7 +156,7 @@ func TestAProviderThatCameAfterTheBackupShowsNoOldState(t *testing.T) {
 	r.p.add("gone", "m", 1)
 	r.p.add("slow", "m", 2)
 	r.p.remove("gone")
-	r.order(wire.OperatorCommand{Verb: wire.Await, Peer: r.p.id})
+	r.order(operator.Command{Verb: operator.Await, Peer: r.p.id})
 	r.force()
 	r.sweep()
 	r.failing[r.link([]int{2})] = fetch.ErrUnreachable
@@ -179,7 +180,7 @@ func TestAcceptingOneProviderShowsNoOtherOfItsChain(t *testing.T) {
 	r.p.sync()
 	r.p.head = stale
 	r.restore()
-	r.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: r.p.id})
+	r.order(operator.Command{Verb: operator.AcceptRollback, Peer: r.p.id})
 	r.force()
 	r.p.sync()
 	r.wantFound(1, "a=m@")
@@ -238,12 +239,12 @@ func TestAProviderThatIsDeniedToOpenTheIndexIsStillInDoubtWhenAllowed(t *testing
 	r.restore()
 	r.syncAll()
 	wantText(t, r.shortfalls(), "forked since the backup")
-	r.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: r.p.id, Standing: wire.Denied})
+	r.order(operator.Command{Verb: operator.SetStanding, Peer: r.p.id, Standing: operator.Denied})
 	r.wantWhole()
-	r.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: r.p.id, Standing: wire.Allowed})
+	r.order(operator.Command{Verb: operator.SetStanding, Peer: r.p.id, Standing: operator.Allowed})
 	r.syncAll()
 	r.wantShown()
-	r.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: r.p.id})
+	r.order(operator.Command{Verb: operator.AcceptRollback, Peer: r.p.id})
 	r.wantShown(1, 2, 3)
 }
 
@@ -272,7 +273,7 @@ func TestDroppingASilentPublisherEndsNoDoubtAboutItsChain(t *testing.T) {
 }
 
 func TestAProviderThatARestoredIndexHasShownReturnsAfterADenial(t *testing.T) {
-	for _, opening := range []wire.Verb{wire.Open, wire.Skip} {
+	for _, opening := range []operator.Verb{operator.Open, operator.Skip} {
 		w := newWorld(t)
 		p := w.publisher("p")
 		late := w.publishersOf(p.id, "late")[0]
@@ -282,14 +283,14 @@ func TestAProviderThatARestoredIndexHasShownReturnsAfterADenial(t *testing.T) {
 		late.expire()
 		w.Reindex()
 		p.sync()
-		w.order(wire.OperatorCommand{Verb: opening})
+		w.order(operator.Command{Verb: opening})
 		w.skipMissing(p.id)
 		late.publishFor(p.id, p.adding("a", "other metadata", 2))
 		w.failing[w.link([]int{2})] = fetch.ErrMissing
 		late.sync()
 		w.wantShown(1)
-		w.setStanding(p.id, wire.Denied)
-		w.setStanding(p.id, wire.Allowed)
+		w.setStanding(p.id, operator.Denied)
+		w.setStanding(p.id, operator.Allowed)
 		w.wantShown(1)
 	}
 }
@@ -313,7 +314,7 @@ func TestADeniedPublishersChainCountsForTheProviderThatItSpokeFor(t *testing.T) 
 	r.other.publishFor(r.p.id, removing("gone"))
 	r.other.sync()
 	r.revoke()
-	r.setStanding(r.other.id, wire.Denied)
+	r.setStanding(r.other.id, operator.Denied)
 	r.restore()
 	wantText(t, r.shortfalls(), "has not again")
 	r.force()
@@ -347,7 +348,7 @@ func TestASecondRestoreKeepsWhatTheFirstWasShortOf(t *testing.T) {
 
 func TestTakingARightAwayReleasesNoHeldProvider(t *testing.T) {
 	for how, restrict := range map[string]func(*restoral){
-		"denied":                 func(r *restoral) { r.setStanding(r.other.id, wire.Denied) },
+		"denied":                 func(r *restoral) { r.setStanding(r.other.id, operator.Denied) },
 		"revoked":                (*restoral).revoke,
 		"revoked, and then read": func(r *restoral) { r.revoke(); clear(r.failing) },
 	} {

@@ -6,6 +6,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -17,7 +18,7 @@ func TestStrangersAnnounceChangesNoStatus(t *testing.T) {
 	rejected, skipped := p.publish(forged), p.add("b", "m", 2)
 	w.failing[w.link([]int{2})] = fetch.ErrUnreachable
 	_ = p.try()
-	w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: skipped})
+	w.order(operator.Command{Verb: operator.Skip, Peer: p.id, Ad: skipped})
 	p.sync()
 
 	stranger.down = true

@@ -9,11 +9,12 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
-func (w *world) setStanding(id peer.ID, standing wire.Standing) {
-	w.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: id, Standing: standing})
+func (w *world) setStanding(id peer.ID, standing operator.Standing) {
+	w.order(operator.Command{Verb: operator.SetStanding, Peer: id, Standing: standing})
 }
 
 // sharedChain returns a publisher that speaks for the providers a and b.
@@ -48,13 +49,13 @@ func TestAllowingOneProviderRepeatsNothingOfAnother(t *testing.T) {
 		own.fill(b, 1)
 		shared.fill(a, 10)
 
-		w.setStanding(a, wire.Denied)
+		w.setStanding(a, operator.Denied)
 		shared.publishFor(a, shared.adding("late", "m", 3))
 		shared.sync()
-		w.setStanding(a, wire.Allowed)
+		w.setStanding(a, operator.Allowed)
 		w.wantState(wire.Queued, shared.head)
 		if forget {
-			w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: a, Forget: true})
+			w.order(operator.Command{Verb: operator.Reset, Peer: a, Forget: true})
 		}
 		shared.sync()
 		w.wantFound(2, "site=m@/dns4/new/tcp/1")
@@ -71,7 +72,7 @@ func TestAllowingAProviderLeavesSkipsAsTheyWere(t *testing.T) {
 	w.failing[lost], w.failing[w.link([]int{1})] = fetch.ErrMissing, fetch.ErrMissing
 	shared.publishFor(a, shared.adding("skipped", "m", 1))
 	skipped := shared.head
-	w.setStanding(b, wire.Denied)
+	w.setStanding(b, operator.Denied)
 	shared.publishFor(b, shared.adding("late", "m", 2))
 	for range 2 {
 		_ = shared.try()
@@ -80,7 +81,7 @@ func TestAllowingAProviderLeavesSkipsAsTheyWere(t *testing.T) {
 	shared.sync()
 
 	delete(w.failing, w.link([]int{1}))
-	w.setStanding(b, wire.Allowed)
+	w.setStanding(b, operator.Allowed)
 	shared.sync()
 	w.wantState(wire.Skipped, lost, skipped)
 	w.wantFound(1)
@@ -90,12 +91,12 @@ func TestAllowingAProviderLeavesSkipsAsTheyWere(t *testing.T) {
 func TestAnOldHeadDoesNotHoldUpAList(t *testing.T) {
 	w := newWorld(t)
 	shared, a, b := w.sharedChain()
-	w.setStanding(a, wire.Denied)
+	w.setStanding(a, operator.Denied)
 	shared.fill(a, 1)
 	old := shared.head
 	shared.publishFor(a, shared.adding("late", "m", 1))
 	shared.fill(b, 1)
-	w.setStanding(a, wire.Allowed)
+	w.setStanding(a, operator.Allowed)
 	shared.head = old
 	shared.sync()
 	w.wantFound(1, "late=m@")
@@ -106,15 +107,15 @@ func TestAChainGoesOnAfterAProviderWasAppliedLate(t *testing.T) {
 		w := newWorld(t)
 		w.forgetful(2)
 		shared, a, b := w.sharedChain()
-		w.setStanding(b, wire.Denied)
+		w.setStanding(b, operator.Denied)
 		shared.publishFor(b, removing("old"))
 		shared.fill(b, 10)
 		shared.publishFor(a, shared.adding("a", "m", 1))
 		shared.sync()
-		w.setStanding(b, wire.Allowed)
+		w.setStanding(b, operator.Allowed)
 		shared.sync()
 		if forget {
-			w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: b, Forget: true})
+			w.order(operator.Command{Verb: operator.Reset, Peer: b, Forget: true})
 			shared.sync()
 		}
 		w.sweep()
@@ -196,7 +197,7 @@ func TestALatePublisherReadsWhatWasErasedOnASharedChain(t *testing.T) {
 	shared, a, b := w.sharedChain()
 	shared.publishFor(a, shared.adding("a", "m", 1))
 	shared.fill(b, 1)
-	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: a, Forget: true})
+	w.order(operator.Command{Verb: operator.Reset, Peer: a, Forget: true})
 	late := w.publisher("late")
 	w.allowPublisher(a, late.id)
 	late.head = shared.head
@@ -212,7 +213,7 @@ func TestPublishersAreReadInTheOrderThatTheOperatorNames(t *testing.T) {
 	earlier.publishFor(p.id, removing("site"))
 	p.remove("gone")
 	p.add("site", "m", 2)
-	w.order(wire.OperatorCommand{Verb: wire.SetSuccession, Peer: p.id, Succession: []peer.ID{earlier.id, p.id}})
+	w.order(operator.Command{Verb: operator.SetSuccession, Peer: p.id, Succession: []peer.ID{earlier.id, p.id}})
 	if wantText(t, fmt.Sprint(p.try()), "is read after"); !p.chain().Awaits {
 		t.Fatal("its announces would be refused")
 	}
@@ -303,13 +304,13 @@ func TestAMirrorRepeatsNothingThatIsForgotten(t *testing.T) {
 		shared.publishFor(a, wire.Ad{Signer: peerID("stranger")}) // after which its rows end no other walk
 		shared.fill(a, 1)
 		if rejectedFirst {
-			w.setStanding(b, wire.Denied)
+			w.setStanding(b, operator.Denied)
 		}
 		shared.publishFor(b, removing("site"))
 		shared.publishFor(a, shared.adding("kept", "m", 0))
 		if mirror.head = shared.head; rejectedFirst {
 			mirror.sync()
-			w.setStanding(b, wire.Allowed)
+			w.setStanding(b, operator.Allowed)
 		}
 		shared.sync()
 		shared.publishFor(b, shared.adding("site", "m", 1))
@@ -351,10 +352,10 @@ func TestTheOrderOfPublishersHoldsForThreeAndOverASecondReset(t *testing.T) {
 			w.allowPublisher(id, s.id)
 			s.sync()
 		}
-		w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: id, Forget: true})
+		w.order(operator.Command{Verb: operator.Reset, Peer: id, Forget: true})
 		if twice {
 			first.sync()
-			w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: id, Forget: true})
+			w.order(operator.Command{Verb: operator.Reset, Peer: id, Forget: true})
 		}
 		_ = second.try()
 		first.sync()
@@ -369,7 +370,7 @@ func TestTheOrderOfPublishersHoldsForThreeAndOverASecondReset(t *testing.T) {
 func TestANamedOrderOfPublishersGoesOnAndCanBeGivenUp(t *testing.T) {
 	w := newWorld(t)
 	own, present, later := w.publisher("p"), w.publisher("present"), w.publisher("later")
-	w.order(wire.OperatorCommand{Verb: wire.SetSuccession, Peer: own.id, Succession: []peer.ID{own.id, present.id}})
+	w.order(operator.Command{Verb: operator.SetSuccession, Peer: own.id, Succession: []peer.ID{own.id, present.id}})
 	w.allowPublisher(own.id, present.id)
 	w.allowPublisher(own.id, later.id)
 	own.add("first", "m", 0)
@@ -378,13 +379,13 @@ func TestANamedOrderOfPublishersGoesOnAndCanBeGivenUp(t *testing.T) {
 	for _, s := range []*source{own, present, later} {
 		s.sync()
 	}
-	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: own.id, Forget: true})
+	w.order(operator.Command{Verb: operator.Reset, Peer: own.id, Forget: true})
 	own.down = true
 	_ = own.try()
 	later.sync()
 	present.sync()
 	w.wantRebuild(own.id, wire.Waiting, own.id.String())
-	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: own.id, Publisher: own.id})
+	w.order(operator.Command{Verb: operator.RevokePublisher, Peer: own.id, Publisher: own.id})
 	present.sync()
 	later.sync()
 	w.wantShown()
@@ -411,7 +412,7 @@ func TestStaleAddressesDoNotHoldUpAChainThatIsJudgedAgain(t *testing.T) {
 	w, denied := newWorld(t), peerID("denied")
 	p := w.publisher("p")
 	w.allowPublisher(denied, p.id)
-	w.setStanding(denied, wire.Denied)
+	w.setStanding(denied, operator.Denied)
 	var heads []cid.Cid
 	for n := range 3 {
 		p.publish(wire.Ad{Invalid: fmt.Sprint("flaw ", n)})
@@ -421,7 +422,7 @@ func TestStaleAddressesDoNotHoldUpAChainThatIsJudgedAgain(t *testing.T) {
 	}
 	p.sync()
 	p.head, p.otherHeads = heads[0], heads[1:]
-	w.setStanding(denied, wire.Allowed)
+	w.setStanding(denied, operator.Allowed)
 	w.afterEachStep(func() { w.wantFound(0) })
 	_ = p.settle()
 	w.wantFound(2, "a=m@")
@@ -434,7 +435,7 @@ func TestAListNeedsNoWalkAndHoldsUpOnlyItsProvider(t *testing.T) {
 	for _, end := range []string{"served", "skipped"} {
 		w := newWorld(t)
 		shared, a, b := w.sharedChain()
-		w.setStanding(a, wire.Denied)
+		w.setStanding(a, operator.Denied)
 		shared.publishFor(a, shared.adding("site", "m", 1))
 		first := shared.head
 		shared.publishFor(b, shared.adding("other", "m", 10))
@@ -443,7 +444,7 @@ func TestAListNeedsNoWalkAndHoldsUpOnlyItsProvider(t *testing.T) {
 		stuck := shared.head
 		shared.sync()
 		w.failing[pruned], w.failing[stuck] = fetch.ErrMissing, fetch.ErrUnreachable
-		w.setStanding(a, wire.Allowed)
+		w.setStanding(a, operator.Allowed)
 		shared.publishFor(a, removing("site"))
 		removal := shared.head
 		shared.publishFor(b, shared.adding("other", "m", 11))
@@ -485,12 +486,12 @@ func TestALaterAdvertisementEmptiesAList(t *testing.T) {
 func TestTheListsOfTwoChainsDoNotOvertakeEachOther(t *testing.T) {
 	w, id := newWorld(t), peerID("p")
 	all := w.publishersOf(id, "a", "b")
-	w.setStanding(id, wire.Denied)
+	w.setStanding(id, operator.Denied)
 	for n := range 4 {
 		all[n%2].publishFor(id, all[n%2].adding(fmt.Sprint(n), "m", n))
 		all[n%2].sync()
 	}
-	w.setStanding(id, wire.Allowed)
+	w.setStanding(id, operator.Allowed)
 	w.syncAll()
 	w.wantShown(0, 1, 2, 3)
 }
@@ -500,7 +501,7 @@ func TestAForkDropsWhatItAbandonsOfAList(t *testing.T) {
 		t.Run(story, func(t *testing.T) {
 			w := newWorld(t)
 			shared, a, b := w.sharedChain()
-			w.setStanding(a, wire.Denied)
+			w.setStanding(a, operator.Denied)
 			shared.publishFor(a, shared.adding("kept", "m", 0))
 			shared.fill(b, 1)
 			base := shared.head
@@ -517,7 +518,7 @@ func TestAForkDropsWhatItAbandonsOfAList(t *testing.T) {
 				shared.publishFor(a, shared.adding("first branch", "m", 3))
 				shared.sync()
 			}
-			w.setStanding(a, wire.Allowed)
+			w.setStanding(a, operator.Allowed)
 			shared.sync()
 			w.wantShown(want...)
 		})
@@ -529,13 +530,13 @@ func TestAProviderThatWasDeniedAtAReindexWaitsForItsList(t *testing.T) {
 	shared, a, _ := w.sharedChain()
 	shared.publishFor(a, shared.adding("gone", "m", 1))
 	shared.sync()
-	w.setStanding(a, wire.Denied)
+	w.setStanding(a, operator.Denied)
 	w.Reindex()
 	shared.publishFor(a, removing("gone"))
 	shared.sync()
 	w.failing[shared.head] = fetch.ErrUnreachable
 	w.afterEachStep(func() { w.wantShown() })
-	w.setStanding(a, wire.Allowed)
+	w.setStanding(a, operator.Allowed)
 	_ = shared.try()
 	clear(w.failing)
 	shared.sync()
@@ -547,7 +548,7 @@ func TestAProvidersListsAreAppliedInTheOrderInWhichTheyCame(t *testing.T) {
 		w, id := newWorld(t), peerID("p")
 		all := w.publishersOf(id, "earlier", "later")
 		earlier, later := all[0], all[1]
-		w.setStanding(id, wire.Denied)
+		w.setStanding(id, operator.Denied)
 		earlier.publishFor(id, earlier.adding("gone", "m", 1))
 		earlier.publishFor(id, removing("site"))
 		earlier.sync()
@@ -555,7 +556,7 @@ func TestAProvidersListsAreAppliedInTheOrderInWhichTheyCame(t *testing.T) {
 		if later.publishFor(id, later.adding("site", "m", 2)); listed {
 			later.sync()
 		}
-		w.setStanding(id, wire.Allowed)
+		w.setStanding(id, operator.Allowed)
 		earlier.stuckAt(1)
 		wantText(t, fmt.Sprint(later.try()), earlier.id.String())
 		w.wantState(wire.Waiting, later.head)
@@ -570,7 +571,7 @@ func TestAMirrorReadsAListThatItsPublisherCannot(t *testing.T) {
 		w, id := newWorld(t), peerID("p")
 		all := w.publishersOf(id, "first", "mirror")
 		first, mirror := all[0], all[1]
-		w.setStanding(id, wire.Denied)
+		w.setStanding(id, operator.Denied)
 		for n := range 3 {
 			first.publishFor(id, first.adding(fmt.Sprint(n), "m", n))
 		}
@@ -579,7 +580,7 @@ func TestAMirrorReadsAListThatItsPublisherCannot(t *testing.T) {
 		if mirror.publishFor(id, mirror.adding("last", "m", 3)); listed {
 			mirror.sync()
 		}
-		w.setStanding(id, wire.Allowed)
+		w.setStanding(id, operator.Allowed)
 		mirror.sync()
 		w.wantShown(0, 1, 2, 3)
 	}
@@ -588,11 +589,11 @@ func TestAMirrorReadsAListThatItsPublisherCannot(t *testing.T) {
 func TestADeniedPublishersListHoldsUpNoOtherChain(t *testing.T) {
 	w, id := newWorld(t), peerID("p")
 	all := w.publishersOf(id, "denied", "other")
-	w.setStanding(id, wire.Denied)
+	w.setStanding(id, operator.Denied)
 	all[0].publishFor(id, all[0].adding("listed", "m", 1))
 	all[0].sync()
-	w.setStanding(all[0].id, wire.Denied)
-	w.setStanding(id, wire.Allowed)
+	w.setStanding(all[0].id, operator.Denied)
+	w.setStanding(id, operator.Allowed)
 	all[1].publishFor(id, all[1].adding("new", "m", 2))
 	all[1].sync()
 	w.wantShown(2)

@@ -7,6 +7,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -201,7 +202,7 @@ func TestABacklogThatASkipHasOvertakenIsNotApplied(t *testing.T) {
 
 func (s *source) accept() {
 	s.t.Helper()
-	s.order(wire.OperatorCommand{Verb: wire.Accept, Peer: s.id, Ad: s.chain().Blocked})
+	s.order(operator.Command{Verb: operator.Accept, Peer: s.id, Ad: s.chain().Blocked})
 }
 
 func TestANewChainAfterASkipWaitsForTheOperatorOnce(t *testing.T) {
@@ -229,7 +230,7 @@ func TestANewChainAfterASkipWaitsForTheOperatorOnce(t *testing.T) {
 	w.failing[w.link([]int{6})] = fetch.ErrUnreachable
 	p.add("slow", "m", 6)
 	_ = p.try()
-	_, err := w.Client(auth.Admin).Send(w.now, &wire.OperatorCommand{Verb: wire.Accept, Peer: p.id, Ad: p.head})(t.Context())
+	_, err := w.Client(auth.Admin).Send(w.now, &operator.Command{Verb: operator.Accept, Peer: p.id, Ad: p.head})(t.Context())
 	wantText(t, fmt.Sprint(err), "not in doubt")
 }
 

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/chain/apply"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -166,7 +167,7 @@ func TestChainsMatchModel(t *testing.T) {
 			h.extend(t)
 			h.sync()
 			h.mirror = w.publisher(name + "'s mirror")
-			w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: h.id, Publisher: h.mirror.id})
+			w.order(operator.Command{Verb: operator.AllowPublisher, Peer: h.id, Publisher: h.mirror.id})
 			h.mirror.head = h.head
 			h.mirror.sync()
 			chains = append(chains, h)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/chain/backlog"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
@@ -47,7 +48,7 @@ func TestANoticeGivesUpNothingThatMayComeOrWasApplied(t *testing.T) {
 			p.remove(string(fetch.Replacement([]byte("site"))))
 			if c.applied {
 				p.sync()
-				w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
+				w.order(operator.Command{Verb: operator.Reset, Peer: p.id, Forget: true})
 			}
 			w.failing[live.Entries] = c.failure
 			_ = p.try()

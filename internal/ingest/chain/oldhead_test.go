@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/seal"
 )
@@ -47,7 +48,7 @@ func (s *source) expire() {
 
 // rereadings are the ways in which a provider's entries come to be fetched again.
 var rereadings = map[string]func(*source){
-	"reset":   func(s *source) { s.order(wire.OperatorCommand{Verb: wire.Reset, Peer: s.id}) },
+	"reset":   func(s *source) { s.order(operator.Command{Verb: operator.Reset, Peer: s.id}) },
 	"expiry":  (*source).expire,
 	"reindex": func(s *source) { s.Reindex(); s.restart() },
 }
@@ -116,7 +117,7 @@ func TestOldHeadIsNotFollowedAfterContentWasDropped(t *testing.T) {
 			w.wantFound(2, "b=m@")
 
 			p.otherHeads = nil
-			w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
+			w.order(operator.Command{Verb: operator.Reset, Peer: p.id, Forget: true})
 			p.sync()
 			w.wantFound(1, "a=m@")
 		})
@@ -147,7 +148,7 @@ func TestStandingOrderLetsNoForgottenHeadThrough(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			w.forgetful(2)
-			w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
+			w.order(operator.Command{Verb: operator.SetOnMissing, OnMissing: operator.MissingIsSkipped})
 			p := w.publisher("p")
 			p.add("kept", "m", 0)
 			withheld, old := p.add("a", "m", 1), p.add("a", "m", 2)
@@ -174,7 +175,7 @@ func TestStandingOrderLetsNoForgottenHeadThrough(t *testing.T) {
 			p.add("c", "m", 4)
 			w.failing[gap] = fetch.ErrMissing
 			_ = p.try()
-			w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: gap, Accept: true})
+			w.order(operator.Command{Verb: operator.Skip, Peer: p.id, Ad: gap, Accept: true})
 			p.sync()
 			w.wantFound(4, "c=m@")
 		})
@@ -184,14 +185,14 @@ func TestStandingOrderLetsNoForgottenHeadThrough(t *testing.T) {
 func TestContentThatAnotherPublisherRemovedStaysOut(t *testing.T) {
 	w := newWorld(t)
 	p, other := w.publisher("p"), w.publisher("other")
-	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: other.id})
+	w.order(operator.Command{Verb: operator.AllowPublisher, Peer: p.id, Publisher: other.id})
 	p.add("a", "m", 1)
 	p.add("b", "m", 2)
 	p.sync()
 	other.publish(wire.Ad{Provider: p.id, ContextID: []byte("a"), Remove: true})
 	other.sync()
 	for range 2 {
-		w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
+		w.order(operator.Command{Verb: operator.Reset, Peer: p.id})
 		w.sweep()
 		other.sync()
 		p.sync()
@@ -209,7 +210,7 @@ func TestResetOfOneProviderLeavesTheOthersOfItsChain(t *testing.T) {
 		shared.publish(ad)
 	}
 	for n, id := range []peer.ID{p, q} {
-		w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: id, Publisher: shared.id})
+		w.order(operator.Command{Verb: operator.AllowPublisher, Peer: id, Publisher: shared.id})
 		publish(id, shared.adding("kept", "m", n))
 	}
 	var heads []cid.Cid
@@ -232,7 +233,7 @@ func TestResetOfOneProviderLeavesTheOthersOfItsChain(t *testing.T) {
 	}
 	for n, id := range []peer.ID{p, p, q} {
 		w.sweep()
-		w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: id})
+		w.order(operator.Command{Verb: operator.Reset, Peer: id})
 		replayAll()
 		shared.sync()
 		replayAll()
@@ -275,7 +276,7 @@ func TestClearedExtendedProvidersStayOut(t *testing.T) {
 		for _, reread := range []func(){w.Reindex, p.expire} {
 			reread()
 			_ = p.try()
-			w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id})
+			w.order(operator.Command{Verb: operator.Skip, Peer: p.id})
 			if r := w.Find(hash(1)); len(r) != 1 || len(r[0].Provider.Extended)+len(r[0].Context.Extended) > 0 {
 				t.Fatalf("context %q: found %+v", context, r)
 			}
@@ -316,7 +317,7 @@ func TestRowsDoNotOutgrowWhatIsStored(t *testing.T) {
 	p.sync()
 	wantRows("after a replay", recent+removals+slack)
 
-	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
+	w.order(operator.Command{Verb: operator.Reset, Peer: p.id, Forget: true})
 	p.sync()
 	empty++ // for the order
 	wantRows("after a rebuild", recent+removals+slack)
@@ -335,7 +336,7 @@ func TestRowsDoNotOutgrowWhatIsStored(t *testing.T) {
 
 	p.sync()
 	empty = w.sweep() + 1 // for the order
-	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
+	w.order(operator.Command{Verb: operator.Reset, Peer: p.id})
 	p.sync()
 	wantRows("after a refill", 0)
 }
@@ -350,7 +351,7 @@ func TestRemovedContentNeverReturns(t *testing.T) {
 		p, mirror := w.publisher("p"), w.publisher("mirror")
 		mirrored, reindexed := rapid.Bool().Draw(t, "mirrored"), false
 		if mirrored {
-			w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: mirror.id})
+			w.order(operator.Command{Verb: operator.AllowPublisher, Peer: p.id, Publisher: mirror.id})
 		}
 		// Each addition brings a hash of its own. live lists them by context, and removedBy by removal.
 		ads, live, removedBy, gone := []cid.Cid{p.add("first", "m", 0)}, map[string][]int{"first": {0}}, map[cid.Cid][]int{}, []int{}
@@ -407,8 +408,8 @@ func TestRemovedContentNeverReturns(t *testing.T) {
 				}
 			},
 			"deny and allow": func(*rapid.T) {
-				w.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Denied})
-				w.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Allowed})
+				w.order(operator.Command{Verb: operator.SetStanding, Peer: p.id, Standing: operator.Denied})
+				w.order(operator.Command{Verb: operator.SetStanding, Peer: p.id, Standing: operator.Allowed})
 			},
 			"reread": func(t *rapid.T) {
 				if w.provider(p.id).ID != "" {

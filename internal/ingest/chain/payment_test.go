@@ -10,18 +10,19 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
 func TestEntriesThatTheProviderSignedAreIndexedAfterTheirMirrorIsGone(t *testing.T) {
-	for _, order := range []func(provider, mirror peer.ID) wire.OperatorCommand{
-		func(provider, mirror peer.ID) wire.OperatorCommand {
-			return wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: provider, Publisher: mirror}
+	for _, order := range []func(provider, mirror peer.ID) operator.Command{
+		func(provider, mirror peer.ID) operator.Command {
+			return operator.Command{Verb: operator.RevokePublisher, Peer: provider, Publisher: mirror}
 		},
-		func(_, mirror peer.ID) wire.OperatorCommand {
-			return wire.OperatorCommand{Verb: wire.SetStanding, Peer: mirror, Standing: wire.Denied}
+		func(_, mirror peer.ID) operator.Command {
+			return operator.Command{Verb: operator.SetStanding, Peer: mirror, Standing: operator.Denied}
 		},
 	} {
 		p := skippingPublisher(t)
@@ -49,9 +50,9 @@ func TestEntriesThatAHelperSignedStayOutOnceItMayNotSign(t *testing.T) {
 	late := helper.adding("a", "m", 1)
 	late.Provider, late.Signer = p.id, helper.id
 	helper.postpone(late)
-	for _, order := range []wire.OperatorCommand{
-		{Verb: wire.AllowServing, Peer: p.id, Publisher: helper.id},
-		{Verb: wire.SetStanding, Peer: helper.id, Standing: wire.Denied},
+	for _, order := range []operator.Command{
+		{Verb: operator.AllowServing, Peer: p.id, Publisher: helper.id},
+		{Verb: operator.SetStanding, Peer: helper.id, Standing: operator.Denied},
 	} {
 		p.allowPublisher(p.id, helper.id)
 		p.order(order)
@@ -71,7 +72,7 @@ func TestNoStatusCountsAPaymentThatLookupsDoNotShow(t *testing.T) {
 	p.wantShown(0, 1, 2) // which is what is committed
 	p.wantLastAndPostponed(last, 1)
 
-	p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
+	p.order(operator.Command{Verb: operator.Reset, Peer: p.id, Forget: true})
 	p.followFor(time.Minute)
 	if got := p.status(ad); got.State == wire.Acknowledged {
 		t.Fatal("a rebuild has acknowledged it")
@@ -84,7 +85,7 @@ func TestNoStatusCountsAPaymentThatLookupsDoNotShow(t *testing.T) {
 
 func TestStatusSaysWhyEntriesThatHaveComeAreNotTaken(t *testing.T) {
 	p := skippingPublisher(t)
-	p.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.Quota{Hashes: 3}})
+	p.order(operator.Command{Verb: operator.SetQuota, Peer: p.id, Quota: operator.Quota{Hashes: 3}})
 	large, flawed := p.postpone(p.adding("large", "m", 1, 2, 3)), p.postpone(p.adding("flawed", "m", 4))
 	clear(p.failing)
 	p.failing[p.link([]int{4})] = fetch.ErrMalformed
@@ -243,11 +244,11 @@ func TestNothingIsPaidForAProviderThatIsDeniedOrEmptied(t *testing.T) {
 	late := mirror.adding("late", "m", 1)
 	late.Provider, late.Signer = p.id, mirror.id
 	mirror.postpone(late)
-	p.setStanding(p.id, wire.Denied)
+	p.setStanding(p.id, operator.Denied)
 	if got := mirror.chain().Postponers; len(got) > 0 {
 		t.Fatalf("a denied provider is paid: %v", got)
 	}
-	p.setStanding(p.id, wire.Allowed)
+	p.setStanding(p.id, operator.Allowed)
 	p.Reindex()
 	if got := mirror.chain().Postponers; len(got) > 0 {
 		t.Fatalf("a provider whose contexts have no generations is paid: %v", got)
@@ -260,7 +261,7 @@ func TestNoStatusCountsEntriesThatARebuildHasYetToShow(t *testing.T) {
 	last := p.add("last", "m", 2)
 	p.sync()
 	p.Hold(true)
-	p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
+	p.order(operator.Command{Verb: operator.Reset, Peer: p.id, Forget: true})
 	p.serveAll()
 	p.wantShown(0, 1, 2)
 	p.wantLastAndPostponed(last, 1)

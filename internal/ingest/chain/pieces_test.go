@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 func TestTheCommittedPiecesOfASkippedAdvertisementAreFetchedAgain(t *testing.T) {
 	for how, refill := range refills {
-		for _, order := range []wire.Verb{wire.Skip, wire.SetOnMissing} {
+		for _, order := range []operator.Verb{operator.Skip, operator.SetOnMissing} {
 			t.Run(how, func(t *testing.T) {
 				w := newWorld(t)
 				p, link := w.publisher("p"), w.link([]int{1, 2}, []int{3}, []int{4})
@@ -20,7 +21,7 @@ func TestTheCommittedPiecesOfASkippedAdvertisementAreFetchedAgain(t *testing.T) 
 				w.cutEveryStep()
 				w.failing[name(link, byte(2))] = fetch.ErrMissing
 				_ = p.try()
-				w.order(wire.OperatorCommand{Verb: order, Peer: p.id, Ad: skipped, OnMissing: wire.MissingIsSkipped})
+				w.order(operator.Command{Verb: order, Peer: p.id, Ad: skipped, OnMissing: operator.MissingIsSkipped})
 				p.sync()
 				w.wantFound(3, "a=m@")
 				same := func() {
@@ -33,7 +34,7 @@ func TestTheCommittedPiecesOfASkippedAdvertisementAreFetchedAgain(t *testing.T) 
 					}
 				}
 				same()
-				if clear(w.failing); order == wire.SetOnMissing { // which has only postponed the rest
+				if clear(w.failing); order == operator.SetOnMissing { // which has only postponed the rest
 					p.followFor(time.Minute)
 					w.wantFound(4, "a=m@")
 				}
@@ -58,7 +59,7 @@ func TestTheLastAdvertisementIsNeverOneWhoseEntriesWereGivenUp(t *testing.T) {
 	w.failing[w.link([]int{1})] = fetch.ErrUnreachable
 	w.Reindex()
 	_ = p.try()
-	w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id})
+	w.order(operator.Command{Verb: operator.Skip, Peer: p.id})
 	if w.wantState(wire.Skipped, last); w.provider(p.id).LastAd.Defined() {
 		t.Fatal("it is the last advertisement")
 	}
@@ -105,7 +106,7 @@ func TestAProviderSaysThatItsLastAdvertisementHasPassedOthers(t *testing.T) {
 	lost := p.add("lost", "m", 2)
 	w.failing[w.link([]int{2})] = fetch.ErrMissing
 	_ = p.try()
-	w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: lost})
+	w.order(operator.Command{Verb: operator.Skip, Peer: p.id, Ad: lost})
 	want(2)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -92,7 +93,7 @@ func TestARemovalEndsPostponedEntriesForGood(t *testing.T) {
 func TestPostponedEntriesOutliveEveryRereading(t *testing.T) {
 	causes := map[string]func(*source){
 		"reindex": rereadings["reindex"], "expiry": rereadings["expiry"],
-		"reset":   func(p *source) { p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id}) },
+		"reset":   func(p *source) { p.order(operator.Command{Verb: operator.Reset, Peer: p.id}) },
 		"rebuild": func(p *source) { p.forget(p.id) },
 	}
 	for cause, reread := range causes {
@@ -130,7 +131,7 @@ func TestARebuildTakesBackNoPostponedEntries(t *testing.T) {
 	p.add("b", "m", 2)
 	p.sync()
 	p.failing[p.link([]int{2})] = fetch.ErrUnreachable
-	p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
+	p.order(operator.Command{Verb: operator.Reset, Peer: p.id, Forget: true})
 	p.followFor(10 * time.Second)
 
 	delete(p.failing, p.link([]int{1}))
@@ -140,7 +141,7 @@ func TestARebuildTakesBackNoPostponedEntries(t *testing.T) {
 	p.wantState(wire.Acknowledged, ad)
 
 	p.failing[p.link([]int{1})] = fetch.ErrMissing
-	p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
+	p.order(operator.Command{Verb: operator.Reset, Peer: p.id, Forget: true})
 	p.followFor(time.Minute)
 	p.wantRebuild(p.id, wire.Waiting, ad.String())
 	p.wantShown(0, 1, 2)
@@ -148,13 +149,13 @@ func TestARebuildTakesBackNoPostponedEntries(t *testing.T) {
 
 func TestPostponedEntriesFaceTheQuotaAndHoldUpNoOthers(t *testing.T) {
 	p := skippingPublisher(t)
-	p.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.Quota{Hashes: 3}})
+	p.order(operator.Command{Verb: operator.SetQuota, Peer: p.id, Quota: operator.Quota{Hashes: 3}})
 	before, large, after := p.postpone(p.adding("a", "m", 1)), p.postpone(p.adding("b", "m", 2, 3, 4)), p.postpone(p.adding("c", "m", 5))
 	p.serveAll()
 	p.wantState(wire.Acknowledged, before, after)
 	p.wantState(wire.Skipped, large)
 	p.wantShown(0, 1, 5)
-	p.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id})
+	p.order(operator.Command{Verb: operator.SetQuota, Peer: p.id})
 	p.sync()
 	p.wantShown(0, 1, 2, 3, 4, 5)
 }
@@ -168,15 +169,15 @@ func TestPostponedEntriesOfARevokedPublisherStayOut(t *testing.T) {
 	ad := helper.publish(late)
 	helper.sync()
 	p.wantState(wire.Rejected, ad)
-	p.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: helper.id})
+	p.order(operator.Command{Verb: operator.AllowPublisher, Peer: p.id, Publisher: helper.id})
 	helper.sync()
 	p.wantState(wire.Skipped, ad)
 
-	p.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: helper.id})
+	p.order(operator.Command{Verb: operator.RevokePublisher, Peer: p.id, Publisher: helper.id})
 	p.serveAll()
 	helper.serveAll()
 	p.wantShown(0)
-	p.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: helper.id})
+	p.order(operator.Command{Verb: operator.AllowPublisher, Peer: p.id, Publisher: helper.id})
 	helper.sync()
 	p.wantShown(0, 1)
 }
@@ -221,9 +222,9 @@ func TestManyPostponedEntriesAreAskedForLessAndLess(t *testing.T) {
 
 func TestOneOrderFreesManyPrunedChainsAndNoOthers(t *testing.T) {
 	w := newWorld(t)
-	w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
+	w.order(operator.Command{Verb: operator.SetOnMissing, OnMissing: operator.MissingIsSkipped})
 	own, helper, down, headless := w.publisher("own"), w.publisher("helper"), w.publisher("down"), w.publisher("headless")
-	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: peerID("helped"), Publisher: helper.id})
+	w.order(operator.Command{Verb: operator.AllowPublisher, Peer: peerID("helped"), Publisher: helper.id})
 	all := []*source{own, helper, down, headless}
 	for n, p := range all {
 		w.failing[p.add("old", "m", 10+n)] = fetch.ErrMissing

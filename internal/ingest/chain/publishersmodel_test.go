@@ -12,6 +12,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
@@ -199,7 +200,7 @@ func (m *syndicate) events() map[string]func() {
 		"skip": func() {
 			s := m.pick()
 			if ad := s.chain().Blocked; ad.Defined() && !s.chain().Walking {
-				m.order(wire.OperatorCommand{Verb: wire.Skip, Peer: s.id, Ad: ad, Accept: true})
+				m.order(operator.Command{Verb: operator.Skip, Peer: s.id, Ad: ad, Accept: true})
 			}
 		},
 		"fork": func() {
@@ -224,7 +225,7 @@ func (m *syndicate) events() map[string]func() {
 		"revoke": func() {
 			s := m.publishers[m.between(1, 2)]
 			m.revoked[s] = true
-			m.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: m.rebuilt, Publisher: s.id})
+			m.order(operator.Command{Verb: operator.RevokePublisher, Peer: m.rebuilt, Publisher: s.id})
 		},
 		"sweep": func() { m.sweep() },
 	}
@@ -260,8 +261,8 @@ func (m *syndicate) play() {
 	m.run(m.between(3, 14))
 	if m.between(0, 4) == 0 {
 		m.t.Log("deny")
-		m.setStanding(m.rebuilt, wire.Denied)
-		defer m.setStanding(m.rebuilt, wire.Allowed)
+		m.setStanding(m.rebuilt, operator.Denied)
+		defer m.setStanding(m.rebuilt, operator.Allowed)
 	}
 	for _, s := range m.publishers {
 		if m.served[s] = slices.Clone(m.recorded[s]); !s.down && s.chain().Silence == 0 && s.chain().Head.Defined() {
@@ -282,11 +283,11 @@ func (m *syndicate) play() {
 		case pass == 2:
 			clear(m.failing)
 		case pass == 6:
-			m.setStanding(m.rebuilt, wire.Allowed)
+			m.setStanding(m.rebuilt, operator.Allowed)
 		case pass == 8:
 			m.forget(m.rebuilt, m.other)
 		}
 	}
 	m.wantRebuild(m.rebuilt, wire.NeedsAcceptance, "")
-	m.order(wire.OperatorCommand{Verb: wire.CancelRebuild, Peer: m.rebuilt})
+	m.order(operator.Command{Verb: operator.CancelRebuild, Peer: m.rebuilt})
 }

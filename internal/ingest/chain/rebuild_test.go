@@ -14,13 +14,14 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
 func (w *world) forget(id peer.ID, others ...peer.ID) {
-	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: id, Others: others, Forget: true})
+	w.order(operator.Command{Verb: operator.Reset, Peer: id, Others: others, Forget: true})
 }
 
 func (w *world) rebuild(id peer.ID) wire.RebuildStatus {
@@ -107,7 +108,7 @@ func TestARebuildShowsTheOldContentUntilItsSwap(t *testing.T) {
 		"served":    {func(p *source) { clear(p.failing) }, []int{0, 2, 3}},
 		"skipped":   {(*source).skipStuck, []int{0, 3}},
 		"removed":   {func(p *source) { p.remove("present") }, []int{0, 3}},
-		"cancelled": {func(p *source) { p.order(wire.OperatorCommand{Verb: wire.CancelRebuild, Peer: p.id}) }, []int{0, 1, 2, 3}},
+		"cancelled": {func(p *source) { p.order(operator.Command{Verb: operator.CancelRebuild, Peer: p.id}) }, []int{0, 1, 2, 3}},
 	} {
 		t.Run(end, func(t *testing.T) {
 			w := newWorld(t)
@@ -242,7 +243,7 @@ func TestARebuildReadsPublishersInTheOrderInWhichTheySpoke(t *testing.T) {
 			case "is empty":
 				earlier.down, earlier.head = false, cid.Undef
 			default:
-				w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: earlier.id})
+				w.order(operator.Command{Verb: operator.RevokePublisher, Peer: p.id, Publisher: earlier.id})
 			}
 			w.syncAll()
 			w.wantNoRebuild()
@@ -303,7 +304,7 @@ func TestASwapThatMayMisorderPublishersWaitsForTheOperator(t *testing.T) {
 		w.wantRebuild(id, wire.NeedsAcceptance, "--accept")
 		wantText(t, fmt.Sprint(w.rebuild(id).Differences), `context "deal": would be removed`)
 		w.wantShown(0, 1, 2, 3)
-		w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: id, Forget: true, Accept: true})
+		w.order(operator.Command{Verb: operator.Reset, Peer: id, Forget: true, Accept: true})
 		w.wantShown(0, 1, 3)
 	}
 }
@@ -312,17 +313,17 @@ func TestARebuildIgnoresADenialAndWaitsAtAQuota(t *testing.T) {
 	w := newWorld(t)
 	p := w.publisher("p")
 	p.abandonBranch()
-	w.setStanding(p.id, wire.Denied)
-	w.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.Quota{Contexts: 1}})
+	w.setStanding(p.id, operator.Denied)
+	w.order(operator.Command{Verb: operator.SetQuota, Peer: p.id, Quota: operator.Quota{Contexts: 1}})
 	w.afterEachStep(func() { w.wantShown() })
 	w.forget(p.id)
 	_ = p.settle()
 	w.wantRebuild(p.id, wire.Waiting, "quota of 1 contexts")
-	w.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.Quota{Contexts: 2}})
+	w.order(operator.Command{Verb: operator.SetQuota, Peer: p.id, Quota: operator.Quota{Contexts: 2}})
 	_ = p.settle()
 	w.wantNoRebuild()
 	w.Intercept = nil
-	w.setStanding(p.id, wire.Allowed)
+	w.setStanding(p.id, operator.Allowed)
 	w.wantShown(0, 2)
 }
 
@@ -334,7 +335,7 @@ func TestASwapShowsNoExtendedProviderThatWasDeniedMeanwhile(t *testing.T) {
 	p.sync()
 	w.forget(p.id)
 	p.stuckAt(2)
-	w.setStanding(peerID("e"), wire.Denied)
+	w.setStanding(peerID("e"), operator.Denied)
 	w.afterEachStep(func() {
 		if extended := w.Find(hash(1))[0].Context.Extended; len(extended) > 0 {
 			t.Fatalf("lookups give %v", extended)
@@ -499,7 +500,7 @@ func TestASkipThatWentWithItsRebuildIsNoLongerInForce(t *testing.T) {
 	if err := skip(); err != nil {
 		t.Fatal(err)
 	}
-	w.order(wire.OperatorCommand{Verb: wire.CancelRebuild, Peer: p.id})
+	w.order(operator.Command{Verb: operator.CancelRebuild, Peer: p.id})
 	wantText(t, fmt.Sprint(skip()), "is not waiting at")
 	w.forget(p.id)
 	wantText(t, fmt.Sprint(skip()), "is not waiting at")
@@ -544,7 +545,7 @@ func TestASkipJustAfterASwapLosesNoPieceThatHadShown(t *testing.T) {
 	for w.forget(p.id); w.rebuild(p.id).State != ""; {
 		_ = p.round()
 	}
-	if w.tryOrder(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: cut, Accept: true}) != nil {
+	if w.tryOrder(operator.Command{Verb: operator.Skip, Peer: p.id, Ad: cut, Accept: true}) != nil {
 		_ = p.try()
 		p.skipStuck()
 	}
@@ -662,7 +663,7 @@ func TestASwapAsksBeforeItDropsOneOfManyLinks(t *testing.T) {
 		p.add("site", "m", 100+n)
 	}
 	p.sync()
-	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id}) // which leaves no count of hashes to compare
+	w.order(operator.Command{Verb: operator.Reset, Peer: p.id}) // which leaves no count of hashes to compare
 	w.fault = func(cid.Cid) error { return fetch.ErrMissing }
 	w.syncAll()
 	w.fault = nil
@@ -694,7 +695,7 @@ func TestTurnsThatPublishersTookDuringADenialCount(t *testing.T) {
 		s.publishFor(id, s.adding(s.id.String(), "m", 0))
 		s.sync()
 	}
-	w.setStanding(id, wire.Denied)
+	w.setStanding(id, operator.Denied)
 	all[1].publishFor(id, removing("site"))
 	all[1].sync()
 	all[0].publishFor(id, all[0].adding("site", "m", 1))
@@ -715,7 +716,7 @@ func TestARebuildGoesByNoHeadThatWasServedOnlyForAWhile(t *testing.T) {
 				p.sync()
 				other.publishFor(p.id, p.adding("c", "m", 2))
 				if other.sync(); then == "is denied and goes on" {
-					w.setStanding(p.id, wire.Denied)
+					w.setStanding(p.id, operator.Denied)
 					newest = p.remove("none")
 				}
 				p.head = map[string]cid.Cid{"older": older}[brief]
@@ -727,7 +728,7 @@ func TestARebuildGoesByNoHeadThatWasServedOnlyForAWhile(t *testing.T) {
 				_ = other.settle()
 				w.syncAll()
 				w.wantNoRebuild()
-				w.setStanding(p.id, wire.Allowed)
+				w.setStanding(p.id, operator.Allowed)
 				w.wantShown(0, 1, 2)
 			})
 		}
@@ -739,7 +740,7 @@ func TestARebuildReadsANewChainThatNeverRests(t *testing.T) {
 	p := w.publisher("p")
 	p.add("old", "m", 0)
 	p.sync()
-	w.setStanding(p.id, wire.Denied)
+	w.setStanding(p.id, operator.Denied)
 	p.head = cid.Undef
 	w.forget(p.id)
 	for n := range 10 {

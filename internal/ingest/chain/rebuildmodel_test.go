@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
@@ -95,7 +96,7 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 		allow := func(g *guest) {
 			changing, g.denied = true, false
 			ads := w.branch(shared.head)
-			w.setStanding(g.id, wire.Allowed)
+			w.setStanding(g.id, operator.Allowed)
 			shared.sync()
 			g.live = apply(g, g.live, slices.DeleteFunc(g.listed, func(ad cid.Cid) bool { return !slices.Contains(ads, ad) }))
 			changing, g.listed = false, nil
@@ -125,8 +126,8 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 				}
 			},
 			"forget": func(t *rapid.T) { w.forget(pick(t).id) },
-			"cancel": func(t *rapid.T) { _ = w.tryOrder(wire.OperatorCommand{Verb: wire.CancelRebuild, Peer: pick(t).id}) },
-			"reset":  func(t *rapid.T) { _ = w.tryOrder(wire.OperatorCommand{Verb: wire.Reset, Peer: pick(t).id}) },
+			"cancel": func(t *rapid.T) { _ = w.tryOrder(operator.Command{Verb: operator.CancelRebuild, Peer: pick(t).id}) },
+			"reset":  func(t *rapid.T) { _ = w.tryOrder(operator.Command{Verb: operator.Reset, Peer: pick(t).id}) },
 			"delete": func(*rapid.T) {
 				shared.expire()
 				restart()
@@ -148,7 +149,7 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 					allow(g)
 				} else {
 					g.denied = true
-					w.setStanding(g.id, wire.Denied)
+					w.setStanding(g.id, operator.Denied)
 				}
 			},
 		})

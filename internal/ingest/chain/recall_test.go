@@ -11,6 +11,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
@@ -70,7 +71,7 @@ func TestANoteThatIsRecalledAgainRenewsNoDoubt(t *testing.T) {
 	}
 	r.restore()
 	recall()
-	r.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: r.p.id})
+	r.order(operator.Command{Verb: operator.AcceptRollback, Peer: r.p.id})
 	recall()
 	r.wantWhole()
 	r.Reindex()
@@ -151,7 +152,7 @@ func TestAnAcceptedLossKeepsNoLaterReindexClosed(t *testing.T) {
 	r.p.recall(r.p.add("lost", "m", 2))
 	r.p.head = kept
 	_ = r.p.settle()
-	r.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: r.p.id})
+	r.order(operator.Command{Verb: operator.AcceptRollback, Peer: r.p.id})
 	r.Reindex()
 	_ = r.p.settle()
 	r.wantWhole()
@@ -179,7 +180,7 @@ func TestANotedHeadStaysReachedHoweverLongAgo(t *testing.T) {
 	churn()
 	r.wantWhole()
 
-	r.order(wire.OperatorCommand{Verb: wire.Open})
+	r.order(operator.Command{Verb: operator.Open})
 	churn()
 	r.wantState(wire.Unknown, ofMirror)
 	r.wantWhole()

@@ -12,6 +12,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -71,7 +72,7 @@ func TestRestartedFollowerGoesOnFromItsSpool(t *testing.T) {
 		"nothing":              {func(*source, []cid.Cid) {}, 1},
 		"a longer chain":       {func(p *source, _ []cid.Cid) { p.add("more", "m", n) }, 1},
 		"an earlier successor": {func(p *source, ads []cid.Cid) { p.restart(); p.stopAt(ads[2*stop]) }, 1},
-		"an order":             {func(p *source, _ []cid.Cid) { p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id}) }, 2},
+		"an order":             {func(p *source, _ []cid.Cid) { p.order(operator.Command{Verb: operator.Reset, Peer: p.id}) }, 2},
 		"a flipped bit":        {damage(func(b []byte) []byte { b[100] ^= 1; return b }), 2},
 		"a torn end":           {damage(func(b []byte) []byte { return b[:len(b)-1] }), 2},
 		"another worker": {func(p *source, ads []cid.Cid) {

@@ -10,6 +10,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/chain/repeats"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -19,7 +20,7 @@ import (
 
 // refills are the ways in which a provider's entries come to be fetched again.
 var refills = map[string]func(*world, peer.ID){
-	"reset":   func(w *world, id peer.ID) { w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: id}) },
+	"reset":   func(w *world, id peer.ID) { w.order(operator.Command{Verb: operator.Reset, Peer: id}) },
 	"reindex": func(w *world, _ peer.ID) { w.Reindex() },
 }
 
@@ -63,11 +64,11 @@ func (w *world) wantWhole() {
 }
 
 func (w *world) allowPublisher(provider, publisher peer.ID) {
-	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: provider, Publisher: publisher})
+	w.order(operator.Command{Verb: operator.AllowPublisher, Peer: provider, Publisher: publisher})
 }
 
 func (w *world) skipMissing(id peer.ID) {
-	w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, Peer: id, OnMissing: wire.MissingIsSkipped})
+	w.order(operator.Command{Verb: operator.SetOnMissing, Peer: id, OnMissing: operator.MissingIsSkipped})
 }
 
 func (s *source) publishFor(provider peer.ID, ad wire.Ad, addrs ...string) {
@@ -134,8 +135,8 @@ var pasts = map[string]func(p *source) []*source{
 		earlier.sync()
 		p.add("b", "m", 2)
 		p.sync()
-		p.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: earlier.id})
-		p.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: earlier.id, Standing: wire.Denied})
+		p.order(operator.Command{Verb: operator.RevokePublisher, Peer: p.id, Publisher: earlier.id})
+		p.order(operator.Command{Verb: operator.SetStanding, Peer: earlier.id, Standing: operator.Denied})
 		p.lacks = p.link([]int{1})
 		return []*source{earlier}
 	},
@@ -145,7 +146,7 @@ var pasts = map[string]func(p *source) []*source{
 		}
 		p.add("b", "m", 40)
 		p.sync()
-		p.order(wire.OperatorCommand{Verb: wire.SetQuota, Peer: p.id, Quota: wire.Quota{Hashes: 1, Contexts: 1}})
+		p.order(operator.Command{Verb: operator.SetQuota, Peer: p.id, Quota: operator.Quota{Hashes: 1, Contexts: 1}})
 		return nil
 	},
 }
@@ -252,8 +253,8 @@ func TestNothingShowsAfterAReindexUntilItsRefillEnds(t *testing.T) {
 			clear(p.failing)
 			p.add("b", "m", 2)
 		},
-		"skipped":        func(p *source) { p.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id}) },
-		"forced":         func(p *source) { p.order(wire.OperatorCommand{Verb: wire.Skip}) },
+		"skipped":        func(p *source) { p.order(operator.Command{Verb: operator.Skip, Peer: p.id}) },
+		"forced":         func(p *source) { p.order(operator.Command{Verb: operator.Skip}) },
 		"standing order": func(p *source) { p.skipMissing(p.id) },
 	} {
 		t.Run(end, func(t *testing.T) {
@@ -306,14 +307,14 @@ func TestADeniedProviderIsRefilledOnceItIsAllowed(t *testing.T) {
 			shared.publishFor(id, shared.adding("kept", "m", 2))
 			shared.publishFor(id, removing("gone"))
 			shared.sync()
-			w.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: id, Standing: wire.Denied})
+			w.order(operator.Command{Verb: operator.SetStanding, Peer: id, Standing: operator.Denied})
 			refill(w, id)
 			shared.sync()
 			w.sweep()
 			w.wantWhole()
 
 			w.failing[w.link([]int{2})] = fetch.ErrRefused
-			w.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: id, Standing: wire.Allowed})
+			w.order(operator.Command{Verb: operator.SetStanding, Peer: id, Standing: operator.Allowed})
 			_ = shared.try()
 			if w.wantFound(1); w.provider(id).Refetching != (how == "reindex") {
 				t.Fatalf("the provider is %+v", w.provider(id))
@@ -376,7 +377,7 @@ func TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup(t *testing.T) {
 		}, accepted: true},
 		"an allowed provider without a chain": {
 			after: func(p, other *source) {
-				p.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: other.id, Standing: wire.Allowed})
+				p.order(operator.Command{Verb: operator.SetStanding, Peer: other.id, Standing: operator.Allowed})
 			}, want: "no chain of it is known",
 		},
 		"an allowed publisher without a chain": {after: func(p, other *source) { p.allowPublisher(p.id, other.id) }, want: "it may publish for"},
@@ -392,7 +393,7 @@ func TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup(t *testing.T) {
 			p.sync()
 		}, want: "has forked"},
 		"a later reading anew": {after: func(p, _ *source) {
-			p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
+			p.order(operator.Command{Verb: operator.Reset, Peer: p.id, Forget: true})
 			p.sync()
 		}, want: "undoes a rebuild"},
 		"an empty head": {after: func(_, _ *source) {}, during: func(p, _ *source) { p.head = p.ads[p.head].previous }, want: "its chain is empty"},
@@ -400,7 +401,7 @@ func TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup(t *testing.T) {
 			p.allowPublisher(p.id, signer)
 			p.publish(wire.Ad{ContextID: []byte("a"), Remove: true, Signer: signer})
 			p.sync()
-			p.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: signer})
+			p.order(operator.Command{Verb: operator.RevokePublisher, Peer: p.id, Publisher: signer})
 		}, want: "before the policy changed"},
 		"two publishers": {after: func(p, other *source) {
 			p.allowPublisher(p.id, other.id)
@@ -410,7 +411,7 @@ func TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup(t *testing.T) {
 			p.sync()
 		}, want: "their order is not known"},
 		"a later denial": {after: func(p, _ *source) {
-			p.order(wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Denied})
+			p.order(operator.Command{Verb: operator.SetStanding, Peer: p.id, Standing: operator.Denied})
 		}},
 	} {
 		t.Run(story, func(t *testing.T) {
@@ -450,7 +451,7 @@ func TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup(t *testing.T) {
 func TestAChainThatIsReadAnewEndsWithTheListThatIsInForce(t *testing.T) {
 	for how, reread := range map[string]func(*source){
 		"expiry": (*source).expire,
-		"forget": func(p *source) { p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true}) },
+		"forget": func(p *source) { p.order(operator.Command{Verb: operator.Reset, Peer: p.id, Forget: true}) },
 	} {
 		t.Run(how, func(t *testing.T) {
 			w := newWorld(t)
@@ -480,7 +481,7 @@ func TestADoubtThatWasAcceptedDoesNotHoldUpTheNextReindex(t *testing.T) {
 	w.failing[w.link([]int{2})] = fetch.ErrMissing
 	p.sync()
 	wantText(t, w.shortfalls(), "is now skipped")
-	w.order(wire.OperatorCommand{Verb: wire.Skip})
+	w.order(operator.Command{Verb: operator.Skip})
 	w.Reindex()
 	p.sync()
 	p.followFor(time.Minute) // until its postponed entries have been asked for
@@ -494,17 +495,17 @@ func TestAProviderThatWasDeniedAtAReindexShowsOnlyOnceItHasCaughtUp(t *testing.T
 		p.add("gone", "m", 1)
 		p.add("kept", "m", 2)
 		p.sync()
-		w.setStanding(p.id, wire.Denied)
+		w.setStanding(p.id, operator.Denied)
 		w.Reindex()
 		_ = p.settle()
 		w.wantWhole()
 		w.failing[p.remove("gone")] = fetch.ErrUnreachable
-		w.setStanding(p.id, wire.Allowed)
+		w.setStanding(p.id, operator.Allowed)
 		_ = p.settle()
 		w.wantFound(1)
 		if p.down = skip; skip {
 			_ = p.settle()
-			w.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: p.id})
+			w.order(operator.Command{Verb: operator.AcceptRollback, Peer: p.id})
 		} else {
 			clear(w.failing)
 			p.sync()
@@ -517,7 +518,7 @@ func TestAProviderThatWasDeniedAtAReindexShowsOnlyOnceItHasCaughtUp(t *testing.T
 func TestAnAdvertisementThatHadNoEffectGivesNoAddressWhenItIsSuperseded(t *testing.T) {
 	for how, reread := range map[string]func(*source){
 		"expiry": (*source).expire,
-		"forget": func(p *source) { p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true}) },
+		"forget": func(p *source) { p.order(operator.Command{Verb: operator.Reset, Peer: p.id, Forget: true}) },
 	} {
 		t.Run(how, func(t *testing.T) {
 			w := newWorld(t)
@@ -539,10 +540,10 @@ func TestAProviderDoesNotWaitForAMirrorOfAChainThatHasCaughtUp(t *testing.T) {
 	w.allowPublisher(p.id, mirror.id)
 	mirror.head = p.add("a", "m", 1)
 	mirror.sync()
-	w.setStanding(p.id, wire.Denied)
+	w.setStanding(p.id, operator.Denied)
 	w.Reindex()
 	w.Refresh()
-	w.setStanding(p.id, wire.Allowed)
+	w.setStanding(p.id, operator.Allowed)
 	p.sync()
 	w.wantFound(1, "a=m@")
 }
@@ -555,7 +556,7 @@ func TestAResetKeepsAnExtendedProviderWhoseSignerWasRevoked(t *testing.T) {
 	ad.ExtendedSigners = []peer.ID{p.id}
 	p.publish(ad)
 	p.abandonBranch()
-	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: extended, Publisher: p.id})
+	w.order(operator.Command{Verb: operator.RevokePublisher, Peer: extended, Publisher: p.id})
 	w.wantShown(0, 1, 2, 3)
 	p.wantRefillToChangeNothing("reset")
 }
@@ -565,7 +566,7 @@ func TestAResetStaysCloseToWhatIsPublished(t *testing.T) {
 	p := w.publisher("p")
 	p.uploads(p.head, 0, 2100)
 	p.sync()
-	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
+	w.order(operator.Command{Verb: operator.Reset, Peer: p.id})
 	w.Refresh()
 	w.Hold(true)
 	p.remove("0")
@@ -585,7 +586,7 @@ func TestEntriesThatARefillHasGivenUpAreAskedForAgainSoon(t *testing.T) {
 		lost := p.add("lost", "m", 1)
 		kept := p.add("kept", "m", 2)
 		p.sync()
-		w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
+		w.order(operator.Command{Verb: operator.SetOnMissing, OnMissing: operator.MissingIsSkipped})
 		rereadings[cause](p)
 		p.lacks = w.link([]int{1})
 		p.followFor(15 * time.Second)

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/chain/apply"
 	"github.com/hushdex/hushdex/internal/ingest/chain/backlog"
 	"github.com/hushdex/hushdex/internal/ingest/chain/repeats"
@@ -67,7 +68,7 @@ func TestRepeatsAreDroppedAtTheWorker(t *testing.T) {
 func TestFilteredStepIsRefusedOnceItsContextHasChanged(t *testing.T) {
 	w := newWorld(t)
 	dropped, p, other := w.filtering(), w.publisher("p"), w.publisher("other")
-	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: other.id})
+	w.order(operator.Command{Verb: operator.AllowPublisher, Peer: p.id, Publisher: other.id})
 	p.add("a", "m", count(0, 1000)...)
 	p.sync()
 	p.add("a", "m", shuffled(1, count(0, 1000))...)
@@ -122,7 +123,7 @@ func TestFilterLosesNothing(t *testing.T) {
 			case 1:
 				p.restart()
 			case 2:
-				w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
+				w.order(operator.Command{Verb: operator.Reset, Peer: p.id})
 				p.sync()
 			case 3:
 				past = vfs.NewMem()

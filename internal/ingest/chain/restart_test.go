@@ -6,6 +6,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 func TestARepeatThatHasNoEffectIsNotAcknowledged(t *testing.T) {
@@ -67,7 +68,7 @@ func TestAChainThatStartsAgainWithTheSameBytesIsAppliedOnceItGoesOn(t *testing.T
 		for _, then := range []func(){
 			func() {},
 			func() { p.head = oldHead; p.sync(); p.head = newest },
-			func() { w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id}) },
+			func() { w.order(operator.Command{Verb: operator.Reset, Peer: p.id}) },
 		} {
 			then()
 			p.sync()
@@ -136,7 +137,7 @@ func TestALongChainMayStartAgain(t *testing.T) {
 				t.Fatalf("the repeat is at %q", w.find(2))
 			}
 			w.sweep()
-			w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
+			w.order(operator.Command{Verb: operator.Reset, Peer: p.id})
 			p.sync()
 		}
 	}

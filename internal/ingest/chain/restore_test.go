@@ -8,6 +8,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -37,7 +38,7 @@ func (r *restoral) restore() {
 }
 
 func (r *restoral) revoke() {
-	r.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: r.p.id, Publisher: r.other.id})
+	r.order(operator.Command{Verb: operator.RevokePublisher, Peer: r.p.id, Publisher: r.other.id})
 }
 
 func TestARestoreKeepsWhatAWiderPolicyLetIn(t *testing.T) {
@@ -71,7 +72,7 @@ func TestARightThatCameAndWentSinceTheBackupIsADoubt(t *testing.T) {
 			p.add("a", "m", 1)
 			p.sync()
 			p.allowPublisher(p.id, other.id)
-			p.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: p.id, Publisher: other.id})
+			p.order(operator.Command{Verb: operator.RevokePublisher, Peer: p.id, Publisher: other.id})
 			if other.add("own", "m", 2); rejectedBefore {
 				other.publishFor(p.id, removing("a"))
 			}
@@ -109,13 +110,13 @@ func TestAProviderThatTheIndexOpenedWithoutShowsOnlyOnceItHasCaughtUp(t *testing
 		r.p.add("kept", "m", 2)
 		r.p.remove("gone")
 		if r.p.sync(); !inBackup {
-			r.setStanding(r.p.id, wire.Denied)
+			r.setStanding(r.p.id, operator.Denied)
 		}
 		r.failing[r.link([]int{2})] = fetch.ErrUnreachable
 		r.restore()
-		r.setStanding(r.p.id, wire.Denied)
+		r.setStanding(r.p.id, operator.Denied)
 		r.wantWhole()
-		r.setStanding(r.p.id, wire.Allowed)
+		r.setStanding(r.p.id, operator.Allowed)
 		_ = r.p.settle()
 		r.wantFound(1)
 		clear(r.failing)
@@ -127,9 +128,9 @@ func TestAProviderThatTheIndexOpenedWithoutShowsOnlyOnceItHasCaughtUp(t *testing
 
 func TestAnAnnounceThatTheChainHasOutlivedNeverCountsAgain(t *testing.T) {
 	for how, upset := range map[string]func(*source){
-		"an order":  func(p *source) { p.setStanding(p.id, wire.Allowed) },
+		"an order":  func(p *source) { p.setStanding(p.id, operator.Allowed) },
 		"a reindex": func(p *source) { p.Reindex() },
-		"a reset":   func(p *source) { p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true}) },
+		"a reset":   func(p *source) { p.order(operator.Command{Verb: operator.Reset, Peer: p.id, Forget: true}) },
 	} {
 		t.Run(how, func(t *testing.T) {
 			w := newWorld(t)
@@ -160,15 +161,15 @@ func TestARevokedMirrorDoesNotCatchUpForItsProvider(t *testing.T) {
 		mirror.head = p.head
 		p.sync()
 		mirror.sync()
-		p.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: id, Publisher: mirror.id})
+		p.order(operator.Command{Verb: operator.RevokePublisher, Peer: id, Publisher: mirror.id})
 	})
 	r.p.publishFor(id, removing("gone"))
 	r.other.head = r.p.head
 	r.p.sync()
-	r.setStanding(id, wire.Denied)
+	r.setStanding(id, operator.Denied)
 	r.restore()
 	r.p.down = true
-	r.setStanding(id, wire.Allowed)
+	r.setStanding(id, operator.Allowed)
 	_, _ = r.p.settle(), r.other.settle()
 	r.wantFound(1)
 }
@@ -180,7 +181,7 @@ func TestASkipByHandWhileCatchingUpIsADoubt(t *testing.T) {
 	r.p.add("last", "m", 3)
 	r.failing[missing] = fetch.ErrMissing
 	r.restore()
-	r.order(wire.OperatorCommand{Verb: wire.Skip, Peer: r.p.id, Ad: missing, Accept: true})
+	r.order(operator.Command{Verb: operator.Skip, Peer: r.p.id, Ad: missing, Accept: true})
 	r.p.sync()
 	wantText(t, r.shortfalls(), "is now skipped")
 }
@@ -193,16 +194,16 @@ func TestADoubtAboutADeniedProviderIsToldWhenItIsAllowed(t *testing.T) {
 		r.p.head = cid.Undef
 		r.p.add("new", "m", 2)
 		r.p.sync()
-		r.setStanding(r.p.id, wire.Denied)
+		r.setStanding(r.p.id, operator.Denied)
 		r.restore()
 		if r.wantWhole(); forced { // for some other provider's sake
-			r.order(wire.OperatorCommand{Verb: wire.Skip})
+			r.order(operator.Command{Verb: operator.Skip})
 		}
-		r.setStanding(r.p.id, wire.Allowed)
+		r.setStanding(r.p.id, operator.Allowed)
 		r.p.sync()
 		r.wantFound(1)
 		wantText(t, r.status(r.p.head).Reason, "has forked since the backup")
-		r.order(wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: r.p.id})
+		r.order(operator.Command{Verb: operator.AcceptRollback, Peer: r.p.id})
 		r.wantFound(2, "new=m@")
 		r.wantWhole()
 	}
@@ -281,7 +282,7 @@ func TestTwoChainsThatBeginOneAdvertisementCatchUpInAKnownOrder(t *testing.T) {
 	for _, s := range []*source{r.p, r.other} {
 		_ = s.try()
 	}
-	r.order(wire.OperatorCommand{Verb: wire.Skip, Peer: r.p.id, Ad: cut})
+	r.order(operator.Command{Verb: operator.Skip, Peer: r.p.id, Ad: cut})
 	r.p.remove("a")
 	if r.p.sync(); strings.Contains(r.shortfalls(), "order is not known") {
 		t.Fatal(r.shortfalls())
@@ -304,7 +305,7 @@ func TestAMirrorThatCatchesUpAfterTheOpeningLeavesNoDoubtForTheNextReindex(t *te
 	r := restoredWithMirror(t)
 	r.p.add("b", "m", 2)
 	r.p.sync()
-	r.order(wire.OperatorCommand{Verb: wire.Skip})
+	r.order(operator.Command{Verb: operator.Skip})
 	r.wantShown(1, 2)
 	third := r.publisher("third")
 	r.allowPublisher(r.p.id, third.id)

@@ -5,6 +5,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -34,7 +35,7 @@ func (s *source) churn(id peer.ID) {
 	s.sync()
 }
 
-func (s *source) reset() { s.order(wire.OperatorCommand{Verb: wire.Reset, Peer: s.id}) }
+func (s *source) reset() { s.order(operator.Command{Verb: operator.Reset, Peer: s.id}) }
 
 // forkFromBeforeARemoval leaves the provider with hashes 0 and 4, and a chain that has 1 without its removal.
 func (s *source) forkFromBeforeARemoval() {
@@ -190,8 +191,8 @@ func allowBeforeAReplay(p *source) (old cid.Cid) {
 func eraseWhileDenied(p *source) {
 	p.allowPublisher(peerID("other"), p.id)
 	p.churn(peerID("other"))
-	p.setStanding(peerID("other"), wire.Denied)
-	p.order(wire.OperatorCommand{Verb: wire.Reset, Peer: peerID("other")})
+	p.setStanding(peerID("other"), operator.Denied)
+	p.order(operator.Command{Verb: operator.Reset, Peer: peerID("other")})
 	p.sync()
 }
 

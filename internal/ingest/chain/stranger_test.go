@@ -10,6 +10,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/seal"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -71,7 +72,7 @@ func TestAnUnconfirmedForkChangesNothing(t *testing.T) {
 					w.wantFound(1, "a=m@"+at)
 					w.wantFound(2)
 					w.wantFound(3)
-					w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id})
+					w.order(operator.Command{Verb: operator.Reset, Peer: p.id})
 				}
 				if admin.Skip(t.Context(), w.Client(auth.Admin), io.Discard, p.id, ad, true) == nil {
 					t.Fatal("a skip has moved the chain to the fork")
@@ -116,7 +117,7 @@ func TestAForkFromWhatAMirrorHasAppliedNeedsProofToo(t *testing.T) {
 	for _, fromStart := range []bool{false, true} {
 		w := newWorld(t)
 		p, mirror := w.publisher("p"), w.publisher("mirror")
-		w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: mirror.id})
+		w.order(operator.Command{Verb: operator.AllowPublisher, Peer: p.id, Publisher: mirror.id})
 		root := p.add("a", "m", 1)
 		mirror.head = p.add("b", "m", 2)
 		mirror.sync()
@@ -139,7 +140,7 @@ func TestAForkFromWhatAMirrorHasAppliedNeedsProofToo(t *testing.T) {
 }
 
 func TestARebuildReadsAnUnconfirmedForkOnlyOnceItIsAccepted(t *testing.T) {
-	for _, standing := range []wire.Standing{wire.Allowed, wire.Denied} {
+	for _, standing := range []operator.Standing{operator.Allowed, operator.Denied} {
 		w := newWorld(t)
 		p := w.publisher("p")
 		p.add("a", "m", 1)
@@ -155,7 +156,7 @@ func TestARebuildReadsAnUnconfirmedForkOnlyOnceItIsAccepted(t *testing.T) {
 		}
 		p.mustAccept(cid.Undef)
 		_ = p.settle()
-		w.setStanding(p.id, wire.Allowed)
+		w.setStanding(p.id, operator.Allowed)
 		p.sync()
 		w.wantFound(1)
 		w.wantFound(2, "b=m@")
@@ -191,7 +192,7 @@ func TestStrangerCannotReplaceAChainThatIsReadAnew(t *testing.T) {
 	old := p.add("a", "m", 2)
 	tip := p.remove("a")
 	p.sync()
-	w.order(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id, Forget: true})
+	w.order(operator.Command{Verb: operator.Reset, Peer: p.id, Forget: true})
 	p.fallBack(false)
 	for _, p.head = range []cid.Cid{earlier, old} {
 		wantText(t, fmt.Sprint(p.try()), "has not confirmed")

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -100,8 +101,8 @@ func TestASwapUndoesNothingThatIsStillServed(t *testing.T) {
 				delete(served, s)
 				announce(t, s)
 			},
-			"cancel":  func(*rapid.T) { _ = w.tryOrder(wire.OperatorCommand{Verb: wire.CancelRebuild, Peer: p.id}) },
-			"reset":   func(*rapid.T) { _ = w.tryOrder(wire.OperatorCommand{Verb: wire.Reset, Peer: p.id}) },
+			"cancel":  func(*rapid.T) { _ = w.tryOrder(operator.Command{Verb: operator.CancelRebuild, Peer: p.id}) },
+			"reset":   func(*rapid.T) { _ = w.tryOrder(operator.Command{Verb: operator.Reset, Peer: p.id}) },
 			"forget":  func(*rapid.T) { w.forget(p.id) },
 			"restart": func(t *rapid.T) { pick(t, all).restart() },
 			"sweep":   func(*rapid.T) { w.sweep() },

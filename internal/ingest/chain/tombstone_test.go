@@ -6,7 +6,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
@@ -25,7 +25,7 @@ func (s *source) wantMetadata(when, context, metadata string) {
 func TestAContextThatARebuildDropsKeepsItsMetadataUntilThatIsSettledOrItsProviderDenied(t *testing.T) {
 	for name, end := range map[string]func(*source){
 		"settled": func(p *source) { p.Hold(false); p.Refresh() },
-		"denied":  func(p *source) { p.setStanding(p.id, wire.Denied) },
+		"denied":  func(p *source) { p.setStanding(p.id, operator.Denied) },
 	} {
 		w := newWorld(t)
 		p := w.publisher("p")
@@ -50,14 +50,14 @@ func TestADenialEndsTheMetadataOfAProviderThatARebuildHasLeftEmpty(t *testing.T)
 	publisher.publishFor(id, publisher.adding("dropped", "m", 1))
 	publisher.sync()
 	w.Hold(true)
-	w.order(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: id, Publisher: publisher.id})
+	w.order(operator.Command{Verb: operator.RevokePublisher, Peer: id, Publisher: publisher.id})
 	w.forget(id)
 	w.syncAll()
 	w.wantFound(1)
 	if w.ByAlias(id, []byte("dropped")) == nil {
 		t.Error("the swap has left no metadata")
 	}
-	if w.setStanding(id, wire.Denied); w.ByAlias(id, []byte("dropped")) != nil {
+	if w.setStanding(id, operator.Denied); w.ByAlias(id, []byte("dropped")) != nil {
 		t.Error("a denied provider's metadata is served")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/chain/backlog"
 	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
@@ -50,7 +51,7 @@ func TestRefusedEntries(t *testing.T) {
 					wantText(t, w.status(after).Reason, ad.String())
 					w.wantFound(-2)
 					for _, blocked := range []cid.Cid{ad, again} {
-						w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: blocked, Accept: true})
+						w.order(operator.Command{Verb: operator.Skip, Peer: p.id, Ad: blocked, Accept: true})
 						err = p.try()
 					}
 					w.wantState(wire.Skipped, ad, again)
@@ -71,7 +72,7 @@ func TestSkipOfMissingAdvertisement(t *testing.T) {
 	w.failing[missing] = fetch.ErrRefused
 	_ = p.try()
 	w.wantState(wire.Waiting, missing, last)
-	w.order(wire.OperatorCommand{Verb: wire.Skip, Peer: p.id, Ad: missing, Accept: true})
+	w.order(operator.Command{Verb: operator.Skip, Peer: p.id, Ad: missing, Accept: true})
 	p.sync()
 	w.wantState(wire.Skipped, missing)
 	w.wantFound(2, "b=m@")
@@ -174,18 +175,18 @@ func TestHeadThatComesAfterItsAnnounceIsFollowedPromptly(t *testing.T) {
 }
 
 func TestStandingOrderToSkip(t *testing.T) {
-	const own, all, unset = "p", "", wire.MissingUnset
+	const own, all, unset = "p", "", operator.MissingUnset
 	for name, test := range map[string]struct {
-		orders  map[string]wire.OnMissing
+		orders  map[string]operator.OnMissing
 		failure error
 		want    wire.State
 	}{
 		"none":          {nil, fetch.ErrMissing, wire.Waiting},
-		"its own":       {map[string]wire.OnMissing{own: wire.MissingIsSkipped}, fetch.ErrMissing, wire.Skipped},
-		"for all":       {map[string]wire.OnMissing{all: wire.MissingIsSkipped, own: unset}, fetch.ErrMissing, wire.Skipped},
-		"an exception":  {map[string]wire.OnMissing{all: wire.MissingIsSkipped, own: wire.MissingWaits}, fetch.ErrMissing, wire.Waiting},
-		"another's":     {map[string]wire.OnMissing{"q": wire.MissingIsSkipped}, fetch.ErrMissing, wire.Waiting},
-		"other failure": {map[string]wire.OnMissing{all: wire.MissingIsSkipped}, fetch.ErrRefused, wire.Waiting},
+		"its own":       {map[string]operator.OnMissing{own: operator.MissingIsSkipped}, fetch.ErrMissing, wire.Skipped},
+		"for all":       {map[string]operator.OnMissing{all: operator.MissingIsSkipped, own: unset}, fetch.ErrMissing, wire.Skipped},
+		"an exception":  {map[string]operator.OnMissing{all: operator.MissingIsSkipped, own: operator.MissingWaits}, fetch.ErrMissing, wire.Waiting},
+		"another's":     {map[string]operator.OnMissing{"q": operator.MissingIsSkipped}, fetch.ErrMissing, wire.Waiting},
+		"other failure": {map[string]operator.OnMissing{all: operator.MissingIsSkipped}, fetch.ErrRefused, wire.Waiting},
 	} {
 		for _, block := range []string{"entries", "advertisement"} {
 			t.Run(name+" "+block, func(t *testing.T) {
@@ -203,7 +204,7 @@ func TestStandingOrderToSkip(t *testing.T) {
 					if who != all {
 						id = peerID(who)
 					}
-					w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, Peer: id, OnMissing: order})
+					w.order(operator.Command{Verb: operator.SetOnMissing, Peer: id, OnMissing: order})
 				}
 				_ = p.try()
 				want := map[string]wire.State{"entries": test.want, "advertisement": wire.Waiting}[block]
@@ -226,7 +227,7 @@ func TestStandingOrderToSkip(t *testing.T) {
 func TestStandingOrderSkipsNothingThatMayBeThere(t *testing.T) {
 	w := newWorld(t)
 	p := w.publisher("p")
-	w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})
+	w.order(operator.Command{Verb: operator.SetOnMissing, OnMissing: operator.MissingIsSkipped})
 	first, head := p.add("a", "m", 1), p.add("b", "m", 2)
 
 	t.Log("the head itself")
@@ -244,7 +245,7 @@ func TestStandingOrderSkipsNothingThatMayBeThere(t *testing.T) {
 	w.now = w.now.Add(round.FailureGrace)
 	w.Intercept = func(_ control.Step, apply func() control.Receipt) (control.Receipt, error) {
 		w.Intercept = nil
-		w.order(wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingWaits})
+		w.order(operator.Command{Verb: operator.SetOnMissing, OnMissing: operator.MissingWaits})
 		return apply(), nil
 	}
 	_ = p.round()
@@ -309,7 +310,7 @@ func TestChainStatusSaysWhatHappened(t *testing.T) {
 func TestRejectionIsNoProblemOnceAnotherPublisherHasGonePastIt(t *testing.T) {
 	w := newWorld(t)
 	p, mirror := w.publisher("p"), w.publisher("mirror")
-	w.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.id, Publisher: mirror.id})
+	w.order(operator.Command{Verb: operator.AllowPublisher, Peer: p.id, Publisher: mirror.id})
 	p.publish(wire.Ad{Invalid: "bad signature"})
 	p.sync()
 	mirror.head = p.add("a", "m", 1)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -162,7 +163,7 @@ func TestWhatTheFirstReleaseRemovedStaysOutAfterAFork(t *testing.T) {
 
 func TestAProviderThatAnEarlierReleaseUnlistedStaysOut(t *testing.T) {
 	p := upgraded(t, unlistOnAnAbandonedBranch)
-	wantText(t, fmt.Sprint(p.tryOrder(wire.OperatorCommand{Verb: wire.CancelRebuild, Peer: p.id})), "only the rebuild brings it back")
+	wantText(t, fmt.Sprint(p.tryOrder(operator.Command{Verb: operator.CancelRebuild, Peer: p.id})), "only the rebuild brings it back")
 	p.sync()
 	if extended := p.Find(hash(1))[0].Provider.Extended; len(extended) != 1 || extended[0].ID != peerID("kept") {
 		t.Fatalf("the extended providers are %v", extended)
@@ -202,7 +203,7 @@ func TestAProviderThatWasErasedWhileDeniedShowsNothingRemoved(t *testing.T) {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			p := upgraded(t, eraseWhileDenied)
 			p.afterEachStep(func() { p.wantFound(1) })
-			p.setStanding(peerID("other"), wire.Allowed)
+			p.setStanding(peerID("other"), operator.Allowed)
 			p.stuckAt(2)
 			clear(p.failing)
 			p.syncAll()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/ahead"
 	"github.com/hushdex/hushdex/internal/ingest/chain/reach"
@@ -107,14 +108,14 @@ func (w *world) link(chunks ...[]int) cid.Cid {
 	return root
 }
 
-func (w *world) tryOrder(o wire.OperatorCommand) (err error) {
+func (w *world) tryOrder(o operator.Command) (err error) {
 	if !w.recalling {
 		_, err = w.Client(auth.Admin).Send(w.now, &o)(context.Background())
 	}
 	return err
 }
 
-func (w *world) order(o wire.OperatorCommand) {
+func (w *world) order(o operator.Command) {
 	w.t.Helper()
 	if err := w.tryOrder(o); err != nil {
 		w.t.Fatal(err)

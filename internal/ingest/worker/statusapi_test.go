@@ -16,6 +16,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -73,8 +74,8 @@ func TestIPNIsStatusAPI(t *testing.T) {
 	w.expect(http.MethodGet, "/ipni/sync/status/"+p.id.String(), "",
 		fmt.Sprintf(`{"Processing":{"Ongoing":true,"Error":"…","CurrentAd":"%s","AdsProcessed":2,"AdsTotal":4,"AdsLeft":2,"ErrorCount":1}}`, blocked))
 
-	operator := c.Client(auth.Admin)
-	must(0, admin.Skip(t.Context(), operator, io.Discard, p.id, cid.Undef, true))
+	asAdmin := c.Client(auth.Admin)
+	must(0, admin.Skip(t.Context(), asAdmin, io.Discard, p.id, cid.Undef, true))
 	w.await(last, wire.Acknowledged)
 	w.expect(http.MethodGet, "/ipni/sync/status", "",
 		fmt.Sprintf(`{"%s":{"Provider":"%[1]s","ProcessingHistory":[{"AdsProcessed":4,"AdsTotal":4,"ErrorCount":2}]}}`, p.id))
@@ -92,7 +93,7 @@ func TestIPNIsStatusAPI(t *testing.T) {
 		}
 	}
 
-	must(operator.Send(time.Now(), &wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Denied})(t.Context()))
+	must(asAdmin.Send(time.Now(), &operator.Command{Verb: operator.SetStanding, Peer: p.id, Standing: operator.Denied})(t.Context()))
 	w.expect(http.MethodGet, "/ipni/sync/status/ad/"+applied.String(), "", status(applied, `"Frozen":true,"Indexed":false,"State":"indexed"`))
 }
 

@@ -41,6 +41,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
@@ -529,21 +530,21 @@ func TestOperatorSeesAndSkipsAWaitingChain(t *testing.T) {
 	if err := p.announce(w); err == nil || !strings.Contains(err.Error(), "403") {
 		t.Fatalf("an announce from off the allow list got %v", err)
 	}
-	operator, ids := c.Client(auth.Admin), []peer.ID{p.id}
-	must(operator.Send(time.Now(), &wire.OperatorCommand{Verb: wire.SetStanding, Peer: p.id, Standing: wire.Allowed})(t.Context()))
+	asAdmin, ids := c.Client(auth.Admin), []peer.ID{p.id}
+	must(asAdmin.Send(time.Now(), &operator.Command{Verb: operator.SetStanding, Peer: p.id, Standing: operator.Allowed})(t.Context()))
 	must(0, p.announce(w))
 	w.await(p.head, wire.Waiting)
 
 	var list, show strings.Builder
-	must(0, admin.List(t.Context(), operator, &list, nil))
-	must(0, admin.Show(t.Context(), operator, &show, ids))
+	must(0, admin.List(t.Context(), asAdmin, &list, nil))
+	must(0, admin.Show(t.Context(), asAdmin, &show, ids))
 	_, public := w.request(http.MethodGet, "/sync/status/"+p.id.String(), "")
 	for _, text := range []string{list.String(), show.String(), public} {
 		if !strings.Contains(text, "waiting") || !strings.Contains(text, blocked.String()) {
 			t.Errorf("this does not say what the chain waits for: %s", text)
 		}
 	}
-	must(0, admin.Skip(t.Context(), operator, io.Discard, ids[0], cid.Undef, false))
+	must(0, admin.Skip(t.Context(), asAdmin, io.Discard, ids[0], cid.Undef, false))
 	w.await(blocked, wire.Skipped)
 	w.await(p.head, wire.Acknowledged)
 }

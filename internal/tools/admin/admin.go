@@ -14,6 +14,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -254,7 +255,7 @@ func Show(ctx context.Context, c wire.Client, out io.Writer, ids []peer.ID) erro
 	for _, l := range v.publisher.Lists {
 		fmt.Fprintf(w, "Judged again\t%d advertisements of %s: %q\n", l.Lag, l.Provider, cmp.Or(l.Waiting, "in progress"))
 	}
-	if v.policy.OnMissing != wire.MissingUnset {
+	if v.policy.OnMissing != operator.MissingUnset {
 		fmt.Fprintf(w, "When a block is missing\t%s\n", v.policy.OnMissing)
 	}
 	return w.Flush()

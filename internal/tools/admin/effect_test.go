@@ -14,12 +14,13 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-func mustOrder(t *testing.T, c wire.Client, order wire.OperatorCommand) {
+func mustOrder(t *testing.T, c wire.Client, order operator.Command) {
 	t.Helper()
 	if _, err := c.Send(time.Now(), &order)(t.Context()); err != nil {
 		t.Fatal(err)
@@ -28,7 +29,7 @@ func mustOrder(t *testing.T, c wire.Client, order wire.OperatorCommand) {
 
 func TestOnlyARightThatWasGivenCanBeRevoked(t *testing.T) {
 	c := ledgertest.New(t, index.Compact).Client(auth.Admin)
-	mustOrder(t, c, wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: "provider", Publisher: "publisher"})
+	mustOrder(t, c, operator.Command{Verb: operator.AllowPublisher, Peer: "provider", Publisher: "publisher"})
 	for i, ids := range [][]peer.ID{{"publisher", "provider"}, {"provider", "typo"}, {"provider", "provider"}, {"provider", "publisher"}, {"provider", "publisher"}} {
 		if err := Revoke(t.Context(), c, io.Discard, ids); (err == nil) != (i >= 3) {
 			t.Errorf("revocation %d gives %v", i, err)
@@ -38,10 +39,10 @@ func TestOnlyARightThatWasGivenCanBeRevoked(t *testing.T) {
 
 func TestALimitThatIsLeftOutStaysAsItIs(t *testing.T) {
 	c := ledgertest.New(t, index.Compact).Client(auth.Admin)
-	for _, quota := range []wire.Quota{{Hashes: 7, Contexts: 1}, {Contexts: 100}} {
-		mustOrder(t, c, wire.OperatorCommand{Verb: wire.AmendQuota, Peer: "provider", Quota: quota})
+	for _, quota := range []operator.Quota{{Hashes: 7, Contexts: 1}, {Contexts: 100}} {
+		mustOrder(t, c, operator.Command{Verb: operator.AmendQuota, Peer: "provider", Quota: quota})
 	}
-	if rules, err := c.Rules(t.Context()); err != nil || rules[0].Quota != (wire.Quota{Hashes: 7, Contexts: 100}) {
+	if rules, err := c.Rules(t.Context()); err != nil || rules[0].Quota != (operator.Quota{Hashes: 7, Contexts: 100}) {
 		t.Fatalf("%+v, %v", rules, err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 )
 
@@ -37,7 +38,7 @@ func newLaterChains() laterChains {
 }
 
 func (l laterChains) take(logged wire.Logged) {
-	if order, is := logged.Command.(*wire.OperatorCommand); is && order.Verb == wire.Skip {
+	if order, is := logged.Command.(*operator.Command); is && order.Verb == operator.Skip {
 		l.irregular[order.Peer] = true
 	}
 	step, advances := logged.Command.(*wire.Advance)

@@ -10,6 +10,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -29,19 +30,19 @@ func TestLaterChainsThatShareAProviderAreOnlyListed(t *testing.T) {
 }
 
 func TestAChainIsLeftOutUntilItAnnouncesOrTheOperatorDecides(t *testing.T) {
-	for name, end := range map[string]wire.OperatorCommand{
-		"an announce":   {Verb: wire.Follow, Peer: "publisher", Ad: cid.MustParse("bafkqaalb")},
-		"an acceptance": {Verb: wire.AcceptRollback, Peer: "provider"},
-		"a revocation":  {Verb: wire.RevokePublisher, Peer: "provider", Publisher: "publisher"},
-		"a denial":      {Verb: wire.SetStanding, Peer: "publisher", Standing: wire.Denied},
+	for name, end := range map[string]operator.Command{
+		"an announce":   {Verb: operator.Follow, Peer: "publisher", Ad: cid.MustParse("bafkqaalb")},
+		"an acceptance": {Verb: operator.AcceptRollback, Peer: "provider"},
+		"a revocation":  {Verb: operator.RevokePublisher, Peer: "provider", Publisher: "publisher"},
+		"a denial":      {Verb: operator.SetStanding, Peer: "publisher", Standing: operator.Denied},
 	} {
 		catalog := ledgertest.New(t, index.Compact)
 		c := catalog.Client(auth.Admin)
 		catalog.Edit(func(w table.Writer) {
 			ledger.LeaveOut(w, wire.LeftOut{Publisher: "publisher", Providers: []peer.ID{"provider"}})
 		})
-		mustOrder(t, c, wire.OperatorCommand{Verb: wire.SetStanding, Peer: "provider", Standing: wire.Allowed})
-		mustOrder(t, c, wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: "provider", Publisher: "publisher"})
+		mustOrder(t, c, operator.Command{Verb: operator.SetStanding, Peer: "provider", Standing: operator.Allowed})
+		mustOrder(t, c, operator.Command{Verb: operator.AllowPublisher, Peer: "provider", Publisher: "publisher"})
 		before, beforeErr := c.LeftOut(t.Context())
 		mustOrder(t, c, end)
 		if after, err := c.LeftOut(t.Context()); len(before) != 1 || len(after) != 0 || err != nil {
@@ -61,7 +62,7 @@ func TestANewChainIsFollowedOnlyIfItHasGoneStraightOn(t *testing.T) {
 		"a move":           step(wire.Apply, "/b", time.Time{}),
 		"a fork":           step(wire.Apply, "/a", time.Unix(1, 0)),
 		"a standing order": step(wire.SkipMissing, "/a", time.Time{}),
-		"a skip":           &wire.OperatorCommand{Verb: wire.Skip, Peer: "p"},
+		"a skip":           &operator.Command{Verb: operator.Skip, Peer: "p"},
 	} {
 		later := newLaterChains()
 		for _, command := range []wire.Command{plain, event, plain} {

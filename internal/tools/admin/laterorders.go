@@ -48,12 +48,12 @@ func markRestrictions(orders []*LaterOrder, restored table.Reader) {
 // markPolicy looks at the last order of each setting.
 func markPolicy(orders []*LaterOrder, restored table.Reader) {
 	type setting struct {
-		verb                wire.Verb
+		verb                operator.Verb
 		provider, publisher peer.ID
 	}
-	last, effects := map[setting]*LaterOrder{}, map[setting]*wire.OperatorCommand{}
+	last, effects := map[setting]*LaterOrder{}, map[setting]*operator.Command{}
 	for _, o := range orders {
-		effect, isOrder := o.Command.(*wire.OperatorCommand)
+		effect, isOrder := o.Command.(*operator.Command)
 		if !isOrder || effect.Verb.Survival() != operator.SavedPolicy {
 			continue
 		}
@@ -64,14 +64,14 @@ func markPolicy(orders []*LaterOrder, restored table.Reader) {
 		last[about], effects[about] = o, effect
 	}
 	for about, o := range last {
-		o.kept = ledger.Restricting(restored, effects[about], effects[setting{verb: wire.SetQuota}])
+		o.kept = ledger.Restricting(restored, effects[about], effects[setting{verb: operator.SetQuota}])
 	}
 }
 
 // withoutRevoked drops the providers for which a chain's publisher stays revoked. If it was allowed only after the point, the policy cannot show that.
 func withoutRevoked(chain wire.LeftOut, orders []*LaterOrder) wire.LeftOut {
 	for _, o := range orders {
-		if kept, is := o.kept.(*wire.OperatorCommand); is && kept.Verb == wire.RevokePublisher && kept.Publisher == chain.Publisher && kept.Peer != kept.Publisher {
+		if kept, is := o.kept.(*operator.Command); is && kept.Verb == operator.RevokePublisher && kept.Publisher == chain.Publisher && kept.Peer != kept.Publisher {
 			chain.Providers = slices.DeleteFunc(chain.Providers, func(id peer.ID) bool { return id == kept.Peer })
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -25,30 +26,30 @@ func TestOnlyRestrictionsThatStillHoldAreKept(t *testing.T) {
 		{&wire.Takedown{Deny: true, Content: content}, false},
 		{&wire.Takedown{Content: content}, false},
 		{&wire.Takedown{Deny: true, Content: content}, true},
-		{&wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: "p", Publisher: "stolen"}, true},
-		{&wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: "p", Publisher: "back"}, false},
-		{&wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: "p", Publisher: "back"}, false},
-		{&wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: "p", Publisher: "signer"}, false},
-		{&wire.OperatorCommand{Verb: wire.AllowServing, Peer: "p", Publisher: "signer"}, true},
-		{&wire.OperatorCommand{Verb: wire.AllowServing, Peer: "p", Publisher: "new"}, false},
-		{&wire.OperatorCommand{Verb: wire.SetStanding, Peer: "p", Standing: wire.Denied}, false},
-		{&wire.OperatorCommand{Verb: wire.SetStanding, Peer: "p", Standing: wire.Allowed}, false},
-		{&wire.OperatorCommand{Verb: wire.SetStanding, Peer: "q", Standing: wire.Denied}, true},
-		{&wire.OperatorCommand{Verb: wire.Reset, Peer: "q", Forget: true}, false},
-		{&wire.OperatorCommand{Verb: wire.SetStanding, Peer: "thief", Standing: wire.Unlisted}, true},
-		{&wire.OperatorCommand{Verb: wire.SetStanding, Peer: "denied before", Standing: wire.Unlisted}, false},
-		{&wire.OperatorCommand{Verb: wire.SetOnMissing, Peer: "p", OnMissing: wire.MissingIsSkipped}, false},
-		{&wire.OperatorCommand{Verb: wire.SetOnMissing, Peer: "q", OnMissing: wire.MissingWaits}, true},
-		{&wire.OperatorCommand{Verb: wire.SetQuota, Peer: "p", Quota: wire.Quota{Hashes: 5}}, false},
-		{&wire.OperatorCommand{Verb: wire.AmendQuota, Peer: "p", Quota: wire.Quota{Hashes: 1 << 60}}, false},
-		{&wire.OperatorCommand{Verb: wire.AmendQuota, Peer: "q", Quota: wire.Quota{Hashes: 5}}, true},
+		{&operator.Command{Verb: operator.RevokePublisher, Peer: "p", Publisher: "stolen"}, true},
+		{&operator.Command{Verb: operator.RevokePublisher, Peer: "p", Publisher: "back"}, false},
+		{&operator.Command{Verb: operator.AllowPublisher, Peer: "p", Publisher: "back"}, false},
+		{&operator.Command{Verb: operator.RevokePublisher, Peer: "p", Publisher: "signer"}, false},
+		{&operator.Command{Verb: operator.AllowServing, Peer: "p", Publisher: "signer"}, true},
+		{&operator.Command{Verb: operator.AllowServing, Peer: "p", Publisher: "new"}, false},
+		{&operator.Command{Verb: operator.SetStanding, Peer: "p", Standing: operator.Denied}, false},
+		{&operator.Command{Verb: operator.SetStanding, Peer: "p", Standing: operator.Allowed}, false},
+		{&operator.Command{Verb: operator.SetStanding, Peer: "q", Standing: operator.Denied}, true},
+		{&operator.Command{Verb: operator.Reset, Peer: "q", Forget: true}, false},
+		{&operator.Command{Verb: operator.SetStanding, Peer: "thief", Standing: operator.Unlisted}, true},
+		{&operator.Command{Verb: operator.SetStanding, Peer: "denied before", Standing: operator.Unlisted}, false},
+		{&operator.Command{Verb: operator.SetOnMissing, Peer: "p", OnMissing: operator.MissingIsSkipped}, false},
+		{&operator.Command{Verb: operator.SetOnMissing, Peer: "q", OnMissing: operator.MissingWaits}, true},
+		{&operator.Command{Verb: operator.SetQuota, Peer: "p", Quota: operator.Quota{Hashes: 5}}, false},
+		{&operator.Command{Verb: operator.AmendQuota, Peer: "p", Quota: operator.Quota{Hashes: 1 << 60}}, false},
+		{&operator.Command{Verb: operator.AmendQuota, Peer: "q", Quota: operator.Quota{Hashes: 5}}, true},
 	}
 	var orders []*LaterOrder
 	for _, c := range cases {
 		orders = append(orders, &LaterOrder{Logged: wire.Logged{Command: c.command}})
 	}
-	markRestrictions(orders, tableAfter(t, &wire.OperatorCommand{Verb: wire.SetStanding, Peer: "denied before", Standing: wire.Denied},
-		&wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: "p", Publisher: "signer"}))
+	markRestrictions(orders, tableAfter(t, &operator.Command{Verb: operator.SetStanding, Peer: "denied before", Standing: operator.Denied},
+		&operator.Command{Verb: operator.AllowPublisher, Peer: "p", Publisher: "signer"}))
 	for i, c := range cases {
 		if orders[i].Kept() != c.kept {
 			t.Errorf("order %d, %v: kept is %v", i, c.command, !c.kept)
@@ -58,25 +59,25 @@ func TestOnlyRestrictionsThatStillHoldAreKept(t *testing.T) {
 
 func TestAResetOfAQuotaIsKeptWhereItLowersALimit(t *testing.T) {
 	high := 2 * wire.DefaultQuota.Hashes
-	reset := func(id peer.ID) *wire.OperatorCommand { return &wire.OperatorCommand{Verb: wire.SetQuota, Peer: id} }
-	amend := func(id peer.ID, q wire.Quota) *wire.OperatorCommand {
-		return &wire.OperatorCommand{Verb: wire.AmendQuota, Peer: id, Quota: q}
+	reset := func(id peer.ID) *operator.Command { return &operator.Command{Verb: operator.SetQuota, Peer: id} }
+	amend := func(id peer.ID, q operator.Quota) *operator.Command {
+		return &operator.Command{Verb: operator.AmendQuota, Peer: id, Quota: q}
 	}
 	for name, c := range map[string]struct {
 		raised peer.ID
-		later  []*wire.OperatorCommand
-		want   wire.Quota
+		later  []*operator.Command
+		want   operator.Quota
 	}{
-		"a provider's":              {"p", []*wire.OperatorCommand{reset("p")}, wire.Quota{Hashes: wire.DefaultQuota.Hashes}},
-		"the default":               {"", []*wire.OperatorCommand{reset("")}, wire.Quota{Hashes: wire.DefaultQuota.Hashes}},
-		"and another limit":         {"p", []*wire.OperatorCommand{reset("p"), amend("p", wire.Quota{Ads: 5})}, wire.Quota{Hashes: wire.DefaultQuota.Hashes, Ads: 5}},
-		"and a rise of the default": {"p", []*wire.OperatorCommand{reset("p"), amend("", wire.Quota{Hashes: high - 1})}, wire.Quota{Hashes: high - 1}},
+		"a provider's":              {"p", []*operator.Command{reset("p")}, operator.Quota{Hashes: wire.DefaultQuota.Hashes}},
+		"the default":               {"", []*operator.Command{reset("")}, operator.Quota{Hashes: wire.DefaultQuota.Hashes}},
+		"and another limit":         {"p", []*operator.Command{reset("p"), amend("p", operator.Quota{Ads: 5})}, operator.Quota{Hashes: wire.DefaultQuota.Hashes, Ads: 5}},
+		"and a rise of the default": {"p", []*operator.Command{reset("p"), amend("", operator.Quota{Hashes: high - 1})}, operator.Quota{Hashes: high - 1}},
 	} {
 		var orders []*LaterOrder
 		for _, o := range c.later {
 			orders = append(orders, &LaterOrder{Logged: wire.Logged{Command: o}})
 		}
-		markRestrictions(orders, tableAfter(t, amend(c.raised, wire.Quota{Hashes: high})))
+		markRestrictions(orders, tableAfter(t, amend(c.raised, operator.Quota{Hashes: high})))
 		orders = slices.DeleteFunc(orders, func(o *LaterOrder) bool { return !o.Kept() })
 		if len(orders) != 1 || !reflect.DeepEqual(orders[0].kept, amend(c.raised, c.want)) {
 			t.Errorf("%s: %d orders are kept, or the wrong limits", name, len(orders))
@@ -85,21 +86,21 @@ func TestAResetOfAQuotaIsKeptWhereItLowersALimit(t *testing.T) {
 }
 
 func TestNoAnnounceIsAwaitedFromAPublisherThatWasAllowedAndRevokedLater(t *testing.T) {
-	order := func(verb wire.Verb, provider peer.ID) *LaterOrder {
-		return &LaterOrder{Logged: wire.Logged{Command: &wire.OperatorCommand{Verb: verb, Peer: provider, Publisher: "own"}}}
+	order := func(verb operator.Verb, provider peer.ID) *LaterOrder {
+		return &LaterOrder{Logged: wire.Logged{Command: &operator.Command{Verb: verb, Peer: provider, Publisher: "own"}}}
 	}
 	orders := []*LaterOrder{
-		order(wire.AllowPublisher, "revoked"), order(wire.RevokePublisher, "revoked"),
-		order(wire.RevokePublisher, "back"), order(wire.AllowPublisher, "back"), order(wire.RevokePublisher, "own"),
+		order(operator.AllowPublisher, "revoked"), order(operator.RevokePublisher, "revoked"),
+		order(operator.RevokePublisher, "back"), order(operator.AllowPublisher, "back"), order(operator.RevokePublisher, "own"),
 	}
-	markRestrictions(orders, tableAfter(t, &wire.OperatorCommand{Verb: wire.SetQuota}))
+	markRestrictions(orders, tableAfter(t, &operator.Command{Verb: operator.SetQuota}))
 	left := withoutRevoked(wire.LeftOut{Publisher: "own", Providers: []peer.ID{"back", "own", "revoked"}}, orders)
 	if !slices.Equal(left.Providers, []peer.ID{"back", "own"}) {
 		t.Errorf("it is awaited for %q", left.Providers)
 	}
 }
 
-func tableAfter(t *testing.T, orders ...*wire.OperatorCommand) table.Reader {
+func tableAfter(t *testing.T, orders ...*operator.Command) table.Reader {
 	restored, rules := logtest.Rows{Rows: table.Rows{}}, ledger.New()
 	if err := rules.Adopt(restored, rules.Rules()); err != nil {
 		t.Fatal(err)

@@ -11,6 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/seal"
@@ -35,7 +36,7 @@ func (o Operator) ledger() wire.Client {
 }
 
 // SetStanding puts peers on a list, or takes them off. Unless unseen is set, it denies none if the index has never heard of one.
-func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing wire.Standing, unseen bool) error {
+func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing operator.Standing, unseen bool) error {
 	all, err := views(ctx, o.ledger())
 	if err != nil {
 		return err
@@ -45,23 +46,23 @@ func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing wire.
 		return err
 	}
 	// Allowing a provider that was not denied changes no answer, and must work while nothing is published.
-	changesAnswers := standing == wire.Denied && len(ids) > 0
+	changesAnswers := standing == operator.Denied && len(ids) > 0
 	for _, id := range ids {
-		if standing == wire.Denied && !unseen && !known(all, id) {
+		if standing == operator.Denied && !unseen && !known(all, id) {
 			return fmt.Errorf("%s is no provider or publisher that this index has seen, so nothing was denied. "+
 				"A content CID can look like a peer ID, and is denied with `hushdex content deny`. To deny a provider before it announces, add --unseen", id)
 		}
-		if standing == wire.Unlisted && !known(all, id) {
+		if standing == operator.Unlisted && !known(all, id) {
 			return fmt.Errorf("%s is on no list, and this index has never seen it, so nothing was unlisted", id)
 		}
 		v := all[id]
 		// An order that is given again may still be on its way into the records that name an extended provider.
 		changesAnswers = changesAnswers || refreshing && cmp.Or(v, &view{}).policy.Standing == standing
-		changesAnswers = changesAnswers || v != nil && (v.policy.Standing == wire.Denied || v.provider.Changing || v.provider.Restored && v.provider.Refetching)
+		changesAnswers = changesAnswers || v != nil && (v.policy.Standing == operator.Denied || v.provider.Changing || v.provider.Restored && v.provider.Refetching)
 	}
 	var last index.Position
 	for _, id := range ids {
-		last, err = o.ledger().Send(time.Now(), &wire.OperatorCommand{Verb: wire.SetStanding, Peer: id, Standing: standing})(ctx)
+		last, err = o.ledger().Send(time.Now(), &operator.Command{Verb: operator.SetStanding, Peer: id, Standing: standing})(ctx)
 		if err != nil {
 			return fmt.Errorf("%s: %w", id, err)
 		}
@@ -70,11 +71,11 @@ func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing wire.
 		return nil
 	}
 	deadline := time.Now().Add(o.Wait)
-	if err := o.awaitShown(ctx, last); err != nil || standing == wire.Denied {
+	if err := o.awaitShown(ctx, last); err != nil || standing == operator.Denied {
 		return err
 	}
 	for _, id := range ids {
-		if v := all[id]; v == nil || v.policy.Standing != wire.Denied && (!v.provider.Refetching || standing == wire.Unlisted) {
+		if v := all[id]; v == nil || v.policy.Standing != operator.Denied && (!v.provider.Refetching || standing == operator.Unlisted) {
 			continue
 		}
 		if err := o.awaitRefill(ctx, id, deadline); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -47,7 +48,7 @@ func CheckReindexed(ctx context.Context, catalog *control.Client, force, acceptR
 	case len(status.Importing) > 0 && !force:
 		return 0, fmt.Errorf("the import from %q was unfinished before the restore: run `hushdex provider import` again, or give it up with --force", status.Importing)
 	case len(missing) == 0:
-		_, err := c.Send(time.Now(), &wire.OperatorCommand{Verb: wire.Open})(ctx)
+		_, err := c.Send(time.Now(), &operator.Command{Verb: operator.Open})(ctx)
 		return through, err
 	case !force:
 		return 0, fmt.Errorf("the content of some providers is not back yet, as listed above, such as that of %s; wait, or open without it with --force", missing[0].Peer)
@@ -74,11 +75,11 @@ func awaitWorkersNotes(ctx context.Context, catalog *control.Client) (control.Ro
 // openByForce lets into answers what is back of each provider whose chains have caught up, and names the others.
 func openByForce(ctx context.Context, c wire.Client, unknown []wire.Shortfall, out io.Writer) (index.Position, error) {
 	for _, f := range unknown {
-		if _, err := c.Send(time.Now(), &wire.OperatorCommand{Verb: wire.Await, Peer: f.Peer})(ctx); err != nil {
+		if _, err := c.Send(time.Now(), &operator.Command{Verb: operator.Await, Peer: f.Peer})(ctx); err != nil {
 			return 0, err
 		}
 	}
-	at, err := c.Send(time.Now(), &wire.OperatorCommand{Verb: wire.Skip})(ctx)
+	at, err := c.Send(time.Now(), &operator.Command{Verb: operator.Skip})(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -94,7 +95,7 @@ func openByForce(ctx context.Context, c wire.Client, unknown []wire.Shortfall, o
 
 // AcceptRollback shows a provider as it is, although a restore has left its chains short of where they had been.
 func (o Operator) AcceptRollback(ctx context.Context, id peer.ID) error {
-	at, err := o.ledger().Send(time.Now(), &wire.OperatorCommand{Verb: wire.AcceptRollback, Peer: id})(ctx)
+	at, err := o.ledger().Send(time.Now(), &operator.Command{Verb: operator.AcceptRollback, Peer: id})(ctx)
 	if err != nil {
 		return err
 	}

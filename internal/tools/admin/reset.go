@@ -10,25 +10,26 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // Reset has a provider's entries fetched and sent again. That changes no answer, so it does not wait for them.
 func (o Operator) Reset(ctx context.Context, id peer.ID) error {
-	_, err := o.ledger().Send(time.Now(), &wire.OperatorCommand{Verb: wire.Reset, Peer: id})(ctx)
+	_, err := o.ledger().Send(time.Now(), &operator.Command{Verb: operator.Reset, Peer: id})(ctx)
 	return err
 }
 
 // CancelRebuild discards the rebuild of a provider, and of all that were named with it.
 func (o Operator) CancelRebuild(ctx context.Context, id peer.ID) error {
-	_, err := o.ledger().Send(time.Now(), &wire.OperatorCommand{Verb: wire.CancelRebuild, Peer: id})(ctx)
+	_, err := o.ledger().Send(time.Now(), &operator.Command{Verb: operator.CancelRebuild, Peer: id})(ctx)
 	return err
 }
 
 // Rebuild has providers' chains read anew, and waits until lookups show the result in place of what they had.
 // If that needs the operator's word and accept is not set, it writes the differences to out, and fails.
 func (o Operator) Rebuild(ctx context.Context, ids []peer.ID, accept bool, out io.Writer) error {
-	at, err := o.ledger().Send(time.Now(), &wire.OperatorCommand{Verb: wire.Reset, Peer: ids[0], Others: ids[1:], Forget: true, Accept: accept})(ctx)
+	at, err := o.ledger().Send(time.Now(), &operator.Command{Verb: operator.Reset, Peer: ids[0], Others: ids[1:], Forget: true, Accept: accept})(ctx)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 // Revoke takes away the right of publisher ids[1] to speak for provider ids[0]. It can be repeated, but fails for a right that was never given.
@@ -27,6 +28,6 @@ func Revoke(ctx context.Context, c wire.Client, _ io.Writer, ids []peer.ID) erro
 	case v.rebuild.State == "" && len(v.policy.Succession) == 0:
 		return fmt.Errorf("nothing was revoked: a provider's own key keeps its right, and no rebuild of %s waits for it. To stop it, use `hushdex provider deny`", provider)
 	}
-	_, err = c.Send(time.Now(), &wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: provider, Publisher: publisher})(ctx)
+	_, err = c.Send(time.Now(), &operator.Command{Verb: operator.RevokePublisher, Peer: provider, Publisher: publisher})(ctx)
 	return err
 }

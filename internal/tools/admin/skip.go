@@ -34,7 +34,7 @@ func Accept(ctx context.Context, c wire.Client, out io.Writer, publisher peer.ID
 		waitsAt = stuck.Unconfirmed
 	}
 	if ad.Defined() && ad != waitsAt {
-		if repeated, err := sayIfRepeated(ctx, c, out, &p, &wire.OperatorCommand{Verb: wire.Accept, Peer: p.ID, Ad: ad}); repeated || err != nil {
+		if repeated, err := sayIfRepeated(ctx, c, out, &p, &operator.Command{Verb: operator.Accept, Peer: p.ID, Ad: ad}); repeated || err != nil {
 			return err
 		}
 	}
@@ -42,7 +42,7 @@ func Accept(ctx context.Context, c wire.Client, out io.Writer, publisher peer.ID
 		return fmt.Errorf("the chain of publisher %s is not waiting for an advertisement to be accepted", p.ID)
 	}
 	c.Scope, ad = scope, cmp.Or(ad, waitsAt)
-	if _, err := c.Send(time.Now(), &wire.OperatorCommand{Verb: wire.Accept, Peer: p.ID, Ad: ad})(ctx); err != nil {
+	if _, err := c.Send(time.Now(), &operator.Command{Verb: operator.Accept, Peer: p.ID, Ad: ad})(ctx); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, "accepted %s, which waited for %q\n", ad, cmp.Or(stuck.Waiting, stuck.Unfollowed))
@@ -61,14 +61,14 @@ func Skip(ctx context.Context, c wire.Client, out io.Writer, publisher peer.ID, 
 	}
 	scope, stuck := p.Stuck(ad)
 	if ad.Defined() && !stuck.Blocked.Defined() {
-		if repeated, err := sayIfRepeated(ctx, c, out, &p, &wire.OperatorCommand{Verb: wire.Skip, Peer: p.ID, Ad: ad}); repeated || err != nil {
+		if repeated, err := sayIfRepeated(ctx, c, out, &p, &operator.Command{Verb: operator.Skip, Peer: p.ID, Ad: ad}); repeated || err != nil {
 			return err
 		}
 		return fmt.Errorf("publisher %s is not waiting at advertisement %s", publisher, ad)
 	}
 	// Live content comes before a rebuild.
 	if !ad.Defined() && p.Refetching() && (!stuck.Blocked.Defined() || scope.Rebuild != 0) {
-		if _, err := c.Send(time.Now(), &wire.OperatorCommand{Verb: wire.Skip, Peer: p.ID})(ctx); err != nil {
+		if _, err := c.Send(time.Now(), &operator.Command{Verb: operator.Skip, Peer: p.ID})(ctx); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(out, "gave up waiting for what was to be fetched again: %q\n", p.Problem().Reason)
@@ -77,7 +77,7 @@ func Skip(ctx context.Context, c wire.Client, out io.Writer, publisher peer.ID, 
 		return fmt.Errorf("the chain of publisher %s is not waiting at an advertisement", p.ID)
 	}
 	c.Scope = scope
-	if _, err := c.Send(time.Now(), &wire.OperatorCommand{Verb: wire.Skip, Peer: p.ID, Ad: stuck.Blocked, Accept: dropEarlier})(ctx); err != nil {
+	if _, err := c.Send(time.Now(), &operator.Command{Verb: operator.Skip, Peer: p.ID, Ad: stuck.Blocked, Accept: dropEarlier})(ctx); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, "skipped %s, which waited for %q\n", stuck.Blocked, stuck.Waiting)
@@ -85,7 +85,7 @@ func Skip(ctx context.Context, c wire.Client, out io.Writer, publisher peer.ID, 
 }
 
 // sayIfRepeated is for an order that no chain is waiting for. It reports whether the same one was given before, and is still in force.
-func sayIfRepeated(ctx context.Context, c wire.Client, out io.Writer, p *wire.Publisher, o *wire.OperatorCommand) (bool, error) {
+func sayIfRepeated(ctx context.Context, c wire.Client, out io.Writer, p *wire.Publisher, o *operator.Command) (bool, error) {
 	given, err := c.Given(ctx)
 	if err != nil || !slices.ContainsFunc(given, func(g operator.Command) bool { return g.Verb == o.Verb && g.Peer == o.Peer && g.Ad == o.Ad }) {
 		return false, err
@@ -99,7 +99,7 @@ func sayIfRepeated(ctx context.Context, c wire.Client, out io.Writer, p *wire.Pu
 
 // inForce reports whether the chain's state still shows a skip or an acceptance. The history cannot tell: a rebuild comes to
 // the advertisement anew, a cancelled one takes its orders with it, and a restore clears acceptances.
-func inForce(ctx context.Context, c wire.Client, p *wire.Publisher, o *wire.OperatorCommand) (bool, error) {
+func inForce(ctx context.Context, c wire.Client, p *wire.Publisher, o *operator.Command) (bool, error) {
 	for _, r := range p.Rebuilds {
 		c.Scope = wire.Scope{Rebuild: r.ID}
 		if passed, err := hasPassed(ctx, c, o); !passed || err != nil {
@@ -109,7 +109,7 @@ func inForce(ctx context.Context, c wire.Client, p *wire.Publisher, o *wire.Oper
 	switch {
 	case len(p.Rebuilds) > 0:
 		return true, nil
-	case o.Verb == wire.Skip:
+	case o.Verb == operator.Skip:
 		status, err := c.Ad(ctx, o.Ad)
 		return status.State == wire.Skipped, err
 	case slices.Contains([]cid.Cid{p.Accepted.Ad, p.AcceptedHead, p.CatchUp.Accepted}, o.Ad):
@@ -119,7 +119,7 @@ func inForce(ctx context.Context, c wire.Client, p *wire.Publisher, o *wire.Oper
 }
 
 // hasPassed reports whether the reading in c's scope is past the advertisement of an order.
-func hasPassed(ctx context.Context, c wire.Client, o *wire.OperatorCommand) (bool, error) {
+func hasPassed(ctx context.Context, c wire.Client, o *operator.Command) (bool, error) {
 	verdicts, err := c.Verdicts(ctx, o.Peer, true, wire.Ads{{CID: o.Ad}})
 	return slices.ContainsFunc(verdicts, func(v wire.Verdict) bool { return v.Own || v.InDraft }), err
 }

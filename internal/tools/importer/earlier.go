@@ -11,6 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/outside"
 )
@@ -64,7 +65,7 @@ func (p *Plan) AddEarlier(ctx context.Context, c wire.Client, earlier Provider, 
 		return errors.New("that provider is not being imported")
 	case p.Providers[i].Publisher == earlier.Publisher:
 		return errors.New("that is its present publisher")
-	case p.policies[earlier.Publisher].Standing == wire.Denied || p.blocked[earlier.Publisher]:
+	case p.policies[earlier.Publisher].Standing == operator.Denied || p.blocked[earlier.Publisher]:
 		return errors.New("that publisher is denied here or blocked there")
 	}
 	if err := locate(ctx, &earlier, list); err != nil {
@@ -86,7 +87,7 @@ func (p *Plan) AddEarlier(ctx context.Context, c wire.Client, earlier Provider, 
 }
 
 // successions returns the orders that make each present chain wait for the earlier ones, also if its publisher announces.
-func (p *Plan) successions() (orders []wire.OperatorCommand) {
+func (p *Plan) successions() (orders []operator.Command) {
 	for _, provider := range p.Providers {
 		var publishers []peer.ID
 		for _, earlier := range p.Earlier {
@@ -95,7 +96,7 @@ func (p *Plan) successions() (orders []wire.OperatorCommand) {
 			}
 		}
 		if len(publishers) > 0 {
-			orders = append(orders, wire.OperatorCommand{Verb: wire.SetSuccession, Peer: provider.ID, Succession: append(publishers, provider.Publisher)})
+			orders = append(orders, operator.Command{Verb: operator.SetSuccession, Peer: provider.ID, Succession: append(publishers, provider.Publisher)})
 		}
 	}
 	return orders

@@ -16,6 +16,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -49,7 +50,7 @@ func TestAnImportIsReadyOnlyWithWhatTheOtherIndexerHas(t *testing.T) {
 	} {
 		catalog, ctx := ledgertest.New(t, index.Compact), t.Context()
 		admin, worker := catalog.Client(auth.Admin), catalog.Client(auth.Ingest)
-		must(admin.Send(time.Time{}, &wire.OperatorCommand{Verb: wire.SetOnMissing, OnMissing: wire.MissingIsSkipped})(ctx))
+		must(admin.Send(time.Time{}, &operator.Command{Verb: operator.SetOnMissing, OnMissing: operator.MissingIsSkipped})(ctx))
 		listed := Provider{ID: provider, Publisher: provider, LastAd: adNamed("last"), Addrs: []multiaddr.Multiaddr{multiaddr.StringCast("/dns4/a.invalid/tcp/443/https")}}
 		plan := must(NewPlan(ctx, admin, []Provider{listed}, false))
 		if err := plan.Start(ctx, admin); err != nil {
@@ -65,7 +66,7 @@ func TestAnImportIsReadyOnlyWithWhatTheOtherIndexerHas(t *testing.T) {
 			if got := must(plan.Progress(ctx, admin)); len(got.Pruned) != 1 || got.Pruned[0] != provider {
 				t.Errorf("the pruned chains are %v", got.Pruned)
 			}
-			must(admin.Send(time.Time{}, &wire.OperatorCommand{Verb: wire.Skip, Peer: provider, Ad: adNamed("first"), Accept: true})(ctx))
+			must(admin.Send(time.Time{}, &operator.Command{Verb: operator.Skip, Peer: provider, Ad: adNamed("first"), Accept: true})(ctx))
 		}
 		advance(wire.Advance{Ops: test.ops, AtHead: true})
 		if got := must(plan.Progress(ctx, admin)); got.Done != test.done || len(got.Stuck) != 1-test.done || len(got.Gaps) != test.gaps {
@@ -76,16 +77,16 @@ func TestAnImportIsReadyOnlyWithWhatTheOtherIndexerHas(t *testing.T) {
 
 func TestARerunOfAnImportKeepsWhatWasDecided(t *testing.T) {
 	admin, ctx := ledgertest.New(t, index.Compact).Client(auth.Admin), t.Context()
-	give := func(order wire.OperatorCommand) { must(admin.Send(time.Time{}, &order)(ctx)) }
+	give := func(order operator.Command) { must(admin.Send(time.Time{}, &order)(ctx)) }
 	list := []Provider{{ID: provider, Publisher: service}, {ID: service, Publisher: service, Blocked: true}}
-	give(wire.OperatorCommand{Verb: wire.SetStanding, Peer: service, Standing: wire.Denied})
+	give(operator.Command{Verb: operator.SetStanding, Peer: service, Standing: operator.Denied})
 	if got := must(must(NewPlan(ctx, admin, list, false)).Progress(ctx, admin)); len(got.Stuck) != 1 {
 		t.Errorf("the provider of a blocked publisher is not missing: %+v", got)
 	}
 
-	give(wire.OperatorCommand{Verb: wire.SetStanding, Peer: service, Standing: wire.Unlisted})
-	give(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: provider, Publisher: service})
-	give(wire.OperatorCommand{Verb: wire.RevokePublisher, Peer: provider, Publisher: service})
+	give(operator.Command{Verb: operator.SetStanding, Peer: service, Standing: operator.Unlisted})
+	give(operator.Command{Verb: operator.AllowPublisher, Peer: provider, Publisher: service})
+	give(operator.Command{Verb: operator.RevokePublisher, Peer: provider, Publisher: service})
 	if plan := must(NewPlan(ctx, admin, list[:1], false)); len(plan.Providers) > 0 || !strings.Contains(fmt.Sprint(plan.LeftOut), "revoked") {
 		t.Errorf("a revoked publisher would be allowed again: %+v", plan)
 	}

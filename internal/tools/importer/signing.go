@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -30,11 +31,11 @@ const (
 )
 
 // grant returns the order that lets a provider's publisher serve it, and perhaps sign for it.
-func (p Provider) grant(signs bool) wire.OperatorCommand {
+func (p Provider) grant(signs bool) operator.Command {
 	if signs {
-		return wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: p.ID, Publisher: p.Publisher}
+		return operator.Command{Verb: operator.AllowPublisher, Peer: p.ID, Publisher: p.Publisher}
 	}
-	return wire.OperatorCommand{Verb: wire.AllowServing, Peer: p.ID, Publisher: p.Publisher}
+	return operator.Command{Verb: operator.AllowServing, Peer: p.ID, Publisher: p.Publisher}
 }
 
 // A link is a provider and one of its publishers.
@@ -72,7 +73,7 @@ func (p *Plan) searchAgain(ctx context.Context, c wire.Client) error {
 	for _, rule := range rules {
 		for _, publisher := range slices.Concat(rule.Publishers, rule.Revoked) {
 			delete(p.unread, link{rule.Peer, publisher})
-			grants = slices.DeleteFunc(grants, func(o wire.OperatorCommand) bool { return o.Peer == rule.Peer && o.Publisher == publisher })
+			grants = slices.DeleteFunc(grants, func(o operator.Command) bool { return o.Peer == rule.Peer && o.Publisher == publisher })
 		}
 	}
 	if err = give(ctx, c, grants); err == nil {
@@ -99,7 +100,7 @@ func (p *Plan) Unread(provider Provider) string {
 }
 
 // search returns the grants for the unread chains that can now be read.
-func (p *Plan) search(ctx context.Context) (grants []wire.OperatorCommand) {
+func (p *Plan) search(ctx context.Context) (grants []operator.Command) {
 	listed := fetch.NewNetwork(fetch.Options{AllowPrivate: p.allowPrivate})
 	defer listed.Close()
 	named := fetch.NewNetwork(fetch.Options{AllowPrivate: true})

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/chain/remote"
 )
 
@@ -24,7 +25,7 @@ type Plan struct {
 	// Denials are those that the other indexer blocks and the policy here says nothing of. An open index would take them unless they are denied.
 	Denials []peer.ID
 	// Grants are the permissions that Examine has found grounds for.
-	Grants  []wire.OperatorCommand
+	Grants  []operator.Command
 	LeftOut []Note
 	// Doubts are about providers that are taken or left as they are, and that the operator should look at.
 	Doubts []Note
@@ -65,19 +66,19 @@ func NewPlan(ctx context.Context, c wire.Client, list []Provider, inactive bool)
 	for _, p := range list {
 		leaveOut := func(why string) { plan.LeftOut = append(plan.LeftOut, Note{p.ID, why}) }
 		switch standing := plan.policies[p.ID].Standing; {
-		case standing == wire.Denied:
+		case standing == operator.Denied:
 			leaveOut("it is denied here")
-		case p.Blocked && standing == wire.Allowed:
+		case p.Blocked && standing == operator.Allowed:
 			plan.Doubts = append(plan.Doubts, Note{p.ID, "the other indexer blocks it, and it is allowed here already; `hushdex provider deny` ends that"})
 		case p.Blocked:
 			plan.Denials = append(plan.Denials, p.ID)
-		case plan.policies[p.Publisher].Standing == wire.Denied && !plan.blocked[p.Publisher]: // or an earlier run has denied it
+		case plan.policies[p.Publisher].Standing == operator.Denied && !plan.blocked[p.Publisher]: // or an earlier run has denied it
 			leaveOut(fmt.Sprintf("its publisher %s is denied here", p.Publisher))
 		case slices.Contains(plan.policies[p.ID].Revoked, p.Publisher):
 			leaveOut(fmt.Sprintf("its publisher %s is revoked here; `hushdex provider allow-publisher` undoes that", p.Publisher))
 		case p.Inactive && !inactive:
 			leaveOut("the other indexer lists it as inactive; --inactive takes it too")
-		case plan.blocked[p.Publisher] && plan.policies[p.Publisher].Standing != wire.Allowed:
+		case plan.blocked[p.Publisher] && plan.policies[p.Publisher].Standing != operator.Allowed:
 			plan.missing = append(plan.missing, Note{p.ID, fmt.Sprintf("the other indexer blocks its publisher %s", p.Publisher)})
 		case p.Inactive:
 			plan.Doubts = append(plan.Doubts, Note{p.ID, "it is inactive, and the other indexer does not show whether it is blocked as well"})
@@ -91,9 +92,9 @@ func NewPlan(ctx context.Context, c wire.Client, list []Provider, inactive bool)
 
 // Start allows the providers, gives the Grants, and has the chains followed that need wait for no earlier one. It can be repeated.
 func (p *Plan) Start(ctx context.Context, c wire.Client) error {
-	var rights []wire.OperatorCommand
+	var rights []operator.Command
 	for _, provider := range p.Providers {
-		rights = append(rights, wire.OperatorCommand{Verb: wire.SetStanding, Peer: provider.ID, Standing: wire.Allowed})
+		rights = append(rights, operator.Command{Verb: operator.SetStanding, Peer: provider.ID, Standing: operator.Allowed})
 	}
 	for _, provider := range slices.Concat(p.Earlier, p.Providers) {
 		if provider.followable() {
@@ -128,10 +129,10 @@ func (p *Plan) Follow(ctx context.Context, c wire.Client) error {
 		held[provider.Publisher] = held[provider.Publisher] || p.awaited(provider.ID, provider.Publisher, chains) != ""
 	}
 	due := func(provider Provider) bool { return !held[provider.Publisher] && p.unread[provider.link()] == nil }
-	var follows []wire.OperatorCommand
+	var follows []operator.Command
 	for _, provider := range p.unfollowed {
 		if due(provider) {
-			follows = append(follows, wire.OperatorCommand{Verb: wire.Follow, Peer: provider.Publisher, Ad: provider.LastAd, Addrs: remote.Texts(provider.Addrs)})
+			follows = append(follows, operator.Command{Verb: operator.Follow, Peer: provider.Publisher, Ad: provider.LastAd, Addrs: remote.Texts(provider.Addrs)})
 		}
 	}
 	if err := give(ctx, c, follows); err != nil {
@@ -150,7 +151,7 @@ func chainsOf(ctx context.Context, c wire.Client) (map[peer.ID]wire.Publisher, e
 	return chains, err
 }
 
-func give(ctx context.Context, c wire.Client, orders []wire.OperatorCommand) error {
+func give(ctx context.Context, c wire.Client, orders []operator.Command) error {
 	giving, ctx := errgroup.WithContext(ctx)
 	giving.SetLimit(maxOrders)
 	for _, order := range orders {

@@ -16,47 +16,48 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/upkeep"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 // Apply carries out a command. scope names the reading that a Skip or an Accept is for.
-func Apply(x *rows.Tx, o *wire.OperatorCommand, scope wire.Scope) *wire.Refusal {
+func Apply(x *rows.Tx, o *operator.Command, scope wire.Scope) *wire.Refusal {
 	switch {
-	case (o.Verb == wire.SetQuota || o.Verb == wire.AmendQuota) && o.Peer == "":
+	case (o.Verb == operator.SetQuota || o.Verb == operator.AmendQuota) && o.Peer == "":
 		policy.SetDefaultQuota(x, o)
-	case o.Verb == wire.SetSmallLimit:
+	case o.Verb == operator.SetSmallLimit:
 		return content.SetSmallLimit(x, o.SmallLimit)
-	case o.Verb == wire.SetOnMissing:
+	case o.Verb == operator.SetOnMissing:
 		return setOnMissing(x, o.Peer, o.OnMissing)
-	case o.Verb == wire.Skip && o.Peer == "":
+	case o.Verb == operator.Skip && o.Peer == "":
 		recovery.OpenByForce(x)
-	case o.Verb == wire.Open:
+	case o.Verb == operator.Open:
 		recovery.NoteOpened(x)
 	case o.Peer == "":
 		return wire.Refuse(wire.Invalid, "the order names no peer")
-	case o.Verb == wire.Follow:
+	case o.Verb == operator.Follow:
 		if refusal := contacts.Announce(x, &wire.Announce{Publisher: o.Peer, Ad: o.Ad, Addrs: o.Addrs}); refusal != nil {
 			return refusal
 		}
 		recovery.Announced(x, o.Peer)
-	case o.Verb == wire.Skip && !o.Ad.Defined():
+	case o.Verb == operator.Skip && !o.Ad.Defined():
 		return refetch.SkipDebts(x, o.Peer)
-	case o.Verb == wire.Skip:
+	case o.Verb == operator.Skip:
 		return reading.Skip(x, reading.Of(x.State, scope, o.Peer), o.Ad, o.Accept)
-	case o.Verb == wire.Accept:
+	case o.Verb == operator.Accept:
 		return reading.Accept(x, reading.Of(x.State, scope, o.Peer), o.Ad)
-	case o.Verb == wire.AcceptRollback:
+	case o.Verb == operator.AcceptRollback:
 		if refusal := recovery.AcceptRollback(x, o.Peer); !recovery.AcceptLeftOut(x, o.Peer) {
 			return refusal
 		}
-	case o.Verb == wire.Await:
+	case o.Verb == operator.Await:
 		recovery.Await(x, o.Peer)
-	case o.Verb == wire.Reset && o.Forget:
+	case o.Verb == operator.Reset && o.Forget:
 		return rebuild.Start(x, append([]peer.ID{o.Peer}, o.Others...), o.Accept)
-	case o.Verb == wire.CancelRebuild:
+	case o.Verb == operator.CancelRebuild:
 		return rebuild.Cancel(x, o.Peer)
-	case o.Verb == wire.Reset && x.Provider(o.Peer).Number == 0:
+	case o.Verb == operator.Reset && x.Provider(o.Peer).Number == 0:
 		return wire.Refuse(wire.Invalid, "nothing is stored for provider %s", o.Peer)
-	case o.Verb == wire.Reset:
+	case o.Verb == operator.Reset:
 		refetch.Reset(x, o.Peer)
 	default:
 		return changePolicy(x, o)
@@ -65,7 +66,7 @@ func Apply(x *rows.Tx, o *wire.OperatorCommand, scope wire.Scope) *wire.Refusal 
 }
 
 // changePolicy edits a provider's policy, and has each package act on what has changed.
-func changePolicy(x *rows.Tx, o *wire.OperatorCommand) *wire.Refusal {
+func changePolicy(x *rows.Tx, o *operator.Command) *wire.Refusal {
 	change, refusal := policy.Edit(x, o)
 	if refusal != nil {
 		return refusal
@@ -109,8 +110,8 @@ func actOnPolicy(x *rows.Tx, change *policy.Change) {
 }
 
 // setOnMissing needs no fence, since each op that relies on the setting is checked against it.
-func setOnMissing(x *rows.Tx, id peer.ID, setting wire.OnMissing) *wire.Refusal {
-	if setting > wire.MissingIsSkipped {
+func setOnMissing(x *rows.Tx, id peer.ID, setting operator.OnMissing) *wire.Refusal {
+	if setting > operator.MissingIsSkipped {
 		return wire.Refuse(wire.Invalid, "the order is unknown or incomplete")
 	}
 	policy.SetOnMissing(x, id, setting)

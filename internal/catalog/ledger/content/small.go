@@ -9,6 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/crowding"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/seal"
 )
@@ -80,7 +81,7 @@ func sealed(x *rows.Tx, of *rows.EditedContext, d *rows.Description) index.Conte
 }
 
 // SetSmallLimit sets the most entries of a small context, and has upkeep judge every context by it.
-func SetSmallLimit(x *rows.Tx, limit wire.SmallLimit) *wire.Refusal {
+func SetSmallLimit(x *rows.Tx, limit operator.SmallLimit) *wire.Refusal {
 	if limit.Entries > wire.MaxSmallLimit {
 		return wire.Refuse(wire.Invalid, "a small context may have at most %d entries", wire.MaxSmallLimit)
 	}
@@ -141,11 +142,11 @@ func judgeSizesOfProvider(x *rows.Tx, pass *rows.Sizing, left *rows.Allowance) (
 // SmallStatus returns that limit, and how far the judging has come.
 func SmallStatus(s *rows.State) *wire.SmallStatus {
 	g := s.Globals()
-	return &wire.SmallStatus{Limit: wire.SmallLimit{Fixed: g.SmallLimit.Fixed, Entries: SmallLimit(s, &g)}, Contexts: g.Contexts, Converting: g.Sizing.Pending, Judged: min(g.Sizing.Judged, g.Contexts)}
+	return &wire.SmallStatus{Limit: operator.SmallLimit{Fixed: g.SmallLimit.Fixed, Entries: SmallLimit(s, &g)}, Contexts: g.Contexts, Converting: g.Sizing.Pending, Judged: min(g.Sizing.Judged, g.Contexts)}
 }
 
 // KeepSmallLimit gives a restored table the limit of a newer one.
-func KeepSmallLimit(x *rows.Tx, limit wire.SmallLimit) {
+func KeepSmallLimit(x *rows.Tx, limit operator.SmallLimit) {
 	if x.Global.SmallLimit != limit {
 		x.Global.SmallLimit, x.Global.Sizing = limit, rows.Sizing{Pending: true}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -103,7 +104,7 @@ func SweepSample(x *rows.Tx, space byte, name string, value []byte) (dropped boo
 	return true
 }
 
-func checkDensest(u *rows.SampleUsage, q wire.Quota) *wire.Refusal {
+func checkDensest(u *rows.SampleUsage, q operator.Quota) *wire.Refusal {
 	if u.Densest/2 <= q.Crowding {
 		return nil
 	}

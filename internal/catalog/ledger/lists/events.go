@@ -8,6 +8,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 // readList has a list read from its start. Steps that were planned for it before now fail.
@@ -39,7 +40,7 @@ func ReadAgain(x *rows.Tx, publisher peer.ID) {
 // signers are keys that have just been allowed for it. They may have signed for it as another's extended provider.
 func Reconsider(x *rows.Tx, id peer.ID, signers ...peer.ID) {
 	open := func(publisher, provider peer.ID, search bool) {
-		if x.Chain(publisher).Gaps && x.Policy(provider).Standing != wire.Denied && (search || listsAny(x.State, publisher, provider, 0)) {
+		if x.Chain(publisher).Gaps && x.Policy(provider).Standing != operator.Denied && (search || listsAny(x.State, publisher, provider, 0)) {
 			readList(x, publisher, provider, search)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 // CountRejection makes ad the last that its chain has rejected.
@@ -39,7 +40,7 @@ func Reason(s *rows.State, publisher peer.ID, m *history.Mark) string {
 	overtaken := slices.ContainsFunc(s.Provider(m.Whose).Furthest, func(l rows.LastAd) bool {
 		return l.Publisher == publisher && l.Sequence > m.Sequence || l.Publisher != publisher && l.At > m.Position
 	})
-	if overtaken && policy.SpeaksFor(s, publisher, m.Whose) && policy.Standing(s, m.Whose) != wire.Denied {
+	if overtaken && policy.SpeaksFor(s, publisher, m.Whose) && policy.Standing(s, m.Whose) != operator.Denied {
 		return wire.Overtaken
 	}
 	return m.Reason

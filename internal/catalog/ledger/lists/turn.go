@@ -11,6 +11,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -27,7 +28,7 @@ func headOf(s *rows.State, publisher, provider peer.ID) listHead {
 	name := listName(publisher, provider)
 	head, known := cachedLists(s).heads[name]
 	l := Opened(s, publisher, provider)
-	if known || l == nil || !s.Followed(publisher) || policy.Standing(s, publisher) == wire.Denied {
+	if known || l == nil || !s.Followed(publisher) || policy.Standing(s, publisher) == operator.Denied {
 		return head
 	}
 	read := 0

@@ -9,11 +9,12 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 // A Change is what an operator command has done to a provider's policy.
 type Change struct {
-	Command *wire.OperatorCommand
+	Command *operator.Command
 	// Changed is false if the policy is as it was. All that follows is then false too.
 	Changed bool
 	// Added and Revoked mean that the command's publisher has gained or lost permission to serve the provider.
@@ -31,21 +32,21 @@ type Change struct {
 }
 
 // Edit applies a command to the policy of its Peer.
-func Edit(x *rows.Tx, o *wire.OperatorCommand) (*Change, *wire.Refusal) {
+func Edit(x *rows.Tx, o *operator.Command) (*Change, *wire.Refusal) {
 	p, change := x.Policy(o.Peer), &Change{Command: o, Concerned: Speakers(x.State, o.Peer)}
 	before, was := coding.Encode(p), p.Standing
 	switch {
-	case o.Verb == wire.SetQuota || o.Verb == wire.AmendQuota:
+	case o.Verb == operator.SetQuota || o.Verb == operator.AmendQuota:
 		p.Quota = o.QuotaAfter(p.Quota)
-	case o.Verb == wire.SetSuccession:
+	case o.Verb == operator.SetSuccession:
 		p.Succession = o.Succession
-	case o.Verb == wire.SetStanding && o.Standing <= wire.Denied:
-		p.Standing, change.Widened = o.Standing, o.Standing != was && o.Standing != wire.Denied
-	case o.Verb == wire.AllowServing && o.Publisher == o.Peer:
+	case o.Verb == operator.SetStanding && o.Standing <= operator.Denied:
+		p.Standing, change.Widened = o.Standing, o.Standing != was && o.Standing != operator.Denied
+	case o.Verb == operator.AllowServing && o.Publisher == o.Peer:
 		return nil, wire.Refuse(wire.Invalid, "a provider's own key always signs for it")
 	case o.Verb.AllowsPublisher() && o.Publisher != "":
 		allowPublisher(x, p, change)
-	case o.Verb == wire.RevokePublisher:
+	case o.Verb == operator.RevokePublisher:
 		revokePublisher(x, p, change)
 	default:
 		return nil, wire.Refuse(wire.Invalid, "the order is unknown or incomplete")
@@ -56,10 +57,10 @@ func Edit(x *rows.Tx, o *wire.OperatorCommand) (*Change, *wire.Refusal) {
 	if change.Widened {
 		p.Widenings, p.WidenedAt = p.Widenings+1, x.At
 	}
-	if change.Narrowed = change.Revoked || change.StopsSigning || was == wire.Allowed && p.Standing == wire.Unlisted; change.Narrowed {
+	if change.Narrowed = change.Revoked || change.StopsSigning || was == operator.Allowed && p.Standing == operator.Unlisted; change.Narrowed {
 		p.Narrowings++
 	}
-	change.WasDenied, change.DenialChanged = was == wire.Denied, (was == wire.Denied) != (p.Standing == wire.Denied)
+	change.WasDenied, change.DenialChanged = was == operator.Denied, (was == operator.Denied) != (p.Standing == operator.Denied)
 	x.Set(rows.Key(rows.PolicySpace, string(o.Peer)), p)
 	return change, nil
 }
@@ -72,9 +73,9 @@ func allowPublisher(x *rows.Tx, p *wire.Policy, change *Change) {
 		p.Publishers, p.Revoked = append(p.Publishers, o.Publisher), withoutPeer(p.Revoked, o.Publisher)
 		x.Set(rows.Key(rows.PermissionSpace, string(o.Publisher), string(o.Peer)))
 	}
-	if o.Verb == wire.AllowServing && (signed || change.Added) {
+	if o.Verb == operator.AllowServing && (signed || change.Added) {
 		p.ServeOnly, change.StopsSigning = append(p.ServeOnly, o.Publisher), signed
-	} else if o.Verb == wire.AllowPublisher && !signed && o.Publisher != o.Peer {
+	} else if o.Verb == operator.AllowPublisher && !signed && o.Publisher != o.Peer {
 		p.ServeOnly, change.Signers, change.Widened = withoutPeer(p.ServeOnly, o.Publisher), []peer.ID{o.Publisher}, true
 		// It may have signed for Peer as an extended provider, in any of their chains.
 		change.Concerned = append(change.Concerned, SharingWith(x.State, o.Publisher)...)
@@ -96,12 +97,12 @@ func withoutPeer(ids []peer.ID, id peer.ID) []peer.ID {
 }
 
 // SetDefaultQuota applies a SetQuota or an AmendQuota that names no provider.
-func SetDefaultQuota(x *rows.Tx, o *wire.OperatorCommand) {
+func SetDefaultQuota(x *rows.Tx, o *operator.Command) {
 	x.Global.Quota = o.QuotaAfter(x.Global.Quota)
 }
 
 // SetOnMissing sets what a peer's chains do about missing entries or, with no peer, what all do.
-func SetOnMissing(x *rows.Tx, id peer.ID, setting wire.OnMissing) {
+func SetOnMissing(x *rows.Tx, id peer.ID, setting operator.OnMissing) {
 	if id == "" {
 		x.Global.OnMissing = setting
 		return

@@ -10,25 +10,25 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
-	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
 // Standing returns a peer's standing. A rebuild ignores that its own providers are denied, since the operator may want the old content hidden
 // meanwhile.
-func Standing(s *rows.State, id peer.ID) wire.Standing {
-	if standing := s.Policy(id).Standing; standing != wire.Denied || !s.Rebuild.Names(id) {
+func Standing(s *rows.State, id peer.ID) operator.Standing {
+	if standing := s.Policy(id).Standing; standing != operator.Denied || !s.Rebuild.Names(id) {
 		return standing
 	}
-	return wire.Allowed
+	return operator.Allowed
 }
 
 // Bars returns why a peer is not ingested, or "".
 func Bars(s *rows.State, id peer.ID, open bool) string {
 	switch standing := Standing(s, id); {
-	case standing == wire.Denied:
+	case standing == operator.Denied:
 		return fmt.Sprintf("%s is denied by the operator", id)
-	case standing == wire.Unlisted && !open:
+	case standing == operator.Unlisted && !open:
 		return fmt.Sprintf("%s is not on this index's allow list", id)
 	}
 	return ""
@@ -37,8 +37,8 @@ func Bars(s *rows.State, id peer.ID, open bool) string {
 // Barred returns why a publisher's chain is not followed, or "".
 func Barred(s *rows.State, publisher peer.ID, open bool) string {
 	reason := Bars(s, publisher, open)
-	if reason != "" && Standing(s, publisher) != wire.Denied {
-		if slices.ContainsFunc(SpokenFor(s, publisher), func(id peer.ID) bool { return Standing(s, id) == wire.Allowed }) {
+	if reason != "" && Standing(s, publisher) != operator.Denied {
+		if slices.ContainsFunc(SpokenFor(s, publisher), func(id peer.ID) bool { return Standing(s, id) == operator.Allowed }) {
 			return ""
 		}
 	}
@@ -46,22 +46,24 @@ func Barred(s *rows.State, publisher peer.ID, open bool) string {
 }
 
 // QuotaUnder returns a provider's quota, with the defaults of g for what its policy leaves unset.
-func QuotaUnder(s *rows.State, provider peer.ID, g rows.Globals) wire.Quota {
+func QuotaUnder(s *rows.State, provider peer.ID, g rows.Globals) operator.Quota {
 	return s.Policy(provider).Quota.Or(g.Quota).Or(s.Rules().Quota)
 }
 
 // Quota returns the quota that holds for a provider in this step.
-func Quota(x *rows.Tx, provider peer.ID) wire.Quota { return QuotaUnder(x.State, provider, x.Global) }
+func Quota(x *rows.Tx, provider peer.ID) operator.Quota {
+	return QuotaUnder(x.State, provider, x.Global)
+}
 
 // SkipsMissing reports whether a chain may go on without entries that are missing. It takes the provider's setting, or else the publisher's, or else that for all.
 func SkipsMissing(s *rows.State, publisher, provider peer.ID) bool {
-	return cmp.Or(s.Policy(provider).OnMissing, s.Policy(publisher).OnMissing, s.Globals().OnMissing) == wire.MissingIsSkipped
+	return cmp.Or(s.Policy(provider).OnMissing, s.Policy(publisher).OnMissing, s.Globals().OnMissing) == operator.MissingIsSkipped
 }
 
 // Denied returns those of some extended providers that the operator has denied.
 func Denied(s *rows.State, extended []seal.Extended) (ids []peer.ID) {
 	for _, e := range extended {
-		if s.Policy(e.ID).Standing == wire.Denied {
+		if s.Policy(e.ID).Standing == operator.Denied {
 			ids = append(ids, e.ID)
 		}
 	}

@@ -3,6 +3,7 @@ package policy
 import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 // Spaces hold the operator's settings, and the past commands that denials refer to. The settings for all providers are in globals.
@@ -10,15 +11,15 @@ var Spaces = []byte{rows.PolicySpace, rows.PermissionSpace, rows.DenialSpace, ro
 
 // Restricting returns as much of a command as gives nothing that the policy withholds, or nil.
 // defaults is the sum of the later commands that have changed the default quota, or nil.
-func Restricting(s *rows.State, o, defaults *wire.OperatorCommand) wire.Command {
+func Restricting(s *rows.State, o, defaults *operator.Command) wire.Command {
 	switch {
-	case o.Verb == wire.SetStanding && (o.Standing == wire.Denied || o.Standing == wire.Unlisted && s.Policy(o.Peer).Standing != wire.Denied),
-		o.Verb == wire.AllowServing && o.Publisher != o.Peer && SignsFor(s, o.Publisher, o.Peer),
-		o.Verb == wire.RevokePublisher, o.Verb == wire.SetOnMissing && o.OnMissing == wire.MissingWaits:
+	case o.Verb == operator.SetStanding && (o.Standing == operator.Denied || o.Standing == operator.Unlisted && s.Policy(o.Peer).Standing != operator.Denied),
+		o.Verb == operator.AllowServing && o.Publisher != o.Peer && SignsFor(s, o.Publisher, o.Peer),
+		o.Verb == operator.RevokePublisher, o.Verb == operator.SetOnMissing && o.OnMissing == operator.MissingWaits:
 		return o
-	case o.Verb == wire.SetQuota || o.Verb == wire.AmendQuota:
+	case o.Verb == operator.SetQuota || o.Verb == operator.AmendQuota:
 		old, next := QuotaUnder(s, o.Peer, s.Globals()), o.Quota
-		if o.Verb == wire.SetQuota {
+		if o.Verb == operator.SetQuota {
 			next = next.Or(defaults.QuotaAfter(s.Globals().Quota)).Or(s.Rules().Quota)
 		}
 		ifLower := func(next, old uint64) uint64 {
@@ -27,12 +28,12 @@ func Restricting(s *rows.State, o, defaults *wire.OperatorCommand) wire.Command 
 			}
 			return 0
 		}
-		lower := wire.Quota{
+		lower := operator.Quota{
 			Hashes: ifLower(next.Hashes, old.Hashes), Contexts: ifLower(next.Contexts, old.Contexts),
 			Crowding: ifLower(next.Crowding, old.Crowding), Ads: ifLower(next.Ads, old.Ads),
 		}
-		if lower != (wire.Quota{}) {
-			return &wire.OperatorCommand{Verb: wire.AmendQuota, Peer: o.Peer, Quota: lower}
+		if lower != (operator.Quota{}) {
+			return &operator.Command{Verb: operator.AmendQuota, Peer: o.Peer, Quota: lower}
 		}
 	}
 	return nil

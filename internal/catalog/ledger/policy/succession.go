@@ -7,7 +7,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
-	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 // A provider's later publisher may remove what an earlier one added, or use its context IDs again.
@@ -22,7 +22,7 @@ func Awaited(s *rows.State, publisher peer.ID) string {
 		policy := s.Policy(id)
 		for _, earlier := range policy.Succession[:max(slices.Index(policy.Succession, publisher), 0)] {
 			other := s.Chain(earlier)
-			barred := slices.Contains(policy.Revoked, earlier) || s.Policy(earlier).Standing == wire.Denied || policy.Standing == wire.Denied
+			barred := slices.Contains(policy.Revoked, earlier) || s.Policy(earlier).Standing == operator.Denied || policy.Standing == operator.Denied
 			if read := other.Walked && (other.Drained > 0 || !s.Followed(earlier)); !barred && !read {
 				return fmt.Sprintf("its chain is read after that of %s, an earlier publisher of %s, unless the operator revokes that one", earlier, id)
 			}

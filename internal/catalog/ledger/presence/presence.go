@@ -12,12 +12,13 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/refetch"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 // Review hides or shows a provider, by its policy and the most present of its publishers.
 func Review(x *rows.Tx, id peer.ID) {
 	if x.Provider(id).Number == 0 {
-		if x.Policy(id).Standing == wire.Denied { // A rebuild may just have left it empty.
+		if x.Policy(id).Standing == operator.Denied { // A rebuild may just have left it empty.
 			content.DropRetired(x, id)
 		}
 		return
@@ -26,7 +27,7 @@ func Review(x *rows.Tx, id peer.ID) {
 	if best == wire.Present && p.Refetch.Deleted() {
 		refetch.WelcomeBack(x, id)
 	}
-	if content.SetHidden(p, best == wire.Silent || p.Refetch.Deleted() || x.Policy(id).Standing == wire.Denied); p.Hidden {
+	if content.SetHidden(p, best == wire.Silent || p.Refetch.Deleted() || x.Policy(id).Standing == operator.Denied); p.Hidden {
 		recovery.HoldBack(x, id)
 	}
 }
@@ -54,7 +55,7 @@ func presenceOf(s *rows.State, id peer.ID) wire.Presence {
 
 // Silent reports whether a provider that is stored and not denied has lost all the publishers that it had.
 func Silent(s *rows.State, id peer.ID) bool {
-	if p := s.Provider(id); p.Number == 0 || p.Refetch.Deleted() || s.Policy(id).Standing == wire.Denied {
+	if p := s.Provider(id); p.Number == 0 || p.Refetch.Deleted() || s.Policy(id).Standing == operator.Denied {
 		return false
 	}
 	heard := slices.DeleteFunc(policy.Speakers(s, id), func(publisher peer.ID) bool { return s.Chain(publisher).Presence == wire.Unheard })

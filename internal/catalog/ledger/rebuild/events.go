@@ -9,6 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/recovery"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 // ChainMoved brings the rebuilds in line with a step of a live chain, which had this reading before it.
@@ -82,7 +83,7 @@ func NoteMoved(x *rows.Tx, publisher peer.ID, forked bool) {
 func PolicyChanged(x *rows.Tx, change *policy.Change) {
 	o := change.Command
 	// A provider's own key cannot lose its permission, so a command about that changes no policy. It still concerns the rebuild.
-	if r := Of(x.State, o.Peer); !change.Changed && (r == nil || o.Publisher != o.Peer || (o.Verb == wire.AllowPublisher) != (r.Part(o.Peer) == nil)) {
+	if r := Of(x.State, o.Peer); !change.Changed && (r == nil || o.Publisher != o.Peer || (o.Verb == operator.AllowPublisher) != (r.Part(o.Peer) == nil)) {
 		return
 	}
 	for _, r := range allRebuilds(x.State) {
@@ -90,7 +91,7 @@ func PolicyChanged(x *rows.Tx, change *policy.Change) {
 			continue // another's swap has restarted it
 		}
 		d, named := draftOf(x.State, r), r.Names(o.Peer)
-		revoked := named && o.Verb == wire.RevokePublisher
+		revoked := named && o.Verb == operator.RevokePublisher
 		if revoked && o.Publisher == o.Peer {
 			r.Without = append(r.Without, o.Publisher)
 		} else if named && o.Verb.AllowsPublisher() {
@@ -100,10 +101,10 @@ func PolicyChanged(x *rows.Tx, change *policy.Change) {
 		// No refresh reaches a draft's records.
 		extended := slices.ContainsFunc(r.Providers, func(id peer.ID) bool { return d.Provider(id).ExtendedBytes > 0 })
 		switch {
-		case named && o.Verb == wire.SetSuccession:
+		case named && o.Verb == operator.SetSuccession:
 			r.Parts = nil
 			r = restartRebuild(x, r)
-		case revoked, named && change.StopsSigning, change.Widened && rejected && (named || o.Verb == wire.AllowPublisher), change.DenialChanged && extended:
+		case revoked, named && change.StopsSigning, change.Widened && rejected && (named || o.Verb == operator.AllowPublisher), change.DenialChanged && extended:
 			r = restartRebuild(x, r)
 		case named:
 			addParts(x, r)

@@ -9,6 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 // othersMayHaveLeft reports whether the rebuild may not find something on the chain that applied it, other than publisher's.
@@ -48,7 +49,7 @@ func (d Draft) mayBeShort(p *rows.Part) bool {
 	case p.Checked.At > d.Rebuild.LeftAt || p.Goal.Replaces:
 		_, shown := history.Applied(d.Live, ch.Head)
 		return shown && ch.Head != p.Checked.Head && ch.Head != ch.Cursor && !d.Contains(p.Publisher, ch.Head)
-	case d.Followed(p.Publisher) && ch.Silence == 0 && policy.Standing(d.State, p.Publisher) != wire.Denied:
+	case d.Followed(p.Publisher) && ch.Silence == 0 && policy.Standing(d.State, p.Publisher) != operator.Denied:
 		return true
 	}
 	return ch.Head.Defined() && !d.Contains(p.Publisher, ch.Head)

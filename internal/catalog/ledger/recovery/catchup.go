@@ -17,6 +17,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 // Unreached returns an advertisement that a chain had gone past before the restore, and has not again, or cid.Undef.
@@ -87,7 +88,7 @@ func Recall(x *rows.Tx, a *wire.Announce) *wire.Refusal {
 func NoteNarrowed(x *rows.Tx, id peer.ID, old, now *wire.Policy) {
 	revoked := slices.ContainsFunc(now.Revoked, func(publisher peer.ID) bool { return !slices.Contains(old.Revoked, publisher) })
 	// The commands of earlier releases have no counts.
-	if old.Narrowings != now.Narrowings || revoked || old.Standing == wire.Allowed && now.Standing == wire.Unlisted {
+	if old.Narrowings != now.Narrowings || revoked || old.Standing == operator.Allowed && now.Standing == operator.Unlisted {
 		for _, publisher := range policy.EverSpeakers(x.State, id) {
 			x.EditChain(publisher).CatchUp.Narrowed = true
 		}
@@ -110,7 +111,7 @@ func NoteCatchingUp(x *rows.Tx, publisher peer.ID, op *wire.Op, reason string) {
 		u.Expected = cid.Undef
 	}
 	u.Recalled = slices.DeleteFunc(u.Recalled, ad.CID.Equals)
-	if op.Action == wire.Reject && u.UnderWay() && u.Narrowed && ad.Invalid == "" && x.Policy(ad.Provider).Standing != wire.Denied {
+	if op.Action == wire.Reject && u.UnderWay() && u.Narrowed && ad.Invalid == "" && x.Policy(ad.Provider).Standing != operator.Denied {
 		u.Rejected = wire.Finding{Text: "advertisement " + ad.CID.String() + " may have been applied before the policy changed, and is now rejected: " + reason}
 	}
 }
@@ -173,14 +174,14 @@ func Behind(s *rows.State, publisher peer.ID) bool {
 
 // ShowsAny reports whether a publisher speaks for a provider that is not denied.
 func ShowsAny(s *rows.State, publisher peer.ID) bool {
-	return slices.ContainsFunc(policy.SpokenFor(s, publisher), func(id peer.ID) bool { return s.Policy(id).Standing != wire.Denied })
+	return slices.ContainsFunc(policy.SpokenFor(s, publisher), func(id peer.ID) bool { return s.Policy(id).Standing != operator.Denied })
 }
 
 // DoubtLists records a finding on the chains of a provider whose policy has both widened and narrowed since a backup. What stays on its lists
 // may have been applied in between.
 func DoubtLists(x *rows.Tx, id peer.ID) {
 	for _, publisher := range policy.EverSpeakers(x.State, id) {
-		if lists.LacksPermission(x.State, publisher, id) && x.Policy(id).Standing != wire.Denied {
+		if lists.LacksPermission(x.State, publisher, id) && x.Policy(id).Standing != operator.Denied {
 			x.EditChain(publisher).CatchUp.Rejected = wire.Finding{Text: "advertisements of " + id.String() + " may have been applied before the policy changed, and are now rejected"}
 		}
 	}

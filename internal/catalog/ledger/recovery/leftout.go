@@ -11,6 +11,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 func leftOutKey(publisher peer.ID) []byte { return rows.Key(rows.LeftOutSpace, string(publisher)) }
@@ -64,9 +65,9 @@ func ListLeftOut(s *rows.State, p *wire.Page, after string) {
 		var l wire.LeftOut
 		s.Load(leftOutKey(peer.ID(publisher)), &l)
 		l.Providers = slices.DeleteFunc(l.Providers, func(id peer.ID) bool {
-			return policy.Standing(s, id) == wire.Denied || slices.Contains(s.Policy(id).Revoked, l.Publisher)
+			return policy.Standing(s, id) == operator.Denied || slices.Contains(s.Policy(id).Revoked, l.Publisher)
 		})
-		if len(l.Providers) > 0 && policy.Standing(s, l.Publisher) != wire.Denied {
+		if len(l.Providers) > 0 && policy.Standing(s, l.Publisher) != operator.Denied {
 			p.Add(&l)
 		}
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -64,7 +65,7 @@ func takesPayments(s *rows.State, id peer.ID, open bool) bool {
 
 // payable reports whether a debt's context still lives, and its signer still has permission. Any of the provider's publishers may serve it.
 func payable(s *rows.State, id peer.ID, d *postponement) bool {
-	return s.Context(s.Provider(id).Number, d.ContextID).Life() == d.Life && policy.SignsFor(s, d.Signer, id) && policy.Standing(s, d.Signer) != wire.Denied
+	return s.Context(s.Provider(id).Number, d.ContextID).Life() == d.Life && policy.SignsFor(s, d.Signer, id) && policy.Standing(s, d.Signer) != operator.Denied
 }
 
 // payPostponed applies a Refetch op that names such a debt. It must be the only op of its step. One with a Reason only records that.
@@ -150,7 +151,7 @@ func SweepPostponed(x *rows.Tx, rest string, value []byte) (dropped bool) {
 func AwaitsPayments(s *rows.State, publisher, id peer.ID) bool {
 	p := s.Provider(id)
 	return p.Postponed > 0 && s.Globals().AwaitsOpening && !slices.Contains(p.Refetch.Asked, publisher) &&
-		policy.SpeaksFor(s, publisher, id) && policy.Standing(s, publisher) != wire.Denied && s.Chain(publisher).Presence < wire.Silent
+		policy.SpeaksFor(s, publisher, id) && policy.Standing(s, publisher) != operator.Denied && s.Chain(publisher).Presence < wire.Silent
 }
 
 // Postponers returns the providers whose postponed entries a publisher should be asked for.

@@ -9,6 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 // Sources returns the publishers that may have a provider's entries. Some may repeat.
@@ -36,7 +37,7 @@ func Debtors(s *rows.State, publisher peer.ID) (debtors []wire.Debtor) {
 	})
 	slices.Sort(providers)
 	for _, id := range slices.Compact(providers) {
-		if r := &s.Provider(id).Refetch; (r.Pending() || r.Wants()) && s.Policy(id).Standing != wire.Denied {
+		if r := &s.Provider(id).Refetch; (r.Pending() || r.Wants()) && s.Policy(id).Standing != operator.Denied {
 			excusable := r.Pending() && excusable(s, publisher, id) && (r.Absence == rows.Returned || !slices.Contains(r.Lacking, publisher))
 			debtors = append(debtors, wire.Debtor{Provider: id, Preparing: r.Stage != rows.NoStage || r.Deleted(), Deleted: r.Deleted(), Optional: !r.Pending(), Excusable: excusable})
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -13,8 +14,8 @@ type Globals struct {
 	LastGeneration index.Generation
 	LastProvider   index.ProviderNumber
 	Contacts       uint64
-	Quota          wire.Quota
-	OnMissing      wire.OnMissing
+	Quota          operator.Quota
+	OnMissing      operator.OnMissing
 	Refresh        Refresh
 	Sweep          Sweep
 	// Inherited and InheritedProviders are the last generation and provider number that were begun under the first rules.
@@ -26,7 +27,7 @@ type Globals struct {
 	LastRebuild, Merging wire.RebuildID
 	// Contexts counts the live ones of all providers, but not those of drafts.
 	Contexts   uint64
-	SmallLimit wire.SmallLimit
+	SmallLimit operator.SmallLimit
 	Sizing     Sizing
 	Growth     growth
 	// OldestTombstone is the first position in ExpirySpace, or 0.

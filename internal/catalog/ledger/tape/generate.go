@@ -14,6 +14,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -52,7 +53,7 @@ func Generate(seed uint64, start []Event) []Event {
 	}
 	_, _ = g.do(Event{Kind: Adopt, Rules: g.rules().Encode()})
 	for range g.IntN(5) {
-		g.order(wire.OperatorCommand{Verb: wire.AllowPublisher, Peer: g.provider(), Publisher: g.peer()})
+		g.order(operator.Command{Verb: operator.AllowPublisher, Peer: g.provider(), Publisher: g.peer()})
 	}
 	// Each tape leaves some kinds of move out, so that the others go deeper.
 	moves := slices.Repeat([]func(){g.advertise, g.work, g.work, g.keepUp}, 3)

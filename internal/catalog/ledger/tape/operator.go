@@ -5,19 +5,20 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
-func (g *generator) order(o wire.OperatorCommand) { g.client(auth.Admin).Send(g.now(), &o) }
+func (g *generator) order(o operator.Command) { g.client(auth.Admin).Send(g.now(), &o) }
 
 // operate gives a command of any kind, also of one that does not exist.
 func (g *generator) operate() {
-	o := wire.OperatorCommand{
-		Verb: wire.Verb(1 + g.IntN(20)), Peer: g.peer(), Publisher: g.peer(), Standing: wire.Standing(g.IntN(3)),
-		OnMissing: wire.OnMissing(g.IntN(3)), Addrs: g.addrs(), Accept: g.coin(), Succession: []peer.ID{g.peer(), g.peer()},
-		SmallLimit: wire.SmallLimit{Fixed: g.coin(), Entries: g.Uint64N(8)},
-		Quota:      pick(g, wire.Quota{}, wire.Quota{Hashes: 12}, wire.Quota{Contexts: 2}, wire.Quota{Ads: 20}),
+	o := operator.Command{
+		Verb: operator.Verb(1 + g.IntN(20)), Peer: g.peer(), Publisher: g.peer(), Standing: operator.Standing(g.IntN(3)),
+		OnMissing: operator.OnMissing(g.IntN(3)), Addrs: g.addrs(), Accept: g.coin(), Succession: []peer.ID{g.peer(), g.peer()},
+		SmallLimit: operator.SmallLimit{Fixed: g.coin(), Entries: g.Uint64N(8)},
+		Quota:      pick(g, operator.Quota{}, operator.Quota{Hashes: 12}, operator.Quota{Contexts: 2}, operator.Quota{Ads: 20}),
 	}
 	if g.IntN(5) == 0 {
 		o.Peer = ""
@@ -31,16 +32,16 @@ func (g *generator) operate() {
 func (g *generator) free(publisher peer.ID, scope wire.Scope, ad cid.Cid) {
 	c := g.client(auth.Admin)
 	c.Scope = scope
-	c.Send(g.now(), &wire.OperatorCommand{Verb: pick(g, wire.Skip, wire.Accept), Peer: publisher, Ad: ad, Accept: g.coin()})
+	c.Send(g.now(), &operator.Command{Verb: pick(g, operator.Skip, operator.Accept), Peer: publisher, Ad: ad, Accept: g.coin()})
 }
 
 func (g *generator) changeRights() {
-	g.order(wire.OperatorCommand{Verb: pick(g, wire.AllowPublisher, wire.AllowPublisher, wire.RevokePublisher), Peer: g.provider(), Publisher: g.peer()})
+	g.order(operator.Command{Verb: pick(g, operator.AllowPublisher, operator.AllowPublisher, operator.RevokePublisher), Peer: g.provider(), Publisher: g.peer()})
 }
 
 func (g *generator) rebuild() {
 	if g.IntN(4) == 0 {
-		g.order(wire.OperatorCommand{Verb: wire.Reset, Peer: g.provider(), Forget: !g.rarely(), Accept: g.coin(), Others: pick(g, nil, g.peers[1:])})
+		g.order(operator.Command{Verb: operator.Reset, Peer: g.provider(), Forget: !g.rarely(), Accept: g.coin(), Others: pick(g, nil, g.peers[1:])})
 	}
 }
 
@@ -65,8 +66,8 @@ func (g *generator) restore() {
 			_, _ = g.do(Event{Kind: LeaveOut, LeftOut: &wire.LeftOut{Publisher: publisher, Addrs: g.addrs(), Head: g.heads[publisher]}})
 		}
 	case n == 2:
-		g.order(wire.OperatorCommand{Verb: pick(g, wire.Open, wire.Skip, wire.Skip)})
+		g.order(operator.Command{Verb: pick(g, operator.Open, operator.Skip, operator.Skip)})
 	case n == 3:
-		g.order(wire.OperatorCommand{Verb: pick(g, wire.AcceptRollback, wire.Await), Peer: g.provider()})
+		g.order(operator.Command{Verb: pick(g, operator.AcceptRollback, operator.Await), Peer: g.provider()})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -35,9 +36,9 @@ func adStatus(s *rows.State, ad cid.Cid, visible, acknowledged index.Position) *
 			status.Owed = c.Life() == a.Generation && (c.Postponed > 0 || a.PaidAt > acknowledged)
 		case p.HiddenAt > visible:
 			status.State = wire.InProgress
-		case p.Hidden && s.Policy(a.Provider).Standing == wire.Denied && p.Refetch.Pending():
+		case p.Hidden && s.Policy(a.Provider).Standing == operator.Denied && p.Refetch.Pending():
 			status.State, status.Reason = wire.Rejected, "its provider is denied by the operator, and its entries have been dropped"
-		case p.Hidden && s.Policy(a.Provider).Standing == wire.Denied:
+		case p.Hidden && s.Policy(a.Provider).Standing == operator.Denied:
 			status.State, status.Reason = wire.Hidden, "its provider is denied by the operator"
 		case p.Refetch.Deleted():
 			status.State, status.Reason = wire.Hidden, "the operator deletes silent providers' entries, and they are fetched again once its publisher announces"

@@ -15,6 +15,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/refetch"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -106,7 +107,7 @@ func refetchProblem(s *rows.State, id peer.ID) (problem wire.Problem) {
 // DeniedProviders returns, in order, the numbers of the stored providers that the operator has denied.
 func DeniedProviders(s *rows.State) (numbers []index.ProviderNumber) {
 	s.Scan(rows.Key(rows.PolicySpace), "", func(name string, _ []byte) bool {
-		if id := peer.ID(name); s.Policy(id).Standing == wire.Denied && s.Provider(id).Number != 0 {
+		if id := peer.ID(name); s.Policy(id).Standing == operator.Denied && s.Provider(id).Number != 0 {
 			numbers = append(numbers, s.Provider(id).Number)
 		}
 		return true

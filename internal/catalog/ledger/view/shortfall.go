@@ -14,6 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/refetch"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
 // providerShortfall compares a provider's entries with those that it had in the backup.
@@ -22,7 +23,7 @@ func providerShortfall(s *rows.State, id peer.ID) *wire.Shortfall {
 	f := &wire.Shortfall{Peer: id, At: max(p.Refetch.WholeAt, p.SwappedAt)}
 	switch {
 	case p.Hidden:
-	case p.Erased && (s.Policy(id).Standing == wire.Denied || !slices.ContainsFunc(policy.Speakers(s, id), s.Followed)): // as good as hidden
+	case p.Erased && (s.Policy(id).Standing == operator.Denied || !slices.ContainsFunc(policy.Speakers(s, id), s.Followed)): // as good as hidden
 	case p.Erased || rebuild.Of(s, id) != nil && rebuild.Of(s, id).Converted:
 		f.Reason = "it is being rebuilt: " + rebuild.Status(s, id, 0).Reason
 	case p.Refetch.Emptied():
@@ -65,10 +66,10 @@ func chainShortfall(s *rows.State, publisher peer.ID) *wire.Shortfall {
 func listUnheard(s *rows.State, p *wire.Page, id peer.ID) {
 	const reason = "no chain of it is known, so what it advertised after the backup would be missing"
 	own, known := s.Policy(id), func(publisher peer.ID) bool { return s.Chain(publisher).Known() }
-	if own.Standing == wire.Denied {
+	if own.Standing == operator.Denied {
 		return
 	}
-	if own.Standing == wire.Allowed && !slices.ContainsFunc(policy.EverSpeakers(s, id), known) {
+	if own.Standing == operator.Allowed && !slices.ContainsFunc(policy.EverSpeakers(s, id), known) {
 		p.Add(&wire.Shortfall{Peer: id, Reason: "it is allowed, and " + reason})
 	}
 	for _, publisher := range own.Revoked {
@@ -77,7 +78,7 @@ func listUnheard(s *rows.State, p *wire.Page, id peer.ID) {
 		}
 	}
 	for _, publisher := range own.Publishers {
-		if !known(publisher) && publisher != s.Provider(id).Signer && s.Policy(publisher).Standing != wire.Denied {
+		if !known(publisher) && publisher != s.Provider(id).Signer && s.Policy(publisher).Standing != operator.Denied {
 			p.Add(&wire.Shortfall{Peer: publisher, Reason: fmt.Sprintf("it may publish for %s, and %s", id, reason)})
 		}
 	}

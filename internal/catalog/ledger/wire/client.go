@@ -105,9 +105,9 @@ func askPeers(ctx context.Context, c Client, q *Query) (ids []peer.ID, err error
 // A Client sends commands and queries to the ledger.
 type Client struct {
 	Catalog Catalog
-	// Reason is kept with each of the operator's orders.
+	// Reason is kept with each of the operator's commands.
 	Reason string
-	// Scope is that of its steps, its orders to skip, and its queries about a publisher's chain.
+	// Scope is that of its steps, its commands to skip, and its queries about a publisher's chain.
 	Scope Scope
 }
 
@@ -149,7 +149,7 @@ func (c Client) Publishers(ctx context.Context) ([]Publisher, error) {
 }
 
 // Notices returns the publishers that were announced, or were the subject of an
-// order, since the call that returned bookmark. The empty bookmark gives all.
+// operator command, since the call that returned bookmark. The empty bookmark gives all.
 func (c Client) Notices(ctx context.Context, bookmark string) (publishers []peer.ID, next string, err error) {
 	q := Query{Kind: NoticesQuery, After: bookmark}
 	publishers, err = askPeers(ctx, c, &q)
@@ -189,7 +189,7 @@ func (c Client) AdStatuses(ctx context.Context, ads Ads) ([]AdStatus, error) {
 	return statuses, err
 }
 
-// AdStatusesAt is AdStatuses, and also returns the position that was published.
+// AdStatusesAt is AdStatuses, and also returns the position that was visible.
 func (c Client) AdStatusesAt(ctx context.Context, ads Ads) ([]AdStatus, index.Position, error) {
 	q := &Query{Kind: AdQuery, Ads: ads}
 	statuses, err := ask[AdStatus](ctx, c, q)
@@ -228,7 +228,7 @@ func (c Client) Rules(ctx context.Context) ([]Rule, error) {
 	return ask[Rule](ctx, c, &Query{Kind: PoliciesQuery})
 }
 
-// Refreshing reports whether some order changes records in a way that lookups do not show yet.
+// Refreshing reports whether some command changes records in a way that lookups do not show yet.
 func (c Client) Refreshing(ctx context.Context) (bool, error) {
 	s, err := askOne[Shown](ctx, c, &Query{Kind: ShownQuery})
 	return s.Refreshing, err

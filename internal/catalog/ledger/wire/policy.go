@@ -4,21 +4,22 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
 // A Policy is what the operator has decided about one provider.
 type Policy struct {
-	Standing Standing
+	Standing operator.Standing
 	// Publishers may serve the provider's advertisements, as it may itself. All but those in ServeOnly may sign them too.
 	Publishers, ServeOnly []peer.ID
-	Quota                 Quota
-	OnMissing             OnMissing
+	Quota                 operator.Quota
+	OnMissing             operator.OnMissing
 	// Revoked were among Publishers once. They may return, so what their chains know of the provider's past is kept true.
 	Revoked []peer.ID
 	// Succession is the order in which its publishers spoke, if the operator has named it.
 	Succession []peer.ID
-	// Widenings and Narrowings count the orders that have given and taken rights, since a restore sees only their sum.
+	// Widenings and Narrowings count the commands that have given and taken permissions, since a restore sees only their sum.
 	Widenings, Narrowings uint64
 	// WidenedAt is the position of the last of the former, or 0.
 	WidenedAt index.Position
@@ -63,4 +64,4 @@ func (r *Rule) Code(c *coding.Coder) {
 // reaches none of these in 18 years. One that advertises each upload may have 100 million
 // contexts, renew each nine times, and remove and add others without end. Honest second hashes never crowd, except for
 // popular blocks in many contexts, which count for less: see RuleSet.SharedFrom.
-var DefaultQuota = Quota{Hashes: 10_000_000_000_000, Contexts: 200_000_000, Crowding: 40_000, Ads: 1_000_000_000}
+var DefaultQuota = operator.Quota{Hashes: 10_000_000_000_000, Contexts: 200_000_000, Crowding: 40_000, Ads: 1_000_000_000}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/version"
@@ -19,7 +20,7 @@ const newestVersion = version.Program
 type RuleSet struct {
 	Version uint64
 	// Quota holds unless the operator sets another.
-	Quota Quota
+	Quota operator.Quota
 	// Publishers bounds the publishers that an open index follows beyond its allow list.
 	Publishers uint64
 	// Candidates and Announced bound the announced addresses and advertisements kept for one publisher.

@@ -9,6 +9,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/seal"
 )
@@ -110,7 +111,7 @@ type ProviderStatus struct {
 	// Lag counts the advertisements that are known and not yet acknowledged.
 	Lag              uint64
 	Hashes, Contexts uint64
-	Quota            Quota
+	Quota            operator.Quota
 	// Publisher served its last advertisement, and Progress is that of its chain.
 	Publisher peer.ID
 	Progress  Progress
@@ -238,7 +239,7 @@ func (r *RebuildStatus) Code(c *coding.Coder) {
 // SmallStatus tells which contexts are small.
 type SmallStatus struct {
 	// Limit has the entries in force, also if it is not fixed.
-	Limit SmallLimit
+	Limit operator.SmallLimit
 	// Contexts counts the live ones, small or not.
 	Contexts uint64
 	// Converting is set while earlier contexts are judged by the limit. Judged is how many have been.

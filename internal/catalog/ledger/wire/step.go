@@ -55,7 +55,7 @@ func Refuse(cause Cause, format string, args ...any) *Refusal {
 	return &Refusal{Cause: cause, Reason: fmt.Sprintf(format, args...)}
 }
 
-// A Command is an *Announce, a *Sampled, an *Advance, an *OperatorCommand, a *Takedown, a *Note or an *Upkeep.
+// A Command is an *Announce, a *Sampled, an *Advance, an *operator.Command, a *Takedown, a *Note or an *Upkeep.
 type Command interface {
 	coding.Coded
 	StepKind() uint8
@@ -103,7 +103,7 @@ func (s *Logged) Code(c *coding.Coder) {
 		case advanceKind:
 			s.Command = new(Advance)
 		case operatorKind:
-			s.Command = new(OperatorCommand)
+			s.Command = new(operator.Command)
 		case upkeepKind:
 			s.Command = new(Upkeep)
 		case takedownKind:
@@ -147,8 +147,8 @@ func MeansTheSame(command Command) bool {
 	switch command := command.(type) {
 	case *Announce, *Takedown, *Note:
 		return true
-	case *OperatorCommand:
-		return command.Verb <= AmendQuota
+	case *operator.Command:
+		return command.Verb <= operator.AmendQuota
 	}
 	return false
 }
@@ -177,7 +177,7 @@ func (s *Scope) Code(c *coding.Coder) {
 
 // An Upkeep is a step of the catalog's leader. It does a bounded part of work that is too large for one step.
 type Upkeep struct {
-	// Settled is a position that has been published for long enough that those who waited for it have seen it.
+	// Settled is a position that has been visible for long enough that those who waited for it have seen it.
 	Settled index.Position
 	// MayConvert says that the nodes have room for more small contexts.
 	MayConvert bool
