@@ -13,6 +13,8 @@ const (
 	baselineTicks = 25
 	// longestTicks is that for gateways behind a relay, whose lookups fail if their copy is older. It is 10 s.
 	longestTicks = 103
+	// While those gateways ask, so does the front with a version that is spareTicks older than theirs. A lookup that waits so long still finds it no newer.
+	spareTicks = 2
 )
 
 // A baseline is what a front tells nodes that it holds: its records as they were a little while ago.
@@ -23,6 +25,8 @@ type baseline struct {
 	old atomic.Pointer[lookup.Held]
 	// longest is nil until it is as old as old should be.
 	longest atomic.Pointer[lookup.Held]
+	// relayed is set by each lookup that uses longest, until the next tick.
+	relayed atomic.Bool
 	// startedAt is when it last began afresh, in Unix nanoseconds.
 	startedAt atomic.Int64
 	recent    []*lookup.Held // only for advance
@@ -34,13 +38,23 @@ func (b *baseline) advance(present lookup.Held, catchingUp bool) {
 		b.recent = nil
 		b.startedAt.Store(time.Now().UnixNano())
 	}
-	b.recent = append(b.recent[max(len(b.recent)-longestTicks, 0):], &present)
+	b.recent = append(b.recent[max(len(b.recent)-longestTicks-spareTicks, 0):], &present)
 	if older := len(b.recent) - 1 - baselineTicks; older >= 0 {
+		if b.relayed.Swap(false) {
+			older = 0
+		}
 		b.old.Store(b.recent[older])
-		b.longest.Store(b.recent[0])
+		b.longest.Store(b.recent[max(len(b.recent)-1-longestTicks, 0)])
 	} else {
 		b.old.Store(b.recent[0])
 		b.longest.Store(nil)
+	}
+}
+
+// noteRelayed makes the baseline old enough that gateways behind a relay get the nodes' buckets unread, too.
+func (b *baseline) noteRelayed() {
+	if !b.relayed.Load() {
+		b.relayed.Store(true)
 	}
 }
 
