@@ -200,7 +200,8 @@ type forwarded struct {
 func (x *exchange) forward(p *admission.Pass, id int, busy bool) {
 	s, c := x.server, x.newCall(id, p.Now)
 	// A process that is short of CPU saves itself and the nodes messages. Once half its readers are waiting, few more could join them.
-	c.Gathers = s.queue.Room() == 1 && 2*s.open.Load() < x.conn.Siblings()
+	// Sealed lookups have been gathered already, by a sealedBatch.
+	c.Gathers = !x.sealed && s.queue.Room() == 1 && 2*s.open.Load() < x.conn.Siblings()
 	l := s.forwarder.lane(busy || x.floods)
 	s.metrics.forwarded.Inc()
 	l.router.Start(&c.Call, p.Now)

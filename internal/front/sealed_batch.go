@@ -5,17 +5,23 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
-	"github.com/hushdex/hushdex/internal/node/serve"
+	"github.com/hushdex/hushdex/internal/route"
 )
+
+// holdFor is the longest that an opened lookup waits while others are being opened. It is the relay's own period.
+const holdFor = 4 * time.Millisecond
 
 // A sealedBatch holds a front's opened lookups back while other sealed requests wait to be opened. Each of those takes a
 // turn of its own, on any worker. The lookups then start together, so that they share their messages to the nodes.
+//
+// They leave for all nodes at the same moment. If each node had a beat of its own, as for the lookups of
+// apps, the time of a response would tell the relay which node it came from.
 type sealedBatch struct {
 	mu       sync.Mutex
 	unopened int
-	// opened has nil for a request that held no lookup.
-	opened [serve.Stride]*exchange
-	count  int
+	// The first of opened has waited since began.
+	opened []*exchange
+	began  time.Time
 }
 
 // expect notes a request, for which join must follow.
@@ -25,19 +31,29 @@ func (b *sealedBatch) expect() {
 	b.unopened++
 }
 
-// join takes a request's lookup, or nil. It starts all that wait if that was the last request, or there are enough.
-func (b *sealedBatch) join(p *admission.Pass, x *exchange) {
-	var due [serve.Stride]*exchange
+// join takes a request's lookup, or nil, and returns those that are now to be started.
+func (b *sealedBatch) join(x *exchange, now time.Time) (due []*exchange) {
 	b.mu.Lock()
-	b.opened[b.count] = x
-	if b.count, b.unopened = b.count+1, b.unopened-1; b.unopened == 0 || b.count == len(due) {
-		due, b.opened, b.count = b.opened, due, 0
+	defer b.mu.Unlock()
+	if len(b.opened) == 0 {
+		b.began = now
+	}
+	if x != nil {
+		b.opened = append(b.opened, x)
+	}
+	if b.unopened--; b.unopened == 0 || len(b.opened) == route.MaxBatch || now.Sub(b.began) >= holdFor {
+		due, b.opened = b.opened, nil
+	}
+	return due
+}
+
+// joinOpened ends a sealed request's turn. Its lookup may be nil.
+func (s *Server) joinOpened(p *admission.Pass, x *exchange) {
+	due := s.opened.join(x, p.Now)
+	if len(due) > 0 {
 		p.Now = time.Now()
 	}
-	b.mu.Unlock()
 	for _, x := range due {
-		if x != nil {
-			x.prepare().Task.Run(p) // which costs little beside the opening
-		}
+		x.prepare().Task.Run(p) // which costs little beside the opening
 	}
 }

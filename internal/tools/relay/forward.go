@@ -18,7 +18,7 @@ const (
 	// maxStreams bounds those to one find URL.
 	maxStreams = 64
 	// A batch is sent in parts of partSize, each on the stream with the least load among those of a few gateways.
-	partSize, fewGateways = 64, 3
+	partSize, fewGateways = 128, 3
 	// openingWait is how long requests wait for a first stream. To a distant index they leave as POSTs meanwhile.
 	openingWait = 100 * time.Millisecond
 )
