@@ -9,15 +9,14 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
-	"github.com/hushdex/hushdex/internal/platform/spacing"
 	"github.com/hushdex/hushdex/internal/web"
 )
 
 const (
 	// gap is the longest that a response waits for others, to share a message with them.
 	gap = 2 * time.Millisecond
-	// fullMessage is the size from which responses wait for nothing.
-	fullMessage = 64 << 10
+	// A response of largeResponse, and a message of fullMessage, wait for nothing.
+	largeResponse, fullMessage = 64 << 10, 256 << 10
 )
 
 // A Receiver takes the requests of one message, and may keep them. It runs as a web.Receiver does.
@@ -27,12 +26,14 @@ type Receiver func(s *Stream, requests []ohttp.StreamRequest, arrived time.Time)
 // A Stream gathers responses into messages. It is safe for concurrent use.
 type Stream struct {
 	socket *web.Stream
-	spacer spacing.Spacer
 
 	mu   sync.Mutex
 	open int
 	// message is nil while no response waits.
 	message *[]byte
+	// linger runs while lingering is set.
+	linger    *time.Timer
+	lingering bool
 }
 
 // Wanted reports whether a request asks for such a stream.
@@ -43,11 +44,6 @@ func Wanted(r *web.Request) bool {
 // Accept opens the stream, or answers with an error. The header goes with the response.
 func Accept(r *web.Request, header http.Header, receive Receiver) {
 	s := new(Stream)
-	s.spacer.Gap, s.spacer.Send = gap, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.send()
-	}
 	header.Set(ohttp.StreamProtocolHeader, ohttp.StreamProtocol)
 	s.socket = r.Upgrade(ohttp.MaxStreamMessage, header, func(message []byte, arrived time.Time) bool {
 		requests, err := ohttp.ParseStreamRequests(bytes.Clone(message))
@@ -75,25 +71,48 @@ func (s *Stream) expect(requests int) (open int) {
 
 var messages = sync.Pool{New: func() any { return new([]byte) }}
 
-// Add copies a response. A Flush must follow.
+// Add copies a response. It leaves with the last that the stream awaits, or else after a gap.
 func (s *Stream) Add(id uint64, status int, body []byte) {
+	s.add(id, status, body)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(body) >= fullMessage { // or the others would wait for all of it
+	switch {
+	case s.open == 0:
+		s.send()
+	case s.message == nil || s.lingering:
+	case s.linger == nil:
+		s.lingering, s.linger = true, time.AfterFunc(gap, s.sendNow)
+	default:
+		s.lingering = true
+		s.linger.Reset(gap)
+	}
+}
+
+// add reports whether the response is the first of a message that has yet to be sent.
+func (s *Stream) add(id uint64, status int, body []byte) (first bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	large := len(body) >= largeResponse
+	if large { // or the others would wait for all of it
 		s.send()
 	}
-	if s.message == nil {
+	if first = s.message == nil; first {
 		s.message = messages.Get().(*[]byte)
 	}
 	s.open--
 	*s.message = append(ohttp.StreamResponse{ID: id, Status: status, Size: len(body)}.Append(*s.message), body...)
-	if len(*s.message) >= fullMessage {
+	if large || len(*s.message) >= fullMessage {
 		s.send()
+		return false
 	}
+	return first
 }
 
-// Flush sends the responses that wait, at once unless the last message has only just left.
-func (s *Stream) Flush() { s.spacer.Flush() }
+func (s *Stream) sendNow() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.send()
+}
 
 // send needs mu.
 func (s *Stream) send() {
@@ -101,8 +120,12 @@ func (s *Stream) send() {
 	if message == nil {
 		return
 	}
+	if s.lingering {
+		s.lingering = false
+		s.linger.Stop()
+	}
 	s.socket.Send(*message)
-	if s.message, *message = nil, (*message)[:0]; cap(*message) <= 4*fullMessage { // or every buffer would grow to the largest response in turn
+	if s.message, *message = nil, (*message)[:0]; cap(*message) <= 2*fullMessage { // or every buffer would grow to the largest response in turn
 		messages.Put(message)
 	}
 }

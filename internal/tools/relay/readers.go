@@ -49,15 +49,18 @@ func (p postReader) answer(o outcome) int {
 func (postReader) Flush() {}
 
 type streamReader struct {
-	*streamserver.Stream
-	id uint64
+	group  *streamserver.Group
+	stream *streamserver.Stream
+	id     uint64
 }
 
 func (s streamReader) answer(o outcome) int {
 	o = o.forRepeatable()
-	s.Add(s.id, o.status, o.sealed)
+	s.group.Add(s.stream, s.id, o.status, o.sealed)
 	return o.status
 }
+
+func (s streamReader) Flush() { s.group.Flush() }
 
 func (r *Relay) openStream(in *web.Request) {
 	if !in.Turn(2 * web.RequestCost) {
@@ -68,7 +71,7 @@ func (r *Relay) openStream(in *web.Request) {
 	streamserver.Accept(in, header, func(s *streamserver.Stream, sealed []ohttp.StreamRequest, arrived time.Time) bool {
 		m := &message{relay: r, conn: conn, requests: make([]request, len(sealed))}
 		for i, q := range sealed {
-			m.requests[i] = request{from: from, conn: conn, to: streamReader{s, q.ID}, sealed: q.Sealed, repeatable: true}
+			m.requests[i] = request{from: from, conn: conn, to: streamReader{r.streams, s, q.ID}, sealed: q.Sealed, repeatable: true}
 			m.memory += requestMemory + len(q.Sealed)
 		}
 		ticket := admission.Ticket{Reader: reader, Arrived: arrived, Deadline: arrived.Add(turnTimeout)}

@@ -44,6 +44,8 @@ type Relay struct {
 	mixer                                mixer
 	responses                            *prometheus.CounterVec
 	answered, streamed, posted, repeated prometheus.Counter
+	// streams sends to the readers that have one.
+	streams *streamserver.Group
 	// taken has the repeatable requests.
 	taken ohttp.Replays
 	// offered is where the pin that is given out has come from.
@@ -69,7 +71,7 @@ func New(urls []string, expect string, transport http.RoundTripper, metrics prom
 	if own, ok := transport.(*Transport); ok {
 		transport, dialer, dials = own.Transport, own.dialer(), true
 	}
-	r := &Relay{transport: ohttp.NewPool(transport)}
+	r := &Relay{transport: ohttp.NewPool(transport), streams: streamserver.NewGroup()}
 	var bases []string
 	for _, raw := range urls {
 		g, err := newGateway(raw)

@@ -35,7 +35,6 @@ func Web(index http.Handler, header http.Header) web.Config {
 						return
 					}
 					s.Add(q.ID, w.Code, w.Body.Bytes())
-					s.Flush()
 				})
 			}
 			return true
