@@ -94,7 +94,9 @@ func TestEachFieldOfASharedRowHasOneWriter(t *testing.T) {
 	all, set := listPackages(t), token.NewFileSet()
 	config := types.Config{Importer: importer.ForCompiler(set, "gc", func(name string) (io.ReadCloser, error) { return os.Open(all[name].export) })}
 	names := map[*types.Var]string{}
-	for name, rows := range map[string][]string{"rows": {"Globals", "Provider", "Context", "Rebuild"}, "wire": {"Chain", "OpenList", "Policy", "Contact"}} {
+	for name, rows := range map[string][]string{
+		"rows": {"Globals", "Provider", "Context", "Rebuild"}, "wire": {"Chain", "OpenList", "Policy", "Contact"}, "history": {"Row", "Mark"},
+	} {
 		p, err := config.Importer.Import(ledger + "/" + name)
 		if err != nil {
 			t.Fatal(err)
@@ -104,6 +106,11 @@ func TestEachFieldOfASharedRowHasOneWriter(t *testing.T) {
 		}
 	}
 	writers := map[string]string{}
+	for f, field := range names {
+		if home := path.Base(f.Pkg().Path()); !slices.Contains(exempt, home) { // A row that a rule package declares is its own.
+			writers[field] = home
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		writer := path.Base(name)
 		if !strings.HasPrefix(name, ledger) || slices.Contains(exempt, writer) {

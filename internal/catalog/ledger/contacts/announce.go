@@ -47,7 +47,7 @@ func Announce(x *rows.Tx, a *wire.Announce) *wire.Refusal {
 	var dropped []cid.Cid
 	contact.Announced, dropped = NewestFirst([]cid.Cid{a.Ad}, contact.Announced, rules.Announced)
 	keepOverflow(x, a.Publisher, &contact, dropped)
-	unmarkAnnounced(x, a.Publisher, dropped)
+	history.UnmarkAnnounced(x, a.Publisher, dropped)
 	history.MarkOpen(x, a.Ad, a.Publisher, history.Mark{Kind: history.Announced})
 	notice(x, a.Publisher, contact)
 	return nil
@@ -96,7 +96,7 @@ func unspent(x *rows.Tx, publisher peer.ID, contact wire.Contact) wire.Contact {
 		return contact
 	}
 	if ch.Served >= contact.Position && !ch.Restarting() && ch.Unfollowed == "" && ch.Waiting == "" && contact.Announced[0] != ch.Head {
-		unmarkAnnounced(x, publisher, contact.Announced)
+		history.UnmarkAnnounced(x, publisher, contact.Announced)
 		contact.Announced = nil
 	}
 	return contact
@@ -114,17 +114,8 @@ func DropSpentAnnounces(x *rows.Tx, publisher peer.ID) {
 func WithdrawAnnounces(x *rows.Tx, publisher peer.ID, ads []cid.Cid) {
 	if contact, found := x.Contact(publisher); found && len(ads) > 0 {
 		contact.Announced = slices.DeleteFunc(contact.Announced, func(ad cid.Cid) bool { return slices.Contains(ads, ad) })
-		unmarkAnnounced(x, publisher, ads)
+		history.UnmarkAnnounced(x, publisher, ads)
 		notice(x, publisher, contact)
-	}
-}
-
-func unmarkAnnounced(x *rows.Tx, publisher peer.ID, ads []cid.Cid) {
-	for _, ad := range ads {
-		var m history.Mark
-		if k := history.MarkKey(ad, publisher); x.Load(k, &m) && m.Kind == history.Announced {
-			x.Delete(k)
-		}
 	}
 }
 
@@ -139,7 +130,7 @@ func notice(x *rows.Tx, publisher peer.ID, contact wire.Contact) {
 // Forget stops a publisher from being followed, until it is announced again.
 func Forget(x *rows.Tx, publisher peer.ID) {
 	if contact, found := x.Contact(publisher); found {
-		unmarkAnnounced(x, publisher, contact.Announced)
+		history.UnmarkAnnounced(x, publisher, contact.Announced)
 		x.Delete(rows.Key(rows.NoticeSpace, rows.Ordered(contact.Position), string(publisher)))
 		x.Delete(rows.Key(rows.NoticeSpace, rows.Ordered(x.At), string(publisher))) // if this same step fenced it
 		x.Delete(rows.Key(rows.ContactSpace, string(publisher)))

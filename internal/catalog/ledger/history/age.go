@@ -74,29 +74,3 @@ func CursorShownAt(s *rows.State, publisher peer.ID) index.Position {
 	}
 	return MarkFor(s, cursor, publisher).Position
 }
-
-// NoteForgotten tells a chain that the sweep has dropped one of its rows. removed is whether its context has that removal.
-func NoteForgotten(x *rows.Tx, row *Row, r Removal, removed bool) {
-	ch := x.EditChain(row.Publisher)
-	ch.Forgotten = min(ch.Forgotten+1, ch.Ads)
-	if raiseHorizon(ch, row.Sequence); removed && r.Own {
-		raiseHorizon(ch, max(r.Sequence, 1)-1)
-	}
-}
-
-// raiseHorizon notes that a chain has forgotten what it had at a Sequence, unless that is 0.
-func raiseHorizon(ch *wire.Chain, sequence uint64) {
-	if sequence > 0 {
-		ch.Horizon = max(ch.Horizon, sequence, ch.Unordered)
-	}
-}
-
-// ForgetBeforeSwap raises the horizons of a provider's chains, once a row from before its last rebuild has been dropped. Any rebuilt row may
-// be the one that it followed.
-func ForgetBeforeSwap(x *rows.Tx, id peer.ID) {
-	for _, publisher := range policy.EverSpeakers(x.State, id) {
-		if ch := x.Chain(publisher); ch.Horizon < ch.Unordered {
-			x.EditChain(publisher).Horizon = ch.Unordered
-		}
-	}
-}

@@ -173,3 +173,13 @@ func DropWaypoints(x *rows.Tx, publisher peer.ID) {
 		return false
 	})
 }
+
+// UnmarkAnnounced drops the marks of those of some advertisements that have only been announced.
+func UnmarkAnnounced(x *rows.Tx, publisher peer.ID, ads []cid.Cid) {
+	for _, ad := range ads {
+		var m Mark
+		if k := MarkKey(ad, publisher); x.Load(k, &m) && m.Kind == Announced {
+			x.Delete(k)
+		}
+	}
+}

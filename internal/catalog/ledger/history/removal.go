@@ -38,8 +38,8 @@ func RemovalOf(s *rows.State, row *Row) (r Removal, found bool) {
 	return r, found
 }
 
-// RemovedLately reports whether the removal of a row's context is among its chain's recent advertisements.
-func RemovedLately(s *rows.State, row *Row) bool {
+// removedLately reports whether the removal of a row's context is among its chain's recent advertisements.
+func removedLately(s *rows.State, row *Row) bool {
 	r, found := RemovalOf(s, row)
 	return found && r.Sequence+s.Rules().RecentAds > s.Chain(row.Publisher).Sequence
 }

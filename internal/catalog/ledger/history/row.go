@@ -196,3 +196,40 @@ func tellOtherChains(x *rows.Tx, publisher peer.ID, ad *wire.Ad) {
 		}
 	}
 }
+
+// NoteStillMissing records why the postponed entries of an advertisement, for this life of its context, have not come.
+func NoteStillMissing(x *rows.Tx, ad cid.Cid, life index.Generation, reason string) {
+	editUnpaid(x, ad, life, func(row *Row) { row.Superseded = reason })
+}
+
+// NotePaid records that they have come, and returns the advertisement's row.
+func NotePaid(x *rows.Tx, ad cid.Cid, life index.Generation) (row Row, edited bool) {
+	return editUnpaid(x, ad, life, func(row *Row) { row.Superseded, row.PaidAt, row.Time = "", x.At, x.Now })
+}
+
+// editUnpaid changes the row of such an advertisement, unless a restarted chain has applied it anew.
+func editUnpaid(x *rows.Tx, ad cid.Cid, life index.Generation, edit func(*Row)) (row Row, edited bool) {
+	row, _ = Applied(x.State, ad)
+	if edited = row.Superseded != "" && row.Generation == life; edited {
+		edit(&row)
+		x.Set(rows.Key(rows.AppliedSpace, ad.KeyString()), &row)
+	}
+	return row, edited
+}
+
+// NoteDrafted completes the row of an advertisement that a part of a rebuild applies. If lookups show that already, its status is to stay as it is.
+func NoteDrafted(draft *rows.State, p *rows.Part, ad cid.Cid, row *Row) {
+	if row.Rebuilt, row.Place = true, p.Place; p.Goal.Replaces {
+		row.Place = row.Sequence
+	}
+	if live, found := Applied(draft.Live, ad); found && live.Superseded == "" {
+		row.ShownAt, row.Time = max(live.ShownFrom(draft.Live.Provider(live.Provider)), live.PaidAt), live.Time
+	}
+}
+
+// Merged drops the live chain's mark of an advertisement, given by its key, whose row has moved out of a draft.
+func Merged(x *rows.Tx, ad string, value []byte) {
+	var row Row
+	rows.MustDecode(value, &row)
+	x.Delete(rows.Key(rows.MarkSpace, ad, string(row.Publisher)))
+}

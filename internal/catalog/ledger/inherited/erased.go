@@ -96,7 +96,7 @@ func (Data) Awaited(s *rows.State, publisher peer.ID) string {
 	if _, passed := history.AnyRow(s, ch.Guess); passed {
 		return ""
 	}
-	for _, r := range rebuild.RebuildsReading(s, publisher) {
+	for _, r := range rebuild.Reading(s, publisher) {
 		for _, id := range r.Providers {
 			if p := s.Provider(id); !p.Erased && slices.Contains(p.Guessed, publisher) {
 				return fmt.Sprintf("an earlier release was reading this chain again, so it goes on once provider %s is rebuilt", id)

@@ -109,11 +109,11 @@ func SweepItem(x *rows.Tx, rest string, value []byte) (dropped bool) {
 }
 
 // SweepSigner drops a row of SignerSpace whose list is empty. A draft's lists are not in sight, so drafted says whether a publisher has one.
-func SweepSigner(x *rows.Tx, rest string, drafted func(publisher peer.ID) bool) (dropped bool) {
+func SweepSigner(x *rows.Tx, rest string, drafted func(*rows.State, peer.ID) bool) (dropped bool) {
 	_, name := rows.CutPeer(rest)
 	_, name = rows.CutPeer(name)
 	publisher, provider := rows.CutPeer(name)
-	if listsAny(x.State, publisher, peer.ID(provider), 0) || drafted(publisher) {
+	if listsAny(x.State, publisher, peer.ID(provider), 0) || drafted(x.State, publisher) {
 		return false
 	}
 	x.Delete(rows.Key(rows.SignerSpace, rest))

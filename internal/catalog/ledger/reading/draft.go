@@ -102,7 +102,8 @@ func (d *draftChain) notePiece(_ *rows.Tx, ad *wire.Ad, _ uint64) {
 
 func (d *draftChain) place(x *rows.Tx, ad *wire.Ad, row *history.Row) index.Position {
 	at := d.walk.place(x, ad, row)
-	d.asDraft().CompareRow(ad.CID, row)
+	history.NoteDrafted(d.State, d.Rebuild.Part(d.publisher), ad.CID, row)
+	d.asDraft().CheckOrder(ad.CID, d.publisher, ad.Provider)
 	return at
 }
 

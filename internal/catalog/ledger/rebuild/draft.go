@@ -210,15 +210,3 @@ func (d Draft) NotePlace(publisher peer.ID, ad cid.Cid) {
 		p.Place = max(p.Place, m.Sequence)
 	}
 }
-
-// CompareRow completes the row of an advertisement that a rebuild applies. If lookups show that already, its status is to stay as it is.
-func (d Draft) CompareRow(ad cid.Cid, row *history.Row) {
-	p := d.Rebuild.Part(row.Publisher)
-	if row.Rebuilt, row.Place = true, p.Place; p.Goal.Replaces {
-		row.Place = row.Sequence
-	}
-	if live, found := history.Applied(d.Live, ad); found && live.Superseded == "" {
-		row.ShownAt, row.Time = max(live.ShownFrom(d.Live.Provider(live.Provider)), live.PaidAt), live.Time
-	}
-	d.CheckOrder(ad, row.Publisher, row.Provider)
-}

@@ -25,7 +25,7 @@ func ChainMoved(x *rows.Tx, a *wire.Advance, was *wire.Reading, forked bool) {
 	if ch.Silence == 0 && ch.Presence == wire.Present && (was.Silence > 0 || was.Presence == wire.Unheard) {
 		noteReturn(x, a.Publisher)
 	}
-	for _, r := range RebuildsReading(x.State, a.Publisher) {
+	for _, r := range Reading(x.State, a.Publisher) {
 		if ch.Silence > 0 && was.Silence == 0 && !r.Converted {
 			WakeOtherParts(x, r, a.Publisher)
 		}
@@ -37,7 +37,7 @@ func ChainMoved(x *rows.Tx, a *wire.Advance, was *wire.Reading, forked bool) {
 
 // ReachedFirstHead wakes the other parts, which may have waited to see whether this live chain is empty.
 func ReachedFirstHead(x *rows.Tx, publisher peer.ID) {
-	for _, r := range RebuildsReading(x.State, publisher) {
+	for _, r := range Reading(x.State, publisher) {
 		WakeOtherParts(x, r, publisher)
 	}
 }
@@ -70,7 +70,7 @@ func PolicyKept(x *rows.Tx) {
 
 // NoteMoved restarts the rebuilds that have read something which a live chain has now left, or gone on from in another way.
 func NoteMoved(x *rows.Tx, publisher peer.ID, forked bool) {
-	for _, r := range RebuildsReading(x.State, publisher) {
+	for _, r := range Reading(x.State, publisher) {
 		if goal := r.Part(publisher).Goal; goal.Chosen && (forked || goal.Replaces && goal.Cursor != x.Chain(publisher).Cursor) {
 			restartRebuild(x, r)
 		} else if forked {

@@ -29,7 +29,7 @@ func (d Draft) absent(p *rows.Part) bool {
 
 // noteReturn starts the rebuilds again that need a publisher's chain after all, and have read a later one in its absence.
 func noteReturn(x *rows.Tx, publisher peer.ID) {
-	for _, r := range RebuildsReading(x.State, publisher) {
+	for _, r := range Reading(x.State, publisher) {
 		d, p := draftOf(x.State, r), r.Part(publisher)
 		overtaken := slices.ContainsFunc(r.Parts[r.Place(publisher)+1:], func(later rows.Part) bool { return later.Goal.Chosen })
 		if overtaken && !r.Converted && !p.Goal.Chosen && !d.caughtUp(p) && !d.comesLast(p) {

@@ -45,8 +45,8 @@ func allRebuilds(s *rows.State) (all []*rows.Rebuild) {
 	return all
 }
 
-// RebuildsReading returns those that have a part for a publisher, oldest first. It reads no others: an upgrade may leave thousands waiting.
-func RebuildsReading(s *rows.State, publisher peer.ID) (reading []*rows.Rebuild) {
+// Reading returns those that have a part for a publisher, oldest first. It reads no others: an upgrade may leave thousands waiting.
+func Reading(s *rows.State, publisher peer.ID) (reading []*rows.Rebuild) {
 	for _, id := range policy.SpokenFor(s, publisher) {
 		if r := Of(s, id); r != nil && r.Part(publisher) != nil && !slices.Contains(reading, r) {
 			reading = append(reading, r)
@@ -262,3 +262,6 @@ func StateIn(s *rows.State, scope wire.Scope) *rows.State {
 	}
 	return nil
 }
+
+// Reads reports whether any rebuild has a part for a publisher.
+func Reads(s *rows.State, publisher peer.ID) bool { return len(Reading(s, publisher)) > 0 }

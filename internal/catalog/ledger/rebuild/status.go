@@ -97,7 +97,7 @@ func Status(s *rows.State, id peer.ID, visible index.Position) *wire.RebuildStat
 
 // Tasks returns what the rebuilds want of a publisher's worker.
 func Tasks(s *rows.State, publisher peer.ID) (tasks []wire.RebuildTask) {
-	for _, r := range RebuildsReading(s, publisher) {
+	for _, r := range Reading(s, publisher) {
 		d, p := draftOf(s, r), r.Part(publisher)
 		due := d.awaited(p) == "" && (!d.caughtUp(p) && d.goal(p).Head.Defined() || d.caughtUp(p) && d.mayBeShort(p)) || d.unnamed(p) != ""
 		task := wire.RebuildTask{ID: r.ID, Due: due, Ready: s.Globals().Merging == 0 && d.ready(), Goal: p.Goal, Reading: d.Chain(publisher).Reading}

@@ -136,9 +136,7 @@ func Merge(x *rows.Tx) {
 	for i, value := range values {
 		k := rows.LiveKey(keys[i])
 		if x.SetRaw(k, value); k[1] == rows.AppliedSpace {
-			var row history.Row
-			rows.MustDecode(value, &row)
-			x.Delete(rows.Key(rows.MarkSpace, string(k[2:]), string(row.Publisher)))
+			history.Merged(x, string(k[2:]), value)
 		}
 	}
 	x.DeleteGone(keys[0], keys[len(keys)-1])

@@ -169,6 +169,7 @@ func Behind(s *rows.State, publisher peer.ID) bool {
 	ch, barred := s.Chain(publisher), policy.Barred(s, publisher, false)
 	// A restore by release 92966d8 leaves a chain nothing but the addresses that have served it.
 	unread := ch.CatchUp.IsBehind() || ch.CatchUp.Phase == wire.MayBeBehind && ch.Known() || ch.Restarting() || len(lists.AllOpened(s, publisher)) > 0 || len(ch.Addrs) > 0 && (ch.Drained == 0 || !ch.Known())
+	// Only the worker knows whether it is open to unlisted publishers. One that is barred repeats that reason, and a step has no other field for it.
 	return unread && ch.Presence != wire.Silent && (barred == "" || ch.Waiting != barred)
 }
 

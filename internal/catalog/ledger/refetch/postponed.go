@@ -79,7 +79,7 @@ func payPostponed(x *rows.Tx, a *wire.Advance, op *wire.Op) *wire.Refusal {
 		return wire.Refuse(wire.Outdated, "entries %s are no longer wanted", op.Ad.Entries)
 	}
 	if op.Reason != "" {
-		editUnpaid(x, d, func(row *history.Row) { row.Superseded = op.Reason })
+		history.NoteStillMissing(x, d.Ad, d.Life, op.Reason)
 		return nil
 	}
 	before, admitted := content.UsageOf(p), *op
@@ -100,19 +100,9 @@ func payPostponed(x *rows.Tx, a *wire.Advance, op *wire.Op) *wire.Refusal {
 	return notePaid(x, p, d)
 }
 
-// editUnpaid changes the row of a debt's advertisement, unless a restarted chain has applied that anew.
-func editUnpaid(x *rows.Tx, d *postponement, edit func(*history.Row)) (row history.Row, edited bool) {
-	row, _ = history.Applied(x.State, d.Ad)
-	if edited = row.Superseded != "" && row.Generation == d.Life; edited {
-		edit(&row)
-		x.Set(rows.Key(rows.AppliedSpace, d.Ad.KeyString()), &row)
-	}
-	return row, edited
-}
-
 // notePaid lets a debt's advertisement be acknowledged.
 func notePaid(x *rows.Tx, p *rows.Provider, d *postponement) *wire.Refusal {
-	row, edited := editUnpaid(x, d, func(row *history.Row) { row.Superseded, row.PaidAt, row.Time = "", x.At, x.Now })
+	row, edited := history.NotePaid(x, d.Ad, d.Life)
 	last, _ := history.Applied(x.State, p.MilestoneAt(x.At).Ad)
 	if !edited || cmp.Or(cmp.Compare(last.Position, row.Position), cmp.Compare(last.Sequence, row.Sequence)) > 0 {
 		return nil
