@@ -9,6 +9,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
 	"github.com/hushdex/hushdex/internal/catalog/table"
@@ -40,18 +41,18 @@ func (m *mapLedger) Query(query []byte, done func(control.Answer, error)) {
 
 // uploads returns a step with new contexts of ten entries each, for the advertisements from first on.
 func uploads(sealer seal.Sealer, first, count int) (step *wire.Advance, ads wire.Ads, runs []index.Run) {
-	step = &wire.Advance{Publisher: provider, Open: true, Sealing: wire.Fingerprint(sealer), AtHead: true}
+	step = &wire.Advance{Publisher: ledgertest.Provider, Open: true, Sealing: wire.Fingerprint(sealer), AtHead: true}
 	for n := first; n < first+count; n++ {
 		ad := wire.Ad{
-			CID: name(n + 1), Previous: name(n), Provider: provider, Signer: provider, Addrs: []string{"/dns/p.example/tcp/443/https"},
-			ContextID: name(n).Bytes(), Metadata: []byte(gateway), Entries: name(-n),
+			CID: ledgertest.Name(n + 1), Previous: ledgertest.Name(n), Provider: ledgertest.Provider, Signer: ledgertest.Provider, Addrs: []string{"/dns/p.example/tcp/443/https"},
+			ContextID: ledgertest.Name(n).Bytes(), Metadata: []byte(ledgertest.Gateway), Entries: ledgertest.Name(-n),
 		}
 		if n == 0 {
 			ad.Previous = cid.Undef
 		}
 		var run index.Run
 		for i := range 10 {
-			run.Data = append(append(run.Data, byte(25*i+n%25)), name(10*n + i).Hash()[2:1+index.KeySize]...)
+			run.Data = append(append(run.Data, byte(25*i+n%25)), ledgertest.Name(10*n + i).Hash()[2:1+index.KeySize]...)
 		}
 		ads, runs = append(ads, ad), append(runs, run)
 		step.Ops = append(step.Ops, wire.Op{Ad: ad, Run: uint32(len(runs)), Hashes: 10})
@@ -76,10 +77,10 @@ func BenchmarkUploads(b *testing.B) {
 				b.StopTimer()
 				step, ads, runs := uploads(sealer, n, size)
 				b.StartTimer()
-				must(worker.Send(time.Time{}, &wire.Announce{Publisher: provider, Ad: ads[size-1].CID, Open: true})(ctx))
-				publisher, err := worker.Publisher(ctx, provider, true)
+				must(worker.Send(time.Time{}, &wire.Announce{Publisher: ledgertest.Provider, Ad: ads[size-1].CID, Open: true})(ctx))
+				publisher, err := worker.Publisher(ctx, ledgertest.Provider, true)
 				must(nil, err)
-				must(worker.Verdicts(ctx, provider, true, ads))
+				must(worker.Verdicts(ctx, ledgertest.Provider, true, ads))
 				step.From, step.To, step.Visible, step.Acknowledged = publisher.Token, wire.Token{Session: 1, Step: uint64(n)}, m.at, m.at
 				must(worker.Send(time.Time{}, step, runs...)(ctx))
 			}

@@ -17,7 +17,7 @@ import (
 
 var longText = strings.Repeat("x", 100_000)
 
-func peerNamed(v any) peer.ID { return peer.ID(name(v).Hash()) }
+func peerNamed(v any) peer.ID { return peer.ID(ledgertest.Name(v).Hash()) }
 
 func longLink(size int) cid.Cid {
 	inline, _ := multihash.Encode(make([]byte, size), multihash.IDENTITY)
@@ -40,9 +40,9 @@ func TestEveryFieldOfAStepIsBounded(t *testing.T) {
 		"reason":     func(a *wire.Advance) { a.Ops[0].Reason = longText },
 		"resume":     func(a *wire.Advance) { a.Ops[0].Resume = []byte(longText) },
 	} {
-		step := advance(0, add(1, "a"))
+		step := ledgertest.Advance(0, ledgertest.Add(1, "a"))
 		lengthen(step)
-		refusal, ok := errors.AsType[*wire.Refusal](send(ledgertest.New(t, index.Compact), auth.Ingest, step))
+		refusal, ok := errors.AsType[*wire.Refusal](ledgertest.Send(ledgertest.New(t, index.Compact), auth.Ingest, step))
 		if !ok || refusal.Cause != wire.OverLimit {
 			t.Errorf("a long %s gets %v", field, refusal)
 		}

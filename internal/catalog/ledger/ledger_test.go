@@ -1,16 +1,13 @@
 package ledger_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
-	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
@@ -21,42 +18,8 @@ import (
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
-// Package follow checks the ledger against a model, through real steps. These
+// The tests of ingest/chain check the ledger against a model, through real steps. These
 // tests send what a sound worker would not, or would only by losing a race.
-
-func name(v any) cid.Cid {
-	h, _ := multihash.Sum(fmt.Append(nil, v), multihash.SHA2_256, -1)
-	return cid.NewCidV1(cid.Raw, h)
-}
-
-var provider, stranger = peer.ID(name("provider").Hash()), peer.ID(name("stranger").Hash())
-
-func add(n int, context string) wire.Op {
-	return wire.Op{Ad: wire.Ad{
-		CID: name(n), Provider: provider, Signer: provider, ContextID: []byte(context), Metadata: []byte("m"), Entries: name("entries"),
-	}}
-}
-
-func with(op wire.Op, change func(*wire.Op)) wire.Op {
-	change(&op)
-	return op
-}
-
-func remove(n int, context string) wire.Op {
-	return with(add(n, context), func(op *wire.Op) { op.Ad.Remove, op.Ad.Entries = true, cid.Undef })
-}
-
-func advance(from uint64, ops ...wire.Op) *wire.Advance {
-	return &wire.Advance{Publisher: provider, From: wire.Token{Step: from}, To: wire.Token{Step: from + 1}, Open: true, Ops: ops}
-}
-
-func send(c *ledgertest.Catalog, role auth.Role, command wire.Command) error {
-	if a, ok := command.(*wire.Advance); ok && a.Sealing == 0 {
-		a.Sealing = wire.Fingerprint(c.Sealer())
-	}
-	_, err := c.Client(role).Send(time.Unix(1e9, 0), command, index.Run{Data: make([]byte, index.KeySize)})(context.Background())
-	return err
-}
 
 func TestRefusals(t *testing.T) {
 	reuse := func(op *wire.Op) { op.Action = wire.Reuse }
@@ -66,27 +29,27 @@ func TestRefusals(t *testing.T) {
 		command wire.Command
 		want    wire.Cause
 	}{
-		"stale token":             {auth.Ingest, advance(0, add(2, "b")), wire.Outdated},
-		"another cluster's seal":  {auth.Ingest, &wire.Advance{Publisher: stranger, Sealing: 1}, wire.Outdated},
-		"applied twice":           {auth.Ingest, advance(1, add(2, "b"), add(1, "a")), wire.Outdated},
-		"link of another context": {auth.Ingest, advance(1, with(add(2, "b"), reuse)), wire.Outdated},
-		"link of a past life":     {auth.Ingest, advance(1, remove(2, "a"), with(add(3, "a"), reuse)), wire.Outdated},
-		"piece without a first":   {auth.Ingest, advance(1, with(add(2, "b"), func(op *wire.Op) { op.Continues = true })), wire.Outdated},
-		"no right":                {auth.Ingest, advance(1, with(add(2, "b"), func(op *wire.Op) { op.Ad.Signer = stranger })), wire.Outdated},
-		"missing run":             {auth.Ingest, advance(1, with(add(2, "b"), func(op *wire.Op) { op.Run = 2 })), wire.Invalid},
-		"run of two contexts":     {auth.Ingest, advance(1, with(add(2, "b"), inRun), with(add(3, "c"), inRun)), wire.Invalid},
-		"step from a node":        {auth.Node, advance(1, add(2, "b")), wire.Forbidden},
-		"order from a worker":     {auth.Ingest, &operator.Command{Verb: operator.Reset, Peer: provider}, wire.Forbidden},
-		"skip of nothing":         {auth.Admin, &operator.Command{Verb: operator.Skip, Peer: provider, Ad: name(2)}, wire.Invalid},
-		"announce of a huge name": {auth.Ingest, &wire.Announce{Publisher: peer.ID(make([]byte, 300)), Ad: name(2), Open: true}, wire.Invalid},
-		"announce off the list":   {auth.Ingest, &wire.Announce{Publisher: stranger, Ad: name(2)}, wire.Forbidden},
+		"stale token":             {auth.Ingest, ledgertest.Advance(0, ledgertest.Add(2, "b")), wire.Outdated},
+		"another cluster's seal":  {auth.Ingest, &wire.Advance{Publisher: ledgertest.Stranger, Sealing: 1}, wire.Outdated},
+		"applied twice":           {auth.Ingest, ledgertest.Advance(1, ledgertest.Add(2, "b"), ledgertest.Add(1, "a")), wire.Outdated},
+		"link of another context": {auth.Ingest, ledgertest.Advance(1, ledgertest.With(ledgertest.Add(2, "b"), reuse)), wire.Outdated},
+		"link of a past life":     {auth.Ingest, ledgertest.Advance(1, ledgertest.Remove(2, "a"), ledgertest.With(ledgertest.Add(3, "a"), reuse)), wire.Outdated},
+		"piece without a first":   {auth.Ingest, ledgertest.Advance(1, ledgertest.With(ledgertest.Add(2, "b"), func(op *wire.Op) { op.Continues = true })), wire.Outdated},
+		"no right":                {auth.Ingest, ledgertest.Advance(1, ledgertest.With(ledgertest.Add(2, "b"), func(op *wire.Op) { op.Ad.Signer = ledgertest.Stranger })), wire.Outdated},
+		"missing run":             {auth.Ingest, ledgertest.Advance(1, ledgertest.With(ledgertest.Add(2, "b"), func(op *wire.Op) { op.Run = 2 })), wire.Invalid},
+		"run of two contexts":     {auth.Ingest, ledgertest.Advance(1, ledgertest.With(ledgertest.Add(2, "b"), inRun), ledgertest.With(ledgertest.Add(3, "c"), inRun)), wire.Invalid},
+		"step from a node":        {auth.Node, ledgertest.Advance(1, ledgertest.Add(2, "b")), wire.Forbidden},
+		"order from a worker":     {auth.Ingest, &operator.Command{Verb: operator.Reset, Peer: ledgertest.Provider}, wire.Forbidden},
+		"skip of nothing":         {auth.Admin, &operator.Command{Verb: operator.Skip, Peer: ledgertest.Provider, Ad: ledgertest.Name(2)}, wire.Invalid},
+		"announce of a huge name": {auth.Ingest, &wire.Announce{Publisher: peer.ID(make([]byte, 300)), Ad: ledgertest.Name(2), Open: true}, wire.Invalid},
+		"announce off the list":   {auth.Ingest, &wire.Announce{Publisher: ledgertest.Stranger, Ad: ledgertest.Name(2)}, wire.Forbidden},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := ledgertest.New(t, index.Compact) // it checks that a refused step writes nothing
-			if err := send(c, auth.Ingest, advance(0, add(1, "a"))); err != nil {
+			if err := ledgertest.Send(c, auth.Ingest, ledgertest.Advance(0, ledgertest.Add(1, "a"))); err != nil {
 				t.Fatal(err)
 			}
-			err := send(c, test.role, test.command)
+			err := ledgertest.Send(c, test.role, test.command)
 			if refusal, ok := errors.AsType[*wire.Refusal](err); !ok || refusal.Cause != test.want {
 				t.Fatalf("got %#v, want cause %d", err, test.want)
 			}
@@ -102,11 +65,11 @@ func TestLastAdvertisementWaitsForPublication(t *testing.T) {
 		if n%100 < 2 {
 			c.Hold(held)
 		}
-		if err := send(c, auth.Ingest, advance(uint64(n), add(n, "a"))); err != nil {
+		if err := ledgertest.Send(c, auth.Ingest, ledgertest.Advance(uint64(n), ledgertest.Add(n, "a"))); err != nil {
 			t.Fatal(err)
 		}
-		now, err := c.Client(auth.Ingest).Provider(t.Context(), provider)
-		if err != nil || now.LastAd != name(n-n%100) || now.Lag != uint64(n%100) || now.LastAdTime.After(last.LastAdTime) == held {
+		now, err := c.Client(auth.Ingest).Provider(t.Context(), ledgertest.Provider)
+		if err != nil || now.LastAd != ledgertest.Name(n-n%100) || now.Lag != uint64(n%100) || now.LastAdTime.After(last.LastAdTime) == held {
 			t.Fatalf("after step %d: %+v, %v", n, now, err)
 		}
 		last = now
@@ -116,22 +79,22 @@ func TestLastAdvertisementWaitsForPublication(t *testing.T) {
 func TestPublishersAreBoundedAndPaged(t *testing.T) {
 	c := ledgertest.New(t, index.Compact)
 	announce := func(id peer.ID) error {
-		return send(c, auth.Ingest, &wire.Announce{Publisher: id, Ad: name(1), Open: true})
+		return ledgertest.Send(c, auth.Ingest, &wire.Announce{Publisher: id, Ad: ledgertest.Name(1), Open: true})
 	}
 	for n := range wire.MaxPublishers {
-		if err := announce(peer.ID(name(n).Hash())); err != nil {
+		if err := announce(peer.ID(ledgertest.Name(n).Hash())); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if announce(provider) == nil {
+	if announce(ledgertest.Provider) == nil {
 		t.Fatal("one publisher too many was taken")
 	}
 	client := c.Client(auth.Admin)
 	_, bookmark, _ := client.Notices(t.Context(), "")
-	if err := errors.Join(send(c, auth.Admin, &operator.Command{Verb: operator.SetStanding, Peer: provider, Standing: operator.Allowed}), announce(provider)); err != nil {
+	if err := errors.Join(ledgertest.Send(c, auth.Admin, &operator.Command{Verb: operator.SetStanding, Peer: ledgertest.Provider, Standing: operator.Allowed}), announce(ledgertest.Provider)); err != nil {
 		t.Fatal(err)
 	}
-	if news, _, err := client.Notices(t.Context(), bookmark); err != nil || len(news) != 1 || news[0] != provider {
+	if news, _, err := client.Notices(t.Context(), bookmark); err != nil || len(news) != 1 || news[0] != ledgertest.Provider {
 		t.Fatalf("notices: %v, %v", news, err)
 	}
 	if all, err := client.Publishers(t.Context()); err != nil || len(all) != wire.MaxPublishers+1 {
@@ -146,13 +109,13 @@ func FuzzLedger(f *testing.F) {
 		f.Add(step.Command)
 		return control.Receipt{}, nil
 	}
-	_ = send(seeds, auth.Ingest, advance(1, add(2, "b"), remove(3, "a")))
-	_ = send(seeds, auth.Ingest, &wire.Announce{Publisher: provider, Ad: name(1), Addrs: []string{"a"}, Open: true})
-	_ = send(seeds, auth.Admin, &operator.Command{Verb: operator.Reset, Peer: provider})
-	f.Add(wire.Ads{add(1, "a").Ad}.Encode())
+	_ = ledgertest.Send(seeds, auth.Ingest, ledgertest.Advance(1, ledgertest.Add(2, "b"), ledgertest.Remove(3, "a")))
+	_ = ledgertest.Send(seeds, auth.Ingest, &wire.Announce{Publisher: ledgertest.Provider, Ad: ledgertest.Name(1), Addrs: []string{"a"}, Open: true})
+	_ = ledgertest.Send(seeds, auth.Admin, &operator.Command{Verb: operator.Reset, Peer: ledgertest.Provider})
+	f.Add(wire.Ads{ledgertest.Add(1, "a").Ad}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := ledgertest.New(t, index.Compact)
-		if err := send(c, auth.Ingest, advance(0, add(1, "a"))); err != nil {
+		if err := ledgertest.Send(c, auth.Ingest, ledgertest.Advance(0, ledgertest.Add(1, "a"))); err != nil {
 			t.Fatal(err)
 		}
 		for _, role := range []auth.Role{auth.Ingest, auth.Admin} {
@@ -172,12 +135,12 @@ func FuzzLedger(f *testing.F) {
 }
 
 func TestADenialIsNotShownEarlyBecauseAnotherFollows(t *testing.T) {
-	c, rules := &chain{Catalog: ledgertest.New(t, index.Compact)}, wire.NewestRules()
+	c, rules := &ledgertest.Chain{Catalog: ledgertest.New(t, index.Compact)}, wire.NewestRules()
 	rules.RefreshRows = 2
 	c.Adopt(rules)
 	for n := range 3 {
-		extension := wire.Extension{Providers: []seal.Extended{{ID: stranger}}}
-		if err := c.apply(wire.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte("m"), Extension: extension}, name(n).Hash()); err != nil {
+		extension := wire.Extension{Providers: []seal.Extended{{ID: ledgertest.Stranger}}}
+		if err := c.Apply(wire.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte("m"), Extension: extension}, ledgertest.Name(n).Hash()); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -189,7 +152,7 @@ func TestADenialIsNotShownEarlyBecauseAnotherFollows(t *testing.T) {
 		}
 		return at
 	}
-	first := deny(stranger)
+	first := deny(ledgertest.Stranger)
 	c.Hold(true)
 	c.Refresh()
 	deny(peerNamed("unrelated"))
@@ -199,13 +162,13 @@ func TestADenialIsNotShownEarlyBecauseAnotherFollows(t *testing.T) {
 }
 
 func TestAnOverrideWithoutProvidersIsKept(t *testing.T) {
-	c, hash := &chain{Catalog: ledgertest.New(t, index.Compact)}, name("content").Hash()
+	c, hash := &ledgertest.Chain{Catalog: ledgertest.New(t, index.Compact)}, ledgertest.Name("content").Hash()
 	for _, override := range []bool{true, false} {
 		ad := wire.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Extends: true, Extension: wire.Extension{Override: override}}
-		if err := c.apply(ad, hash); err != nil {
+		if err := c.Apply(ad, hash); err != nil {
 			t.Fatal(err)
 		}
-		status, err := c.Client(auth.Ingest).Provider(t.Context(), provider)
+		status, err := c.Client(auth.Ingest).Provider(t.Context(), ledgertest.Provider)
 		if err != nil || c.Find(hash)[0].Context.Override != override || (len(status.Contextual) == 1) != override {
 			t.Fatalf("override %v gives %+v and %+v (%v)", override, c.Find(hash), status.Contextual, err)
 		}
@@ -214,11 +177,11 @@ func TestAnOverrideWithoutProvidersIsKept(t *testing.T) {
 
 func TestAChainKeepsItsHomeThroughADeletion(t *testing.T) {
 	c, home := ledgertest.New(t, index.Compact), []string{"/dns4/home.example/tcp/1/http"}
-	first, last := advance(0, add(1, "a")), advance(1)
+	first, last := ledgertest.Advance(0, ledgertest.Add(1, "a")), ledgertest.Advance(1)
 	last.Progress, last.Forget = wire.Progress{Addrs: home, Presence: wire.Gone}, true
-	announce := &wire.Announce{Publisher: first.Publisher, Ad: name(1), Addrs: []string{"/dns4/stranger.example/tcp/1/http"}, Open: true}
+	announce := &wire.Announce{Publisher: first.Publisher, Ad: ledgertest.Name(1), Addrs: []string{"/dns4/stranger.example/tcp/1/http"}, Open: true}
 	for _, command := range []wire.Command{announce, first, last, announce} {
-		if err := send(c, auth.Ingest, command); err != nil {
+		if err := ledgertest.Send(c, auth.Ingest, command); err != nil {
 			t.Fatal(err)
 		}
 	}

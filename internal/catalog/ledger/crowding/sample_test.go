@@ -1,4 +1,4 @@
-package ledger_test
+package crowding_test
 
 import (
 	"context"
@@ -19,7 +19,7 @@ import (
 
 // A padder hides keys of one bucket among random ones, under rules that are the default ones scaled down by 2^8.
 type padder struct {
-	chain
+	ledgertest.Chain
 	random *rand.Rand
 }
 
@@ -29,7 +29,7 @@ const (
 )
 
 func newPadder(t *testing.T) *padder {
-	p, rules := &padder{chain{Catalog: ledgertest.New(t, index.Compact)}, rand.New(rand.NewPCG(1, 2))}, wire.NewestRules()
+	p, rules := &padder{ledgertest.Chain{Catalog: ledgertest.New(t, index.Compact)}, rand.New(rand.NewPCG(1, 2))}, wire.NewestRules()
 	rules.SampleBits, rules.Quota.Crowding, rules.SpreadWindow = rules.SampleBits-8, paddedQuota, rules.SpreadWindow>>14
 	p.Adopt(rules)
 	return p
@@ -45,8 +45,8 @@ func (p *padder) add(contextID string, heads ...uint64) error {
 	for _, head := range heads {
 		run.Data = append(binary.BigEndian.AppendUint64(run.Data, head), make([]byte, 4+run.ValueSize)...)
 	}
-	ad := wire.Ad{ContextID: []byte(contextID), Metadata: []byte(bitswap), Entries: name(fmt.Sprint("entries ", p.steps))}
-	return p.commit(wire.Op{Ad: ad, Run: 1}, run)
+	ad := wire.Ad{ContextID: []byte(contextID), Metadata: []byte(ledgertest.Bitswap), Entries: ledgertest.Name(fmt.Sprint("entries ", p.Steps))}
+	return p.Commit(wire.Op{Ad: ad, Run: 1}, run)
 }
 
 func (p *padder) aimed(n int) (heads []uint64) {
@@ -58,7 +58,7 @@ func (p *padder) aimed(n int) (heads []uint64) {
 
 func (p *padder) remove(t *testing.T, contextID string) {
 	t.Helper()
-	if err := p.apply(wire.Ad{ContextID: []byte(contextID), Remove: true}); err != nil {
+	if err := p.Apply(wire.Ad{ContextID: []byte(contextID), Remove: true}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -106,7 +106,7 @@ func TestPaddingDoesNotHideACrowdedBucket(t *testing.T) {
 			if err := p.add("another try", aimed(p)...); !stopped(err) {
 				t.Errorf("after removing the last sample: %v", err)
 			}
-			raise := &operator.Command{Verb: operator.SetQuota, Peer: provider, Quota: operator.Quota{Crowding: 10 * paddedQuota}}
+			raise := &operator.Command{Verb: operator.SetQuota, Peer: ledgertest.Provider, Quota: operator.Quota{Crowding: 10 * paddedQuota}}
 			if _, err := p.Client(auth.Admin).Send(time.Time{}, raise)(context.Background()); err != nil {
 				t.Fatal(err)
 			}
@@ -128,7 +128,7 @@ func TestRemovedEntriesCrowdNothingAndLeaveNoSamples(t *testing.T) {
 		}
 	}
 	// Each advertisement has a row, and each removal one more. The samples of all contexts would be 2,600.
-	if rows, _ := p.Size(); rows > int(p.steps)*3/2+100 {
-		t.Errorf("%d advertisements have left %d rows", p.steps, rows)
+	if rows, _ := p.Size(); rows > int(p.Steps)*3/2+100 {
+		t.Errorf("%d advertisements have left %d rows", p.Steps, rows)
 	}
 }

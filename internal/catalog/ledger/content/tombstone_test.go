@@ -1,31 +1,32 @@
-package ledger_test
+package content_test
 
 import (
 	"bytes"
 	"fmt"
 	"testing"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
 func TestARemovedContextKeepsItsLastMetadataUntilTheRemovalIsSettled(t *testing.T) {
-	u := newUploader(t, index.IPNI, wire.SmallTier{Entries: 2})
+	u := ledgertest.NewUploader(t, index.IPNI, wire.SmallTier{Entries: 2})
 	want := func(when, context, metadata string) {
 		t.Helper()
 		var sealed []byte
 		if metadata != "" {
-			sealed = u.Sealer().Context(provider, seal.Context{ID: []byte(context), Metadata: []byte(metadata)})
+			sealed = u.Sealer().Context(ledgertest.Provider, seal.Context{ID: []byte(context), Metadata: []byte(metadata)})
 		}
-		if got := u.ByAlias(provider, []byte(context)); !bytes.Equal(got, sealed) {
+		if got := u.ByAlias(ledgertest.Provider, []byte(context)); !bytes.Equal(got, sealed) {
 			t.Errorf("%s, the alias of %s leads to %d bytes that are not of %q", when, context, len(got), metadata)
 		}
 	}
 	comeAndGo := func(context string, entries int, text string) {
-		u.advertise(context, 0, entries, metadata(text))
+		u.Advertise(context, 0, entries, metadata(text))
 		want("while it lives", context, text)
-		u.advertise(context, 0, 0, removal)
+		u.Advertise(context, 0, 0, removal)
 		want("after its removal", context, text)
 	}
 	comeAndGo("again", 1, "first")
@@ -46,10 +47,10 @@ func TestARemovedContextKeepsItsLastMetadataUntilTheRemovalIsSettled(t *testing.
 
 // Positions start again in the new cluster, so those of the old one might never be settled.
 func TestAReindexKeepsNoTombstone(t *testing.T) {
-	u := newUploader(t, index.IPNI, wire.SmallTier{Entries: 2})
-	u.advertise("a", 0, 1)
+	u := ledgertest.NewUploader(t, index.IPNI, wire.SmallTier{Entries: 2})
+	u.Advertise("a", 0, 1)
 	u.Hold(true)
-	u.advertise("a", 0, 0, removal)
+	u.Advertise("a", 0, 0, removal)
 	tombstones := func() (rows int) {
 		for key := range u.Rows() {
 			if key[1] == 'T' || key[1] == 'Z' {

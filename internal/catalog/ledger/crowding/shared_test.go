@@ -1,4 +1,4 @@
-package ledger_test
+package crowding_test
 
 import (
 	"fmt"
@@ -19,13 +19,13 @@ func sharingRules() wire.RuleSet {
 }
 
 // upload adds contexts that each have a block of their own, and so many that all share.
-func (c *chain) upload(contexts, shared int) (err error) {
+func upload(c *ledgertest.Chain, contexts, shared int) (err error) {
 	for ; contexts > 0 && err == nil; contexts-- {
-		hashes := [][]byte{name(c.steps).Hash()}
+		hashes := [][]byte{ledgertest.Name(c.Steps).Hash()}
 		for i := range shared {
-			hashes = append(hashes, name(fmt.Sprint("shared ", i)).Hash())
+			hashes = append(hashes, ledgertest.Name(fmt.Sprint("shared ", i)).Hash())
 		}
-		err = c.apply(wire.Ad{ContextID: fmt.Append(nil, c.steps), Metadata: []byte(bitswap)}, hashes...)
+		err = c.Apply(wire.Ad{ContextID: fmt.Append(nil, c.Steps), Metadata: []byte(ledgertest.Bitswap)}, hashes...)
 	}
 	return err
 }
@@ -33,66 +33,66 @@ func (c *chain) upload(contexts, shared int) (err error) {
 func TestAMillionUploadsMayShareBlocks(t *testing.T) {
 	t.Parallel()
 	for shared, contexts := range map[int]int{1: 1_000_000 >> 8, 40: 100_000 >> 8} {
-		c := &chain{Catalog: ledgertest.New(t, index.Compact)}
+		c := &ledgertest.Chain{Catalog: ledgertest.New(t, index.Compact)}
 		c.Adopt(sharingRules())
-		if err := c.upload(contexts, shared); err != nil {
-			t.Errorf("%d uploads that share %d blocks give %v", c.steps, shared, err)
+		if err := upload(c, contexts, shared); err != nil {
+			t.Errorf("%d uploads that share %d blocks give %v", c.Steps, shared, err)
 		}
 	}
 }
 
 func TestAProviderThatWasStoppedForASharedBlockGoesOn(t *testing.T) {
-	c, strict := &chain{Catalog: ledgertest.New(t, index.Compact)}, sharingRules()
+	c, strict := &ledgertest.Chain{Catalog: ledgertest.New(t, index.Compact)}, sharingRules()
 	strict.SharedFrom, strict.SharedWeight = 0, 0
-	if c.Adopt(strict); c.upload(200, 1) == nil {
+	if c.Adopt(strict); upload(c, 200, 1) == nil {
 		t.Fatal("it is not stopped")
 	}
 	c.Adopt(sharingRules())
-	if err := c.upload(200, 1); err != nil {
+	if err := upload(c, 200, 1); err != nil {
 		t.Fatal(err)
 	}
 }
 
 // A node reads all entries of a key at once, so their number must have some bound.
 func TestKnownIssueABlockInMillionsOfContextsStopsItsProvider(t *testing.T) {
-	if !stopped(sharingByMillions(t).upload(3_000_000>>11, 1)) {
+	if !stopped(upload(sharingByMillions(t), 3_000_000>>11, 1)) {
 		t.Error("the bug is gone: take it out of the README's known issues")
 	}
 }
 
 func TestProvidersShareTheAllowanceForOneBlock(t *testing.T) {
 	c := sharingByMillions(t)
-	if err := send(c.Catalog, auth.Admin, &operator.Command{Verb: operator.AllowPublisher, Peer: stranger, Publisher: provider}); err != nil {
+	if err := ledgertest.Send(c.Catalog, auth.Admin, &operator.Command{Verb: operator.AllowPublisher, Peer: ledgertest.Stranger, Publisher: ledgertest.Provider}); err != nil {
 		t.Fatal(err)
 	}
-	if err := c.upload(1_500_000>>11, 1); err != nil {
+	if err := upload(c, 1_500_000>>11, 1); err != nil {
 		t.Fatal(err)
 	}
-	c.speaksFor = stranger
-	if err := c.upload(1_500_000>>11, 1); !stopped(err) {
+	c.SpeaksFor = ledgertest.Stranger
+	if err := upload(c, 1_500_000>>11, 1); !stopped(err) {
 		t.Errorf("the second provider gets %v", err)
 	}
 }
 
 // sharingByMillions returns a chain under the default rules scaled down by 2^11.
-func sharingByMillions(t *testing.T) *chain {
-	c, rules := &chain{Catalog: ledgertest.New(t, index.Compact)}, sharingRules()
+func sharingByMillions(t *testing.T) *ledgertest.Chain {
+	c, rules := &ledgertest.Chain{Catalog: ledgertest.New(t, index.Compact)}, sharingRules()
 	rules.SampleBits, rules.Quota.Crowding, rules.SharedFrom = rules.SampleBits-3, rules.Quota.Crowding>>3, rules.SharedFrom>>3
 	c.Adopt(rules)
 	return c
 }
 
 func TestLongerUploadsMayShareABlockToo(t *testing.T) {
-	c, rules := &chain{Catalog: ledgertest.New(t, index.Compact)}, sharingRules()
+	c, rules := &ledgertest.Chain{Catalog: ledgertest.New(t, index.Compact)}, sharingRules()
 	rules.SharedFrom, rules.Quota.Crowding = 10, 60
 	c.Adopt(rules)
 	for range 1000 {
-		hashes := [][]byte{name("shared").Hash()}
+		hashes := [][]byte{ledgertest.Name("shared").Hash()}
 		for i := range 127 {
-			hashes = append(hashes, name(fmt.Sprint(c.steps, " ", i)).Hash())
+			hashes = append(hashes, ledgertest.Name(fmt.Sprint(c.Steps, " ", i)).Hash())
 		}
-		if err := c.apply(wire.Ad{ContextID: fmt.Append(nil, c.steps), Metadata: []byte(bitswap)}, hashes...); err != nil {
-			t.Fatalf("upload %d gets %v", c.steps, err)
+		if err := c.Apply(wire.Ad{ContextID: fmt.Append(nil, c.Steps), Metadata: []byte(ledgertest.Bitswap)}, hashes...); err != nil {
+			t.Fatalf("upload %d gets %v", c.Steps, err)
 		}
 	}
 }

@@ -1,7 +1,6 @@
-package ledger_test
+package takedown_test
 
 import (
-	"context"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -25,11 +24,6 @@ func takedownOf(deny bool, keys ...index.Key) *wire.Takedown {
 		order.Content = append(order.Content, wire.Content{Key: key, Name: fmt.Sprintf("%x", key[:3])})
 	}
 	return order
-}
-
-func give(c wire.Client, at time.Time, command wire.Command) error {
-	_, err := c.Send(at, command)(context.Background())
-	return err
 }
 
 // Orders also land in the middle of the pass that follows a reindex.
@@ -77,11 +71,11 @@ func TestEachOrderIsKeptWithItsTimeAndReason(t *testing.T) {
 	c, noon := ledgertest.New(t, index.Compact), time.Date(2027, 1, 6, 12, 0, 0, 0, time.UTC)
 	admin := c.Client(auth.Admin)
 	for i, command := range []wire.Command{
-		takedownOf(true, index.Key{1}), takedownOf(true, index.Key{1}, index.Key{2}), &operator.Command{Verb: operator.Reset, Peer: provider},
-		&operator.Command{Verb: operator.SetStanding, Peer: provider, Standing: operator.Denied}, &wire.Note{Text: "key rotate"},
+		takedownOf(true, index.Key{1}), takedownOf(true, index.Key{1}, index.Key{2}), &operator.Command{Verb: operator.Reset, Peer: ledgertest.Provider},
+		&operator.Command{Verb: operator.SetStanding, Peer: ledgertest.Provider, Standing: operator.Denied}, &wire.Note{Text: "key rotate"},
 	} {
 		admin.Reason = fmt.Sprint("case ", i)
-		if err := give(admin, noon.Add(time.Duration(i)*time.Hour), command); (err != nil) != (i == 2) { // there is nothing to reset
+		if err := ledgertest.Give(admin, noon.Add(time.Duration(i)*time.Hour), command); (err != nil) != (i == 2) { // there is nothing to reset
 			t.Fatalf("order %d: %v", i, err)
 		}
 	}
@@ -96,7 +90,7 @@ func TestEachOrderIsKeptWithItsTimeAndReason(t *testing.T) {
 		got = append(got, fmt.Sprint(d.Time.Hour(), " ", d.Name, ": ", d.Reason))
 	}
 	want := []string{
-		"12 content deny 010000: case 0", "13 content deny 010000 020000: case 1", "15 provider deny " + provider.String() + ": case 3",
+		"12 content deny 010000: case 0", "13 content deny 010000 020000: case 1", "15 provider deny " + ledgertest.Provider.String() + ": case 3",
 		"16 key rotate: case 4", "12 010000: case 0", "13 020000: case 1",
 	}
 	if !slices.Equal(got, want) {
@@ -109,10 +103,10 @@ func TestATakedownIsRefusedWhole(t *testing.T) {
 	one, wordy := takedownOf(true, index.Key{1}), c.Client(auth.Admin)
 	wordy.Reason = strings.Repeat("x", wire.MaxReason+1)
 	for want, err := range map[string]error{
-		"credential of role admin": give(c.Client(auth.Ingest), time.Time{}, one),
-		"every catalog member":     give(old.Client(auth.Admin), time.Time{}, one),
-		"a reason may take":        give(wordy, time.Time{}, one),
-		"out of order":             give(c.Client(auth.Admin), time.Time{}, &wire.Takedown{Deny: true, Content: slices.Repeat(one.Content, 2)}),
+		"credential of role admin": ledgertest.Give(c.Client(auth.Ingest), time.Time{}, one),
+		"every catalog member":     ledgertest.Give(old.Client(auth.Admin), time.Time{}, one),
+		"a reason may take":        ledgertest.Give(wordy, time.Time{}, one),
+		"out of order":             ledgertest.Give(c.Client(auth.Admin), time.Time{}, &wire.Takedown{Deny: true, Content: slices.Repeat(one.Content, 2)}),
 	} {
 		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %s", err, want)
@@ -127,12 +121,33 @@ func TestContentThatWasAllowedAgainIsToldFromWhatWasNeverDenied(t *testing.T) {
 	c := ledgertest.New(t, index.Compact)
 	admin, all := c.Client(auth.Admin), takedownOf(false, index.Key{1}, index.Key{2}, index.Key{3}, index.Key{4}).Content
 	for _, order := range []*wire.Takedown{{Deny: true, Content: all[:2]}, {Content: all[1:3]}} {
-		if err := give(admin, time.Time{}, order); err != nil {
+		if err := ledgertest.Give(admin, time.Time{}, order); err != nil {
 			t.Fatal(err)
 		}
 	}
 	c.Reindex()
 	if never, err := admin.NeverDenied(t.Context(), all); err != nil || !slices.Equal(never, all[2:]) {
 		t.Fatal(never, err)
+	}
+}
+
+func TestARestoreKeepsLaterTakedowns(t *testing.T) {
+	backup, present := ledgertest.New(t, index.Compact), ledgertest.New(t, index.Compact)
+	order := func(c *ledgertest.Catalog, deny bool, keys ...index.Key) {
+		if err := ledgertest.Give(c.Client(auth.Admin), time.Time{}, takedownOf(deny, keys...)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	order(backup, true, index.Key{1})
+	order(present, true, index.Key{1}, index.Key{2}, index.Key{3})
+	order(present, false, index.Key{1})
+	backup.ReindexKeeping(present)
+	order(backup, true, index.Key{4})
+	backup.KeepUp()
+
+	count, _ := backup.Client(auth.Admin).CountDenials(t.Context())
+	past, _ := backup.Client(auth.Admin).PastCommands(t.Context())
+	if got := backup.Denied(); !slices.Equal(got, []index.Key{{2}, {3}, {4}}) || count != 3 || len(past) != 3 {
+		t.Errorf("nodes deny %x, %d are counted, and the past orders are %v", got, count, past)
 	}
 }

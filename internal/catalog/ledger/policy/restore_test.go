@@ -1,4 +1,4 @@
-package ledger_test
+package policy_test
 
 import (
 	"slices"
@@ -18,7 +18,7 @@ import (
 func TestARestoreKeepsALaterLossOfTheRightToSign(t *testing.T) {
 	backup, present := ledgertest.New(t, index.Compact), ledgertest.New(t, index.Compact)
 	order := func(c *ledgertest.Catalog, verb operator.Verb, publisher peer.ID) {
-		if err := give(c.Client(auth.Admin), time.Time{}, &operator.Command{Verb: verb, Peer: "p", Publisher: publisher}); err != nil {
+		if err := ledgertest.Give(c.Client(auth.Admin), time.Time{}, &operator.Command{Verb: verb, Peer: "p", Publisher: publisher}); err != nil {
 			t.Fatal(err)
 		}
 	}
