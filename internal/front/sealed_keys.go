@@ -10,7 +10,7 @@ import (
 
 // keyBatches lets sealed requests that are in the queue together share one run of X25519, whichever connections they came on.
 // Nothing waits for a batch to fill, and each request still needs its own turn. A batch follows only from the
-// order of arrival, and takes the same time whatever is in it, so it shows nothing of who asked or for what.
+// order of arrival, and its time from its size, so it shows nothing of who asked or for what.
 type keyBatches struct {
 	// mu also covers the fields of every batch.
 	mu sync.Mutex

@@ -1,5 +1,5 @@
-// Package x25519 does several key exchanges of RFC 7748 at once. On a processor with AVX-512 IFMA, eight take about
-// as long as crypto/ecdh takes for one. On any other, or with the build tag purego, it uses crypto/ecdh.
+// Package x25519 does several key exchanges of RFC 7748 at once: eight with AVX-512 IFMA, and four with AVX2. They take
+// as long as crypto/ecdh takes for one or two. On other processors, or with the build tag purego, it uses crypto/ecdh.
 package x25519
 
 import (
@@ -16,13 +16,8 @@ const (
 	MaxLanes = 8
 )
 
-// Lanes returns how many exchanges this processor does in the time of one.
-func Lanes() int {
-	if vectorized {
-		return MaxLanes
-	}
-	return 1
-}
+// Lanes returns how many exchanges this processor does at once.
+func Lanes() int { return lanes }
 
 // A Secret is the result of an exchange.
 type Secret [Size]byte
@@ -40,13 +35,13 @@ type Exchange struct {
 
 // Complete sets the secret of each exchange. None depends on the others, and the time depends only on their number.
 func Complete(exchanges []Exchange) {
-	if !vectorized {
+	if lanes == 1 || len(exchanges) == 1 { // the vector code gains from two up
 		for i, x := range exchanges {
 			exchanges[i].Secret = standardSecret(x.Private, x.Peer)
 		}
 		return
 	}
-	for part := range slices.Chunk(exchanges, MaxLanes) {
+	for part := range slices.Chunk(exchanges, lanes) {
 		var scalars, points [MaxLanes][Size]byte
 		for i, x := range part {
 			scalars[i], points[i] = [Size]byte(x.Private.Bytes()), x.Peer
@@ -64,9 +59,9 @@ type Ephemeral struct {
 	Secret Secret
 }
 
-// AppendEphemerals appends as many new exchanges with a peer as take the time of one.
+// AppendEphemerals appends as many new exchanges with a peer as can be done at once. Each takes two lanes.
 func AppendEphemerals(dst []Ephemeral, peer [Size]byte) []Ephemeral {
-	if !vectorized {
+	if lanes == 1 {
 		private, err := ecdh.X25519().GenerateKey(rand.Reader)
 		if err != nil { // only if the program may not use X25519
 			return append(dst, Ephemeral{})
@@ -74,12 +69,12 @@ func AppendEphemerals(dst []Ephemeral, peer [Size]byte) []Ephemeral {
 		return append(dst, Ephemeral{[Size]byte(private.PublicKey().Bytes()), standardSecret(private, peer)})
 	}
 	var scalars, points [MaxLanes][Size]byte
-	for i := 0; i < MaxLanes; i += 2 {
+	for i := 0; i < lanes; i += 2 {
 		_, _ = rand.Read(scalars[i][:]) // it never fails
 		scalars[i+1], points[i], points[i+1] = scalars[i], basePoint, peer
 	}
 	products := scalarMult(&scalars, &points)
-	for i := 0; i < MaxLanes; i += 2 {
+	for i := 0; i < lanes; i += 2 {
 		dst = append(dst, Ephemeral{products[i], products[i+1]})
 	}
 	return dst

@@ -36,17 +36,19 @@ func randomBytes(random *rand.ChaCha8) (b [Size]byte) {
 	return b
 }
 
-// bothWays runs a test without the vector code, and with it if this processor has it.
-func bothWays(t *testing.T, test func(*testing.T)) {
-	available := vectorized
-	defer func() { vectorized = available }()
-	for _, vectorized = range slices.Compact([]bool{false, available}) {
-		t.Run(fmt.Sprint("lanes=", Lanes()), test)
+// everyWay runs a test with each code that this processor can run.
+func everyWay[T interface{ Run(string, func(T)) bool }](t T, test func(T)) {
+	defer func(usual int) { lanes = usual }(lanes)
+	for _, lanes = range possibleLanes() {
+		t.Run(fmt.Sprint("lanes=", lanes), test)
 	}
 }
 
 func checkAgainstStandard(t *testing.T, exchanges []Exchange) {
 	t.Helper()
+	for i := range exchanges {
+		exchanges[i].Secret = Secret{1}
+	}
 	Complete(exchanges)
 	for i, x := range exchanges {
 		want, err := x.Private.ECDH(must(ecdh.X25519().NewPublicKey(x.Peer[:])))
@@ -73,7 +75,7 @@ func TestTheVectorsOfTheRFC(t *testing.T) {
 		},
 		{alice, base, alicePublic}, {bob, base, bobPublic}, {alice, bobPublic, shared}, {bob, alicePublic, shared},
 	}
-	bothWays(t, func(t *testing.T) {
+	everyWay(t, func(t *testing.T) {
 		for _, v := range vectors {
 			exchanges := slices.Repeat([]Exchange{exchange(fromHex(v[0]), fromHex(v[1]))}, MaxLanes)
 			Complete(exchanges)
@@ -85,7 +87,7 @@ func TestTheVectorsOfTheRFC(t *testing.T) {
 		}
 		k, u := basePoint, basePoint
 		for range 1000 {
-			x := []Exchange{exchange(k, u)}
+			x := slices.Repeat([]Exchange{exchange(k, u)}, min(lanes, 2))
 			Complete(x)
 			k, u = x[0].Secret, k
 		}
@@ -120,9 +122,9 @@ func edges() (points [][Size]byte) {
 	for offset := range int64(40) {
 		points = append(points, [Size]byte{byte(offset)}, encode(new(big.Int).Add(p, big.NewInt(offset-21))))
 	}
-	for limb := range uint(4) {
+	for limb := range uint(9) {
 		for offset := range int64(3) {
-			points = append(points, encode(new(big.Int).Add(new(big.Int).Lsh(big.NewInt(1), 51*(limb+1)), big.NewInt(offset-1))))
+			points = append(points, encode(new(big.Int).Add(new(big.Int).Lsh(big.NewInt(1), (51*(limb+1)+1)/2), big.NewInt(offset-1))))
 		}
 	}
 	for full := range 32 {
@@ -136,7 +138,7 @@ func edges() (points [][Size]byte) {
 }
 
 func TestAPointOfLowOrderSpoilsOnlyItsOwnExchange(t *testing.T) {
-	bothWays(t, func(t *testing.T) {
+	everyWay(t, func(t *testing.T) {
 		random := rand.NewChaCha8([32]byte{1})
 		exchanges := make([]Exchange, MaxLanes)
 		for _, point := range lowOrder() {
@@ -144,7 +146,7 @@ func TestAPointOfLowOrderSpoilsOnlyItsOwnExchange(t *testing.T) {
 				for i := range exchanges {
 					exchanges[i] = exchange(randomBytes(random), randomBytes(random))
 				}
-				exchanges[lane].Peer, exchanges[lane].Secret = point, Secret{1}
+				exchanges[lane].Peer = point
 				if checkAgainstStandard(t, exchanges); exchanges[lane].Secret.Valid() {
 					t.Fatalf("%x is accepted", point)
 				}
@@ -167,7 +169,7 @@ func TestEdgeCasesAgreeWithTheStandardLibrary(t *testing.T) {
 			exchanges = append(exchanges, x)
 		}
 	}
-	checkAgainstStandard(t, exchanges)
+	everyWay(t, func(t *testing.T) { checkAgainstStandard(t, exchanges) })
 }
 
 func TestBatchesOfEverySizeAgreeWithTheStandardLibrary(t *testing.T) {
@@ -177,12 +179,12 @@ func TestBatchesOfEverySizeAgreeWithTheStandardLibrary(t *testing.T) {
 		for i := range exchanges {
 			exchanges[i] = exchange(randomBytes(random), randomBytes(random))
 		}
-		checkAgainstStandard(t, exchanges)
+		everyWay(t, func(t *testing.T) { checkAgainstStandard(t, exchanges) })
 	}
 }
 
 func TestEphemeralsAreNewAndThePeerFindsTheirSecrets(t *testing.T) {
-	bothWays(t, func(t *testing.T) {
+	everyWay(t, func(t *testing.T) {
 		peer := exchange([Size]byte{3: 7}, basePoint).Private
 		var made []Ephemeral
 		for len(made) < 20 {
@@ -208,21 +210,17 @@ func FuzzAgainstTheStandardLibrary(f *testing.F) {
 		for ; len(data) >= 2*Size && len(exchanges) <= MaxLanes; data = data[2*Size:] {
 			exchanges = append(exchanges, exchange([Size]byte(data), [Size]byte(data[Size:])))
 		}
-		checkAgainstStandard(t, exchanges)
+		everyWay(t, func(t *testing.T) { checkAgainstStandard(t, exchanges) })
 	})
 }
 
-func BenchmarkEight(b *testing.B) {
-	exchanges := slices.Repeat([]Exchange{exchange([Size]byte{3: 7}, basePoint)}, MaxLanes)
-	b.ReportAllocs()
-	for b.Loop() {
-		Complete(exchanges)
-	}
-}
-
-func BenchmarkOneInTheStandardLibrary(b *testing.B) {
-	x := exchange([Size]byte{3: 7}, basePoint)
-	for b.Loop() {
-		standardSecret(x.Private, x.Peer)
-	}
+// BenchmarkBatch times one full batch.
+func BenchmarkBatch(b *testing.B) {
+	everyWay(b, func(b *testing.B) {
+		exchanges := slices.Repeat([]Exchange{exchange([Size]byte{3: 7}, basePoint)}, lanes)
+		b.ReportAllocs()
+		for b.Loop() {
+			Complete(exchanges)
+		}
+	})
 }
