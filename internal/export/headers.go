@@ -70,6 +70,8 @@ func ReadChanges(items [][]byte) ([]index.Change, error) {
 
 // A Plan begins a base. A base is no snapshot: each page is of whatever position its node had reached, and the changes that follow From make them exact.
 type Plan struct {
+	// ID is as in a Link.
+	ID     string
 	Number uint64
 	From   Place
 	// Stride is how many slots make a piece.
@@ -100,32 +102,50 @@ type Base struct {
 	RecordBytes, EntryBytes int64
 	// Newest is the newest generation that the records may have.
 	Newest index.Generation
-	// Through is the newest position at which a page was read.
-	Through index.Position
+	// LastRecords is the ID of the last file of records.
+	LastRecords string
+	// ReadAt has been checked against the series' changes.
+	ReadAt Marks
 	// Withholds lists the denied providers whose entries it lacks.
 	Withholds []index.ProviderNumber
 	Finished  time.Time
 }
 
+// A Link ties a file of a base to the one before it: the plan, the last file of records, or the part before. If an exporter's files
+// are rolled back, it writes others under the same names, and a cache may have both. A mix of the two would have gaps.
+type Link struct {
+	// ID is random, and Follows is that of the file before.
+	ID, Follows string
+	// ReadAt is where the file's pages were read.
+	ReadAt Marks
+}
+
+// Fits reports whether a file follows another, and was read where a base was.
+func (l Link) Fits(previous string, base *Base) bool {
+	return l.Follows == previous && !slices.ContainsFunc(l.ReadAt, func(m replication.Mark) bool {
+		return !slices.ContainsFunc(base.ReadAt, func(known replication.Mark) bool { return m.Epoch == known.Epoch && m.Position <= known.Position })
+	})
+}
+
 // Records heads a file of the records of providers and large contexts, and the bits of small ones. Each of its items is an index.Change.
 type Records struct {
+	Link
 	// AfterProvider and AfterGeneration are where the next file begins, unless Done is set.
 	AfterProvider   index.ProviderNumber
 	AfterGeneration index.Generation
 	Done            bool
 	// Newest is the newest generation at the base's first page. Later ones come from the changes alone.
 	Newest index.Generation
-	ReadAt Marks
 }
 
 // A Part heads a file of consecutive entries. Each of its items is a page in the store's format.
 type Part struct {
+	Link
 	// Next is where the next part begins, unless Done is set.
 	Next index.Cursor
 	Done bool
 	// Oldest is the first position at which a page was read.
 	Oldest   index.Position
-	ReadAt   Marks
 	Withheld []Withheld `json:",omitempty"`
 }
 

@@ -1,11 +1,15 @@
 package exporter
 
 import (
+	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -100,7 +104,7 @@ func (s *series) outdated(base *export.Base) bool {
 func (s *series) writeBase(ctx context.Context, number uint64) error {
 	folder := s.BaseFolder(number)
 	plan, _, err := ensure(ctx, s.files, folder.Plan(), func() (_ export.Plan, _ [][]byte, err error) {
-		plan := export.Plan{Number: number, From: s.lastPlace(), Time: time.Now().UTC()}
+		plan := export.Plan{ID: newID(), Number: number, From: s.lastPlace(), Time: time.Now().UTC()}
 		plan.Stride, err = s.chooseStride(ctx)
 		return plan, nil, err
 	})
@@ -126,7 +130,7 @@ func (s *series) writeBase(ctx context.Context, number uint64) error {
 	s.exporter.metrics.piecesLeft.Set(float64(len(pieces)))
 	for _, span := range pieces {
 		writing.Go(func() error {
-			piece, err := s.writePiece(writes, folder, span, atLeast)
+			piece, err := s.writePiece(writes, folder, span, base.LastRecords, atLeast)
 			if err == nil {
 				s.exporter.metrics.piecesLeft.Dec()
 				adding.Lock()
@@ -142,7 +146,7 @@ func (s *series) writeBase(ctx context.Context, number uint64) error {
 	if err := s.confirm(ctx, readAt, plan.From); err != nil {
 		return err
 	}
-	base.Through, base.Finished = readAt.Newest(), time.Now().UTC()
+	base.ReadAt, base.Finished = readAt, time.Now().UTC()
 	if base, _, err = ensure(ctx, s.files, folder.Manifest(), func() (export.Base, [][]byte, error) { return base, nil, nil }); err != nil {
 		return err
 	}
@@ -150,6 +154,16 @@ func (s *series) writeBase(ctx context.Context, number uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.base = &base
+	return nil
+}
+
+// newID returns 26 random letters and digits.
+func newID() string { return strings.ToLower(cryptorand.Text()) }
+
+func checkLink(l export.Link, previous string) error {
+	if l.Follows != previous {
+		return fmt.Errorf("a file does not follow the one before: %w", export.ErrDamaged)
+	}
 	return nil
 }
 
@@ -180,10 +194,10 @@ func (s *series) chooseStride(ctx context.Context) (int, error) {
 
 // writeRecords stores a base's records, and notes them in it. It returns where they were read.
 func (s *series) writeRecords(ctx context.Context, base *export.Base) (readAt export.Marks, _ error) {
-	for last := (export.Records{}); !last.Done; base.RecordFiles++ {
+	for last := (export.Records{Link: export.Link{ID: base.ID}}); !last.Done; base.RecordFiles++ {
 		header, size, err := ensure(ctx, s.files, s.BaseFolder(base.Number).Records(base.RecordFiles), func() (export.Records, [][]byte, error) {
 			next, items := last, [][]byte(nil)
-			next.ReadAt = slices.Clone(last.ReadAt)
+			next.Link = export.Link{ID: newID(), Follows: last.ID, ReadAt: slices.Clone(last.ReadAt)}
 			for size := 0; size < fileSize && !next.Done; {
 				records, err := s.nextRecords(ctx, &next, base.From.Mark.Position)
 				if err != nil {
@@ -194,10 +208,11 @@ func (s *series) writeRecords(ctx context.Context, base *export.Base) (readAt ex
 			}
 			return next, items, nil
 		})
-		if err != nil {
+		if err := cmp.Or(err, checkLink(header.Link, last.ID)); err != nil {
 			return nil, err
 		}
-		last, base.RecordBytes, base.Newest, readAt = header, base.RecordBytes+int64(size), header.Newest, header.ReadAt
+		last, readAt = header, header.ReadAt
+		base.RecordBytes, base.Newest, base.LastRecords = base.RecordBytes+int64(size), header.Newest, header.ID
 	}
 	return readAt, nil
 }
@@ -224,13 +239,15 @@ func (s *series) nextRecords(ctx context.Context, at *export.Records, atLeast in
 }
 
 // writePiece stores the entries of some slots.
-func (s *series) writePiece(ctx context.Context, folder export.BaseFolder, span index.Span, atLeast index.Position) (export.Piece, error) {
+func (s *series) writePiece(ctx context.Context, folder export.BaseFolder, span index.Span, lastRecords string, atLeast index.Position) (export.Piece, error) {
 	piece, _, err := ensure(ctx, s.files, folder.Piece(span.First), func() (piece export.Piece, _ [][]byte, _ error) {
-		for last := (export.Part{Next: index.Cursor{Key: span.Range().First}}); !last.Done; piece.Parts++ {
+		for last := (export.Part{Link: export.Link{ID: lastRecords}, Next: index.Cursor{Key: span.Range().First}}); !last.Done; piece.Parts++ {
 			part, size, err := ensure(ctx, s.files, folder.Part(span.First, piece.Parts), func() (export.Part, [][]byte, error) {
-				return s.readPart(ctx, last.Next, span.Last, atLeast)
+				part, pages, err := s.readPart(ctx, last.Next, span.Last, atLeast)
+				part.ID, part.Follows = newID(), last.ID
+				return part, pages, err
 			})
-			if err != nil {
+			if err := cmp.Or(err, checkLink(part.Link, last.ID)); err != nil {
 				return piece, nil, err
 			}
 			last, piece.Bytes, piece.ReadAt = part, piece.Bytes+int64(size), piece.ReadAt.With(part.ReadAt...)

@@ -8,12 +8,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -173,7 +171,7 @@ func (e *Exporter) open(ctx context.Context, lost uint64) (*series, error) {
 		}
 		shards := page.Records.Map
 		return export.Series{
-			ID: strings.ToLower(rand.Text()), Cluster: visible.Cluster, Name: shards.Name, Format: shards.Format, Start: cmp.Or(start, page.ReadAt()),
+			ID: newID(), Cluster: visible.Cluster, Name: shards.Name, Format: shards.Format, Start: cmp.Or(start, page.ReadAt()),
 		}, nil, nil
 	})
 	if err != nil {

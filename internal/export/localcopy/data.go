@@ -121,7 +121,10 @@ func (d *data) begin(h *head) error {
 	d.writing.Lock()
 	defer d.writing.Unlock()
 	d.history = d.history.With(h.Base.From.Mark)
-	err := d.write(store.Update{}, state{Version: stateVersion, Series: h.Series, Base: *h.Base, At: h.Base.From, Newest: h.Base.Newest, Followed: allSlots})
+	err := d.write(store.Update{}, state{
+		Version: stateVersion, Series: h.Series, Base: *h.Base, LastRecords: h.Base.ID,
+		At: h.Base.From, Newest: h.Base.Newest, Followed: allSlots,
+	})
 	if err != nil {
 		return err
 	}
@@ -129,11 +132,11 @@ func (d *data) begin(h *head) error {
 }
 
 // addRecords stores the next file of the base's records.
-func (d *data) addRecords(records []index.Change) error {
+func (d *data) addRecords(id string, records []index.Change) error {
 	d.writing.Lock()
 	defer d.writing.Unlock()
 	next := *d.state()
-	next.RecordFiles++
+	next.RecordFiles, next.LastRecords = next.RecordFiles+1, id
 	return d.write(store.Update{Changes: records}, next)
 }
 
@@ -221,7 +224,7 @@ func (d *data) confirm(h *head) error {
 // show gives lookups the store, if that is at the position of a head and has been whole. It needs d.writing.
 func (d *data) show() error {
 	s := *d.state()
-	if d.confirmed == nil || d.confirmed.Last.Mark != s.At.Mark || len(s.Followed) > 0 || s.At.Mark.Position < s.Base.Through {
+	if d.confirmed == nil || d.confirmed.Last.Mark != s.At.Mark || len(s.Followed) > 0 || s.At.Mark.Position < s.Base.ReadAt.Newest() {
 		return nil
 	}
 	view := d.store.View()
@@ -238,7 +241,7 @@ func (d *data) show() error {
 			Groups: []index.Group{{ID: 1, Nodes: []index.Node{d.self}}}, Shards: []index.Shard{{Span: index.Everything, Owner: 1}},
 		}
 	}
-	records := disk.RecordsVersion{Cluster: s.Series.Cluster, History: d.history, Oldest: max(d.exactFrom, s.Base.Through), Newest: s.Newest}
+	records := disk.RecordsVersion{Cluster: s.Series.Cluster, History: d.history, Oldest: max(d.exactFrom, s.Base.ReadAt.Newest()), Newest: s.Newest}
 	if s.At.Mark.Epoch != 0 {
 		records.Mark = lookup.Mark{Cluster: uint64(s.Series.Cluster), Epoch: uint64(s.At.Mark.Epoch), Position: s.At.Mark.Position}
 	}

@@ -1,8 +1,10 @@
 package localcopy
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,9 +17,10 @@ const (
 	fillPoll = 200 * time.Millisecond
 	// maxBackoff keeps a copy with a full disk from fetching the same pieces without a break.
 	maxBackoff = 16 * time.Second
-	// piecesAtOnce and importSize bound the memory of a download. A piece that is smaller than that becomes one file of the store.
-	piecesAtOnce = 6
-	importSize   = 64 << 20
+	// The pieces that are fetched at once, one for each core within these bounds, and importSize limit the memory of a download.
+	// A piece that is smaller than importSize becomes one file of the store.
+	minPiecesAtOnce, maxPiecesAtOnce = 6, 12
+	importSize                       = 64 << 20
 	// livePieces is how many the exporter is asked to read from the nodes, before the copy looks for a newer base again.
 	livePieces, livePiecesAtOnce = 64, 2
 	// storeEvery spaces the writes that take pieces, each of which is a flush.
@@ -29,7 +32,7 @@ func (c *Copy) fill(ctx context.Context, d *data) error {
 	for rest, backoff := time.Duration(0), retryPause; pause(ctx, rest); {
 		s, h := d.state(), c.head.Load()
 		rest = fillPoll
-		if len(s.missing()) == 0 || h == nil || h.Series != s.Series || s.RecordFiles < s.Base.RecordFiles || s.At.Mark.Position < s.Base.Through {
+		if len(s.missing()) == 0 || h == nil || h.Series != s.Series || s.RecordFiles < s.Base.RecordFiles || s.At.Mark.Position < s.Base.ReadAt.Newest() {
 			continue
 		}
 		f := filler{Copy: c, data: d, head: h}
@@ -62,7 +65,7 @@ func (f *filler) plan(s *state) (pieces []index.Span, atOnce int) {
 	base := f.head.Base
 	if base != nil {
 		if slots := s.completedBy(base.From.Mark.Position); len(slots) > 0 {
-			return base.Pieces(slots), piecesAtOnce
+			return base.Pieces(slots), min(max(runtime.GOMAXPROCS(0), minPiecesAtOnce), maxPiecesAtOnce)
 		}
 	} else if len(s.Followed) > 0 { // A first download is too much to ask of the nodes.
 		return nil, 1
@@ -123,7 +126,7 @@ func (f *filler) fetch(ctx context.Context, span index.Span) (p piece, _ error) 
 	var newest index.Position
 	p.oldest = math.MaxUint64
 	for number, last := 0, (export.Part{Next: index.Cursor{Key: span.Range().First}}); !last.Done; number++ {
-		part, more, size, err := f.fetchPart(ctx, span, number, last.Next)
+		part, more, size, err := f.fetchPart(ctx, span, number, &last)
 		if err != nil {
 			return p, err
 		}
@@ -149,14 +152,18 @@ func (f *filler) fetch(ctx context.Context, span index.Span) (p piece, _ error) 
 	return p, nil
 }
 
-func (f *filler) fetchPart(ctx context.Context, span index.Span, number int, from index.Cursor) (part export.Part, pages [][]byte, size int, err error) {
+func (f *filler) fetchPart(ctx context.Context, span index.Span, number int, last *export.Part) (part export.Part, pages [][]byte, size int, err error) {
 	const tries = 3 // A failure costs all the pieces that are under way.
 	for try := 0; try == 0 || err != nil && try < tries && pause(ctx, retryPause); try++ {
 		if part = (export.Part{}); f.live {
-			pages, size, err = f.source.slots(ctx, f.head.signer, export.SlotsRequest{Series: f.head.Series.ID, From: from, Last: span.Last, AtLeast: f.atLeast}, &part)
+			pages, size, err = f.source.slots(ctx, f.head.signer, export.SlotsRequest{Series: f.head.Series.ID, From: last.Next, Last: span.Last, AtLeast: f.atLeast}, &part)
 		} else {
 			pages, size, err = f.source.file(ctx, f.head.signer, f.head.Series.BaseFolder(f.head.Base.Number).Part(span.First, number), &part)
 		}
+	}
+	if err == nil && !f.live && !part.Fits(cmp.Or(last.ID, f.head.Base.LastRecords), f.head.Base) {
+		f.source.distrustCaches()
+		err = errMisfit
 	}
 	return part, pages, size, err
 }

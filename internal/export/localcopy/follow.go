@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -23,7 +22,6 @@ const (
 	queueBytes, queueFiles = 64 << 20, 4096
 	// strandedWait is how long no head may fit the store before that is given up. A balancer may have an exporter that has yet to change over.
 	strandedWait = 10 * time.Second
-	distrustFor  = time.Minute
 )
 
 // errStranded reports that an exporter lacks the changes that would continue the store.
@@ -42,8 +40,6 @@ type follower struct {
 	starting bool
 	// astray is set once the store's number for its place has turned out not to be the exporter's.
 	astray bool
-	// distrustUntil is how long caches are passed by after that.
-	distrustUntil atomic.Int64
 	// strandedSince is when heads began to give errStranded, or 0.
 	strandedSince time.Duration
 }
@@ -199,38 +195,40 @@ func (f *follower) catchUp(ctx context.Context, h *head) error {
 }
 
 // A changesFile is a file of records or of changes.
-type changesFile struct {
-	header  export.Changes
+type changesFile[Header any] struct {
+	header  Header
 	changes []index.Change
 	size    int
 }
 
-func (f *follower) fetchFile(ctx context.Context, h *head, name string) (file changesFile, err error) {
+func fetchFile[Header any](ctx context.Context, s *source, h *head, name string) (file changesFile[Header], err error) {
 	var items [][]byte
-	fetch := f.source.file
-	if int64(h.askedAt) < f.distrustUntil.Load() {
-		fetch = f.source.ownFile
-	}
-	if items, file.size, err = fetch(ctx, h.signer, name, &file.header); err == nil {
+	if items, file.size, err = s.file(ctx, h.signer, name, &file.header); err == nil {
 		file.changes, err = export.ReadChanges(items)
 	}
 	return file, err
 }
 
 func (f *follower) fetchRecords(ctx context.Context, h *head) error {
-	folder := h.Series.BaseFolder(f.fetched.Base.Number)
-	return inOrder(ctx, uint64(f.fetched.RecordFiles), uint64(f.fetched.Base.RecordFiles), func(ctx context.Context, n uint64) (changesFile, error) {
-		return f.fetchFile(ctx, h, folder.Records(int(n)))
-	}, func(file changesFile) error {
-		f.fetched.RecordFiles++
-		return f.push(ctx, file.size, func() error { return f.data.addRecords(file.changes) })
+	type recordsFile = changesFile[export.Records]
+	s := &f.fetched
+	folder := h.Series.BaseFolder(s.Base.Number)
+	return inOrder(ctx, uint64(s.RecordFiles), uint64(s.Base.RecordFiles), func(ctx context.Context, n uint64) (recordsFile, error) {
+		return fetchFile[export.Records](ctx, f.source, h, folder.Records(int(n)))
+	}, func(file recordsFile) error {
+		if !file.header.Fits(s.LastRecords, &s.Base) || s.RecordFiles+1 == s.Base.RecordFiles && file.header.ID != s.Base.LastRecords {
+			f.source.distrustCaches()
+			return fmt.Errorf("%w: %w", errStartOver, errMisfit)
+		}
+		s.RecordFiles, s.LastRecords = s.RecordFiles+1, file.header.ID
+		return f.push(ctx, file.size, func() error { return f.data.addRecords(file.header.ID, file.changes) })
 	})
 }
 
 func (f *follower) fetchChanges(ctx context.Context, h *head) error {
-	return inOrder(ctx, f.fetched.At.Number+1, h.Last.Number+1, func(ctx context.Context, n uint64) (changesFile, error) {
-		return f.fetchFile(ctx, h, h.Series.ChangesName(n))
-	}, func(file changesFile) error {
+	return inOrder(ctx, f.fetched.At.Number+1, h.Last.Number+1, func(ctx context.Context, n uint64) (changesFile[export.Changes], error) {
+		return fetchFile[export.Changes](ctx, f.source, h, h.Series.ChangesName(n))
+	}, func(file changesFile[export.Changes]) error {
 		from := f.fetched.At.Mark
 		if !file.header.Continues(from) {
 			return f.goAstray()
@@ -241,9 +239,9 @@ func (f *follower) fetchChanges(ctx context.Context, h *head) error {
 	})
 }
 
-// goAstray is for signed files that do not fit together. The exporter's files were rolled back then, and a cache may have the lost ones.
+// goAstray has the next head's align look for the store's place.
 func (f *follower) goAstray() error {
 	f.astray = true
-	f.distrustUntil.Store(int64(f.Now() + distrustFor))
-	return errors.New("the files of changes do not fit together")
+	f.source.distrustCaches()
+	return errMisfit
 }

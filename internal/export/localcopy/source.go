@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,23 +25,30 @@ const (
 	leastProgress = 16 << 10
 	// headPatience leaves time for several tries within MaxAge.
 	headPatience = 8 * time.Second
+	// distrustFor is how long caches are passed by after errMisfit.
+	distrustFor = 5 * time.Minute
 	// filesAhead is how many numbered files are fetched at once.
 	filesAhead = 16
 )
 
 var (
 	errNotFound = errors.New("the export has no such file")
-	errStalled  = errors.New("the server has stopped sending")
+	// errMisfit means that the exporter's files were rolled back and written again. A cache may still have the lost ones.
+	errMisfit  = errors.New("signed files do not fit together")
+	errStalled = errors.New("the server has stopped sending")
 )
 
 // A source makes all the requests of a copy. It knows nothing of lookups, and is safe for concurrent use.
 type source struct {
-	from, files string
-	pins        []export.Pin
-	client      *http.Client
-	now         func() time.Duration
-	received    prometheus.Counter
+	from, files   string
+	pins          []export.Pin
+	client        *http.Client
+	now           func() time.Duration
+	received      prometheus.Counter
+	distrustUntil atomic.Int64
 }
+
+func (s *source) distrustCaches() { s.distrustUntil.Store(int64(s.now() + distrustFor)) }
 
 func newClient() *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
@@ -81,10 +89,12 @@ func (s *source) head(ctx context.Context) (*head, error) {
 
 // file fetches a file and fills in its header. If a cache fails or lies, it asks the exporter itself.
 func (s *source) file(ctx context.Context, signer export.Pin, name string, header any) (items [][]byte, size int, err error) {
-	if items, size, err = s.fileFrom(ctx, s.files, false, signer, name, header); err != nil && ctx.Err() == nil {
-		return s.ownFile(ctx, signer, name, header)
+	if int64(s.now()) >= s.distrustUntil.Load() {
+		if items, size, err = s.fileFrom(ctx, s.files, false, signer, name, header); err == nil || ctx.Err() != nil {
+			return items, size, err
+		}
 	}
-	return items, size, err
+	return s.ownFile(ctx, signer, name, header)
 }
 
 // ownFile is file, past any cache.

@@ -23,6 +23,8 @@ type state struct {
 	// Base is the one that the store began with. RecordFiles counts those of its files of records that are stored.
 	Base        export.Base
 	RecordFiles int
+	// LastRecords is the ID of the last of those, or at first of the plan.
+	LastRecords string
 	// At is the last file of changes that is stored, and Newest the newest generation born by then.
 	At     export.Place
 	Newest index.Generation
