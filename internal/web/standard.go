@@ -86,15 +86,26 @@ func (r *Request) standard() *http.Request {
 	}
 	request.Host, request.RequestURI = request.Header.Get("Host"), request.URL.RequestURI()
 	request.Header.Del("Host")
-	return request.WithContext(context.WithValue(r.Conn.life(), networkKey{}, r.Network()))
+	return request.WithContext(context.WithValue(r.Conn.life(), originKey{}, origin{r.Conn, r.Network()}))
 }
 
-type networkKey struct{}
+type originKey struct{}
+
+type origin struct {
+	conn    *Conn
+	network *admission.Reader
+}
 
 // NetworkOf is Request.Network for a Standard handler.
 func NetworkOf(r *http.Request) *admission.Reader {
-	network, _ := r.Context().Value(networkKey{}).(*admission.Reader)
-	return network
+	from, _ := r.Context().Value(originKey{}).(origin)
+	return from.network
+}
+
+// HasMemoryFor is Conn.HasMemory for a Standard handler.
+func HasMemoryFor(r *http.Request) bool {
+	from, known := r.Context().Value(originKey{}).(origin)
+	return !known || from.conn.HasMemory()
 }
 
 type recorder struct {

@@ -29,9 +29,9 @@ const (
 	fileSize = 4 << 20
 	// piecesAtOnce bounds the memory that a base takes, at about three files each.
 	piecesAtOnce = 8
-	// A piece becomes one file of a copy's store. Its size is a piecesPerBase-th of the index, within these bounds.
-	minPieceSize, maxPieceSize = 8 << 20, 48 << 20
-	piecesPerBase              = 1024
+	// A piece becomes one file of a copy's store, which keeps each open. Its size is a piecesPerBase-th of the index, within these bounds.
+	minPieceSize, maxPieceSize = 8 << 20, 1 << 30
+	piecesPerBase              = 2048
 	// A new base is due once the changes since the last are as large as it is, and at least minChanges.
 	minChanges = 64 << 20
 )
@@ -40,12 +40,12 @@ const (
 func (s *series) keepBases(ctx context.Context) error {
 	for rest, backoff := time.Duration(0), basePoll; pause(ctx, rest); {
 		rest = basePoll
-		if !s.synced() {
-			if _, err := s.awaitSync(ctx); err != nil {
-				continue
-			}
-		}
+		synced := s.synced()
 		number, err := s.dueBase(ctx)
+		if !synced { // The first heads need the newest base, but what is due is not known yet.
+			rest = declinePause
+			continue
+		}
 		if err == nil && number > 0 {
 			err = s.writeBase(ctx, number)
 			if errors.Is(err, errOtherLog) || errors.Is(err, export.ErrDamaged) {

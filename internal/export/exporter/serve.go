@@ -24,9 +24,9 @@ const (
 	// requestTimeout bounds a request's wait for its turn and its answer.
 	requestTimeout = 15 * time.Second
 	// filesAtOnce bounds the files that are being read, and partsAtOnce the parts that the nodes are asked for on behalf of copies.
-	filesAtOnce, partsAtOnce = 16, 4
+	filesAtOnce, partsAtOnce = 8, 4
 	// maxWaiting bounds the requests of each kind that have or wait for a turn. One address may have half.
-	maxWaiting = 128
+	maxWaiting = 1024
 )
 
 // publicName matches the files that copies read. Its groups are a base, a file of records, a piece and a part.
@@ -85,7 +85,7 @@ func (e *Exporter) handle(h handler) http.Handler {
 	})
 }
 
-// inTurns runs a few requests at a time.
+// inTurns runs a few requests at a time, and only while there is memory for their answers.
 func inTurns(atOnce int, h handler) handler {
 	waiting, turns := web.NewGate(maxWaiting), make(chan struct{}, atOnce)
 	return func(ctx context.Context, s *series, r *http.Request, header http.Header) ([]byte, error) {
@@ -93,12 +93,18 @@ func inTurns(atOnce int, h handler) handler {
 			return nil, errBusy
 		}
 		defer waiting.Leave(web.NetworkOf(r))
-		select {
-		case turns <- struct{}{}:
-			defer func() { <-turns }()
-			return h(ctx, s, r, header)
-		case <-ctx.Done():
-			return nil, errBusy
+		for {
+			select {
+			case turns <- struct{}{}:
+			case <-ctx.Done():
+				return nil, errBusy
+			}
+			if web.HasMemoryFor(r) { // Past its bound, the server would close the connections of copies that are merely slow.
+				defer func() { <-turns }()
+				return h(ctx, s, r, header)
+			}
+			<-turns
+			pause(ctx, declinePause)
 		}
 	}
 }

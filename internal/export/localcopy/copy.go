@@ -73,7 +73,9 @@ type Copy struct {
 	data atomic.Pointer[data]
 	head atomic.Pointer[head]
 	// caughtUpAt is when the copy asked for the last head that it has caught up with, or when it started.
-	caughtUpAt        atomic.Int64
+	caughtUpAt atomic.Int64
+	// unstored is the size of the parts that have come, of pieces that the store has yet to take.
+	unstored          atomic.Int64
 	troubles          export.Troubles
 	restarts, damaged prometheus.Counter
 }

@@ -95,10 +95,13 @@ func newMockExport(entries, pieces, partSize int, prefix string) *mockExport {
 			view := s.View()
 			defer view.Release()
 			for number, last := 0, (export.Part{Link: export.Link{ID: "records"}, Next: index.Cursor{Key: span.Range().First}}); !last.Done; number++ {
-				page := must(view.Export(last.Next, span.Last, partSize))
-				link := export.Link{ID: fmt.Sprint(prefix, number), Follows: last.ID, ReadAt: base.ReadAt}
-				last = export.Part{Link: link, Next: page.Next, Done: page.Done, Oldest: mockMark.Position}
-				put(series.BaseFolder(1).Part(span.First, number), last, page.Data)
+				last.Link, last.Oldest = export.Link{ID: fmt.Sprint(prefix, number), Follows: last.ID, ReadAt: base.ReadAt}, mockMark.Position
+				var pages [][]byte
+				for len(pages) < 8 && !last.Done {
+					page := must(view.Export(last.Next, span.Last, partSize/8))
+					pages, last.Next, last.Done = append(pages, page.Data), page.Next, page.Done
+				}
+				put(series.BaseFolder(1).Part(span.First, number), last, pages...)
 			}
 		})
 	}
@@ -141,7 +144,7 @@ func start(t testing.TB, o Options) (c *Copy, stop func() error) {
 
 func await(t testing.TB, met func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(10 * time.Minute); !met(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(2 * time.Minute); !met(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the copy got no further")
 		}
@@ -188,7 +191,10 @@ func TestADownloadResumes(t *testing.T) {
 		m.ServeHTTP(w, r)
 	}))
 	c, stop := start(t, Options{From: url, Dir: dir})
-	await(t, func() bool { p := c.Progress(); return p.Stage == Downloading && p.Left == p.Total/2 })
+	await(t, func() bool { d := c.data.Load(); return d != nil && d.state().Held.Len() == index.Slots/2 })
+	if p := c.Progress(); p.Stage != Downloading || p.Left < p.Total/4 || p.Left > p.Total/2 {
+		t.Errorf("halfway, its progress is %+v", p)
+	}
 	if _, err := c.mirror.Begin(); err == nil {
 		t.Error("half a copy answers")
 	}

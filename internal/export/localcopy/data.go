@@ -182,6 +182,7 @@ type piece struct {
 	slots    index.Spans
 	oldest   index.Position
 	withheld []export.Withheld
+	size     int64
 }
 
 // addPieces stores pieces, none of whose pages may be from beyond the store's position.

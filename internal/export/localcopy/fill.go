@@ -4,23 +4,25 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/export"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store/filestore"
 )
 
 const (
 	fillPoll = 200 * time.Millisecond
 	// maxBackoff keeps a copy with a full disk from fetching the same pieces without a break.
 	maxBackoff = 16 * time.Second
-	// The pieces that are fetched at once, one for each core within these bounds, and importSize limit the memory of a download.
-	// A piece that is smaller than importSize becomes one file of the store.
-	minPiecesAtOnce, maxPiecesAtOnce = 6, 12
-	importSize                       = 64 << 20
+	// piecesAtOnce bounds the memory of a download, at a few parts each.
+	piecesAtOnce = 12
+	// A piece becomes one file of the store, unless it is larger than importSize.
+	importSize = 2 << 30
+	// liveTries is how often the exporter is asked for one part from the nodes.
+	liveTries = 3
 	// livePieces is how many the exporter is asked to read from the nodes, before the copy looks for a newer base again.
 	livePieces, livePiecesAtOnce = 64, 2
 	// storeEvery spaces the writes that take pieces, each of which is a flush.
@@ -65,7 +67,7 @@ func (f *filler) plan(s *state) (pieces []index.Span, atOnce int) {
 	base := f.head.Base
 	if base != nil {
 		if slots := s.completedBy(base.From.Mark.Position); len(slots) > 0 {
-			return base.Pieces(slots), min(max(runtime.GOMAXPROCS(0), minPiecesAtOnce), maxPiecesAtOnce)
+			return base.Pieces(slots), piecesAtOnce
 		}
 	} else if len(s.Followed) > 0 { // A first download is too much to ask of the nodes.
 		return nil, 1
@@ -89,6 +91,7 @@ func (f *filler) plan(s *state) (pieces []index.Span, atOnce int) {
 func (f *filler) run(ctx context.Context, spans []index.Span, atOnce int) (fetchErr, storeErr error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer f.unstored.Store(0)
 	fetched := make(chan piece)
 	go func() {
 		defer close(fetched)
@@ -105,13 +108,19 @@ func (f *filler) run(ctx context.Context, spans []index.Span, atOnce int) (fetch
 	}()
 	var batch []piece
 	for storeAt, more := time.Now().Add(storeEvery), true; more; {
-		var p piece
-		if p, more = <-fetched; len(p.imports)+len(p.slots) > 0 {
-			batch = append(batch, p)
+		select {
+		case p, open := <-fetched:
+			if more = open; len(p.imports)+len(p.slots) > 0 {
+				batch = append(batch, p)
+			}
+		case <-time.After(storeEvery):
 		}
 		if storeErr == nil && len(batch) > 0 && (!more || time.Now().After(storeAt)) {
 			if storeErr = f.data.addPieces(batch); storeErr != nil {
 				cancel()
+			}
+			for _, p := range batch {
+				f.unstored.Add(-p.size)
 			}
 			batch, storeAt = nil, time.Now().Add(storeEvery)
 		}
@@ -120,50 +129,67 @@ func (f *filler) run(ctx context.Context, spans []index.Span, atOnce int) (fetch
 }
 
 // fetch imports the parts of one piece. With an error, the piece has no slots.
-func (f *filler) fetch(ctx context.Context, span index.Span) (p piece, _ error) {
-	var pages [][]byte
-	var pending int
-	var newest index.Position
+func (f *filler) fetch(ctx context.Context, span index.Span) (p piece, err error) {
 	p.oldest = math.MaxUint64
-	for number, last := 0, (export.Part{Next: index.Cursor{Key: span.Range().First}}); !last.Done; number++ {
-		part, more, size, err := f.fetchPart(ctx, span, number, &last)
-		if err != nil {
-			return p, err
-		}
-		last, pages, pending = part, append(pages, more...), pending+size
-		p.oldest, newest, p.withheld = min(p.oldest, part.Oldest), max(newest, part.ReadAt.Newest()), append(p.withheld, part.Withheld...)
-		if pending < importSize && !last.Done {
-			continue
-		}
-		for f.data.state().At.Mark.Position < newest { // The store takes no page from beyond its position.
-			if !pause(ctx, fillPoll/10) {
-				return p, ctx.Err()
+	base := cmp.Or(f.head.Base, &f.data.state().Base)
+	expected := min(base.EntryBytes/index.Slots*int64(span.Len())+base.EntryBytes%index.Slots, importSize)
+	number, last := 0, export.Part{Next: index.Cursor{Key: span.Range().First}}
+	pages := func(yield func([]byte) bool) {
+		for before := p.size; !last.Done && p.size-before < importSize; number++ {
+			var more [][]byte
+			var size int
+			if last, more, size, err = f.fetchPart(ctx, span, number, last); err != nil {
+				return
+			}
+			p.oldest, p.withheld, p.size = min(p.oldest, last.Oldest), append(p.withheld, last.Withheld...), p.size+int64(size)
+			f.unstored.Add(int64(size))
+			for _, page := range more {
+				if !yield(page) {
+					return
+				}
 			}
 		}
-		imported, err := f.data.store.Import(span, pages)
-		if err != nil {
-			return p, err
-		} else if imported != nil {
+	}
+	for !last.Done && err == nil {
+		imported, importErr := filestore.ImportStream(f.data.store, span, expected, pages, func() error { return err })
+		if err = importErr; imported != nil {
 			p.imports = append(p.imports, imported)
 		}
-		pages, pending = nil, 0
 	}
-	p.slots = index.Spans{span}
-	return p, nil
+	if err == nil {
+		p.slots = index.Spans{span}
+	}
+	return p, err
 }
 
-func (f *filler) fetchPart(ctx context.Context, span index.Span, number int, last *export.Part) (part export.Part, pages [][]byte, size int, err error) {
-	const tries = 3 // A failure costs all the pieces that are under way.
-	for try := 0; try == 0 || err != nil && try < tries && pause(ctx, retryPause); try++ {
+// fetchPart returns the part that follows another, once the store has reached the position that it was read at.
+func (f *filler) fetchPart(ctx context.Context, span index.Span, number int, last export.Part) (part export.Part, pages [][]byte, size int, err error) {
+	for try := 1; ; try++ {
 		if part = (export.Part{}); f.live {
 			pages, size, err = f.source.slots(ctx, f.head.signer, export.SlotsRequest{Series: f.head.Series.ID, From: last.Next, Last: span.Last, AtLeast: f.atLeast}, &part)
 		} else {
 			pages, size, err = f.source.file(ctx, f.head.signer, f.head.Series.BaseFolder(f.head.Base.Number).Part(span.First, number), &part)
 		}
+		if err == nil {
+			break
+		}
+		// Giving up costs all the pieces that are under way, so a base is waited for as long as it is the one on offer.
+		f.troubles.Note(ctx, filling, err)
+		if offered := f.Copy.head.Load().Base; f.live && try >= liveTries || !f.live && (offered == nil || offered.ID != f.head.Base.ID) {
+			return last, nil, 0, err
+		}
+		if !pause(ctx, min(time.Duration(try)*retryPause, maxBackoff/4)) {
+			return last, nil, 0, ctx.Err()
+		}
 	}
-	if err == nil && !f.live && !part.Fits(cmp.Or(last.ID, f.head.Base.LastRecords), f.head.Base) {
+	if !f.live && !part.Fits(cmp.Or(last.ID, f.head.Base.LastRecords), f.head.Base) {
 		f.source.distrustCaches()
-		err = errMisfit
+		return last, nil, 0, errMisfit
 	}
-	return part, pages, size, err
+	for f.data.state().At.Mark.Position < part.ReadAt.Newest() {
+		if !pause(ctx, fillPoll/10) {
+			return last, nil, 0, ctx.Err()
+		}
+	}
+	return part, pages, size, nil
 }

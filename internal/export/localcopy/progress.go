@@ -43,7 +43,7 @@ func (c *Copy) Progress() Progress {
 	s := d.state()
 	p := Progress{Stage: Waiting, Total: max(downloadSize(&s.Base, h.Last), 0), Left: max(h.Last.Bytes-s.At.Bytes, 0)}
 	p.Left += s.Base.RecordBytes * int64(s.Base.RecordFiles-s.RecordFiles) / int64(max(s.Base.RecordFiles, 1))
-	p.Left += s.Base.EntryBytes * int64(s.missing().Len()) / index.Slots
+	p.Left += max(int64(float64(s.Base.EntryBytes)*float64(s.missing().Len())/index.Slots)-c.unstored.Load(), 0)
 	switch current := c.mirror.Current(); {
 	case len(s.Followed) > 0:
 		p.Stage = Downloading

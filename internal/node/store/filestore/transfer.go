@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -83,12 +84,19 @@ func rowAt(c index.Cursor) row {
 	return row{head: k.head, tail: k.tail, tag: uint64(min(c.Generation, maxGeneration))<<generationShift | inlineFlag | 0xff}
 }
 
-func (s *fileStore) Import(span index.Span, pages [][]byte) (_ store.Import, err error) {
+func (s *fileStore) Import(span index.Span, pages [][]byte) (store.Import, error) {
 	size := 0
 	for _, page := range pages {
 		size += len(page)
 	}
-	w := s.createEntries(forecast{keys: rangeOf(span), bytes: float64(size)})
+	return ImportStream(s, span, int64(size), slices.Values(pages), func() error { return nil })
+}
+
+// ImportStream is Import for pages that come one by one, so that a large file takes little memory. It takes
+// a store of this package, and about how many bytes there will be. They must be well under the limit on a file's size.
+// Once the pages have ended, failure says whether they were cut short.
+func ImportStream(into store.Store, span index.Span, size int64, pages iter.Seq[[]byte], failure func() error) (_ store.Import, err error) {
+	w := into.(*fileStore).createEntries(forecast{keys: rangeOf(span), bytes: float64(size)})
 	defer func() {
 		if err != nil {
 			w.abandon()
@@ -96,7 +104,7 @@ func (s *fileStore) Import(span index.Span, pages [][]byte) (_ store.Import, err
 	}()
 	var b batch
 	previous, result := rowAt(index.Cursor{Key: span.Range().First}), imported{oldest: math.MaxUint64}
-	for _, page := range pages {
+	for page := range pages {
 		yield.ToNetwork()
 		at, ok := b.decodePage(page)
 		if !ok {
@@ -113,8 +121,8 @@ func (s *fileStore) Import(span index.Span, pages [][]byte) (_ store.Import, err
 			return nil, err
 		}
 	}
-	if w.entries == 0 {
-		return nil, nil
+	if err := failure(); err != nil || w.entries == 0 {
+		return nil, err
 	}
 	f, err := w.finish()
 	if err != nil {
