@@ -28,7 +28,7 @@ func withCatalog(ctx context.Context, flags *process.AdminFlags, run func(contex
 
 func withCatalogAt(ctx context.Context, endpoint *process.Endpoint, run func(context.Context, *control.Client) error) error {
 	client := control.NewClient(endpoint.Loop, endpoint.Catalog)
-	client.StampOrders("")
+	client.StampCommands("")
 	endpoint.Handle(loop.CatalogProtocol, client.Receive)
 	err := endpoint.Run(ctx, func(ctx context.Context) error {
 		dial.AwaitAny(ctx, dial.Default, endpoint.Catalog)

@@ -13,14 +13,14 @@ import (
 
 func allowPublisherCommand(cluster *process.AdminFlags) *cobra.Command {
 	cmd := &cobra.Command{Use: "allow-publisher PROVIDER PUBLISHER", Short: "Let a publisher serve a provider's advertisements, and sign them", Args: cobra.ExactArgs(2)}
-	serveOnly := cmd.Flags().Bool("serve-only", false, "do not let it sign them, and take that right away if it has it")
+	serveOnly := cmd.Flags().Bool("serve-only", false, "do not let it sign them, and take that permission away if it has it")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return withPeers(cmd, cluster, operator.AllowPublisher, args, func(ctx context.Context, catalog *control.Client, ids []peer.ID) error {
 			o := operator.Command{Verb: operator.AllowPublisher, Peer: ids[0], Publisher: ids[1]}
 			if *serveOnly {
 				o.Verb = operator.AllowServing
 			}
-			return order(ctx, ledgerFor(cmd, catalog), o)
+			return command(ctx, ledgerFor(cmd, catalog), o)
 		})
 	}
 	return cmd

@@ -200,12 +200,12 @@ have been stuck for 30 s, and the archive then stays attached.`,
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			guardOrders(flags, client)
+			guardChange(flags, client)
 			if err := administer(ctx, client, listed(cmd, operator.Command{Verb: operator.AttachArchive}), io.Discard); err != nil {
 				return err
 			}
 			result, err := admin.VerifyAttached(ctx, admin.ArchiveOf(client), snapshotPatience)
-			noteOrders(ctx, cmd, flags, client) // only now, since it waits for the archive
+			noteChange(ctx, cmd, flags, client) // only now, since it waits for the archive
 			if err == nil && result.Problem != "" {
 				err = errors.New(asText(result.Problem))
 			}

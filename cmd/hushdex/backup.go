@@ -25,18 +25,18 @@ func whenAndWhere() string {
 	return fmt.Sprintf("at %s on %s", time.Now().Format(time.RFC3339), cmp.Or(host, "an unknown machine"))
 }
 
-// guardOrders comes before each change of keys or policy. Even if the command does not live to see it,
+// guardChange comes before each change of keys or policy. Even if the command does not live to see it,
 // the workers then hear of it, and admin/orders is known to be out of date.
-func guardOrders(flags *process.AdminFlags, client *control.Client) {
+func guardChange(flags *process.AdminFlags, client *control.Client) {
 	note := whenAndWhere()
-	client.StampOrders(note)
-	client.BeforeOrders(func() { _ = admin.MarkUnsaved(flags.OrdersFile(), note) }) // noteOrders reports a folder that cannot be written.
+	client.StampCommands(note)
+	client.BeforeCommands(func() { _ = admin.MarkUnsaved(flags.OrdersFile(), note) }) // noteChange reports a folder that cannot be written.
 }
 
-// noteOutcome follows orders for the ledger that have ended with err, and returns that. One that the ledger has refused is noted too.
+// noteOutcome follows commands for the ledger that have ended with err, and returns that. One that the ledger has refused is noted too.
 func noteOutcome(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, client *control.Client, err error) error {
 	if err == nil || errors.Is(err, admin.ErrRecorded) {
-		noteOrders(ctx, cmd, flags, client)
+		noteChange(ctx, cmd, flags, client)
 	} else if _, refused := errors.AsType[*wire.Refusal](err); refused {
 		_, saveErr := admin.SaveOrders(ctx, client, flags.OrdersFile())
 		return errors.Join(err, saveErr)
@@ -44,10 +44,10 @@ func noteOutcome(ctx context.Context, cmd *cobra.Command, flags *process.AdminFl
 	return err
 }
 
-// noteOrders follows each change of keys or policy. If they cannot be saved, the change stands, and the command fails once it has done the rest.
-func noteOrders(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, client *control.Client) {
+// noteChange follows each change of keys or policy. If they cannot be saved, the change stands, and the command fails once it has done the rest.
+func noteChange(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, client *control.Client) {
 	const outdated = "No backup has this change yet: run `hushdex catalog backup`."
-	client.StampOrders("")
+	client.StampCommands("")
 	note := operator.Command{Verb: operator.NoteChange, Note: whenAndWhere()}
 	var untold strings.Builder
 	err := administer(ctx, client, note, &untold)
@@ -200,14 +200,14 @@ func restoreFromBackup(cmd *cobra.Command, path string, f restoreFlags) error {
 		return err
 	}
 	defer backup.Close()
-	var orders *admin.Orders
+	var commands *admin.Orders
 	source := path
 	switch {
 	case len(f.keep) > 0:
-		if orders, err = admin.ReadNewestOrders(f.keep); err != nil {
+		if commands, err = admin.ReadNewestOrders(f.keep); err != nil {
 			return err
 		}
-		source = orders.Path
+		source = commands.Path
 	case !f.rollback:
 		return errors.New("nothing was restored. The backup would undo every later change of keys and policy: a retired key would work again, " +
 			"a newer pin would not, and denied providers would return. Keep the present ones with --keep CREDENTIALS/admin/orders, " +
@@ -220,7 +220,7 @@ func restoreFromBackup(cmd *cobra.Command, path string, f restoreFlags) error {
 	if f.nodesStopped {
 		ready = nil
 	}
-	if err := admin.Restore(vfs.Default, f.dir, backup, f.mode(), orders, ready); err != nil {
+	if err := admin.Restore(vfs.Default, f.dir, backup, f.mode(), commands, ready); err != nil {
 		return err
 	}
 	if info, err := os.Stat(source); err == nil {

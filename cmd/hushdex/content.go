@@ -68,7 +68,7 @@ The command succeeds once lookups show the change. It is safe to repeat.`}
 					return fmt.Errorf("nothing was changed, since %w", neverDenied(never))
 				}
 			}
-			guardOrders(cluster, catalog)
+			guardChange(cluster, catalog)
 			err = admin.Operator{Catalog: catalog, Wait: *wait, Reason: c.Reason}.TakeDown(ctx, content, deny)
 			if err := noteOutcome(ctx, cmd, cluster, catalog, err); err != nil {
 				return err
@@ -96,7 +96,7 @@ func neverDenied(content []wire.Content) error {
 		len(content), asText(content[0].Name))
 }
 
-// readRules is readHashes for an order. A path is no order about its root, which may hold much else.
+// readRules is readHashes for a command. A path is no command about its root, which may hold much else.
 // It also counts the rules that an index cannot apply.
 func readRules(cmd *cobra.Command, args, files []string) (_ []hashlist.Item, unapplied int, _ error) {
 	excepted, inLists := hashlist.Exceptions{}, 0

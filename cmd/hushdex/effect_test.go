@@ -22,7 +22,7 @@ func TestOnlyResetLiftsALimit(t *testing.T) {
 		f.addTo(flags)
 		err := flags.Parse(strings.Fields(args))
 		if err == nil {
-			order, err = f.order()
+			order, err = f.command()
 		}
 		if order.Verb != want || (err == nil) != (want != 0) {
 			t.Errorf("%q gives %v, %v", args, &order, err)

@@ -53,7 +53,7 @@ func addForgetCommand(command *cobra.Command, role string, verb operator.Verb) {
 	command.AddCommand(forget)
 }
 
-// alreadyForgotten reports whether cmd is known to repeat an order that is still in force.
+// alreadyForgotten reports whether cmd is known to repeat a command that is still in force.
 func alreadyForgotten(ctx context.Context, cmd *cobra.Command, catalog *control.Client, verb operator.Verb, name string) bool {
 	history, _ := ledgerFor(cmd, catalog).Given(ctx) // After an error, the refusal stands.
 	given := slices.ContainsFunc(history, func(c operator.Command) bool { return c.Verb == verb && c.Name == name })

@@ -50,11 +50,11 @@ func only(verb operator.Verb) func([]string) (operator.Command, error) {
 func give(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, client *control.Client, c operator.Command, out io.Writer) error {
 	saved := c.Verb.Survival() != operator.Unsaved
 	if saved {
-		guardOrders(flags, client)
+		guardChange(flags, client)
 	}
 	err := administer(ctx, client, listed(cmd, c), out)
 	if saved && err == nil {
-		noteOrders(ctx, cmd, flags, client)
+		noteChange(ctx, cmd, flags, client)
 	}
 	return err
 }

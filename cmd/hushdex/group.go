@@ -24,20 +24,20 @@ func init() {
 	group := newParent("group", "Grow, shrink or repair the groups of nodes while they serve")
 	flags := process.AddAdminFlags(group.PersistentFlags())
 	wait := group.PersistentFlags().Bool("wait", false, "return only once the data has moved")
-	reshape := func(cmd *cobra.Command, order operator.Command) error {
+	reshape := func(cmd *cobra.Command, command operator.Command) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
 			before, err := wire.Promise(client.Status)(ctx)
 			if err != nil {
 				return err
 			}
-			if err := give(ctx, cmd, flags, client, order, cmd.OutOrStdout()); err != nil || !*wait {
+			if err := give(ctx, cmd, flags, client, command, cmd.OutOrStdout()); err != nil || !*wait {
 				return err
 			}
 			after, err := awaitMove(ctx, client, before.Map, cmd.ErrOrStderr())
 			if err != nil {
 				return err
 			}
-			if !fulfils(before.Map, after.Map, order) {
+			if !fulfils(before.Map, after.Map, command) {
 				return errors.New("the move was cancelled; `hushdex status` shows each group's share")
 			}
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), "done")
@@ -114,15 +114,15 @@ serve. The command waits for each step. If it is stopped, run it again.`,
 	root.AddCommand(group)
 }
 
-// mendZones orders one step after another, until the map is mended or the leader refuses.
+// mendZones asks for one step after another, until the map is mended or the leader refuses.
 func mendZones(ctx context.Context, cmd *cobra.Command, client *control.Client) error {
 	var shards *index.Map
-	for order := listed(cmd, operator.Command{Verb: operator.MendZones}); ; order.History = nil {
+	for command := listed(cmd, operator.Command{Verb: operator.MendZones}); ; command.History = nil {
 		cluster, err := awaitMove(ctx, client, shards, cmd.ErrOrStderr())
 		if err != nil {
 			return errors.New("stopped waiting; `hushdex group mend` goes on from here")
 		}
-		if err := administer(ctx, client, order, cmd.OutOrStdout()); err != nil {
+		if err := administer(ctx, client, command, cmd.OutOrStdout()); err != nil {
 			return err
 		}
 		if shards = cluster.Map; shards != nil && placement.Mended(shards, cluster.Successors()) {
@@ -132,19 +132,19 @@ func mendZones(ctx context.Context, cmd *cobra.Command, client *control.Client) 
 }
 
 // fulfils reports whether a move that has ended did what was ordered.
-func fulfils(before, after *index.Map, order operator.Command) bool {
+func fulfils(before, after *index.Map, command operator.Command) bool {
 	uneven, _ := placement.Balance(after) // fails only during a move
 	switch {
 	case before == nil:
 		return true
-	case order.Verb == operator.AddGroups:
-		return uneven == nil && len(after.Groups) >= len(before.Groups)+order.Count
-	case order.Verb == operator.DrainGroup:
-		return !after.Owns(order.Group)
-	case order.Verb == operator.ReplaceNode:
-		return after.GroupOf(order.Name) != before.GroupOf(order.Name)
+	case command.Verb == operator.AddGroups:
+		return uneven == nil && len(after.Groups) >= len(before.Groups)+command.Count
+	case command.Verb == operator.DrainGroup:
+		return !after.Owns(command.Group)
+	case command.Verb == operator.ReplaceNode:
+		return after.GroupOf(command.Name) != before.GroupOf(command.Name)
 	}
-	return uneven == nil || order.Verb != operator.Balance
+	return uneven == nil || command.Verb != operator.Balance
 }
 
 // awaitedNodes reports whether a move that began at before, which may be nil, still waits for some node, and names those that are down or cannot write.

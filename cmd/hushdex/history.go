@@ -19,13 +19,13 @@ func init() {
 	flags := process.AddAdminFlags(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
-			orders, err := ledgerFor(cmd, catalog).PastCommands(ctx)
+			commands, err := ledgerFor(cmd, catalog).PastCommands(ctx)
 			if err != nil {
 				return err
 			}
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 			fmt.Fprintln(table, "TIME\tREASON\tORDER")
-			for _, o := range orders {
+			for _, o := range commands {
 				fmt.Fprintf(table, "%s\t%s\t%s\n", o.Time.Format(time.RFC3339), cmp.Or(asText(o.Reason), "-"), asText(o.Text))
 			}
 			return table.Flush()
@@ -34,7 +34,7 @@ func init() {
 	catalogCommand.AddCommand(cmd)
 }
 
-// A reason is the value of --reason. Its length is checked before any order is given.
+// A reason is the value of --reason. Its length is checked before any command is given.
 type reason string
 
 func (r *reason) String() string { return string(*r) }
@@ -48,7 +48,7 @@ func (r *reason) Set(text string) error {
 	return nil
 }
 
-// addReasonFlag is for each command that gives an order.
+// addReasonFlag is for each subcommand that changes the cluster.
 func addReasonFlag(commands ...*cobra.Command) {
 	for _, cmd := range commands {
 		cmd.Flags().Var(new(reason), "reason", "a `text` that 'hushdex catalog history' shows with this command")
@@ -62,7 +62,7 @@ func reasonOf(cmd *cobra.Command) string {
 	return ""
 }
 
-// ledgerFor returns a client whose orders have the command's reason.
+// ledgerFor returns a client whose commands have cmd's --reason.
 func ledgerFor(cmd *cobra.Command, catalog *control.Client) wire.Client {
 	return wire.Client{Catalog: wire.Blocking(catalog), Reason: reasonOf(cmd)}
 }

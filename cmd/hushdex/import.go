@@ -119,7 +119,7 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 		}
 		return nil
 	}
-	guardOrders(f.cluster, catalog)
+	guardChange(f.cluster, catalog)
 	err = admin.Operator{Catalog: catalog, Wait: denialWait}.SetStanding(ctx, plan.Denials, operator.Denied, true)
 	if err == nil {
 		err = f.closeIfUnused(ctx, catalog, out)
@@ -127,7 +127,7 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 	if err == nil {
 		err = plan.Start(ctx, c)
 	}
-	noteOrders(ctx, cmd, f.cluster, catalog)
+	noteChange(ctx, cmd, f.cluster, catalog)
 	if err != nil {
 		return fmt.Errorf("%w; run the import again to finish it", err)
 	}

@@ -30,10 +30,10 @@ const maxPlannedHashes = 1e13
 func init() {
 	key := newParent("key", "Change the Oblivious HTTP key for relayed lookups, or the size of the pin, while serving")
 	flags := process.AddAdminFlags(key.PersistentFlags())
-	run := func(order operator.Command) func(*cobra.Command, []string) error {
+	run := func(command operator.Command) func(*cobra.Command, []string) error {
 		return func(cmd *cobra.Command, _ []string) error {
 			return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
-				if err := give(ctx, cmd, flags, catalog, order, io.Discard); err != nil {
+				if err := give(ctx, cmd, flags, catalog, command, io.Discard); err != nil {
 					return err
 				}
 				cluster, err := awaitKeys(ctx, catalog)
@@ -42,7 +42,7 @@ func init() {
 				}
 				// The file now shows that the change was visible, so that a restore notices its loss. Any trouble with it has been reported.
 				_, _ = admin.SaveOrders(ctx, catalog, flags.OrdersFile())
-				if order.Verb == operator.RetireKeys {
+				if command.Verb == operator.RetireKeys {
 					ask := func(ctx context.Context) (control.Status, error) { return wire.Promise(catalog.Status)(ctx) }
 					if cluster, err = awaitFronts(ctx, ask, cluster.Published); err != nil {
 						return err

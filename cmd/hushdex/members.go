@@ -43,7 +43,7 @@ func init() {
 	)
 }
 
-func memberCommand(use, short string, count int, help string, order func(addrs []string) operator.Command) *cobra.Command {
+func memberCommand(use, short string, count int, help string, command func(addrs []string) operator.Command) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Long: short + ". Members are named by their mesh addresses.\n\n" + help, Args: cobra.ExactArgs(count)}
 	flags := process.AddAdminFlags(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, addrs []string) error {
@@ -53,30 +53,30 @@ func memberCommand(use, short string, count int, help string, order func(addrs [
 			}
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			if err := checkRemoval(ctx, cmd, client, order(addrs)); err != nil {
+			if err := checkRemoval(ctx, cmd, client, command(addrs)); err != nil {
 				return err
 			}
-			return give(ctx, cmd, flags, client, order(addrs), cmd.OutOrStdout())
+			return give(ctx, cmd, flags, client, command(addrs), cmd.OutOrStdout())
 		})
 	}
 	addReasonFlag(cmd)
 	return cmd
 }
 
-// checkRemoval refuses to remove an address that never was a member's, or to replace one member by another. The catalog would skip those steps, so that an order can be repeated.
-func checkRemoval(ctx context.Context, cmd *cobra.Command, client *control.Client, order operator.Command) error {
-	if order.Old == "" {
+// checkRemoval refuses to remove an address that never was a member's, or to replace one member by another. The catalog would skip those steps, so that a command can be repeated.
+func checkRemoval(ctx context.Context, cmd *cobra.Command, client *control.Client, command operator.Command) error {
+	if command.Old == "" {
 		return nil
 	}
 	var status control.Status
 	var history []operator.Command
 	for deadline := time.Now().Add(insistFor); ; time.Sleep(insistPause) {
 		var err error
-		if status, err = wire.Promise(client.Status)(ctx); err == nil && (!hasMember(status, order.Old) || hasMember(status, order.New)) {
+		if status, err = wire.Promise(client.Status)(ctx); err == nil && (!hasMember(status, command.Old) || hasMember(status, command.New)) {
 			history, err = ledgerFor(cmd, client).Given(ctx)
 		}
 		if err == nil {
-			return checkWasMember(order, status, history)
+			return checkWasMember(command, status, history)
 		} else if !errors.Is(err, control.ErrUnavailable) || time.Now().After(deadline) {
 			return err
 		}
@@ -88,8 +88,8 @@ func hasMember(status control.Status, addr loop.Addr) bool {
 }
 
 // checkWasMember goes by the history, which lists a change of members even if that was cut short.
-func checkWasMember(order operator.Command, status control.Status, history []operator.Command) error {
-	old, added := order.Old, order.New
+func checkWasMember(command operator.Command, status control.Status, history []operator.Command) error {
+	old, added := command.Old, command.New
 	removals := slices.DeleteFunc(slices.Clone(history), func(c operator.Command) bool { return c.Old != old })
 	repeats := slices.ContainsFunc(removals, func(c operator.Command) bool { return c.Verb == operator.ReplaceMember && c.New == added })
 	switch {

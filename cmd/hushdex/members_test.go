@@ -11,7 +11,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-// A handingOver catalog refuses every order at once, until it has a new leader.
+// A handingOver catalog refuses every command at once, until it has a new leader.
 type handingOver struct{ until time.Time }
 
 func (h handingOver) Administer(_ control.Command, done func(string, error)) {

@@ -147,12 +147,12 @@ func init() {
 	var quota quotaFlags
 	quota.addTo(add(operator.SetQuota, "quota [PROVIDER]", "Change one provider's quota, or the default; a limit left out stays as it is", cobra.MaximumNArgs(1),
 		func(ctx context.Context, c wire.Client, _ io.Writer, ids []peer.ID) error {
-			o, err := quota.order()
+			o, err := quota.command()
 			if err != nil {
 				return err
 			}
 			o.Peer = append(ids, "")[0]
-			return order(ctx, c, o)
+			return command(ctx, c, o)
 		}).Flags())
 	for _, cmd := range parent.Commands() {
 		if cmd.Name() != "list" && cmd.Name() != "status" {
@@ -181,12 +181,12 @@ func withPeers(cmd *cobra.Command, cluster *process.AdminFlags, verb operator.Ve
 		if verb.Survival() == operator.Unsaved {
 			return run(ctx, catalog, ids)
 		}
-		guardOrders(cluster, catalog)
+		guardChange(cluster, catalog)
 		return noteOutcome(ctx, cmd, cluster, catalog, run(ctx, catalog, ids))
 	})
 }
 
-func order(ctx context.Context, c wire.Client, o operator.Command) error {
+func command(ctx context.Context, c wire.Client, o operator.Command) error {
 	_, err := c.Send(time.Now(), &o)(ctx)
 	return err
 }

@@ -33,8 +33,8 @@ func (f *quotaFlags) addTo(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.reset, "reset", false, "give every limit that is left out its default")
 }
 
-// order returns the order, less its peer.
-func (f *quotaFlags) order() (operator.Command, error) {
+// command returns the command, less its peer.
+func (f *quotaFlags) command() (operator.Command, error) {
 	switch {
 	case f.reset:
 		return operator.Command{Verb: operator.SetQuota, Quota: f.limits}, nil

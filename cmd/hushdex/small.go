@@ -31,18 +31,18 @@ and changes no answer. That waits while a node is short of room: see "hushdex st
 	flags := process.AddAdminFlags(cmd.Flags())
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		order := operator.Command{Verb: operator.SetSmallLimit}
+		command := operator.Command{Verb: operator.SetSmallLimit}
 		if len(args) > 0 && args[0] != "auto" {
 			entries, err := strconv.ParseUint(args[0], 10, 64)
 			if err != nil || entries > wire.MaxSmallLimit {
 				return fmt.Errorf("%q is neither \"auto\" nor a whole number from 0 to %d", args[0], wire.MaxSmallLimit)
 			}
-			order.SmallLimit = operator.SmallLimit{Fixed: true, Entries: entries}
+			command.SmallLimit = operator.SmallLimit{Fixed: true, Entries: entries}
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
 			if len(args) > 0 {
-				guardOrders(flags, catalog)
-				_, err := ledgerFor(cmd, catalog).Send(time.Now(), &order)(ctx)
+				guardChange(flags, catalog)
+				_, err := ledgerFor(cmd, catalog).Send(time.Now(), &command)(ctx)
 				if err := noteOutcome(ctx, cmd, flags, catalog, err); err != nil {
 					return err
 				}

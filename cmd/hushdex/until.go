@@ -92,7 +92,7 @@ func describeBranch(out io.Writer, b admin.Branch) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	for _, o := range b.Later {
 		fate := map[bool]string{true: "kept", false: "left out"}[o.Kept()]
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", o.Time.Format(time.RFC3339), o.Position, fate, asText(admin.DescribeOrder(o.Logged)))
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", o.Time.Format(time.RFC3339), o.Position, fate, asText(admin.DescribeCommand(o.Logged)))
 	}
 	for _, c := range b.Chains {
 		fate := "is followed there once ingestion resumes, if the policy allows it"

@@ -26,20 +26,20 @@ type appliedEntry struct {
 // applyEntry takes a committed entry into a table. The result depends on nothing else, so it is the same on every member.
 func applyEntry(ledger control.Ledger, e raftlog.Entry, t table.Writer) (appliedEntry, error) {
 	result, err := applyRecord(ledger, e, t)
-	order, record := logstate.Unwrap(e.Data)
+	command, record := logstate.Unwrap(e.Data)
 	if note := noteIn(e.Data, nil); err == nil && note != nil {
 		err = note.Apply(t)
 	}
-	if err == nil && order != nil && (result.counts || len(record) == 0) {
-		result.receipts, err = receipts.Record(t, receipts.Receipt{ID: order.ID, At: index.Position(e.Index), Reply: result.reply, History: order.History})
+	if err == nil && command != nil && (result.counts || len(record) == 0) {
+		result.receipts, err = receipts.Record(t, receipts.Receipt{ID: command.ID, At: index.Position(e.Index), Reply: result.reply, History: command.History})
 	}
 	return result, err
 }
 
-// noteIn returns the note of an order that an entry has as its record, or beside that. It returns nil if there is none.
+// noteIn returns the note of a command that an entry has as its record, or beside that. It returns nil if there is none.
 func noteIn(entry []byte, record any) *lineage.Note {
-	if order, _ := logstate.Unwrap(entry); order != nil {
-		record, _ = decodeRecord(order.Note) // Only a leader makes one, and the log has checksums.
+	if command, _ := logstate.Unwrap(entry); command != nil {
+		record, _ = decodeRecord(command.Note) // Only a leader makes one, and the log has checksums.
 	}
 	if note, is := record.(lineage.Note); is {
 		return &note

@@ -133,7 +133,7 @@ func (s *stage) emptyNodes() {
 
 func (s *stage) order(c *stagedClient, order operator.Command) error {
 	s.Helper()
-	if _, err := outcomeOf(s, c.Status); err != nil { // An order is not sent again, so this finds the leader.
+	if _, err := outcomeOf(s, c.Status); err != nil { // A command is not sent again, so this finds the leader.
 		return err
 	}
 	_, err := outcomeOf(s, func(done func(string, error)) { c.Administer(order, done) })

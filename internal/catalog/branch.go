@@ -54,7 +54,7 @@ func (b *Branch) TakeLater(at index.Position, data []byte) (any, error) {
 	if note := noteIn(data, record); note != nil {
 		b.Notes = append(b.Notes, *note)
 	}
-	if row, is := record.(logstate.RowRecord); is && lineage.AboutLostOrders(row) {
+	if row, is := record.(logstate.RowRecord); is && lineage.AboutLostCommands(row) {
 		b.losses = append(b.losses, row)
 	}
 	b.originalEnd = at
@@ -97,8 +97,8 @@ func (b *Branch) StartRules(draft raftlog.Draft) error {
 	return err
 }
 
-// Order gives an operator's command again.
-func (b *Branch) Order(draft raftlog.Draft, command []byte) error {
+// Command gives an operator's command again.
+func (b *Branch) Command(draft raftlog.Draft, command []byte) error {
 	return b.appendStep(draft, auth.Admin, command)
 }
 
@@ -107,7 +107,7 @@ func (b *Branch) Announce(draft raftlog.Draft, command []byte) error {
 	return b.appendStep(draft, auth.Ingest, command)
 }
 
-// Publish completes what the orders have begun, and publishes that with a shard map that has the original's newest keys.
+// Publish completes what the commands have begun, and publishes that with a shard map that has the original's newest keys.
 // It has no addresses, so that neither nodes nor readers turn to the original's nodes.
 func (b *Branch) Publish(draft raftlog.Draft) error {
 	var shards *index.Map
@@ -147,7 +147,7 @@ func (b *Branch) Publish(draft raftlog.Draft) error {
 }
 
 // Separate follows Publish. It gives the table the new cluster's ID, and drops all that it knows of the original's processes.
-// acceptLoss is the operator's word that the original may have had further orders.
+// acceptLoss is the operator's word that the original may have had further commands.
 func (b *Branch) Separate(t table.Writer, acceptLoss bool) (err error) {
 	for _, note := range b.Notes {
 		err = cmp.Or(err, note.Apply(t))

@@ -17,13 +17,13 @@ type caller struct {
 	id   uint64
 	// via is the member that passed the request on, if one did.
 	via loop.Addr
-	// order is set while a stamped one awaits its reply.
-	order *stampedOrder
+	// command is set while a stamped one awaits its reply.
+	command *stampedCommand
 }
 
 func (c *Catalog) reply(to caller, kind control.Kind, body []byte) {
-	if to.order != nil {
-		to.order.end(kind, body)
+	if to.command != nil {
+		to.command.end(kind, body)
 		return
 	}
 	payload := control.Frame{Kind: kind, ID: to.id, Body: body}.Payload()
@@ -141,10 +141,10 @@ func (l *leader) onJoin(from caller, worker control.Joining) {
 	roster.Lookups, roster.SlowLookups = l.nodes.Lookups()
 	roster.StepEntries = l.steps.LimitEntries(l.rounds.MaxEntries())
 	if from.role == auth.Ingest {
-		roster.Sealing, roster.Memo = l.state.Sealing, l.orders.ReviewMemo(worker.Memo, l.answering)
-		roster.Cluster, roster.Origin, roster.Closed = uint64(l.state.Cluster), uint64(l.orders.Lineage().Origin), l.state.Closed
-		roster.ArchiveWriter, roster.Inherited = l.archiveState.Writer, l.orders.Lineage().Inherited()
-		roster.Ancestors = l.orders.Lineage().Ancestors()
+		roster.Sealing, roster.Memo = l.state.Sealing, l.commands.ReviewMemo(worker.Memo, l.answering)
+		roster.Cluster, roster.Origin, roster.Closed = uint64(l.state.Cluster), uint64(l.commands.Lineage().Origin), l.state.Closed
+		roster.ArchiveWriter, roster.Inherited = l.archiveState.Writer, l.commands.Lineage().Inherited()
+		roster.Ancestors = l.commands.Lineage().Ancestors()
 	}
 	if from.role == auth.Ingest && worker.Name != "" {
 		roster.Memo.Maps = l.rollback.NoteWorker(worker.Name, worker.Memo.Maps, l.trusted)

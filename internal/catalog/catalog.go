@@ -109,7 +109,7 @@ type Catalog struct {
 	spareState   spares.State
 	frontState   fronts.State
 	workerState  workers.State
-	orderState   lineage.State
+	commandState lineage.State
 	archiveState *archiving.Member
 	// receipts is as of the last entry applied.
 	receipts receipts.Book

@@ -44,7 +44,7 @@ type leader struct {
 	spares    *spares.Roster
 	fronts    *fronts.Roster
 	workers   *workers.Roster
-	orders    *lineage.Orders
+	commands  *lineage.Commands
 	upkeep    *upkeep.Scheduler
 	archive   *archiving.Gate
 	stamps    *stamps
@@ -115,7 +115,7 @@ func newLeader(c *Catalog) *leader {
 	l.spares = spares.NewRoster(log, l.nodes, &c.spareState)
 	l.fronts = fronts.NewRoster(log, l.nodes, &c.frontState, l.leases.Leased, l.announceFronts)
 	l.workers = workers.NewRoster(log, &c.workerState)
-	l.orders = lineage.NewOrders(log, &c.orderState, l.panels.NoteWorker, l.archive.Awaits)
+	l.commands = lineage.NewCommands(log, &c.commandState, l.panels.NoteWorker, l.archive.Awaits)
 	l.upkeep = upkeep.NewScheduler(log, l.nodes, c.env.Work, c.askUpkeep)
 	c.cfg.Log.Info("leading the catalog", "position", c.state.Committed)
 	c.env.Post(l.start)
@@ -213,7 +213,7 @@ func (l *leader) tick() {
 	l.spares.Tick()
 	l.fronts.Tick()
 	l.workers.Tick()
-	l.orders.Tick()
+	l.commands.Tick()
 	l.upgrade.Tick()
 	l.archive.Tick()
 	if l.planner.TakeBack(l.rounds.Proposed(), l.rounds.Target()) {

@@ -30,7 +30,7 @@ func decodeRecord(data []byte) (any, error) {
 func (m machine) Load(t table.Reader, applied uint64) {
 	if err := cmp.Or(
 		m.state.Load(t, index.Position(applied)), m.checkRules(), m.spareState.Load(t),
-		m.panelState.Load(t, m.env.Now()), m.findings.Load(t), m.frontState.Load(t), m.workerState.Load(t), m.orderState.Load(t), m.archiveState.Load(t), m.receipts.Load(t),
+		m.panelState.Load(t, m.env.Now()), m.findings.Load(t), m.frontState.Load(t), m.workerState.Load(t), m.commandState.Load(t), m.archiveState.Load(t), m.receipts.Load(t),
 		logstate.LoadRow(t, resumedHeadKey, &m.resumedHead, codec.Uint[index.Position]), m.cfg.Ledger.Check(t),
 	); err != nil {
 		m.env.Halt(err)
@@ -65,9 +65,9 @@ func (m machine) Commit(e raftlog.Entry) {
 	m.frontState.Commit(record)
 	m.workerState.Commit(record)
 	if note := noteIn(e.Data, record); note == nil {
-		m.orderState.Commit(record)
-	} else if m.orderState.Commit(*note); m.lead != nil {
-		m.lead.orders.OnNote()
+		m.commandState.Commit(record)
+	} else if m.commandState.Commit(*note); m.lead != nil {
+		m.lead.commands.OnNote()
 	}
 	m.archiveState.Commit(record)
 	if _, resumed := record.(logstate.Resumption); resumed {

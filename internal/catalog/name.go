@@ -28,14 +28,14 @@ type Inheritance struct {
 	urls []byte
 }
 
-// ReadInheritance takes a table, or the rows of the operator's orders.
+// ReadInheritance takes a table, or the rows of the operator's commands.
 func ReadInheritance(t table.Reader) (Inheritance, error) {
 	var shards *index.Map
 	v, err := lineage.Read(t)
 	if err := cmp.Or(err, logstate.LoadRow(t, logstate.MapKey, &shards, index.ReadMap)); err != nil {
 		return Inheritance{}, err
 	}
-	if v.Refoundings == 0 { // The orders of release 202b94c have only the first ID.
+	if v.Refoundings == 0 { // The commands of release 202b94c have only the first ID.
 		v.Cluster = cmp.Or(v.Cluster, v.Origin)
 	}
 	urls, _ := t.Get(fronts.KnownURLsKey)

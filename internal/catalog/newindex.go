@@ -18,7 +18,7 @@ const otherIndexProblem = "this index is new and empty, but %s %q has another in
 
 // isNew reports whether the index was not restored, and has had no change since its first groups were formed.
 func (l *leader) isNew() bool {
-	return (l.state.MapVersion == 0 || l.state.MapVersion == 1 && l.state.Head == l.state.MapAt) && l.orders.Lineage().Refoundings == 0
+	return (l.state.MapVersion == 0 || l.state.MapVersion == 1 && l.state.Head == l.state.MapAt) && l.commands.Lineage().Refoundings == 0
 }
 
 // describeOtherIndex names a process whose data suggests that a new index was founded by mistake, or returns "".

@@ -34,7 +34,7 @@ var refoundedKeys = [][]byte{logstate.MapKey, workers.ExpectedKey, archiving.Pau
 
 // Refound makes a restored table found a new cluster of the same format, for empty nodes, with the Oblivious HTTP keys of
 // newest. That cluster is closed, since it would deny content that was acknowledged. If newest is nil, the keys
-// are t's own, and the operator accepts that later orders are undone. The caller must make the ledger start over.
+// are t's own, and the operator accepts that later commands are undone. The caller must make the ledger start over.
 // It is a separate index, unless the caller then applies an Inheritance.
 func Refound(t table.Writer, newest table.Reader) error {
 	rolledBack := newest == nil

@@ -12,14 +12,14 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-// stamps is the leader's part in what is common to all orders: the ticket, the receipt, the note for the workers, and the history.
+// stamps is the leader's part in what is common to all commands: the ticket, the receipt, the note for the workers, and the history.
 type stamps struct {
 	l       *leader
 	tickets receipts.Tickets[caller]
-	// open has the IDs of the orders that are taken, and have had no reply.
+	// open has the IDs of the commands that are taken, and have had no reply.
 	open map[uint64]bool
-	// acting is the order that the next record carries out, or nil.
-	acting *stampedOrder
+	// acting is the command that the next record carries out, or nil.
+	acting *stampedCommand
 	// listing is set while a step for the history is on its way.
 	listing bool
 	// inherited is where earlier leaders' entries end.
@@ -31,15 +31,15 @@ func newStamps(l *leader) *stamps {
 	return &stamps{l: l, inherited: l.state.Committed, open: map[uint64]bool{}, tickets: receipts.Tickets[caller]{Env: l.env, Epoch: uint64(l.log.Epoch), Book: &l.receipts, Send: send}}
 }
 
-// A stampedOrder is one that has been taken. Its reply goes through end.
-type stampedOrder struct {
+// A stampedCommand is one that has been taken. Its reply goes through end.
+type stampedCommand struct {
 	*stamps
 	control.Stamp
 	history []byte
 	from    caller
 }
 
-// take calls carryOut if an order's ticket is valid, and no earlier attempt is in the log. If one is, it calls repeat.
+// take calls carryOut if a command's ticket is valid, and no earlier attempt is in the log. If one is, it calls repeat.
 func (s *stamps) take(from caller, stamp control.Stamp, history []byte, carryOut func(caller), repeat func(caller, *receipts.Receipt)) {
 	l := s.l
 	decide := func() {
@@ -50,7 +50,7 @@ func (s *stamps) take(from caller, stamp control.Stamp, history []byte, carryOut
 			l.reply(from, control.Unavailable, nil)
 			return
 		}
-		s.open[stamp.ID], from.order = true, &stampedOrder{s, stamp, history, from}
+		s.open[stamp.ID], from.command = true, &stampedCommand{s, stamp, history, from}
 		switch receipt := l.receipts.Find(stamp.ID); {
 		case receipt != nil:
 			repeat(from, receipt)
@@ -89,13 +89,13 @@ func (s *stamps) onCommand(from caller, stamp *control.Stamp, request []byte) {
 
 // logAhead logs a command whose Repeat is operator.Unfinished, before its effect.
 func (l *leader) logAhead(from caller) {
-	if entry := from.order.ownEntry(); entry != nil {
+	if entry := from.command.ownEntry(); entry != nil {
 		l.propose(entry) // If that fails, end tries again.
 	}
 }
 
-// ownEntry returns an entry that has only the order, or nil for a nil one.
-func (o *stampedOrder) ownEntry() []byte {
+// ownEntry returns an entry that has only the command, or nil for a nil one.
+func (o *stampedCommand) ownEntry() []byte {
 	if o == nil {
 		return nil
 	}
@@ -112,16 +112,16 @@ func (s *stamps) onStep(from caller, body []byte) bool {
 		return false
 	}
 	s.take(from, stamp, nil, func(from caller) {
-		s.l.steps.OfferOrder(step, from.order.wrap, func(kind control.Kind, reply []byte) { s.l.reply(from, kind, reply) })
+		s.l.steps.OfferCommand(step, from.command.wrap, func(kind control.Kind, reply []byte) { s.l.reply(from, kind, reply) })
 	}, func(from caller, receipt *receipts.Receipt) {
 		s.l.reply(from, control.Done, control.Positioned(receipt.At, receipt.Reply))
 	})
 	return true
 }
 
-// actFor makes the next record that is proposed carry out a caller's order, unless stop is called first.
+// actFor makes the next record that is proposed carry out a caller's command, unless stop is called first.
 func (s *stamps) actFor(from caller) (stop func()) {
-	s.acting = from.order
+	s.acting = from.command
 	return func() { s.acting = nil }
 }
 
@@ -134,18 +134,18 @@ func (s *stamps) entryFor(record []byte) []byte {
 	return record
 }
 
-func (o *stampedOrder) wrap(record []byte) []byte {
-	order := logstate.Order{ID: o.ID, History: o.history}
+func (o *stampedCommand) wrap(record []byte) []byte {
+	command := logstate.Command{ID: o.ID, History: o.history}
 	if o.Note != "" {
-		order.Note = o.l.orders.NewNote(o.Note)
+		command.Note = o.l.commands.NewNote(o.Note)
 	}
-	return order.Wrap(record)
+	return command.Wrap(record)
 }
 
 // end replies, but first lets the history catch up.
-func (o *stampedOrder) end(kind control.Kind, body []byte) {
+func (o *stampedCommand) end(kind control.Kind, body []byte) {
 	if kind == control.Done && len(o.history) > 0 {
-		if o.l.receipts.Find(o.ID) == nil { // The order needed no record of the catalog's own.
+		if o.l.receipts.Find(o.ID) == nil { // The command needed no record of the catalog's own.
 			o.l.propose(o.wrap(nil))
 		}
 		o.awaitListed(body, o.l.env.Now()+noteTimeout)
@@ -154,7 +154,7 @@ func (o *stampedOrder) end(kind control.Kind, body []byte) {
 	o.reply(kind, body)
 }
 
-func (o *stampedOrder) awaitListed(body []byte, deadline time.Duration) {
+func (o *stampedCommand) awaitListed(body []byte, deadline time.Duration) {
 	switch receipt := o.l.receipts.Find(o.ID); {
 	case !o.l.current():
 		o.reply(control.Unavailable, nil)
@@ -166,16 +166,16 @@ func (o *stampedOrder) awaitListed(body []byte, deadline time.Duration) {
 	}
 }
 
-func (o *stampedOrder) reply(kind control.Kind, body []byte) {
+func (o *stampedCommand) reply(kind control.Kind, body []byte) {
 	delete(o.open, o.ID)
 	o.l.reply(o.from, kind, body)
 }
 
-// listNext adds an order to the history, if that lacks one. It may be an earlier leader's.
+// listNext adds a command to the history, if that lacks one. It may be an earlier leader's.
 func (s *stamps) listNext() {
 	if receipt := s.l.receipts.Unlisted(); receipt != nil && !s.listing && s.l.state.Applied >= s.inherited {
 		s.listing = true
 		step := control.Step{Source: "operator", Command: receipt.History}
-		s.l.steps.OfferOrder(step.Append(nil), logstate.Order{ID: receipt.ID}.Wrap, func(control.Kind, []byte) { s.listing = false })
+		s.l.steps.OfferCommand(step.Append(nil), logstate.Command{ID: receipt.ID}.Wrap, func(control.Kind, []byte) { s.listing = false })
 	}
 }

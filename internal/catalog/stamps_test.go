@@ -21,7 +21,7 @@ import (
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
-// A delayingEnv holds up each request that carries an order.
+// A delayingEnv holds up each request that carries a command.
 type delayingEnv struct {
 	loop.Env
 	hold func(send func())
@@ -36,12 +36,12 @@ func (e delayingEnv) Send(to loop.Addr, lane loop.Lane, payload []byte) {
 	}
 }
 
-// startCommand starts a client as an operator's command does. Its orders are noted under its name.
+// startCommand starts a client as an operator's command does. Its commands are noted under its name.
 func (s *stage) startCommand(name string, hold func(send func())) *stagedClient {
 	c := new(stagedClient)
 	c.process = s.w.Add(loop.Addr(name), auth.Admin, func(env loop.Env, _ vfs.FS, _ *slog.Logger) (world.Program, error) {
 		c.Client = control.NewClient(delayingEnv{env, hold}, []loop.Addr{"m1", "m2", "m3"})
-		c.StampOrders(name)
+		c.StampCommands(name)
 		return c, nil
 	})
 	c.process.Start()
@@ -52,8 +52,8 @@ func noteOf(text string) []byte {
 	return wire.EncodeLogged(wire.Logged{Command: &wire.Note{Text: text}})
 }
 
-// orderKinds has one order for each way into the log. The history lists it by its name.
-var orderKinds = map[string]func(c *stagedClient, name string, done func(error)){
+// commandKinds has one command for each way into the log. The history lists it by its name.
+var commandKinds = map[string]func(c *stagedClient, name string, done func(error)){
 	"step": func(c *stagedClient, name string, done func(error)) {
 		c.Commit(control.Step{Source: "operator", Command: noteOf(name)}, func(_ control.Receipt, err error) { done(err) })
 	},
@@ -95,7 +95,7 @@ func (s *stage) timesListed(c *stagedClient, name string) (n int) {
 
 func (s *stage) mustGive(c *stagedClient, kind, name string) {
 	s.Helper()
-	if _, err := outcomeOf(s, func(done func(bool, error)) { orderKinds[kind](c, name, func(err error) { done(true, err) }) }); err != nil {
+	if _, err := outcomeOf(s, func(done func(bool, error)) { commandKinds[kind](c, name, func(err error) { done(true, err) }) }); err != nil {
 		s.Fatal(err)
 	}
 }
@@ -103,11 +103,11 @@ func (s *stage) mustGive(c *stagedClient, kind, name string) {
 func TestALateOrderNeverOvertakesALaterOne(t *testing.T) {
 	s := newStage(t)
 	live := s.startCommand("live", nil)
-	for _, kind := range slices.Sorted(maps.Keys(orderKinds)) {
+	for _, kind := range slices.Sorted(maps.Keys(commandKinds)) {
 		for i, meanwhile := range []func(){func() { s.mustGive(live, "step", "later") }, func() { s.w.Run(control.CallTimeout) }} {
 			var held []func()
 			name := fmt.Sprint(kind, i)
-			orderKinds[kind](s.startCommand(name, func(send func()) { held = append(held, send) }), name, func(error) {})
+			commandKinds[kind](s.startCommand(name, func(send func()) { held = append(held, send) }), name, func(error) {})
 			s.within(time.Second, "the order is sent", func() bool { return len(held) > 0 })
 			meanwhile()
 			held[0]()
@@ -119,7 +119,7 @@ func TestALateOrderNeverOvertakesALaterOne(t *testing.T) {
 }
 
 func TestAnOrderIsCarriedOutOnceWhereverItsLeaderOrCommandDies(t *testing.T) {
-	for kind, give := range orderKinds {
+	for kind, give := range commandKinds {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			s := newStage(t)
@@ -140,7 +140,7 @@ func TestAnOrderIsCarriedOutOnceWhereverItsLeaderOrCommandDies(t *testing.T) {
 				process.Start()
 				s.w.Run(10 * time.Second)
 				_, l := s.leader()
-				listed, noted := s.timesListed(observer, name), bytes.Contains(l.orders.ReviewMemo(control.Memo{}, l.answering).Orders, []byte(name))
+				listed, noted := s.timesListed(observer, name), bytes.Contains(l.commands.ReviewMemo(control.Memo{}, l.answering).Commands, []byte(name))
 				if listed > 1 || noted != (listed == 1) || kind == "map" && l.state.MapVersion != version+uint64(listed) {
 					t.Fatalf("%s is listed %d times, has made %d maps, and is noted: %v", name, listed, l.state.MapVersion-version, noted)
 				}
@@ -160,7 +160,7 @@ func TestADistantCommandGetsPastABusyOne(t *testing.T) {
 		if err != nil {
 			t.Error(err)
 		}
-		orderKinds["step"](busy, "busy", again)
+		commandKinds["step"](busy, "busy", again)
 	}
 	again(nil)
 	s.mustGive(s.startCommand("distant", func(send func()) { s.w.After(200*time.Millisecond, send) }), "step", "distant")

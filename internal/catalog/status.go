@@ -68,7 +68,7 @@ func (l *leader) rollCall(from caller, asked time.Duration) {
 func (l *leader) status() control.Status {
 	status := l.localStatus()
 	status.Leader, status.LeaderURL, status.Stalled = l.cfg.Self, l.cfg.URL, l.stalled()
-	status.Nodes, status.TakingOver, status.Undone = l.nodes.Statuses(l.leases.Leased), l.planner.TakingOver(), l.orders.DescribeLost()
+	status.Nodes, status.TakingOver, status.Undone = l.nodes.Statuses(l.leases.Leased), l.planner.TakingOver(), l.commands.DescribeLost()
 	status.Fronts, status.FrontsDown, status.Exporters = l.fronts.Statuses(), l.fronts.Down(), l.fronts.Exporters()
 	status.Archive, status.Panel, status.Conversion = l.archive.Status(), l.panels.Status(), l.upkeep.Conversion()
 	clash := func(name, first, second string) {

@@ -34,7 +34,7 @@ func (l *leader) trusted() bool {
 
 // outOfDate reports whether a node, a worker's note or the archive shows that the log lacks changes. Any of them stops all lookups.
 func (l *leader) outOfDate() bool {
-	return l.rollback.Disputed() || l.orders.OpenedWithoutOne() || l.archive.Superseded() || l.otherIndex != ""
+	return l.rollback.Disputed() || l.commands.OpenedWithoutOne() || l.archive.Superseded() || l.otherIndex != ""
 }
 
 func (l *leader) renewed(t trust) trust { return trust{t.process, true, l.member.MembersChangedAt()} }

@@ -13,7 +13,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// This file connects package upgrade to reports and orders.
+// This file connects package upgrade to reports and commands.
 
 // outdatedMemory is far longer than the gap between a running node's reports.
 const outdatedMemory = time.Minute

@@ -308,8 +308,8 @@ func TestWithoutTheCatalogARestartedNodeStandsByItsLastPrepare(t *testing.T) {
 	})
 }
 
-// The catalog returns for two nodes only, while the third still holds their promises.
-func TestWithoutTheCatalogPublicationWaitsOutPromises(t *testing.T) {
+// The catalog returns for two nodes only, while the third still holds their grants.
+func TestWithoutTheCatalogPublicationWaitsOutGrants(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 3, 0)
 		peers := c.nodes[1:]

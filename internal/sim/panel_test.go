@@ -280,8 +280,8 @@ func TestWithoutTheCatalogAMomentsContactCostsNoPanel(t *testing.T) {
 	})
 }
 
-// The restored catalog grants no lease until it has published the backup's last steps, and the seats promise until it does.
-func TestARestoredCatalogPublishesWhileTheSeatsPromise(t *testing.T) {
+// The restored catalog grants no lease until it has published the backup's last steps, and the seats give grants until it does.
+func TestARestoredCatalogPublishesWhileTheSeatsGrant(t *testing.T) {
 	forSizes(t, []int{3}, func(t *testing.T, c *cluster) {
 		mend := c.w.Split(c.nodes, c.members)
 		c.change()

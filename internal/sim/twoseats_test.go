@@ -142,7 +142,7 @@ func TestAPairThatIsLostNeedsNoOperator(t *testing.T) {
 	})
 }
 
-// Each fault of this test lasts for about as long as a panel takes to change or its promises to begin.
+// Each fault of this test lasts for about as long as a panel takes to change or its grants to begin.
 func TestWithoutTheCatalogRandomPartitionsHideNothing(t *testing.T) {
 	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
 		s := randomShape(w)

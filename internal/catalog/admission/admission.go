@@ -168,8 +168,8 @@ func (q *Queue) Offer(by auth.Role, body []byte, reply Reply) (commandBytes int)
 	return q.offer(by, body, nil, reply)
 }
 
-// OfferOrder is Offer for an operator's step. wrap turns its record into the entry, just before that is proposed.
-func (q *Queue) OfferOrder(body []byte, wrap func(record []byte) []byte, reply Reply) {
+// OfferCommand is Offer for an operator's step. wrap turns its record into the entry, just before that is proposed.
+func (q *Queue) OfferCommand(body []byte, wrap func(record []byte) []byte, reply Reply) {
 	q.offer(auth.Admin, body, wrap, reply)
 }
 
@@ -305,7 +305,7 @@ func (q *Queue) Admit() {
 	}
 }
 
-// waitsFor reports whether a step must wait for a slow member. Announces and orders do not queue behind bulk data.
+// waitsFor reports whether a step must wait for a slow member. Announces and commands do not queue behind bulk data.
 func (h *heldStep) waitsFor(overrun int64) bool {
 	if h.size == minCharge || h.role == auth.Admin {
 		return overrun > smallStepReserve

@@ -11,14 +11,14 @@ import (
 )
 
 // A Shortage says how little room a member's disk has left. Providers decide how the table grows, so their
-// steps stop before the disks are full, and the operator can still give orders.
+// steps stop before the disks are full, and the operator can still give commands.
 type Shortage uint8
 
 const (
 	noShortage Shortage = iota
-	// noAdditions starts under 1/keptShare of the disk, or mostKept if that is less. onlyOrders starts at half of that.
+	// noAdditions starts under 1/keptShare of the disk, or mostKept if that is less. onlyCommands starts at half of that.
 	noAdditions
-	onlyOrders
+	onlyCommands
 
 	keptShare, mostKept = 16, 1 << 30
 
@@ -29,7 +29,7 @@ const (
 func shortageOf(usage vfs.DiskUsage) Shortage {
 	switch kept := min(usage.TotalBytes/keptShare, mostKept); {
 	case usage.AvailBytes < kept/2:
-		return onlyOrders
+		return onlyCommands
 	case usage.AvailBytes < kept:
 		return noAdditions
 	}
@@ -79,5 +79,5 @@ func (q *Queue) ShortFor() time.Duration {
 // DescribeShortage tells operators what waits for room on the members' disks, or returns "".
 func (q *Queue) DescribeShortage() string {
 	const cure = " wait, since most members' disks are nearly full: free space on them, and deny any provider that has filled them"
-	return [...]string{noAdditions: "additions" + cure, onlyOrders: "additions and removals" + cure}[min(q.shortage, onlyOrders)]
+	return [...]string{noAdditions: "additions" + cure, onlyCommands: "additions and removals" + cure}[min(q.shortage, onlyCommands)]
 }

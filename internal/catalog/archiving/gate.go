@@ -44,7 +44,7 @@ type Gate struct {
 	// inherited is the most that earlier leaders can have archived. The archiver starts once it is applied, and can be compared.
 	inherited index.Position
 	run       *run
-	// awaited is the newest position that a round or an order waits for. The members agree on an
+	// awaited is the newest position that a round or a command waits for. The members agree on an
 	// announce only at their next tick, so it shares a segment with the advertisement that follows it.
 	awaited index.Position
 	// behind has, oldest first, when changes that the archive lacks were first seen.
@@ -244,7 +244,7 @@ func (g *Gate) Lag() time.Duration {
 	return g.log.Now() - g.behind[0].at
 }
 
-// ChangedAt returns the position of the last record that this leader proposed. No order may be given until that is committed.
+// ChangedAt returns the position of the last record that this leader proposed. No command may be given until that is committed.
 func (g *Gate) ChangedAt() index.Position { return g.proposedAt }
 
 func (g *Gate) propose(next Attachment) error {

@@ -158,7 +158,7 @@ func TestNoTargetPassesTheArchiveUntilItIsDetached(t *testing.T) {
 	if err := r.Detach(); err != nil {
 		t.Fatal(err)
 	}
-	r.wantLimit(r.Published) // The order may yet be lost.
+	r.wantLimit(r.Published) // The command may yet be lost.
 	r.CommitAll()
 	r.wantLimit(step)
 

@@ -24,7 +24,7 @@ type verification struct {
 	result control.Verification
 }
 
-// checkAttached returns an error unless this leader can use the archive for an operator's order.
+// checkAttached returns an error unless this leader can use the archive for an operator's command.
 func (g *Gate) checkAttached() error {
 	switch g.drive(); {
 	case g.member.Detached:

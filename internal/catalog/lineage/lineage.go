@@ -38,8 +38,8 @@ type Lineage struct {
 	ancestors []Lineage
 	// originals are the ancestors that a separate index was made from, by going back in time. Releases up to 949f21bb did not record them.
 	originals []replication.ClusterID
-	// orders is empty in what those releases saved, which is compared by position alone.
-	orders orderHistory
+	// commands is empty in what those releases saved, which is compared by position alone.
+	commands commandHistory
 }
 
 // Read takes a whole table, or the rows of KeyPrefixes.
@@ -48,7 +48,7 @@ func Read(t table.Reader) (v Lineage, err error) {
 	err = cmp.Or(stateErr, logstate.LoadRow(t, lineageKey, &v, readRow), logstate.LoadRow(t, clusterKey, &v.Cluster, codec.Uint[replication.ClusterID]),
 		logstate.LoadRow(t, ancestorsKey, &v.ancestors, func(r *codec.Reader) []Lineage { return codec.List(r, readLineage) }),
 		logstate.LoadRow(t, originalsKey, &v.originals, func(r *codec.Reader) []replication.ClusterID { return codec.List(r, codec.Uint[replication.ClusterID]) }),
-		logstate.LoadRow(t, ordersKey, &v.orders, readOrderHistory))
+		logstate.LoadRow(t, commandsKey, &v.commands, readCommandHistory))
 	return v.at(&s), err
 }
 
@@ -60,7 +60,7 @@ func Refounded(t table.Reader) bool {
 
 // at completes the lineage of a row.
 func (v Lineage) at(s *logstate.State) Lineage {
-	return Lineage{cmp.Or(v.Origin, s.Cluster), v.Refoundings, max(v.Head, s.Head), cmp.Or(s.Cluster, v.Cluster), v.ancestors, v.originals, v.orders}
+	return Lineage{cmp.Or(v.Origin, s.Cluster), v.Refoundings, max(v.Head, s.Head), cmp.Or(s.Cluster, v.Cluster), v.ancestors, v.originals, v.commands}
 }
 
 func (v Lineage) appendRow(dst []byte) []byte {
@@ -83,16 +83,16 @@ func readLineage(r *codec.Reader) Lineage {
 // Succeeds returns nil if v is of the same index as old, and has all that old has.
 func (v Lineage) Succeeds(old Lineage) error {
 	err := v.follows(old)
-	if err == nil && !v.orders.hasAll(old.orders) {
+	if err == nil && !v.commands.hasAll(old.commands) {
 		return errors.New("lacks changes of keys or policy, as after a drill or a rollback")
 	}
 	return err
 }
 
-// Amends reports whether restored comes from a restore that should have kept v: it kept an earlier state of v's cluster, and has had no order since.
+// Amends reports whether restored comes from a restore that should have kept v: it kept an earlier state of v's cluster, and has had no command since.
 func (v Lineage) Amends(restored Lineage) bool {
 	earlier := func(k Lineage) bool { return k.Refoundings == v.Refoundings && v.follows(k) == nil }
-	return restored.Succeeds(v) != nil && slices.ContainsFunc(restored.ancestors, earlier) && v.orders.hasAll(restored.orders)
+	return restored.Succeeds(v) != nil && slices.ContainsFunc(restored.ancestors, earlier) && v.commands.hasAll(restored.commands)
 }
 
 // MayReplace reports whether v may be of a cluster that has taken the place of old's, by a reindex. An index that has gone back in time has not.
@@ -182,9 +182,9 @@ func (v Lineage) follows(old Lineage) error {
 	return nil
 }
 
-// KeyPrefixes cover the rows that give the Oblivious HTTP keys, the lineage, any lost order and the expected workers.
+// KeyPrefixes cover the rows that give the Oblivious HTTP keys, the lineage, any lost command and the expected workers.
 func KeyPrefixes() [][]byte {
-	return [][]byte{logstate.MapKey, logstate.StateKey, importsKey, lineageKey, clusterKey, ancestorsKey, originalsKey, ordersKey, acceptedKey, lostOrderKey, logstate.ResumptionKey, workers.ExpectedKey}
+	return [][]byte{logstate.MapKey, logstate.StateKey, importsKey, lineageKey, clusterKey, ancestorsKey, originalsKey, commandsKey, acceptedKey, lostCommandKey, logstate.ResumptionKey, workers.ExpectedKey}
 }
 
 // DropSecret takes the sealing secret out of such rows, and leaves the lineage and the imports.

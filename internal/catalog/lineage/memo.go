@@ -37,22 +37,22 @@ func decodeKept[T any](data []byte, read func(*codec.Reader) T) []T {
 
 // ReviewMemo returns what a worker should keep, given what it does.
 // A note that the log lacks is kept, at least until answering reports that the nodes agree with the log.
-func (o *Orders) ReviewMemo(kept control.Memo, answering func() bool) control.Memo {
+func (o *Commands) ReviewMemo(kept control.Memo, answering func() bool) control.Memo {
 	heard := decodeKept(kept.Acceptances, readAcceptance)
 	accepted := o.state.accepted && !slices.Contains(heard, o.state.acceptance)
 	next := control.Memo{
-		Orders:      codec.AppendList(nil, o.reviewNotes(decodeKept(kept.Orders, readNote), accepted, answering), Note.append),
+		Commands:    codec.AppendList(nil, o.reviewNotes(decodeKept(kept.Commands, readNote), accepted, answering), Note.append),
 		Panels:      codec.AppendList(nil, o.reviewPanels(decodeKept(kept.Panels, readKeptPanel)), keptPanel.append),
 		Acceptances: kept.Acceptances,
 		Maps:        kept.Maps,
 	}
-	if accepted && !o.state.awaitsID() && bytes.Equal(next.Orders, kept.Orders) {
+	if accepted && !o.state.awaitsID() && bytes.Equal(next.Commands, kept.Commands) {
 		next.Acceptances = codec.AppendList(nil, slices.Insert(heard[:min(len(heard), memoNotes)], 0, o.state.acceptance), acceptance.append)
 	}
 	return next
 }
 
-func (o *Orders) reviewPanels(panels []keptPanel) []keptPanel {
+func (o *Commands) reviewPanels(panels []keptPanel) []keptPanel {
 	own := keptPanel{origin: o.Lineage().Origin}
 	if i := slices.IndexFunc(panels, func(p keptPanel) bool { return p.origin == own.origin }); i >= 0 {
 		own = panels[i]
@@ -66,7 +66,7 @@ func (o *Orders) reviewPanels(panels []keptPanel) []keptPanel {
 
 // OriginsIn returns the origins of the indexes that a memo has notes of.
 func OriginsIn(memo control.Memo) (origins []uint64) {
-	for _, n := range decodeKept(memo.Orders, readNote) {
+	for _, n := range decodeKept(memo.Commands, readNote) {
 		origins = append(origins, uint64(n.Origin))
 	}
 	return origins

@@ -24,39 +24,39 @@ func ReadUnsettled(t, newest table.Reader) (Unsettled, error) {
 	err = cmp.Or(err, oldErr, old.Load(t), kept.Load(newest))
 	u := Unsettled{state.Imports, kept.unaccepted()}
 	_, isBackup := newest.Get(logstate.StateKey)
-	imports, isOrders := newest.Get(importsKey)
-	silent := !isBackup && !isOrders // The admin/orders of releases up to 949f21bb have neither imports nor a lost order.
-	if isOrders {
+	imports, isCommands := newest.Get(importsKey)
+	silent := !isBackup && !isCommands // The admin/orders of releases up to 949f21bb have neither imports nor a lost command.
+	if isCommands {
 		u.Imports = logstate.Imports(imports)
 	} else if silent {
 		u.Imports = oldState.Imports
 	}
 	lost := old.unaccepted()
-	found := lost.ID != orderID{} && kept.restored.Succeeds(lost.Lineage) == nil // NoteLost knows no ID to look for.
+	found := lost.ID != commandID{} && kept.restored.Succeeds(lost.Lineage) == nil // NoteLost knows no ID to look for.
 	if u.lost.Origin == 0 && !found && (silent || kept.restored.Succeeds(old.restored) != nil) {
 		u.lost = lost
 	}
 	return u, err
 }
 
-// AboutLostOrders reports whether a record notes a lost order, or accepts that loss.
-func AboutLostOrders(record logstate.RowRecord) bool {
+// AboutLostCommands reports whether a record notes a lost command, or accepts that loss.
+func AboutLostCommands(record logstate.RowRecord) bool {
 	switch record.(type) {
-	case lostOrder, acceptance:
+	case lostCommand, acceptance:
 		return true
 	}
 	return false
 }
 
-// KeepLost writes the note of any order that is still lost.
+// KeepLost writes the note of any command that is still lost.
 func (u Unsettled) KeepLost(t table.Writer) error {
 	if u.lost.Origin == 0 {
 		return nil
 	}
-	return lostOrder{u.lost}.Apply(t)
+	return lostCommand{u.lost}.Apply(t)
 }
 
-// unaccepted returns the note of a lost order that no acceptance covers, or zero.
+// unaccepted returns the note of a lost command that no acceptance covers, or zero.
 func (s *State) unaccepted() Note {
 	if s.awaitsID() {
 		return Note{}

@@ -31,12 +31,12 @@ const (
 	KindHolders
 	KindPairs
 	KindExpectedFronts
-	KindOrderNote
+	KindCommandNote
 	KindResumption
 	KindTerms
 	KindExpectedWorkers
 	KindKnownURLs
-	KindLostOrder
+	KindLostCommand
 	KindAcceptance
 	KindAttachment
 	KindRoster
@@ -44,7 +44,7 @@ const (
 	KindDegraded
 	KindEndOfPause
 	KindIntent
-	KindOrder
+	KindCommand
 	KindImport
 	KindSpares
 )

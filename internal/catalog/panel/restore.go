@@ -27,7 +27,7 @@ type Restore struct {
 	NodesStopped bool
 }
 
-// Row returns the row of Key for a restored table. newest, which may be nil, has the latest orders.
+// Row returns the row of Key for a restored table. newest, which may be nil, has the latest commands.
 func (how Restore) Row(restored, newest table.Reader) ([]byte, error) {
 	r, _, err := loadRoster(restored)
 	if newest != nil {

@@ -1,4 +1,4 @@
-// Package receipts lets the catalog carry out each of an operator's orders at most once, and never after a later one.
+// Package receipts lets the catalog carry out each of an operator's commands at most once, and never after a later one.
 package receipts
 
 import (
@@ -16,19 +16,19 @@ const kept = 1024
 
 var key = []byte{table.CatalogSpace, 'Q'}
 
-// A Receipt says that an order is in the log.
+// A Receipt says that a command is in the log.
 type Receipt struct {
 	ID uint64
 	At index.Position
-	// Reply is the ledger's, if the order is a step.
+	// Reply is the ledger's, if the command is a step.
 	Reply []byte
-	// History is that of the logstate.Order, until that step is in the log too.
+	// History is that of the logstate.Command, until that step is in the log too.
 	History []byte
 }
 
-// A Book is the row with the receipts of the last orders.
+// A Book is the row with the receipts of the last commands.
 type Book struct {
-	// Recorded counts all orders.
+	// Recorded counts all commands.
 	Recorded uint64
 	receipts []Receipt
 }
@@ -42,7 +42,7 @@ func (b *Book) Load(t table.Reader) error {
 	})
 }
 
-// Record adds a receipt to a table's book, and returns the book. A further entry of the same order is a repeat or, if it has no History, the step for that.
+// Record adds a receipt to a table's book, and returns the book. A further entry of the same command is a repeat or, if it has no History, the step for that.
 func Record(t table.Writer, r Receipt) (*Book, error) {
 	b := new(Book)
 	if err := b.Load(t); err != nil {
@@ -59,10 +59,10 @@ func Record(t table.Writer, r Receipt) (*Book, error) {
 	return b, nil
 }
 
-// Find returns an order's receipt, or nil.
+// Find returns a command's receipt, or nil.
 func (b *Book) Find(id uint64) *Receipt { return b.first(func(r Receipt) bool { return r.ID == id }) }
 
-// Unlisted returns the oldest receipt of an order that the history lacks, or nil.
+// Unlisted returns the oldest receipt of a command that the history lacks, or nil.
 func (b *Book) Unlisted() *Receipt {
 	return b.first(func(r Receipt) bool { return len(r.History) > 0 })
 }

@@ -280,7 +280,7 @@ func TestABacklogIsReadInBatches(t *testing.T) {
 		s.work(nil)
 		time.Sleep(3 * time.Second)
 		if left, requests := s.provider(s.id).Resends, s.requests.Load()-before; left > 0 || requests > 40 || requests < 30 {
-			s.t.Errorf("after %d requests, a refill has %d advertisements left", requests, left)
+			s.t.Errorf("after %d requests, a refetch has %d advertisements left", requests, left)
 		}
 	})
 }

@@ -26,7 +26,7 @@ func TestARebuildKeepsWhatAPublisherServesAndOnlyItsMirrorApplied(t *testing.T) 
 			successor.sync()
 		},
 	} {
-		for _, own := range []string{"applied nothing", "applied some", "has a stale home", "is stuck"} {
+		for _, own := range []string{"applied nothing", "applied some", "has a stale primary address", "is stuck"} {
 			t.Run(how+"/"+own, func(t *testing.T) {
 				w := newWorld(t)
 				p := w.publisher("p")
@@ -38,7 +38,7 @@ func TestARebuildKeepsWhatAPublisherServesAndOnlyItsMirrorApplied(t *testing.T) 
 				p.add("third", "m", 2)
 				others[0].head = p.remove("first")
 				others[0].sync()
-				if own == "has a stale home" {
+				if own == "has a stale primary address" {
 					p.head, p.otherHeads = stale, []cid.Cid{p.head}
 				}
 				p.sync()

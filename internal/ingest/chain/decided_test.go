@@ -166,7 +166,7 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 			},
 			"refill": func(t *rapid.T) {
 				if p := pick(t); w.provider(p.id).ID != "" {
-					refills[rapid.SampledFrom(slices.Sorted(maps.Keys(refills))).Draw(t, "how")](w, p.id)
+					refetches[rapid.SampledFrom(slices.Sorted(maps.Keys(refetches))).Draw(t, "how")](w, p.id)
 				}
 			},
 		})

@@ -75,7 +75,7 @@ func TestAForkNeverBringsBackAContextHoweverOld(t *testing.T) {
 		"a recent removal":           {followed: true},
 		"a forgotten removal":        {after: 2 * recent},
 		"a fork from a rejected one": {after: 2 * recent, fromRejected: true},
-		"a removal before a refill":  {rereadFirst: true, followed: true},
+		"a removal before a refetch": {rereadFirst: true, followed: true},
 	} {
 		for how, reread := range rereadings {
 			t.Run(story+"/"+how, func(t *testing.T) {
@@ -130,7 +130,7 @@ func TestAForkNeverBringsBackAContextHoweverOld(t *testing.T) {
 }
 
 // TestRemovedContentNeverReturnsAcrossForks lets a chain fork from anywhere, and go back to any
-// branch, between readings by a ledger that forgets quickly. A mirror serves any head, and its right and a second signer's come and go.
+// branch, between readings by a ledger that forgets quickly. A mirror serves any head, and its permission and a second signer's come and go.
 func TestRemovedContentNeverReturnsAcrossForks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(t)

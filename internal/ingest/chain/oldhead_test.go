@@ -53,7 +53,7 @@ var rereadings = map[string]func(*source){
 	"reindex": func(s *source) { s.Reindex(); s.restart() },
 }
 
-func TestRemovedContentStaysOutDuringARefill(t *testing.T) {
+func TestRemovedContentStaysOutDuringARefetch(t *testing.T) {
 	t.Parallel()
 	for name, reread := range rereadings {
 		t.Run(name, func(t *testing.T) {

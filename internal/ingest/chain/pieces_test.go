@@ -11,7 +11,7 @@ import (
 )
 
 func TestTheCommittedPiecesOfASkippedAdvertisementAreFetchedAgain(t *testing.T) {
-	for how, refill := range refills {
+	for how, refetchBy := range refetches {
 		for _, order := range []operator.Verb{operator.Skip, operator.SetOnMissing} {
 			t.Run(how, func(t *testing.T) {
 				w := newWorld(t)
@@ -27,7 +27,7 @@ func TestTheCommittedPiecesOfASkippedAdvertisementAreFetchedAgain(t *testing.T) 
 				same := func() {
 					t.Helper()
 					before := w.answers(5)
-					refill(w, p.id)
+					refetchBy(w, p.id)
 					p.sync()
 					if after, s := w.answers(5), w.provider(p.id); !slices.Equal(after, before) || s.Owed != 0 || s.Refetching {
 						t.Fatalf("got %q, want %q; %d are owed", after, before, s.Owed)

@@ -18,8 +18,8 @@ import (
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
-// refills are the ways in which a provider's entries come to be fetched again.
-var refills = map[string]func(*world, peer.ID){
+// refetches are the ways in which a provider's entries come to be fetched again.
+var refetches = map[string]func(*world, peer.ID){
 	"reset":   func(w *world, id peer.ID) { w.order(operator.Command{Verb: operator.Reset, Peer: id}) },
 	"reindex": func(w *world, _ peer.ID) { w.Reindex() },
 }
@@ -151,23 +151,23 @@ var pasts = map[string]func(p *source) []*source{
 	},
 }
 
-func TestARefillGivesTheAnswersFromBefore(t *testing.T) {
+func TestARefetchGivesTheAnswersFromBefore(t *testing.T) {
 	for past, tell := range pasts {
-		for how := range refills {
+		for how := range refetches {
 			t.Run(past+"/"+how, func(t *testing.T) {
 				p := newWorld(t).publisher("p")
 				tell(p)
-				p.wantRefillToChangeNothing(how)
+				p.wantRefetchToChangeNothing(how)
 			})
 		}
 	}
 }
 
-func (s *source) wantRefillToChangeNothing(how string) {
+func (s *source) wantRefetchToChangeNothing(how string) {
 	s.refreshInStepsOf(5)
 	before, hashes := s.answers(50), s.provider(s.id).Hashes
 	for range 2 {
-		refills[how](s.world, s.id)
+		refetches[how](s.world, s.id)
 		s.Refresh()
 		status, shown := s.provider(s.id), s.answers(50)
 		if acknowledged := s.status(s.head).State == wire.Acknowledged; how == "reset" {
@@ -218,8 +218,8 @@ func TestAResetDropsNothingThatCannotReturn(t *testing.T) {
 	}
 }
 
-func TestARefillKeepsTheOrderOfContexts(t *testing.T) {
-	for how, refill := range rereadings {
+func TestARefetchKeepsTheOrderOfContexts(t *testing.T) {
+	for how, refetchBy := range rereadings {
 		t.Run(how, func(t *testing.T) {
 			w := newWorld(t)
 			w.refreshInStepsOf(2)
@@ -228,7 +228,7 @@ func TestARefillKeepsTheOrderOfContexts(t *testing.T) {
 				p.add(context, "m", 0, n+1)
 			}
 			p.sync()
-			refill(p)
+			refetchBy(p)
 			w.failing[w.link([]int{0, 1})] = fetch.ErrUnreachable
 			p.add("new", "m", 0)
 			_ = p.try()
@@ -245,7 +245,7 @@ func TestARefillKeepsTheOrderOfContexts(t *testing.T) {
 	}
 }
 
-func TestNothingShowsAfterAReindexUntilItsRefillEnds(t *testing.T) {
+func TestNothingShowsAfterAReindexUntilItsRefetchEnds(t *testing.T) {
 	for end, finish := range map[string]func(p *source){
 		"served":  func(p *source) { clear(p.failing) },
 		"removed": func(p *source) { p.remove("b") },
@@ -296,8 +296,8 @@ func TestNothingShowsAfterAReindexUntilItsRefillEnds(t *testing.T) {
 	}
 }
 
-func TestADeniedProviderIsRefilledOnceItIsAllowed(t *testing.T) {
-	for how, refill := range refills {
+func TestADeniedProviderIsRefetchedOnceItIsAllowed(t *testing.T) {
+	for how, refetchBy := range refetches {
 		t.Run(how, func(t *testing.T) {
 			w := newWorld(t)
 			w.forgetful(1)
@@ -308,7 +308,7 @@ func TestADeniedProviderIsRefilledOnceItIsAllowed(t *testing.T) {
 			shared.publishFor(id, removing("gone"))
 			shared.sync()
 			w.order(operator.Command{Verb: operator.SetStanding, Peer: id, Standing: operator.Denied})
-			refill(w, id)
+			refetchBy(w, id)
 			shared.sync()
 			w.sweep()
 			w.wantWhole()
@@ -558,7 +558,7 @@ func TestAResetKeepsAnExtendedProviderWhoseSignerWasRevoked(t *testing.T) {
 	p.abandonBranch()
 	w.order(operator.Command{Verb: operator.RevokePublisher, Peer: extended, Publisher: p.id})
 	w.wantShown(0, 1, 2, 3)
-	p.wantRefillToChangeNothing("reset")
+	p.wantRefetchToChangeNothing("reset")
 }
 
 func TestAResetStaysCloseToWhatIsPublished(t *testing.T) {
@@ -579,7 +579,7 @@ func TestAResetStaysCloseToWhatIsPublished(t *testing.T) {
 	}
 }
 
-func TestEntriesThatARefillHasGivenUpAreAskedForAgainSoon(t *testing.T) {
+func TestEntriesThatARefetchHasGivenUpAreAskedForAgainSoon(t *testing.T) {
 	for _, cause := range []string{"expiry", "reindex"} {
 		w := newWorld(t)
 		p := w.publisher("p")

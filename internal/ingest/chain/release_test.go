@@ -72,7 +72,7 @@ func TestAProvisionalBranchOfTheFifthRulesWaitsAfterTheUpgrade(t *testing.T) {
 // reset. The ledger has swept some rows. Each addition has one hash, of a number below 40.
 func TestTheLedgersOfEarlierReleasesOpenWhole(t *testing.T) {
 	for _, release := range []string{"1f2b03a", "202b94c"} {
-		for how, refill := range refills {
+		for how, refetchBy := range refetches {
 			t.Run(release+"/"+how, func(t *testing.T) {
 				w, recording := replayed(t, release)
 				w.Load(recording)
@@ -89,8 +89,8 @@ func TestTheLedgersOfEarlierReleasesOpenWhole(t *testing.T) {
 				}
 				p, q, earlier := w.publisher("p"), w.publisher("q"), w.publisher("earlier")
 				p.lacks = w.link([]int{2})
-				refill(w, p.id)
-				refill(w, q.id)
+				refetchBy(w, p.id)
+				refetchBy(w, q.id)
 				for _, s := range []*source{earlier, p, q} {
 					s.head = s.chain().Head
 					_ = s.settle()

@@ -229,7 +229,7 @@ func TestRepeatingARebuildEndsTheDoubtOfARevokedPublishersChain(t *testing.T) {
 	r.wantWhole()
 }
 
-func TestAStaleHomeKeepsNoIndexClosedIfAMirrorHasAppliedTheNewAddressesHead(t *testing.T) {
+func TestAStalePrimaryKeepsNoIndexClosedIfAMirrorHasAppliedTheNewAddressesHead(t *testing.T) {
 	w := newWorld(t)
 	p := w.publisher("p")
 	mirror := w.publishersOf(p.id, "mirror")[0]

@@ -16,20 +16,20 @@ import (
 	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
-// A fallback is a source whose home is down, so that Head comes from another address.
+// A fallback is a source whose primary address is down, so that Head comes from another address.
 type fallback struct {
 	*source
-	vouched bool
+	authenticated bool
 }
 
-func (s *source) fallBack(vouched bool) {
+func (s *source) fallBack(authenticated bool) {
 	cfg := s.follower.Config
-	cfg.Source, cfg.Session = fallback{s, vouched}, cfg.Session+1000
+	cfg.Source, cfg.Session = fallback{s, authenticated}, cfg.Session+1000
 	s.follower = New(cfg)
 }
 
 func (f fallback) MayFork(_ context.Context, _ cid.Cid, announced bool) bool {
-	return f.vouched && announced
+	return f.authenticated && announced
 }
 
 func (s *source) tryAccept(ad cid.Cid) error {

@@ -13,8 +13,8 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
-// Three publishers of one provider mirror each other, fork, and lose their rights, while it is rebuilt. Each hash has a context of its own.
-// A swap may undo an applied advertisement only if no publisher with a right still serves it.
+// Three publishers of one provider mirror each other, fork, and lose their permissions, while it is rebuilt. Each hash has a context of its own.
+// A swap may undo an applied advertisement only if no publisher with permission still serves it.
 func TestASwapUndoesNothingThatIsStillServed(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
@@ -26,7 +26,7 @@ func TestASwapUndoesNothingThatIsStillServed(t *testing.T) {
 		all := append(w.publishersOf(p.id, "first", "second"), p)
 		additions, removals := []cid.Cid{p.add("0", "m", 0)}, map[int]cid.Cid{}
 		p.sync()
-		// served has the head that each publisher with a right last announced.
+		// served has the head that each publisher with permission last announced.
 		served, revoked := map[*source]cid.Cid{p: p.head}, map[*source]bool{}
 		isServed := func(ad cid.Cid) bool {
 			return slices.ContainsFunc(all, func(s *source) bool {

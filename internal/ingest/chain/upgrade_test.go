@@ -170,11 +170,11 @@ func TestAProviderThatAnEarlierReleaseUnlistedStaysOut(t *testing.T) {
 	}
 }
 
-func TestARefillAfterAnUpgradeGivesTheAnswersFromBefore(t *testing.T) {
+func TestARefetchAfterAnUpgradeGivesTheAnswersFromBefore(t *testing.T) {
 	for past, tell := range pasts {
-		for how := range refills {
+		for how := range refetches {
 			t.Run(past+"/"+how, func(t *testing.T) {
-				upgraded(t, func(p *source) { tell(p) }).wantRefillToChangeNothing(how)
+				upgraded(t, func(p *source) { tell(p) }).wantRefetchToChangeNothing(how)
 			})
 		}
 	}
@@ -215,7 +215,7 @@ func TestAProviderThatWasErasedWhileDeniedShowsNothingRemoved(t *testing.T) {
 
 func TestAForkAfterAnUpgradeUndoesNoEarlierRemoval(t *testing.T) {
 	for version := 1; version <= 4; version++ {
-		for how, refill := range rereadings {
+		for how, refetchBy := range rereadings {
 			t.Run(fmt.Sprint(version, "/", how), func(t *testing.T) {
 				p := afterStory(t, "nothing unfinished", version)
 				p.Adopt(wire.NewestRules())
@@ -231,7 +231,7 @@ func TestAForkAfterAnUpgradeUndoesNoEarlierRemoval(t *testing.T) {
 					if version > 1 { // the first release's rows do not name their contexts
 						p.wantState(wire.Superseded, p.ads[base].previous)
 					}
-					refill(p)
+					refetchBy(p)
 				}
 			})
 		}

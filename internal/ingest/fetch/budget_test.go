@@ -114,7 +114,7 @@ func TestSlowAnswerKeepsNoRoomWhileItAwaitsACaller(t *testing.T) {
 	})
 }
 
-func TestStrangersOfManyPublishersLeaveRoomForAHome(t *testing.T) {
+func TestStrangersOfManyPublishersLeaveRoomForAPrimary(t *testing.T) {
 	c := newChain(cid.DagCBOR)
 	c.extend()
 	large := c.chunks(hashes(100_000), 100_000)

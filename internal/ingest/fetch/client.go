@@ -74,7 +74,7 @@ func (c *Client) add(addr multiaddr.Multiaddr) *candidate {
 	list := slices.Clone(c.candidates)
 	if len(list) == maxCandidates {
 		spare := func(a *candidate) bool {
-			return a != c.home() && !slices.Contains(c.inUse, a) && !slices.Contains(c.copies, a)
+			return a != c.primary() && !slices.Contains(c.inUse, a) && !slices.Contains(c.copies, a)
 		}
 		drop := slices.IndexFunc(list, func(a *candidate) bool { return spare(a) && !a.proven() })
 		if drop < 0 {
@@ -165,7 +165,7 @@ func (c *Client) Head(ctx context.Context, expected cid.Cid) (cid.Cid, error) {
 // If that runs out, they get the usual time with nobody waiting, so that one which is only slow is heard again.
 func (c *Client) firstHead(ctx context.Context, expected cid.Cid) (cid.Cid, *candidate, error) {
 	c.mu.Lock()
-	first, failed := c.home(), []*candidate(nil)
+	first, failed := c.primary(), []*candidate(nil)
 	if i := slices.IndexFunc(c.inUse, (*candidate).answers); i > 0 {
 		first, failed = c.inUse[i], c.inUse[:i]
 	}

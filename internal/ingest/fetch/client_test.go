@@ -341,8 +341,8 @@ func TestOnlyStrongLinksAreFollowed(t *testing.T) {
 func TestAnnouncedAddressNeverReplacesOneThatWorks(t *testing.T) {
 	c := newChain(cid.DagJSON)
 	c.extend()
-	home := httptest.NewServer(c.at(adPath))
-	client := localNetwork(t).Client(c.id, addrOf(home))
+	primary := httptest.NewServer(c.at(adPath))
+	client := localNetwork(t).Client(c.id, addrOf(primary))
 	wantHead(t, client, c.head)
 
 	var asked atomic.Int32
@@ -352,11 +352,11 @@ func TestAnnouncedAddressNeverReplacesOneThatWorks(t *testing.T) {
 	spare := listen(t, c.at(adPath))
 	client.Offer(spare)
 	wantHead(t, client, c.extend())
-	if addrs := client.Addrs(); asked.Load() > 0 || len(client.candidates) != maxCandidates || len(addrs) != 1 || !addrs[0].Equal(addrOf(home)) {
+	if addrs := client.Addrs(); asked.Load() > 0 || len(client.candidates) != maxCandidates || len(addrs) != 1 || !addrs[0].Equal(addrOf(primary)) {
 		t.Fatalf("%d requests went to announced addresses; the list is %v", asked.Load(), addrs)
 	}
 
-	home.Close()
+	primary.Close()
 	wantHead(t, client, c.head)
 	client.Follow(c.head, true)
 	if addrs := client.Addrs(); len(addrs) != 2 || !addrs[1].Equal(spare) {

@@ -39,7 +39,7 @@ func (c *Client) RecallCopies(addrs ...multiaddr.Multiaddr) {
 }
 
 // keepCopies needs c.mu. With no room left, a new copy takes the place of the newest that no longer serves head.
-// The one that stands in for home has a place in any case.
+// The one that stands in for the primary address has a place in any case.
 func (c *Client) keepCopies(head cid.Cid) {
 	stored := withoutEchoes(c.inUse)
 	c.copies = slices.DeleteFunc(c.copies, func(a *candidate) bool { return slices.Contains(stored, a) })

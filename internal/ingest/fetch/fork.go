@@ -8,8 +8,8 @@ import (
 	"github.com/ipfs/go-cid"
 )
 
-// MayFork reports whether head, or an empty chain if that is undefined, may replace the chain. It must come from an address that is vouched for,
-// or from the only one that has ever served a head, or from a machine that is vouched for and has no rival. Unless that is home,
+// MayFork reports whether head, or an empty chain if that is undefined, may replace the chain. It must come from an authenticated address,
+// or from the only one that has ever served a head, or from an authenticated machine that has no rival. Unless that is the primary address,
 // the head must also have been announced, since a process that the publisher has left behind still holds its key.
 func (c *Client) MayFork(ctx context.Context, head cid.Cid, announced bool) bool {
 	rivals, may := c.mustBeSilent(head, announced)
@@ -27,11 +27,11 @@ func (c *Client) mustBeSilent(head cid.Cid, announced bool) (rivals []*candidate
 	defer c.mu.Unlock()
 	a := c.origin(head)
 	switch {
-	case a == nil || a != c.home() && !announced:
+	case a == nil || a != c.primary() && !announced:
 		return nil, false
-	case a.vouched():
+	case a.authenticated():
 		return nil, true
-	case a == c.home() && !c.manyAddrs:
+	case a == c.primary() && !c.manyAddrs:
 		return slices.DeleteFunc(slices.Clone(c.candidates), func(b *candidate) bool { return b == a }), true
 	case a.hostNamed:
 		rivals = slices.DeleteFunc(slices.Clone(c.candidates), func(b *candidate) bool { return b == a || b.serves(head) || !c.rivals(b, a) })
@@ -40,7 +40,7 @@ func (c *Client) mustBeSilent(head cid.Cid, announced bool) (rivals []*candidate
 	return nil, false
 }
 
-// rivals needs c.mu. It reports whether b has as good a claim as a, whose machine is vouched for: it is in use, or has served a head on that machine.
+// rivals needs c.mu. It reports whether b has as good a claim as a, whose machine is authenticated: it is in use, or has served a head on that machine.
 func (c *Client) rivals(b, a *candidate) bool {
 	return !b.echoes && slices.Contains(c.inUse, b) || c.hasServed(b) && sameHost(b.addr, a.addr)
 }
@@ -58,12 +58,12 @@ func (c *Client) origin(head cid.Cid) *candidate {
 	return c.source(head)
 }
 
-// askNewAddrs needs c.mu. It asks each address for its head once, with nobody waiting, while home may be a relay of one of them.
+// askNewAddrs needs c.mu. It asks each address for its head once, with nobody waiting, while the primary may be a relay of one of them.
 // A busy chain has no other reason to ask them.
 func (c *Client) askNewAddrs() {
-	home := c.home()
+	primary := c.primary()
 	for _, a := range c.candidates {
-		if !home.vouched() && a != home && a.unasked() {
+		if !primary.authenticated() && a != primary && a.unasked() {
 			c.awaitHead(a)
 		}
 	}

@@ -63,7 +63,7 @@ func (c *Client) first() *candidate {
 	if c.lead != nil {
 		return c.lead
 	}
-	return c.home()
+	return c.primary()
 }
 
 // Pace returns that of the address that is asked first for blocks.

@@ -12,15 +12,15 @@ import (
 // address may deliver a block, or a head that extends the chain, and doing so earns it no trust.
 // Only two kinds speak for the publisher, and may say that a block is missing:
 //
-//   - home, which is the first address that served a head, and
-//   - one that the publisher's key vouches for: by libp2p's handshake, by naming it in the head's advertisement, or with VouchHeader.
+//   - the primary address, which is the first address that served a head, and
+//   - an authenticated one, which the publisher's key confirms: by libp2p's handshake, by naming it in the head's advertisement, or with VouchHeader.
 //
-// Home may be a stranger's relay, so it may replace the chain on its own only while no other address has ever served a head.
-// Home passes at once to a vouched address that has the chain's head when home has not, or is not named as that is. It passes to any other slowly.
+// The primary may be a stranger's relay, so it may replace the chain on its own only while no other address has ever served a head.
+// Its place passes at once to an authenticated address that has the chain's head when the primary has not, or is not named as that is. It passes to any other slowly.
 const (
 	// timeoutsToFork is how long its rivals must have served no head before an address on the publisher's machine may replace the chain: 30 s.
 	timeoutsToFork = 3
-	// timeoutsToSettle is how long an address must have stood in for home before a new head from it makes it home: an hour.
+	// timeoutsToSettle is how long an address must have stood in for the primary before a new head from it makes it primary: an hour.
 	// Whoever relays a publisher gets no new head while that is down.
 	timeoutsToSettle = 360
 	maxInUse         = 12
@@ -41,18 +41,18 @@ type standing struct {
 	// echoes is whether it stands in with nothing but a head that the chain already had, as any stale copy could.
 	// It is then asked for heads, but is stored only as a copy, and keeps no other address from forking.
 	echoes bool
-	// It has stood in for home since standsInSince, starting with standsInFrom.
+	// It has stood in for the primary since standsInSince, starting with standsInFrom.
 	standsInSince time.Time
 	standsInFrom  cid.Cid
 }
 
 func (a *candidate) answers() bool            { return a.silentSince.IsZero() }
 func (a *candidate) unasked() bool            { return a.answers() && len(a.heads) == 0 }
-func (a *candidate) vouched() bool            { return a.named || !isHTTP(a.addr) }
+func (a *candidate) authenticated() bool      { return a.named || !isHTTP(a.addr) }
 func (a *candidate) served(head cid.Cid) bool { return slices.Contains(a.heads, head) }
 func (a *candidate) serves(head cid.Cid) bool { return a.served(head) && a.answers() }
 
-// Addrs returns the addresses in use, to be stored for Recall: home, and then those that have brought a new head in its place.
+// Addrs returns the addresses in use, to be stored for Recall: the primary, and then those that have brought a new head in its place.
 func (c *Client) Addrs() []multiaddr.Multiaddr {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -66,7 +66,7 @@ func withoutEchoes(list []*candidate) []*candidate {
 
 // established needs c.mu. It reports whether a has shown more than any stranger can show while the publisher is up.
 func (c *Client) established(a *candidate) bool {
-	return a == c.home() || a.vouched() || !a.echoes && slices.Contains(c.inUse, a)
+	return a == c.primary() || a.authenticated() || !a.echoes && slices.Contains(c.inUse, a)
 }
 
 func (c *Client) isStranger(a *candidate) bool {
@@ -97,7 +97,7 @@ func (c *Client) Recall(addrs ...multiaddr.Multiaddr) {
 		}
 		a.echoes, c.inUse = false, append(c.inUse, a)
 	}
-	c.manyAddrs = c.manyAddrs || len(addrs) > 1 || len(before) > 0 && before[0] != c.home()
+	c.manyAddrs = c.manyAddrs || len(addrs) > 1 || len(before) > 0 && before[0] != c.primary()
 }
 
 // ManyAddrs reports whether more than one address has ever served a head. That is to be stored for RecallManyAddrs.
@@ -114,8 +114,8 @@ func (c *Client) RecallManyAddrs(many bool) {
 	c.manyAddrs = c.manyAddrs || many
 }
 
-// home needs c.mu. Until any address has served a head, it is the first one known, or nil.
-func (c *Client) home() *candidate {
+// primary needs c.mu. Until any address has served a head, it is the first one known, or nil.
+func (c *Client) primary() *candidate {
 	if all := c.bySeniority(); len(all) > 0 {
 		return all[0]
 	}
@@ -141,7 +141,7 @@ func (c *Client) noteHead(a *candidate, head cid.Cid) {
 	if len(c.inUse) == 0 {
 		c.inUse = []*candidate{a}
 	}
-	c.manyAddrs = c.manyAddrs || a != c.home()
+	c.manyAddrs = c.manyAddrs || a != c.primary()
 }
 
 // source needs c.mu. It returns the address with the best claim among those that serve head, or nil.
@@ -149,7 +149,7 @@ func (c *Client) source(head cid.Cid) (best *candidate) {
 	for i, a := range c.bySeniority() {
 		switch {
 		case !a.serves(head):
-		case i == 0 || a.vouched():
+		case i == 0 || a.authenticated():
 			return a
 		case best == nil:
 			best = a
@@ -176,7 +176,7 @@ func (c *Client) Follow(head cid.Cid, isNew bool) {
 	defer c.askNewAddrs()
 	defer c.keepCopies(head)
 	a := c.source(head)
-	if i := slices.IndexFunc(c.candidates, func(b *candidate) bool { return b.named && b.serves(head) }); i >= 0 && !a.vouched() {
+	if i := slices.IndexFunc(c.candidates, func(b *candidate) bool { return b.named && b.serves(head) }); i >= 0 && !a.authenticated() {
 		a = c.candidates[i] // the first address to serve a head may have been a stranger's relay
 	}
 	c.followed, c.pursued, c.lead = head, head, a
@@ -189,7 +189,7 @@ func (c *Client) Follow(head cid.Cid, isNew bool) {
 	}
 	a.echoes = !isNew && (place < 0 || a.echoes)
 	switch {
-	case a.vouched(), c.settles(a, head):
+	case a.authenticated(), c.settles(a, head):
 		a.echoes, c.inUse = false, []*candidate{a}
 	case place >= 0:
 		c.inUse = c.inUse[:place+1]
@@ -199,7 +199,7 @@ func (c *Client) Follow(head cid.Cid, isNew bool) {
 	}
 }
 
-// settles needs c.mu. It reports whether head would make a stand-in home.
+// settles needs c.mu. It reports whether head would make a stand-in primary.
 func (c *Client) settles(a *candidate, head cid.Cid) bool {
 	return !a.standsInSince.IsZero() && head != a.standsInFrom && time.Since(a.standsInSince) >= timeoutsToSettle*c.network.timeout
 }
@@ -222,7 +222,7 @@ func (c *Client) FromStranger(head cid.Cid) bool {
 func (c *Client) speaks(a *candidate) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return (a.vouched() || a == c.home()) && (!c.pursued.Defined() || a.served(c.pursued))
+	return (a.authenticated() || a == c.primary()) && (!c.pursued.Defined() || a.served(c.pursued))
 }
 
 // hasServed needs c.mu. It reports whether a has served a head, to this worker or another.

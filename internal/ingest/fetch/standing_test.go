@@ -20,7 +20,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/memnet"
 )
 
-// sites are addresses in a bubble, whose handlers can be replaced. The first is the client's home.
+// sites are addresses in a bubble, whose handlers can be replaced. The first is the client's primary.
 type sites struct {
 	*Client
 	t        *testing.T
@@ -85,7 +85,7 @@ func TestOnlyAnAddressThatSpeaksForThePublisherSaysWhatIsMissing(t *testing.T) {
 		s := newSites(t, c, 2)
 		s.wantAbsence(ErrMissing)
 
-		// A relay gains nothing by a new head, however long home is down, nor with another worker.
+		// A relay gains nothing by a new head, however long the primary is down, nor with another worker.
 		c.extend()
 		s.set(0, down)
 		s.set(1, c.frozen())
@@ -115,7 +115,7 @@ func TestOnlyAnAddressThatSpeaksForThePublisherSaysWhatIsMissing(t *testing.T) {
 	})
 }
 
-func TestRelayDoesNotConfirmTheWordOfAHomeThatServesNoBlock(t *testing.T) {
+func TestRelayDoesNotConfirmTheWordOfAPrimaryThatServesNoBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newChain(cid.DagJSON)
 		c.extend()
@@ -143,13 +143,13 @@ func TestAnAddressOnAListedMachineForksOnlyOnceThoseInUseAreSilent(t *testing.T)
 				t.Fatalf("%s: %v", when, got)
 			}
 		}
-		wantAfter(time.Hour, false, "while home answers")
+		wantAfter(time.Hour, false, "while the primary answers")
 		s.set(0, down)
 		wantAfter(10*time.Second, false, "in a short outage")
 		wantAfter(time.Minute, true, "in a long one")
 		s.set(0, c.at(adPath))
 		if s.MayFork(t.Context(), earlier.head, true) {
-			t.Fatal("home is back, and was not asked")
+			t.Fatal("the primary is back, and was not asked")
 		}
 		s.set(0, down)
 		s.set(1, c.at(adPath))
@@ -171,7 +171,7 @@ func TestOnlyTheBlockItselfIsPastALimit(t *testing.T) {
 	}
 }
 
-func TestOnlyTheVerySiteThatIsListedIsVouchedFor(t *testing.T) {
+func TestOnlyTheVerySiteThatIsListedIsAuthenticated(t *testing.T) {
 	const plain, named = "/ip4/192.0.2.1/tcp/443/https", "/ip4/192.0.2.1/tcp/443/tls/sni/a.example/http"
 	for _, tc := range []struct {
 		listed, announced string
@@ -199,7 +199,7 @@ func TestSNIThatIsNotASCIIDoesNotChangeWhoIsDialed(t *testing.T) {
 	wantHead(t, localNetwork(t).Client(c.id, multiaddr.StringCast(addr)), c.head)
 }
 
-func TestVouchedAddressThatIsNotHomeForksOnlyIfAnnounced(t *testing.T) {
+func TestAuthenticatedAddressThatIsNotPrimaryForksOnlyIfAnnounced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, leftover := newChain(cid.DagJSON), newChain(cid.DagCBOR)
 		c.extend()
@@ -253,7 +253,7 @@ func after(wait time.Duration, h http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-func TestSlowHomeIsHeardAgainAfterAnOutage(t *testing.T) {
+func TestSlowPrimaryIsHeardAgainAfterAnOutage(t *testing.T) {
 	for _, slowness := range []time.Duration{2500 * time.Millisecond, 9 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newChain(cid.DagJSON)
@@ -273,7 +273,7 @@ func TestSlowHomeIsHeardAgainAfterAnOutage(t *testing.T) {
 	}
 }
 
-func TestHomeIsAskedForABlockBeforeAStranger(t *testing.T) {
+func TestPrimaryIsAskedForABlockBeforeAStranger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newChain(cid.DagJSON)
 		old, replay := c.extend(), c.frozen()
@@ -328,7 +328,7 @@ func TestSilenceAloneLetsNoAddressFork(t *testing.T) {
 		}
 		s.set(0, c.at(adPath))
 		if s.MayFork(t.Context(), other.head, true) {
-			t.Fatal("it may while home answers")
+			t.Fatal("it may while the primary answers")
 		}
 	})
 }
@@ -390,7 +390,7 @@ func TestCopiesGiveWayOnlyToOneThatServesMore(t *testing.T) {
 	})
 }
 
-func TestHomeForksOnlyIfNoOtherAddressHasEverServed(t *testing.T) {
+func TestPrimaryForksOnlyIfNoOtherAddressHasEverServed(t *testing.T) {
 	for _, other := range []string{"never serves", "serves, and was not asked yet", "has served while the chain was busy"} {
 		synctest.Test(t, func(t *testing.T) {
 			c, earlier := newChain(cid.DagJSON), newChain(cid.DagCBOR)
@@ -453,7 +453,7 @@ func TestAHeadSaysWhetherItPassedCaches(t *testing.T) {
 	}
 }
 
-func TestASlowAddressIsHeardBesideAStaleHome(t *testing.T) {
+func TestASlowAddressIsHeardBesideAStalePrimary(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newChain(cid.DagJSON)
 		c.extend()

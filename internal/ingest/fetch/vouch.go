@@ -80,7 +80,7 @@ type listing struct {
 	addrs []multiaddr.Multiaddr
 }
 
-// noteListing lets a head's advertisement vouch for the addresses that serve that head.
+// noteListing lets a head's advertisement authenticate the addresses that serve that head.
 // Another provider's addresses, on a shared chain, are not the publisher's word.
 func (c *Client) noteListing(ad *Advertisement) {
 	c.mu.Lock()
@@ -95,7 +95,7 @@ func (c *Client) noteListing(ad *Advertisement) {
 
 // apply needs Client.mu.
 func (l listing) apply(a *candidate) {
-	if !a.served(l.head) || a.vouched() {
+	if !a.served(l.head) || a.authenticated() {
 		return
 	}
 	a.named = slices.ContainsFunc(l.addrs, func(addr multiaddr.Multiaddr) bool { return sameServer(addr, a.addr) })

@@ -13,8 +13,8 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-// panelsFile holds a memo's Panels. MemoFile must have nothing but its Orders: an earlier release
-// that cannot read that file would undo takedowns without a warning, if the operator went back to it.
+// panelsFile holds a memo's Panels. MemoFile must have nothing but its Commands: release ab2859b0,
+// to which a worker may go back until the cluster version rises, would undo takedowns without a warning if it could not read that file.
 func (w *Worker) panelsFile() string { return w.FS.PathJoin(w.FS.PathDir(w.MemoFile), "last-panel") }
 
 func (w *Worker) acceptancesFile() string {
@@ -25,14 +25,14 @@ func (w *Worker) mapsFile() string { return w.FS.PathJoin(w.FS.PathDir(w.MemoFil
 
 // readMemo returns what the catalog has last asked this worker to keep.
 func (w *Worker) readMemo() control.Memo {
-	orders, ordersErr := w.readFile(w.MemoFile)
+	commands, commandsErr := w.readFile(w.MemoFile)
 	panels, panelsErr := w.readChecked(w.panelsFile())
 	acceptances, acceptancesErr := w.readChecked(w.acceptancesFile())
 	maps, mapsErr := w.readChecked(w.mapsFile())
-	if err := errors.Join(ordersErr, panelsErr, acceptancesErr, mapsErr); err != nil {
+	if err := errors.Join(commandsErr, panelsErr, acceptancesErr, mapsErr); err != nil {
 		w.Log.Warn("cannot read the notes that a restore needs", "error", err)
 	}
-	return control.Memo{Orders: orders, Panels: panels, Acceptances: acceptances, Maps: maps}
+	return control.Memo{Commands: commands, Panels: panels, Acceptances: acceptances, Maps: maps}
 }
 
 // readFile returns nil if there is none, or with an error.
@@ -52,11 +52,11 @@ func (w *Worker) readFile(name string) ([]byte, error) {
 
 // keepMemo stores next in place of memo, and returns the one that is then on the disk.
 func (w *Worker) keepMemo(memo, next control.Memo) (control.Memo, error) {
-	orders, ordersErr := keepNote(w.MemoFile, memo.Orders, next.Orders, w.readFile, w.replaceFile)
+	commands, commandsErr := keepNote(w.MemoFile, memo.Commands, next.Commands, w.readFile, w.replaceFile)
 	panels, panelsErr := keepNote(w.panelsFile(), memo.Panels, next.Panels, w.readChecked, w.replaceChecked)
 	acceptances, acceptancesErr := keepNote(w.acceptancesFile(), memo.Acceptances, next.Acceptances, w.readChecked, w.replaceChecked)
 	maps, mapsErr := keepNote(w.mapsFile(), memo.Maps, next.Maps, w.readChecked, w.replaceChecked)
-	return control.Memo{Orders: orders, Panels: panels, Acceptances: acceptances, Maps: maps}, errors.Join(ordersErr, panelsErr, acceptancesErr, mapsErr)
+	return control.Memo{Commands: commands, Panels: panels, Acceptances: acceptances, Maps: maps}, errors.Join(commandsErr, panelsErr, acceptancesErr, mapsErr)
 }
 
 // keepNote is keepMemo for one file.

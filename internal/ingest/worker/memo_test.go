@@ -11,7 +11,7 @@ import (
 )
 
 func memoOf(text string) control.Memo {
-	return control.Memo{Orders: []byte(text), Panels: []byte("the panel of " + text)}
+	return control.Memo{Commands: []byte(text), Panels: []byte("the panel of " + text)}
 }
 
 func TestMemoOutlastsAPowerCutAndAFailedHeartbeat(t *testing.T) {
@@ -67,7 +67,7 @@ func TestADamagedPanelIsNotShownToTheCatalog(t *testing.T) {
 		if err := w.replaceFile(w.panelsFile(), stored); err != nil {
 			t.Fatal(err)
 		}
-		if got := w.readMemo(); !got.Equal(control.Memo{Orders: kept.Orders}) {
+		if got := w.readMemo(); !got.Equal(control.Memo{Commands: kept.Commands}) {
 			t.Fatalf("with bit %d flipped, the catalog is shown %q", bit, got)
 		}
 	}

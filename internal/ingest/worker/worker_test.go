@@ -454,7 +454,7 @@ type memoGiver struct {
 
 func (g memoGiver) Join(j control.Joining, done func(control.Roster, error)) {
 	g.heard(j)
-	g.Conn.Join(j, func(r control.Roster, err error) { r.Memo.Orders = []byte("memo"); done(r, err) })
+	g.Conn.Join(j, func(r control.Roster, err error) { r.Memo.Commands = []byte("memo"); done(r, err) })
 }
 
 func TestASlowSyncDelaysNoHeartbeat(t *testing.T) {
@@ -475,7 +475,7 @@ func TestASlowSyncDelaysNoHeartbeat(t *testing.T) {
 			if j.DiskHangs {
 				t.Error("a heartbeat has waited for the sync until its deadline")
 			}
-			if stored.Store(string(j.Memo.Orders) == "memo"); beats.Add(1) == 4 {
+			if stored.Store(string(j.Memo.Commands) == "memo"); beats.Add(1) == 4 {
 				release()
 			}
 		}}

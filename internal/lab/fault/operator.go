@@ -44,7 +44,7 @@ var changes = []Scenario{
 	{Name: "drain", About: "drain a group, and kill one of its nodes and the leader during the move", run: func(t *trial) {
 		t.needTwoGroups()
 		group := pick(t, t.status().Map.Groups)
-		t.order(operator.Command{Verb: operator.DrainGroup, Group: group.ID})
+		t.give(operator.Command{Verb: operator.DrainGroup, Group: group.ID})
 		t.interruptMove(pick(t, t.nodesOf(group)), t.leader())
 	}},
 	{Name: "flap-move", About: "move shards while a node loses its disk and processes fail at random", run: func(t *trial) {
@@ -149,7 +149,7 @@ func (t *trial) groupOf(p *local.Process) []*local.Process {
 	return t.nodesOf(shards.Group(shards.GroupOf(p.Name)))
 }
 
-func (t *trial) order(o operator.Command) {
+func (t *trial) give(o operator.Command) {
 	did, err := wait(t.ctx, func(done func(string, error)) { t.operator.Administer(o, done) })
 	t.must(err)
 	t.note("%s", did)
@@ -175,7 +175,7 @@ func (t *trial) needSpares(n int) {
 
 func (t *trial) addGroups(n int) {
 	t.needSpares(n)
-	t.order(operator.Command{Verb: operator.AddGroups, Count: n})
+	t.give(operator.Command{Verb: operator.AddGroups, Count: n})
 }
 
 func (t *trial) needTwoGroups() {
@@ -188,7 +188,7 @@ func (t *trial) needTwoGroups() {
 // move starts to take some or all shards from p's group.
 func (t *trial) move(p *local.Process) {
 	if shards := t.status().Map; len(shards.Groups) > 1+t.rng.IntN(3) {
-		t.order(operator.Command{Verb: operator.DrainGroup, Group: shards.GroupOf(p.Name)})
+		t.give(operator.Command{Verb: operator.DrainGroup, Group: shards.GroupOf(p.Name)})
 	} else {
 		t.addGroups(1)
 	}

@@ -134,8 +134,8 @@ func strandPair(t *trial) {
 func replacePair(t *trial) {
 	t.needSpares(1)
 	pair := t.cutOffPair()
-	t.order(operator.Command{Verb: operator.ReplaceNode, Name: pair[0].Name})
-	t.order(operator.Command{Verb: operator.ReplaceNode, Name: pair[1].Name})
+	t.give(operator.Command{Verb: operator.ReplaceNode, Name: pair[0].Name})
+	t.give(operator.Command{Verb: operator.ReplaceNode, Name: pair[1].Name})
 	t.hold(2 * pastLease)
 }
 
@@ -146,7 +146,7 @@ func cancelMove(t *trial) {
 	old := t.status().Map
 	spares := slices.DeleteFunc(t.cluster.Role(node), func(p *local.Process) bool { return old.GroupOf(p.Name) != 0 })
 	t.separate(spares, without(t.cluster.Role(node), spares...))
-	t.order(operator.Command{Verb: operator.AddGroups, Count: 1})
+	t.give(operator.Command{Verb: operator.AddGroups, Count: 1})
 	t.endure()
 	t.separate(owners[:2], t.cluster.Role(catalog))
 	t.await("the hand-over is in the log", t.statusMeets(func(s control.Status) bool { return len(s.TakingOver) > 0 }))
@@ -156,7 +156,7 @@ func cancelMove(t *trial) {
 	t.await("the old nodes are back", t.statusMeets(func(s control.Status) bool {
 		return !slices.ContainsFunc(s.Nodes, func(n control.NodeStatus) bool { return old.GroupOf(n.Name) != 0 && !n.Up })
 	}))
-	t.order(operator.Command{Verb: operator.CancelMoves})
+	t.give(operator.Command{Verb: operator.CancelMoves})
 	t.endure()
 }
 

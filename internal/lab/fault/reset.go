@@ -54,11 +54,11 @@ var resets = []Scenario{
 	{Name: "reindex", About: "restore a backup of the catalog on empty disks, and fetch all entries again", run: reindex},
 }
 
-// readAgain gives an order for each of the busiest providers, over and over until pastLease has
+// readAgain gives a command for each of the busiest providers, over and over until pastLease has
 // gone by and harm has returned. Meanwhile one more reader looks up those providers' hashes.
-func (t *trial) readAgain(order func(provider string), harm func()) {
+func (t *trial) readAgain(command func(provider string), harm func()) {
 	providers := t.busiestProviders()
-	ordering, stopOrders := context.WithCancel(t.ctx)
+	ordering, stopCommands := context.WithCancel(t.ctx)
 	reading, stopReading := context.WithCancel(t.ctx)
 	var operators, reader sync.WaitGroup
 	reader.Go(func() { t.keepAuditing(reading, providers) })
@@ -69,14 +69,14 @@ func (t *trial) readAgain(order func(provider string), harm func()) {
 			defer unfinished.Add(-1)
 			for ordering.Err() == nil {
 				began := time.Now()
-				order(p.ID.String())
+				command(p.ID.String())
 				t.note("after %.2f s: the order for provider %d is carried out", seconds(time.Since(began)), p.Number)
 			}
 		})
 	}
 	t.hold(pastLease)
 	harm()
-	stopOrders()
+	stopCommands()
 	t.await("the orders are carried out", func(context.Context) error {
 		if n := unfinished.Load(); n > 0 {
 			return fmt.Errorf("%d are not", n)
@@ -130,21 +130,21 @@ func (t *trial) refill(provider string) {
 
 // rebuild gives `reset --forget`, and waits for the swap.
 func (t *trial) rebuild(provider string) {
-	t.persist(func(ctx context.Context) error { return t.orderRebuild(ctx, provider, time.Second) })
+	t.persist(func(ctx context.Context) error { return t.startRebuild(ctx, provider, time.Second) })
 	t.awaitEnd(provider, "Rebuild")
 }
 
 // cancelRebuild discards a rebuild at whatever point it has reached, which may be its end.
 func (t *trial) cancelRebuild(provider string) {
-	t.must(t.orderRebuild(t.ctx, provider, time.Millisecond+rand.N(time.Second)))
+	t.must(t.startRebuild(t.ctx, provider, time.Millisecond+rand.N(time.Second)))
 	if said, err := t.command(t.ctx, "provider", "reset", "--cancel", provider); !strings.Contains(said, "is not being rebuilt") {
 		t.must(err)
 	}
 	t.awaitEnd(provider, "Rebuild")
 }
 
-// orderRebuild succeeds once the command is recorded, and waits a while for the swap.
-func (t *trial) orderRebuild(ctx context.Context, provider string, wait time.Duration) error {
+// startRebuild succeeds once the command is recorded, and waits a while for the swap.
+func (t *trial) startRebuild(ctx context.Context, provider string, wait time.Duration) error {
 	said, err := t.command(ctx, "provider", "reset", "--forget", "--wait", wait.String(), provider)
 	if strings.Contains(said, "the command is recorded") {
 		return nil
@@ -181,8 +181,8 @@ func reindex(t *trial) {
 	for _, p := range emptied {
 		wipe(t, p)
 	}
-	orders := filepath.Join(t.cluster.Credentials(), "admin", "orders")
-	_, err = t.run(t.ctx, "catalog", "restore", backup, "--dir", members[0].Dir, "--keep", orders, "--reindex", "--nodes-stopped")
+	commands := filepath.Join(t.cluster.Credentials(), "admin", "orders")
+	_, err = t.run(t.ctx, "catalog", "restore", backup, "--dir", members[0].Dir, "--keep", commands, "--reindex", "--nodes-stopped")
 	t.must(err)
 	for _, p := range slices.Concat(members, t.servers()) {
 		t.restart(p)

@@ -12,8 +12,8 @@ import (
 // twoSeats is a panel of the node's peers.
 var twoSeats = replication.Panel{ID: 9, Seats: []replication.Seat{{Mesh: "b", Process: 1}, {Mesh: "c", Process: 2}}, Quorum: 2, Outlast: time.Minute, Grant: time.Second}
 
-// promise answers the newest request that a peer has heard.
-func (sp *speaker) promise(bound replication.Bound) {
+// grant answers the newest request that a peer has heard.
+func (sp *speaker) grant(bound replication.Bound) {
 	seat := twoSeats.Seats[0]
 	if sp == sp.s.c {
 		seat = twoSeats.Seats[1]
@@ -35,12 +35,12 @@ func outageStage(t *testing.T) *stage {
 	return s
 }
 
-func TestWithoutALeaseANodeNeedsAQuorumOfPromises(t *testing.T) {
+func TestWithoutALeaseANodeNeedsAQuorumOfGrants(t *testing.T) {
 	s := outageStage(t)
-	s.b.promise(s.boundAt(2))
-	s.b.promise(s.boundAt(2))
+	s.b.grant(s.boundAt(2))
+	s.b.grant(s.boundAt(2))
 	s.expect(s.atOnce(stableKey), refused)
-	s.c.promise(s.boundAt(2))
+	s.c.grant(s.boundAt(2))
 	s.expect(s.atOnce(stableKey), found)
 	s.expect(s.atOnce(changingKey), absent)
 	s.expectReady(true)
@@ -53,8 +53,8 @@ func TestLookupsWithoutTheCatalogCostNoMessages(t *testing.T) {
 	s := outageStage(t)
 	before, began := len(s.b.heard), s.w.Now()
 	for s.w.Now() < began+10*time.Second {
-		s.b.promise(s.boundAt(2))
-		s.c.promise(s.boundAt(2))
+		s.b.grant(s.boundAt(2))
+		s.c.grant(s.boundAt(2))
 		for range 10 {
 			s.expect(s.atOnce(stableKey), found)
 		}
@@ -66,8 +66,8 @@ func TestLookupsWithoutTheCatalogCostNoMessages(t *testing.T) {
 
 func TestWhatOneSeatHasPreparedIsRefusedAndTheRestAnswered(t *testing.T) {
 	s := outageStage(t)
-	s.b.promise(s.boundAt(3))
-	s.c.promise(s.boundAt(2))
+	s.b.grant(s.boundAt(3))
+	s.c.grant(s.boundAt(2))
 	s.expect(s.atOnce(stableKey), found)
 	s.expect(s.atOnce(changingKey), inDoubt)
 	s.expect(s.asking(changingKey), refused)
@@ -82,20 +82,20 @@ func TestANodeWithoutASeatsLogRefuses(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := outageStage(t)
 			bound := s.boundAt(3)
-			s.b.promise(bound)
+			s.b.grant(bound)
 			spoil(&bound)
-			s.c.promise(bound)
+			s.c.grant(bound)
 			s.expect(s.atOnce(stableKey), refused)
 			s.expectReady(false)
 		})
 	}
 }
 
-func TestALeadersRefusalOutranksPromises(t *testing.T) {
+func TestALeadersRefusalOutranksGrants(t *testing.T) {
 	for _, decision := range []replication.LeaseDecision{replication.Contradicted, replication.Disputed} {
 		s := outageStage(t)
-		s.b.promise(s.boundAt(2))
-		s.c.promise(s.boundAt(2))
+		s.b.grant(s.boundAt(2))
+		s.c.grant(s.boundAt(2))
 		s.reply(s.report(), replication.Notice{LeaseDecision: decision})
 		s.expect(s.atOnce(stableKey), refused)
 	}

@@ -33,7 +33,7 @@ type Status struct {
 	Closed bool `json:"closed,omitempty"`
 	// Importing has the sources of the imports for which they are refused.
 	Importing []string `json:"importing,omitempty"`
-	// Undone tells of the operator's orders that a closed index is without, or is empty.
+	// Undone tells of the operator's commands that a closed index is without, or is empty.
 	Undone  string        `json:"undone,omitempty"`
 	Archive ArchiveStatus `json:"archive"`
 	Panel   PanelStatus   `json:"panel"`

@@ -50,9 +50,9 @@ type Client struct {
 	// garbled is why the last message could not be read, or nil. Calls that fail meanwhile name it.
 	garbled error
 	detour  detour
-	// These are nil unless StampOrders was called.
-	beforeOrder func()
-	stamp       *Stamp
+	// These are nil unless StampCommands was called.
+	beforeCommand func()
+	stamp         *Stamp
 }
 
 type call struct {

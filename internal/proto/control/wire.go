@@ -33,7 +33,7 @@ const (
 	Busy
 	// Refused carries the reason.
 	Refused
-	// Outdated is for an order whose Ticket is void. It had no effect.
+	// Outdated is for a command whose Ticket is void. It had no effect.
 	Outdated
 	// CatchingUp stands for ErrCatchingUp.
 	CatchingUp

@@ -1,4 +1,4 @@
-/* Model of the panel's quorums: no node answers from before a change that is published. term.pml has the durations.
+/* Model of the panel's quorums: no node answers from before a change that is published. outlast.pml has the durations.
  * Check it with ./check, which lists the cluster sizes and the shortcuts that must fail.
  *
  * The log names two panels in turn, OLD and NEW. Each is a set of node processes, one bit for each, so they
@@ -33,40 +33,40 @@ bit anyPanel;          /* a backup was restored, so panels that the log lacks ma
 bit asked, proposed, published;
 bit wentBack;
 
-/* The processes. Seats and promises are kept only for the panel that the node uses. */
+/* The processes. Seats and grants are kept only for the panel that the node uses. */
 bit uses;
 bit sentEarly, sentLate;  /* a reply that gives a seat was sent before, or after, the publication was proposed */
 short prepared;        /* its bound has the change */
 short forked;          /* its bound is as high, but has a change that the log has lost */
 short seated, left;    /* a process leaves by hearing of the close, or by ending */
-short promised;        /* a promise without the change runs */
+short granted;        /* a grant without the change runs */
 hidden short bad, rest, j, k;
 
 /* Sorting the processes that are in the same panels removes their symmetry. */
-#define KEY(i) (BIT(prepared, i) | BIT(forked, i) << 1 | BIT(seated, i) << 2 | BIT(left, i) << 3 | BIT(promised, i) << 4)
+#define KEY(i) (BIT(prepared, i) | BIT(forked, i) << 1 | BIT(seated, i) << 2 | BIT(left, i) << 3 | BIT(granted, i) << 4)
 #define ALIKE(i) (BIT(OLD, i) == BIT(OLD, i + 1) && BIT(NEW, i) == BIT(NEW, i + 1))
 #define SWAP(set) set = set ^ ((BIT(set, k) != BIT(set, k + 1)) * 3 << k)
 inline tidy() {
   for (j : 0 .. PROCESSES - 2) {
     k = j;
     do
-    :: k >= 0 && ALIKE(k) && KEY(k) > KEY(k + 1) -> SWAP(prepared); SWAP(forked); SWAP(seated); SWAP(left); SWAP(promised); k--
+    :: k >= 0 && ALIKE(k) && KEY(k) > KEY(k + 1) -> SWAP(prepared); SWAP(forked); SWAP(seated); SWAP(left); SWAP(granted); k--
     :: else -> break
     od
   }; skip
 }
 
-#ifdef COUNT_PROMISER
+#ifdef COUNT_GRANTOR
 #define CLEARED prepared
 #elif defined(COUNT_FORK)
-#define CLEARED ((prepared | forked) & ~promised)
+#define CLEARED ((prepared | forked) & ~granted)
 #else
-#define CLEARED (prepared & ~promised)
+#define CLEARED (prepared & ~granted)
 #endif
-#ifdef FORGET_PROMISES
+#ifdef FORGET_GRANTS
 #define GONE left
 #else
-#define GONE (left & ~promised)
+#define GONE (left & ~granted)
 #endif
 #if defined(ONLY_NEW)
 #define STANDS(p) (state[p] == open || p == 1 && state[p] == closed)
@@ -81,8 +81,8 @@ inline tidy() {
 #define MAY_OPEN archived
 #endif
 
-/* What term.pml shows: after a term without renewal, no seat or promise is left, and no late reply gives one. */
-inline termEnds() { seated = 0; promised = 0; sentEarly = 0; sentLate = 0 }
+/* What outlast.pml shows: after a period without renewal, no seat or grant is left, and no late reply gives one. */
+inline periodEnds() { seated = 0; granted = 0; sentEarly = 0; sentLate = 0 }
 inline goBack() { wentBack = 1; asked = 0; proposed = 0 }
 inline loseTheChange() { forked = prepared; prepared = 0; sentEarly = sentEarly | sentLate; sentLate = 0 }
 
@@ -90,7 +90,7 @@ proctype panel(bit p) {
 end: do
   :: d_step { state[p] == open && p == uses -> sentEarly = sentEarly | !proposed; sentLate = proposed }
   :: d_step { state[p] == open -> state[p] = closed }
-  :: d_step { state[p] == closed -> state[p] = over; if :: p == uses -> termEnds() :: else fi }
+  :: d_step { state[p] == closed -> state[p] = over; if :: p == uses -> periodEnds() :: else fi }
   :: d_step { STANDS(p) && p == uses -> rest = SEATS(p) & ~GONE; state[p] = (COUNT(rest) < quorum[p] -> over : state[p]) }
   od
 }
@@ -122,7 +122,7 @@ end: do
               anyPanel = 1
 #endif
             }
-  :: d_step { anyPanel -> anyPanel = 0; if :: state[uses] == unlisted -> termEnds() :: else fi }
+  :: d_step { anyPanel -> anyPanel = 0; if :: state[uses] == unlisted -> periodEnds() :: else fi }
   /* A rollback of every member. As for lost changes, some node that knows better has to report before the next round. */
   :: d_step { !wentBack && !published -> goBack(); loseTheChange(); state[0] = open;
 #ifdef IGNORE_UNLISTED
@@ -131,7 +131,7 @@ end: do
               state[1] = closed
 #endif
             }
-  :: assert(COUNT(promised) < TO_ANSWER(uses) || !published)
+  :: assert(COUNT(granted) < TO_ANSWER(uses) || !published)
   od
 }
 
@@ -150,8 +150,8 @@ end: do
               prepared = prepared | me;
 #endif
               tidy() }
-  :: d_step { seated & ~prepared & me -> promised = promised | me; tidy() }
-  :: d_step { promised & me -> promised = promised & ~me; tidy() }
+  :: d_step { seated & ~prepared & me -> granted = granted | me; tidy() }
+  :: d_step { granted & me -> granted = granted & ~me; tidy() }
 #ifndef BY_NAME
   :: d_step { SEATS(uses) & me && state[uses] == closed -> left = left | me; seated = seated & ~me; tidy() }
 #endif

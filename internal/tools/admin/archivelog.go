@@ -15,7 +15,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
-// An Event is an order in the archived log, or what one step did for one provider.
+// An Event is a command in the archived log, or what one step did for one provider.
 type Event struct {
 	// Time is when it was archived.
 	Time     time.Time
@@ -87,7 +87,7 @@ func describeStep(e *archive.Entry, change index.Change) ([]string, error) {
 		}
 		return append(describeAdvance(command), describeEffects(fmt.Sprint("publisher ", command.Publisher), change, len(command.Ops) > 0)...), err
 	case fmt.Stringer:
-		return []string{"operator: " + DescribeOrder(logged)}, err
+		return []string{"operator: " + DescribeCommand(logged)}, err
 	}
 	return describeEffects("catalog", change, false), err
 }
@@ -110,12 +110,12 @@ func describeEffects(by string, change index.Change, advertised bool) (lines []s
 	return lines
 }
 
-// DescribeOrder returns an operator's command, with its reason.
-func DescribeOrder(order wire.Logged) string {
-	if order.Reason == "" {
-		return fmt.Sprint(order.Command)
+// DescribeCommand returns an operator's command, with its reason.
+func DescribeCommand(command wire.Logged) string {
+	if command.Reason == "" {
+		return fmt.Sprint(command.Command)
 	}
-	return fmt.Sprintf("%v (%s)", order.Command, order.Reason)
+	return fmt.Sprintf("%v (%s)", command.Command, command.Reason)
 }
 
 // describeAdvance has a line for each provider.

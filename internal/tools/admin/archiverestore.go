@@ -40,7 +40,7 @@ type ArchiveRestore struct {
 	// Keep goes with Reindex. That or AcceptRollback is needed for an archive that lacks changes.
 	Keep           *Orders
 	AcceptRollback bool
-	// OrdersFile is this machine's admin/orders. If it exists, it may show that the cluster has left the archive, or that this lacks an order.
+	// OrdersFile is this machine's admin/orders. If it exists, it may show that the cluster has left the archive, or that this lacks a command.
 	OrdersFile string
 	// NodesStopped is the operator's word that no node is running. Without it, the restore waits once the old catalog is fenced.
 	NodesStopped bool
@@ -171,7 +171,7 @@ func (r *restoreAttempt) run(fs vfs.FS, dir string, from archive.Copy) error {
 		if err := draft.Rehearse(r.edit); err != nil {
 			return err
 		}
-		if err := draft.Rehearse(r.warnOfLostOrders); err != nil {
+		if err := draft.Rehearse(r.warnOfLostCommands); err != nil {
 			return err
 		}
 		if r.rehearsal {
@@ -289,7 +289,7 @@ func (r *restoreAttempt) resumeOrRefound(t table.Writer, restored lineage.Lineag
 		return editRestored(t, r.Mode, r.Keep)
 	case left != "":
 		return fmt.Errorf("%s. So it is only an old backup, and restoring it takes --reindex, with --keep or --accept-rollback", left)
-	case r.Reindex && later != nil: // Without the nodes, nothing shows whether those orders had been published.
+	case r.Reindex && later != nil: // Without the nodes, nothing shows whether those commands had been published.
 		return fmt.Errorf("%s. Keep its keys and policy with --keep, or add --accept-rollback", describeLater(later, restored))
 	case r.Reindex && lost != nil:
 		return fmt.Errorf("%w. Keep that file's keys and policy with --keep, or add --accept-rollback", lost)
@@ -305,8 +305,8 @@ func (r *restoreAttempt) resumeOrRefound(t table.Writer, restored lineage.Lineag
 	return cmp.Or(r.replay.KeepUnpublished(t), catalog.Resume(t), attached.Apply(t))
 }
 
-// warnOfLostOrders tells of orders that the archive lacks. If one had reached a lookup, the nodes refuse the restored catalog.
-func (r *restoreAttempt) warnOfLostOrders(t table.Writer) error {
+// warnOfLostCommands tells of commands that the archive lacks. If one had reached a lookup, the nodes refuse the restored catalog.
+func (r *restoreAttempt) warnOfLostCommands(t table.Writer) error {
 	restored, err := lineage.Read(t)
 	if later := r.known.laterThan(restored); later != nil && r.Keep == nil {
 		fmt.Fprintf(r.Out, "%s. Repeat the last commands that `hushdex catalog history` does not show.\n", describeLater(later, restored))

@@ -27,7 +27,7 @@ import (
 type Branch struct {
 	// Position is the last of the original's that it has.
 	Position uint64
-	Later    []*LaterOrder
+	Later    []*LaterCommand
 	Chains   []LaterChain
 	// Map names the nodes that it needs.
 	Map *index.Map
@@ -65,7 +65,7 @@ type branching struct {
 	result     Branch
 	chains     laterChains
 	refusals   refusals
-	// laterEnd is the last segment that was searched for orders.
+	// laterEnd is the last segment that was searched for commands.
 	laterEnd archive.Segment
 	// lastRestore is the original's.
 	lastRestore lastRestore
@@ -127,12 +127,12 @@ func (b *branching) repeatLater(draft raftlog.Draft) error {
 	if err != nil {
 		return err
 	}
-	for _, order := range b.result.Later {
-		if order.kept == nil {
+	for _, command := range b.result.Later {
+		if command.kept == nil {
 			continue
 		}
-		if err := b.branch.Order(draft, wire.EncodeLogged(wire.Logged{Time: order.Time, Command: order.kept, Reason: order.Reason})); err != nil {
-			return fmt.Errorf("repeat the operator command at position %d: %w", order.Position, err)
+		if err := b.branch.Command(draft, wire.EncodeLogged(wire.Logged{Time: command.Time, Command: command.kept, Reason: command.Reason})); err != nil {
+			return fmt.Errorf("repeat the operator command at position %d: %w", command.Position, err)
 		}
 	}
 	for i, chain := range b.result.Chains {
@@ -147,7 +147,7 @@ func (b *branching) repeatLater(draft raftlog.Draft) error {
 	return nil
 }
 
-// readLater collects the orders that follow the point, or those that it has so far. It fails if there may be others.
+// readLater collects the commands that follow the point, or those that it has so far. It fails if there may be others.
 func (b *branching) readLater(original lineage.Lineage) error {
 	known, err := readKnownOrders(b.OrdersFile, original.Cluster)
 	if err != nil {
@@ -167,7 +167,7 @@ func (b *branching) readLater(original lineage.Lineage) error {
 			s.Inherit(previous)
 			previous, err = s, b.takeLater(s, after)
 		} else if archive.IsDamage(err) {
-			err = b.mayLackOrders(err.Error())
+			err = b.mayLackCommands(err.Error())
 		}
 		if err != nil {
 			return err
@@ -178,16 +178,16 @@ func (b *branching) readLater(original lineage.Lineage) error {
 	b.laterEnd, original.Head = tail, index.Position(tail.Through())
 	switch left, lost := known.describeLeft(tail, original), known.checkNothingLost(tail, original, b.lastRestore); {
 	case left != "":
-		return b.mayLackOrders(left)
+		return b.mayLackCommands(left)
 	case known.laterThan(original) != nil:
-		return b.mayLackOrders(describeLater(known.laterThan(original), original))
+		return b.mayLackCommands(describeLater(known.laterThan(original), original))
 	case lost != nil:
-		return b.mayLackOrders(lost.Error())
+		return b.mayLackCommands(lost.Error())
 	}
 	return nil
 }
 
-func (b *branching) mayLackOrders(why string) error {
+func (b *branching) mayLackCommands(why string) error {
 	if !b.AcceptRollback {
 		return fmt.Errorf("%s. So a later takedown may be undone. Add --accept-rollback, and repeat any that is then not listed", why)
 	}
@@ -206,10 +206,10 @@ func (b *branching) takeLater(s archive.Segment, after uint64) error {
 			record = nil
 		}
 		if step, _ := record.(logstate.Step); err == nil && step.By == auth.Admin {
-			order := &LaterOrder{Position: at}
-			order.Logged, err = wire.ReadLogged(step.Command)
-			b.result.Later = append(b.result.Later, order)
-			b.chains.take(order.Logged)
+			command := &LaterCommand{Position: at}
+			command.Logged, err = wire.ReadLogged(step.Command)
+			b.result.Later = append(b.result.Later, command)
+			b.chains.take(command.Logged)
 		} else if step.By == auth.Ingest {
 			if logged, malformed := wire.ReadLogged(step.Command); malformed == nil { // or the original has refused it
 				b.chains.take(logged)

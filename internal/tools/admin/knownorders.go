@@ -21,7 +21,7 @@ import (
 // knownOrders are the files that this machine's commands have saved. They may know more of a cluster than its archive does.
 type knownOrders []*Orders
 
-// readKnownOrders reads admin/orders, and the file that a cluster's orders go to while that one is kept. Neither need exist.
+// readKnownOrders reads admin/orders, and the file that a cluster's commands go to while that one is kept. Neither need exist.
 // It must come before the look at the archive's end, or a command to a running cluster would seem to be lost.
 func readKnownOrders(path string, cluster replication.ClusterID) (known knownOrders, _ error) {
 	for _, path := range []string{path, besideOrders(path, cluster)} {

@@ -38,8 +38,8 @@ func newLaterChains() laterChains {
 }
 
 func (l laterChains) take(logged wire.Logged) {
-	if order, is := logged.Command.(*operator.Command); is && order.Verb == operator.Skip {
-		l.irregular[order.Peer] = true
+	if command, is := logged.Command.(*operator.Command); is && command.Verb == operator.Skip {
+		l.irregular[command.Peer] = true
 	}
 	step, advances := logged.Command.(*wire.Advance)
 	if !advances {

@@ -28,7 +28,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// Orders are the keys and the policy at one time: what a restore would undo, and no publisher can give again.
+// Commands are the keys and the policy at one time: what a restore would undo, and no publisher can give again.
 type Orders struct {
 	// Path is the file that they were read from.
 	Path    string
@@ -37,7 +37,7 @@ type Orders struct {
 	// attachment is the archive's at that time. If it was attached, it had the log up to visible.
 	attachment archiving.Attachment
 	visible    uint64
-	// unsaved is the note of a command that was cut short before it had saved its order, or "".
+	// unsaved is the note of a command that was cut short before it had saved its command, or "".
 	unsaved string
 }
 
@@ -83,7 +83,7 @@ func saveOrdersTo(path string, read pageReader) (saved string, err error) {
 	return saved, errors.Join(kept, dropMarks(path, marks))
 }
 
-// besideOrders names the file for a cluster's orders while the one at path is kept.
+// besideOrders names the file for a cluster's commands while the one at path is kept.
 func besideOrders(path string, cluster replication.ClusterID) string {
 	return fmt.Sprintf("%s.%016x", path, uint64(cluster))
 }
@@ -101,7 +101,7 @@ func readRows(path string, prefixes [][]byte) (table.Rows, error) {
 	return rows, nil
 }
 
-// ReadNewestOrders returns the orders of the file that has all that the others do.
+// ReadNewestOrders returns the commands of the file that has all that the others do.
 func ReadNewestOrders(paths []string) (*Orders, error) {
 	var all []*Orders
 	for _, path := range paths {

@@ -14,7 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
-// Revoke takes away the right of publisher ids[1] to speak for provider ids[0]. It can be repeated, but fails for a right that was never given.
+// Revoke takes away the permission of publisher ids[1] to speak for provider ids[0]. It can be repeated, but fails for a permission that was never given.
 func Revoke(ctx context.Context, c wire.Client, _ io.Writer, ids []peer.ID) error {
 	provider, publisher := ids[0], ids[1]
 	v, err := viewOf(ctx, c, provider)

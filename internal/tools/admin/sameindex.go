@@ -8,8 +8,8 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-// inheritance returns what a new cluster takes over from a restored table and the newest orders, which may be nil.
-// If those have two names, the orders may be of a drill or of a failed attempt, and only the operator knows which readers have.
+// inheritance returns what a new cluster takes over from a restored table and the newest commands, which may be nil.
+// If those have two names, the commands may be of a drill or of a failed attempt, and only the operator knows which readers have.
 func (m Mode) inheritance(restored, newest table.Reader) (catalog.Inheritance, error) {
 	if !m.SameIndex {
 		return catalog.Inheritance{}, nil

@@ -84,7 +84,7 @@ func Skip(ctx context.Context, c wire.Client, out io.Writer, publisher peer.ID, 
 	return err
 }
 
-// sayIfRepeated is for an order that no chain is waiting for. It reports whether the same one was given before, and is still in force.
+// sayIfRepeated is for a command that no chain is waiting for. It reports whether the same one was given before, and is still in force.
 func sayIfRepeated(ctx context.Context, c wire.Client, out io.Writer, p *wire.Publisher, o *operator.Command) (bool, error) {
 	given, err := c.Given(ctx)
 	if err != nil || !slices.ContainsFunc(given, func(g operator.Command) bool { return g.Verb == o.Verb && g.Peer == o.Peer && g.Ad == o.Ad }) {
@@ -98,7 +98,7 @@ func sayIfRepeated(ctx context.Context, c wire.Client, out io.Writer, p *wire.Pu
 }
 
 // inForce reports whether the chain's state still shows a skip or an acceptance. The history cannot tell: a rebuild comes to
-// the advertisement anew, a cancelled one takes its orders with it, and a restore clears acceptances.
+// the advertisement anew, a cancelled one takes its commands with it, and a restore clears acceptances.
 func inForce(ctx context.Context, c wire.Client, p *wire.Publisher, o *operator.Command) (bool, error) {
 	for _, r := range p.Rebuilds {
 		c.Scope = wire.Scope{Rebuild: r.ID}
@@ -118,7 +118,7 @@ func inForce(ctx context.Context, c wire.Client, p *wire.Publisher, o *operator.
 	return hasPassed(ctx, c, o)
 }
 
-// hasPassed reports whether the reading in c's scope is past the advertisement of an order.
+// hasPassed reports whether the reading in c's scope is past the advertisement of a command.
 func hasPassed(ctx context.Context, c wire.Client, o *operator.Command) (bool, error) {
 	verdicts, err := c.Verdicts(ctx, o.Peer, true, wire.Ads{{CID: o.Ad}})
 	return slices.ContainsFunc(verdicts, func(v wire.Verdict) bool { return v.Own || v.InDraft }), err

@@ -16,7 +16,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
-// A command can save its order only once that is in force, and may die in between. So it first leaves a mark:
+// A command can save its command only once that is in force, and may die in between. So it first leaves a mark:
 // a line with its ID and a note, in a file beside admin/orders.
 
 // ownMark starts the mark of this process.
@@ -56,7 +56,7 @@ func MarkUnsaved(ordersFile, note string) error {
 	return errors.Join(err, file.Sync(), file.Close(), wal.SyncDir(vfs.Default, filepath.Dir(ordersFile)))
 }
 
-// HasMarked reports whether this process has left a mark, and the orders have not been saved since.
+// HasMarked reports whether this process has left a mark, and the commands have not been saved since.
 func HasMarked(ordersFile string) bool { return slices.ContainsFunc(readMarks(ordersFile), isOwnMark) }
 
 // unsavedNote returns the note of the last mark, or "" if there is none.

@@ -86,8 +86,8 @@ func (p *Plan) AddEarlier(ctx context.Context, c wire.Client, earlier Provider, 
 	return nil
 }
 
-// successions returns the orders that make each present chain wait for the earlier ones, also if its publisher announces.
-func (p *Plan) successions() (orders []operator.Command) {
+// successions returns the commands that make each present chain wait for the earlier ones, also if its publisher announces.
+func (p *Plan) successions() (commands []operator.Command) {
 	for _, provider := range p.Providers {
 		var publishers []peer.ID
 		for _, earlier := range p.Earlier {
@@ -96,10 +96,10 @@ func (p *Plan) successions() (orders []operator.Command) {
 			}
 		}
 		if len(publishers) > 0 {
-			orders = append(orders, operator.Command{Verb: operator.SetSuccession, Peer: provider.ID, Succession: append(publishers, provider.Publisher)})
+			commands = append(commands, operator.Command{Verb: operator.SetSuccession, Peer: provider.ID, Succession: append(publishers, provider.Publisher)})
 		}
 	}
-	return orders
+	return commands
 }
 
 // awaited returns the first of a provider's earlier publishers, before the given one, whose chain lookups do not show yet.

@@ -41,7 +41,7 @@ type Provider struct {
 	LastAd cid.Cid
 	// Inactive providers are left out of the indexer's answers.
 	Inactive bool
-	// Blocked providers are left out too, by its operator's order.
+	// Blocked providers are left out too, by its operator's command.
 	Blocked bool
 	// named is set if the operator has named the hosts of Addrs, so that they may be private.
 	named bool

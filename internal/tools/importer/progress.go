@@ -20,7 +20,7 @@ type Progress struct {
 	Done, Working int
 	// Stuck are the rest, each with the reason.
 	Stuck []Note
-	// Gaps are providers that are done, but whose chains had advertisements that no order can make this index take.
+	// Gaps are providers that are done, but whose chains had advertisements that no command can make this index take.
 	Gaps []Note
 	// Pruned are the publishers whose chains wait at an advertisement that they say they lack.
 	Pruned []peer.ID

@@ -30,7 +30,7 @@ const (
 	searchPause  = 5 * time.Second
 )
 
-// grant returns the order that lets a provider's publisher serve it, and perhaps sign for it.
+// grant returns the command that lets a provider's publisher serve it, and perhaps sign for it.
 func (p Provider) grant(signs bool) operator.Command {
 	if signs {
 		return operator.Command{Verb: operator.AllowPublisher, Peer: p.ID, Publisher: p.Publisher}

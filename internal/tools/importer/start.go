@@ -14,8 +14,8 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/chain/remote"
 )
 
-// maxOrders bounds the orders in flight.
-const maxOrders = 64
+// maxCommands bounds the commands in flight.
+const maxCommands = 64
 
 // A Plan says which of a list's providers are imported, and why the others are not.
 type Plan struct {
@@ -92,21 +92,21 @@ func NewPlan(ctx context.Context, c wire.Client, list []Provider, inactive bool)
 
 // Start allows the providers, gives the Grants, and has the chains followed that need wait for no earlier one. It can be repeated.
 func (p *Plan) Start(ctx context.Context, c wire.Client) error {
-	var rights []operator.Command
+	var permissions []operator.Command
 	for _, provider := range p.Providers {
-		rights = append(rights, operator.Command{Verb: operator.SetStanding, Peer: provider.ID, Standing: operator.Allowed})
+		permissions = append(permissions, operator.Command{Verb: operator.SetStanding, Peer: provider.ID, Standing: operator.Allowed})
 	}
 	for _, provider := range slices.Concat(p.Earlier, p.Providers) {
 		if provider.followable() {
 			p.unfollowed = append(p.unfollowed, provider)
 		}
 	}
-	rights = append(rights, p.Grants...)
+	permissions = append(permissions, p.Grants...)
 	if err := give(ctx, c, p.successions()); err != nil {
 		return err
 	}
 	// A chain may hold several providers' advertisements, and would reject those of one that is not allowed yet.
-	if err := give(ctx, c, rights); err != nil {
+	if err := give(ctx, c, permissions); err != nil {
 		return err
 	}
 	return p.Follow(ctx, c)
@@ -151,13 +151,13 @@ func chainsOf(ctx context.Context, c wire.Client) (map[peer.ID]wire.Publisher, e
 	return chains, err
 }
 
-func give(ctx context.Context, c wire.Client, orders []operator.Command) error {
+func give(ctx context.Context, c wire.Client, commands []operator.Command) error {
 	giving, ctx := errgroup.WithContext(ctx)
-	giving.SetLimit(maxOrders)
-	for _, order := range orders {
+	giving.SetLimit(maxCommands)
+	for _, command := range commands {
 		giving.Go(func() error {
-			if _, err := c.Send(time.Now(), &order)(ctx); err != nil {
-				return fmt.Errorf("%s: %w", order.Peer, err)
+			if _, err := c.Send(time.Now(), &command)(ctx); err != nil {
+				return fmt.Errorf("%s: %w", command.Peer, err)
 			}
 			return nil
 		})

@@ -1,4 +1,4 @@
-// Package limits shares one worker's memory, cores and right to commit among its chains, and makes them yield to lookups.
+// Package limits shares one worker's memory, cores and turns to commit among its chains, and makes them yield to lookups.
 package limits
 
 import (

@@ -17,7 +17,7 @@ type sorter struct {
 // sorters saves allocating and clearing several megabytes a step.
 var sorters = sync.Pool{New: func() any { return new(sorter) }}
 
-// sortRuns returns the runs, each sorted and without duplicates.
+// sortRuns returns the runs, each sorted and without twins.
 func sortRuns(unsorted []Run) (runs []index.Run) {
 	s := sorters.Get().(*sorter)
 	defer sorters.Put(s)
@@ -31,7 +31,7 @@ func sortRuns(unsorted []Run) (runs []index.Run) {
 	return runs
 }
 
-// sort returns a sorted copy of loose without duplicates. Second hashes are uniform, so
+// sort returns a sorted copy of loose without twins. Second hashes are uniform, so
 // dealing them into buckets by their first bits leaves few to compare. Keys that
 // were aimed at one bucket cost an ordinary sort.
 func (s *sorter) sort(loose index.Run) index.Run {

@@ -42,7 +42,7 @@ func unsorted(sealer seal.EntrySealer, pieces ...[]multihash.Multihash) Run {
 	return run
 }
 
-func TestRunIsSortedWithoutDuplicates(t *testing.T) {
+func TestRunIsSortedWithoutTwins(t *testing.T) {
 	sealer, hashes := makeRun(t, index.Compact, 5000, 3000)
 	var want [][]byte
 	for _, h := range hashes[:3000] {

@@ -85,7 +85,7 @@ func (r *rig) grants() bool {
 	return given
 }
 
-func TestWhenASeatPromises(t *testing.T) {
+func TestWhenASeatGrants(t *testing.T) {
 	for name, test := range map[string]struct {
 		before func(*rig)
 		wait   time.Duration
@@ -112,7 +112,7 @@ func TestWhenASeatPromises(t *testing.T) {
 	}
 }
 
-func TestASeatClearsAPositionOnceItsLowerPromisesHaveRunOut(t *testing.T) {
+func TestASeatClearsAPositionOnceItsLowerGrantsHaveRunOut(t *testing.T) {
 	r := newRig(t)
 	expect := func(cleared index.Position, granting bool) {
 		t.Helper()
@@ -155,7 +155,7 @@ func TestOnlyAMajorityOfThePanelsMembersRenewsATerm(t *testing.T) {
 	}
 }
 
-func TestWhichPromisesCoverANode(t *testing.T) {
+func TestWhichGrantsCoverANode(t *testing.T) {
 	for name, test := range map[string]struct {
 		spoil func(*rig, *replication.Grant)
 		bound index.Position

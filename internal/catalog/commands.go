@@ -17,9 +17,9 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-// This file is the leader's side of operators' orders.
+// This file is the leader's side of operators' commands.
 
-// noteTimeout is how long an order waits for a worker that is alive, and does not store its note.
+// noteTimeout is how long a command waits for a worker that is alive, and does not store its note.
 const noteTimeout = 2 * time.Second
 
 func (l *leader) carryOut(from caller, c operator.Command) {
@@ -35,15 +35,15 @@ func (l *leader) carryOut(from caller, c operator.Command) {
 	case operator.OpenIndex:
 		l.onOpen(from, c.Accept)
 	case operator.NoteImport:
-		l.proposeOrder(from, logstate.Import(c.Import).Encode(), "the import is noted")
+		l.proposeCommand(from, logstate.Import(c.Import).Encode(), "the import is noted")
 	case operator.NoteChange:
-		l.noteOrder(from, c.Note)
+		l.noteChange(from, c.Note)
 	case operator.AttachArchive:
 		l.changeArchive(from, l.archive.Attach, "the archive is attached")
 	case operator.DetachArchive:
 		l.changeArchive(from, l.archive.Detach, "the archive is detached, and changes no longer wait for it")
 	case operator.ResumeIngestion:
-		l.proposeOrder(from, archiving.EndOfPause(), "ingestion goes on")
+		l.proposeCommand(from, archiving.EndOfPause(), "ingestion goes on")
 	case operator.VerifyArchive:
 		result, err := l.archive.Verify(c.Request)
 		l.replyOrRefuse(from, result, err)
@@ -77,7 +77,7 @@ func (l *leader) replyWhenApplied(from caller, at index.Position, effect string)
 }
 
 func (l *leader) reshape(from caller, c operator.Command) {
-	if at := l.planner.ChangedAt(); at > l.state.Committed { // the order is planned from the map that is on its way
+	if at := l.planner.ChangedAt(); at > l.state.Committed { // the command is planned from the map that is on its way
 		l.onceApplied(from, at, func() { l.reshape(from, c) })
 		return
 	}
@@ -189,7 +189,7 @@ func (l *leader) changeMembers(from caller, c operator.Command, asked time.Durat
 }
 
 func (l *leader) replaceMember(from caller, c operator.Command) {
-	l.member.Replace(c.Old, c.New, from.order.ownEntry(), func(err error) {
+	l.member.Replace(c.Old, c.New, from.command.ownEntry(), func(err error) {
 		switch {
 		case errors.Is(err, raftlog.ErrNotLeader):
 			l.reply(from, control.Unavailable, nil)
@@ -208,10 +208,10 @@ func (l *leader) replaceMember(from caller, c operator.Command) {
 
 // onOpen lets a restored index answer.
 func (l *leader) onOpen(from caller, acceptRollback bool) {
-	switch wait, lost := l.workers.UntilComplete(), l.orders.DescribeLost(); {
+	switch wait, lost := l.workers.UntilComplete(), l.commands.DescribeLost(); {
 	case !l.current():
 		l.reply(from, control.Unavailable, nil)
-	case !l.state.Closed && l.state.Imports == "" && l.orders.Lineage().Refoundings == 0 && lost == "":
+	case !l.state.Closed && l.state.Imports == "" && l.commands.Lineage().Refoundings == 0 && lost == "":
 		l.refuse(from, "this index was never restored with --reindex, so there is nothing to open. If you did restore it so, "+
 			"the members have not found that folder, and have created an empty index: stop everything, check --dir, and restore again")
 	case wait > 0: // for the workers' notes
@@ -219,7 +219,7 @@ func (l *leader) onOpen(from caller, acceptRollback bool) {
 	case lost != "" && !acceptRollback:
 		l.refuse(from, lost)
 	case lost != "":
-		if at, ok := l.orders.ProposeAcceptance(); ok {
+		if at, ok := l.commands.ProposeAcceptance(); ok {
 			l.onceApplied(from, at, func() { l.proposeOpening(from) })
 		} else {
 			l.reply(from, control.Unavailable, nil)
@@ -230,11 +230,11 @@ func (l *leader) onOpen(from caller, acceptRollback bool) {
 }
 
 func (l *leader) proposeOpening(from caller) {
-	l.proposeOrder(from, logstate.Header(logstate.KindOpening), "the index is open for lookups")
+	l.proposeCommand(from, logstate.Header(logstate.KindOpening), "the index is open for lookups")
 }
 
-// proposeOrder logs a record that can be repeated.
-func (l *leader) proposeOrder(from caller, record []byte, effect string) {
+// proposeCommand logs a record that can be repeated.
+func (l *leader) proposeCommand(from caller, record []byte, effect string) {
 	defer l.stamps.actFor(from)()
 	if at, ok := l.propose(record); ok {
 		l.replyWhenApplied(from, at, effect)
@@ -243,9 +243,9 @@ func (l *leader) proposeOrder(from caller, record []byte, effect string) {
 	}
 }
 
-// noteOrder logs a note, and replies once the workers and any archive have stored it. The reply is empty, or says why none has.
-func (l *leader) noteOrder(from caller, text string) {
-	at, ok := l.orders.ProposeNote(text)
+// noteChange logs a note, and replies once the workers and any archive have stored it. The reply is empty, or says why none has.
+func (l *leader) noteChange(from caller, text string) {
+	at, ok := l.commands.ProposeNote(text)
 	if !ok {
 		l.refuse(from, "the catalog's leader cannot write")
 		return
@@ -254,7 +254,7 @@ func (l *leader) noteOrder(from caller, text string) {
 }
 
 func (l *leader) awaitNoteStored(from caller, at index.Position, deadline time.Duration) {
-	stored := func(memo control.Memo) bool { return memo.Equal(l.orders.ReviewMemo(memo, l.answering)) }
+	stored := func(memo control.Memo) bool { return memo.Equal(l.commands.ReviewMemo(memo, l.answering)) }
 	switch {
 	case l.env.Now() < deadline && (l.current() && l.archive.Awaits(at) || l.workers.UntilComplete() > 0 || l.workers.AnyMemo(func(memo control.Memo) bool { return !stored(memo) })):
 		l.env.After(tickPeriod/4, func() { l.awaitNoteStored(from, at, deadline) })

@@ -22,14 +22,14 @@ import (
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
-// A tabledOrder is an operator.Command of the leader's or a wire.Command, and the orders that it needs first.
-type tabledOrder struct {
+// A tabledCommand is an operator.Command of the leader's or a wire.Command, and the commands that it needs first.
+type tabledCommand struct {
 	order  any
 	first  []any
 	spares bool
-	// subject gives the stage what the order is about, such as a chain or an archive. Without that, it must be refused.
+	// subject gives the stage what the command is about, such as a chain or an archive. Without that, it must be refused.
 	subject func(*stage)
-	// leaves is a part of describeEffects that only the order makes true.
+	// leaves is a part of describeEffects that only the command makes true.
 	leaves string
 }
 
@@ -43,7 +43,7 @@ var (
 	someTakedown = &wire.Takedown{Deny: true, Content: []wire.Content{{Name: "content"}}}
 )
 
-var everyOrder = map[string]tabledOrder{
+var everyCommand = map[string]tabledCommand{
 	"content deny":              {order: someTakedown},
 	"content allow":             {order: &wire.Takedown{Content: someTakedown.Content}, first: []any{someTakedown}},
 	"provider allow":            {order: allowPeer},
@@ -86,7 +86,7 @@ var everyOrder = map[string]tabledOrder{
 
 func TestTheTableHasEveryOrderOfTheCatalog(t *testing.T) {
 	covered := []operator.Verb{operator.NoteChange, operator.VerifyArchive, operator.SnapshotArchive} // which the history does not list
-	for _, row := range everyOrder {
+	for _, row := range everyCommand {
 		if order, is := row.order.(operator.Command); is {
 			covered = append(covered, order.Verb)
 		}
@@ -98,7 +98,7 @@ func TestTheTableHasEveryOrderOfTheCatalog(t *testing.T) {
 	}
 }
 
-// A command gives one order. It hears nothing while it is deaf.
+// A command stands for the operator's program. It hears nothing while it is deaf.
 type command struct {
 	stagedClient
 	deaf    bool
@@ -115,7 +115,7 @@ func (s *stage) runCommand(name string, order any, hold func(c *command, send fu
 	c := new(command)
 	c.process = s.w.Add(loop.Addr(name), auth.Admin, func(env loop.Env, _ vfs.FS, _ *slog.Logger) (world.Program, error) {
 		c.Client = control.NewClient(delayingEnv{env, func(send func()) { hold(c, send) }}, []loop.Addr{"m1", "m2", "m3"})
-		c.StampOrders(name)
+		c.StampCommands(name)
 		return c, nil
 	})
 	c.process.Start()
@@ -154,7 +154,7 @@ func (s *stage) finish(c *command, refused bool) {
 	}
 }
 
-func (row tabledOrder) stage(t *testing.T) *stage {
+func (row tabledCommand) stage(t *testing.T) *stage {
 	order, _ := row.order.(operator.Command)
 	nodes := []string{"a", "b", "c"}
 	if order.Verb == operator.DrainGroup {
@@ -162,7 +162,7 @@ func (row tabledOrder) stage(t *testing.T) *stage {
 	}
 	s := newStageOf(t, nodes...)
 	if row.spares {
-		for _, name := range []string{"d", "e", "f", "g", "h", "i"} { // enough to carry an order out twice
+		for _, name := range []string{"d", "e", "f", "g", "h", "i"} { // enough to carry a command out twice
 			s.startNode(name)
 		}
 	}
@@ -186,7 +186,7 @@ func (row tabledOrder) stage(t *testing.T) *stage {
 	return s
 }
 
-// describeEffects returns all that the order named "tested" may have left.
+// describeEffects returns all that the command named "tested" may have left.
 func (s *stage) describeEffects() string {
 	s.w.Run(4 * time.Second)
 	observer := wire.Client{Catalog: stagedQueries{s: s, c: s.startCommand("observer", nil)}}
@@ -212,12 +212,12 @@ func (s *stage) describeEffects() string {
 
 func (s *stage) noted() bool {
 	_, l := s.leader()
-	return bytes.Contains(l.orders.ReviewMemo(control.Memo{}, l.answering).Orders, []byte("tested"))
+	return bytes.Contains(l.commands.ReviewMemo(control.Memo{}, l.answering).Commands, []byte("tested"))
 }
 
-// After any fault, the cluster is as if the order had gone through, with its history and its note, or else as if it had never been given.
+// After any fault, the cluster is as if the command had gone through, with its history and its note, or else as if it had never been given.
 func TestEveryOrderIsCarriedOutWholeAndOnceOrNotAtAll(t *testing.T) {
-	for name, row := range everyOrder {
+	for name, row := range everyCommand {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var nothing, whole string
@@ -261,13 +261,13 @@ func TestEveryOrderIsCarriedOutWholeAndOnceOrNotAtAll(t *testing.T) {
 }
 
 func TestAnOrderWithoutItsSubjectIsRefusedAndLeavesNothing(t *testing.T) {
-	nothing := tabledOrder{}.stage(t).describeEffects()
-	for name, row := range everyOrder {
+	nothing := tabledCommand{}.stage(t).describeEffects()
+	for name, row := range everyCommand {
 		if row.subject == nil {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
-			s := tabledOrder{}.stage(t)
+			s := tabledCommand{}.stage(t)
 			s.finish(s.runCommand("tested", row.order, atOnce), true)
 			s.finish(s.runCommand("tested again", row.order, s.loseFirstReply()), true)
 			if got := s.describeEffects(); got != nothing {

@@ -12,10 +12,10 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
-// ErrNoGroups means that an order needs a shard map, and there is none yet.
+// ErrNoGroups means that a command needs a shard map, and there is none yet.
 var ErrNoGroups = errors.New("there are no groups yet")
 
-// Plan returns the map that fulfils an order, or none if it is already fulfilled.
+// Plan returns the map that fulfils a command, or none if it is already fulfilled.
 // proposed is the newest position whose publication is in the log, which a cancel cannot take back.
 func (p *Planner) Plan(c operator.Command, proposed index.Position) (next *index.Map, why string, err error) {
 	zoning := placement.Zoning(c.ShareZones)

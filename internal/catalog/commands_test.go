@@ -13,8 +13,8 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// giveOrder notes an order, and returns the backup that follows it.
-func (s *stage) giveOrder(admin *stagedClient, machine string) []byte {
+// giveCommand notes a command, and returns the backup that follows it.
+func (s *stage) giveCommand(admin *stagedClient, machine string) []byte {
 	s.Helper()
 	s.commit()
 	s.w.Run(soon)
@@ -36,15 +36,15 @@ func (s *stage) lineageOf(backup []byte) lineage.Lineage {
 func TestForkThatPassesAnOrderDoesNotSucceedIt(t *testing.T) {
 	s := newStage(t)
 	admin := s.startClient("operator", auth.Admin, s.members...)
-	night := s.giveOrder(admin, "before the fork")
-	production := s.lineageOf(s.giveOrder(admin, "the takedown"))
+	night := s.giveCommand(admin, "before the fork")
+	production := s.lineageOf(s.giveCommand(admin, "the takedown"))
 	if err := s.restore(night, Resume); err != nil {
 		t.Fatal(err)
 	}
 	s.emptyNodes()
 	var fork lineage.Lineage
 	for fork.Head <= production.Head {
-		fork = s.lineageOf(s.giveOrder(admin, "in the fork"))
+		fork = s.lineageOf(s.giveCommand(admin, "in the fork"))
 	}
 	if before, after := fork.Succeeds(s.lineageOf(night)), fork.Succeeds(production); before != nil || after == nil {
 		t.Errorf("against what it was restored from: %v; against the takedown: %v", before, after)
@@ -54,8 +54,8 @@ func TestForkThatPassesAnOrderDoesNotSucceedIt(t *testing.T) {
 func TestLateNoteIsToldUntilTheOperatorAcceptsIt(t *testing.T) {
 	s := newStage(t)
 	admin, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
-	first := s.giveOrder(admin, "on the first machine")
-	s.giveOrder(admin, "on the second machine")
+	first := s.giveCommand(admin, "on the first machine")
+	s.giveCommand(admin, "on the second machine")
 	memo := s.join(worker, control.Memo{})
 	s.reindex(first, s.rowsOf(first))
 	if err := s.order(admin, operator.Command{Verb: operator.OpenIndex}); err != nil {
@@ -100,13 +100,13 @@ func TestLateNoteIsToldUntilTheOperatorAcceptsIt(t *testing.T) {
 func TestOrdersThatARestoreLeftOutAmendItsBackup(t *testing.T) {
 	s := newStage(t)
 	admin := s.startClient("operator", auth.Admin, s.members...)
-	first, second := s.giveOrder(admin, "on the first machine"), s.giveOrder(admin, "on the second machine")
+	first, second := s.giveCommand(admin, "on the first machine"), s.giveCommand(admin, "on the second machine")
 	s.reindex(first, s.rowsOf(first))
 	closed := s.lineageOf(s.mustBackUp(admin))
 	if !s.lineageOf(second).Amends(closed) || s.lineageOf(first).Amends(closed) {
 		t.Error("only the orders that were left out amend the backup")
 	}
-	if s.lineageOf(second).Amends(s.lineageOf(s.giveOrder(admin, "while closed"))) {
+	if s.lineageOf(second).Amends(s.lineageOf(s.giveCommand(admin, "while closed"))) {
 		t.Error("an order since the restore would be undone")
 	}
 }
@@ -114,8 +114,8 @@ func TestOrdersThatARestoreLeftOutAmendItsBackup(t *testing.T) {
 func TestLateNoteStopsLookupsAlsoAfterASecondRestore(t *testing.T) {
 	s := newStage(t)
 	admin, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
-	backup := s.giveOrder(admin, "on the first machine")
-	s.giveOrder(admin, "on the second machine")
+	backup := s.giveCommand(admin, "on the first machine")
+	s.giveCommand(admin, "on the second machine")
 	memo := s.join(worker, control.Memo{})
 	for range 2 {
 		s.reindex(backup, s.rowsOf(backup))

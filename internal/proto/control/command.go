@@ -8,12 +8,12 @@ import (
 	"time"
 )
 
-// This file is how a command gives an order at most once, and never after a later one.
+// This file is how a client gives an operator command at most once, and never after a later one.
 
 const (
-	// orderPatience is how long a command asks what has become of an order. It covers several elections.
-	orderPatience = 30 * time.Second
-	orderPause    = 200 * time.Millisecond
+	// commandPatience is how long a client asks what has become of a command. It covers several elections.
+	commandPatience = 30 * time.Second
+	commandPause    = 200 * time.Millisecond
 )
 
 var errOutdated = errors.New("other operator commands keep coming first")
@@ -21,12 +21,12 @@ var errOutdated = errors.New("other operator commands keep coming first")
 // ErrCatchingUp means that a change of members waits for the new one, and goes on only if it is repeated.
 var ErrCatchingUp = errors.New("the new member is catching up")
 
-// A Ticket is the leader's leave to give one order. It is void after CallTimeout, or once an order has come with a later ticket.
+// A Ticket is the leader's leave to give one command. It is void after CallTimeout, or once a command has come with a later ticket.
 type Ticket struct {
 	// Epoch is the leader's. Number counts its tickets, and IssuedAt is by its clock.
 	Epoch, Number uint64
 	IssuedAt      time.Duration
-	// Recorded counts the orders in the log so far.
+	// Recorded counts the commands in the log so far.
 	Recorded uint64
 }
 
@@ -36,7 +36,7 @@ type TicketRequest struct {
 	Overtaken bool
 }
 
-// A Stamp goes with an order: in an Envelope, or as JSON after a Step.
+// A Stamp goes with a command: in an Envelope, or as JSON after a Step.
 type Stamp struct {
 	Ticket
 	// ID is random, and the same in every attempt.
@@ -47,12 +47,12 @@ type Stamp struct {
 	Note string `json:",omitempty"`
 }
 
-// StampOrders makes Commit and Administer give each order with a Stamp, and ask after it if its reply is lost.
+// StampCommands makes Commit and Administer give each command with a Stamp, and ask after it if its reply is lost.
 // It must not run at the same time as either.
-func (c *Client) StampOrders(note string) { c.stamp, c.beforeOrder = &Stamp{Note: note}, func() {} }
+func (c *Client) StampCommands(note string) { c.stamp, c.beforeCommand = &Stamp{Note: note}, func() {} }
 
-// BeforeOrders follows StampOrders. It has a function called on the loop once a leader has answered, and before an order is sent to it.
-func (c *Client) BeforeOrders(f func()) { c.beforeOrder = f }
+// BeforeCommands follows StampCommands. It has a function called on the loop once a leader has answered, and before a command is sent to it.
+func (c *Client) BeforeCommands(f func()) { c.beforeCommand = f }
 
 // A Command is one that the leader carries out. Package catalog/operator declares them.
 type Command interface {
@@ -81,7 +81,7 @@ func Inquire[T any](c *Client, command Command, done func(T, error)) {
 	callJSON(c, Administer, json.RawMessage(command.AppendRequest(toJSON(Envelope{}))), done)
 }
 
-// A giving is one order on its way. Its methods run on the loop.
+// A giving is one command on its way. Its methods run on the loop.
 type giving struct {
 	*Client
 	Stamp
@@ -95,7 +95,7 @@ type giving struct {
 func (c *Client) give(kind Kind, encode func(Stamp) []byte, done func([]byte, error)) {
 	g := &giving{Client: c, Stamp: *c.stamp, kind: kind, encode: encode, done: done}
 	c.env.Post(func() {
-		g.ID, g.deadline = c.env.Rand().Uint64(), c.env.Now()+orderPatience
+		g.ID, g.deadline = c.env.Rand().Uint64(), c.env.Now()+commandPatience
 		g.attempt()
 	})
 }
@@ -110,7 +110,7 @@ func (g *giving) attempt() {
 			g.end(nil, err)
 			return
 		}
-		g.beforeOrder()
+		g.beforeCommand()
 		g.call(g.kind, g.encode(g.Stamp), func(body []byte, err error) {
 			if errors.Is(err, ErrUnavailable) && g.Earlier == nil {
 				g.Earlier = &ticket
@@ -126,7 +126,7 @@ func (g *giving) end(body []byte, err error) {
 	case inTime && g.overtaken:
 		g.attempt()
 	case inTime && unknown:
-		g.env.After(orderPause, g.attempt)
+		g.env.After(commandPause, g.attempt)
 	case unknown || g.overtaken && g.Earlier != nil:
 		g.done(nil, fmt.Errorf("the command may have been recorded, which `hushdex catalog history` will show: %w", err))
 	default:

@@ -11,14 +11,14 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// start returns the orders of a new leader of a cluster whose table began as rows, and goes on there.
-func start(t *testing.T, rows logtest.Rows, cluster replication.ClusterID) (*logtest.Log, *Orders) {
+// start returns the commands of a new leader of a cluster whose table began as rows, and goes on there.
+func start(t *testing.T, rows logtest.Rows, cluster replication.ClusterID) (*logtest.Log, *Commands) {
 	log, state := logtest.New(1, Readers), &State{}
 	if err := state.Load(rows); err != nil {
 		t.Fatal(err)
 	}
 	log.Cluster, log.Epoch, log.OnCommit = cluster, replication.Epoch(cluster), state.Commit
-	return log, NewOrders(log.Leader, state, keepPanel, noArchive)
+	return log, NewCommands(log.Leader, state, keepPanel, noArchive)
 }
 
 func TestAWorkersNoteShowsThatARestoreLacksAnOrder(t *testing.T) {
@@ -35,7 +35,7 @@ func TestAWorkersNoteShowsThatARestoreLacksAnOrder(t *testing.T) {
 		log, restored := start(t, rows, 3)
 		restored.ReviewMemo(memo, answering)
 		log.CommitAll()
-		next := NewOrders(log.Leader, restored.state, keepPanel, noArchive)
+		next := NewCommands(log.Leader, restored.state, keepPanel, noArchive)
 		if next.OpenedWithoutOne() != lost || strings.Contains(next.DescribeLost(), "a takedown") != lost {
 			t.Errorf("the order is lost: %v, and the next leader says %q", lost, next.DescribeLost())
 		}
@@ -76,7 +76,7 @@ func TestALostOrderStopsAnIndexWithTheSameIDOnlyIfItWasConfirmed(t *testing.T) {
 
 func TestAnAcceptanceCoversOnlyTheOrdersBeforeIt(t *testing.T) {
 	var memo control.Memo
-	heartbeats := func(log *logtest.Log, o *Orders) {
+	heartbeats := func(log *logtest.Log, o *Commands) {
 		for range 3 {
 			o.Tick()
 			log.CommitAll()

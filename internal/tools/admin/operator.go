@@ -19,15 +19,15 @@ import (
 
 const pollPeriod = 50 * time.Millisecond
 
-// ErrRecorded starts the error of an order that only the wait has failed for.
+// ErrRecorded starts the error of a command that only the wait has failed for.
 var ErrRecorded = errors.New("the command is recorded and will take effect")
 
-// An Operator gives orders that change what lookups return. An order has succeeded only once lookups show it.
+// An Operator gives commands that change what lookups return. A command has succeeded only once lookups show it.
 type Operator struct {
 	Catalog *control.Client
-	// Wait bounds the time from the last order until lookups show it.
+	// Wait bounds the time from the last command until lookups show it.
 	Wait time.Duration
-	// Reason is kept with each order.
+	// Reason is kept with each command.
 	Reason string
 }
 
@@ -56,7 +56,7 @@ func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing opera
 			return fmt.Errorf("%s is on no list, and this index has never seen it, so nothing was unlisted", id)
 		}
 		v := all[id]
-		// An order that is given again may still be on its way into the records that name an extended provider.
+		// A command that is given again may still be on its way into the records that name an extended provider.
 		changesAnswers = changesAnswers || refreshing && cmp.Or(v, &view{}).policy.Standing == standing
 		changesAnswers = changesAnswers || v != nil && (v.policy.Standing == operator.Denied || v.provider.Changing || v.provider.Restored && v.provider.Refetching)
 	}
@@ -78,15 +78,15 @@ func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing opera
 		if v := all[id]; v == nil || v.policy.Standing != operator.Denied && (!v.provider.Refetching || standing == operator.Unlisted) {
 			continue
 		}
-		if err := o.awaitRefill(ctx, id, deadline); err != nil {
+		if err := o.awaitRefetch(ctx, id, deadline); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// awaitRefill waits for the entries that a reindex has left out while a provider was denied.
-func (o Operator) awaitRefill(ctx context.Context, id peer.ID, deadline time.Time) error {
+// awaitRefetch waits for the entries that a reindex has left out while a provider was denied.
+func (o Operator) awaitRefetch(ctx context.Context, id peer.ID, deadline time.Time) error {
 	for {
 		p, err := o.ledger().Provider(ctx, id)
 		switch {

@@ -44,9 +44,9 @@ func TestOnlyRestrictionsThatStillHoldAreKept(t *testing.T) {
 		{&operator.Command{Verb: operator.AmendQuota, Peer: "p", Quota: operator.Quota{Hashes: 1 << 60}}, false},
 		{&operator.Command{Verb: operator.AmendQuota, Peer: "q", Quota: operator.Quota{Hashes: 5}}, true},
 	}
-	var orders []*LaterOrder
+	var orders []*LaterCommand
 	for _, c := range cases {
-		orders = append(orders, &LaterOrder{Logged: wire.Logged{Command: c.command}})
+		orders = append(orders, &LaterCommand{Logged: wire.Logged{Command: c.command}})
 	}
 	markRestrictions(orders, tableAfter(t, &operator.Command{Verb: operator.SetStanding, Peer: "denied before", Standing: operator.Denied},
 		&operator.Command{Verb: operator.AllowPublisher, Peer: "p", Publisher: "signer"}))
@@ -73,12 +73,12 @@ func TestAResetOfAQuotaIsKeptWhereItLowersALimit(t *testing.T) {
 		"and another limit":         {"p", []*operator.Command{reset("p"), amend("p", operator.Quota{Ads: 5})}, operator.Quota{Hashes: wire.DefaultQuota.Hashes, Ads: 5}},
 		"and a rise of the default": {"p", []*operator.Command{reset("p"), amend("", operator.Quota{Hashes: high - 1})}, operator.Quota{Hashes: high - 1}},
 	} {
-		var orders []*LaterOrder
+		var orders []*LaterCommand
 		for _, o := range c.later {
-			orders = append(orders, &LaterOrder{Logged: wire.Logged{Command: o}})
+			orders = append(orders, &LaterCommand{Logged: wire.Logged{Command: o}})
 		}
 		markRestrictions(orders, tableAfter(t, amend(c.raised, operator.Quota{Hashes: high})))
-		orders = slices.DeleteFunc(orders, func(o *LaterOrder) bool { return !o.Kept() })
+		orders = slices.DeleteFunc(orders, func(o *LaterCommand) bool { return !o.Kept() })
 		if len(orders) != 1 || !reflect.DeepEqual(orders[0].kept, amend(c.raised, c.want)) {
 			t.Errorf("%s: %d orders are kept, or the wrong limits", name, len(orders))
 		}
@@ -86,10 +86,10 @@ func TestAResetOfAQuotaIsKeptWhereItLowersALimit(t *testing.T) {
 }
 
 func TestNoAnnounceIsAwaitedFromAPublisherThatWasAllowedAndRevokedLater(t *testing.T) {
-	order := func(verb operator.Verb, provider peer.ID) *LaterOrder {
-		return &LaterOrder{Logged: wire.Logged{Command: &operator.Command{Verb: verb, Peer: provider, Publisher: "own"}}}
+	order := func(verb operator.Verb, provider peer.ID) *LaterCommand {
+		return &LaterCommand{Logged: wire.Logged{Command: &operator.Command{Verb: verb, Peer: provider, Publisher: "own"}}}
 	}
-	orders := []*LaterOrder{
+	orders := []*LaterCommand{
 		order(operator.AllowPublisher, "revoked"), order(operator.RevokePublisher, "revoked"),
 		order(operator.RevokePublisher, "back"), order(operator.AllowPublisher, "back"), order(operator.RevokePublisher, "own"),
 	}

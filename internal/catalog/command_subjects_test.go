@@ -17,7 +17,7 @@ import (
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
-// This file gives a stage the things that orders are about.
+// This file gives a stage the things that commands are about.
 
 var firstAd, secondAd = cid.MustParse("bafkqaalb"), cid.MustParse("bafkqaalc")
 

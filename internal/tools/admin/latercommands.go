@@ -12,23 +12,23 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
-// A LaterOrder is one that an operator gave after the point to which an index was restored.
-type LaterOrder struct {
+// A LaterCommand is one that an operator gave after the point to which an index was restored.
+type LaterCommand struct {
 	wire.Logged
 	Position index.Position
 	// kept is as much of it as the restored index is given, or nil.
 	kept wire.Command
 }
 
-// Kept reports whether the restored index has the order, less any hashes that were allowed again.
-func (o *LaterOrder) Kept() bool { return o.kept != nil }
+// Kept reports whether the restored index has the command, less any hashes that were allowed again.
+func (o *LaterCommand) Kept() bool { return o.kept != nil }
 
-// markRestrictions keeps the orders that take something away, unless a later one gave it back: takedowns, and
+// markRestrictions keeps the commands that take something away, unless a later one gave it back: takedowns, and
 // what narrows the policy of restored. Nothing that gives is kept, since that may have been the mistake.
-func markRestrictions(orders []*LaterOrder, restored table.Reader) {
-	markPolicy(orders, restored)
+func markRestrictions(commands []*LaterCommand, restored table.Reader) {
+	markPolicy(commands, restored)
 	allowed := map[index.Key]bool{}
-	for _, o := range slices.Backward(orders) {
+	for _, o := range slices.Backward(commands) {
 		switch command := o.Command.(type) {
 		case *wire.Takedown:
 			for _, c := range command.Content {
@@ -45,16 +45,16 @@ func markRestrictions(orders []*LaterOrder, restored table.Reader) {
 	}
 }
 
-// markPolicy looks at the last order of each setting.
-func markPolicy(orders []*LaterOrder, restored table.Reader) {
+// markPolicy looks at the last command of each setting.
+func markPolicy(commands []*LaterCommand, restored table.Reader) {
 	type setting struct {
 		verb                operator.Verb
 		provider, publisher peer.ID
 	}
-	last, effects := map[setting]*LaterOrder{}, map[setting]*operator.Command{}
-	for _, o := range orders {
-		effect, isOrder := o.Command.(*operator.Command)
-		if !isOrder || effect.Verb.Survival() != operator.SavedPolicy {
+	last, effects := map[setting]*LaterCommand{}, map[setting]*operator.Command{}
+	for _, o := range commands {
+		effect, isCommand := o.Command.(*operator.Command)
+		if !isCommand || effect.Verb.Survival() != operator.SavedPolicy {
 			continue
 		}
 		about := setting{effect.Verb.Setting(), effect.Peer, effect.Publisher}
@@ -69,8 +69,8 @@ func markPolicy(orders []*LaterOrder, restored table.Reader) {
 }
 
 // withoutRevoked drops the providers for which a chain's publisher stays revoked. If it was allowed only after the point, the policy cannot show that.
-func withoutRevoked(chain wire.LeftOut, orders []*LaterOrder) wire.LeftOut {
-	for _, o := range orders {
+func withoutRevoked(chain wire.LeftOut, commands []*LaterCommand) wire.LeftOut {
+	for _, o := range commands {
 		if kept, is := o.kept.(*operator.Command); is && kept.Verb == operator.RevokePublisher && kept.Publisher == chain.Publisher && kept.Peer != kept.Publisher {
 			chain.Providers = slices.DeleteFunc(chain.Providers, func(id peer.ID) bool { return id == kept.Peer })
 		}

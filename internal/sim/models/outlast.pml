@@ -1,15 +1,15 @@
-/* Model of a panel's term: once a leader takes a closed panel for over, none of its promises runs, or ever will.
+/* Model of a panel's outlast period: once a leader takes a closed panel for over, none of its lease grants runs, or ever will.
  * Check it with ./check, which lists the shortcuts that must fail.
  *
- * One seat stands for a quorum that is cut off, and never hears of the close. Leaders renew its term, and so does a
+ * One seat stands for a quorum that is cut off, and never hears of the close. Leaders renew its period, and so does a
  * majority of the members that the panel names, which are 0 to 2. One of them is replaced, or with GROW two are added.
  * Any member may restart, with an older disk too, at any time. Any message may be lost, or late by up to LATE ticks.
  * Clocks run at one rate here. The product adds a tenth to each wait, which the simulation checks.
  */
-#ifndef TERM
-#define TERM 3
+#ifndef PERIOD
+#define PERIOD 3
 #endif
-#define PROMISE 2
+#define GRANT 2
 #define LATE 2
 #define NAMED 7
 #ifdef GROW
@@ -29,19 +29,19 @@ byte present = NAMED;
 bit closed, over;
 byte knows;             /* the members that have committed the close */
 byte knownFor[MEMBERS]; /* for how long the running process has */
-byte pollAge, quiet;    /* the leader's last question, and the members that have known for a term before it */
+byte pollAge, quiet;    /* the leader's last question, and the members that have known for a period before it */
 
 /* The seat, and a node that asks it. */
-byte term = TERM, promise;
+byte period = PERIOD, grant;
 byte reportAge, vouched;  /* the seat's last report, and the members that have vouched in reply */
 bit renewed;              /* a leader has replied to it */
 
 #ifdef SHORT_WAIT
-#define WAIT (TERM - 1 + pollAge)
+#define WAIT (PERIOD - 1 + pollAge)
 #elif defined(IGNORE_DELAY)
-#define WAIT TERM
+#define WAIT PERIOD
 #else
-#define WAIT (TERM + pollAge)
+#define WAIT (PERIOD + pollAge)
 #endif
 #ifdef PRESENT_MEMBERS
 #define VOTERS present
@@ -63,12 +63,12 @@ bit renewed;              /* a leader has replied to it */
 #ifdef REVIVE
 #define RUNS true
 #else
-#define RUNS (term > 0)
+#define RUNS (period > 0)
 #endif
 #ifdef FROM_REPLY
-#define RENEWAL TERM
+#define RENEWAL PERIOD
 #else
-#define RENEWAL (TERM - reportAge)
+#define RENEWAL (PERIOD - reportAge)
 #endif
 #ifdef RENEW_CLOSED
 #define MAY_RENEW (!over)
@@ -80,28 +80,28 @@ bit renewed;              /* a leader has replied to it */
 #else
 #define MAY_VOUCH !BIT(knows, m)
 #endif
-#ifdef LONG_PROMISE
-#define LASTS PROMISE
+#ifdef LONG_GRANT
+#define LASTS GRANT
 #else
-#define LASTS (term < PROMISE -> term : PROMISE)
+#define LASTS (period < GRANT -> period : GRANT)
 #endif
 hidden byte i;
 
 active proctype world() {
 end: do
-  :: d_step { DOWN(term); DOWN(promise);
-              for (i : 0 .. MEMBERS - 1) { knownFor[i] = knownFor[i] + (BIT(knows & VOTERS, i) && knownFor[i] < TERM + LATE) };
+  :: d_step { DOWN(period); DOWN(grant);
+              for (i : 0 .. MEMBERS - 1) { knownFor[i] = knownFor[i] + (BIT(knows & VOTERS, i) && knownFor[i] < PERIOD + LATE) };
               if :: reportAge < LATE -> reportAge++ :: else -> reportAge = 0; vouched = 0; renewed = 0 fi;
               if :: pollAge < LATE -> pollAge++ :: else -> pollAge = 0; quiet = 0 fi }
   :: d_step { reportAge = 0; vouched = 0; renewed = 0 }
   :: d_step { MAY_RENEW -> renewed = 1 }
-  :: d_step { renewed || ENOUGH_VOUCHED && RUNS -> RAISE(term, RENEWAL) }
-  :: d_step { term > 0 -> RAISE(promise, LASTS) }
+  :: d_step { renewed || ENOUGH_VOUCHED && RUNS -> RAISE(period, RENEWAL) }
+  :: d_step { period > 0 -> RAISE(grant, LASTS) }
   :: closed = 1
   :: d_step { pollAge = 0; quiet = 0 }  /* by this leader or a new one */
   :: d_step { ENOUGH_QUIET -> over = 1 }
   :: present = LATER
-  :: assert(!over || promise == 0)
+  :: assert(!over || grant == 0)
   od
 }
 
