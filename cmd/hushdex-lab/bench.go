@@ -47,7 +47,7 @@ name, value, unit and wrong to standard output.`,
 	appShare := flags.Float64("app-share", 0, "`share` of the lookups that come from apps (default: the benchmark's)")
 	fronts := flags.Int("fronts", 0, "fronts in the cluster; 0 for a build that has none (default: the benchmark's)")
 	addRecordsFlag(flags, &o.RecordsMiB)
-	flags.Lookup("records-mib").Usage += ", which is the default in lookup-private"
+	flags.Lookup("records-mib").Usage += "; in lookup-private the default is for the relay's shared copy"
 	flags.BoolVar(&o.Plain, "plain", false, "serve readers without TLS")
 	flags.Var(&o.ServerCores, "server-cores", "the servers' cores, such as 0-5, instead of --cores")
 	flags.Var(&o.ReaderCores, "reader-cores", "the cores of the providers and readers (default: the rest)")
@@ -95,9 +95,7 @@ name, value, unit and wrong to standard output.`,
 				if flags.Changed("fronts") {
 					o.Fronts = fronts
 				}
-				if b.Relayed && !flags.Changed("records-mib") {
-					o.RecordsMiB = 0 // as in `hushdex gateway --relay`
-				}
+				o.SharedRecords = b.Relayed && !flags.Changed("records-mib") // as in `hushdex gateway --relay`
 				if err := host.UseHugePages(); err != nil {
 					return err
 				}

@@ -119,6 +119,8 @@ type Options struct {
 	AppShare *float64
 	// RecordsMiB is each gateway's room for a copy of the records. 0 is none.
 	RecordsMiB int
+	// SharedRecords makes that the room for the relay's copy.
+	SharedRecords bool
 	// Plain leaves out TLS.
 	Plain bool
 	// Cores is how many cores all the servers share, unless ServerCores names them.

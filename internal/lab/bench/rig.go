@@ -181,6 +181,7 @@ func (r *rig) readerOptions(appShare float64) load.ReaderOptions {
 		Protocol: r.reads, Find: find, AppFind: r.index.find, Browsers: r.browsers, Redial: r.redial, Posts: r.Posts,
 		Providers: r.index.providers, Candidates: r.Candidates, OnlyGivenURLs: r.asked != nil,
 		Gateways: r.Gateways, Apps: r.Apps, AppShare: appShare, Relay: r.relay, RelayGateways: true, RecordsBytes: r.RecordsMiB << 20,
+		SharedRecords: r.SharedRecords,
 	}
 }
 
