@@ -72,9 +72,12 @@ func (d *delivery) open(c *Client) (lent bool) {
 			continue
 		}
 		for _, l := range own {
-			if a.tooLarge {
+			switch {
+			case a.tooLarge:
 				l.tooLarge()
-			} else {
+			case a.outOfStep:
+				l.askAgain()
+			default:
 				l.open(&a.candidates, &d.entries)
 			}
 		}
@@ -128,6 +131,8 @@ type candidates struct {
 	entries []lookup.Entry
 	bucket  lookup.Bucket
 	held    *records.Version
+	// outOfStep is set in place of a bucket that the client's records could not have completed.
+	outOfStep bool
 	// opened, unless it is nil, keeps the records of the last hash for others who want the same.
 	opened map[string][]Record
 }

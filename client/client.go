@@ -121,6 +121,8 @@ type Client struct {
 	pin     *ohttp.Pin    // or nil
 	relays  *relays       // or nil
 	records *records.Copy // or nil
+	// providers is for direct lookups without records.
+	providers records.ProviderCopy
 	// largeOpeners has a place for each large answer that may be opened at once, and unopened counts the bytes of those that are not done.
 	largeOpeners chan struct{}
 	unopened     atomic.Int64
@@ -134,7 +136,7 @@ type Client struct {
 	keys   atomic.Uint64
 	routed atomic.Bool
 	// streams carry the router's requests once it has made streamsFrom, which requests counts down.
-	streams  *stream.Pool[lookup.Query, *records.Version]
+	streams  *stream.Pool[lookup.Query, holding]
 	requests atomic.Int64
 	// gathering counts the calls of Gather that are yet to flush.
 	gathering atomic.Int32

@@ -16,11 +16,14 @@ type cluster struct {
 	// positions is set if it speaks protocol 4. number is then its ID in a lookup.Mark.
 	positions bool
 	number    uint64
+	// providers is set if it speaks protocol 6.
+	providers bool
 }
 
 func clusterOf(layout fetchedLayout) *cluster {
 	number, err := strconv.ParseUint(layout.Cluster, 16, 64)
-	return &cluster{id: layout.Cluster, header: layout.header, positions: err == nil && layout.Protocol >= lookup.Protocol4, number: number}
+	speaks := func(p lookup.Protocol) bool { return err == nil && layout.Protocol >= p }
+	return &cluster{id: layout.Cluster, header: layout.header, positions: speaks(lookup.Protocol4), number: number, providers: speaks(lookup.Protocol6)}
 }
 
 // admit returns an error for an answer of any other cluster than the layout's, as from an address that has changed hands.

@@ -139,6 +139,7 @@ func (c *Client) refresh(sources []string) {
 			if before := c.cluster.Load(); before == nil || before.id != layout.Cluster {
 				c.keys.Store(layout.Keys)
 				c.watermark.Reset()
+				c.providers.Drop()
 			}
 			c.keys.CompareAndSwap(0, layout.Keys)
 			c.cluster.Store(clusterOf(layout))

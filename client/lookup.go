@@ -10,7 +10,6 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
-	"github.com/hushdex/hushdex/internal/route"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
@@ -31,9 +30,9 @@ type call struct {
 	// probe is set if the call stands for every hash.
 	probe bool
 
-	first   route.Call[lookup.Query]
-	asked   lookup.Query
-	resized bool
+	first               routedCall
+	asked               lookup.Query
+	resized, askedAgain bool
 }
 
 func newLookup(c *Client, hash []byte, all bool, done func([]Record, error)) *call {
@@ -70,7 +69,7 @@ func (l *call) query(bits uint8) lookup.Query {
 
 func (l *call) start(now time.Time) { l.send(&l.first, l.query(l.client.prefixBits()), now) }
 
-func (l *call) send(routed *route.Call[lookup.Query], q lookup.Query, now time.Time) {
+func (l *call) send(routed *routedCall, q lookup.Query, now time.Time) {
 	c := l.client
 	routed.Query, l.asked = q, q
 	routed.Slot, routed.Deadline, routed.Caller = routed.Query.Key.Slot(), l.deadline(), l
@@ -105,7 +104,7 @@ func (l *call) records(found *candidates, room *[]lookup.Entry) ([]Record, error
 func (l *call) tooLarge() {
 	if bits := l.client.prefixBits(); !l.resized && bits > l.asked.Bits {
 		l.resized = true
-		l.send(new(route.Call[lookup.Query]), l.query(bits), time.Now())
+		l.send(new(routedCall), l.query(bits), time.Now())
 	} else if l.client.pin != nil {
 		l.finish(nil, errTooLargeForPin)
 	} else {

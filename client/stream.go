@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/proto/lookup"
-	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/route"
 	"github.com/hushdex/hushdex/internal/stream"
 )
@@ -28,7 +27,7 @@ func (c *Client) connect() {
 		}
 	}})
 	dialer, dials := stream.DialerOf(c.options.Transport)
-	config := stream.Config[lookup.Query, *records.Version]{
+	config := stream.Config[lookup.Query, holding]{
 		User: streamUser{c}, Router: c.router, Dial: dialer.Dial, Proxy: dialer.Proxy, TLS: dialer.TLS, Silence: serverSilence, LastStatus: lookup.Later,
 		Fallback: true, Admit: c.admit, Opened: c.noteStream, Watermark: &c.watermark,
 	}
@@ -42,24 +41,28 @@ func (c *Client) connect() {
 // A streamUser is a client as its streams see it.
 type streamUser struct{ *Client }
 
-func (u streamUser) Encode(dst []byte, queries []lookup.Query, _ time.Time) ([]byte, *records.Version) {
-	held := u.held()
+func (u streamUser) Encode(dst []byte, queries []lookup.Query, _ time.Time) ([]byte, holding) {
+	held := u.hold(len(queries))
 	request := u.newRequest(queries, held)
 	return request.Append(dst), held
 }
 
-func (u streamUser) Receive(frame *stream.Frame[lookup.Query, *records.Version]) error {
+func (u streamUser) Receive(frame *stream.Frame[lookup.Query, holding]) error {
 	u.learn(frame.Header, frame.From.Addr, frame.Arrived)
 	d := deliveries.Get().(*delivery)
 	defer d.open(u.Client)
 	for r, held, reply := frame.Next(); r != nil; r, held, reply = frame.Next() {
-		if err := d.add(r, reply.ID, reply.Status, candidates{format: frame.Format, bucket: reply.Bucket, held: held}); err != nil {
+		found, err := u.candidatesIn(reply, frame.Format, held, frame.Arrived)
+		if err == nil {
+			err = d.add(r, reply.ID, reply.Status, found)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (u streamUser) Forget(*records.Version) {}
+func (u streamUser) Forget(holding) {}
 
 func (u streamUser) Unsent(r *request, _ error) { u.post(r) }

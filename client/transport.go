@@ -11,22 +11,21 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/proto/lookup"
-	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/route"
 	"github.com/hushdex/hushdex/internal/stream"
 )
 
 type (
-	request = route.Request[lookup.Query]
-	target  = route.Target[lookup.Query]
+	request    = route.Request[lookup.Query]
+	target     = route.Target[lookup.Query]
+	routedCall = route.Call[lookup.Query]
 )
 
 // A receiver is the reusable memory of one response.
 type receiver struct {
-	client  *Client
-	request *request
-	// held is the version of the records that the request said it holds, or nil.
-	held     *records.Version
+	client   *Client
+	request  *request
+	held     holding
 	protocol lookup.Protocol
 	frame    bytes.Buffer
 	parser   lookup.Parser
@@ -35,14 +34,17 @@ type receiver struct {
 
 var receivers = sync.Pool{New: func() any { return new(receiver) }}
 
-// newRequest returns a request of protocol 4, or of 2 for an index that lacks that. held may be nil.
-func (c *Client) newRequest(queries []lookup.Query, held *records.Version) lookup.Request {
-	request := lookup.Request{Protocol: lookup.Protocol2, Held: held.Held(), Queries: queries}
+// newRequest returns a request of protocol 6 or 4, or of 2 for an index that lacks that.
+func (c *Client) newRequest(queries []lookup.Query, held holding) lookup.Request {
+	request := lookup.Request{Protocol: lookup.Protocol2, Held: held.version.Held(), Queries: queries}
 	if id := c.cluster.Load(); id.positions {
 		if mark := request.Held.Mark; mark.Cluster == id.number {
 			c.watermark.Follow(mark.Position)
 		}
 		request.Protocol, request.Published = lookup.Protocol4, c.watermark.Position()
+	}
+	if held.providers.Holds() {
+		request.Protocol, request.Claim = lookup.Protocol6, held.providers.Claim
 	}
 	return request
 }
@@ -53,10 +55,10 @@ func (c *Client) post(r *request) {
 		ctx, cancel := c.withDeadline(time.Now())
 		defer cancel()
 		in := receivers.Get().(*receiver)
-		in.client, in.request, in.held = c, r, c.held()
+		in.client, in.request, in.held = c, r, c.hold(len(r.Queries))
 		r.End(in.exchange(ctx))
 		c.router.Flush()
-		in.client, in.request, in.held = nil, nil, nil
+		in.client, in.request, in.held = nil, nil, holding{}
 		receivers.Put(in)
 	})
 	if !started {
@@ -69,7 +71,7 @@ func (c *Client) post(r *request) {
 func (in *receiver) exchange(ctx context.Context) error {
 	r := in.request
 	body := in.client.newRequest(r.Queries, in.held)
-	if body.Protocol == lookup.Protocol2 && in.held == nil {
+	if body.Protocol == lookup.Protocol2 && in.held.version == nil {
 		body.Protocol = lookup.Protocol1
 	}
 	in.protocol = body.Protocol
@@ -81,6 +83,9 @@ func (in *receiver) exchange(ctx context.Context) error {
 	defer response.Body.Close()
 	// A server that refuses everything says so in its status too, but still sends frames.
 	if response.Header.Get("Content-Type") != lookup.ContentType {
+		if response.StatusCode == http.StatusBadRequest && body.Protocol == lookup.Protocol6 { // as from an older server
+			in.client.providers.Drop()
+		}
 		return statusError(url, response.StatusCode)
 	}
 	if err := in.client.admit(url, lookup.IdentityIn(response.Header)); err != nil {
@@ -175,7 +180,10 @@ func (in *receiver) read(d *delivery, arrived time.Time) (_ lookup.Header, err e
 	watermark.Raise(p.Published)
 	for a, ok := p.Next(); ok && err == nil; a, ok = p.Next() {
 		watermark.NoteReply(a.Status, p.Published, arrived)
-		take(a.ID, a.Status, candidates{format: p.Format, bucket: a.Bucket, held: in.held})
+		var found candidates
+		if found, err = in.client.candidatesIn(a, p.Format, in.held, arrived); err == nil {
+			take(a.ID, a.Status, found)
+		}
 	}
 	return p.Header, errors.Join(err, p.Err())
 }

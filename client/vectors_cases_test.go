@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -169,6 +170,55 @@ func TestPublishedCases(t *testing.T) {
 		b.line("request", lookup.AppendSealedRequest(nil, lookup.Protocol5, query(hello, 22)))
 		b.line("response", append(span.Append(nil), frame...))
 		b.results(t, hello, plain)
+	}
+	cases["Holding the providers"] = func(b *vectorBlock) {
+		catalog, start := replicatest.New(t, index.Compact), time.Unix(1, 0)
+		node, mirror := catalog.Start(replicatest.Owner), seal.Provider{ID: peer.ID(sha256Of("mirror")), Addrs: []string{"/dns4/b.example/tcp/4001"}}
+		var held records.ProviderCopy
+		var horizon records.Horizon
+		advance := func(second int) records.Terms {
+			own := node.Records()
+			defer own.Release()
+			terms, _ := horizon.Advance(own, start.Add(time.Duration(second)*time.Second))
+			return terms
+		}
+		entries := []lookup.Entry{plain[0], sealEntry(mirror, c), sealEntry(mirror, seal.Context{ID: []byte("newer"), Metadata: []byte{0xa0, 0x12, 0}})}
+		catalog.Publish(index.Change{Providers: []index.Provider{{Number: 1, Sealed: entries[0].Provider}}})
+		advance(-20)
+		own := node.Records()
+		defer own.Release()
+		update, err := records.RespondWithProviders(nil, own, records.ProvidersRequest(256<<10))
+		storetest.Must(t, errors.Join(err, held.Downloaded(update, start, start)))
+		b.line("download", records.ProvidersRequest(256<<10))
+		b.line("update", update)
+		catalog.Publish(index.Change{Providers: []index.Provider{{Number: 2, Sealed: entries[1].Provider}}})
+
+		var found []lookup.Entry
+		for i, terms := range []records.Terms{advance(1), advance(21)} {
+			now := start.Add(time.Duration(8+3*i) * time.Second)
+			h, _ := held.Ask(now, 1)
+			var w lookup.BucketWriter
+			w.BeginFor(nil, 22, &terms.Held)
+			other := entries[0] // another candidate, in the same context
+			other.Key[index.KeySize-1]++
+			other.More = true
+			for place, e := range append(entries, other, lookup.Denied(index.Key{0x27, 0xca, 0x07, 0xff})) {
+				if number := []index.ProviderNumber{1, 2, 2, 1, 3}[place]; number <= terms.Held.Providers {
+					e.Provider, e.ProviderNumber = nil, number
+				}
+				w.Add(&e)
+			}
+			preamble, bucket := [][]byte{terms.Renewing, terms.Preamble}[i], w.End()
+			frame := lookup.Reply{Bucket: bucket}.AppendWith(lookup.BeginFrame4(nil, header), preamble)
+			lookup.EndFrame(frame)
+			b.line("request", (&lookup.Request{Protocol: lookup.Protocol6, Claim: h.Claim, Queries: []lookup.Query{query(hello, 22)}}).Append(nil))
+			b.line("response", frame)
+			flat, version, err := held.Read(h, append(preamble, bucket...), now)
+			storetest.Must(t, err)
+			found, err = flat.AppendEntries(nil)
+			storetest.Must(t, errors.Join(err, version.Resolve(found)))
+		}
+		b.results(t, hello, found)
 	}
 	for heading, fill := range cases {
 		var b vectorBlock

@@ -13,6 +13,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/web"
 )
 
@@ -42,6 +43,9 @@ type exchange struct {
 	choosesReplica bool
 	// sealed is set inside Oblivious HTTP.
 	sealed bool
+	// terms is nil but in protocol 6, where renews is set if the reader wants a renewal.
+	terms  *records.Terms
+	renews bool
 
 	// The fields from job to memory belong to the job. The queries before started have been set going.
 	job     admission.Job
@@ -94,7 +98,12 @@ func (s *Server) newExchange(conn *web.Conn, reader *admission.Reader, arrived t
 }
 
 func (x *exchange) setQueries(r *lookup.Request) {
-	x.Held = r.Held
+	if x.Held = r.Held; r.Protocol == lookup.Protocol6 {
+		x.terms, x.renews = x.server.apps.termsFor(r.Claim), r.Claim&lookup.WantsRenewal != 0
+		if x.Held = x.terms.Held; x.Held.Providers > 0 {
+			x.server.metrics.namingProviders.Add(float64(len(r.Queries)))
+		}
+	}
 	for i, q := range r.Queries {
 		x.Queries[i].Query, x.Queries[i].Published = q, r.Published
 	}
@@ -126,7 +135,7 @@ func (x *exchange) prepare() *admission.Job {
 func (x *exchange) lone() bool { return len(x.Queries) == 1 && !x.choosesReplica }
 
 func (x *exchange) keySize() int {
-	if x.Held == (lookup.Held{}) {
+	if len(x.Held.Ranges()) == 0 {
 		return wholeKeySize
 	}
 	return namedKeySize

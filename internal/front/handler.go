@@ -100,6 +100,8 @@ func (s *Server) handle(r *web.Request) {
 		s.sealed(r)
 	case post && path == records.Path:
 		s.records(r)
+	case post && path == records.ProvidersPath:
+		s.providerRecords(r)
 	case post && path == records.SignedPath:
 		s.signedRecords(r)
 	case get && (strings.HasPrefix(path, encryptedPath) || strings.HasPrefix(path, metadataPath)):
@@ -182,7 +184,7 @@ func (s *Server) native(r *web.Request) {
 		out.repeated = x.Queries
 	}
 	x.life.usual.Store(x.lone() || out.repeated == nil)
-	out.output = output{server: s, conn: r.Conn, protocol: parsed.Protocol, carrier: out, open: len(parsed.Queries), positions: parsed.Protocol == lookup.Protocol4}
+	out.output = output{server: s, conn: r.Conn, protocol: parsed.Protocol, carrier: out, open: len(parsed.Queries), positions: parsed.HasPositions()}
 	x.setQueries(parsed)
 	x.out = &out.output
 	x.Spare = len(parsed.Queries) > pageful && r.Unproven()

@@ -32,7 +32,9 @@ func (s *Server) layout() response {
 		s.estimateOwed.Store(true)
 	}
 	layout.Copy = s.isCopy
-	layout.Identity, layout.Protocol = p.identity.Identity, lookup.Protocol4
+	if layout.Identity, layout.Protocol = p.identity.Identity, lookup.Protocol4; s.speaksProtocol6() {
+		layout.Protocol = lookup.Protocol6
+	}
 	var servers []index.Node
 	for _, g := range p.Groups {
 		servers = append(servers, g.Nodes...)

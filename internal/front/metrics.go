@@ -12,6 +12,7 @@ type metrics struct {
 	results                    [lookup.TooLarge + 1]prometheus.Counter
 	refusals                   [causes]prometheus.Counter
 	streams                    prometheus.Gauge
+	namingProviders            prometheus.Counter
 	forwarded, hedged          prometheus.Counter
 	opened, unopened, replayed prometheus.Counter
 	seconds                    prometheus.Histogram
@@ -26,9 +27,10 @@ func newMetrics(r prometheus.Registerer, s *Server) *metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
 	m := &metrics{
-		forwarded: counter("hushdex_lookups_forwarded_total", "Lookups passed on to nodes."),
-		hedged:    counter("hushdex_lookups_hedged_total", "Forwarded lookups sent again because a node was late."),
-		streams:   factory.NewGauge(prometheus.GaugeOpts{Name: "hushdex_reader_streams", Help: "Readers' WebSockets. Gateways that cannot open one fall back to a POST for each batch."}),
+		namingProviders: counter("hushdex_lookups_naming_providers_total", "Lookups whose answers leave out the providers' records that their apps hold."),
+		forwarded:       counter("hushdex_lookups_forwarded_total", "Lookups passed on to nodes."),
+		hedged:          counter("hushdex_lookups_hedged_total", "Forwarded lookups sent again because a node was late."),
+		streams:         factory.NewGauge(prometheus.GaugeOpts{Name: "hushdex_reader_streams", Help: "Readers' WebSockets. Gateways that cannot open one fall back to a POST for each batch."}),
 		seconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "hushdex_lookup_request_seconds", Help: "Time from the arrival of a reader's request to its last answer.", Buckets: admission.Seconds,
 		}),

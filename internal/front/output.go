@@ -96,6 +96,10 @@ func (o *output) add(p *admission.Pass, sc *serve.Scratch, x *exchange, r result
 		sc.Bucket, err = sc.Scanner.Join(sc.Bucket[:0], r.records.records, x.Queries[r.ID].Query, r.Bucket, &x.Held, r.budget)
 		reply.Bucket = sc.Bucket
 	}
+	var preamble []byte
+	if x.terms != nil && err == nil {
+		preamble, reply.Bucket, err = x.flatten(sc, r.ID, reply.Bucket)
+	}
 	if err != nil {
 		return err
 	}
@@ -107,7 +111,7 @@ func (o *output) add(p *admission.Pass, sc *serve.Scratch, x *exchange, r result
 	}
 	o.touch(p)
 	if o.protocol != lookup.Protocol1 {
-		o.pending.replies = reply.Append(o.pending.replies)
+		o.pending.replies = reply.AppendWith(o.pending.replies, preamble)
 	} else if !o.pending.builder.Add(lookup.Answer{ID: r.ID, Entries: entries}) {
 		return scan.ErrTooLarge
 	}

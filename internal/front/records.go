@@ -15,7 +15,10 @@ import (
 	"github.com/hushdex/hushdex/internal/web"
 )
 
-var recordsHead = newHead(http.StatusOK, records.ContentType)
+var (
+	recordsHead = newHead(http.StatusOK, records.ContentType)
+	noRoom      = failure(http.StatusUnprocessableEntity, "The providers' records take more than the room given.")
+)
 
 // A download is a request for a page of the records, or for their changes.
 type download struct {
@@ -24,14 +27,16 @@ type download struct {
 	conn     *web.Conn
 	request  []byte
 	response web.Response
+	update   func(dst []byte, source records.Source, request []byte) ([]byte, error)
 	// signing is nil unless the update is to be signed.
 	signing ed25519.PrivateKey
 }
 
-func (s *Server) records(r *web.Request) { s.download(r, r.Reader, nil) }
+func (s *Server) records(r *web.Request) { s.download(r, r.Reader, &download{update: records.Respond}) }
 
-func (s *Server) download(r *web.Request, reader *admission.Reader, signing ed25519.PrivateKey) {
-	d := &download{server: s, conn: r.Conn, request: bytes.Clone(r.Body), response: r.Response, signing: signing}
+// download queues d, which says only how the response is made.
+func (s *Server) download(r *web.Request, reader *admission.Reader, d *download) {
+	d.server, d.conn, d.request, d.response = s, r.Conn, bytes.Clone(r.Body), r.Response
 	d.job = admission.Job{Ticket: admission.Ticket{Reader: reader, Arrived: r.Arrived, Deadline: r.Arrived.Add(answerTimeout)}, Task: d}
 	d.conn.Hold(exchangeSize + len(d.request))
 	s.queue.Add(admission.Bulk, &d.job, nil)
@@ -69,12 +74,14 @@ func (d *download) respond() response {
 	defer own.Release()
 	var body []byte
 	err := contain.Call(func() (err error) {
-		body, err = records.Respond(nil, own, d.request)
+		body, err = d.update(nil, own, d.request)
 		return err
 	})
 	switch {
 	case errors.Is(err, records.ErrBadRequest):
 		return failure(http.StatusBadRequest, "This is a "+err.Error()+".")
+	case errors.Is(err, records.ErrNoRoom):
+		return noRoom
 	case err != nil:
 		return refusals[lookup.Unavailable]
 	case d.signing != nil:

@@ -75,16 +75,15 @@ func (s *Server) usualNaming() *naming {
 }
 
 // holds reports whether the span still lies on the front's log. A replica that starts again may follow another.
-func (n *naming) holds(s *Server) bool {
-	if n.span.IsZero() {
-		return true
-	}
+func (n *naming) holds(s *Server) bool { return n.span.IsZero() || s.knows(n.to) }
+
+func (s *Server) knows(m lookup.Mark) bool {
 	own := s.replica.Records()
 	if own == nil {
 		return false
 	}
 	defer own.Release()
-	return own.Knows(n.to)
+	return own.Knows(m)
 }
 
 // sealNamed seals a response that has a frame of protocol 2, as one of protocol 5.

@@ -86,6 +86,7 @@ type Server struct {
 	metrics      *metrics
 	prefixes     prefixes
 	gateways     relayedGateways
+	apps         apps
 	keyBatches   keyBatches
 	opened       sealedBatch
 	padding      padding
@@ -159,6 +160,7 @@ func (s *Server) upkeep(life context.Context, vitals *vitals) {
 		if own := s.replica.Records(); own != nil {
 			f.baseline.advance(own.Held(), s.catchingUp.Load())
 			s.gateways.advance(own.Position(), f.published())
+			s.apps.advance(own, tick, ready && !s.gateways.behind.Load())
 			own.Release()
 		}
 		s.catchingUp.Store(catchingUp)

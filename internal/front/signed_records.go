@@ -22,7 +22,7 @@ func (s *Server) signedRecords(r *web.Request) {
 		return
 	}
 	s.padding.sample() // which the relay's readers will soon need
-	s.download(r, s.shareFor(r.Body, r.Reader), keys.Signing)
+	s.download(r, s.shareFor(r.Body, r.Reader), &download{update: records.Respond, signing: keys.Signing})
 }
 
 // signerOf returns "" for a nil keyring.

@@ -70,7 +70,7 @@ func (st *readerStream) receive(message []byte, arrived time.Time) (open bool) {
 		err = public.Parse(request)
 	}
 	n := len(public.Queries) + len(inner.Queries)
-	if err == nil && st.expect(n, conn.Peer() || public.Protocol == lookup.Protocol4) > maxOpen {
+	if err == nil && st.expect(n, conn.Peer() || public.HasPositions()) > maxOpen {
 		err = fmt.Errorf("over %d lookups have no answer yet", maxOpen)
 	}
 	switch {

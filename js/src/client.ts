@@ -1,5 +1,5 @@
 import { Cached, Limiter, abortWith, abortable, throwIfAborted, untilEnough } from './async.js'
-import type { Bytes } from './codec.js'
+import { type Bytes, malformed } from './codec.js'
 import { leavingOtherIndexes } from './connections.js'
 import { type Content, multihashOf } from './content.js'
 import { HushdexError, hasCode, statusError } from './errors.js'
@@ -10,8 +10,9 @@ import { type ProviderRecord, keyOf, open } from './open.js'
 import { type Pin, expectedName, parsePin } from './pin.js'
 import { Preference } from './preference.js'
 import {
-  type Bucket, type Query, decodeResponse, encodeRequest, keyBits, lookupPath, lookupType, maxResponseSize, queryFor,
+  type Bucket, type Query, decodeResponse, encodeHoldingRequest, encodeRequest, keyBits, lookupPath, lookupType, maxResponseSize, queryFor,
 } from './protocol.js'
+import { type Holding, ProviderCopy, maxProvidersSize, providersPath, recordsType } from './providers.js'
 import { RelayLink } from './relay-link.js'
 import { RelayTries } from './relay-tries.js'
 import { checkHop, seal, withRelayPin } from './relay.js'
@@ -55,6 +56,8 @@ const defaultCandidates = 16
 const maxUnderWay = 64
 const defaultTimeoutMs = 5000
 const maxDefaultTimeoutMs = 60_000
+/** Lets the providers' records cross a narrow link. No lookup waits for them. */
+const downloadMs = 30_000
 
 function parses(url: string): boolean {
   try {
@@ -104,6 +107,8 @@ export class Hushdex {
   readonly #tally: Tally
   readonly #settling = new Cached(async () => ({ value: await this.#askForNames().then(() => true), expires: 0 }))
   readonly #choosing = new Cached(async () => ({ value: true, expires: await this.#chooseURL() ? Infinity : 0 }))
+  /** Only direct lookups use it. */
+  readonly #providers = new ProviderCopy((body) => this.#timed((signal) => this.#downloadProviders(body, signal), downloadMs))
   /** The URLs whose answers cannot be checked, since their layouts had a name only in the body. */
   readonly #bare = new Set<string>()
 
@@ -256,15 +261,32 @@ export class Hushdex {
     const lookup = encodeRequest(query)
     if (this.#relays !== undefined && pin !== undefined) return this.#sendRelayed(this.#relays, pin, lookup, signal, since, end)
     return this.#anyURL(async (url, heard, place) => {
-      const init = { method: 'POST', body: lookup, signal }
-      const noting = this.#noting(whileInTime(heard, end))
-      const reply = await this.#preference.watch(place, (begun) => request(this.#fetch, url + lookupPath, init, maxResponseSize, (...arrived) => {
-        begun()
-        noting(...arrived)
-      }))
-      this.#admit(url, reply)
-      return this.#bucketOf(url, reply)
+      const post = async (body: Bytes): Promise<Reply> => {
+        const init = { method: 'POST', body, signal }
+        const noting = this.#noting(whileInTime(heard, end))
+        const reply = await this.#preference.watch(place, (begun) => request(this.#fetch, url + lookupPath, init, maxResponseSize, (...arrived) => {
+          begun()
+          noting(...arrived)
+        }))
+        this.#admit(url, reply)
+        return reply
+      }
+      const holding = this.#providers.ask()
+      if (holding !== undefined) {
+        const reply = await post(encodeHoldingRequest(holding.claim, query))
+        const bucket = reply.status === 400 ? undefined : this.#outcomeOf(url, reply, holding) // an older server does not know the protocol
+        if (bucket !== undefined) return bucket
+        this.#providers.drop()
+      }
+      return this.#bucketOf(url, await post(lookup))
     }, signal, since)
+  }
+
+  async #downloadProviders(body: Bytes, signal: AbortSignal): Promise<Bytes> {
+    const url = this.#urls[this.#preference.place] ?? ''
+    const reply = await request(this.#fetch, url + providersPath, { method: 'POST', body, signal }, maxProvidersSize + 2 ** 10, this.#noting())
+    if (reply.status !== 200 || reply.type !== recordsType) throw statusError(url, reply.status)
+    return reply.body
   }
 
   async #sendRelayed(relays: Relays, pin: Pin, lookup: Bytes, signal: AbortSignal, since: number, end: number): Promise<Bucket> {
@@ -339,13 +361,21 @@ export class Hushdex {
   }
 
   #bucketOf(url: string, reply: Reply): Bucket {
+    const bucket = this.#outcomeOf(url, reply)
+    if (bucket === undefined) throw malformed()
+    return bucket
+  }
+
+  /** Returns undefined if the bucket is for another version of the providers' records than those held. */
+  #outcomeOf(url: string, reply: Reply, holding?: Holding): Bucket | undefined {
     // An index that refuses says so in its status too, but still sends a frame.
     if (reply.type !== lookupType) throw statusError(url, reply.status)
-    const [answer] = decodeResponse(reply.body, 1)
+    const [answer] = decodeResponse(reply.body, 1, holding && ((preamble) => this.#providers.recordsFor(holding, preamble)))
     if (answer === undefined) throw new HushdexError('unavailable', 'the response ended early')
     const { keys, outcome } = answer
     // Nodes' estimates differ a little. Following each would ask for one hash with two prefix lengths.
     if (this.#keys !== undefined && keys > 0 && (keys / 3 > this.#keys / 2 || keys / 2 < this.#keys / 3)) this.#keys = keys
+    if (answer.outOfStep) return undefined
     if (outcome instanceof HushdexError) throw outcome
     return outcome
   }

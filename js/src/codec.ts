@@ -27,6 +27,11 @@ export function padded(bytes: Bytes, size: number): Bytes {
   return concat(bytes, new Uint8Array(size - bytes.length))
 }
 
+/** Encodes a number under 2^31. */
+export function varint(value: number): number[] {
+  return value < 0x80 ? [value] : [(value & 0x7f) | 0x80, ...varint(value >> 7)]
+}
+
 export function malformed(what = 'malformed encoding'): HushdexError {
   return new HushdexError('bad-answer', what)
 }

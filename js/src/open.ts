@@ -110,6 +110,7 @@ function openProvider(known: Providers, secret: Bytes, record: Bytes): Promise<P
 }
 
 async function openEntry(format: Format, multihash: Bytes, entry: Entry, providers: Providers): Promise<ProviderRecord[]> {
+  if (entry.provider.length === 0) throw malformed('an answer names a record that is not held')
   const outside = new Reader(entry.context)
   if (outside.uint() !== 1) throw malformed('a record of an unknown version')
   const nonce = outside.fixed(nonceSize)

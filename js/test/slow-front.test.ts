@@ -20,6 +20,7 @@ async function run(t: TestContext, ...fronts: ((now: number) => number)[]): Prom
   const asked = fronts.map(() => 0)
   const fetch = async (url: string, init: RequestInit): Promise<Response> => {
     if (url.endsWith('/layout')) return Response.json({ keys: 50_000_000 })
+    if (url.endsWith('/provider-records')) return frames('', 404, 'text/plain')
     const place = urls.findIndex((base) => url.startsWith(base))
     if ((init.body as Uint8Array).length === encodeRequest().length) probes++
     else asked[place] = (asked[place] ?? 0) + 1

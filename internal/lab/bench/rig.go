@@ -181,8 +181,16 @@ func (r *rig) readerOptions(appShare float64) load.ReaderOptions {
 		Protocol: r.reads, Find: find, AppFind: r.index.find, Browsers: r.browsers, Redial: r.redial, Posts: r.Posts,
 		Providers: r.index.providers, Candidates: r.Candidates, OnlyGivenURLs: r.asked != nil,
 		Gateways: r.Gateways, Apps: r.Apps, AppShare: appShare, Relay: r.relay, RelayGateways: true, RecordsBytes: r.RecordsMiB << 20,
-		SharedRecords: r.SharedRecords,
+		SharedRecords: r.SharedRecords, SeasonFor: r.seasonFor(),
 	}
+}
+
+// seasonFor outlasts the time for which an index sends a changed provider's record whole. It is 0 for runs too short to measure anything.
+func (r *rig) seasonFor() time.Duration {
+	if r.length() < 2*time.Second {
+		return 0
+	}
+	return 30 * time.Second
 }
 
 // connect makes the readers, unless there are some, and waits until they are ready.

@@ -50,7 +50,7 @@ func (pool *appPool) start(l appLookup) {
 
 func (pool *appPool) work(job appJob) {
 	for more := true; more; {
-		job.lookup.done(job.app.lookUp(job.lookup))
+		job.app.serve(job.lookup)
 		pool.join(job.app)
 		more = pool.spare.Add(1) <= spareWorkers
 		if more {
@@ -76,7 +76,7 @@ func (pool *appPool) join(p *app) {
 		l := pool.waiting[0]
 		pool.waiting = pool.waiting[1:]
 		pool.mu.Unlock()
-		l.done(p.lookUp(l))
+		p.serve(l)
 	}
 	p.disconnect()
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/hushdex/hushdex/internal/lab/check"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/seal"
 	"github.com/hushdex/hushdex/internal/synth"
 )
@@ -39,8 +40,8 @@ const (
 // ErrDisconnected marks a lookup whose connection broke.
 var ErrDisconnected = errors.New("the connection broke")
 
-// Apps are many small readers. Each keeps one connection to one address, sends one
-// lookup a request by protocol 1, and holds neither a shard map nor records. They take turns.
+// Apps are many small readers, which do as the TypeScript client does. Each keeps one connection to one address, and sends one
+// lookup a request. It holds no shard map, and without a relay it comes to hold the providers' records. They take turns.
 type Apps struct {
 	urls       []*url.URL
 	find       string // describes the index
@@ -61,8 +62,10 @@ type Apps struct {
 	connected atomic.Int64
 	lastErr   atomic.Pointer[error]
 
-	// providers spares only the work of opening the same bytes with the same secret again. Every answer still brings its records.
+	// providers spares only the work of opening the same bytes with the same secret again. Every app still gets its own records.
 	providers seal.Memo[seal.Provider]
+	versions  interned
+	seasonFor time.Duration
 
 	// buckets and found count the answers and their distinct keys.
 	buckets, found atomic.Int64
@@ -83,7 +86,7 @@ func NewApps(o ReaderOptions) (*Apps, error) {
 	}
 	a := &Apps{
 		find: o.Find[0], browsers: o.Browsers, redials: o.Redial, relayed: o.Relay != "", candidates: cmp.Or(o.Candidates, client.DefaultCandidates), count: cmp.Or(o.Apps, StandardApps),
-		pool: appPool{jobs: make(chan appJob)}, dialing: make(chan struct{}, dialers),
+		pool: appPool{jobs: make(chan appJob)}, dialing: make(chan struct{}, dialers), seasonFor: o.SeasonFor,
 	}
 	if a.relayed {
 		o.Find = []string{o.Relay}
@@ -112,7 +115,7 @@ func (a *Apps) Ready(ctx context.Context) error {
 		a.key = pin.Key
 	}
 	for i := range a.count {
-		a.pool.running.Go(func() { a.pool.join(&app{Apps: a, turn: i}) })
+		a.pool.running.Go(func() { a.pool.join(&app{Apps: a, turn: i, held: records.ProviderCopy{Intern: a.versions.intern}}) })
 	}
 	for a.connected.Load() < int64(a.count) {
 		select {
@@ -121,7 +124,7 @@ func (a *Apps) Ready(ctx context.Context) error {
 		case <-time.After(20 * time.Millisecond):
 		}
 	}
-	return nil
+	return a.season(ctx)
 }
 
 // Find gives the lookup to the app that has been idle longest. If all are busy, it waits for one.
@@ -147,6 +150,9 @@ type app struct {
 	used   time.Time
 	// counted is set while it is among the connected.
 	counted bool
+	held    records.ProviderCopy
+	// wanted is nil, or a request for the providers' records that is to follow the lookup.
+	wanted []byte
 }
 
 // stayConnected tries one address after another if the app has no connection. It returns false once the apps are closed.
@@ -198,7 +204,7 @@ func (p *app) connect() (err error) {
 	if p.used = time.Now(); p.browsers {
 		p.poster = newHTTP2(p.conn, u, path, contentType)
 	} else {
-		p.poster = &http1{p.conn, bufio.NewReaderSize(p.conn, 1024), requestHead(u, path, contentType)}
+		p.poster = &http1{p.conn, bufio.NewReaderSize(p.conn, 1024), u, requestHead(u, path, contentType)}
 	}
 	return nil
 }
@@ -222,8 +228,12 @@ func (p *app) disconnect() {
 // An exchange is the reusable memory of one request. Few are in use at a time, so they stay in the CPU's caches.
 type exchange struct {
 	query, request, body []byte
-	response             fasthttp.Response
-	parser               lookup.Parser
+	// path is empty for a lookup.
+	path     string
+	response fasthttp.Response
+	parser   lookup.Parser
+	replies  lookup.Replies
+	entries  []lookup.Entry
 }
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
@@ -236,20 +246,40 @@ func (p *app) lookUp(l appLookup) (check.Answer, error) {
 	defer exchanges.Put(x)
 	hash := seal.ContentHash(l.hash[:])
 	key := hash.Second().Key()
-	x.query = lookup.AppendRequest(x.query[:0], []lookup.Query{{Key: key, Bits: prefixBits(p.keys.Load(), p.candidates)}})
-	ask := p.ask
-	if p.relayed {
-		ask = p.askRelay
+	request := lookup.Request{Protocol: lookup.Protocol1, Queries: []lookup.Query{{Key: key, Bits: prefixBits(p.keys.Load(), p.candidates)}}}
+	ask, holding := p.askRelay, records.Holding{}
+	if !p.relayed {
+		ask = p.ask
+		holding, p.wanted = p.held.Ask(time.Now(), 1)
 	}
-	response, err := ask(x, x.query, l.deadline)
-	if err != nil {
-		return check.Answer{}, err
+	for {
+		if request.Protocol, request.Claim = lookup.Protocol1, holding.Claim; holding.Holds() {
+			request.Protocol = lookup.Protocol6
+		}
+		x.query = request.Append(x.query[:0])
+		response, err := ask(x, x.query, l.deadline)
+		if err != nil {
+			return check.Answer{}, err
+		}
+		b, err := p.bucket(x, response, holding)
+		if holding.Holds() && (errors.Is(err, records.ErrOutOfStep) || response.Status == http.StatusBadRequest) {
+			p.held.Drop()
+			holding = records.Holding{}
+			continue
+		} else if err != nil {
+			return check.Answer{}, err
+		}
+		return p.open(b, hash, key)
 	}
-	entries, err := p.bucket(&x.parser, response)
-	if err != nil {
-		return check.Answer{}, err
+}
+
+// serve makes a lookup, and then the download that a real app would have begun in the background.
+func (p *app) serve(l appLookup) {
+	l.done(p.lookUp(l))
+	if request := p.wanted; request != nil {
+		p.wanted = nil
+		p.download(request)
 	}
-	return p.open(x.parser.Format, hash, key, entries)
 }
 
 func (p *app) askRelay(x *exchange, query []byte, deadline time.Time) (ohttp.Response, error) {
@@ -302,11 +332,16 @@ type poster interface {
 type http1 struct {
 	conn net.Conn
 	in   *bufio.Reader
-	head []byte // of every request, up to the body's length
+	url  *url.URL
+	head []byte // of every lookup, up to the body's length
 }
 
 func (h *http1) post(x *exchange, body []byte) (_ ohttp.Response, last bool, err error) {
-	x.request = appendRequest(x.request[:0], h.head, body)
+	head := h.head
+	if x.path != "" {
+		head = requestHead(h.url, x.path, records.ContentType)
+	}
+	x.request = appendRequest(x.request[:0], head, body)
 	if _, err = h.conn.Write(x.request); err == nil {
 		err = x.response.ReadLimitBody(h.in, maxResponse)
 	}
@@ -320,41 +355,69 @@ var appRefusals = map[lookup.Status]error{
 	lookup.TooLarge:    client.ErrTooLarge,
 }
 
-// bucket returns the entries of a response's one answer.
-func (a *Apps) bucket(parser *lookup.Parser, response ohttp.Response) ([]lookup.Entry, error) {
+// An appBucket is the entries of one answer, with the version that has the providers that they name.
+type appBucket struct {
+	lookup.Header
+	entries []lookup.Entry
+	held    *records.Version
+}
+
+// bucket returns a response's one answer.
+func (p *app) bucket(x *exchange, response ohttp.Response, holding records.Holding) (b appBucket, err error) {
 	if status := response.Status; response.ContentType != lookup.ContentType {
 		if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
-			return nil, fmt.Errorf("%w: status %d", ErrRefused, status)
+			return b, fmt.Errorf("%w: status %d", ErrRefused, status)
 		}
-		return nil, fmt.Errorf("status %d: %.200q", status, response.Body)
+		return b, fmt.Errorf("status %d: %.200q", status, response.Body)
 	}
-	parser.Reset(response.Body)
-	answer, ok := parser.Next()
-	if !ok || answer.ID != 0 {
-		return nil, fmt.Errorf("%w: the response is not one frame with the answer", ErrWrong)
+	var reply lookup.Reply
+	var ok bool
+	if holding.Holds() {
+		x.replies.Reset(response.Body)
+		reply, ok = x.replies.Next()
+		b.Header = x.replies.Header
+	} else {
+		var answer lookup.Answer
+		x.parser.Reset(response.Body)
+		answer, ok = x.parser.Next()
+		b.Header, b.entries, reply = x.parser.Header, answer.Entries, lookup.Reply{ID: answer.ID, Status: answer.Status}
 	}
-	if keys := parser.Keys; keys != 0 && keys != a.keys.Load() {
-		a.keys.Store(keys)
+	if !ok || reply.ID != 0 {
+		return b, fmt.Errorf("%w: the response is not one frame with the answer", ErrWrong)
 	}
-	if answer.Status != lookup.OK {
-		return nil, appRefusals[answer.Status]
+	if b.Keys != 0 && b.Keys != p.keys.Load() {
+		p.keys.Store(b.Keys)
+	}
+	if reply.Status != lookup.OK {
+		return b, appRefusals[reply.Status]
+	}
+	if holding.Holds() {
+		if reply.Bucket, b.held, err = p.held.Read(holding, reply.Bucket, time.Now()); err == nil {
+			x.entries, err = reply.Bucket.AppendEntries(x.entries[:0])
+		}
+		if b.entries = x.entries; err != nil {
+			return b, fmt.Errorf("%w: %w", ErrWrong, err)
+		}
 	}
 	distinct := int64(0)
-	for i := range answer.Entries {
-		if i == 0 || answer.Entries[i].Key != answer.Entries[i-1].Key {
+	for i := range b.entries {
+		if i == 0 || b.entries[i].Key != b.entries[i-1].Key {
 			distinct++
 		}
 	}
-	a.buckets.Add(1)
-	a.found.Add(distinct)
-	return answer.Entries, nil
+	p.buckets.Add(1)
+	p.found.Add(distinct)
+	return b, nil
 }
 
 // open opens the entries that have the key. The workload has no extended providers.
-func (a *Apps) open(format index.Format, hash seal.ContentHash, key index.Key, entries []lookup.Entry) (answer check.Answer, err error) {
-	for i := range entries {
-		if e := &entries[i]; e.Key == key {
-			record, err := a.openEntry(format, hash, e)
+func (a *Apps) open(b appBucket, hash seal.ContentHash, key index.Key) (answer check.Answer, err error) {
+	for i := range b.entries {
+		if e := &b.entries[i]; e.Key == key {
+			var record check.Record
+			if err = b.held.Resolve(b.entries[i : i+1]); err == nil {
+				record, err = a.openEntry(b.Format, hash, e)
+			}
 			if err != nil {
 				return answer, fmt.Errorf("%w: %w", ErrWrong, err)
 			}

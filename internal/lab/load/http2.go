@@ -47,6 +47,7 @@ var browserHeaders = []hpack.HeaderField{
 // only while it waits for a response, so that 10,000 cost the lab about as much as by HTTP/1.1.
 type browser struct {
 	conn    net.Conn
+	url     *url.URL
 	out     bytes.Buffer // frames to send with the next request
 	frames  *http2.Framer
 	decoder *hpack.Decoder
@@ -58,7 +59,7 @@ type browser struct {
 }
 
 func newHTTP2(conn net.Conn, u *url.URL, path, contentType string) *browser {
-	b := &browser{conn: conn}
+	b := &browser{conn: conn, url: u}
 	b.first, b.later = headerBlocks(u, http.MethodPost, path, append([]hpack.HeaderField{{Name: "content-type", Value: contentType}}, browserHeaders...))
 	b.decoder = hpack.NewDecoder(headerTableSize, func(f hpack.HeaderField) {
 		switch f.Name {
@@ -97,10 +98,22 @@ func headerBlocks(u *url.URL, method, path string, more []hpack.HeaderField) (fi
 	return encode(), encode()
 }
 
+// unindexedBlock returns the header block of a POST to another path, which leaves the server's table as it is.
+func unindexedBlock(u *url.URL, path string) []byte {
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for _, f := range [][2]string{{":method", http.MethodPost}, {":authority", u.Host}, {":scheme", u.Scheme}, {":path", u.Path + path}} {
+		_ = encoder.WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
+	}
+	return block.Bytes()
+}
+
 func (b *browser) post(x *exchange, body []byte) (_ ohttp.Response, last bool, err error) {
 	block := b.later
 	if b.stream += 2; b.first != nil {
 		block, b.first, b.stream = b.first, nil, 1
+	} else if x.path != "" {
+		block = unindexedBlock(b.url, x.path)
 	}
 	// This is content-length, entry 28 of the static table, with a value that is not to be indexed.
 	length := strconv.Itoa(len(body))

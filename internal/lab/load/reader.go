@@ -76,6 +76,8 @@ type ReaderOptions struct {
 	Browsers bool
 	// Redial has an app whose kept connection is closed send that lookup once more on a new one, as a browser does. The delay counts.
 	Redial bool
+	// SeasonFor, unless it is 0, has Ready give the apps the providers' records. It bounds the wait for an index that has just been loaded.
+	SeasonFor time.Duration
 	// AppFind, if set, is where the apps go instead of Find.
 	AppFind []string
 	// RecordsBytes is the client's option of that name, for each gateway.

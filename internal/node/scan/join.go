@@ -33,7 +33,7 @@ func (s *Scanner) Join(dst []byte, own *replica.Records, q lookup.Query, bucket 
 		return dst, err
 	}
 	maxSize := sizeWithin(budget)
-	s.writer.Begin(dst, int(q.Bits))
+	s.writer.BeginFor(dst, int(q.Bits), held)
 	var done yield.Counter
 	for i := 0; i < len(s.entries) && s.writer.Len() <= maxSize; i++ {
 		done.Add(1)

@@ -111,7 +111,7 @@ func (s *Scanner) Append(dst []byte, v *replica.Reading, q lookup.Query, held *l
 	if err != nil {
 		return dst, err
 	}
-	s.writer.Begin(dst, int(q.Bits))
+	s.writer.BeginFor(dst, int(q.Bits), held)
 	if q.Nonces {
 		err = s.writeNonces(v.Records(), chosen, sizeWithin(budget))
 	} else {

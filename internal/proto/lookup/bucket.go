@@ -44,12 +44,15 @@ type BucketWriter struct {
 	key          index.Key
 	shared       int
 	valueSize    int
+	// flat is set for a bucket of protocol 6, where valueSize and contextSize are the last entry's.
+	flat        bool
+	contextSize int
 	recordSet
 }
 
 // Begin starts a bucket at the end of dst, for keys that share their first bits.
 func (w *BucketWriter) Begin(dst []byte, bits int) {
-	w.dst, w.start, w.group, w.shared = dst, len(dst), 0, bits/8
+	w.dst, w.start, w.group, w.shared, w.flat = dst, len(dst), 0, bits/8, false
 	w.reset()
 }
 
@@ -130,6 +133,10 @@ func shortUvarint(n uint32) (varint uint32, size int) {
 
 // Add adds any entry. Entries are added in key order, and their records must not change before End.
 func (w *BucketWriter) Add(e *Entry) {
+	if w.flat {
+		w.addFlat(e)
+		return
+	}
 	if e.Context == nil && e.Provider == nil && !e.More {
 		w.AddNamed(&e.Key, e.Generation, e.Value)
 		return
@@ -215,6 +222,8 @@ func (b Bucket) AppendEntriesOf(dst []Entry, key index.Key) ([]Entry, error) {
 func (b Bucket) decode(dst []Entry, only *index.Key) ([]Entry, error) {
 	if len(b) == 0 {
 		return dst, nil
+	} else if b.IsFlat() {
+		return b.decodeFlat(dst, only)
 	}
 	r := codec.NewReader(b)
 	records, shared, valueSize := r.Bytes(), r.Bytes(), r.Fixed(1)

@@ -90,7 +90,7 @@ func TestSixteenNamedCandidatesAreSmall(t *testing.T) {
 
 func TestRequestCarriesWhatIsHeld(t *testing.T) {
 	const most = 1<<64 - 1
-	large := Held{Mark{most, most, most}, 1<<32 - 1, [MaxRanges]Generations{{most - 8, most - 7}, {most - 6, most - 5}, {most - 4, most - 3}, {most - 2, most}}}
+	large := Held{Mark{most, most, most}, 1<<32 - 1, [MaxRanges]Generations{{most - 8, most - 7}, {most - 6, most - 5}, {most - 4, most - 3}, {most - 2, most}}, false}
 	for _, held := range []Held{{}, {Mark: Mark{1, 2, 3}}, large} {
 		want := Request{Protocol: Protocol2, Held: held, Queries: slices.Repeat([]Query{{Bits: index.KeyBits}}, MaxQueries)}
 		var got Request

@@ -50,6 +50,8 @@ type Held struct {
 	Providers index.ProviderNumber
 	// Contexts is in rising order. Unused ranges are zero, and come last.
 	Contexts [MaxRanges]Generations
+	// Flat asks for the buckets of protocol 6. It goes with no ranges, and is never encoded.
+	Flat bool
 }
 
 // HasContext reports whether g lies in one of the ranges.

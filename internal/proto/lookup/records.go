@@ -47,30 +47,49 @@ func (s *recordSet) place(kind int, record []byte) uint32 {
 func (s *recordSet) forget() { s.last = [2][]byte{} }
 
 func (s *recordSet) find(record []byte) uint32 {
+	p, found := s.seek(s.records, record, lengthSize)
+	if !found {
+		s.records = append(binary.BigEndian.AppendUint32(s.records, uint32(len(record))), record...)
+		s.note(p, record, len(s.records))
+	}
+	return p.end - uint32(lengthSize+len(record))
+}
+
+// seek returns where a record ends in an area, or else the placement to note it in. In the area, its length takes so many bytes before it.
+func (s *recordSet) seek(area, record []byte, length int) (_ *placement, found bool) {
 	if 2*s.placed >= len(s.table) {
 		s.grow()
 	}
-	var ending uint32
-	if n := len(record); n >= 4 {
-		ending = binary.BigEndian.Uint32(record[n-4:])
-	}
-	size := uint32(lengthSize + len(record))
-	var p *placement
+	return s.seekWithinTable(area, record, length)
+}
+
+// seekWithinTable is seek without growing the table, so that the placement which seek has just returned stays valid.
+func (s *recordSet) seekWithinTable(area, record []byte, length int) (p *placement, found bool) {
+	ending := endingOf(record)
 	for i := range uint32(maxProbes) {
 		p = &s.table[(ending+i)&uint32(len(s.table)-1)]
 		if p.end == 0 {
 			break
 		}
-		if p.ending == ending {
-			if placed, ok := recordAt(s.records, p.end-size); ok && bytes.Equal(placed, record) {
-				return p.end - size
-			}
+		start := int(p.end) - len(record)
+		if p.ending == ending && start >= length && int(p.end) <= len(area) && bytes.Equal(area[start:p.end], record) &&
+			(length == 0 || int(binary.BigEndian.Uint32(area[start-lengthSize:])) == len(record)) {
+			return p, true
 		}
 	}
-	s.records = append(binary.BigEndian.AppendUint32(s.records, uint32(len(record))), record...)
-	*p = placement{ending, uint32(len(s.records))}
+	return p, false
+}
+
+func (s *recordSet) note(p *placement, record []byte, end int) {
+	*p = placement{endingOf(record), uint32(end)}
 	s.placed++
-	return p.end - size
+}
+
+func endingOf(record []byte) uint32 {
+	if n := len(record); n >= 4 {
+		return binary.BigEndian.Uint32(record[n-4:])
+	}
+	return 0
 }
 
 func (s *recordSet) grow() {

@@ -20,9 +20,7 @@ func BeginFrame(dst []byte, h Header) []byte { return h.append(dst, Protocol2) }
 func BeginFrame4(dst []byte, h Header) []byte { return h.append(dst, Protocol4) }
 
 // Append adds r to a frame. The caller keeps the frame within MaxFrameSize, which any one reply fits.
-func (r Reply) Append(frame []byte) []byte {
-	return codec.AppendBytes(append(codec.AppendCount(frame, r.ID), byte(r.Status)), r.Bucket)
-}
+func (r Reply) Append(frame []byte) []byte { return r.AppendWith(frame, nil) }
 
 // EndFrame completes a frame, given its bytes from the first that BeginFrame appended.
 func EndFrame(frame []byte) { binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthSize)) }

@@ -67,20 +67,26 @@ func (q Query) Range() index.Range { return index.Bucket(q.Key, int(q.Bits)) }
 // A Request is the body of a POST. The answer to Queries[i] has the ID i.
 type Request struct {
 	Protocol Protocol
-	// Published, in protocol 4, is a position that no answer may be from before.
+	// Published, in protocols 4 and 6, is a position that no answer may be from before.
 	Published index.Position
-	// Held is zero in protocol 1.
+	// Protocols 2 and 4 have Held, and protocol 6 has Claim.
 	Held    Held
+	Claim   Claim
 	Queries []Query
 }
+
+// HasPositions reports whether the request has Published, and is answered by frames of protocol 4.
+func (r *Request) HasPositions() bool { return r.Protocol == Protocol4 || r.Protocol == Protocol6 }
 
 // Append encodes r.
 func (r *Request) Append(dst []byte) []byte {
 	dst = append(dst, byte(r.Protocol))
-	if r.Protocol == Protocol4 {
+	if r.HasPositions() {
 		dst = codec.AppendUint(dst, r.Published)
 	}
-	if r.Protocol != Protocol1 {
+	if r.Protocol == Protocol6 {
+		dst = append(dst, byte(r.Claim))
+	} else if r.Protocol != Protocol1 {
 		dst = r.Held.Append(dst)
 	}
 	return codec.AppendList(dst, r.Queries, Query.Append)
@@ -95,7 +101,7 @@ func (q Query) Append(dst []byte) []byte {
 	return append(append(dst, head), prefix[:(q.Bits+7)/8]...)
 }
 
-var errVersion = errors.New("unknown protocol version: this server speaks 1, 2 and 4")
+var errVersion = errors.New("unknown protocol version: this server speaks 1, 2, 4 and 6")
 
 // Parse replaces r with a decoded request, and reuses the memory of r.Queries.
 func (r *Request) Parse(request []byte) error {
@@ -107,6 +113,10 @@ func (r *Request) Parse(request []byte) error {
 		r.Held = ReadHeld(in)
 	case Protocol4:
 		r.Published, r.Held = codec.Uint[index.Position](in), ReadHeld(in)
+	case Protocol6:
+		if r.Published, r.Claim = codec.Uint[index.Position](in), codec.Uint[Claim](in); r.Claim >= claimsEnd {
+			in.Fail()
+		}
 	default:
 		return errVersion
 	}

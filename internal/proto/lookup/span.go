@@ -61,8 +61,10 @@ func (s Span) Contains(m Mark) bool {
 }
 
 // Append starts a response of protocol 5, which a frame completes.
-func (s Span) Append(dst []byte) []byte {
-	if dst = codec.AppendBool(append(dst, byte(Protocol5)), !s.IsZero()); s.IsZero() {
+func (s Span) Append(dst []byte) []byte { return s.append(append(dst, byte(Protocol5))) }
+
+func (s Span) append(dst []byte) []byte {
+	if dst = codec.AppendBool(dst, !s.IsZero()); s.IsZero() {
 		return dst
 	}
 	dst = codec.AppendUint(binary.BigEndian.AppendUint64(dst, s.Cluster), s.First)
@@ -77,11 +79,15 @@ func CutSpan(response []byte) (s Span, frame []byte, err error) {
 	if codec.Uint[Protocol](r) != Protocol5 {
 		r.Fail()
 	}
+	return readSpan(r), r.Rest(), r.Err()
+}
+
+func readSpan(r *codec.Reader) (s Span) {
 	if r.Bool() {
 		s.Cluster, s.First = readFixed64(r), codec.Uint[index.Position](r)
 		s.Ends = codec.List(r, func(r *codec.Reader) EpochEnd { return EpochEnd{readFixed64(r), codec.Uint[index.Position](r)} })
 	}
-	return s, r.Rest(), r.Err()
+	return s
 }
 
 func readFixed64(r *codec.Reader) uint64 {
