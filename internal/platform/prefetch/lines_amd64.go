@@ -2,6 +2,8 @@ package prefetch
 
 import "unsafe"
 
+const neverFaults = true
+
 // lines asks for so many bytes from start.
 //
 //go:noescape

@@ -4,6 +4,8 @@ package prefetch
 
 import "unsafe"
 
+const neverFaults = false
+
 // lines makes do with loads, which at least overlap each other. Its result only keeps them alive, so they may race with writes.
 //
 //go:noinline

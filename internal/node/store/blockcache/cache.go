@@ -33,12 +33,15 @@ const (
 type Cache struct {
 	slabShift int
 	table     atomic.Pointer[table]
-	locks     [64]struct {
+	_         [64]byte // keeps the locks, which all cores write, out of the line that they read
+	locks     [256]struct {
 		sync.Mutex
 		_ [56]byte
 	}
 	// gone has the files that were forgotten last, each at its number modulo the length.
 	gone [4096]atomic.Uint32
+	// forgotten counts those files, so that a set need not look for their blocks at every miss.
+	forgotten atomic.Uint32
 }
 
 // A table is the cache's memory between two resizes.
@@ -112,54 +115,93 @@ func place(hash, n uint64) uint64 {
 	return i
 }
 
+func (c *Cache) setAt(t *table, i uint64) (*set, *sync.Mutex) {
+	return &t.slabs[i>>c.slabShift][i&(1<<c.slabShift-1)], &c.locks[i%uint64(len(c.locks))].Mutex
+}
+
 // lock returns a block's set and the lock that is held for it, or nil.
 func (c *Cache) lock(hash uint64) (*set, *sync.Mutex) {
 	t := c.table.Load()
 	if t.sets == 0 {
 		return nil, nil
 	}
-	i := place(hash, t.sets)
-	mu := &c.locks[i%uint64(len(c.locks))].Mutex
+	s, mu := c.setAt(t, place(hash, t.sets))
 	mu.Lock()
 	if c.table.Load() != t {
 		mu.Unlock()
 		return nil, nil
 	}
-	return &t.slabs[i>>c.slabShift][i&(1<<c.slabShift-1)], mu
+	return s, mu
 }
 
-// Prefetch hints that a piece is about to be passed to Get or Put.
+// Prefetch hints that the cache is about to be asked for a piece.
 func (c *Cache) Prefetch(file, offset uint32) {
-	if s, mu := c.lock(slot{file: file, offset: offset}.hash()); s != nil {
-		prefetch.Value((*setHead)(unsafe.Pointer(s)))
-		mu.Unlock()
+	if t := c.table.Load(); t.sets > 0 {
+		s, mu := c.setAt(t, place(slot{file: file, offset: offset}.hash(), t.sets))
+		prefetch.Unowned((*setHead)(unsafe.Pointer(s)))
+		prefetch.Value(mu)
 	}
 }
 
-// Get fills dst with a piece that was Put with the same offset and size, and reports whether it could.
-func (c *Cache) Get(dst []byte, file, offset uint32) bool {
-	for block := range slices.Chunk(dst, maxBlock) {
-		if !c.get(block, slot{file, offset, uint32(len(block))}) {
-			return false
-		}
-		offset += maxBlock
-	}
-	return true
-}
-
-func (c *Cache) get(dst []byte, k slot) bool {
-	hash := k.hash()
-	s, mu := c.lock(hash)
+// Peek reports whether the start of a piece is held, and if so prefetches it. That does not count as a use.
+func (c *Cache) Peek(file, offset uint32, size int) (held bool) {
+	k := slot{file, offset, uint32(min(size, maxBlock))}
+	s, mu := c.lock(k.hash())
 	if s == nil {
 		return false
 	}
+	data := s.find(k)
+	prefetch.Bytes(data)
+	mu.Unlock()
+	return data != nil
+}
+
+// An Outcome is what Get finds.
+type Outcome uint8
+
+const (
+	// Held means that the piece has been copied.
+	Held Outcome = iota
+	// Wanted means that it is lacking, and that Put would probably keep it.
+	Wanted
+	// Unwanted means that it is lacking, and worth less than what it would displace. Most misses are.
+	Unwanted
+)
+
+// Get counts a use of a piece, and fills dst with it if it was Put with the same offset and size.
+func (c *Cache) Get(dst []byte, file, offset uint32) Outcome {
+	held, wanted := true, false
+	for block := range slices.Chunk(dst, maxBlock) {
+		found := c.get(block, slot{file, offset, uint32(len(block))})
+		held, wanted, offset = held && found == Held, wanted || found == Wanted, offset+maxBlock
+	}
+	switch {
+	case held:
+		return Held
+	case wanted:
+		return Wanted
+	}
+	return Unwanted
+}
+
+func (c *Cache) get(dst []byte, k slot) Outcome {
+	hash := k.hash()
+	s, mu := c.lock(hash)
+	if s == nil {
+		return Unwanted
+	}
 	defer mu.Unlock()
 	data := s.find(k)
-	if data != nil {
-		s.count(hash)
+	prefetch.Bytes(data)
+	s.count(hash)
+	switch {
+	case data != nil:
 		copy(dst, data)
+		return Held
+	case s.hasRoom(len(dst)) || c.rarest(s, s.claim(hash)) >= 0:
+		return Wanted
 	}
-	return data != nil
+	return Unwanted
 }
 
 // Put offers a piece that Get lacked. It displaces only what has been asked for clearly less often.
@@ -184,13 +226,12 @@ func (c *Cache) put(data []byte, k slot, asked bool) {
 	defer mu.Unlock()
 	var frequency uint8
 	if asked {
-		s.count(hash)
-		frequency = max(s.frequency(hash), chance) - chance
+		frequency = s.claim(hash)
 	}
 	if s.find(k) != nil {
 		return
 	}
-	for s.free() < len(data)+slotBytes {
+	for !s.hasRoom(len(data)) {
 		victim := c.rarest(s, frequency)
 		if victim < 0 {
 			return
@@ -198,19 +239,24 @@ func (c *Cache) put(data []byte, k slot, asked bool) {
 		s.remove(victim)
 	}
 	s.add(k, data)
+	if c.isGone(k.file) { // a view that is about to end may still read it
+		s.sweptAt = uint16(c.forgotten.Load()) - 1
+	}
 }
+
+func (c *Cache) isGone(file uint32) bool { return c.gone[file%uint32(len(c.gone))].Load() == file }
 
 // rarest returns the slot that is worth least, or -1 if all are worth as much as a frequency.
 func (c *Cache) rarest(s *set, frequency uint8) int {
-	victim := -1
-	for i, k := range s.slots() {
-		if c.gone[k.file%uint32(len(c.gone))].Load() == k.file {
+	if forgotten := uint16(c.forgotten.Load()); s.sweptAt != forgotten {
+		if i := slices.IndexFunc(s.slots(), func(k slot) bool { return c.isGone(k.file) }); i >= 0 {
 			return i
 		}
-		if frequency == 0 {
-			continue
-		}
-		if f := s.frequency(k.hash()); f < frequency {
+		s.sweptAt = forgotten
+	}
+	victim := -1
+	for i := 0; i < int(s.slotCount) && frequency > 0; i++ {
+		if f := s.frequency(s.slots()[i].hash()); f < frequency {
 			victim, frequency = i, f
 		}
 	}
@@ -218,4 +264,7 @@ func (c *Cache) rarest(s *set, frequency uint8) int {
 }
 
 // Forget says that a file, whose number is not 0, will not be read again. Its blocks are the first to go.
-func (c *Cache) Forget(file uint32) { c.gone[file%uint32(len(c.gone))].Store(file) }
+func (c *Cache) Forget(file uint32) {
+	c.gone[file%uint32(len(c.gone))].Store(file)
+	c.forgotten.Add(1)
+}

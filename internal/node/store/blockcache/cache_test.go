@@ -24,8 +24,10 @@ func sized(size int64) *Cache {
 func ask(t *testing.T, c *Cache, file, piece uint32, size int) (hit bool) {
 	offset := piece * 5 * maxBlock
 	want, got := content(file, offset, size), make([]byte, size)
-	if !c.Get(got, file, offset) {
-		c.Put(want, file, offset)
+	if found := c.Get(got, file, offset); found != Held {
+		if found == Wanted {
+			c.Put(want, file, offset)
+		}
 		return false
 	}
 	if !bytes.Equal(got, want) {
@@ -131,10 +133,10 @@ func TestANewCacheHasNoBlockOfAnEarlierOne(t *testing.T) {
 	earlier, later, block := New(size), New(size), make([]byte, 512)
 	earlier.Grow(size)
 	later.Grow(size)
-	if earlier.Put(block, 1, 0); !earlier.Get(block, 1, 0) {
+	if earlier.Put(block, 1, 0); earlier.Get(block, 1, 0) != Held {
 		t.Fatal("an empty cache did not keep a block")
 	}
-	if later.Get(block, 1, 0) {
+	if later.Get(block, 1, 0) == Held {
 		t.Error("a cache has another store's block")
 	}
 }

@@ -12,7 +12,9 @@ const (
 // A set is a page of the cache. Its slots grow from the front of its room, and their bytes,
 // in the same order, from the back. Zeroed memory is an empty set.
 type set struct {
-	slotCount, used, counted, _ uint16
+	slotCount, used, counted uint16
+	// sweptAt is what Cache.forgotten was when the set last had no block of a forgotten file.
+	sweptAt uint16
 	// counts estimates how often each block was asked for, held or not: it is a count-min sketch, as in TinyLFU.
 	counts [256]uint8
 	room   [setBytes - 264]byte
@@ -36,7 +38,9 @@ func mix(h uint64) uint64 {
 
 func (s *set) slots() []slot { return unsafe.Slice((*slot)(unsafe.Pointer(&s.room)), s.slotCount) }
 
-func (s *set) free() int { return len(s.room) - int(s.used) - int(s.slotCount)*slotBytes }
+func (s *set) hasRoom(size int) bool {
+	return int(s.used)+size+int(s.slotCount+1)*slotBytes <= len(s.room)
+}
 
 // find returns a block's bytes, or nil.
 func (s *set) find(k slot) []byte {
@@ -53,6 +57,9 @@ func (s *set) find(k slot) []byte {
 func (s *set) frequency(hash uint64) uint8 {
 	return min(s.counts[uint8(hash>>56)], s.counts[uint8(hash>>48)])
 }
+
+// claim returns the frequency below which a block that was asked for displaces others.
+func (s *set) claim(hash uint64) uint8 { return max(s.frequency(hash), chance) - chance }
 
 func (s *set) count(hash uint64) {
 	next := s.frequency(hash) + 1

@@ -153,7 +153,6 @@ type deduper struct {
 	fetch  store.Fetch
 	keys   []keyRange
 	probes []probe
-	askers []int // the suspect of each probe
 	unread []unreadProbe
 }
 
@@ -169,7 +168,7 @@ func (s *deduper) isTwin(suspect int) bool { return s.twin != nil && s.twin[susp
 // searchFiles searches only resident files unless it has a fetch, and returns a bit for each suspect that others could hold.
 func (s *deduper) searchFiles(suspects []int, via *fetch) (onDisk uint64, err error) {
 	g := s.run.Generation
-	s.probes, s.askers, s.unread, s.batch.fetch = s.probes[:0], s.askers[:0], s.unread[:0], via
+	s.probes, s.unread, s.batch.fetch = s.probes[:0], s.unread[:0], via
 	var in *stripe
 	for n, i := range suspects {
 		k := keyOf(s.run.Entry(i))
@@ -185,7 +184,7 @@ func (s *deduper) searchFiles(suspects []int, via *fetch) (onDisk uint64, err er
 				p.prefetchCell(p.starts, k)
 				s.unread = append(s.unread, unreadProbe{p, k, n})
 			default:
-				s.probes, s.askers = append(s.probes, probe{part: p, keyRange: keyRange{k, k}}), append(s.askers, i)
+				s.probes = append(s.probes, probe{part: p, keyRange: keyRange{k, k}, asker: i})
 			}
 		}
 	}
@@ -195,17 +194,17 @@ func (s *deduper) searchFiles(suspects []int, via *fetch) (onDisk uint64, err er
 			onDisk |= 1 << u.place
 		}
 	}
-	for n, p := range s.probes {
+	for _, p := range s.probes {
 		if p.size() > 2*blockBytes {
 			p.extent = p.part.narrowInsideKey(p.extent, p.first, g, g)
 		}
-		if s.isTwin(s.askers[n]) || p.size() == 0 {
+		if s.isTwin(p.asker) || p.size() == 0 {
 			continue
 		}
 		s.batch.reset()
 		switch failure := p.part.load(&s.batch, p.extent, p.keyRange); {
 		case failure == nil:
-			s.match(s.askers[n], p.first, s.batch.rows)
+			s.match(p.asker, p.first, s.batch.rows)
 		case errors.Is(failure, store.ErrNotFetched):
 			err = failure
 		default:

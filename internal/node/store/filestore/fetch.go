@@ -25,8 +25,8 @@ type piece struct {
 	purpose purpose
 	// held is set once the piece is submitted, and so is in by the time that its fetch is used again.
 	held bool
-	// used is set once it has been offered to the block cache.
-	used bool
+	// wanted is set while it is to be offered to the block cache.
+	wanted bool
 	// survey, if set, is the file whose damage around the place is wanted instead, and lost is the result.
 	survey *entryFile
 	lost   index.Spans
@@ -43,6 +43,13 @@ type fetch struct {
 
 	waiting atomic.Int32
 	call    *fetchCall
+	// tree, unless it is nil, is where a scan lacked some of these keys. It is a hint for prefetchRetries.
+	tree    *tree
+	scanned keyRange
+
+	// first spares the usual lookup's one piece a pool, and lies beside the rest in the processor's cache.
+	first     piece
+	firstRoom [1]*piece
 }
 
 // A fetchCall is one call of Fetch.
@@ -64,7 +71,8 @@ func fetchOf(f *store.Fetch) *fetch {
 		return nil
 	}
 	if f.Work == nil {
-		f.Work = &fetch{owner: f}
+		work := &fetch{owner: f}
+		f.Work, work.pieces = work, work.firstRoom[:0]
 	}
 	return f.Work.(*fetch)
 }
@@ -78,16 +86,19 @@ func (f *fetch) Lacks() (reads, bytes int) {
 
 func (f *fetch) Release() {
 	f.keep(0)
-	f.held, f.places, f.call = 0, nil, nil
+	f.held, f.places, f.call, f.tree = 0, nil, nil, nil
 }
 
 // keep drops all but the first n pieces.
 func (f *fetch) keep(n int) {
 	for _, p := range f.pieces[n:] {
-		delete(f.places, p.place)
+		if f.places != nil {
+			delete(f.places, p.place)
+		}
 		p.Release()
-		*p = piece{}
-		pieces.Put(p)
+		if *p = (piece{}); p != &f.first {
+			pieces.Put(p)
+		}
 	}
 	clear(f.pieces[n:])
 	f.pieces = f.pieces[:n]
@@ -116,7 +127,10 @@ func (f *fetch) find(at place) *piece {
 
 // lack adds a piece that find does not have.
 func (f *fetch) lack(at place) *piece {
-	p := pieces.Get().(*piece)
+	p := &f.first
+	if len(f.pieces) > 0 {
+		p = pieces.Get().(*piece)
+	}
 	p.place, p.fetch = at, f
 	p.File, p.Offset, p.Size, p.Owner = at.file.handle, int64(at.from), at.size(), p
 	if len(f.pieces) == fewPieces {
@@ -175,7 +189,8 @@ func submit(reads []*diskio.Read, poller *diskio.Poller) {
 
 // finishReads takes reads from the queue, and passes on the fetches that they complete.
 func finishReads(reads []*diskio.Read) {
-	now, list := time.Now(), doneLists.Get().(*[]*store.Fetch)
+	countReads(reads)
+	list := doneLists.Get().(*[]*store.Fetch)
 	var call *fetchCall
 	pass := func() {
 		if len(*list) > 0 {
@@ -185,7 +200,7 @@ func finishReads(reads []*diskio.Read) {
 		}
 	}
 	for _, r := range reads {
-		f := completedBy(r, now)
+		f := completedBy(r)
 		if f == nil {
 			continue
 		}
@@ -199,12 +214,28 @@ func finishReads(reads []*diskio.Read) {
 	doneLists.Put(list)
 }
 
-// completedBy counts a finished read, and returns its fetch if that waits for no other.
-func completedBy(r *diskio.Read, now time.Time) *fetch {
-	p := r.Owner.(*piece)
-	f := p.fetch
-	p.file.waiting.Add(-1)
-	p.file.meterFor(p.purpose).add(1, p.File.Transfer(p.Offset, p.Size), now.Sub(f.call.began))
+// countReads adds finished reads to their stores' counts. All cores share those, so each run of like reads is added at once.
+func countReads(reads []*diskio.Read) {
+	for len(reads) > 0 {
+		first, now := reads[0].Owner.(*piece), time.Now()
+		var n, bytes int
+		var took time.Duration
+		for ; n < len(reads); n++ {
+			p := reads[n].Owner.(*piece)
+			if p.file.folder != first.file.folder || p.purpose != first.purpose {
+				break
+			}
+			bytes, took = bytes+p.File.Transfer(p.Offset, p.Size), took+now.Sub(p.fetch.call.began)
+		}
+		first.file.waiting.Add(int64(-n))
+		first.file.meterFor(first.purpose).add(n, bytes, took)
+		reads = reads[n:]
+	}
+}
+
+// completedBy returns a finished read's fetch, if that waits for no other.
+func completedBy(r *diskio.Read) *fetch {
+	f := r.Owner.(*piece).fetch
 	if f.waiting.Add(-1) > 0 {
 		return nil
 	}
@@ -231,13 +262,15 @@ func pollerOf(fetches []*store.Fetch) *diskio.Poller {
 
 func (c *collector) Collect(finished []*store.Fetch) []*store.Fetch {
 	c.reads = c.Poll(c.reads[:0])
-	now := time.Now()
+	countReads(c.reads)
+	before := len(finished)
 	for _, r := range c.reads {
-		if f := completedBy(r, now); f != nil {
+		if f := completedBy(r); f != nil {
 			finished = append(finished, f.owner)
 		}
 	}
 	clear(c.reads)
+	prefetchRetries(finished[before:])
 	return finished
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/platform/prefetch"
 )
 
@@ -18,7 +19,9 @@ const (
 	window = 64
 	// prefetchBytes covers any usual bucket.
 	prefetchBytes = 8 << 10
-	cacheLine     = 64
+	// usualBucket is how much of each finished read is prefetched. The processor follows a longer one by itself.
+	usualBucket = 1536
+	cacheLine   = 64
 )
 
 // A prefetchRoom is too large for a stack, which would have to grow for it.
@@ -38,25 +41,106 @@ func (v *view) Prefetch(ranges []index.Range) {
 	room := prefetchRooms.Get().(*prefetchRoom)
 	defer prefetchRooms.Put(room)
 	for some := range slices.Chunk(ranges, window) {
-		keys, probes := room.keys[:0], room.probes[:0]
+		keys := room.keys[:len(some)]
 		for i := range some {
-			keys = append(keys, keyRange{keyOf(some[i].First[:]), keyOf(some[i].Last[:])})
-			room.stripes[i] = t.stripeOf(keys[i].first.slot())
+			keys[i] = keyRange{keyOf(some[i].First[:]), keyOf(some[i].Last[:])}
 		}
-		t.touchParts(room.stripes[:len(some)])
-		for i, stripe := range room.stripes[:len(some)] {
-			for _, p := range t.stripes[stripe].parts {
-				if n := len(probes); n < cap(probes) && !p.lost {
-					probes = probes[:n+1]
-					probes[n].part, probes[n].keyRange = p, keys[i]
-				}
+		t.findStripes(room, keys)
+		t.prefetchResident(room, t.prefetchBlocks(room, keys))
+	}
+}
+
+// findStripes sets room.stripes for up to a window of ranges.
+func (t *tree) findStripes(room *prefetchRoom, keys []keyRange) {
+	for i := range keys {
+		room.stripes[i] = t.stripeOf(keys[i].first.slot())
+	}
+	t.touchParts(room.stripes[:len(keys)])
+}
+
+// probes lists what the ranges would read of the files that are resident, or of the others. The caller clears the list, which would keep old files in memory.
+func (t *tree) probes(room *prefetchRoom, keys []keyRange, resident bool) []probe {
+	probes := room.probes[:0]
+	for i, stripe := range room.stripes[:len(keys)] {
+		for _, p := range t.stripes[stripe].parts {
+			if n := len(probes); n < cap(probes) && !p.lost && (p.inMemory() != nil) == resident {
+				probes = probes[:n+1]
+				probes[n].part, probes[n].keyRange, probes[n].asker = p, keys[i], i
 			}
 		}
-		prefetchProbes(probes)
-		clear(probes) // or they would keep old files' directories in memory
-		for _, s := range t.mem.segments {
-			s.prefetch(keys)
+	}
+	return probes
+}
+
+// prefetchBlocks starts to fetch what the block cache has of some ranges. It returns those that need no disk, and keeps room.stripes in step.
+func (t *tree) prefetchBlocks(room *prefetchRoom, keys []keyRange) []keyRange {
+	probes := t.probes(room, keys, false)
+	defer clear(probes)
+	var lacking uint64
+	for some := range slices.Chunk(probes, window) {
+		findExtents(some)
+		for i := range some {
+			some[i].part.memory.blocks.Prefetch(uint32(some[i].part.number), some[i].from)
 		}
+		for i := range some {
+			if p := &some[i]; p.size() > 0 && !p.part.memory.blocks.Peek(uint32(p.part.number), p.from, p.size()) {
+				lacking |= 1 << p.asker
+			}
+		}
+	}
+	if lacking == 0 {
+		return keys
+	}
+	n := 0
+	for i := range keys {
+		if lacking>>i&1 == 0 {
+			keys[n], room.stripes[n] = keys[i], room.stripes[i]
+			n++
+		}
+	}
+	return keys[:n]
+}
+
+// prefetchResident starts to fetch what resident files and the memtable have of some ranges.
+func (t *tree) prefetchResident(room *prefetchRoom, keys []keyRange) {
+	if len(keys) == 0 {
+		return
+	}
+	for i, stripe := range room.stripes[:len(keys)] {
+		t.prefetchCells(&t.stripes[stripe], keys[i].first)
+	}
+	probes := t.probes(room, keys, true)
+	prefetchProbes(probes)
+	clear(probes)
+	for _, s := range t.mem.segments {
+		s.prefetch(keys)
+	}
+	for _, s := range t.mem.segments {
+		s.prefetchValues(keys, t.mem.values)
+	}
+}
+
+// prefetchRetries starts to fetch all that the scans of some finished fetches will use.
+// A millisecond has passed since their first tries, and the disk's bytes have never been in this core's cache.
+func prefetchRetries(finished []*store.Fetch) {
+	if len(finished) == 0 {
+		return
+	}
+	room := prefetchRooms.Get().(*prefetchRoom)
+	defer prefetchRooms.Put(room)
+	for len(finished) > 0 {
+		t, n := fetchOf(finished[0]).tree, 0
+		for ; n < min(len(finished), window) && fetchOf(finished[n]).tree == t; n++ {
+			room.keys[n] = fetchOf(finished[n]).scanned
+		}
+		if t != nil {
+			t.findStripes(room, room.keys[:n])
+			t.prefetchResident(room, room.keys[:n])
+		}
+		for _, f := range finished[:n] {
+			prefetch.Start(fetchOf(f).pieces[0].Data, usualBucket)
+		}
+		finished = finished[n:]
 	}
 }
 
@@ -65,6 +149,8 @@ type probe struct {
 	part *part
 	keyRange
 	extent
+	// asker is the place of the range among those that are prefetched or searched for together.
+	asker int
 }
 
 // touch loads what each pointer points at. Like that of the other functions here, its result only keeps the loads alive.
@@ -83,7 +169,7 @@ func touch[T uint8 | uint16 | uint32 | uint64](places []*T) (sum T) {
 func (s *fileSet) touchParts(stripes []int) (sum int) {
 	for _, i := range stripes {
 		for _, p := range s.stripes[i].parts {
-			sum += int(p.body) + p.cells + len(p.fences)
+			sum += int(p.body) + p.cells + len(p.fences) + int(p.inlineBytes) + len(p.inMemory())
 		}
 	}
 	return sum
@@ -167,6 +253,17 @@ func (s *segment) prefetch(ranges []keyRange) (sum uint64) {
 	return sum
 }
 
+// prefetchValues follows prefetch.
+func (s *segment) prefetchValues(ranges []keyRange, values []byte) {
+	for i := range ranges {
+		if r := &ranges[i]; s.bitsIn(r) != 0 {
+			if rows := s.from(r.first); len(rows) > 0 && !r.last.less(rows[0].key()) {
+				prefetch.Bytes(rows[0].value(values))
+			}
+		}
+	}
+}
+
 // prefetchCells starts to fetch what each source's directory says of a key.
 func (t *tree) prefetchCells(in *stripe, k key) {
 	for _, p := range in.parts {
@@ -195,8 +292,9 @@ func (f *file) prefetchRead(e extent, r *reader) {
 		prefetch.Bytes(body[e.from:e.to])
 		return
 	}
-	f.memory.blocks.Prefetch(uint32(f.number), e.from)
-	if p := r.fetch.find(place{f, e}); p != nil && p.held {
+	if p := r.fetch.find(place{f, e}); p == nil {
+		f.memory.blocks.Prefetch(uint32(f.number), e.from)
+	} else if p.held {
 		prefetch.Bytes(p.Data)
 	}
 }

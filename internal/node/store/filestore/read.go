@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/node/store/blockcache"
 )
 
 // A purpose says which memory a read may use.
@@ -76,22 +77,27 @@ func (f *file) read(dst []byte, offset uint32, r *reader) error {
 			return store.ErrNotFetched
 		}
 		copy(dst, p.Data)
-		if !p.used && p.Err == nil && r.purpose == forLookup { // here, since the order in which reads finish cannot be replayed
+		if p.wanted && p.Err == nil { // here, since the order in which reads finish cannot be replayed
 			f.memory.blocks.Put(dst, uint32(f.number), offset)
 		}
-		p.used = true
+		p.wanted = false
 		return asDamage(p.Err)
 	}
-	if r.purpose == forLookup && f.memory.blocks.Get(dst, uint32(f.number), offset) {
+	found := blockcache.Unwanted
+	if r.purpose == forLookup {
+		found = f.memory.blocks.Get(dst, uint32(f.number), offset)
+	}
+	if found == blockcache.Held {
 		r.hits++
 		return nil
 	}
 	if r.fetch != nil {
-		r.fetch.lack(at).purpose = r.purpose
+		p := r.fetch.lack(at)
+		p.purpose, p.wanted = r.purpose, found == blockcache.Wanted
 		return store.ErrNotFetched
 	}
 	err := f.readDisk(dst, offset, f.meterFor(r.purpose))
-	if err == nil && r.purpose == forLookup {
+	if err == nil && found == blockcache.Wanted {
 		f.memory.blocks.Put(dst, uint32(f.number), offset)
 	}
 	return err

@@ -79,6 +79,7 @@ func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more b
 		}
 		if errors.Is(err, store.ErrNotFetched) {
 			v.store.interest.note(whole)
+			b.fetch.tree, b.fetch.scanned = &v.trees[entryTree], whole
 		}
 		if err != nil {
 			return false, err

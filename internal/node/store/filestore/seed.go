@@ -26,8 +26,9 @@ type interest struct {
 }
 
 func (in *interest) note(r keyRange) {
-	in.regions[r.first.slot()/regionSlots].Add(1)
-	in.widths[bits.Len64(r.first.head^r.last.head)].Add(1)
+	if in.regions[r.first.slot()/regionSlots].Add(1)%samplesPerRegion == 1 { // or all cores would write one width's count at every miss
+		in.widths[bits.Len64(r.first.head^r.last.head)].Add(1)
+	}
 }
 
 func (in *interest) halve() {
@@ -41,8 +42,10 @@ func (in *interest) halve() {
 // asked returns the slots that lookups ask for, of a store that has so many, and their usual width. It returns none until it can tell.
 func (in *interest) asked(slots int) (spans index.Spans, width int) {
 	var samples int64
+	for i := range in.regions {
+		samples += in.regions[i].Load()
+	}
 	for i := range in.widths {
-		samples += in.widths[i].Load()
 		if in.widths[i].Load() > in.widths[width].Load() {
 			width = i
 		}

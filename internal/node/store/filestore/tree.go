@@ -47,6 +47,9 @@ func (t *tree) gather(b *batch, r entryRange, budget int) (_ entryRange, err err
 	if r.oldest != 0 {
 		r.last = r.first
 	}
+	if b.fetch != nil && len(b.fetch.pieces) == 0 && r.oldest == 0 && !b.inlineOnly && stripe.needsDisk(b, r.keyRange, budget) {
+		return r, store.ErrNotFetched
+	}
 	b.extents = b.extents[:0]
 	t.prefetchCells(stripe, r.first)
 	for _, p := range stripe.parts {
@@ -112,6 +115,35 @@ func (t *tree) gather(b *batch, r entryRange, budget int) (_ entryRange, err err
 		b.rows = slices.DeleteFunc(b.rows, func(found row) bool { return found.generation() < oldest || found.generation() > newest })
 	}
 	return r, b.checkRoom(0)
+}
+
+// needsDisk notes in b's fetch what a usual bucket lacks, and reports whether there is any. It looks only at the files
+// that are not resident, since whatever it brought into the processor's cache would be gone when the reads are in.
+func (s *stripe) needsDisk(b *batch, r keyRange, budget int) bool {
+	b.extents = b.extents[:0]
+	lacks := false
+	for _, p := range s.parts {
+		if p.lost {
+			return false
+		}
+		var e extent
+		if p.inMemory() == nil {
+			e = p.find(r)
+		}
+		if e.size() > budget || b.most > 0 && p.rowsIn(e) > b.most {
+			return false
+		}
+		b.extents = append(b.extents, e)
+		lacks = lacks || e.size() > 0 && !p.memory.blocks.Peek(uint32(p.number), e.from, e.size())
+	}
+	for i, e := range b.extents {
+		if lacks && e.size() > 0 {
+			data, dst := extend(b.data, e.size())
+			b.data = data[:len(b.data)]
+			_ = s.parts[i].read(dst, e.from, &b.reader) // a fetch without pieces can only lack it
+		}
+	}
+	return len(b.fetch.pieces) > 0
 }
 
 // shorten ends r, and the extents that hold it, where the first source exceeds the budget.
