@@ -46,14 +46,15 @@ func (c *ownRead) Waits(*admission.Pass, int) serve.Sink { return c }
 
 // Take implements serve.Sink.
 func (c *ownRead) Take(p *admission.Pass, r lookup.Reply) {
-	c.Own.Hear(route.Word{Arrived: p.Now})
-	if !stream.Refuse(c.request, 0, r.Status) {
-		for range c.request.Answered(0) {
+	p.Once(c.lane)
+	if stream.Settles(r.Status) {
+		if c.request.AnsweredHere(p.Now) {
 			(*forwarded)(c).answer(p, r, nil)
 		}
+		return
 	}
-	if c.request.Done() {
+	c.Own.Hear(route.Word{Arrived: p.Now})
+	if stream.Refuse(c.request, 0, r.Status); c.request.Done() {
 		c.request.Release()
 	}
-	p.Once(c.lane)
 }

@@ -52,9 +52,27 @@ func (r *Request[Q]) Answered(id int) iter.Seq[Caller] {
 }
 
 func (r *Request[Q]) answer(id int) (finished *Call[Q]) {
-	t, router := r.To, r.To.router
+	r.To.router.mu.Lock()
+	defer r.To.router.mu.Unlock()
+	return r.takeAnswer(id)
+}
+
+// AnsweredHere ends a request to an own target, which has its answer at some time, and reports whether the caller still
+// wants that. It is Hear, Answered and Release in one turn at the router's lock, for which all of a node's cores compete.
+func (r *Request[Q]) AnsweredHere(at time.Time) (wanted bool) {
+	router := r.To.router
 	router.mu.Lock()
 	defer router.mu.Unlock()
+	r.To.hear(Word{Arrived: at})
+	wanted = r.takeAnswer(0) != nil
+	r.leave()
+	router.spare.Put(r)
+	return wanted
+}
+
+// takeAnswer needs the router's mu.
+func (r *Request[Q]) takeAnswer(id int) (finished *Call[Q]) {
+	t, router := r.To, r.To.router
 	if took := max(t.heardAt-r.sent, 0); !r.askers[id].postponed {
 		t.measure(took)
 		t.noteLag(r.sent, t.heardAt)
@@ -151,10 +169,18 @@ func (r *Request[Q]) Release() {
 
 // The methods from here on need the router's mu.
 
+// fewRequests is as many as two lines of the processor's cache list.
+const fewRequests = 16
+
 func (r *Request[Q]) leave() {
 	t := r.To
 	at := slices.Index(t.underWay, r)
-	t.underWay = slices.Delete(t.underWay, at, at+1)
+	if len(t.underWay) > fewRequests && at < len(t.underWay)/2 { // A busy disk has hundreds, which end about in order.
+		copy(t.underWay[1:], t.underWay[:at])
+		t.underWay[0], t.underWay = nil, t.underWay[1:]
+	} else {
+		t.underWay = slices.Delete(t.underWay, at, at+1)
+	}
 	t.stir()
 }
 

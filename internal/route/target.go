@@ -82,6 +82,10 @@ type Word struct {
 func (t *Target[Q]) Hear(w Word) {
 	t.router.mu.Lock()
 	defer t.router.mu.Unlock()
+	t.hear(w)
+}
+
+func (t *Target[Q]) hear(w Word) {
 	t.heardAt = w.Arrived.Sub(t.router.epoch)
 	if table := t.router.table; table != nil && t != table.Fresh {
 		t.router.heardAt = max(t.router.heardAt, t.heardAt)

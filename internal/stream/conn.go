@@ -243,6 +243,11 @@ func (f *Frame[Q, K]) endIfDone() {
 // ErrUnasked reports a reply to no query that is awaited.
 var ErrUnasked = errors.New("an answer that was not asked for")
 
+// Settles reports whether a status is an answer, and neither a refusal nor a postponement.
+func Settles(status lookup.Status) bool {
+	return status != lookup.Overloaded && status != lookup.Unavailable && status != lookup.Later
+}
+
 // Refuse tells a request of a status that is a refusal or a postponement, and reports whether it was one.
 func Refuse[Q comparable](r *route.Request[Q], id int, status lookup.Status) bool {
 	switch status {
@@ -252,8 +257,6 @@ func Refuse[Q comparable](r *route.Request[Q], id int, status lookup.Status) boo
 		r.Refused(id, route.ErrRefused)
 	case lookup.Later:
 		r.Postponed(id)
-	default:
-		return false
 	}
-	return true
+	return !Settles(status)
 }

@@ -53,7 +53,7 @@ func (r *Replica) ReadIndex(done func(*Reading, error)) {
 }
 
 // Map returns the newest published shard map that the node has, with the nodes' newest addresses, or nil.
-func (r *Replica) Map() *index.Map { return r.addressed(r.lookups.snapshot().Map) }
+func (r *Replica) Map() *index.Map { return r.addressed(r.lookups.shownMap.Load()) }
 
 func (r *Replica) addressed(m *index.Map) *index.Map {
 	return r.addresses.apply(m, r.fronts.list.Load())

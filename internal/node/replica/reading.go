@@ -51,6 +51,11 @@ type lookups struct {
 	// askForRemoval is the Replica's.
 	askForRemoval func(*Reading, []byte, recall.Moment) (replication.RemovedContext, error)
 
+	// shownMap and replayed are the snapshot's. Every request needs them several times, and each use of mu is a write that all cores share.
+	shownMap atomic.Pointer[index.Map]
+	replayed atomic.Bool
+	_        [64]byte
+
 	mu    sync.RWMutex
 	shown snapshot
 	// readers counts unreleased readings.
@@ -60,6 +65,8 @@ type lookups struct {
 func (l *lookups) show(next snapshot) {
 	l.mu.Lock()
 	l.shown = next
+	l.shownMap.Store(next.Map)
+	l.replayed.Store(next.replayed)
 	l.mu.Unlock()
 }
 
@@ -69,11 +76,8 @@ func (l *lookups) snapshot() snapshot {
 	return l.shown
 }
 
-// keyEstimate spares itself the copy of a snapshot, since every request needs it.
 func (l *lookups) keyEstimate() uint64 {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	if !l.shown.replayed {
+	if !l.replayed.Load() {
 		return 0
 	}
 	return l.estimator.Keys()

@@ -95,8 +95,8 @@ func (v *Records) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
 }
 
 // Describe is store.View.Describe.
-func (v *Records) Describe(matches []store.Match, f *store.Filter) (allLive bool) {
-	return v.at.View.Describe(matches, f)
+func (v *Records) Describe(matches []store.Match, buf *store.Buffer) (allLive bool) {
+	return v.at.View.Describe(matches, buf)
 }
 
 // Read is store.View.ReadContexts.

@@ -77,19 +77,25 @@ func (l *shortlist) reset(expectedKeys uint64) {
 // needsNoCut reports whether a whole bucket is its own answer. It needs no look at matches that passed the filter.
 func needsNoCut(matches []store.Match, aim int) bool {
 	ofKey, total := 0, 0
+	for i := range matches { // without asking where keys end, which cannot be predicted
+		size := max(int(matches[i].ContextSize), store.SmallRecord)
+		ofKey, total = ofKey+size, total+size+entrySize+len(matches[i].Value)
+	}
+	// Providers' records are left out: all are needed in any form.
+	if total > aim/4 || ofKey <= lookup.MaxContextsSize {
+		return total <= aim/4
+	}
+	ofKey = 0
 	for i := range matches {
 		m := &matches[i]
 		if i > 0 && m.Key != matches[i-1].Key {
 			ofKey = 0
 		}
-		size := max(int(m.ContextSize), store.SmallRecord)
-		ofKey, total = ofKey+size, total+size+entrySize+len(m.Value)
-		if ofKey > lookup.MaxContextsSize {
+		if ofKey += max(int(m.ContextSize), store.SmallRecord); ofKey > lookup.MaxContextsSize {
 			return false
 		}
 	}
-	// Providers' records are left out: all are needed in any form.
-	return total <= aim/4
+	return true
 }
 
 // A scan passes no key that the cut would shorten.

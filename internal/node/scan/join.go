@@ -71,7 +71,7 @@ func (s *Scanner) join(own *replica.Records, bucket lookup.Bucket, held *lookup.
 	s.buf.Matches = named
 	n := &s.naming
 	n.reset(own, held)
-	if !own.Describe(named, &n.filter) {
+	if n.prepare(&s.buf); !own.Describe(named, &s.buf) {
 		return ErrMissingRecord
 	}
 	ahead := n.held.Mark.Position > own.Position()

@@ -103,9 +103,8 @@ func (s *Scanner) Append(dst []byte, v *replica.Reading, q lookup.Query, held *l
 	defer contain.Panic(&err)
 	budget = min(budget, MaxBudget)
 	s.naming.reset(v.Records(), held)
-	s.buf.Filter = &s.naming.filter
-	if q.Nonces {
-		s.buf.Filter = nil
+	if s.naming.prepare(&s.buf); q.Nonces {
+		s.buf.Filter, s.buf.WantsContexts = nil, false
 	}
 	chosen, err := s.collect(v, q, budget)
 	if err != nil {
@@ -202,7 +201,7 @@ func (s *Scanner) chooseFromLong(v *replica.Reading, keys index.Range, expected 
 	if budget < MaxBudget {
 		return nil, ErrOverBudget
 	}
-	s.buf.Filter = nil
+	s.buf.Filter, s.buf.WantsContexts = nil, false
 	s.list.reset(expected)
 	footprint := v.Footprint(keys)
 	var done yield.Counter
@@ -247,6 +246,7 @@ func (s *Scanner) write(records *replica.Records, chosen *selection, maxSize int
 	matches, n, marked := s.buf.Matches, &s.naming, markers{chosen.withheld, chosen.denied}
 	passed, read := s.buf.Passed, false
 	var done yield.Counter
+	var e lookup.Entry
 	for i := range matches {
 		done.Add(1)
 		m := &matches[i]
@@ -267,7 +267,8 @@ func (s *Scanner) write(records *replica.Records, chosen *selection, maxSize int
 				return err
 			}
 		}
-		e := lookup.Entry{Key: m.Key, Value: m.Value, Context: m.Context, Generation: m.Generation, ProviderNumber: m.Provider, More: more}
+		// A literal would be built on the stack and copied, and the copy would wait for those stores.
+		e.Key, e.Value, e.Context, e.Provider, e.Generation, e.ProviderNumber, e.More = m.Key, m.Value, m.Context, nil, m.Generation, m.Provider, more
 		if !provider {
 			e.Provider = sealedProvider(records, m.Provider)
 		}
@@ -286,13 +287,29 @@ func (s *Scanner) write(records *replica.Records, chosen *selection, maxSize int
 
 // readWhole reads the context records that are not named, unless they come to more than maxSize.
 func (s *Scanner) readWhole(records *replica.Records, matches []store.Match, maxSize int) error {
-	size, err := records.Read(matches, s.naming.wholeContext, maxSize, &s.buf)
+	size, lacks := 0, false
+	for i := range matches {
+		if m := &matches[i]; isLent(m) {
+			size += len(m.Context)
+		} else {
+			lacks = true
+		}
+	}
+	var err error
+	if lacks {
+		var read int
+		read, err = records.Read(matches, s.naming.unread, maxSize-size, &s.buf)
+		size += read
+	}
 	s.cost = max(s.cost, size/BytesPerEntry)
 	if err == nil && size > maxSize {
 		return exceeded(maxSize == lookup.MaxBucketSize)
 	}
 	return err
 }
+
+// isLent reports whether the store has set a record because of store.Buffer.WantsContexts.
+func isLent(m *store.Match) bool { return m.Context != nil && !m.Inline }
 
 func sealedProvider(records *replica.Records, n index.ProviderNumber) []byte {
 	p, _ := records.Provider(n)
@@ -307,13 +324,13 @@ type naming struct {
 	// records and asked are what the rest was made from. A batch of queries shares them.
 	records *replica.Records
 	asked   lookup.Held
-	// wholeContext is a method value, which is made once because making it allocates.
-	wholeContext func(*store.Match) bool
+	// unread is a method value, which is made once because making it allocates.
+	unread func(*store.Match) bool
 }
 
 func (n *naming) reset(records *replica.Records, held *lookup.Held) {
-	if n.wholeContext == nil {
-		n.wholeContext = func(m *store.Match) bool { return !n.context(m) }
+	if n.unread == nil {
+		n.unread = func(m *store.Match) bool { return !isLent(m) && !n.context(m) }
 	}
 	if n.records == records && n.asked == *held {
 		return
@@ -323,6 +340,11 @@ func (n *naming) reset(records *replica.Records, held *lookup.Held) {
 		n.held = *held
 	}
 	records.Filter(&n.filter, &n.held)
+}
+
+// prepare tells the store what the asker lacks.
+func (n *naming) prepare(buf *store.Buffer) {
+	buf.Filter, buf.WantsContexts = &n.filter, len(n.held.Ranges()) == 0
 }
 
 func (n *naming) context(m *store.Match) bool {

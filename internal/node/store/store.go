@@ -88,12 +88,12 @@ type Store interface {
 type View interface {
 	State() State
 	// Scan replaces buf.Matches with the entries in r whose generation is live and whose provider is
-	// not hidden, by key and then generation. It sets Context only where that is Inline. It stops
+	// not hidden, by key and then generation. It sets Context only where that is Inline, or as buf.WantsContexts asks. It stops
 	// early, at the end of a key, once it has reached the limit, and then reports whether r may hold more.
 	Scan(r index.Range, limit Limit, buf *Buffer) (more bool, err error)
 	// Describe sets what Scan tells of each match's records, given its Generation, but passes those that are Small.
-	// It reports whether the store has a record of all the others. The filter, which may be nil, is as in a Buffer.
-	Describe(matches []Match, f *Filter) (allLive bool)
+	// It reports whether the store has a record of all the others. It uses only the Filter and WantsContexts of buf, which may be nil.
+	Describe(matches []Match, buf *Buffer) (allLive bool)
 	// StopChanged keeps f from passing the entries of hidden providers, and those with a record that was replaced past a position.
 	StopChanged(f *Filter, since index.Position)
 	// ReadContexts sets Context in the matches that wanted picks, whose generations must be live.
@@ -176,6 +176,9 @@ type Buffer struct {
 	// Filter may be set by the caller, and must have been through StopChanged. A match that passes it has
 	// only its Key, Generation and Value, and all else zero, which spares the scan a look at its locator.
 	Filter *Filter
+	// WantsContexts may be set by a caller that will read the records of all matches. Scan and Describe then set Context
+	// where that costs nothing, which spares ReadContexts a second look at the locators. It lasts until the view's Release.
+	WantsContexts bool
 	// Fetch may be set by the caller. Scan and ReadContexts then never wait for the disk, and may fail with ErrNotFetched.
 	Fetch   *Fetch
 	Matches []Match

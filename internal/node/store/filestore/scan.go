@@ -32,8 +32,8 @@ type work struct {
 	values []byte
 	// own is for a caller that has no fetch.
 	own store.Fetch
-	// scans and joins count calls, of which some are sampled.
-	scans, joins uint
+	// These count calls, of which some are sampled.
+	scans, lendings, joins uint
 }
 
 // sample counts a call, and reports whether it is one of those that tell the store what lookups read.
@@ -127,6 +127,7 @@ func (w *work) keepOnlyValues(matches []store.Match, from int) {
 
 // match adds b's visible rows to buf.Matches, and reports whether the limit made it leave some out.
 func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
+	lender := v.lenderFor(buf, len(b.rows))
 	for start := 0; start < len(b.rows) && !more; start += window {
 		rows := b.rows[start:min(start+window, len(b.rows))]
 		var generations [window]index.Generation
@@ -163,14 +164,15 @@ func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
 				}
 				continue
 			}
-			more = n >= max(limit, 1) && found.key() != keyOf(matches[n-1].Key[:])
-			if more {
+			if more = n >= max(limit, 1) && found.key() != keyOf(matches[n-1].Key[:]); more {
 				break
 			}
 			found.key().put(&m.Key)
 			m.Generation, m.Value, m.Context, m.Inline = generations[i], found.value(b.data), nil, noRecord
 			if noRecord {
 				m.Context = found.inline(b.data).sealed()
+			} else if lender.reader != nil && passed>>i&1 == 0 {
+				m.Context = v.lend(&locators[i], lender)
 			}
 			n++
 		}
@@ -221,7 +223,6 @@ func undescribe(m *store.Match) {
 
 func (v *view) describe(m *store.Match, l *locator) (hidden bool) {
 	p := v.providers.get(l.provider)
-	prefetch.Bytes(p.Sealed)
 	m.Provider, m.Class, m.ContextSize = l.provider, l.class(), l.sealedSize()
 	m.ContextChanged, m.ProviderChanged = l.changed, p.changed
 	if m.Small = l.isOverride(); m.Small {
@@ -237,7 +238,47 @@ func (v *view) describeInline(m *store.Match, c inline) (hidden bool) {
 	return p.Hidden
 }
 
-func (v *view) Describe(matches []store.Match, f *store.Filter) (allLive bool) {
+// A lender gives matches the records that are in memory. The zero value gives none.
+type lender struct {
+	*reader
+	sampled bool
+}
+
+// lenderFor lends only to a usual bucket. Most of a long one's records are never wanted.
+func (v *view) lenderFor(buf *store.Buffer, matches int) lender {
+	if buf == nil || !buf.WantsContexts || matches == 0 || matches > maxPassed {
+		return lender{}
+	}
+	w := workOf(buf)
+	return lender{&w.reader, w.sample(&w.lendings, &v.store.traffic)}
+}
+
+// lend returns a sealed record and starts to fetch it, or returns nil if that is long or not in memory.
+func (v *view) lend(l *locator, to lender) []byte {
+	if l.sealedSize() > store.SmallRecord { // ReadContexts counts one that many entries share only once
+		return nil
+	}
+	body := v.records
+	if l.place != unsaved {
+		if body = v.disk.records[l.place].inMemory(); body == nil {
+			return nil
+		}
+		to.hits++
+	}
+	if to.sampled {
+		v.noteRead(l)
+	}
+	sealed := l.sealed(l.in(body))
+	prefetch.Bytes(sealed)
+	return sealed
+}
+
+func (v *view) Describe(matches []store.Match, buf *store.Buffer) (allLive bool) {
+	var f *store.Filter
+	if buf != nil {
+		f = buf.Filter
+	}
+	lender := v.lenderFor(buf, len(matches))
 	for some := range slices.Chunk(matches, window) {
 		var generations [window]index.Generation
 		var locators [window]locator
@@ -253,7 +294,9 @@ func (v *view) Describe(matches []store.Match, f *store.Filter) (allLive bool) {
 			case passed>>i&1 != 0:
 				undescribe(&some[i])
 			default:
-				v.describe(&some[i], &locators[i])
+				if v.describe(&some[i], &locators[i]); lender.reader != nil {
+					some[i].Context = v.lend(&locators[i], lender)
+				}
 			}
 		}
 	}
