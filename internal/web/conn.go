@@ -29,8 +29,6 @@ type Conn struct {
 	network     *admission.Network
 	lifetime
 
-	ciphers [5]prefetch.Hint
-
 	// protocol reads what arrives, and first what is unread.
 	protocol protocol
 	unread   []byte
@@ -97,9 +95,6 @@ func (c *Conn) Prefetch() {
 	prefetch.Value(c.socket)
 	if secure, ok := c.stream.(*tls.Conn); ok {
 		prefetch.Value(secure)
-		for _, h := range c.ciphers {
-			h.Ask()
-		}
 	}
 	switch p := c.protocol.(type) {
 	case *http1Conn:

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
-	"github.com/hushdex/hushdex/internal/platform/prefetch"
 )
 
 // lingerTimeout is how long a client is still read after its last answer. Closing on unread bytes would reset the connection, and could lose that answer.
@@ -62,7 +61,6 @@ func (c *Conn) shakeHands() (protocol string, ok bool) {
 	}
 	c.begun.Store(0)
 	c.stream, c.shaking = secure, false
-	c.ciphers = [...]prefetch.Hint{prefetch.HintOf(secure, "rawInput", "buf"), prefetch.HintOf(secure, "in", "cipher"), prefetch.HintOf(secure, "in", "cipher", "aead"), prefetch.HintOf(secure, "out", "cipher"), prefetch.HintOf(secure, "out", "cipher", "aead")}
 	return secure.ConnectionState().NegotiatedProtocol, true
 }
 
