@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -74,62 +73,8 @@ func appendNamed(dst []byte, g index.Generation, value []byte, usualSize int) []
 	return append(binary.AppendUvarint(dst, uint64(g)<<1), value...)
 }
 
-const (
-	// namedRoom is more than a named entry and its key take besides the value.
-	namedRoom = 32
-	// compactValueSize is that of format compact. Such a value is copied without a call.
-	compactValueSize = 16
-)
-
-// AddAllNamed is AddNamed for each of some rows.
-func (w *BucketWriter) AddAllNamed(rows index.Rows) {
-	list, data := rows.List, rows.Data
-	if len(list) == 0 {
-		return
-	}
-	head, tail := list[0].Head, list[0].Tail
-	if first := list[0].Key(); w.group == 0 || first != w.key {
-		w.open(&first, int(list[0].ValueSize))
-	}
-	out, at, group := slices.Grow(w.dst, len(list)*namedRoom+len(data)), len(w.dst), w.group
-	out = out[:cap(out)]
-	keyRest, tailAt := index.KeySize-w.shared, max(8-w.shared, 0)
-	headSkip, tailSkip := uint(8*w.shared)&63, uint(8*max(w.shared-8, 0))&31
-	for i := range list {
-		// Whether a key is new cannot be predicted. So every row writes its key and its group's length, and only a new key keeps its place.
-		r := &list[i]
-		differs := (r.Head ^ head) | uint64(r.Tail^tail)
-		isNew := int((differs | -differs) >> 63)
-		head, tail, out[group-1] = r.Head, r.Tail, byte(at-group)
-		if at-group >= 0x80 && isNew == 1 {
-			at = len(setLength(out[:at], group))
-		}
-		key := (*[index.KeySize]byte)(out[at:])
-		binary.BigEndian.PutUint64(key[:], head<<headSkip)
-		binary.BigEndian.PutUint32(key[tailAt:], tail<<tailSkip)
-		at += (keyRest + 1) & -isNew
-		group += (at - group) & -isNew
-
-		value := data[r.ValueAt:][:r.ValueSize]
-		if len(value) != compactValueSize || w.valueSize != compactValueSize || r.Generation >= 1<<27 {
-			at = len(appendNamed(out[:at], r.Generation, value, w.valueSize))
-			continue
-		}
-		number, size := shortUvarint(uint32(r.Generation) << 1)
-		entry := (*[4 + compactValueSize]byte)(out[at:])
-		binary.LittleEndian.PutUint32(entry[:], number)
-		words := [compactValueSize]byte(value)
-		*(*[compactValueSize]byte)(entry[size:]) = words
-		at += size + compactValueSize
-	}
-	w.dst, w.group, w.key = out[:at], group, list[len(list)-1].Key()
-}
-
-// shortUvarint returns the varint of a number under 2^28, in little-endian order. It has no branch to mispredict.
-func shortUvarint(n uint32) (varint uint32, size int) {
-	size = int(uint(bits.Len32(n|1)+6) / 7)
-	return n&0x7f | n<<1&0x7f00 | n<<2&0x7f0000 | n<<3&0x7f000000 | 0x808080>>(uint(32-8*size)&31), size
-}
+// compactValueSize is that of format compact.
+const compactValueSize = 16
 
 // Add adds any entry. Entries are added in key order, and their records must not change before End.
 func (w *BucketWriter) Add(e *Entry) {

@@ -139,6 +139,9 @@ func TestRowsGiveTheSameBucketAsEntries(t *testing.T) {
 				size = random.IntN(256)
 			}
 			g, at := index.Generation(random.Uint64()>>(8+random.IntN(56))), len(rows.Data)
+			if round%4 == 1 { // as in a usual bucket, which has a loop of its own
+				size, g = usual, index.Generation(random.Uint32N(shortGeneration)>>random.IntN(28))
+			}
 			for range size {
 				rows.Data = append(rows.Data, byte(random.Uint32()))
 			}
