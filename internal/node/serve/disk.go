@@ -6,6 +6,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/prefetch"
 )
 
 // readTime is what one read from the disk counts for in a reader's share of it.
@@ -32,6 +33,33 @@ type diskWait struct {
 
 var diskWaits = sync.Pool{New: func() any { return new(diskWait) }}
 
+// spareWaits are a scratch's own. Knowing which is next, it can have that in the processor's cache by the time that a lookup misses.
+type spareWaits []*diskWait
+
+// maxSpareWaits is about as many as one busy core has at the disk.
+const maxSpareWaits = 256
+
+func (s *spareWaits) take() *diskWait {
+	n := len(*s) - 1
+	if n < 0 {
+		return diskWaits.Get().(*diskWait)
+	}
+	w := (*s)[n]
+	(*s)[n], *s = nil, (*s)[:n]
+	if w.fetch.Prefetch(); n > 0 {
+		prefetch.Value((*s)[n-1])
+	}
+	return w
+}
+
+func (s *spareWaits) put(w *diskWait) {
+	if len(*s) < maxSpareWaits {
+		*s = append(*s, w)
+	} else {
+		diskWaits.Put(w)
+	}
+}
+
 // passReads are a pass's dealings with the disk. At its end they take one turn at the queue's lock, and one system call.
 type passReads struct {
 	// jobs are yet to be queued, and fetches to be submitted. from is the source of any one of those.
@@ -46,7 +74,7 @@ type passReads struct {
 // Await reads what the Scanner has just found missing from a source, and then has the work retried.
 func (sc *Scratch) Await(t admission.Ticket, from *Pin, again Retrier) {
 	w := sc.next
-	sc.use(diskWaits.Get().(*diskWait))
+	sc.use(sc.spare.take())
 	from.Retain()
 	reads, _ := w.fetch.Lacks()
 	w.job, w.pin, w.again = admission.Job{Ticket: t, Task: w, Cost: time.Duration(max(reads, 1)) * readTime}, from, again
@@ -124,13 +152,15 @@ func retry(p *admission.Pass, fetches []*store.Fetch) {
 	r := &sc.reads
 	r.freed, r.began = true, r.began[:0]
 	for _, f := range fetches {
-		r.began = append(r.began, f.Owner.(*diskWait).began)
+		w := f.Owner.(*diskWait)
+		prefetch.Value(w)
+		r.began = append(r.began, w.began)
 	}
 	s.queue.Fetched(p, r.began...)
 	for _, f := range fetches {
 		w := f.Owner.(*diskWait)
 		pin := w.pin
-		diskWaits.Put(sc.next)
+		sc.spare.put(sc.next)
 		sc.use(w)
 		w.again.Retry(p, sc)
 		if sc.next == w { // or it has missed again

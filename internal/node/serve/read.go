@@ -182,8 +182,7 @@ func (r *attempt) try(p *admission.Pass, sc *Scratch, id int) {
 func (r *attempt) end(p *admission.Pass) {
 	s := r.reading.server
 	if r.answered > 0 {
-		s.read.Add(float64(r.answered))
-		r.reading.view.Answered(r.answered, p.Now.Sub(r.arrived), s.queue.Shedding(p.Now))
+		s.Scratch(p).answers.add(r.reading, r.answered, p.Now.Sub(r.arrived), p.Now)
 	}
 	if len(r.inDoubt) > 0 {
 		r.batch.doubted.Store(true)
@@ -195,6 +194,33 @@ func (r *attempt) end(p *admission.Pass) {
 			s.queue.Add(admission.CPU, &d.job, nil)
 		})
 	}
+}
+
+// An answerCount gathers a pass's answers that took about as long as each other. All cores share the counts that they go to.
+type answerCount struct {
+	// of is the first one's reading, or nil if there is none.
+	of      *pinnedReading
+	lookups int
+	took    time.Duration
+}
+
+func (c *answerCount) add(of *pinnedReading, lookups int, took time.Duration, now time.Time) {
+	if c.of == nil || took/time.Millisecond != c.took/time.Millisecond {
+		c.flush(now)
+		of.Retain()
+		c.of, c.took = of, took
+	}
+	c.lookups += lookups
+}
+
+func (c *answerCount) flush(now time.Time) {
+	if c.of == nil {
+		return
+	}
+	c.of.server.read.Add(float64(c.lookups))
+	c.of.view.Answered(c.lookups, c.took, c.of.server.queue.Shedding(now))
+	c.of.Release()
+	*c = answerCount{}
 }
 
 // StatusOf returns the status for a scan's error.

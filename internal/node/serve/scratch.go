@@ -61,6 +61,8 @@ type Scratch struct {
 	bucket    []byte
 	ranges    [Stride]index.Range
 	reads     passReads
+	answers   answerCount
+	spare     spareWaits
 }
 
 // Scratches for large work grow to megabytes, which the usual ones would then all do in turn.
@@ -77,7 +79,7 @@ func (s *Server) Scratch(p *admission.Pass) *Scratch {
 	sc := scratches.Get().(*Scratch)
 	sc.server, p.Scratch = s, sc
 	if sc.next == nil {
-		sc.use(diskWaits.Get().(*diskWait))
+		sc.use(sc.spare.take())
 	}
 	p.Finally(sc)
 	return sc
@@ -99,6 +101,7 @@ func (sc *Scratch) use(w *diskWait) {
 // Finish implements admission.Finisher.
 func (sc *Scratch) Finish(p *admission.Pass) {
 	sc.reads.submit(p, sc.server.queue)
+	sc.answers.flush(p.Now)
 	if sc.reading != nil {
 		sc.reading.Release()
 	}

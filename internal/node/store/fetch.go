@@ -26,6 +26,7 @@ type Fetch struct {
 type FetchWork interface {
 	Lacks() (reads, bytes int)
 	Release()
+	Prefetch()
 }
 
 // Lacks returns what View.Fetch would read, and so add to the memory that f holds.
@@ -34,6 +35,13 @@ func (f *Fetch) Lacks() (reads, bytes int) {
 		return 0, 0
 	}
 	return f.Work.Lacks()
+}
+
+// Prefetch hints that f is about to be used.
+func (f *Fetch) Prefetch() {
+	if f.Work != nil {
+		f.Work.Prefetch()
+	}
 }
 
 // Release drops what f holds and lacks, which readies it for another lookup. Results never point into a Fetch.

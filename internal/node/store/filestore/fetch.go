@@ -9,6 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/platform/diskio"
+	"github.com/hushdex/hushdex/internal/platform/prefetch"
 )
 
 // A place names bytes of a file.
@@ -83,6 +84,8 @@ func (f *fetch) Lacks() (reads, bytes int) {
 	}
 	return len(f.pieces) - f.held, bytes
 }
+
+func (f *fetch) Prefetch() { prefetch.Value(f) }
 
 func (f *fetch) Release() {
 	f.keep(0)
