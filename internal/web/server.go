@@ -70,6 +70,8 @@ type Config struct {
 	// Prompt serves each request as it arrives. Otherwise a busy server gathers them for 1 ms, which saves a fifth of its CPU or more.
 	// Set it where the whole answer takes far less than that, as on a local copy. See journal/gateway-with-a-copy.md.
 	Prompt bool
+	// Patient has a busy server gather requests for so long, however few its clients are. Set it where they would wait as long anyway.
+	Patient time.Duration
 	// Fields go with the errors that the server answers by itself.
 	Fields []Field
 	// TrustedProxies may say in X-Forwarded-For whose request they pass on.
@@ -98,7 +100,7 @@ type Server struct {
 
 // NewServer returns a server, which must be closed.
 func NewServer(c Config) *Server {
-	s := &Server{config: c, networks: admission.NewNetworks(), poller: socket.NewPoller(func() socket.Round { return &round{queue: c.Queue} }, c.Prompt)}
+	s := &Server{config: c, networks: admission.NewNetworks(), poller: socket.NewPoller(func() socket.Round { return &round{queue: c.Queue} }, socket.Rests{Never: c.Prompt, Patient: c.Patient})}
 	for _, share := range c.Shares {
 		s.shared = append(s.shared, admission.NewNetwork(share.Readers))
 	}

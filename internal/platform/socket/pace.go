@@ -11,27 +11,35 @@ const (
 	leastGathered, leastIdle = 2, 4
 )
 
+// Rests says when a Poller rests. The zero value suits most servers.
+type Rests struct {
+	// Never rules rests out.
+	Never bool
+	// Patient, if set, is the length of a rest, for a server that holds its requests back anyway. It rests however few its clients are.
+	Patient time.Duration
+}
+
 // A pace decides whether a Poller rests between rounds, so that requests share a wake-up and all that a round sends.
 // That delays each by half a rest. A few clients that await each answer would be held to one request in each
 // rest while the server idles, so it takes many more connections in use than requests in a rest.
 type pace struct {
+	Rests
 	// The period with this number began at since, and has had so many events from so many connections.
 	period              uint32
 	since               time.Time
 	events, connections int
 	resting             bool
-	// prompt rules rests out.
-	prompt bool
 }
 
 // rests goes by the last whole period.
 func (p *pace) rests(now time.Time) bool {
-	if restLength == 0 || p.prompt {
+	if restLength == 0 || p.Never {
 		return false
 	}
 	if rests := int(now.Sub(p.since) / restLength); rests >= periodRests {
 		gathered := p.events / rests
-		*p = pace{period: p.period + 1, since: now, resting: gathered >= leastGathered && p.connections >= leastIdle*gathered}
+		resting := gathered >= leastGathered && (p.Patient > 0 || p.connections >= leastIdle*gathered)
+		*p = pace{Rests: p.Rests, period: p.period + 1, since: now, resting: resting}
 	}
 	return p.resting
 }

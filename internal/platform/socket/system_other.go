@@ -13,7 +13,7 @@ func (*Conn) Silent() bool { return true }
 type Poller struct{}
 
 // NewPoller returns one.
-func NewPoller(func() Round, bool) *Poller { return new(Poller) }
+func NewPoller(func() Round, Rests) *Poller { return new(Poller) }
 
 // Add does nothing.
 func (*Poller) Add(*Conn) {}
