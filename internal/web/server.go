@@ -70,8 +70,8 @@ type Config struct {
 	// Prompt serves each request as it arrives. Otherwise a busy server gathers them for 1 ms, which saves a fifth of its CPU or more.
 	// Set it where the whole answer takes far less than that, as on a local copy. See journal/gateway-with-a-copy.md.
 	Prompt bool
-	// Patient has a busy server gather requests for so long, however few its clients are. Set it where they would wait as long anyway.
-	Patient time.Duration
+	// Patient has a busy server gather requests however few its clients are. Set it where they wait longer anyway, as in a relay.
+	Patient bool
 	// Fields go with the errors that the server answers by itself.
 	Fields []Field
 	// TrustedProxies may say in X-Forwarded-For whose request they pass on.

@@ -99,7 +99,7 @@ func (l *loop) await() (taken int, waited bool) {
 	if !l.resting && !l.due {
 		return l.epoll.wait(l.events[:])
 	}
-	end := l.began.Add(max(restLength, l.patient))
+	end := l.began.Add(restLength)
 	if left := time.Until(end); left > 0 {
 		l.epoll.sleep(left)
 		l.mu.Lock()

@@ -15,8 +15,8 @@ const (
 type Rests struct {
 	// Never rules rests out.
 	Never bool
-	// Patient, if set, is the length of a rest, for a server that holds its requests back anyway. It rests however few its clients are.
-	Patient time.Duration
+	// Patient allows them however few the clients are, for a server that holds its requests back anyway.
+	Patient bool
 }
 
 // A pace decides whether a Poller rests between rounds, so that requests share a wake-up and all that a round sends.
@@ -38,7 +38,7 @@ func (p *pace) rests(now time.Time) bool {
 	}
 	if rests := int(now.Sub(p.since) / restLength); rests >= periodRests {
 		gathered := p.events / rests
-		resting := gathered >= leastGathered && (p.Patient > 0 || p.connections >= leastIdle*gathered)
+		resting := gathered >= leastGathered && (p.Patient || p.connections >= leastIdle*gathered)
 		*p = pace{Rests: p.Rests, period: p.period + 1, since: now, resting: resting}
 	}
 	return p.resting

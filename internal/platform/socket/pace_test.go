@@ -32,3 +32,17 @@ func TestAPollerRestsOnlyWhereThatGathersRequestsAndThrottlesNobody(t *testing.T
 		}
 	}
 }
+
+func TestAPatientPollerRestsForAFewBusyClients(t *testing.T) {
+	for perSecond, want := range map[int]bool{1000: false, 20_000: true} {
+		p, now, period := pace{Rests: Rests{Patient: true}}, time.Now(), uint32(0)
+		for range perSecond {
+			now = now.Add(time.Second / time.Duration(perSecond))
+			p.rests(now)
+			p.count(&period)
+		}
+		if p.rests(now) != want {
+			t.Errorf("at %d a second, rests is %t", perSecond, !want)
+		}
+	}
+}

@@ -18,7 +18,6 @@ const stuckAfter = 5 * time.Millisecond
 // A Poller watches idle connections, and runs the handlers of those that have something to read, in rounds.
 // It has a loop for each processor. One waits for the sockets, and the others sleep until that one falls behind.
 type Poller struct {
-	patient  time.Duration
 	newRound func() Round
 	// epoll is set, and the loops start, with the first socket.
 	epoll *epoll
@@ -39,7 +38,7 @@ type Poller struct {
 
 // NewPoller returns a poller, which must be closed. Each of its loops has one Round, which it uses again after End.
 func NewPoller(newRound func() Round, rests Rests) *Poller {
-	return &Poller{newRound: newRound, pace: pace{Rests: rests}, patient: rests.Patient, wake: make(chan struct{}), closing: make(chan struct{}), stirred: make(chan struct{}, 1)}
+	return &Poller{newRound: newRound, pace: pace{Rests: rests}, wake: make(chan struct{}), closing: make(chan struct{}), stirred: make(chan struct{}, 1)}
 }
 
 // start needs mu.

@@ -128,7 +128,7 @@ func newHead(status int, contentType string, more ...web.Field) *web.Head {
 
 // Web returns what a web.Server needs to be the relay.
 func (r *Relay) Web() web.Config {
-	return web.Config{Handler: r.handle, MaxBody: ohttp.MaxRequestSize, Fields: commonFields, Patient: mixEvery / 2}
+	return web.Config{Handler: r.handle, MaxBody: ohttp.MaxRequestSize, Fields: commonFields, Patient: true}
 }
 
 func (r *Relay) handle(in *web.Request) {
