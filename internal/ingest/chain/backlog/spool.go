@@ -21,10 +21,6 @@ const (
 	shareOfFree = 2
 )
 
-func spoolLimit(mostAds uint64) int64 {
-	return max(int64(min(mostAds, math.MaxInt64/spoolPerAd))*spoolPerAd, leastSpoolLimit)
-}
-
 // A Folder is where a worker keeps its spools.
 type Folder struct {
 	FS vfs.FS
@@ -45,18 +41,23 @@ func (s *Spools) Configure(folder Folder, session, mostAds uint64) {
 	s.folder, s.session, s.mostAds = folder, session, mostAds
 }
 
+// Limit returns how many bytes each spool may take.
+func (s *Spools) Limit() int64 {
+	return max(int64(min(s.mostAds, math.MaxInt64/spoolPerAd))*spoolPerAd, leastSpoolLimit)
+}
+
 func (s *Spools) newSpool() *spool {
 	s.made++
 	fs := s.folder.FS
-	return &spool{fs: fs, name: fs.PathJoin(s.folder.Dir, fmt.Sprint(spoolPrefix(s.session), s.made)), mostAds: &s.mostAds}
+	return &spool{fs: fs, name: fs.PathJoin(s.folder.Dir, fmt.Sprint(spoolPrefix(s.session), s.made)), limit: s.Limit}
 }
 
 // A spool holds bytes that can be fetched again. It is never synced.
 type spool struct {
 	fs   vfs.FS
 	name string
-	// mostAds is the chain's quota, which may change.
-	mostAds *uint64
+	// limit follows the chain's quota, which may change.
+	limit func() int64
 	// The contents are what is in file, and then tail.
 	file   vfs.File
 	onDisk int64
@@ -73,7 +74,7 @@ func spoolPrefix(session uint64) string { return fmt.Sprintf("%016x-", session) 
 
 func (s *spool) put(data []byte) (e extent, err error) {
 	e = extent{s.onDisk + int64(len(s.tail)), uint32(len(data)), crc32.ChecksumIEEE(data)}
-	if limit := spoolLimit(*s.mostAds); e.offset+int64(len(data)) > limit {
+	if limit := s.limit(); e.offset+int64(len(data)) > limit {
 		return e, fmt.Errorf("the chain's unapplied advertisements are past the limit of %d GiB, which rises with its quota of advertisements", limit>>30)
 	}
 	s.tail = append(s.tail, data...)

@@ -93,7 +93,7 @@ func FuzzInventory(f *testing.F) {
 	header := []byte("header")
 	f.Add([]byte("\x06header\x01\x01" + string(extent{size: 4}.append(extent{size: 4}.append(nil)))))
 	f.Fuzz(func(t *testing.T, manifest []byte) {
-		s := &spool{mostAds: new(uint64)}
+		s := &spool{limit: new(Spools).Limit}
 		e, _ := s.put(manifest[:min(len(manifest), spoolMemory)])
 		for _, data := range [][]byte{manifest, e.append(s.tail)} {
 			file, _ := vfs.NewMem().Create("spool", vfs.WriteCategoryUnspecified) // in memory, neither can fail
