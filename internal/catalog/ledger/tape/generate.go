@@ -165,6 +165,9 @@ func (c connection) Query(_ context.Context, query []byte) (control.Answer, erro
 
 // keepUp sends some of the steps that a leader would.
 func (g *generator) keepUp() {
+	if g.rarely() {
+		connection{g, auth.Catalog}.Commit(control.Step{Command: ledger.New().Tombstones(g.player.table).Switch})
+	}
 	for range pick(g, 1, 20) {
 		if command, _ := ledger.New().Upkeep(g.player.table, g.published, !g.rarely()); command != nil {
 			connection{g, auth.Catalog}.Commit(control.Step{Command: command})

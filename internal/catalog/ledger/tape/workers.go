@@ -63,6 +63,7 @@ func (g *generator) advance(publisher peer.ID, scope wire.Scope) wire.Publisher 
 		Sealing: wire.Fingerprint(g.sealer()), Visible: g.published, Acknowledged: g.published,
 		Progress: wire.Progress{Addrs: g.addrs(), Head: g.heads[publisher], Forked: p.state.Forked, Served: p.state.Contact.Position, Presence: wire.Present},
 	}
+	p.Progress.Provisional = p.state.Provisional && g.IntN(4) > 0
 	if len(p.state.Debtors) > 0 && g.coin() {
 		g.payDebt(p, pick(g, p.state.Debtors...).Provider, "")
 	} else if len(p.state.Postponers) > 0 && g.coin() {
@@ -183,7 +184,7 @@ func (g *generator) payDebt(p *plan, provider peer.ID, bookmark string) {
 
 // reportTrouble adds to a step what workers report of a publisher that misbehaves.
 func (g *generator) reportTrouble(p *plan) {
-	switch g.IntN(8) {
+	switch g.IntN(9) {
 	case 0, 1, 2:
 		p.Ops, p.runs, p.AtHead = nil, nil, false
 		p.Progress.Presence, p.Progress.Silence = wire.Presence(g.IntN(4)), time.Minute
@@ -198,5 +199,7 @@ func (g *generator) reportTrouble(p *plan) {
 		p.Progress.Repeat = wire.Repeat{Head: g.someAd(), Undone: g.coin(), FromStart: g.coin()}
 	case 7:
 		p.Progress.Gap, p.Progress.FallsBehind = wire.Gap{End: 1, EndUnseen: g.coin()}, g.coin()
+	case 8: // Only the workers of earlier releases did this, but their chains may still be on such a branch.
+		p.Progress.Provisional = true
 	}
 }
