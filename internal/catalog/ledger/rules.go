@@ -33,7 +33,8 @@ func (Ledger) Adopt(t table.Writer, next control.Rules) error {
 			return err
 		}
 	}
-	if t.Set(rows.Key(rows.RulesSpace), next.Limits); rises {
+	t.Set(rows.Key(rows.RulesSpace), next.Limits)
+	if rises {
 		x := restoring(t)
 		inherited.Rise(x)
 		commit(x) // This writes the globals in today's encoding, which keeps earlier releases from opening the table.

@@ -104,7 +104,8 @@ func Classify(x *rows.Tx, p *rows.Provider, c *rows.Context) bool {
 	}
 	Release(p, c)
 	if opaque { // its other codes count too, while there is plenty of room
-		if c.Class = join(&p.Classes, offerOf(&c.Description, shownProtocols), r.Classes/2); c.Class != index.Unclassed {
+		c.Class = join(&p.Classes, offerOf(&c.Description, shownProtocols), r.Classes/2)
+		if c.Class != index.Unclassed {
 			return true
 		}
 	}
@@ -117,7 +118,8 @@ func Classify(x *rows.Tx, p *rows.Provider, c *rows.Context) bool {
 	} else if spare {
 		limit = limit * 3 / 4
 	}
-	if c.Class = join(&p.Classes, offerOf(&c.Description, offeredProtocols), limit); c.Class == index.Unclassed && spare {
+	c.Class = join(&p.Classes, offerOf(&c.Description, offeredProtocols), limit)
+	if c.Class == index.Unclassed && spare {
 		c.UnclassedBytes, p.UnclassedBytes = size, p.UnclassedBytes+size
 	}
 	if c.Class == index.Unclassed && !spare && noisy {

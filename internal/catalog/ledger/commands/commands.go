@@ -74,7 +74,8 @@ func changePolicy(x *rows.Tx, o *operator.Command) *wire.Refusal {
 	if change.Changed { // Otherwise a fence would cost the chain its walk for nothing.
 		actOnPolicy(x, change)
 	}
-	if rebuild.PolicyChanged(x, change); change.DenialChanged {
+	rebuild.PolicyChanged(x, change)
+	if change.DenialChanged {
 		x.RestartRefresh() // Others may list it as an extended provider.
 		upkeep.Refresh(x)
 	}

@@ -131,7 +131,8 @@ func takeRun(x *rows.Tx, p *rows.Provider, c *rows.Context, op *wire.Op) *wire.R
 	case added.generations[i] == 0:
 		added.owners[i], added.generations[i] = c, c.Generation
 		added.filled.Set(c.Generation, true)
-		if countEntries(x, c, x.Runs[i]); crowding.CountCopies(x, p, c, op.Ad.ContextID, x.Runs[i]) {
+		countEntries(x, c, x.Runs[i])
+		if crowding.CountCopies(x, p, c, op.Ad.ContextID, x.Runs[i]) {
 			c.WithinLimit = false
 		}
 		return crowding.Admit(x, p, c, op, x.Runs[i])

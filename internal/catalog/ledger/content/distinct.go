@@ -15,7 +15,8 @@ const sketchSize = 16
 // countDistinct counts a run, and reports whether the count has risen. Sent counts all the context's keys so far, repeats included.
 func countDistinct(d *rows.DistinctCount, run index.Run, sent uint64) (rose bool) {
 	before, size := *d, uint64(run.Len())
-	if d.Count = max(d.Count, size); d.Count > wire.MaxSmallLimit {
+	d.Count = max(d.Count, size)
+	if d.Count > wire.MaxSmallLimit {
 		d.Lowest = nil
 		return d.Count > before.Count
 	}

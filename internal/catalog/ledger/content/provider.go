@@ -42,7 +42,8 @@ func SetHidden(p *rows.Provider, hidden bool) { p.Hidden = hidden }
 // from which the other packages then carry over what they need.
 func Swap(x *rows.Tx, id peer.ID, next rows.Provider) (old rows.Provider) {
 	p := x.EditProvider(id)
-	if old = *p; old.Number != 0 {
+	old = *p
+	if old.Number != 0 {
 		x.DeleteNumbered(old.Number)
 		x.NoteRows(old.MilestoneAt(x.At).Count)
 	}

@@ -14,6 +14,9 @@ import (
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
+// Every node keeps a large context's record. A small one's is stored beside each of its entries. This file
+// decides which a context is, and what nodes are sent of it. See journal/small-contexts.md.
+
 // SmallLimit returns the most entries of a small context.
 func SmallLimit(s *rows.State, g *rows.Globals) (limit uint64) {
 	if g.SmallLimit.Fixed {
@@ -118,7 +121,8 @@ func judgeSizesOfProvider(x *rows.Tx, pass *rows.Sizing, left *rows.Allowance) (
 	}
 	crowded := crowding.CrowdedRegions(x.State, x.Provider(pass.Provider))
 	x.ScanFrom(rows.Key(rows.ContextSpace, rows.Ordered(x.Provider(pass.Provider).Number)), pass.Context, func(id string, value []byte) bool {
-		if pass.Context, finished = id, left.TakeRow(); !finished {
+		pass.Context, finished = id, left.TakeRow()
+		if !finished {
 			return false
 		}
 		var c rows.Context
@@ -142,7 +146,10 @@ func judgeSizesOfProvider(x *rows.Tx, pass *rows.Sizing, left *rows.Allowance) (
 // SmallStatus returns that limit, and how far the judging has come.
 func SmallStatus(s *rows.State) *wire.SmallStatus {
 	g := s.Globals()
-	return &wire.SmallStatus{Limit: operator.SmallLimit{Fixed: g.SmallLimit.Fixed, Entries: SmallLimit(s, &g)}, Contexts: g.Contexts, Converting: g.Sizing.Pending, Judged: min(g.Sizing.Judged, g.Contexts)}
+	return &wire.SmallStatus{
+		Limit:    operator.SmallLimit{Fixed: g.SmallLimit.Fixed, Entries: SmallLimit(s, &g)},
+		Contexts: g.Contexts, Converting: g.Sizing.Pending, Judged: min(g.Sizing.Judged, g.Contexts),
+	}
 }
 
 // KeepSmallLimit gives a restored table the limit of a newer one.

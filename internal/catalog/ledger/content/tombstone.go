@@ -99,7 +99,8 @@ func dropTombstone(x *rows.Tx, name string, through index.Position) {
 	if x.Global.OldestTombstone == 0 || !x.Load(rows.Key(rows.TombstoneSpace, name), &t) || t.At > through {
 		return
 	}
-	if x.Delete(rows.Key(rows.TombstoneSpace, name)); t.Number != 0 {
+	x.Delete(rows.Key(rows.TombstoneSpace, name))
+	if t.Number != 0 {
 		x.Change.RemovedProviders = append(x.Change.RemovedProviders, t.Number)
 	} else {
 		x.Change.Removed = append(x.Change.Removed, t.Generation)

@@ -70,7 +70,8 @@ func noteSample(u *rows.CopyUsage, place uint64, near []uint64, reach uint64, r 
 	for i, k := range near {
 		places[i] = k >> tailBits
 	}
-	if reach /= r.DenseFactor; countNear(places, place, reach) >= closeSamples && countNear(u.Crowded, place, reach) == 0 {
+	reach /= r.DenseFactor
+	if countNear(places, place, reach) >= closeSamples && countNear(u.Crowded, place, reach) == 0 {
 		noteCrowded(u, place)
 	}
 }

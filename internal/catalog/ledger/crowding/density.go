@@ -10,6 +10,9 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
+// Keys are hashes, so only a provider that has searched for them has many close together.
+// A lookup reads all the keys of its bucket, and such keys would burden every reader of it.
+
 // leadingBits is how much of a key places it. Honest keys rarely share so many, and no bucket is narrower.
 const leadingBits, tailBits = 48, 64 - leadingBits
 
@@ -51,7 +54,8 @@ func mayBeDense(keys []uint64, r *wire.RuleSet) bool {
 	var counts [regions]uint16
 	for _, key := range keys {
 		region := uint8(key >> regionBits)
-		if counts[region]++; 2*uint64(counts[region]) >= r.DenseKeys {
+		counts[region]++
+		if 2*uint64(counts[region]) >= r.DenseKeys {
 			return true
 		}
 	}

@@ -11,6 +11,10 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
+// Enough random keys hide close ones from any count within a step or by region, and a node must read
+// every entry of a bucket. So the ledger keeps a sample of each provider's live entries, in key order.
+// Which entries are sampled is secret, and a provider learns nothing of it until it has been stopped.
+
 // A sampleRow names the context of a sampled entry.
 type sampleRow struct {
 	ContextID []byte

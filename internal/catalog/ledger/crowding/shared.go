@@ -10,6 +10,9 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
+// An honest provider may have one block, such as an empty file, in a million contexts. That adds only one key to
+// a bucket, and a default answer keeps few of its entries. So both measures of crowding count such entries for less.
+
 // sharedPerRegion is enough, since more popular blocks than that fill the regions evenly.
 const sharedPerRegion = 64
 
@@ -23,7 +26,8 @@ func countUnshared(u *rows.ProviderCrowding, region uint8, keys []byte) (counted
 	s := &u.Shared[i]
 	for short := range slices.Chunk(keys, 2) {
 		k := binary.BigEndian.Uint16(short)
-		if s.Keys = append(slices.DeleteFunc(s.Keys, func(other uint16) bool { return other == k }), k); len(s.Keys) > sharedPerRegion {
+		s.Keys = append(slices.DeleteFunc(s.Keys, func(other uint16) bool { return other == k }), k)
+		if len(s.Keys) > sharedPerRegion {
 			s.Keys = s.Keys[1:]
 			counted++
 		}
@@ -40,7 +44,8 @@ func weigh(r *wire.RuleSet, keys []uint64) uint64 {
 	var whole uint64
 	samples := map[uint64]int{}
 	for _, k := range keys {
-		if samples[k]++; samples[k] <= wholeSamples {
+		samples[k]++
+		if samples[k] <= wholeSamples {
 			whole++
 		}
 	}

@@ -25,7 +25,8 @@ func EndOps(r *wire.Reading, a *wire.Advance) { r.Token, r.Progress = a.To, a.Pr
 
 // MoveCursor takes a reading of a chain past an advertisement.
 func MoveCursor(ch *wire.Chain, r *wire.Reading, ad cid.Cid) {
-	if r.Cursor, r.Partial = ad, (wire.Partial{}); ad == ch.Restart.Head {
+	r.Cursor, r.Partial = ad, (wire.Partial{})
+	if ad == ch.Restart.Head {
 		ch.Restart = wire.Restart{}
 	}
 }
@@ -41,7 +42,8 @@ func TakePlace(ch *wire.Chain) uint64 {
 
 // NotePiece records where an advertisement goes on after a piece. It returns how many hashes its pieces have so far.
 func NotePiece(r *wire.Reading, op *wire.Op, generation index.Generation) (hashes uint64) {
-	if hashes = op.Hashes; op.Continues {
+	hashes = op.Hashes
+	if op.Continues {
 		hashes += r.Partial.Hashes
 	}
 	r.Partial = wire.Partial{Ad: op.Ad.CID, Resume: op.Resume, Provider: op.Ad.Provider, ContextID: op.Ad.ContextID, Generation: generation, Hashes: hashes}
@@ -95,7 +97,8 @@ func EndWalk(x *rows.Tx, publisher peer.ID) {
 func ReachedHead(x *rows.Tx, publisher peer.ID) {
 	EndWalk(x, publisher)
 	ch := x.Chain(publisher)
-	if ch.Drained = x.At; ch.Cursor.Defined() {
+	ch.Drained = x.At
+	if ch.Cursor.Defined() {
 		ch.Restart = wire.Restart{}
 	}
 }
@@ -105,8 +108,12 @@ func ReachedHead(x *rows.Tx, publisher peer.ID) {
 func Revive(x *rows.Tx, publisher peer.ID) {
 	ch := x.EditChain(publisher)
 	old := ch.Progress
-	if ch.Progress = (wire.Progress{}); ch.Cursor.Defined() {
-		ch.Progress = wire.Progress{Addrs: old.Addrs, Copies: old.Copies, ManyAddrs: old.ManyAddrs, Head: old.Head, Forked: old.Forked, Provisional: old.Provisional, Gap: old.Gap}
+	ch.Progress = (wire.Progress{})
+	if ch.Cursor.Defined() {
+		ch.Progress = wire.Progress{
+			Addrs: old.Addrs, Copies: old.Copies, ManyAddrs: old.ManyAddrs,
+			Head: old.Head, Forked: old.Forked, Provisional: old.Provisional, Gap: old.Gap,
+		}
 	}
 	if ch.Epoch == 0 && !ch.Cursor.Defined() {
 		ch.Epoch = uint64(x.At) // This voids any mark that is left of a chain which was dropped.

@@ -25,7 +25,8 @@ func Reindexed(x *rows.Tx) {
 	x.DeleteAll(rows.Key(rows.WaypointSpace))
 	x.Scan(rows.Key(rows.MarkSpace), "", func(rest string, value []byte) bool {
 		var m Mark
-		if rows.MustDecode(value, &m); m.Kind <= Queued {
+		rows.MustDecode(value, &m)
+		if m.Kind <= Queued {
 			x.Delete(rows.Key(rows.MarkSpace, rest))
 		}
 		return true
@@ -42,7 +43,8 @@ func KeepAddrs(ch, later *wire.Chain) {
 // BeginDraft numbers a draft's chain after the live one, since its rows and marks will become that one's.
 // The marks that the live chain has now will not hold if the draft replaces it.
 func BeginDraft(drafted, live *wire.Chain, replaces bool) {
-	if drafted.Sequence, drafted.Epoch = live.Sequence, live.Epoch; replaces {
+	drafted.Sequence, drafted.Epoch = live.Sequence, live.Epoch
+	if replaces {
 		drafted.Epoch++
 	}
 }
@@ -83,7 +85,8 @@ func SwappedChain(ch, drafted *wire.Chain, readAll bool) {
 	}
 	ch.Blind, ch.BlindStart = max(ch.Blind, drafted.Blind), ch.BlindStart || drafted.BlindStart
 	ch.Missed = cmp.Or(drafted.Missed, ch.Missed)
-	if ch.MissedAt = max(ch.MissedAt, drafted.MissedAt); drafted.Tip == ch.Cursor {
+	ch.MissedAt = max(ch.MissedAt, drafted.MissedAt)
+	if drafted.Tip == ch.Cursor {
 		ch.Tip = ch.Cursor
 	}
 	ch.Skips = max(ch.Skips, drafted.Skips)

@@ -41,7 +41,8 @@ func SweepRow(x *rows.Tx, ad string, row *Row, settled index.Position) (dropped 
 	})
 	ch := x.EditChain(row.Publisher)
 	ch.Forgotten = min(ch.Forgotten+1, ch.Ads)
-	if raiseHorizon(ch, row.Sequence); removed && removal.Own {
+	raiseHorizon(ch, row.Sequence)
+	if removed && removal.Own {
 		raiseHorizon(ch, max(removal.Sequence, 1)-1)
 	}
 	return true

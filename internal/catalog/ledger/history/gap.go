@@ -10,6 +10,8 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
+// A chain learns of a gap from an advertisement's row, which does not say whether that gap is long over. Its providers' rows do.
+
 // mostLacking bounds those that a provider's row lists.
 const mostLacking = 32
 

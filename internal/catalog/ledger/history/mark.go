@@ -69,7 +69,8 @@ func (m *Mark) Code(c *coding.Coder) {
 		m.Foreign = strings.HasPrefix(m.Reason, "publisher ") || strings.HasSuffix(m.Reason, "nothing leads to the advertisements before it")
 	}
 	if c.Reading() {
-		if m.Overtaken, m.Whose = m.Reason == wire.Overtaken, m.Provider; m.Kind == Rejected && m.Whose == "" {
+		m.Overtaken, m.Whose = m.Reason == wire.Overtaken, m.Provider
+		if m.Kind == Rejected && m.Whose == "" {
 			m.Whose = wire.Refused{Reason: m.Reason}.Provider()
 		}
 	}
@@ -160,7 +161,8 @@ func NoteQueued(x *rows.Tx, a *wire.Advance) []cid.Cid {
 	} else if ch.Marked >= most {
 		queued = queued[:1]
 	}
-	if ch.Marked += uint64(len(queued)); a.Waypoint {
+	ch.Marked += uint64(len(queued))
+	if a.Waypoint {
 		x.Set(rows.Key(rows.WaypointSpace, string(a.Publisher), rows.Ordered(x.At), queued[0].KeyString()))
 	}
 	return queued

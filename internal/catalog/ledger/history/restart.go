@@ -11,6 +11,10 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
+// A publisher that loses its state may start a chain that repeats its old one byte for byte. That cannot be told from a replay, so it has no
+// effect, and a repeated head that has since been undone does not read as acknowledged. But if the publisher has served the chain's first
+// advertisement as its head, and goes on to one that is new, it has started again. Its whole chain is then applied on top, like any new one.
+
 // Restart has a new chain applied on top, from its start up to head.
 func Restart(x *rows.Tx, publisher peer.ID, head cid.Cid) {
 	ch := x.Chain(publisher)
@@ -34,6 +38,9 @@ func Mirrored(s *rows.State, publisher, id peer.ID) bool {
 		return other != publisher && s.Followed(other) && ch.Silence == 0 && !ch.Repeat.Undone && (further || ch.Head == own.Cursor)
 	})
 }
+
+// A restarted chain parts from the old one early, and a walk can tell a new advertisement from a forgotten one only if
+// the ledger remembers what came next there. So it keeps the rows of a chain's opening.
 
 // noteOpening says in the new row of an advertisement whether it is part of its chain's opening.
 func noteOpening(x *rows.Tx, ch *wire.Chain, ad *wire.Ad, row *Row) {

@@ -22,7 +22,7 @@ import (
 // once their content is gone. So the ledger also keeps the first row of each stretch of a chain. A walk from an old
 // head must come to one, and is given up there. A rebuild voids the rows that it does not write again, but they still serve for this.
 
-// An Row records that an advertisement has had its effect, through whichever publisher.
+// A Row records that an advertisement has had its effect, through whichever publisher.
 type Row struct {
 	Publisher  peer.ID
 	Provider   peer.ID
@@ -70,7 +70,8 @@ func (a *Row) Code(c *coding.Coder) {
 		c.Bytes(&a.ContextID)
 		coding.Number(c, &a.Generation)
 	}
-	if a.Old = !c.Has(coding.Fifth); !a.Old {
+	a.Old = !c.Has(coding.Fifth)
+	if !a.Old {
 		coding.Number(c, &a.Gap)
 		c.Flag(&a.Rebuilt)
 		coding.Number(c, &a.ShownAt)
@@ -210,7 +211,8 @@ func NotePaid(x *rows.Tx, ad cid.Cid, life index.Generation) (row Row, edited bo
 // editUnpaid changes the row of such an advertisement, unless a restarted chain has applied it anew.
 func editUnpaid(x *rows.Tx, ad cid.Cid, life index.Generation, edit func(*Row)) (row Row, edited bool) {
 	row, _ = Applied(x.State, ad)
-	if edited = row.Superseded != "" && row.Generation == life; edited {
+	edited = row.Superseded != "" && row.Generation == life
+	if edited {
 		edit(&row)
 		x.Set(rows.Key(rows.AppliedSpace, ad.KeyString()), &row)
 	}
@@ -219,7 +221,8 @@ func editUnpaid(x *rows.Tx, ad cid.Cid, life index.Generation, edit func(*Row)) 
 
 // NoteDrafted completes the row of an advertisement that a part of a rebuild applies. If lookups show that already, its status is to stay as it is.
 func NoteDrafted(draft *rows.State, p *rows.Part, ad cid.Cid, row *Row) {
-	if row.Rebuilt, row.Place = true, p.Place; p.Goal.Replaces {
+	row.Rebuilt, row.Place = true, p.Place
+	if p.Goal.Replaces {
 		row.Place = row.Sequence
 	}
 	if live, found := Applied(draft.Live, ad); found && live.Superseded == "" {

@@ -11,6 +11,11 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
+// A chain that skips a missing advertisement never sees those before it, since only that one links to them. A lagging
+// mirror or a stale head may lead to them later. They look new, and would undo what the chain has applied since.
+// So once a provider has had an advertisement after such a skip, a chain may change the provider only if it is known
+// to be past the skip: it has come through an advertisement of that provider which was applied afterwards.
+
 // PlaceAfter notes which skips a chain is still past, when it goes on from another advertisement than its cursor.
 func PlaceAfter(x *rows.Tx, publisher peer.ID, previous cid.Cid) {
 	from, _ := Applied(x.State, previous)

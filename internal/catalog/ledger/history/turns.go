@@ -12,6 +12,8 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
+// Several publishers may serve one chain. What one of them has left out must not be applied by another after later advertisements.
+
 // noteTurn is for an advertisement that publisher is about to apply. It notes whether its chain has spoken before another, and now does again.
 func noteTurn(x *rows.Tx, publisher peer.ID, p *rows.Provider, ad *wire.Ad) {
 	p.Furthest = slices.DeleteFunc(p.Furthest, func(l rows.LastAd) bool { // a mirror that has only begun this same advertisement
@@ -29,7 +31,8 @@ func noteTurn(x *rows.Tx, publisher peer.ID, p *rows.Provider, ad *wire.Ad) {
 // NoteUnfinishedTurn gives a publisher its place among a provider's, with the first pieces of an advertisement. Those stay even if the rest is
 // skipped.
 func NoteUnfinishedTurn(x *rows.Tx, publisher peer.ID, p *rows.Provider, ad *wire.Ad) {
-	if noteTurn(x, publisher, p, ad); p.FurthestOn(publisher).Publisher == "" {
+	noteTurn(x, publisher, p, ad)
+	if p.FurthestOn(publisher).Publisher == "" {
 		noteFurthest(p, rows.LastAd{Publisher: publisher})
 	}
 }

@@ -112,7 +112,8 @@ func (Data) FallsShort(s *rows.State) bool {
 	d := rebuild.Draft{State: s}
 	return d.Rebuild.Converted && slices.ContainsFunc(d.Rebuild.Providers, func(id peer.ID) bool {
 		p := d.Live.Provider(id)
-		return slices.ContainsFunc(p.Guessed, func(id peer.ID) bool { return shortOfAnyProvider(d, id) }) || !p.Erased && slices.ContainsFunc(p.Furthest, func(l rows.LastAd) bool {
+		short := func(publisher peer.ID) bool { return shortOfAnyProvider(d, publisher) }
+		return slices.ContainsFunc(p.Guessed, short) || !p.Erased && slices.ContainsFunc(p.Furthest, func(l rows.LastAd) bool {
 			return l.Ad.Defined() && d.Rebuild.Part(l.Publisher) != nil && !d.Contains(l.Publisher, l.Ad)
 		})
 	})

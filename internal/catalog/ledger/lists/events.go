@@ -101,7 +101,8 @@ func SweepItem(x *rows.Tx, rest string, value []byte) (dropped bool) {
 	rows.MustDecode(value, &item)
 	publisher, _ := rows.CutPeer(rest)
 	m, _ := history.MarkOf(x.State, item.Ad, publisher)
-	if m.Provider != "" && m.Holds(x.Chain(publisher)) && rows.Ordered(m.Sequence) == rest[len(rest)-rows.OrderedSize:] && m.Sequence > x.Provider(m.Provider).FurthestOn(publisher).Sequence {
+	if m.Provider != "" && m.Holds(x.Chain(publisher)) && rows.Ordered(m.Sequence) == rest[len(rest)-rows.OrderedSize:] &&
+		m.Sequence > x.Provider(m.Provider).FurthestOn(publisher).Sequence {
 		return false
 	}
 	x.Delete(rows.Key(rows.ListSpace, rest))

@@ -161,7 +161,8 @@ func Add(x *rows.Tx, publisher peer.ID, ad *wire.Ad, reason string) {
 	}
 	ch.Gaps = true
 	sequence := history.TakePlace(ch)
-	history.SetMark(x, ad.CID, publisher, history.Mark{Kind: history.Rejected, Reason: reason, Provider: ad.Provider, Foreign: !policy.SpeaksFor(x.State, publisher, ad.Provider)})
+	foreign := !policy.SpeaksFor(x.State, publisher, ad.Provider)
+	history.SetMark(x, ad.CID, publisher, history.Mark{Kind: history.Rejected, Reason: reason, Provider: ad.Provider, Foreign: foreign})
 	name, k := listName(publisher, ad.Provider), listKey(publisher, ad.Provider, sequence)
 	x.Set(k, &item)
 	cache := cachedLists(x.State)
@@ -197,7 +198,8 @@ func Empty(x *rows.Tx, publisher, provider peer.ID) {
 		}
 	} else if x.Chain(publisher).Gaps {
 		emptied = len(cache.added[name]) > 0 || !checked && listsAny(x.State, publisher, provider, 0)
-		if cache.emptied.Set(name, emptied); emptied {
+		cache.emptied.Set(name, emptied)
+		if emptied {
 			x.DeleteAll(rows.Key(rows.ListSpace, name))
 		}
 	}
@@ -229,7 +231,8 @@ func DropPassed(x *rows.Tx, a *wire.Advance, l *wire.OpenList) {
 
 // EndPass notes that a list has been read up to a Sequence. It closes the list unless more has been added, and reports whether it did.
 func EndPass(x *rows.Tx, publisher peer.ID, l *wire.OpenList, through uint64) (closed bool) {
-	if l.Through, l.Search = through, false; listsAny(x.State, publisher, l.Provider, through) {
+	l.Through, l.Search = through, false
+	if listsAny(x.State, publisher, l.Provider, through) {
 		return false
 	}
 	setList(x, publisher, l.Provider, nil)

@@ -21,7 +21,8 @@ func CountRejection(x *rows.Tx, ch *wire.Chain, ad *wire.Ad, reason string) {
 // UncountRejection takes an advertisement that leaves its list out of its chain's rejections.
 func UncountRejection(x *rows.Tx, publisher peer.ID, ad cid.Cid) {
 	if r := &x.Chain(publisher).Rejections; history.MarkFor(x.State, ad, publisher).Reason != "" {
-		if r.Count -= min(r.Count, 1); r.Count == 0 {
+		r.Count -= min(r.Count, 1)
+		if r.Count == 0 {
 			*r = wire.Rejections{}
 		} else if r.Last == ad {
 			*r = wire.Rejections{Count: r.Count}

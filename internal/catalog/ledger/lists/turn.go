@@ -36,7 +36,8 @@ func headOf(s *rows.State, publisher, provider peer.ID) listHead {
 		m, due := due(s, publisher, l, sequence, &item, true)
 		_, applied := history.Applied(s, item.Ad)
 		// Those beyond a page came later than this one, which stands for them.
-		if read++; due && !applied || read == itemsPerPage {
+		read++
+		if due && !applied || read == itemsPerPage {
 			head = listHead{item.Ad, m.Position}
 		}
 		return !head.ad.Defined()

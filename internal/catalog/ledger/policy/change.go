@@ -51,13 +51,15 @@ func Edit(x *rows.Tx, o *operator.Command) (*Change, *wire.Refusal) {
 	default:
 		return nil, wire.Refuse(wire.Invalid, "the order is unknown or incomplete")
 	}
-	if change.Changed = !bytes.Equal(before, coding.Encode(p)); !change.Changed {
+	change.Changed = !bytes.Equal(before, coding.Encode(p))
+	if !change.Changed {
 		return &Change{Command: o}, nil
 	}
 	if change.Widened {
 		p.Widenings, p.WidenedAt = p.Widenings+1, x.At
 	}
-	if change.Narrowed = change.Revoked || change.StopsSigning || was == operator.Allowed && p.Standing == operator.Unlisted; change.Narrowed {
+	change.Narrowed = change.Revoked || change.StopsSigning || was == operator.Allowed && p.Standing == operator.Unlisted
+	if change.Narrowed {
 		p.Narrowings++
 	}
 	change.WasDenied, change.DenialChanged = was == operator.Denied, (was == operator.Denied) != (p.Standing == operator.Denied)

@@ -7,7 +7,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
-// An Recorded is kept as a PastCommand.
+// A Recorded command is kept as a PastCommand.
 type Recorded interface {
 	wire.Command
 	fmt.Stringer
@@ -16,7 +16,8 @@ type Recorded interface {
 // Record adds a command to the past ones.
 func Record(x *rows.Tx, command Recorded, reason string) {
 	x.Global.LastCommand++
-	x.Set(rows.Key(rows.PastCommandSpace, rows.Ordered(x.Global.LastCommand)), &wire.PastCommand{Number: x.Global.LastCommand, Time: x.Now, Text: command.String(), Reason: reason})
+	past := &wire.PastCommand{Number: x.Global.LastCommand, Time: x.Now, Text: command.String(), Reason: reason}
+	x.Set(rows.Key(rows.PastCommandSpace, rows.Ordered(past.Number)), past)
 }
 
 // CheckNote refuses a note that is too long. Recording it is all that a note does.

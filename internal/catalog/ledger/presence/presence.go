@@ -27,7 +27,8 @@ func Review(x *rows.Tx, id peer.ID) {
 	if best == wire.Present && p.Refetch.Deleted() {
 		refetch.WelcomeBack(x, id)
 	}
-	if content.SetHidden(p, best == wire.Silent || p.Refetch.Deleted() || x.Policy(id).Standing == operator.Denied); p.Hidden {
+	content.SetHidden(p, best == wire.Silent || p.Refetch.Deleted() || x.Policy(id).Standing == operator.Denied)
+	if p.Hidden {
 		recovery.HoldBack(x, id)
 	}
 }

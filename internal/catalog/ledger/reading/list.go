@@ -53,7 +53,8 @@ func (l *list) advance(x *rows.Tx, a *wire.Advance) *wire.Refusal {
 
 func (l *list) decide(ad *wire.Ad, open bool) (wire.Action, rejection) {
 	action, why := l.decideAlone(ad, open)
-	if row := lists.Opened(l.State, l.publisher, ad.Provider); action == wire.Apply && row != nil && lists.Overtakes(row, history.MarkFor(l.State, ad.CID, l.publisher)) {
+	row := lists.Opened(l.State, l.publisher, ad.Provider)
+	if action == wire.Apply && row != nil && lists.Overtakes(row, history.MarkFor(l.State, ad.CID, l.publisher)) {
 		return wire.Reject, overtakenAd
 	}
 	return action, why
@@ -62,7 +63,8 @@ func (l *list) decide(ad *wire.Ad, open bool) (wire.Action, rejection) {
 func (l *list) verdict(ad *wire.Ad, open bool) *wire.Verdict {
 	v, _, _ := l.beginVerdict(ad)
 	_, listed := lists.Listed(l.State, ad.CID, l.publisher)
-	if v.Done = !listed; listed {
+	v.Done = !listed
+	if listed {
 		endVerdict(l, v, ad, open)
 	}
 	return v

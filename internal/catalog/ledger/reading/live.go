@@ -32,7 +32,8 @@ func (l *liveChain) advance(x *rows.Tx, a *wire.Advance) *wire.Refusal {
 		return refusal
 	}
 	l.afterOps(x, a, &was)
-	if rebuild.ChainMoved(x, a, &was, forked); a.Forget {
+	rebuild.ChainMoved(x, a, &was, forked)
+	if a.Forget {
 		contacts.Forget(x, l.publisher)
 	}
 	return nil
@@ -174,7 +175,8 @@ func (l *liveChain) describe(open bool, acknowledged index.Position) *wire.Publi
 		p.Awaits = p.Barred != ""
 	}
 	var known bool
-	if p.Contact, known = s.Contact(id); !known {
+	p.Contact, known = s.Contact(id)
+	if !known {
 		p.NoRoom = contacts.NoRoom(s, id, s.Globals().Contacts)
 	}
 	p.Debtors, p.Lists, p.Rebuilds = refetch.Debtors(s, id), lists.AllOpened(s, id), rebuild.Tasks(s, id)

@@ -92,7 +92,8 @@ func checkOp(x *rows.Tx, r Reading, at *wire.Reading, op *wire.Op, open bool) (w
 // checkSkips notes what an op shows about its providers' skips, and refuses a change that could undo what came after one.
 // cause is for the refusal of a change that a provisional branch may not make.
 func (b *base) checkSkips(x *rows.Tx, op *wire.Op, cause wire.Cause) *wire.Refusal {
-	if history.TrackSkips(x, b.publisher, op); !op.Action.Changes() {
+	history.TrackSkips(x, b.publisher, op)
+	if !op.Action.Changes() {
 		return nil
 	}
 	if refusal := x.Inherited.CheckChange(x, b.publisher, &op.Ad, cause); refusal != nil {
@@ -172,7 +173,8 @@ func effect(x *rows.Tx, publisher peer.ID, p *rows.Provider, op *wire.Op, sequen
 		recovery.HoldBack(x, ad.Provider)
 	}
 	history.NoteSpeaker(x, publisher, p, ad, sequence)
-	if content.UpdateProvider(x, p, ad); op.Action == wire.Supersede {
+	content.UpdateProvider(x, p, ad)
+	if op.Action == wire.Supersede {
 		return nil
 	}
 	c := x.EditContext(ad.Provider, ad.ContextID)

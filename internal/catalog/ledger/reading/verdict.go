@@ -49,10 +49,12 @@ func (b *base) decideAlone(ad *wire.Ad, open bool) (wire.Action, rejection) {
 func (b *base) beginVerdict(ad *wire.Ad) (v *wire.Verdict, row history.Row, counts bool) {
 	row, found := history.AnyRow(b.State, ad.CID)
 	v = &wire.Verdict{Age: history.AgeOf(b.State, b.publisher, ad.CID, row, found)}
-	if v.LeftOut = found && history.LeftOut(b.State, ad.CID, &row); v.LeftOut {
+	v.LeftOut = found && history.LeftOut(b.State, ad.CID, &row)
+	if v.LeftOut {
 		v.Present = b.Chain(cmp.Or(b.Provider(row.Provider).Publisher, b.publisher)).Cursor
 	}
-	if counts = found && !history.Void(b.State, &row) && !history.Repeats(b.State, b.publisher, &row); counts {
+	counts = found && !history.Void(b.State, &row) && !history.Repeats(b.State, b.publisher, &row)
+	if counts {
 		v.By, v.MayFollowLeftOut = row.Publisher, max(row.Sequence, 1) <= b.Chain(row.Publisher).PartlyRebuilt
 		v.Continued = ad.CID != b.Chain(row.Publisher).Tip
 	} else {

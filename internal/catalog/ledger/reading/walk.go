@@ -34,14 +34,16 @@ func (w *walk) walkVerdict(r Reading, ad *wire.Ad, open, passed bool) *wire.Verd
 		v.MayFollowLeftOut = v.MayFollowLeftOut || !counts && settled && history.MarkFor(w.State, ad.CID, w.publisher).Position < ch.SwappedAt
 		return v
 	}
-	if endVerdict(r, v, ad, open); v.Action != wire.Pass {
+	endVerdict(r, v, ad, open)
+	if v.Action != wire.Pass {
 		return v
 	}
 	// A publisher that speaks for only some providers of a chain must not be
 	// able to end other walks, by applying its own advertisement first.
 	own := row.Publisher == w.publisher
 	v.Done = !ch.Restarting() && (own || !w.Chain(row.Publisher).MayHaveHoles())
-	if v.Own = v.Done && own; v.Done || policy.SpeaksFor(w.State, w.publisher, row.Provider) {
+	v.Own = v.Done && own
+	if v.Done || policy.SpeaksFor(w.State, w.publisher, row.Provider) {
 		v.Gap, v.GapKnown = row.Gap, true
 	}
 	v.Later = v.Done && !own && row.ShownFrom(w.Provider(row.Provider)) > history.CursorShownAt(w.State, w.publisher)

@@ -34,7 +34,8 @@ func (d Draft) Ignored(ad cid.Cid, publisher peer.ID) bool { return d.Has(ignore
 func (d Draft) goal(p *rows.Part) wire.Goal {
 	goal := p.Goal
 	live := d.Live.Chain(p.Publisher)
-	if goal.Cursor = live.Cursor; p.Older && !goal.Chosen && live.Lag > 0 { // Its cursor cannot move, so the swap replaces the chain.
+	goal.Cursor = live.Cursor
+	if p.Older && !goal.Chosen && live.Lag > 0 { // Its cursor cannot move, so the swap replaces the chain.
 		goal.Head = live.Head
 	} else if !goal.Replaces {
 		goal.Head = goal.Cursor
@@ -121,7 +122,8 @@ func (d Draft) unnamed(p *rows.Part) string {
 // barred returns why a part is not read, or "".
 func (d Draft) barred(p *rows.Part, open bool) string {
 	for _, id := range d.Rebuild.Providers {
-		if reason := policy.Bars(d.State, id, open); reason != "" && (!d.Rebuild.Converted || d.Live.Provider(id).Number != 0) { // or its content would be rejected, and lost
+		// A barred provider's content would be rejected, and lost.
+		if reason := policy.Bars(d.State, id, open); reason != "" && (!d.Rebuild.Converted || d.Live.Provider(id).Number != 0) {
 			return reason
 		}
 	}

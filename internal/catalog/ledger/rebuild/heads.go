@@ -12,6 +12,10 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/operator"
 )
 
+// A walk ends at what a mirror has applied, so a chain's cursor may be short of what its publisher serves. A rebuild then gets that stretch
+// from the mirror, unless the mirror has left it. So if any publisher may have left what it applied, the swap waits until the worker of
+// each other one has checked its heads: the draft must have all that lookups show under them. If it serves none, its last head counts.
+
 // othersMayHaveLeft reports whether the rebuild may not find something on the chain that applied it, other than publisher's.
 func (d Draft) othersMayHaveLeft(publisher peer.ID) bool {
 	return slices.ContainsFunc(d.Rebuild.Providers, func(id peer.ID) bool {

@@ -31,7 +31,8 @@ func (d Draft) CheckOrder(ad cid.Cid, publisher, id peer.ID) {
 		at = live.Position
 	case !r.Converted:
 		if listed := listedAt(d.Live, ad, id); listed != 0 {
-			if at = afterAllApplied + listed; !recovery.InOrder(d.Live, publisher, id) {
+			at = afterAllApplied + listed
+			if !recovery.InOrder(d.Live, publisher, id) {
 				r.OrderInDoubt = id
 			}
 		}

@@ -186,7 +186,8 @@ func Latest(r *rows.Rebuild, p *rows.Part, provider peer.ID) *index.Position {
 // Start is the operator's command. It takes over any other rebuild of those providers.
 func Start(x *rows.Tx, providers []peer.ID, accepted bool) *wire.Refusal {
 	r := Of(x.State, providers[0])
-	if r == nil || r.Converted && (!accepted || !draftOf(x.State, r).needsAcceptance()) || slices.ContainsFunc(providers, func(id peer.ID) bool { return !r.Names(id) }) {
+	if r == nil || r.Converted && (!accepted || !draftOf(x.State, r).needsAcceptance()) ||
+		slices.ContainsFunc(providers, func(id peer.ID) bool { return !r.Names(id) }) {
 		r = &rows.Rebuild{}
 		for _, id := range providers {
 			if earlier := Of(x.State, id); earlier != nil {

@@ -84,19 +84,23 @@ func swapProvider(x *rows.Tx, id peer.ID, d Draft) {
 // swapChain gives a live chain what a part has learnt of its past.
 func swapChain(x *rows.Tx, d Draft, p *rows.Part) {
 	drafted := d.Chain(p.Publisher)
-	if history.TakeMarks(x, p.Publisher, drafted); !x.Chain(p.Publisher).Known() && !p.Goal.Chosen {
+	history.TakeMarks(x, p.Publisher, drafted)
+	if !x.Chain(p.Publisher).Known() && !p.Goal.Chosen {
 		return
 	}
 	ch, whole := x.EditChain(p.Publisher), onlyOf(x.State, d.Rebuild, p.Publisher)
 	contacts.Fence(x, p.Publisher)
-	if ch.SwappedAt = x.At; !whole {
+	ch.SwappedAt = x.At
+	if !whole {
 		ch.PartlyRebuilt = ch.Branched
 	}
-	if history.NoteRebuilt(ch, d.Rebuild, whole); !p.Goal.Chosen {
+	history.NoteRebuilt(ch, d.Rebuild, whole)
+	if !p.Goal.Chosen {
 		return
 	}
 	if p.Goal.Replaces {
-		if history.Replace(ch, drafted, p.Goal.Head); !p.Older { // An older chain may yet come further.
+		history.Replace(ch, drafted, p.Goal.Head)
+		if !p.Older { // An older chain may yet come further.
 			recovery.Replaced(ch)
 		}
 	}
@@ -135,7 +139,8 @@ func Merge(x *rows.Tx) {
 	}
 	for i, value := range values {
 		k := rows.LiveKey(keys[i])
-		if x.SetRaw(k, value); k[1] == rows.AppliedSpace {
+		x.SetRaw(k, value)
+		if k[1] == rows.AppliedSpace {
 			history.Merged(x, string(k[2:]), value)
 		}
 	}

@@ -33,7 +33,8 @@ func Unreached(s *rows.State, publisher peer.ID) cid.Cid {
 
 // expect adds to the advertisements that a chain must pass again.
 func expect(x *rows.Tx, publisher peer.ID, ads ...cid.Cid) {
-	if ads = slices.DeleteFunc(slices.Clone(ads), func(ad cid.Cid) bool { return history.Passed(x.State, ad, publisher) }); len(ads) > 0 {
+	ads = slices.DeleteFunc(slices.Clone(ads), func(ad cid.Cid) bool { return history.Passed(x.State, ad, publisher) })
+	if len(ads) > 0 {
 		u := &x.EditChain(publisher).CatchUp
 		fallBehind(u)
 		u.Recalled, _ = contacts.NewestFirst(ads, u.Recalled, x.Rules().Announced)
@@ -49,7 +50,8 @@ func StopExpecting(x *rows.Tx, provider peer.ID, ad string) {
 			continue
 		}
 		x.EditChain(publisher)
-		if u.Recalled = slices.DeleteFunc(u.Recalled, is); is(u.Expected) {
+		u.Recalled = slices.DeleteFunc(u.Recalled, is)
+		if is(u.Expected) {
 			u.Expected = cid.Undef
 		}
 	}
@@ -154,7 +156,8 @@ func LostRebuild(ch *wire.Chain) { ch.CatchUp.Lost = wire.UndoneRebuild }
 func Reindexed(x *rows.Tx) {
 	x.Scan(rows.Key(rows.ChainSpace), "", func(publisher string, _ []byte) bool {
 		ch := x.EditChain(peer.ID(publisher))
-		if ch.CatchUp.Told = nil; ch.Known() || len(ch.Addrs) > 0 {
+		ch.CatchUp.Told = nil
+		if ch.Known() || len(ch.Addrs) > 0 {
 			fallBehind(&ch.CatchUp)
 		}
 		return true
@@ -168,7 +171,8 @@ func Reindexed(x *rows.Tx) {
 func Behind(s *rows.State, publisher peer.ID) bool {
 	ch, barred := s.Chain(publisher), policy.Barred(s, publisher, false)
 	// A restore by release 92966d8 leaves a chain nothing but the addresses that have served it.
-	unread := ch.CatchUp.IsBehind() || ch.CatchUp.Phase == wire.MayBeBehind && ch.Known() || ch.Restarting() || len(lists.AllOpened(s, publisher)) > 0 || len(ch.Addrs) > 0 && (ch.Drained == 0 || !ch.Known())
+	unread := ch.CatchUp.IsBehind() || ch.CatchUp.Phase == wire.MayBeBehind && ch.Known() || ch.Restarting() ||
+		len(lists.AllOpened(s, publisher)) > 0 || len(ch.Addrs) > 0 && (ch.Drained == 0 || !ch.Known())
 	// Only the worker knows whether it is open to unlisted publishers. One that is barred repeats that reason, and a step has no other field for it.
 	return unread && ch.Presence != wire.Silent && (barred == "" || ch.Waiting != barred)
 }
@@ -183,7 +187,8 @@ func ShowsAny(s *rows.State, publisher peer.ID) bool {
 func DoubtLists(x *rows.Tx, id peer.ID) {
 	for _, publisher := range policy.EverSpeakers(x.State, id) {
 		if lists.LacksPermission(x.State, publisher, id) && x.Policy(id).Standing != operator.Denied {
-			x.EditChain(publisher).CatchUp.Rejected = wire.Finding{Text: "advertisements of " + id.String() + " may have been applied before the policy changed, and are now rejected"}
+			text := "advertisements of " + id.String() + " may have been applied before the policy changed, and are now rejected"
+			x.EditChain(publisher).CatchUp.Rejected = wire.Finding{Text: text}
 		}
 	}
 }

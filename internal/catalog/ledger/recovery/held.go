@@ -63,7 +63,8 @@ func ShortOf(s *rows.State, id peer.ID) (short wire.Problem) {
 		default:
 			continue
 		}
-		if problem.Reason = "publisher " + publisher.String() + " " + problem.Reason; short.State != wire.Waiting {
+		problem.Reason = "publisher " + publisher.String() + " " + problem.Reason
+		if short.State != wire.Waiting {
 			short = problem
 		}
 	}
@@ -82,7 +83,9 @@ func mustCatchUp(s *rows.State, publisher, id peer.ID) bool {
 	}
 	return !slices.ContainsFunc(refetch.Served(s, id), func(other peer.ID) bool {
 		copied := other == id || publisher != id && other == s.Provider(id).Publisher
-		return copied && policy.SpeaksFor(s, other, id) && s.Chain(other).Head == ch.Head && !Behind(s, other) && s.Chain(other).CatchUp.Phase != wire.Awaited // a revoked one catches up by rejecting
+		// A revoked publisher does not count, since it catches up by rejecting.
+		return copied && policy.SpeaksFor(s, other, id) && s.Chain(other).Head == ch.Head &&
+			!Behind(s, other) && s.Chain(other).CatchUp.Phase != wire.Awaited
 	})
 }
 
@@ -118,7 +121,8 @@ func holdLate(x *rows.Tx, publisher peer.ID) {
 
 // HoldIfShort holds a provider of an open index if one of its chains has yet to pass an advertisement that it had passed before the restore.
 func HoldIfShort(x *rows.Tx, id peer.ID) {
-	if !x.Global.AwaitsOpening && x.Provider(id).Number != 0 && slices.ContainsFunc(refetch.Sources(x.State, id), func(p peer.ID) bool { return Unreached(x.State, p).Defined() }) {
+	short := func(publisher peer.ID) bool { return Unreached(x.State, publisher).Defined() }
+	if !x.Global.AwaitsOpening && x.Provider(id).Number != 0 && slices.ContainsFunc(refetch.Sources(x.State, id), short) {
 		hold(x, id)
 	}
 }
@@ -165,7 +169,8 @@ func OpenByForce(x *rows.Tx) {
 		case ShortOf(x.State, id).State != "":
 			hold(x, id)
 		default:
-			if NoteCaughtUp(x, id); x.Provider(id).Refetch.Pending() {
+			NoteCaughtUp(x, id)
+			if x.Provider(id).Refetch.Pending() {
 				refetch.GiveUp(x, id)
 			}
 		}

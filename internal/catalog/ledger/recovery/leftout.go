@@ -35,7 +35,8 @@ func reviewLeftOut(x *rows.Tx, publisher peer.ID, announced bool) {
 	if !x.Load(leftOutKey(publisher), &l) {
 		return
 	}
-	if l.Announced = l.Announced || announced; history.Passed(x.State, l.Head, publisher) {
+	l.Announced = l.Announced || announced
+	if history.Passed(x.State, l.Head, publisher) {
 		l.Head = cid.Undef // since its row may be dropped
 	}
 	if l.Announced && !l.Head.Defined() && l.Forked.IsZero() {

@@ -12,6 +12,11 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
+// Only the log says in which order two chains spoke for one provider, and a restore loses the end of the log. Nothing shows later whether
+// a chain still has advertisements from before the restore, since an old address serves what looks like a whole chain. Nor does anything
+// show which publishers the lost end had allowed. So after a restore, for good, a chain may change a provider only if it has applied, or come
+// through, its latest advertisement. Any other waits for the operator. journal/order-after-a-restore.md has the designs that failed.
+
 // current returns AfterRestore.Current, also if that has not been kept.
 func current(p *rows.Provider) []rows.LastAd {
 	if len(p.AfterRestore.Current) > 0 || p.Publisher == "" {

@@ -77,7 +77,8 @@ func debtAt(x *rows.Tx, k []byte) *debt {
 
 // setDebt deletes it if d is nil.
 func setDebt(x *rows.Tx, k []byte, d *debt) {
-	if rows.Local[writtenDebts](x.State).Set(string(k), d); d == nil {
+	rows.Local[writtenDebts](x.State).Set(string(k), d)
+	if d == nil {
 		x.Delete(k)
 	} else {
 		x.Set(k, d)
@@ -182,7 +183,8 @@ func CancelDebts(x *rows.Tx, id peer.ID, c *rows.Context) {
 		release(x, id, c, c.Owed)
 	}
 	p := x.Provider(id)
-	if p.Postponed -= c.Postponed; c.Resends > 0 {
+	p.Postponed -= c.Postponed
+	if c.Resends > 0 {
 		x.DeleteAll(debtKey(rows.ResendSpace, p.Number, c.Life(), ""))
 		p.Refetch.Resends -= c.Resends
 	}

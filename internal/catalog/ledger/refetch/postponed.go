@@ -131,7 +131,8 @@ func SweepPostponed(x *rows.Tx, rest string, value []byte) (dropped bool) {
 	var d postponement
 	rows.MustDecode(value, &d)
 	owner := index.ProviderNumber(binary.BigEndian.Uint64([]byte(rest)))
-	if dropped = x.Context(owner, d.ContextID).Life() != d.Life; dropped {
+	dropped = x.Context(owner, d.ContextID).Life() != d.Life
+	if dropped {
 		x.Delete(rows.Key(rows.PostponedSpace, rest))
 	}
 	return dropped

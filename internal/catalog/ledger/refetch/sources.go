@@ -39,7 +39,9 @@ func Debtors(s *rows.State, publisher peer.ID) (debtors []wire.Debtor) {
 	for _, id := range slices.Compact(providers) {
 		if r := &s.Provider(id).Refetch; (r.Pending() || r.Wants()) && s.Policy(id).Standing != operator.Denied {
 			excusable := r.Pending() && excusable(s, publisher, id) && (r.Absence == rows.Returned || !slices.Contains(r.Lacking, publisher))
-			debtors = append(debtors, wire.Debtor{Provider: id, Preparing: r.Stage != rows.NoStage || r.Deleted(), Deleted: r.Deleted(), Optional: !r.Pending(), Excusable: excusable})
+			debtors = append(debtors, wire.Debtor{
+				Provider: id, Preparing: r.Stage != rows.NoStage || r.Deleted(), Deleted: r.Deleted(), Optional: !r.Pending(), Excusable: excusable,
+			})
 		}
 	}
 	return debtors

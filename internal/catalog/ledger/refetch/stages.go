@@ -13,6 +13,8 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 )
 
+// A refetch starts with a pass that lists the entries links of a provider's contexts. That is work for a refresh, in bounded steps.
+
 // Reset is the operator's command to send a provider's entries again.
 func Reset(x *rows.Tx, id peer.ID) {
 	p := x.EditProvider(id)
@@ -30,7 +32,10 @@ func startDropping(x *rows.Tx, p *rows.Provider) {
 	crowding.Forget(x, p)
 	x.DeleteAll(rows.Key(rows.ResendSpace, rows.Ordered(p.Number)))
 	old := p.Refetch
-	p.Refetch = rows.Refetch{Stage: rows.Dropping, Gate: rows.GateOf(old.Gate.Behind(), false), Absence: old.Absence, Unsent: old.Unsent, Owed: old.Owed, Judged: old.Judged}
+	p.Refetch = rows.Refetch{
+		Stage: rows.Dropping, Gate: rows.GateOf(old.Gate.Behind(), false),
+		Absence: old.Absence, Unsent: old.Unsent, Owed: old.Owed, Judged: old.Judged,
+	}
 	if !old.Pending() { // That return is over, and excuses nothing now.
 		p.Refetch.Absence = rows.NeverAbsent
 	}
@@ -61,7 +66,8 @@ func Swapped(x *rows.Tx, p, old *rows.Provider) {
 	if old.Erased || old.Refetch.Pending() {
 		p.Refetch.WholeAt = x.At
 	}
-	if p.SettledAt = old.SettledAt; old.Postponed > 0 {
+	p.SettledAt = old.SettledAt
+	if old.Postponed > 0 {
 		p.SettledAt = x.At
 	}
 }
@@ -132,7 +138,8 @@ func listContext(x *rows.Tx, p *rows.Provider, c *rows.Context, id []byte, left 
 		add(link.KeyString())
 	}
 	r.Link = ""
-	if content.Recount(p, c); r.Stage == rows.Recounting {
+	content.Recount(p, c)
+	if r.Stage == rows.Recounting {
 		return true
 	}
 	if c.Postponed > 0 { // It may have no debt here, and still needs its turn in the numbering, which drops this row.
@@ -178,7 +185,8 @@ func Prepare(x *rows.Tx, id peer.ID, left *rows.Allowance) (finished bool) {
 	beginStage(r, rows.NoStage)
 	if was == rows.Dropping {
 		left.Spend(coding.Size(&p.Listing))
-		if r.Unsent = false; r.Restored && p.Hidden {
+		r.Unsent = false
+		if r.Restored && p.Hidden {
 			r.Gate = rows.GateOf(true, r.Gate.GivenUp())
 		}
 		if !r.Deleted() {

@@ -17,9 +17,6 @@ type ProviderCrowding struct {
 	Copies  CopyUsage
 }
 
-// An honest provider may have one block, such as an empty file, in a million contexts. That adds only one key to
-// a bucket, and a default answer keeps few of its entries. So both measures of crowding count such entries for less.
-
 // SharedKeys are the last keys of a crowded region, oldest first and in the form of peak.Keys.
 type SharedKeys struct {
 	Region uint8
@@ -31,18 +28,11 @@ func (s *SharedKeys) Code(c *coding.Coder) {
 	coding.List(c, &s.Keys, coding.Number)
 }
 
-// Keys are hashes, so only a provider that has searched for them has many close together.
-// A lookup reads all the keys of its bucket, and such keys would burden every reader of it.
-
 // recentKeys holds the leading bits of a provider's last few distinct keys, oldest
 // first. With them, close keys also show if they come in many small advertisements.
 type recentKeys []uint64
 
-// Enough random keys hide close ones from any count within a step or by region, and a node must read
-// every entry of a bucket. So the ledger keeps a sample of each provider's live entries, in key order.
-// Which entries are sampled is secret, and a provider learns nothing of it until it has been stopped.
-
-// A SampleUsage is what the sample has shown of one provider.
+// A SampleUsage is what the secret sample of keys has shown of one provider.
 type SampleUsage struct {
 	// Samples counts those of its live contexts.
 	Samples uint64
@@ -56,7 +46,7 @@ func (u *SampleUsage) Code(c *coding.Coder) {
 	coding.Number(c, &u.Densest)
 }
 
-// A CopyUsage is what that sample has shown of one provider.
+// A CopyUsage is what the sample of small contexts' entries has shown of one provider.
 type CopyUsage struct {
 	// Samples counts those of its live contexts.
 	Samples uint64

@@ -79,19 +79,22 @@ func (m mergingTable) Get(k []byte) ([]byte, bool) {
 }
 
 func (m mergingTable) Set(k, value []byte) {
-	if m.under.(table.Writer).Set(k, value); merged(k) {
+	m.under.(table.Writer).Set(k, value)
+	if merged(k) {
 		m.draft.Delete(k)
 	}
 }
 
 func (m mergingTable) Delete(k []byte) {
-	if m.under.(table.Writer).Delete(k); merged(k) {
+	m.under.(table.Writer).Delete(k)
+	if merged(k) {
 		m.draft.Delete(k)
 	}
 }
 
 func (m mergingTable) DeleteRange(first, end []byte) {
-	if m.under.(table.Writer).DeleteRange(first, end); merged(first) {
+	m.under.(table.Writer).DeleteRange(first, end)
+	if merged(first) {
 		m.draft.DeleteRange(first, end)
 	}
 }

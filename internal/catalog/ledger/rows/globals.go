@@ -48,7 +48,8 @@ func (g *Globals) Code(c *coding.Coder) {
 	if c.Has(coding.Second) {
 		coding.Number(c, &g.OnMissing)
 		g.Refresh.Code(c)
-		if g.Sweep.Code(c); c.Has(coding.Sixth) {
+		g.Sweep.Code(c)
+		if c.Has(coding.Sixth) {
 			c.Flag(&g.AwaitsOpening)
 		}
 		coding.Number(c, &g.Inherited)
@@ -132,7 +133,8 @@ type Refresh struct {
 	// Provider and Context are where the pass goes on.
 	Provider peer.ID
 	Context  string
-	// Since is the position of the first step whose effect the pass completes. ChangedAt is that of the last in which it changed a record, or 0 once that is long visible.
+	// Since is the position of the first step whose effect the pass completes.
+	// ChangedAt is that of the last in which it changed a record, or 0 once that is long visible.
 	Since, ChangedAt index.Position
 	// Again means that the pass has left work for another.
 	Again bool

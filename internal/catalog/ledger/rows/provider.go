@@ -167,11 +167,6 @@ func (p *Provider) FurthestOn(publisher peer.ID) LastAd {
 	return LastAd{}
 }
 
-// A chain that skips a missing advertisement never sees those before it, since only that one links to them. A lagging
-// mirror or a stale head may lead to them later. They look new, and would undo what the chain has applied since.
-// So once a provider has had an advertisement after such a skip, a chain may change the provider only if it is known
-// to be past the skip: it has come through an advertisement of that provider which was applied afterwards.
-
 // AfterSkip says which publishers are past the last missing advertisement that a provider's chains have skipped.
 type AfterSkip struct {
 	// Position and Sequence are those of the provider's first row after the skip. They are 0 if there was none.
@@ -189,8 +184,6 @@ func (a *AfterSkip) Code(c *coding.Coder) {
 	coding.List(c, &a.Separate, coding.Text)
 }
 
-// A chain learns of a gap from an advertisement's row, which does not say whether that gap is long over. Its providers' rows do.
-
 // LackingContexts are a provider's contexts that lack a superseded advertisement's entries, and have yet to be removed.
 type LackingContexts struct {
 	// Known means that IDs has them all.
@@ -205,11 +198,6 @@ func (l *LackingContexts) Code(c *coding.Coder) {
 
 // ProviderRecovery is what a provider needs so that its chains can be put in order after a restore.
 type ProviderRecovery struct{ AfterRestore afterRestore }
-
-// Only the log says in which order two chains spoke for one provider, and a restore loses the end of the log. Nothing shows later whether
-// a chain still has advertisements from before the restore, since an old address serves what looks like a whole chain. Nor does anything
-// show which publishers the lost end had allowed. So after a restore, for good, a chain may change a provider only if it has applied, or come
-// through, its latest advertisement. Any other waits for the operator. journal/order-after-a-restore.md has the designs that failed.
 
 // afterRestore says which chains may change a provider.
 type afterRestore struct {

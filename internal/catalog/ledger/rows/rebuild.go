@@ -92,11 +92,8 @@ func (p *Part) Code(c *coding.Coder) {
 	}
 }
 
-// A walk ends at what a mirror has applied, so a chain's cursor may be short of what its publisher serves. A rebuild then gets that stretch
-// from the mirror, unless the mirror has left it. So if any publisher may have left what it applied, the swap waits until the worker of
-// each other one has checked its heads: the draft must have all that lookups show under them. If it serves none, its last head counts.
-
-// A HeadCheck records that. It is zero until the first.
+// A HeadCheck records that a worker has checked that the draft has all that lookups show under its publisher's heads. It is zero until the
+// first.
 type HeadCheck struct {
 	At index.Position
 	// Head was the live chain's.

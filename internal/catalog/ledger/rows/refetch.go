@@ -54,7 +54,8 @@ func (r *Refetch) Code(c *coding.Coder) {
 	if !c.Reading() {
 		return
 	}
-	if r.Gate = GateOf(behind, givenUp); deleted {
+	r.Gate = GateOf(behind, givenUp)
+	if deleted {
 		r.Absence = Deleted
 	} else if returned {
 		r.Absence = Returned
@@ -74,8 +75,6 @@ func (r *Refetch) Deleted() bool { return r.Absence == Deleted }
 
 // Wants reports whether any entries are to be fetched again.
 func (r *Refetch) Wants() bool { return r.Stage != NoStage || r.Owed+r.Resends > 0 }
-
-// A refetch starts with a pass that lists the entries links of a provider's contexts. That is work for a refresh, in bounded steps.
 
 // A Stage is the pass that a provider's refetch waits for.
 type Stage uint8

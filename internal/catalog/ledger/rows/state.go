@@ -103,7 +103,8 @@ func (s *State) Load(k []byte, v coding.Coded) bool {
 	data, found := s.Table.Get(k)
 	if found {
 		if k[1] == ChainSpace || k[1] == ProviderSpace {
-			if s.read += uint64(len(data)); data[0] < coding.Fifth {
+			s.read += uint64(len(data))
+			if data[0] < coding.Fifth {
 				v = s.Inherited.OldLayout(v)
 			}
 		}

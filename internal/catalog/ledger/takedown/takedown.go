@@ -11,6 +11,10 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
+// Nodes get a denial as an entry without a value, so it is stored, copied, repaired and put in doubt as any other is.
+// Entries leave a node only with their generation. So the denials of each slot have one, which
+// an allow replaces. All belong to a provider number that no peer has. See journal/takedowns.md.
+
 // A denialRow is a key's, in DenialSpace.
 type denialRow struct {
 	Name string

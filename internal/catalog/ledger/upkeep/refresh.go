@@ -56,7 +56,8 @@ func refreshProvider(x *rows.Tx, r *rows.Refresh, left *rows.Allowance) (finishe
 	}
 	finished = true
 	x.ScanFrom(rows.Key(space, rows.Ordered(p.Number)), r.Context, func(contextID string, _ []byte) bool {
-		if r.Context, finished = contextID, left.TakeRow(); finished {
+		r.Context, finished = contextID, left.TakeRow()
+		if finished {
 			refreshContext(x, id, []byte(contextID), left)
 		}
 		return finished

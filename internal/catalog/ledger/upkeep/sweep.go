@@ -19,7 +19,10 @@ import (
 )
 
 // sweptSpaces has marks before chains, since a mark is read against its chain.
-var sweptSpaces = [...]byte{rows.AppliedSpace, rows.MarkSpace, rows.ChainSpace, rows.SampleSpace, rows.ListSpace, rows.SignerSpace, rows.CopySampleSpace, rows.PostponedSpace}
+var sweptSpaces = [...]byte{
+	rows.AppliedSpace, rows.MarkSpace, rows.ChainSpace, rows.SampleSpace,
+	rows.ListSpace, rows.SignerSpace, rows.CopySampleSpace, rows.PostponedSpace,
+}
 
 // sweep takes the pass a step further, within one space.
 func sweep(x *rows.Tx, settled index.Position) {
@@ -66,7 +69,8 @@ func sweep(x *rows.Tx, settled index.Position) {
 func sweepApplied(x *rows.Tx, ad string, value []byte, settled index.Position) (dropped bool) {
 	var row history.Row
 	rows.MustDecode(value, &row)
-	if dropped = history.SweepRow(x, ad, &row, settled); !dropped || history.Void(x.State, &row) {
+	dropped = history.SweepRow(x, ad, &row, settled)
+	if !dropped || history.Void(x.State, &row) {
 		return dropped
 	}
 	recovery.StopExpecting(x, row.Provider, ad)
@@ -94,7 +98,8 @@ func dropChain(x *rows.Tx, publisher peer.ID) (dropped bool) {
 	if !disposable(x.State, publisher) {
 		return false
 	}
-	if lists.DropAll(x, publisher); history.Settled(x.State, x.Chain(publisher).Cursor, publisher) {
+	lists.DropAll(x, publisher)
+	if history.Settled(x.State, x.Chain(publisher).Cursor, publisher) {
 		x.NoteRows(1) // the mark at its cursor
 	}
 	x.Delete(rows.Key(rows.ChainSpace, string(publisher)))

@@ -18,7 +18,8 @@ func Next(s *rows.State, settled index.Position, mayConvert bool) (next *wire.Up
 		return &wire.Upkeep{LostSteps: true}, true
 	}
 	g := s.Globals()
-	if urgent = g.Refresh.Pending || g.Merging != 0 || g.TombstonesDue(settled); !urgent && (!g.Sizing.Pending || !mayConvert) && !g.SweepDue(settled) {
+	urgent = g.Refresh.Pending || g.Merging != 0 || g.TombstonesDue(settled)
+	if !urgent && (!g.Sizing.Pending || !mayConvert) && !g.SweepDue(settled) {
 		return nil, false
 	}
 	return &wire.Upkeep{Settled: settled, MayConvert: mayConvert}, urgent

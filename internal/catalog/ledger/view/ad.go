@@ -75,7 +75,8 @@ func markedStatus(s *rows.State, ad cid.Cid) *wire.AdStatus {
 		if (status.State == wire.Rejected || status.State == wire.Skipped) && !m.Foreign {
 			decided = status
 		}
-		if announced[status] = m.Kind == history.Announced; status.State == wire.Waiting && !announced[status] {
+		announced[status] = m.Kind == history.Announced
+		if status.State == wire.Waiting && !announced[status] {
 			waiting = status
 		}
 		return len(statuses) < maxMarks

@@ -40,7 +40,8 @@ func providerStatus(s *rows.State, id peer.ID, visible, acknowledged index.Posit
 			status.Problem = wire.Problem{State: wire.Waiting, Reason: "publisher " + publisher.String() + " waits: " + other.Waiting, Since: other.WaitingSince}
 		}
 		if l := lists.Opened(s, publisher, id); l != nil && (l.Lag > 0 || publisher == p.Publisher) {
-			if status.Lag += max(l.Lag, 1); l.Waiting != "" {
+			status.Lag += max(l.Lag, 1)
+			if l.Waiting != "" {
 				status.Problem = wire.Problem{State: wire.Waiting, Reason: l.Waiting, Since: l.WaitingSince}
 			}
 		}
@@ -67,7 +68,8 @@ func providerStatus(s *rows.State, id peer.ID, visible, acknowledged index.Posit
 		s.Scan(rows.Key(rows.ExtensionSpace, rows.Ordered(p.Number)), "", func(contextID string, _ []byte) bool {
 			id := []byte(contextID)
 			c := s.Context(p.Number, id)
-			status.Contextual = append(status.Contextual, wire.ContextExtension{ContextID: id, Extension: wire.Extension{Providers: content.Without(c.Extension.Providers, c.Withheld), Override: c.Extension.Override}})
+			extension := wire.Extension{Providers: content.Without(c.Extension.Providers, c.Withheld), Override: c.Extension.Override}
+			status.Contextual = append(status.Contextual, wire.ContextExtension{ContextID: id, Extension: extension})
 			return true
 		})
 	}
@@ -88,7 +90,8 @@ func refetchProblem(s *rows.State, id peer.ID) (problem wire.Problem) {
 		return wire.Problem{}
 	}
 	if r := &s.Provider(id).Refetch; r.Gate.Behind() {
-		if problem = recovery.HeldProblem(s, id); problem.State != "" || r.Owed == 0 {
+		problem = recovery.HeldProblem(s, id)
+		if problem.State != "" || r.Owed == 0 {
 			return problem
 		}
 	}

@@ -13,7 +13,7 @@ import (
 const MaxAdSize = 64 << 10
 
 // An Ad is an advertisement whose signatures were verified. Whether those who
-// signed it had permission to is for the ledger to judge.
+// signed it had permission is for the ledger to judge.
 type Ad struct {
 	CID cid.Cid
 	// Invalid says why the advertisement must be rejected, or is empty.

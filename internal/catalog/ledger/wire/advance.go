@@ -191,8 +191,6 @@ func (op Op) Updates() bool {
 	return op.Action.Changes() && !op.Ad.Remove && (len(op.Ad.Metadata) > 0 || op.Ad.Extends)
 }
 
-// Several publishers may serve one chain. What one of them has left out must not be applied by another after later advertisements.
-
 // Overtaken is why an advertisement without a row is rejected, if a later one of its provider has one. It may just be forgotten.
 const Overtaken = "a later advertisement of its provider was applied first"
 

@@ -63,7 +63,8 @@ func (a *Announce) Code(c *coding.Coder) {
 	coding.List(c, &a.Addrs, coding.Text)
 	c.Flag(&a.Open)
 	if c.Has(coding.Sixth) {
-		if c.Flag(&a.Followed); a.Followed {
+		c.Flag(&a.Followed)
+		if a.Followed {
 			c.Time(&a.Forked)
 		}
 	}

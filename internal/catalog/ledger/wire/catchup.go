@@ -35,7 +35,8 @@ type Finding struct {
 var UndoneRebuild = Finding{"the restore undoes a rebuild of its provider: repeat that `provider reset --forget`", true}
 
 func (f *Finding) code(c *coding.Coder) {
-	if coding.Text(c, &f.Text); c.Reading() {
+	coding.Text(c, &f.Text)
+	if c.Reading() {
 		f.UndoneRebuild = f.Text == UndoneRebuild.Text
 	}
 }

@@ -310,7 +310,8 @@ func (c Client) Shortfalls(ctx context.Context) (missing []Shortfall, through in
 			return nil, 0, err
 		}
 		for _, f := range found {
-			if through = max(through, f.At); f.Reason != "" {
+			through = max(through, f.At)
+			if f.Reason != "" {
 				missing = append(missing, f)
 			}
 		}

@@ -138,10 +138,6 @@ type Gap struct {
 	EndUnseen bool
 }
 
-// A publisher that loses its state may start a chain that repeats its old one byte for byte. That cannot be told from a replay, so it has no
-// effect, and a repeated head that has since been undone does not read as acknowledged. But if the publisher has served the chain's first
-// advertisement as its head, and goes on to one that is new, it has started again. Its whole chain is then applied on top, like any new one.
-
 // A Repeat is an old head that the address in use serves.
 type Repeat struct {
 	Head cid.Cid

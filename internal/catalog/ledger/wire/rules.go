@@ -132,10 +132,7 @@ func (r RuleSet) Encode() control.Rules {
 	return control.Rules{Version: r.Version, Limits: coding.Encode(&r)}
 }
 
-// A restarted chain parts from the old one early, and a walk can tell a new advertisement from a forgotten one only if
-// the ledger remembers what came next there. So it keeps the rows of a chain's opening.
-
-// Opening is their number. Later rules may lower it, but not raise it.
+// Opening is how many of a chain's first advertisements keep their rows. Later rules may lower it, but not raise it.
 func (r *RuleSet) Opening() uint64 { return r.RecentAds / 10 }
 
 // A SmallTier gives the most entries of a small context, in an index with at least so many live contexts.
@@ -145,9 +142,6 @@ func (t *SmallTier) Code(c *coding.Coder) {
 	coding.Number(c, &t.Contexts)
 	coding.Number(c, &t.Entries)
 }
-
-// Every node keeps a large context's record. A small one's is stored beside each of its entries. This file
-// decides which a context is, and what nodes are sent of it. See journal/small-contexts.md.
 
 // MaxSmallLimit bounds the limit that an operator may set. The records of one context then take up to 16 MiB.
 const MaxSmallLimit = 16384

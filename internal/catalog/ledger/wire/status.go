@@ -265,7 +265,8 @@ func (r *Refused) Code(c *coding.Coder) {
 	coding.Text(c, &r.Reason)
 }
 
-// Provider returns whose they are, or "" if the reason does not say. A mark keeps only the words of judge.
+// Provider returns whose they are, or "" if the reason does not say. Rows and replies have it only in the words of policy.Forbids, which are
+// therefore part of the format.
 func (r Refused) Provider() peer.ID {
 	name, _, _ := strings.Cut(r.Reason, " ")
 	if _, last, found := strings.Cut(r.Reason, " for provider "); found {

@@ -156,9 +156,6 @@ func MeansTheSame(command Command) bool {
 // AwaitsUpgrade is why a step in today's encoding is refused under the rules of an earlier release. A member that still runs it refuses those steps too.
 const AwaitsUpgrade = "this must wait until the cluster has been upgraded to this release: `hushdex status` says what that waits for"
 
-// A rebuild serves `provider reset --forget`. It reads its providers' chains from their start into a draft, which has hidden
-// providers, cursors and rows of its own. The live chains go on meanwhile. Once the draft has caught up, one step swaps it in.
-
 // A RebuildID names one attempt at a rebuild. One that must start again gets another.
 type RebuildID uint64
 
