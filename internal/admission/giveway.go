@@ -31,7 +31,7 @@ func (s *Scheduler) GiveWayTo(behind func() bool) { s.pauses.behind.Store(&behin
 
 // noteTurn takes how long a goroutine has just waited for a core. If that was short, a pause would not help: the log waits for something else.
 func (s *Scheduler) noteTurn(waited time.Duration, now time.Time) {
-	if V.Pause == 1 && waited > pressing && now.UnixNano()-s.refusedAt.Load() < int64(overloadedFor) {
+	if waited > pressing && now.UnixNano()-s.refusedAt.Load() < int64(overloadedFor) {
 		s.pauses.begin(now, min(pauseTurns*waited, maxPause))
 	}
 }
@@ -52,6 +52,5 @@ func (p *pauses) wanted() bool {
 func (p *pauses) wait(now time.Time) {
 	for last := p.last.Load(); last != nil && now.Before(last.end) && p.wanted(); now = time.Now() {
 		time.Sleep(pausePoll)
-		paused.Add(1) //X
 	}
 }

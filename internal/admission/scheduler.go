@@ -57,7 +57,6 @@ func NewScheduler(registry prometheus.Registerer) *Scheduler {
 	s.wake = make(chan struct{}, s.queue.Cores)
 	s.metrics.register(registry, s)
 	s.requests.Store(MaxRoom)
-	go s.trace() //X
 	for range s.queue.Cores {
 		s.running.Go(s.work)
 	}
@@ -338,7 +337,6 @@ func (s *Scheduler) refill(h *handful, now time.Time, goesOn bool) (awake bool) 
 			s.queue.Spent(CPU, &j.ticket, j.extra, now)
 		}
 	}
-	goesOn = goesOn && (V.Back == 0 || h.len == 0 || s.queue.Len(Disk) == 0)
 	h.len = 0
 	r, due := s.queue.Turn(now)
 	if !due {

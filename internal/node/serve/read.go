@@ -167,12 +167,7 @@ func (r *attempt) try(p *admission.Pass, sc *Scratch, id int) {
 	case errors.Is(err, store.ErrNotFetched):
 		if sink := r.sink.Waits(p, id); sink != nil {
 			sc.next.missed = missed{b, sink, r.reading, id}
-			ticket := b.TicketAt(p.Now)
-			if admission.V.Age == 1 {
-				ticket.Arrived = r.arrived
-			}
-			r.cost += time.Duration(admission.V.Cost)*time.Microsecond
-			sc.Await(ticket, &r.reading.Pin, &sc.next.missed)
+			sc.Await(b.TicketAt(p.Now), &r.reading.Pin, &sc.next.missed)
 		} else {
 			sc.next.fetch.Release()
 		}

@@ -7,7 +7,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
@@ -27,7 +26,6 @@ func RaisePriority(ctx context.Context, busy func() bool, log *slog.Logger) {
 	if inverted, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err != nil || inverted != 20 { // which is nice 0
 		return
 	}
-	slice := 0
 	p := priority{idleTime: idleTime, setNice: setNice}
 	for ticks := time.Tick(priorityPeriod); ; {
 		select {
@@ -35,20 +33,6 @@ func RaisePriority(ctx context.Context, busy func() bool, log *slog.Logger) {
 			_ = p.adjust(false) // the process is ending anyway
 			return
 		case <-ticks:
-		}
-		if v := admission.V.Slice; v != slice {
-			slice = v
-			threads, _ := procfs.AllThreads(os.Getpid())
-			for _, t := range threads {
-				unix.SchedSetAttr(t.PID, &unix.SchedAttr{Nice: int32(p.nice), Runtime: uint64(v) * 1000}, 0)
-			}
-		}
-		if v := admission.V.Nice; v <= 0 {
-			if p.idle = 0; v != p.nice {
-				p.nice = v
-				setNice(v)
-			}
-			continue
 		}
 		if err := p.adjust(busy()); err != nil {
 			log.Info("lookups have no priority over other processes; if they share cores, allow it with LimitNICE=-20 or ulimit -e 40", "error", err)
@@ -63,7 +47,6 @@ type priority struct {
 	setNice  func(int) error
 
 	nice int
-	full time.Duration
 	// idle is the last result of idleTime, or 0 if the process was not busy then.
 	idle time.Duration
 }
@@ -74,16 +57,8 @@ func (p *priority) adjust(busy bool) (err error) {
 	if p.idle = 0; busy {
 		p.idle, err = p.idleTime()
 	}
-	if p.full += priorityPeriod; p.idle-before >= leastIdle && before != 0 {
-		p.full = 0
-	}
 	switch {
 	case before == 0 || p.idle == 0:
-	case admission.V.Nice >= 2 && p.full < time.Second:
-		nice = []int{2: -20, 3: -12}[admission.V.Nice]
-	case admission.V.Nice >= 2 && p.full < 3*time.Second:
-		nice = -7
-	case admission.V.Nice >= 2:
 	case p.idle-before >= leastIdle:
 		nice = max(p.nice-4, highestPriority)
 	default: // quickly at first, since the catalog's heartbeats may be waiting
