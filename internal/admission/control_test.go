@@ -99,3 +99,19 @@ func TestManyCoresGetMoreReadsOnlyWhileTheyUseThem(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterALullOnlyAQuickDiskGetsAllItsSlotsAtOnce(t *testing.T) {
+	for each, want := range map[time.Duration]int{2 * time.Microsecond: 16 * maxReads, 2 * ms: maxReads + int(slowRead/(2*ms))} {
+		d := Depth{coreCount: 16, since: opening}
+		began := slices.Repeat([]time.Time{opening}, d.Slots())
+		for now := opening.Add(each); now.Sub(opening) < Timely; now = now.Add(each) {
+			d.Read(now.Sub(began[0]), len(began), now)
+			for began = began[1:]; len(began) < d.Slots(); {
+				began = append(began, now)
+			}
+		}
+		if d.Slots() != want {
+			t.Errorf("a disk that takes %v for a read has %d slots, want %d", each, d.Slots(), want)
+		}
+	}
+}

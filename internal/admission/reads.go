@@ -43,6 +43,10 @@ func (s *Scheduler) Fetched(p *Pass, began ...time.Time) {
 	}
 }
 
+// mustFinishReads reports whether lookups wait for the slots of a disk that is quick. Those are then held by reads that no core
+// has collected, so a core does that before it begins more lookups. A backlog thus stays where it is cheapest to refuse.
+func (s *State) mustFinishReads() bool { return s.Len(Disk) > 0 && s.depth.Slots() >= maxReads }
+
 // PassesToDisk gives a job a slot of the Disk, if one is free and nobody waits for it.
 func (s *State) PassesToDisk(j *Job, now time.Time) bool {
 	if s.Len(Disk) > 0 || s.busy[Disk] >= s.slots(Disk) || now.After(j.Deadline) {

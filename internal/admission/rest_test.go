@@ -109,3 +109,19 @@ func TestLargeWorkRestsOnlyWhileLookupsWait(t *testing.T) {
 		}
 	}
 }
+
+func TestSpareWorkThatIsLeftFromBeforeALullHoldsUpNoLookup(t *testing.T) {
+	s, now := &State{Cores: 1}, opening
+	ticket := Ticket{Reader: new(Reader), Arrived: now, Deadline: now.Add(time.Hour)}
+	s.Add(CPU, &Job{Ticket: ticket})
+	for ticket.Patient, ticket.Spare = true, true; s.Len(Spare) < 1000; {
+		s.Add(Spare, &Job{Ticket: ticket, Cost: ms})
+	}
+	for ; s.Len(CPU) > 0; now = now.Add(ms) {
+		r, _ := s.Turn(now)
+		s.Take(r, now)
+	}
+	if waited := now.Sub(opening); waited > pressing {
+		t.Errorf("the lookup waited %v", waited)
+	}
+}

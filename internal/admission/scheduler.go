@@ -337,6 +337,7 @@ func (s *Scheduler) refill(h *handful, now time.Time, goesOn bool) (awake bool) 
 			s.queue.Spent(CPU, &j.ticket, j.extra, now)
 		}
 	}
+	goesOn = goesOn && (h.len == 0 || !s.queue.mustFinishReads())
 	h.len = 0
 	r, due := s.queue.Turn(now)
 	if !due {

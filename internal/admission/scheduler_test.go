@@ -208,3 +208,35 @@ func TestEveryJobEndsOnceAlthoughTheSchedulerCloses(t *testing.T) {
 		}
 	})
 }
+
+func TestACoreBeginsFewLookupsWhileOthersWaitForAQuickDisk(t *testing.T) {
+	for _, test := range []struct{ waiting, cut, want int }{{0, 0, 8}, {1, 0, 1}, {1, maxReads / 2, 8}} {
+		s := &Scheduler{queue: State{Cores: 1}}
+		s.queue.busy[CPU], s.queue.depth.added = 1, -test.cut
+		var task counter
+		for range 8 {
+			s.queue.Add(CPU, job(new(Reader), &task, time.Hour))
+		}
+		for range test.waiting {
+			s.queue.Add(Disk, job(new(Reader), nil, time.Hour))
+		}
+		if s.stint(Begin(time.Now()), time.Hour); task.ran.Load() != int64(test.want) {
+			t.Errorf("%+v: a stint began %d", test, task.ran.Load())
+		}
+	}
+}
+
+func TestJobsThatAreTakenTogetherAllRunAndArePaidFor(t *testing.T) {
+	s := &Scheduler{queue: State{Cores: 1}}
+	s.queue.busy[CPU] = 1
+	task, reader := counter{work: func(*Pass) time.Duration { return ms }}, new(Reader)
+	const jobs = 2*maxHandful + 3
+	for i := range jobs {
+		j := job(reader, &task, time.Hour)
+		j.Lone = i != 5
+		s.queue.Add(CPU, j)
+	}
+	if s.stint(Begin(time.Now()), time.Hour); task.ran.Load() != jobs || reader.shares[CPU].start != jobs*ms || s.Lateness().CPU.All != jobs {
+		t.Errorf("%d jobs ran, %d were counted, and their reader paid %v", task.ran.Load(), s.Lateness().CPU.All, reader.shares[CPU].start)
+	}
+}

@@ -176,6 +176,10 @@ func (t *Target[Q]) stir() {
 	}
 }
 
+// maxRoomWait bounds the wait for room at a target that is responding. If it grew with the target's delay, a busy server's
+// backlog would hide in its askers, and their lookups would be late before they left. With half of it, the requests cost too much.
+const maxRoomWait = 8 * time.Millisecond
+
 // hasRoom reports whether a request may leave. Otherwise lookups gather until a reply makes room.
 func (t *Target[Q]) hasRoom(now time.Duration) bool {
 	if len(t.waiting) == 0 || t.own || t.open >= MaxOpen {
@@ -188,7 +192,7 @@ func (t *Target[Q]) hasRoom(now time.Duration) bool {
 	// A full request would gain nothing by waiting, and a backlog belongs in the server's queue, which can refuse it.
 	// Requests that are all held up for reasons of their own must not stop the rest, so ever fewer others follow them.
 	return t.launched-t.heard < room*int(max(t.quickest/nearby, 1)) || len(t.waiting) >= MaxBatch ||
-		now-t.launchedAt >= max(t.router.lateAfter(), (now-max(t.heardAt, t.awaitedSince))/8*7)
+		now-t.launchedAt >= max(maxRoomWait, (now-max(t.heardAt, t.awaitedSince))/8*7)
 }
 
 // gathers reports whether the lookups that wait are to be joined by more first, and then sees to it that they leave.

@@ -21,6 +21,9 @@ const (
 	LargeAt = 2048
 	// Stride is the most lookups for one Read. Their waits for memory overlap.
 	Stride = 64
+	// retryCost is the time of a core that a lookup's reads and its second try take. It counts when the lookup
+	// begins, or a core would begin three for each that it can finish, and their reader would not pay for them.
+	retryCost = 15 * time.Microsecond
 	// allSteps ends a reader's request before a client's default timeout does.
 	allSteps = 4500 * time.Millisecond
 )
@@ -168,6 +171,7 @@ func (r *attempt) try(p *admission.Pass, sc *Scratch, id int) {
 		if sink := r.sink.Waits(p, id); sink != nil {
 			sc.next.missed = missed{b, sink, r.reading, id}
 			sc.Await(b.TicketAt(p.Now), &r.reading.Pin, &sc.next.missed)
+			r.cost += retryCost
 		} else {
 			sc.next.fetch.Release()
 		}

@@ -15,11 +15,14 @@ const (
 	priorityPeriod = 250 * time.Millisecond
 	// highestPriority is a nice value. It leaves an ordinary thread a hundredth of a core that both want.
 	highestPriority = -20
+	// Once the cores have been full for burstLasts, it is middlePriority, which leaves that thread a sixth. From raisedLasts on it is 0.
+	burstLasts, raisedLasts = time.Second, 3 * time.Second
+	middlePriority          = -7
 	// Cores that were idle for less than leastIdle of a period in all count as full. Linux counts in steps of 10 ms.
 	leastIdle = 5 * time.Millisecond
 )
 
-// RaisePriority lets this process run before others on its cores until ctx ends, while busy returns true and the cores have idle time.
+// RaisePriority lets this process run before others on its cores until ctx ends, while busy returns true and the cores were lately idle.
 // Everything else then still gets all the CPU that it wants, only later. Once the cores are full, the priority is normal
 // again within 3 s, so nothing starves. A process that was started with another priority, or may not raise its own, is left alone.
 func RaisePriority(ctx context.Context, busy func() bool, log *slog.Logger) {
@@ -49,6 +52,8 @@ type priority struct {
 	nice int
 	// idle is the last result of idleTime, or 0 if the process was not busy then.
 	idle time.Duration
+	// left is for how much longer the priority is raised, unless the cores are idle again.
+	left time.Duration
 }
 
 // adjust is for the end of each period.
@@ -59,10 +64,16 @@ func (p *priority) adjust(busy bool) (err error) {
 	}
 	switch {
 	case before == 0 || p.idle == 0:
+		p.left = 0
 	case p.idle-before >= leastIdle:
-		nice = max(p.nice-4, highestPriority)
-	default: // quickly at first, since the catalog's heartbeats may be waiting
-		nice = min(p.nice*7/8+1, 0)
+		p.left = raisedLasts
+	default:
+		p.left = max(p.left-priorityPeriod, 0)
+	}
+	if p.left > raisedLasts-burstLasts { // a burst of ingestion fills the cores, and is just what the priority is for
+		nice = highestPriority
+	} else if p.left > 0 {
+		nice = middlePriority
 	}
 	if nice != p.nice {
 		p.nice, err = nice, errors.Join(err, p.setNice(nice))

@@ -59,3 +59,16 @@ func TestEveryThreadGetsThePriority(t *testing.T) {
 		}
 	}
 }
+
+func TestPriorityOutlastsBurstsThatFillTheCores(t *testing.T) {
+	nice, idle := 0, time.Hour
+	p := priority{idleTime: func() (time.Duration, error) { return idle, nil }, setNice: func(n int) error { nice = n; return nil }}
+	for period := range 40 {
+		if period%4 == 1 {
+			idle += 10 * time.Millisecond
+		}
+		if err := p.adjust(true); err != nil || period > 0 && nice != highestPriority {
+			t.Fatalf("in period %d, nice is %d: %v", period, nice, err)
+		}
+	}
+}
