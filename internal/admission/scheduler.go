@@ -18,7 +18,8 @@ const (
 	maxStint = 8 * Stint
 	// A worker that finds fewJobs waiting is busy, in the sense of Rounds.Begin.
 	fewJobs = 4
-	// maxHandful is how many apps' lookups a worker takes at once, which is about half a Stint. With one each, 16 cores would queue for the lock.
+	// A worker takes as many apps' lookups at once as there are cores, so that more cores do not mean more visits to the lock.
+	// maxHandful bounds that at about half a Stint, since no job can pass those that have been taken.
 	maxHandful = 16
 	// A Bulk slot rests for bulkRest times the cost of each job, and maxRest at most. All such work thus takes a quarter of a core for each slot.
 	bulkRest = 3
@@ -351,7 +352,7 @@ func (s *Scheduler) refill(h *handful, now time.Time, goesOn bool) (awake bool) 
 		j := &h.jobs[h.len]
 		j.resource, j.decision = r, s.next(r, now)
 		h.len++
-		goesOn = j.Lone && !j.Spare && h.len < maxHandful
+		goesOn = j.Lone && !j.Spare && h.len < min(s.queue.Cores, maxHandful)
 	}
 	return true
 }

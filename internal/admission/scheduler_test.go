@@ -227,7 +227,7 @@ func TestACoreBeginsFewLookupsWhileOthersWaitForAQuickDisk(t *testing.T) {
 }
 
 func TestJobsThatAreTakenTogetherAllRunAndArePaidFor(t *testing.T) {
-	s := &Scheduler{queue: State{Cores: 1}}
+	s := &Scheduler{queue: State{Cores: 2 * maxHandful}}
 	s.queue.busy[CPU] = 1
 	task, reader := counter{work: func(*Pass) time.Duration { return ms }}, new(Reader)
 	const jobs = 2*maxHandful + 3
