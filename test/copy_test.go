@@ -30,6 +30,7 @@ import (
 	"github.com/hushdex/hushdex/internal/synth"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
+	"github.com/hushdex/hushdex/internal/tools/local/s3test"
 )
 
 var copySeconds = flag.Int("copy-seconds", 0, "how much longer to watch the requests of copies, to measure their timing")
@@ -55,6 +56,14 @@ func awaitRise(t *testing.T, p *local.Process, name string) {
 		}
 		return nil
 	})
+}
+
+// expectFirstBase fails the test if a copy has ever given up its store.
+func expectFirstBase(t *testing.T, p *local.Process) {
+	t.Helper()
+	if log := must(os.ReadFile(p.Log)); bytes.Contains(log, []byte("downloading the index again")) {
+		t.Fatalf("the copy has given up its store:\n%s", log)
+	}
 }
 
 // refuseWrites makes every write of a process to a file fail past a size, as on a full disk.
@@ -170,9 +179,7 @@ func TestALocalCopyGivesNoWrongAnswerUnderFaults(t *testing.T) {
 			})
 			awaitLog(t, p, "dropped damaged slots")
 			w.audit(p)
-			if log := must(os.ReadFile(p.Log)); bytes.Contains(log, []byte("downloading the index again")) {
-				t.Errorf("the copy has given up its store:\n%s", log)
-			}
+			expectFirstBase(t, p)
 
 			t.Log("disks refuse writes at both ends, while the copy's records are lost")
 			undo := []func(){refuseWrites(exporters[0], 64), refuseWrites(exporters[1], 64)}
@@ -468,4 +475,81 @@ func TestALocalCopyTakesANewBaseWhenItMust(t *testing.T) {
 	check(p.Start())
 	awaitLog(t, p, "which is not pinned")
 	awaitPage(t, p, "/ready", http.StatusServiceUnavailable, "waiting")
+}
+
+func TestALocalCopyOutlastsARestoreARebuildAndNewCredentials(t *testing.T) {
+	t.Parallel()
+	c := startArchived(t, local.Options{Nodes: 3, Exporters: 1})
+	exporter, hashes := c.Role(local.Export)[0], c.p.hashes(100)
+	p := startCopy(t, c.Cluster, "copy", exporter.URL)
+	r, version := newReader(t, []string{p.URL}), 0
+	update := func() {
+		version++
+		c.p.add("c", fmt.Sprint("m", version), hashes)
+		c.p.publish()
+	}
+	expect := func() {
+		t.Helper()
+		awaitCopy(t, p)
+		r.expect(hashes, c.p.record("c", fmt.Sprint("m", version)))
+		expectFirstBase(t, p)
+	}
+	update()
+	expect()
+
+	c.order(0, "can be restored", "archive", "verify")
+	c.loseCatalog()
+	c.restore(0, "Restored the catalog")
+	startAll(t, slices.Concat(c.members, c.Role(auth.Node))...)
+	update()
+	c.order(0, "", "provider", "reset", c.p.id.String())
+	expect()
+
+	pin := must(get(exporter.URL + "/pin")).body
+	for _, step := range []string{"rotate", "retire"} {
+		localtest.Eventually(t, func() error { return hushdex(t, "credentials", step, "--dir", c.Dir).differs(0, "") })
+		exporter.Stop()
+		update() // So the copy is behind where a new series would begin by itself.
+		for _, process := range without(c.Processes, exporter) {
+			process.Stop()
+		}
+		startAll(t, c.Processes...)
+	}
+	expect()
+	if now := must(get(exporter.URL + "/pin")).body; bytes.Equal(now, pin) || !bytes.Contains(must(os.ReadFile(exporter.Log)), bytes.TrimSpace(now)) {
+		t.Errorf("the pin %s has become %s", pin, now)
+	}
+}
+
+func without(all []*local.Process, one *local.Process) []*local.Process {
+	return slices.DeleteFunc(slices.Clone(all), func(p *local.Process) bool { return p == one })
+}
+
+func TestALocalCopyFromABucketAfterAGapInTheLog(t *testing.T) {
+	t.Parallel()
+	s3 := s3test.StartSeaweedFS(t)
+	c := localtest.Start(t, local.Options{Nodes: 3, Exporters: 2, Prepare: func(p *local.Process) {
+		if p.Role == local.Export {
+			p.SetFlags("--to", s3.URL("export"))
+			p.Env = append(p.Env, s3.Environment()...)
+		} else if p.Role == auth.Catalog {
+			p.SetFlags("--log-retention", "1")
+		}
+	}})
+	exporters := c.Role(local.Export)
+	p := startCopy(t, c, "copy", startMiddleman(t, c.URLs(local.Export)...).URL)
+	awaitCopy(t, p)
+	awaitStatus(t, c, 0, `(?s)Healthy.*export +export-1 +exporting, lag \d s`)
+	exporters[0].Kill()
+	exporters[1].Kill()
+	awaitStatus(t, c, 1, "exporter export-1 is down")
+
+	// Members keep 20 MiB of changes in memory, whatever their retention.
+	w := loadForCopy(t, c, synth.Config{Seed: 65, Hashes: 900_000, Providers: 12})
+	startAll(t, exporters...)
+	awaitLog(t, p, "downloading the index again")
+	w.audit(p)
+	if log := string(must(os.ReadFile(exporters[0].Log))) + string(must(os.ReadFile(exporters[1].Log))); !strings.Contains(log, "no longer reaches back") {
+		t.Errorf("the exporters met no gap:\n%s", log)
+	}
 }

@@ -123,17 +123,23 @@ func (s *series) seek(ctx context.Context) error {
 	return nil
 }
 
-// recentMark returns where a series was a little while before its end, or the zero mark. A series with a new key
-// starts there, so that copies can change over to it. The mark needs no trusted signature, since the catalog checks it.
+// recentMark returns a mark from a little before a series' end that the catalog's log still reaches, or the zero mark. A series
+// with a new key starts there, so that copies can change over to it. The mark needs no trusted signature, since the catalog checks it.
 func (s *series) recentMark(ctx context.Context) replication.Mark {
 	const filesBack = 60
-	last, _ := outermost(ctx, s.store, s.ChangesFolder(), true) // Without the files, copies download a base.
-	for number := max(last, filesBack+1) - filesBack; number <= last; number++ {
-		var header export.Changes
-		if data, err := s.store.Get(ctx, s.ChangesName(number)); err == nil {
-			if _, err := export.Open(export.Signer(data), s.ChangesName(number), data, &header); err == nil {
-				return header.After
+	last, _ := outermost(ctx, s.store, s.ChangesFolder(), true) // After any failure here, copies download a base.
+	for number := max(last, filesBack) - filesBack; number <= last; number++ {
+		header := export.Changes{Through: export.Place{Mark: s.Start}}
+		if name := s.ChangesName(number); number > 0 {
+			data, _ := s.store.Get(ctx, name)
+			if _, err := export.Open(export.Signer(data), name, data, &header); err != nil {
+				continue
 			}
+		}
+		if reached, err := s.exporter.link.reaches(ctx, s.Cluster, header.Through.Mark); reached {
+			return header.Through.Mark
+		} else if err != nil {
+			break
 		}
 	}
 	return replication.Mark{}

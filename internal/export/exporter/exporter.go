@@ -106,6 +106,9 @@ func checkStore(ctx context.Context, store objects.Store) error {
 
 // Run exports until ctx ends.
 func (e *Exporter) Run(ctx context.Context) error {
+	for _, set := range e.cfg.Trusted[1:] {
+		e.cfg.Log.Info("copies will need another pin once the old credentials are retired", "pin", export.PinOf(e.files(set).key))
+	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return e.reporter.run(ctx) })
 	tasks.Go(func() error {

@@ -140,6 +140,14 @@ func (l *link) survey(ctx context.Context, cluster replication.ClusterID) (*inde
 	return l.shards, err
 }
 
+// reaches reports whether a member says that its log passes through a mark, and still has the changes after it.
+func (l *link) reaches(ctx context.Context, cluster replication.ClusterID, after replication.Mark) (bool, error) {
+	reach, err := askCatalog(ctx, l, replication.Fetch{Cluster: cluster, After: after, Survey: true}, func(m replication.Reach) bool {
+		return m.Cluster == cluster && m.After == after.Position
+	})
+	return reach.Feeds, err
+}
+
 // fetch returns the next changes of all slots. It returns errTrimmed only if no member has them, and most have said so.
 func (l *link) fetch(ctx context.Context, request replication.Fetch) (replication.Feed, error) {
 	members, trimmed := l.catalog(), 0

@@ -90,13 +90,17 @@ func (f *follower) apply(ctx context.Context) error {
 	return nil
 }
 
-// fetch returns when ctx ends, or with the reason why the store cannot follow.
-func (f *follower) fetch(ctx context.Context) error {
+// fetch returns when ctx ends, or with the reason why the store cannot follow. It begins with a head, unless that is nil.
+func (f *follower) fetch(ctx context.Context, h *head) error {
 	for began := time.Now(); ctx.Err() == nil; pause(ctx, headPeriod-time.Since(began)%headPeriod) {
-		h, err := f.source.head(ctx)
+		var err error
+		if h == nil {
+			h, err = f.source.head(ctx)
+		}
 		if err == nil {
 			err = f.take(ctx, h)
 		}
+		h = nil
 		if errors.Is(err, errStartOver) || f.starting && errors.Is(err, errOtherIndex) {
 			return err
 		}

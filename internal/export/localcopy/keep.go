@@ -101,8 +101,9 @@ func (c *Copy) session(ctx context.Context, first bool) (outdated *index.Name, e
 		}
 		err = errors.Join(err, d.close())
 	}()
+	var h *head
 	if d.state().Series.ID == "" {
-		h, err := c.awaitBase(ctx)
+		h, err = c.awaitBase(ctx)
 		if err == nil {
 			err = c.checkRoom(h)
 		}
@@ -116,7 +117,7 @@ func (c *Copy) session(ctx context.Context, first bool) (outdated *index.Name, e
 	c.troubles.Note(ctx, storing, nil)
 	tasks, ctx := errgroup.WithContext(ctx)
 	f := newFollower(c, d, first)
-	tasks.Go(func() error { return f.fetch(ctx) })
+	tasks.Go(func() error { return f.fetch(ctx, h) })
 	tasks.Go(func() error { return f.apply(ctx) })
 	tasks.Go(func() error { return c.fill(ctx, d) })
 	tasks.Go(func() error { return c.tend(ctx, d) })
