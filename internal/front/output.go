@@ -98,7 +98,7 @@ func (o *output) add(p *admission.Pass, sc *serve.Scratch, x *exchange, r result
 	}
 	var preamble []byte
 	if x.terms != nil && err == nil {
-		preamble, reply.Bucket, err = x.flatten(sc, r.ID, reply.Bucket)
+		preamble, reply.Bucket, err = x.flatten(sc, &r, reply.Bucket)
 	}
 	if err != nil {
 		return err

@@ -59,8 +59,10 @@ func (s *Server) providerRecords(r *web.Request) {
 }
 
 // flatten returns the two parts of a reply of protocol 6. The bucket lasts until the scratch's next use.
-func (x *exchange) flatten(sc *serve.Scratch, id int, bucket lookup.Bucket) (preamble []byte, _ lookup.Bucket, err error) {
-	if x.terms.Last != (lookup.Mark{}) && !x.server.knows(x.terms.Last) {
+func (x *exchange) flatten(sc *serve.Scratch, r *result, bucket lookup.Bucket) (preamble []byte, _ lookup.Bucket, err error) {
+	id, last := r.ID, x.terms.Last
+	// A replica that has started again since the terms were made may follow another log.
+	if last != (lookup.Mark{}) && (r.records == nil || !r.records.records.Knows(last)) && !x.server.knows(last) {
 		return nil, nil, replica.ErrUnavailable
 	}
 	if !bucket.IsFlat() { // It has come from several shards, or to a process without records, and names nothing.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -75,6 +76,13 @@ func appendNamed(dst []byte, g index.Generation, value []byte, usualSize int) []
 
 // compactValueSize is that of format compact.
 const compactValueSize = 16
+
+// readShortUvarint decodes a varint of up to 4 bytes, in little-endian order and without a branch. A longer one gives a size over 4.
+func readShortUvarint(varint uint32) (n uint32, size int) {
+	ends := ^varint & 0x80808080
+	varint &= ends ^ (ends - 1)
+	return varint&0x7f | varint>>1&0x3f80 | varint>>2&0x1fc000 | varint>>3&0xfe00000, bits.TrailingZeros32(ends)/8 + 1
+}
 
 // Add adds any entry. Entries are added in key order, and their records must not change before End.
 func (w *BucketWriter) Add(e *Entry) {
@@ -191,6 +199,17 @@ func (b Bucket) decode(dst []Entry, only *index.Key) ([]Entry, error) {
 }
 
 func decodeGroup(dst []Entry, key *index.Key, entries, records []byte, valueSize byte) (_ []Entry, sound bool) {
+	// A front does this for every entry of an app's answer, and nearly all are of the usual kind.
+	for len(entries) >= 4 && entries[0]&1 == 0 {
+		head, size := readShortUvarint(binary.LittleEndian.Uint32(entries))
+		end := size + int(valueSize)
+		if size > 4 || end > len(entries) {
+			break
+		}
+		dst = append(dst, Entry{})
+		e := &dst[len(dst)-1]
+		e.Key, e.Generation, e.Value, entries = *key, index.Generation(head>>1), entries[size:end:end], entries[end:]
+	}
 	r := codec.NewReader(entries)
 	for r.Len() > 0 {
 		dst = append(dst, Entry{Key: *key})

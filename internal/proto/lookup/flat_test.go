@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -116,5 +117,22 @@ func BenchmarkAnAppsBucket(b *testing.B) {
 				dst = w.End()
 			}
 		})
+	}
+}
+
+// This is what a front does with a node's bucket for each app.
+func BenchmarkDecodeNamedBuckets(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 1))
+	buckets := make([]Bucket, 1024) // so many that the processor cannot learn their branches
+	for i := range buckets {
+		var entries []Entry
+		for key := byte(0); len(entries) < 32; key += byte(random.IntN(2)) {
+			entries = append(entries, Entry{Key: index.Key{11: key}, Generation: index.Generation(1 + random.IntN(2_000_000)), Value: make([]byte, 16)})
+		}
+		buckets[i] = bucketOf(new(BucketWriter), nil, 22, entries)
+	}
+	var entries []Entry
+	for i := 0; b.Loop(); i++ {
+		entries, _ = buckets[i%len(buckets)].AppendEntries(entries[:0])
 	}
 }
