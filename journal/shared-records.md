@@ -17,7 +17,7 @@ A relay knows the advertisements as well as an operator does, so it can seal a f
 | Each answer has a hash of the records that it names | A front would have to read and hash about 6 kB for each answer, where it now passes the node's bucket on unread. We estimated 10 µs, and did not build it. |
 | The span has a hash of each version, as first proposed | A span of 10 s has a hundred versions or more, which is 1.6 kB. Every front would also need a hash over all its records that can be updated. |
 | The reader asks the index for the signing key | The index could give one reader another key, and so keep it from ever joining. |
-| **The index signs each update, and each answer names the signer** | It adds 48 bytes inside the padding, and no work. The reader verifies under the key that came with the update, so what it sends never depends on the index's word. |
+| **The index signs each update, and each answer names the signer** | It adds 24 bytes inside the padding, and no work. The reader verifies under the key that came with the update, so what it sends never depends on the index's word. |
 
 The signing key goes with the oldest Oblivious HTTP key, so a rotation leaves it alone and `key retire` replaces it. Fronts then name nothing for 10 s, while relays switch off.
 

@@ -25,7 +25,8 @@ const authority = "hushdex.invalid"
 // These are lookup.ClusterHeader and lookup.IndexHeader in lower case.
 const clusterField, indexField = "hushdex-cluster", "hushdex-index"
 
-const signerField = "hushdex-signer"
+// signerField is short, since the usual padding of 2 KiB has little room to spare.
+const signerField = "signer"
 
 // ErrMalformed reports a message that was sealed properly, and is not Binary HTTP.
 var ErrMalformed = errors.New("the sealed message is not valid Binary HTTP")

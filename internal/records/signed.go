@@ -3,7 +3,7 @@ package records
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/hex"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,10 +25,10 @@ const signedLabel = "hushdex signed records 1\x00"
 
 var errForged = errors.New("an update of the records has a false signature")
 
-// SignerOf returns the text by which an answer vouches for a key.
+// SignerOf returns the text by which an answer vouches for a key. To forge one takes a second preimage of 96 bits.
 func SignerOf(key ed25519.PublicKey) string {
 	sum := sha256.Sum256(key)
-	return hex.EncodeToString(sum[:16])
+	return base64.RawURLEncoding.EncodeToString(sum[:12])
 }
 
 // Sign returns the signed update for a request and what Respond made of it.
