@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -86,6 +87,12 @@ func TestALocalCopyGivesNoWrongAnswerUnderFaults(t *testing.T) {
 			}})
 			w := loadForCopy(t, c, synth.Config{Seed: 63, Hashes: 60_000, Contexts: 4000, Providers: 12, Stream: 1_000_000})
 			w.play(2000)
+			inBackground(t, func(ctx context.Context) { // Contexts keep turning small and large, also while bases are read.
+				for i := 0; ctx.Err() == nil; i++ {
+					_ = exec.CommandContext(ctx, localtest.Binary(t), "catalog", "small-contexts", fmt.Sprint(i%2*64), "--dir", c.Dir).Run()
+					time.Sleep(2 * time.Second)
+				}
+			})
 			awaitBase(t, c)
 			exporters, link, cache := c.Role(local.Export), startMiddleman(t, c.URLs(local.Export)...), startMiddleman(t, c.URLs(local.Export)...)
 			p := startCopy(t, c, "copy", link.URL, "--files", cache.URL, "--pin", strings.TrimSpace(string(must(get(exporters[0].URL+"/pin")).body)))
@@ -552,4 +559,41 @@ func TestALocalCopyFromABucketAfterAGapInTheLog(t *testing.T) {
 	if log := string(must(os.ReadFile(exporters[0].Log))) + string(must(os.ReadFile(exporters[1].Log))); !strings.Contains(log, "no longer reaches back") {
 		t.Errorf("the exporters met no gap:\n%s", log)
 	}
+}
+
+func TestALocalCopyDropsWhatARollbackOfTheWholeClusterHasUndone(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3, Exporters: 1})
+	exporter, ingest := c.Role(local.Export)[0], c.URLs(auth.Ingest)[0]
+	p, cluster := startCopy(t, c, "copy", exporter.URL), without(c.Processes, exporter)
+	r, lost, later := newReader(t, []string{p.URL}), newProvider(t, "lost", ingest), newProvider(t, "later", ingest)
+	whileStopped := func(each func(*local.Process)) {
+		for _, process := range slices.Backward(cluster) {
+			process.Stop()
+		}
+		for _, process := range cluster {
+			each(process)
+		}
+		startAll(t, cluster...)
+	}
+	older := map[*local.Process]string{}
+	whileStopped(func(process *local.Process) { older[process] = copyOf(t, process.Dir) })
+	undone, added := lost.hashes(20), later.hashes(20)
+	lost.add("c", "m", undone)
+	lost.publish()
+	awaitCopy(t, p)
+	r.expect(undone, lost.record("c", "m"))
+
+	// The new log uses the same positions and generations again.
+	exporter.Freeze()
+	whileStopped(func(process *local.Process) {
+		check(errors.Join(os.RemoveAll(process.Dir), os.Rename(older[process], process.Dir)))
+	})
+	later.add("c", "m", added)
+	later.publish()
+	exporter.Thaw()
+	awaitCopy(t, p)
+	r.expect(undone)
+	r.expect(added, later.record("c", "m"))
+	awaitLog(t, exporter, "contradicts it")
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 const (
 	// Heads are asked for at whole multiples of headPeriod. So when a request leaves does not show how long the last one's work took.
 	headPeriod = time.Second
+	// A request for a head, and those that its reply leads to, first wait for a random part of timingNoise.
+	// A busy process wakes more punctually than an idle one, which would show whether it has lookups.
+	timingNoise = 50 * time.Millisecond
 	// queueBytes and queueFiles bound what is fetched and not yet stored. Within them, fetching never waits for the store, which lookups can slow.
 	queueBytes, queueFiles = 64 << 20, 4096
 	// strandedWait is how long no head may fit the store before that is given up. A balancer may have an exporter that has yet to change over.
@@ -95,7 +99,9 @@ func (f *follower) fetch(ctx context.Context, h *head) error {
 	for began := time.Now(); ctx.Err() == nil; pause(ctx, headPeriod-time.Since(began)%headPeriod) {
 		var err error
 		if h == nil {
+			pause(ctx, rand.N(timingNoise))
 			h, err = f.source.head(ctx)
+			pause(ctx, rand.N(timingNoise))
 		}
 		if err == nil {
 			err = f.take(ctx, h)
