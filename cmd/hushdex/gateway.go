@@ -111,8 +111,7 @@ func (f *gatewayFlags) run(cmd *cobra.Command, _ []string) error {
 	}
 	if own != nil {
 		defer own.close()
-		// The prefix would hide the key only from this process.
-		f.index.urls, f.index.options.Exact = []string{own.url()}, true
+		own.point(&f.index)
 	} else if err := f.sizeRecords(cmd); err != nil {
 		return err
 	}
