@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/export/localcopy"
 	"github.com/hushdex/hushdex/internal/platform/process"
-	"github.com/hushdex/hushdex/internal/platform/socket"
 	"github.com/hushdex/hushdex/internal/tools/gateway"
 )
 
@@ -78,10 +76,10 @@ func watchForCopy(ctx context.Context, c *client.Client) error {
 	}
 }
 
-// An ownCopy is a local copy in the gateway's process. The gateway reaches it through pipes in memory, by the usual protocol.
+// An ownCopy is a local copy in the gateway's process. The gateway reaches it on a port of loopback, by the usual protocol.
 type ownCopy struct {
 	*localcopy.Copy
-	listener *socket.Pipes
+	listener net.Listener
 }
 
 // openOwnCopy returns nil if the flags ask for none.
@@ -94,14 +92,14 @@ func (f *gatewayFlags) openOwnCopy(ctx context.Context, audience process.Audienc
 	if err != nil {
 		return nil, err
 	}
-	return &ownCopy{c, socket.NewPipes()}, nil
+	listener, err := process.Listen(ctx, "127.0.0.1:0")
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return &ownCopy{c, listener}, nil
 }
 
-// point has a client ask this copy. It sends whole keys, since a prefix would hide them only from this process.
-func (c *ownCopy) point(f *indexFlags) {
-	f.urls, f.options.Exact = []string{"http://" + c.listener.Addr().String()}, true
-	f.options.Transport = &http.Transport{DialContext: c.listener.Dial, DisableCompression: true, MaxIdleConnsPerHost: 32, MaxConnsPerHost: 64}
-}
+func (c *ownCopy) url() string { return "http://" + c.listener.Addr().String() }
 
 func (c *ownCopy) close() {
 	c.listener.Close()
