@@ -179,6 +179,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [removed-metadata](removed-metadata.md) | A stock reader's lookup keeps chain order although `/metadata` answers for a removed context. One stale case was fixed. | Partly, by [tombstones](tombstones.md) |
 | [tombstones](tombstones.md) | A removal leaves its metadata in the log for 70 s, so restarts and moves cannot lose it. Tombstones filled full disks, and a bound on them made removals wait, so nodes still use their memory while a group is nearly full. | |
 | [repeated-posts](repeated-posts.md) | A relayed reader's retries showed the index which lookups were its own. The relay now makes them, and drops the reader's copies. | |
+| [gateway-with-a-copy](gateway-with-a-copy.md) | A gateway's list of providers replaces the index's addresses, and a copy's layout says what it is. On one core the p99 is 6.4 ms, against a target of 2. | |
 | [local-copy](local-copy.md) | An exporter writes signed, numbered files, and a copy applies them to the nodes' store with a writer of its own. A base leaves takedowns out, and the copy fetches those slots again if they are undone. | |
 
 ## Operations

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"fmt"
 	"net"
 	"net/http"
@@ -121,8 +122,10 @@ func TestAGatewayWithACopyUsesAFallbackOnlyIfTheLeakIsWanted(t *testing.T) {
 	for i, flags := range [][]string{own, {"--index", copied, "--fallback", other.url}} {
 		awaitAnswer(t, startGatewayWith(t, append(flags, "--allow-fallback-leak")...)+"/cid/"+cidOf(hashes[1+i]), http.StatusOK)
 	}
-	response := must(http.Post(copied+records.Path, records.ContentType, strings.NewReader(string(records.NewCopy(1<<20).Request()))))
-	if response.Body.Close(); response.StatusCode != http.StatusNotFound {
+	response, err := http.Post(copied+records.Path, records.ContentType, bytes.NewReader(records.NewCopy(1<<20).Request()))
+	check(err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusNotFound {
 		t.Errorf("a copy answers a gateway's request for the records with %d", response.StatusCode)
 	}
 }
