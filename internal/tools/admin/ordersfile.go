@@ -28,7 +28,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// Commands are the keys and the policy at one time: what a restore would undo, and no publisher can give again.
+// Orders are the contents of admin/orders, the keys and the policy at one time: what a restore would undo, and no publisher can give again.
 type Orders struct {
 	// Path is the file that they were read from.
 	Path    string
