@@ -156,6 +156,8 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [address-classes](address-classes.md) | Whole addresses count toward a class while under 4 are in use, and then their protocols, so that no filter loses a provider. | Yes: [whole addresses always count](bug-class-hides-protocol.md). |
 | [splitting-the-leader](splitting-the-leader.md) | 174 methods became eleven parts and 41 methods. Backward references fell from 187 of 341 to 16 of 163, and 365 simulated worlds send the same bytes. | |
 | [splitting-the-replica](splitting-the-replica.md) | `Replica` went from 138 methods to 37, and backward references from 112 to 2, with every simulated message unchanged. | |
+| [splitting-the-follower](splitting-the-follower.md) | 181 methods on 91 shared fields became 19 packages that keep their own state. Traces of 3.9 million steps, queries and requests are unchanged. | |
+| [one-operator-command](one-operator-command.md) | One type and one table declare every operator command, with their bytes unchanged. Code and manual use the same words. | |
 | [pebble-on-a-failing-disk](pebble-on-a-failing-disk.md) | After a lack of space in any call, all unsynced bytes are written again. About 1,300 power cuts without Pebble's log found one missing sync of a folder. | |
 | [order-of-restores](order-of-restores.md) | Each takeover of the archive records its ancestors, and one function says which writer gives way. | |
 | [archive-deletions](archive-deletions.md) | Every deletion from the archive, and its proof. Only a listing shows that an object is absent. | |
