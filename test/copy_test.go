@@ -536,10 +536,11 @@ func TestALocalCopyFromABucketAfterAGapInTheLog(t *testing.T) {
 	t.Parallel()
 	s3 := s3test.StartSeaweedFS(t)
 	c := localtest.Start(t, local.Options{Nodes: 3, Exporters: 2, Prepare: func(p *local.Process) {
-		if p.Role == local.Export {
+		switch p.Role {
+		case local.Export:
 			p.SetFlags("--to", s3.URL("export"))
 			p.Env = append(p.Env, s3.Environment()...)
-		} else if p.Role == auth.Catalog {
+		case auth.Catalog:
 			p.SetFlags("--log-retention", "1")
 		}
 	}})

@@ -86,8 +86,12 @@ func Open(ctx context.Context, o Options) (*Copy, error) {
 	if o.Now == nil {
 		o.Now = loop.New().Now
 	}
+	client, err := newClient()
+	if err != nil {
+		return nil, err
+	}
 	c := &Copy{Options: o, mirror: replica.NewMirror(o.Now), troubles: export.Troubles{Log: o.Log}}
-	c.source = &source{from: strings.TrimRight(o.From, "/"), files: strings.TrimRight(cmp.Or(o.Files, o.From), "/"), client: newClient(), now: o.Now}
+	c.source = &source{from: strings.TrimRight(o.From, "/"), files: strings.TrimRight(cmp.Or(o.Files, o.From), "/"), client: client, now: o.Now}
 	for _, text := range []string{o.From, c.source.files, cmp.Or(o.URL, o.From)} {
 		if u, err := url.Parse(text); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || u.User != nil || strings.ContainsAny(text, "?#") {
 			return nil, errors.New("a copy's URLs are http://HOST[:PORT][/PATH] or https://HOST[:PORT][/PATH]")
@@ -100,7 +104,6 @@ func Open(ctx context.Context, o Options) (*Copy, error) {
 		}
 		c.source.pins = append(c.source.pins, pin)
 	}
-	var err error
 	if c.lock, err = process.Lock(ctx, o.Dir); err != nil {
 		return nil, err
 	}

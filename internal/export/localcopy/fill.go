@@ -172,6 +172,8 @@ func (f *filler) fetchPart(ctx context.Context, span index.Span, number int, las
 		}
 		if err == nil {
 			break
+		} else if ctx.Err() != nil {
+			return last, nil, 0, err
 		}
 		// Giving up costs all the pieces that are under way, so a base is waited for as long as it is the one on offer.
 		f.troubles.Note(ctx, filling, err)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/export"
+	"github.com/hushdex/hushdex/internal/platform/proxy"
 )
 
 const (
@@ -50,13 +51,16 @@ type source struct {
 
 func (s *source) distrustCaches() { s.distrustUntil.Store(int64(s.now() + distrustFor)) }
 
-func newClient() *http.Client {
+func newClient() (_ *http.Client, err error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
+	if transport.Proxy, err = proxy.FromEnvironment(); err != nil {
+		return nil, err
+	}
 	transport.MaxIdleConnsPerHost, transport.DisableCompression, transport.MaxResponseHeaderBytes = 2*filesAhead, true, 64<<10
 	// Downloads are faster on several connections, and one that dies then takes only its own request along.
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetHTTP1(true)
-	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}, nil
 }
 
 // A head is an export.Head that has been checked.
