@@ -124,7 +124,7 @@ func (w *world) startRelay() {
 	})
 }
 
-// A reader has a link on which a response takes its delay, and one with steps slowSteps more.
+// A reader has a link on which a request takes half of its first delay, a response its delay, and one with steps slowSteps more.
 type reader struct {
 	*Follower
 	delay, slowSteps atomic.Int64
@@ -136,6 +136,7 @@ func (w *world) newReader(room int64, delay time.Duration) *reader {
 	left.Store(room)
 	r.delay.Store(int64(delay))
 	r.Follower = NewFollower(left, func(ctx context.Context, request []byte) ([]byte, error) {
+		sleep(ctx, delay/2)
 		p, err := w.keeper.Load().Respond(request)
 		if sleep(ctx, time.Duration(r.delay.Load())); len(p.steps) > 0 {
 			sleep(ctx, time.Duration(r.slowSteps.Load()))
