@@ -54,11 +54,14 @@ type output struct {
 type pendingAnswers struct {
 	builder lookup.Builder // protocol 1
 	replies []byte
-	frame   []byte
 	counts  [lookup.OverBudget + 1]int
 }
 
-var pendings = sync.Pool{New: func() any { return new(pendingAnswers) }}
+var (
+	pendings = sync.Pool{New: func() any { return new(pendingAnswers) }}
+	// frames are apart from pendings, of which every waiting stream has one. The last one used is still in the processor's cache.
+	frames = sync.Pool{New: func() any { return new([]byte) }}
+)
 
 // expect notes some more lookups, and returns how many are open.
 func (o *output) expect(lookups int, positions bool) int {
@@ -212,8 +215,8 @@ func (o *output) size() int {
 }
 
 func (o *output) send() {
-	s, p := o.server, o.pending
-	header, frame := s.header(o.behind), p.frame[:0]
+	s, p, buffer := o.server, o.pending, frames.Get().(*[]byte)
+	header, frame := s.header(o.behind), (*buffer)[:0]
 	if o.protocol == lookup.Protocol1 {
 		frame = p.builder.AppendFrame(frame, header)
 	} else {
@@ -241,7 +244,8 @@ func (o *output) send() {
 		}
 	}
 	if o.pending = nil; cap(frame) <= 16*fullFrame { // or every buffer would grow to the largest answer in turn
-		p.frame, p.replies, p.counts = frame, p.replies[:0], [len(p.counts)]int{}
+		*buffer, p.replies, p.counts = frame, p.replies[:0], [len(p.counts)]int{}
+		frames.Put(buffer)
 		pendings.Put(p)
 	}
 }

@@ -136,6 +136,7 @@ func (f *fetch) lack(at place) *piece {
 	}
 	p.place, p.fetch = at, f
 	p.File, p.Offset, p.Size, p.Owner = at.file.handle, int64(at.from), at.size(), p
+	prefetch.Value(p.File)
 	if len(f.pieces) == fewPieces {
 		f.places = map[place]*piece{}
 	}
