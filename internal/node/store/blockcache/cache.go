@@ -1,4 +1,4 @@
-// Package blockcache keeps the most often read pieces of files that never change.
+// Package blockcache keeps the pieces of files that save the most reads for their size. The files never change.
 //
 // A block's hash picks a set of 16 KiB, which holds its own index and its own counts of use. So there is no other
 // structure to look in, keep in step or scan for pointers, and the cache grows and shrinks by whole sets.
@@ -26,6 +26,8 @@ const (
 	// chance is how far a block's count may pass another's without its being more popular. Most misses are of
 	// blocks as good as any other, and admitting those only moves memory, and thins out what was seeded.
 	chance = 2
+	// unseenUses is added to every count. Most lookups are spread evenly, so a block that nobody has asked for yet is worth nearly as much as one that somebody has.
+	unseenUses = 3
 )
 
 // A Cache is safe for concurrent use, but for Grow and Shrink, of which one call runs at a time. It trusts its
@@ -198,13 +200,13 @@ func (c *Cache) get(dst []byte, k slot) Outcome {
 	case data != nil:
 		copy(dst, data)
 		return Held
-	case s.hasRoom(len(dst)) || c.rarest(s, s.claim(hash)) >= 0:
+	case s.hasRoom(len(dst)) || c.rarest(s, s.claim(k)) >= 0:
 		return Wanted
 	}
 	return Unwanted
 }
 
-// Put offers a piece that Get lacked. It displaces only what has been asked for clearly less often.
+// Put offers a piece that Get lacked. It displaces only what is clearly worth less.
 func (c *Cache) Put(data []byte, file, offset uint32) { c.offer(data, file, offset, true) }
 
 // Seed offers a piece that nobody has asked for. It displaces only blocks of forgotten files.
@@ -224,15 +226,15 @@ func (c *Cache) put(data []byte, k slot, asked bool) {
 		return
 	}
 	defer mu.Unlock()
-	var frequency uint8
+	var claim worth
 	if asked {
-		frequency = s.claim(hash)
+		claim = s.claim(k)
 	}
 	if s.find(k) != nil {
 		return
 	}
 	for !s.hasRoom(len(data)) {
-		victim := c.rarest(s, frequency)
+		victim := c.rarest(s, claim)
 		if victim < 0 {
 			return
 		}
@@ -246,8 +248,8 @@ func (c *Cache) put(data []byte, k slot, asked bool) {
 
 func (c *Cache) isGone(file uint32) bool { return c.gone[file%uint32(len(c.gone))].Load() == file }
 
-// rarest returns the slot that is worth least, or -1 if all are worth as much as a frequency.
-func (c *Cache) rarest(s *set, frequency uint8) int {
+// rarest returns the slot that is worth least, or -1 if all are worth as much as a claim.
+func (c *Cache) rarest(s *set, claim worth) int {
 	if forgotten := uint16(c.forgotten.Load()); s.sweptAt != forgotten {
 		if i := slices.IndexFunc(s.slots(), func(k slot) bool { return c.isGone(k.file) }); i >= 0 {
 			return i
@@ -255,9 +257,10 @@ func (c *Cache) rarest(s *set, frequency uint8) int {
 		s.sweptAt = forgotten
 	}
 	victim := -1
-	for i := 0; i < int(s.slotCount) && frequency > 0; i++ {
-		if f := s.frequency(s.slots()[i].hash()); f < frequency {
-			victim, frequency = i, f
+	for i := 0; i < int(s.slotCount) && claim.uses > 0; i++ {
+		// A block that would be worth as much even if nobody had asked for it needs no look at its count.
+		if k := s.slots()[i]; (worth{unseenUses, k.size}).less(claim) && s.worth(k).less(claim) {
+			victim, claim = i, s.worth(k)
 		}
 	}
 	return victim

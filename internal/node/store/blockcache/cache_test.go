@@ -140,3 +140,23 @@ func TestANewCacheHasNoBlockOfAnEarlierOne(t *testing.T) {
 		t.Error("a cache has another store's block")
 	}
 }
+
+func TestSmallPiecesDisplaceLargeOnesUnlessThoseAreHot(t *testing.T) {
+	c, small := sized(256<<10), 0
+	for piece := range uint32(200) {
+		c.Seed(content(1, piece*5*maxBlock, 2000), 1, piece*5*maxBlock)
+	}
+	for round := range 2 {
+		for piece := range uint32(400) {
+			if ask(t, c, 2, piece, 500) && round == 1 {
+				small++
+			}
+		}
+	}
+	for range 40 {
+		ask(t, c, 3, 0, 3*maxBlock)
+	}
+	if hot := ask(t, c, 3, 0, 3*maxBlock); small < 340 || !hot {
+		t.Errorf("%d of 400 small pieces are cached, and of the hot one that is %v", small, hot)
+	}
+}

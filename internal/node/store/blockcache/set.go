@@ -5,7 +5,7 @@ import "unsafe"
 const (
 	setBytes = 16 << 10
 	// A count stops at maxCount, and all of a set's are halved once it has counted agePeriod uses.
-	maxCount  = 15
+	maxCount  = 63
 	agePeriod = 768
 )
 
@@ -58,8 +58,15 @@ func (s *set) frequency(hash uint64) uint8 {
 	return min(s.counts[uint8(hash>>56)], s.counts[uint8(hash>>48)])
 }
 
-// claim returns the frequency below which a block that was asked for displaces others.
-func (s *set) claim(hash uint64) uint8 { return max(s.frequency(hash), chance) - chance }
+// A worth is how often a byte of a block can be expected to save a read, as a fraction. Every read costs about the same, whatever its size.
+type worth struct{ uses, size uint32 }
+
+func (w worth) less(other worth) bool { return w.uses*other.size < other.uses*w.size }
+
+func (s *set) worth(k slot) worth { return worth{uint32(s.frequency(k.hash())) + unseenUses, k.size} }
+
+// claim returns the worth below which a block that was asked for displaces others.
+func (s *set) claim(k slot) worth { return worth{s.worth(k).uses - chance, k.size} }
 
 func (s *set) count(hash uint64) {
 	next := s.frequency(hash) + 1

@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -282,5 +283,62 @@ func TestOnlyAScrubCopiesResidentRecords(t *testing.T) {
 		if copied := &body[0] != &p.inMemory()[0]; copied != wantCopy || len(list) == 0 {
 			t.Errorf("for purpose %d, %d records were read; copied: %v", purpose, len(list), copied)
 		}
+	}
+}
+
+func TestTheSmallestBucketsAreCachedAhead(t *testing.T) {
+	t.Parallel()
+	const buckets = 1 << coldBits / 2
+	c := newColdStore(t, 1300<<10)
+	misses := func(n int) bool {
+		v := c.View()
+		defer v.Release()
+		defer c.fetch.Release()
+		_, err := v.Scan(index.Bucket(index.Key{byte(n >> 5), byte(n << 3)}, coldBits), store.Limit{Matches: 2048, Skipped: 2048}, &c.buf)
+		return err != nil
+	}
+	c.buf.Fetch = &c.fetch
+	for _, lookups := range []int{1000, 20_000} { // after the first, the records give way to blocks
+		for n := range lookups {
+			misses(n % buckets)
+		}
+		c.settle()
+	}
+	hits, entries := 0, 0
+	for n := range buckets {
+		if !misses(n) {
+			hits, entries = hits+1, entries+len(c.buf.Matches)
+		}
+	}
+	if mean := float64(coldContexts*coldEach) / (1 << coldBits); hits < buckets/3 || float64(entries)/float64(hits) > 0.9*mean {
+		t.Errorf("%d of %d buckets are cached, with %d entries, and the mean bucket has %.1f", hits, buckets, entries, mean)
+	}
+}
+
+// Records that did not count as read would be evicted.
+func TestRecordsThatScansLendAreRightAndCountAsRead(t *testing.T) {
+	t.Parallel()
+	c := newColdStore(t, 1300<<10)
+	v, lending, lent := c.View().(*view), store.Buffer{WantsContexts: true}, int64(0)
+	defer v.Release()
+	for n := range 256 {
+		_, err := v.Scan(index.Bucket(index.Key{byte(n)}, coldBits), store.Limit{Matches: 2048, Skipped: 2048}, &lending)
+		must(t, err)
+		for _, m := range lending.Matches {
+			want, err := v.ContextsOf([]index.Generation{m.Generation})
+			if must(t, err); !bytes.Equal(m.Context, want[0].Sealed) {
+				t.Fatalf("a scan lent %x, and the record is %x", m.Context, want[0].Sealed)
+			}
+			lent++
+		}
+	}
+	var counted int64
+	for _, p := range v.disk.records {
+		if p.recordFile != nil {
+			counted += p.reads.Load()
+		}
+	}
+	if counted < lent/sampleEvery/2 {
+		t.Errorf("%d of %d records were counted", counted, lent)
 	}
 }

@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"iter"
 	"math/bits"
 	"sync/atomic"
 
@@ -17,6 +18,10 @@ const (
 	regionSlots = 64
 	// samplesPerRegion, on average, tell the regions that are asked for from the others.
 	samplesPerRegion = 8
+	// Seeding reads seedChoice times what it has room for, and keeps the smallest buckets. Each saves as many reads as a large one.
+	seedChoice = 3
+	// sizeStep is how finely those sizes are told apart.
+	sizeStep = 16
 )
 
 // An interest counts the scans that missed, by where they were, and by how many of a key's last bits they spanned.
@@ -88,34 +93,62 @@ func (s *fileStore) seedBlocks(files *fileSet) (worked bool, err error) {
 	share := min(float64(s.memory.blocks.Size())/wanted, 1)
 	for _, span := range next.live.Within(asked) {
 		r := rangeOf(span)
-		r.last.head = r.first.head + (r.last.head-r.first.head)>>10*uint64(share*(1<<10))
-		if err := next.seed(r, width); err != nil {
+		if read := share * seedChoice; read < 1 {
+			r.last.head = r.first.head + (r.last.head-r.first.head)>>10*uint64(read*(1<<10))
+		}
+		if err := next.seed(r, width, int(share*next.weight(span))); err != nil {
 			return false, next.explain(err, next.live)
 		}
 	}
 	return true, nil
 }
 
-// seed offers the block cache what lookups of a width would read in r.
-func (f *entryFile) seed(r keyRange, width int) error {
-	var chunk []byte
-	var read extent
-	// Buckets that are narrower than a cell all read that.
-	mask, end := uint64(1)<<max(width, int(f.shift))-1, f.cellsOf(r).to
-	for head := r.first.head &^ mask; ; head += mask + 1 {
-		if e := f.cellsOf(keyRange{key{head: head}, key{head: head | mask}}); e.size() > 0 && e.size() <= 2*blockBytes {
-			if e.to > read.to {
-				yield.ToNetwork()
-				read = extent{e.from, max(min(e.from+loadStep, end), e.to)}
-				chunk, _ = extend(chunk[:0], read.size())
-				if err := f.readDisk(chunk, read.from, &f.background); err != nil {
-					return err
-				}
+// buckets yields what lookups of a width would read in r, unless that is crowded.
+func (f *entryFile) buckets(r keyRange, width int) iter.Seq[extent] {
+	mask, largest := uint64(1)<<width-1, leastBudget
+	if width < int(f.shift) { // They all read their cell, unless its fences let them read less.
+		mask, largest = uint64(1)<<f.shift-1, wholeCellBytes
+	}
+	return func(yield func(extent) bool) {
+		for head := r.first.head &^ mask; ; head += mask + 1 {
+			e := f.cellsOf(keyRange{key{head: head}, key{head: head | mask}})
+			if e.size() > 0 && e.size() <= largest && !yield(e) || head|mask >= r.last.head {
+				return
 			}
-			f.memory.blocks.Seed(chunk[e.from-read.from:e.to-read.from], uint32(f.number), e.from)
-		}
-		if head|mask >= r.last.head {
-			return nil
 		}
 	}
+}
+
+// largestWithin returns the size up to which the buckets come to so many bytes.
+func largestWithin(buckets iter.Seq[extent], room int) (size int) {
+	var bytes [leastBudget/sizeStep + 1]int
+	for e := range buckets {
+		bytes[(e.size()+sizeStep-1)/sizeStep] += e.size()
+	}
+	for ; size < leastBudget && room > 0; room -= bytes[size/sizeStep] {
+		size += sizeStep
+	}
+	return size
+}
+
+// seed offers the block cache the smallest buckets of a width in r, up to about so many bytes.
+func (f *entryFile) seed(r keyRange, width, room int) error {
+	var chunk []byte
+	var read extent
+	largest, end := largestWithin(f.buckets(r, width), room), f.cellsOf(r).to
+	for e := range f.buckets(r, width) {
+		if e.size() > largest {
+			continue
+		}
+		if e.to > read.to {
+			yield.ToNetwork()
+			read = extent{e.from, max(min(e.from+loadStep, end), e.to)}
+			chunk, _ = extend(chunk[:0], read.size())
+			if err := f.readDisk(chunk, read.from, &f.background); err != nil {
+				return err
+			}
+		}
+		f.memory.blocks.Seed(chunk[e.from-read.from:e.to-read.from], uint32(f.number), e.from)
+	}
+	return nil
 }
