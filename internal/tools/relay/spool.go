@@ -9,8 +9,8 @@ import (
 	"github.com/hushdex/hushdex/internal/web"
 )
 
-// chunkSize holds a response of the usual size, with its header.
-const chunkSize = 20 << 10
+// chunkSize holds a response of the usual sizes, with its header. An app's is padded to 16 or 24 KiB.
+const chunkSize = 25 << 10
 
 var (
 	errNoRoom  = errors.New("no room for the response")

@@ -1,0 +1,53 @@
+# Fewer messages for relayed lookups
+
+## The problem
+
+Once [X25519 ran in lanes](x25519-in-lanes.md), a relayed lookup's cost was mostly messages and wake-ups. A front's requests to nodes held about three lookups. Its first response of each batch left alone. The relay had a timer for each reader, and woke for each reader's message.
+
+## What each change gained
+
+Gateways with a copy of the records, 16,000 a second, 12 nodes and 2 fronts on two cores of a busy Xeon, without ingestion. These are single runs, in µs a lookup, and the machine moves them by a tenth. The relay's is at half the rate.
+
+| | Fronts | Nodes | Relay |
+|---|---|---|---|
+| Eight lanes | 34.5 | 18.6 | 29.5 |
+| A front asks nodes as of its relayed gateways' version, so it need not rewrite each bucket (b7abdfbc), and gathers up to 256 lookups for 64, from messages of 128 for 64 (fa68c576) | 32.8 | 16.5 | 29.0 |
+| A front's responses leave with the last of their batch, and the relay sends to all readers in common rounds (8f28904d) | 32.3 | 17.4 | 23.5 |
+
+Rewriting buckets was 4.7 µs of a front's profile with ingestion, and is gone from it. **The larger batches gain little at such rates.** A front gets one period of the relay's at a time, and at 12,000 a second that is 4 lookups for each node whatever the limits are: nodes took 25 to 28 µs before and after. The limits matter from 16,000 a second up. We did not give relayed lookups the [6 ms beat for each node](gathering.md) that apps' have, because the time of a response would then tell the relay which node it came from.
+
+The relay alone, on three cores, with 32 streams at 12,000 a second, a stand-in index and no TLS:
+
+| | µs a lookup | Median ms |
+|---|---|---|
+| ab2859b0 | 33, 35 | 3.1 |
+| Common rounds | 27, 28 | 3.0 |
+| **And its event loops rest 1 ms, however few the readers** (af2a1d6e) | 22, 22 | 3.2 |
+| 2 ms (42da509e) | 20, 20 | 3.8 |
+| 4 ms | 18, 18 | 5.4 |
+
+In a later series that was 25, 32 and 32 against 19, 20 and 21. At 40,000 a second it was 16 to 17 against 10 to 11, with a median 0.8 ms later. So the relay costs a third less, and not half. Of what remains, 9 µs is one read and one write for nearly every lookup, since each gateway has only one or two in a period. Only a longer wait could share those.
+
+## All together
+
+A quiet 32-core EPYC with AVX2 and no IFMA, `--quick` with 2^21 hashes, ingestion, six server cores and default settings. Both programs had the same lab, in turn, three times. Each rate ran for only 2 or 3 s, so this is no search. By default ab2859b0's gateways keep no copy of the records, and get 17 to 25 kB a lookup against 2.3 to 3.3, so a part of their gain is [the shared copy's](shared-records.md).
+
+| p99 in ms | Rate | ab2859b0 | af2a1d6e |
+|---|---|---|---|
+| Gateways | 18,000 | 17, 18, 20 | 18, 19, 18 |
+| | 24,000 | 29, 22, 29 | 23, 22, 19 |
+| | 30,000 | 29, 213, 135 | |
+| | 60,000 | | 27, 39, 37 |
+| | 72,000 | | 123, and two overloaded |
+| Apps | 12,000 | 20, 23, 22 | **30, 32, 31** |
+| | 24,000 | 26, 27, 25 | **38, 34, 32** |
+| | 30,000 | Not tried | 31, 34, 35 |
+| | 36,000 | Not tried | 30, 50, and a void step |
+
+**Apps' tail is about 10 ms longer than it was, and we have not found why.** The programs differ in more than these changes. It does not show on two cores with 4,000 apps and answers of 16 KiB, where p99 fell from 23 ms to 14, and messages of 64 KiB in place of 256 made no difference. The first thing to try is smaller messages and batches on many cores: the relay writes the answers of one message to their apps one after another, at about 40 µs each.
+
+That run also showed that an answer of 24 KiB did not fit the relay's pooled buffer, so each was allocated. It fits now.
+
+## What is left
+
+At 60,000 a second a gateway's lookup takes 52 to 61 µs in a front and 19 to 23 in the nodes. X25519 is 17 of the first on that processor, and the rest of HPKE about 7. An app's lookup takes a front 94 to 111 µs. The difference is its records, and 24 KiB that are encrypted twice and copied four times. Sealing with VAES could save a few µs of that, but not in TLS, so it was not built.
