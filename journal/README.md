@@ -174,10 +174,12 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [oblivious-http](oblivious-http.md) | The key comes from the node credential and a salt in the shard map. The relay serves the pin, and all copies expire together, within 3 s. | Partly: no reader halves a bucket any more, see [bounded-buckets](bounded-buckets.md). |
 | [privacy-lab](privacy-lab.md) | Measured on real traffic: through a relay, sessions of five are named 2% of the time. Unpadded that is 84%, and linked 99%. | |
 | [shared-records](shared-records.md) | The relay fetches signed records once, and tells all its gateways at the same instant whether to use them. Twelve attacks, and what stops each. | |
+| [x25519-in-lanes](x25519-in-lanes.md) | Eight key exchanges at once with AVX-512 IFMA, and four with AVX2, from a generator that proves the limbs' bounds. Each takes a fifth to a third of the time. `crypto/ecdh` alone was no fallback for x86. | |
+| [relayed-messages](relayed-messages.md) | Fronts and the relay send in fewer messages, and wake less. The relay costs a third less. Six cores held 60,000 gateways' lookups a second, and apps' tail grew. | |
 | [sealed-streams](sealed-streams.md) | Sealed lookups travel on shared streams, and answers name records for a span of versions. A gateway's lookup went from 18 kB to 2.3, a front's CPU halved, and the relay's fell fourfold. | |
 | [padding](padding.md) | Each front chooses the padding from 1,024 random buckets. With half of the hashes in uploads, a fixed 2 KiB would give the relay over half a point in one index of two. | |
 | [relay-leaks](relay-leaks.md) | Leaks through replays, metrics, a reader's speed and resending were closed. A lookup's 51 copies became one. | |
-| [relayed-cost](relayed-cost.md) | HTTP/1.1 from the relay, CIRCL's X25519 and one write took a front from about 300 µs a lookup to 210. The target was 200 for everything. | Partly: the servers of the front and the relay, by [one-server](one-server.md). |
+| [relayed-cost](relayed-cost.md) | HTTP/1.1 from the relay, CIRCL's X25519 and one write took a front from about 300 µs a lookup to 210. The target was 200 for everything. | Partly: the servers of the front and the relay, by [one-server](one-server.md); the cryptography, by [x25519-in-lanes](x25519-in-lanes.md). |
 | [removed-metadata](removed-metadata.md) | A stock reader's lookup keeps chain order although `/metadata` answers for a removed context. One stale case was fixed. | Partly, by [tombstones](tombstones.md) |
 | [tombstones](tombstones.md) | A removal leaves its metadata in the log for 70 s, so restarts and moves cannot lose it. Tombstones filled full disks, and a bound on them made removals wait, so nodes still use their memory while a group is nearly full. | |
 | [repeated-posts](repeated-posts.md) | A relayed reader's retries showed the index which lookups were its own. The relay now makes them, and drops the reader's copies. | |

@@ -1,6 +1,6 @@
 # What a relayed lookup costs
 
-**Partly superseded:** the servers of the front and the relay, by [one-server](one-server.md).
+**Partly superseded:** the servers of the front and the relay, by [one-server](one-server.md); the cryptography, by [x25519-in-lanes](x25519-in-lanes.md).
 
 ## The problem
 
