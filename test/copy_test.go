@@ -598,3 +598,33 @@ func TestALocalCopyDropsWhatARollbackOfTheWholeClusterHasUndone(t *testing.T) {
 	r.expect(added, later.record("c", "m"))
 	awaitLog(t, exporter, "contradicts it")
 }
+
+func TestALocalCopysBaseLacksADeniedKeyThatTwoFilesShare(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3, Exporters: 1})
+	w := loadForCopy(t, c, synth.Config{Seed: 66, Hashes: 120_000, Providers: 12})
+	awaitBase(t, c)
+	path := must(filepath.Glob(filepath.Join(c.ExportDir(), "*/*/bases/*/entries/00000/0000")))[0]
+	file, first := must(os.ReadFile(path)), export.Part{}
+	if must(export.Open(export.Signer(file), must(filepath.Rel(c.ExportDir(), path)), file, &first)); first.Done {
+		t.Fatal("the first piece has only one part")
+	}
+
+	// A denial is its key's last entry, and the next base is cut at about the same key.
+	var list bytes.Buffer
+	var denied []index.Key
+	for h := range synth.Hash(w.world.Config.Hashes) {
+		hash := w.world.Multihash(h)
+		if key := seal.ContentHash(hash).Second().Key(); key.Slot()-first.Next.Key.Slot()+200 < 400 {
+			denied = append(denied, key)
+			fmt.Fprintln(&list, cidOf(hash))
+		}
+	}
+	check(os.WriteFile(filepath.Join(c.Dir, "list"), list.Bytes(), 0o600))
+	succeed(t, "content", "deny", "--file", filepath.Join(c.Dir, "list"), "--dir", c.Dir)
+	awaitBase(t, c)
+	counts := keysInBases(c)
+	if i := slices.IndexFunc(denied, func(key index.Key) bool { return counts[key] > 0 }); i >= 0 || len(denied) == 0 {
+		t.Errorf("the base has entries of denied key %d of %d", i, len(denied))
+	}
+}
