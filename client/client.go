@@ -97,8 +97,9 @@ type Options struct {
 	// hundred thousand lookups on. Through a relay all the records must fit. Lookups then wait for the first download,
 	// and fail while the copy is over 10 s out of date, or if they need a record for which it has no room.
 	RecordsBytes int
-	// SharedRecordsBytes, if not 0, is how much memory the client may fill with its relays' copies of the records. It takes a copy
-	// from each relay whose own limit fits in what is left. The index sees nothing of that, and lookups do not wait for it: their
+	// SharedRecordsBytes, if not 0, is how much memory the client may fill with its relays' copies of the records. After its first lookup
+	// through a relay, it takes that one's copy if the relay's limit fits in what is left.
+	// The index sees nothing of that, and lookups do not wait for it: their
 	// answers become smaller once it has arrived. It has no effect without a relay, or with RecordsBytes.
 	SharedRecordsBytes int
 	// OnlyGivenURLs keeps the client from the other nodes that the index names.

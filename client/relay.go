@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,9 @@ type relay struct {
 	streams, updates *stream.SealedPool
 	// shared is nil unless the reader may keep this relay's copy of the records.
 	shared *shared.Follower
+	// bound is closed by the first stream that is shown to end at it.
+	bound   chan struct{}
+	binding sync.Once
 	// handshakes is nil without TLS, and for a transport that does not tell of its connections.
 	handshakes handshakes
 	// heard is set by any response since it was last examined, and probing while it is being found out whether the relay is down.
@@ -71,12 +75,12 @@ func newRelays(c *Client, urls []string) (*relays, error) {
 		if err := ohttp.CheckHop(raw); err != nil && !o.AllowPlainHTTP {
 			return nil, fmt.Errorf("relay %w: use https, or allow it with --allow-plain-http or Options.AllowPlainHTTP", err)
 		}
-		r := &relay{client: c, url: raw, pool: ohttp.NewPool(o.Transport)}
+		r := &relay{client: c, url: raw, pool: ohttp.NewPool(o.Transport), bound: make(chan struct{})}
 		if _, standard := o.Transport.(*http.Transport); standard && u.Scheme == "https" {
 			r.handshakes = newHandshakes()
 		}
 		if dials {
-			config := stream.SealedConfig{Dialer: dialer, URL: u.String(), Streams: 1, Spacing: relaySpacing, Admit: (*stream.Sealed).Bound}
+			config := stream.SealedConfig{Dialer: dialer, URL: u.String(), Streams: 1, Spacing: relaySpacing, Admit: r.admitStream}
 			r.streams = stream.NewSealedPool(config)
 			config.SlowBodies = true
 			r.updates = stream.NewSealedPool(config)

@@ -15,6 +15,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/records/shared"
+	"github.com/hushdex/hushdex/internal/stream"
 )
 
 // followSharedRecords gives each relay a follower. Each has a copy of its own, so that no relay's copy decides what is sent through another.
@@ -23,12 +24,27 @@ func (rs *relays) followSharedRecords(bytes int) {
 	room.Store(int64(bytes))
 	for _, r := range rs.all {
 		r.shared = shared.NewFollower(room, r.postForRecords)
-		rs.client.following.Go(func() { r.shared.Follow(rs.client.life) })
+		rs.client.following.Go(func() {
+			select {
+			case <-r.bound: // Other software would pass the follower's requests on, and the index could count gateways by them.
+				r.shared.Follow(rs.client.life)
+			case <-rs.client.life.Done():
+			}
+		})
 	}
 }
 
-// postForRecords takes a response only if the connection ends at the relay. Other software might pass the
-// request on, and the index could then give this reader a copy of its own, and tell it when to use that.
+// admitStream reports whether a stream ends at the relay.
+func (r *relay) admitStream(s *stream.Sealed) bool {
+	bound := s.Bound()
+	if bound {
+		r.binding.Do(func() { close(r.bound) })
+	}
+	return bound
+}
+
+// postForRecords takes a response only if its own connection ends at the relay. A proxy that has taken the relay's place
+// might pass the request on, and the index could then give this reader a copy of its own, and tell it when to use that.
 func (r *relay) postForRecords(ctx context.Context, body []byte) ([]byte, error) {
 	patience := recordsSilence
 	if use, _ := r.shared.Use(); use { // so that a dead connection is left before the copy is too old

@@ -105,14 +105,22 @@ func TestAGatewayTakesNoCopyFromWhatMayNotBeTheRelay(t *testing.T) {
 		}))
 		for name, relay := range map[string]string{"a proxy": other, "a relay that keeps no copy, as ab2859b0's": g.relay} {
 			c, app := g.follower(relay, sharedLimit), g.follower(relay, 0)
+			g.wantTruth(c, 1)
 			time.Sleep(20 * time.Second)
 			g.wantTruth(c, 1)
 			if size, _ := c.RecordsHeld(); size > 0 || !slices.Equal(g.sentBy(c), g.sentBy(app)) {
 				t.Errorf("through %s it holds %d bytes, or asks unlike an app", name, size)
 			}
 		}
-		if asked.Load() != 1 {
+		if asked.Load() > 0 {
 			t.Errorf("the proxy was asked for a copy %d times", asked.Load())
+		}
+
+		replaced := g.follower(other, sharedLimit) // as if the proxy had taken the place of a relay
+		replaced.relays.all[0].binding.Do(func() { close(replaced.relays.all[0].bound) })
+		time.Sleep(20 * time.Second)
+		if size, _ := replaced.RecordsHeld(); size > 0 || asked.Load() != 1 {
+			t.Errorf("it holds %d bytes, after %d requests", size, asked.Load())
 		}
 	})
 }
@@ -121,9 +129,12 @@ func TestEachRelayDecidesForTheLookupsThatGoThroughIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newFakeGateway(t)
 		c := g.client(0, Options{Relays: []string{g.relay, g.newSharingRelay()}, Pin: g.pin(3, 8).String(), SharedRecordsBytes: sharedLimit})
-		time.Sleep(5 * time.Second)
-		for range 40 {
-			g.wantTruth(c, 1)
+		for range 2 {
+			time.Sleep(5 * time.Second)
+			g.distinct()
+			for range 40 {
+				g.wantTruth(c, 1)
+			}
 		}
 		if sent := g.distinct(); len(sent) != 2 {
 			t.Errorf("want protocols %d and %d, and got %q", lookup.Protocol1, lookup.Protocol5, sent)

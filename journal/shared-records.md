@@ -34,7 +34,7 @@ The tests are in `internal/records/shared` and `client/relay_records_test.go`. T
 | Pad the records until they fit only some readers | A reader needs room for the relay's fixed limit, whatever the records' size. Past that limit the relay switches everyone off. | `TestPaddingTellsNothingOfAReadersRoom` |
 | Make everyone download again, and watch who returns last | The relay allows time for 1 MiB/s, and then all return. A slower reader's lookups fail until it is done. | `TestASlowReaderReturnsWithTheOthersAfterANewDownload` |
 | Keep newcomers from joining, by a chain that loops or is replaced all the time | The relay checks each step as readers do. It replaces its chain once in 10 minutes at most, or else switches everyone off. | `TestTheRelayTakesNoStepThatLeadsBack`, `TestReadersCrossOverToAShorterChain` |
-| Other relay software passes the request on, and the index answers as the relay | The response must have the connection's channel binding, as a stream must. | `TestAGatewayTakesNoCopyFromWhatMayNotBeTheRelay` |
+| Other relay software passes the request on, and the index answers as the relay | The reader asks only a relay whose stream has had the connection's channel binding, and each response must have it too. At first it asked any relay, and the index could have counted gateways by that. | `TestAGatewayTakesNoCopyFromWhatMayNotBeTheRelay` |
 | A relay of ab2859b0 | It answers 415, and the gateway asks as apps do. | The same |
 | Stall one of a reader's relays, and see its lookups change at the other | Each relay has a copy and a switch of its own. | `TestEachRelayDecidesForTheLookupsThatGoThroughIt` |
 | The relay serves old, altered or spliced records, or signs its own | The span rules out the first, the signatures the next two, and the answer's signer the last. The lookup fails, and nothing else changes. | `TestARelayCannotPassOffOldOrFalseRecords` |

@@ -15,7 +15,8 @@ import (
 type nativeReader struct {
 	clients []*client.Client
 	holding bool // records
-	stalled time.Duration
+	// shared is set if those are a relay's.
+	shared bool
 }
 
 // copyStalled is how long the copies of the records may stay as they are before Ready takes them for
@@ -27,7 +28,14 @@ const sharedCopyStalled = 20 * time.Second
 
 // Ready waits for the clients' copies of the records.
 func (r nativeReader) Ready(ctx context.Context) error {
-	for most, grew := 0, time.Now(); r.holding && time.Since(grew) < r.stalled; {
+	for i := 0; r.shared && i < len(r.clients); i++ {
+		r.clients[i].ProbeAsync(func(error) {}) // a first lookup starts the download
+	}
+	stalled := copyStalled
+	if r.shared {
+		stalled = sharedCopyStalled
+	}
+	for most, grew := 0, time.Now(); r.holding && time.Since(grew) < stalled; {
 		total, complete := 0, true
 		for _, c := range r.clients {
 			bytes, whole := c.RecordsHeld()

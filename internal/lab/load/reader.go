@@ -114,7 +114,7 @@ func NewReader(o ReaderOptions) (Reader, error) {
 		}
 		return r, nil
 	case Prefix, Exact:
-		r := nativeReader{holding: o.RecordsBytes > 0, stalled: copyStalled}
+		r := nativeReader{holding: o.RecordsBytes > 0}
 		for range cmp.Or(o.Gateways, StandardGateways) {
 			options := client.Options{Exact: o.Protocol == Exact, Candidates: o.Candidates, OnlyGivenURLs: o.OnlyGivenURLs, RecordsBytes: o.RecordsBytes}
 			if o.Posts {
@@ -126,7 +126,7 @@ func NewReader(o ReaderOptions) (Reader, error) {
 				options.Relay = o.Relay
 			}
 			if options.Relay != "" && o.SharedRecords {
-				options.RecordsBytes, options.SharedRecordsBytes, r.stalled = 0, o.RecordsBytes, sharedCopyStalled
+				options.RecordsBytes, options.SharedRecordsBytes, r.shared = 0, o.RecordsBytes, true
 			}
 			c, err := client.New(o.Find, options)
 			if err != nil {
