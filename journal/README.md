@@ -173,6 +173,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [nonce](nonce.md) | The nonce is a keyed hash of provider and context, stored once. It takes no byte of an entry, where go-libipni's takes 12. | |
 | [oblivious-http](oblivious-http.md) | The key comes from the node credential and a salt in the shard map. The relay serves the pin, and all copies expire together, within 3 s. | Partly: no reader halves a bucket any more, see [bounded-buckets](bounded-buckets.md). |
 | [privacy-lab](privacy-lab.md) | Measured on real traffic: through a relay, sessions of five are named 2% of the time. Unpadded that is 84%, and linked 99%. | |
+| [held-providers](held-providers.md) | Apps hold the providers' records, and say only whether their copy is seconds or minutes old. A real answer went from 14.7 kB to 7.1, and a node's time for an app fell by a sixth. | |
 | [shared-records](shared-records.md) | The relay fetches signed records once, and tells all its gateways at the same instant whether to use them. Twelve attacks, and what stops each. | |
 | [x25519-in-lanes](x25519-in-lanes.md) | Eight key exchanges at once with AVX-512 IFMA, and four with AVX2, from a generator that proves the limbs' bounds. Each takes a fifth to a third of the time. `crypto/ecdh` alone was no fallback for x86. | |
 | [relayed-messages](relayed-messages.md) | Fronts and the relay send in fewer messages, and wake less. The relay costs a third less. Six cores held 60,000 gateways' lookups a second, and apps' tail grew. | |

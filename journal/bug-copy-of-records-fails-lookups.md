@@ -8,4 +8,6 @@ Found by a model that did not write the code.
 
 **Fix.** An update goes to another relay too after 2 s of silence, and has 15 minutes while bytes arrive. One that stops half way is asked for again after 4 s (`clients/relay-lost-in-update-stalls-copy`, `TestAnUpdateThatStopsHalfWayIsAskedForAgain`). A lookup keeps the versions that it began with. Outgrowing has no cure that is private, and nor has a stalled first download, short of failing every lookup until it ends. So behind a relay the default is now no copy. Such a gateway's lookups take about eight times the bytes, and cost the relay and the index what an app's answer does.
 
+The default is now [the relay's shared copy](shared-records.md).
+
 **Tests.** `TestAnUpdateMovesOnFromARelayThatIsCutOff`, `TestASlowAnswerIsOpenedWithTheCopyThatItsLookupBeganWith`, `TestAPageOfRecordsMayTakeMinutesWhileItArrives`, `TestARelayedGatewayKeepsNoCopyUnasked`.

@@ -11,4 +11,4 @@ Every tenth provider is large, and neither of the two that supply half of the en
 
 The value counts TCP payload both ways, as `bytes_per_lookup` does. So it includes the request, and whatever apps may later fetch in the background.
 
-With `--quick --hashes 262144 --contexts 10000 --apps 1000 --rate 2000` and 18 candidates, a lookup took **14.7 kB**, in ab2859b0 and in its successor alike. The target is 7. With the usual records it takes 7.5, at 17 candidates. It has not run at the standard size. The lab's apps hold no providers' records, and must learn to when real ones do.
+With `--quick --hashes 262144 --contexts 10000 --apps 1000 --rate 2000` and 18 candidates, a lookup took **14.7 kB**, in ab2859b0 and in its successor alike. The target is 7. With the usual records it takes 7.5, at 17 candidates. It has not run at the standard size. Apps have since [learnt to hold the providers' records](held-providers.md).

@@ -40,6 +40,10 @@ The tests are in `internal/records/shared` and `client/relay_records_test.go`. T
 | The relay serves old, altered or spliced records, or signs its own | The span rules out the first, the signatures the next two, and the answer's signer the last. The lookup fails, and nothing else changes. | `TestARelayCannotPassOffOldOrFalseRecords` |
 | A front of ab2859b0 names no signer | No front signs until the cluster version has risen. | `TestRecordsAreSignedOnlyOnceNoOlderFrontCanAnswer` |
 
+## The bytes
+
+`lookup-private --quick` with default settings takes 2.26 kB a lookup while the padding is 2 KiB, and 3.29 once that has stepped to 3 KiB. **The workload lies at that step.** The rule allows a 95th percentile of 1,567 bytes, and allowed 1,587 before answers named their signer. With 2^24 hashes, 400,000 contexts and ingestion, two fronts sampled 1,585 to 1,657, and so stayed at 3 KiB. With 2^21 hashes, two runs of three stepped up as the index grew. We left [the rule](padding.md) alone, since 2 KiB would then leave over 1% of the buckets larger than the rest.
+
 ## What is left
 
 - A gateway that has just started asks as apps do until it has the copy. Where there are no apps, the index can tell its lookups from the others' for that long, and large answers slow its download.
