@@ -2,7 +2,7 @@
 
 ## The problem
 
-There were two: the ledger's, with 17 verbs, and the leader's, a struct in which one of 24 fields was set. Whether a command could be repeated was decided by which helper its command line called, and again by a list in the leader. Whether a restore would notice its loss was an annotation, a pair of calls, a map of verbs, or the prefix `key ` of its line in the history. Three retries searched that history for text which they had formatted themselves. `catalog trust` was spread over seven files.
+There were two: the ledger's, with 17 verbs, and the leader's, a struct in which one of 25 fields was set. Whether a command could be repeated was decided by which helper its command line called, and again by a list in the leader. Whether a restore would notice its loss was an annotation, a pair of calls, a map of verbs, or the prefix `key ` of its line in the history. Three retries searched that history for text which they had formatted themselves. `catalog trust` was spread over seven files.
 
 ## What it is now
 
