@@ -170,7 +170,8 @@ func TestAProviderThatAnEarlierReleaseUnlistedStaysOut(t *testing.T) {
 	}
 }
 
-func TestARefetchAfterAnUpgradeGivesTheAnswersFromBefore(t *testing.T) {
+// Its recordings are found by its name.
+func TestARefillAfterAnUpgradeGivesTheAnswersFromBefore(t *testing.T) {
 	for past, tell := range pasts {
 		for how := range refetches {
 			t.Run(past+"/"+how, func(t *testing.T) {
