@@ -6,7 +6,19 @@ ab2859b0 held about two thirds of 949f21bb's rate in `lookup-cold`, at the same 
 
 **Kept: seven changes, which [the manual](../docs/read-path.md#sharing-cores) states as one policy. The rules for refusing, and the pauses for the log, are as they were.**
 
-RESULTS
+**The stalls and the lost handshakes are gone, and an overload is answered better. But `lookup-cold` holds no more than before, so its target is missed.**
+
+## The result
+
+`overload --only mix --near 44000 --duration 10s` searches for `lookup-cold`'s rate, and then offers twice that. These runs were in turn on a quiet 32-core machine, with 2^24 hashes in 500,000 contexts. The new lab and client drove both programs. Each reopened a folder that ab2859b0 had loaded, so the new program's first run also upgraded it. Runs were cut off after 125 s. No finished run had a wrong answer.
+
+| | ab2859b0 | fa06ea4c, which has other work too |
+|---|---|---|
+| Held a second per core | 19,600; 15,500; 20,800 | 10,900 and still climbing when cut off; 19,600; 18,500 |
+| Timely at twice that, as a share of it | 0.37; cut off; 0.12 | Cut off; 1.39; 0.58 |
+| Of the rest, refused within 100 ms | 15%; 7% | 3%; 42% |
+
+In nearly every step of both programs the two cores were over 90% busy, even at 20,000 lookups a second, and in the new one's first run 87%. We did not trace these runs. The likely cause is that cores so full are seldom idle, so the priority was often off. We have not ruled out that the new program is slower here. **The next thing to try is to have nodes stop spending spare time on smaller batches,** which would leave the idle time that the priority needs.
 
 ## How variants were compared
 
@@ -64,6 +76,8 @@ The old rule was worth nothing near the limit, since every burst took the priori
 ## Handshakes
 
 A fixed larger share would go to every flood too. An allowance for bursts would give each flood many bad seconds. What tells a reader from a flood is that it then asks something, so a handshake is paid for by its first lookup, and earns two more. That lookup takes its turn in its address's fair share, with the handshake's cost. So one address that asks once on each connection gains little.
+
+In one run each of `upgrade --quick --rate 24000` on a busy machine, d7baff1d lost 3,569 of 368,000 lookups, and the new program none. Its worst window still had a p99 of 1.3 s.
 
 The test for this found an older fault. Spare work that was waiting when lookups paused for 250 ms then went before all new lookups, until none was left.
 

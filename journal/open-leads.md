@@ -49,7 +49,7 @@ These are suspicions that no test shows yet, and ideas for speed. Those that cou
 
 ### Lookups
 
-- `lookup-cold` still loses runs to [bursts of ingestion](priority-in-bursts.md).
+- `lookup-cold` still loses runs to bursts of ingestion. Its cores are [nearly full at any rate](lookups-go-first.md#the-result), and the raised priority needs idle time.
 - At twice its held rate, the cold mix had [only 8% answered in time](read-path-rooflines.md#overload-and-neighbours), on a busy machine.
 - A node that may not raise its priority still has ingestion's bursts in its tail. A late node spends 1% of its CPU on reading its threads' times.
 - With 16 cold lookups in a request, one core on a memory disk took 12.9 µs a lookup against f9691e9's 8.5, in one noisy run each. That was before buckets with a small context stayed on the scan's fast path, and has not been measured since.
