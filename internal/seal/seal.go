@@ -86,6 +86,25 @@ func (e EntrySealer) Append(dst []byte, h ContentHash) []byte {
 	return appendMasked(dst, h, e.nonce, e.secret)
 }
 
+// Run returns the entries that Append would for each of hashes, in their order. It is faster.
+func Run[H ~[]byte](e EntrySealer, hashes []H) index.Run {
+	run := index.Run{ValueSize: e.ValueSize()}
+	room := make([]byte, 0, len(hashes)*run.Stride())
+	if e.format == index.IPNI {
+		run.Data = appendEach(room, e, hashes)
+	} else {
+		run.Data = appendCompact(room, e, hashes)
+	}
+	return run
+}
+
+func appendEach[H ~[]byte](dst []byte, e EntrySealer, hashes []H) []byte {
+	for _, h := range hashes {
+		dst = e.Append(dst, ContentHash(h))
+	}
+	return dst
+}
+
 // Alias returns a context's index.Context.Alias: the metadata key in format ipni, and otherwise nil.
 func (s Sealer) Alias(provider peer.ID, contextID []byte) []byte {
 	if s.format != index.IPNI {

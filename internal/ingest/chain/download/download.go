@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/multiformats/go-multihash"
-
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
@@ -168,21 +166,12 @@ func (d *Download) start(at fetch.Cursor) *Piece {
 		if p.Continues() && w.ctx.Err() == nil {
 			p.following = d.start(p.Next)
 		}
-		p.Entries = sync.OnceValue(func() index.Run { return sealAll(d.sealer, got.Hashes) })
+		p.Entries = sync.OnceValue(func() index.Run { return seal.Run(d.sealer, got.Hashes) })
 		if p.Charge <= 2*limits.StepBytes { // a chunk of tiny hashes can grow thirtyfold, so that waits for its turn
 			p.Entries()
 		}
 	})
 	return p
-}
-
-func sealAll(sealer seal.EntrySealer, hashes []multihash.Multihash) index.Run {
-	run := index.Run{ValueSize: sealer.ValueSize()}
-	run.Data = make([]byte, 0, len(hashes)*run.Stride())
-	for _, h := range hashes {
-		run.Data = sealer.Append(run.Data, seal.ContentHash(h))
-	}
-	return run
 }
 
 // Consume frees the first piece, which is done, and moves past it.
