@@ -44,6 +44,8 @@ type Filter struct {
 	files *KeyFiles
 	// newer and older hold the contexts that recent steps have filtered or removed. For these a verdict's stamp may be out of date.
 	newer, older map[Context]keyFile
+	// held is for the advertisement that the last step continued, or is nil.
+	held *heldKeys
 }
 
 // NewFilter returns a Filter, which drops nothing if files is nil.
@@ -97,6 +99,9 @@ func (f *Filter) Step(to wire.Token, removals []Removal, runs []index.Run, origi
 	if f.files == nil {
 		return nil
 	}
+	if len(runs) == 0 || !origin(0).Continues { // only a step's first run can
+		f.Release()
+	}
 	for _, r := range removals {
 		if _, found := f.recall(r.Context); found || r.Stamp != (wire.Token{}) {
 			f.remember(r.Context, keyFile{})
@@ -129,7 +134,7 @@ func (f *Filter) filterRun(u Origin, run *index.Run, to wire.Token) (filter wire
 	}
 	most := readRatio * int64(run.Len()) * index.KeySize
 	if k.beforeStamp != (wire.Token{}) {
-		k.before, err = f.dropKnown(u.Context, run, k.beforeStamp, most)
+		k.before, err = f.dropKnown(u, run, k.beforeStamp, most)
 		switch {
 		case errors.Is(err, errTooLarge):
 			return filter, nil
@@ -219,8 +224,17 @@ func readRecords(file vfs.File, stamp wire.Token, visit func(keys []byte)) (end 
 }
 
 // dropKnown leaves out of run what its context had at stamp. If it fails, run is as it was.
-func (f *Filter) dropKnown(context Context, run *index.Run, stamp wire.Token, most int64) (end int64, err error) {
-	file, err := f.files.open(context, most)
+func (f *Filter) dropKnown(u Origin, run *index.Run, stamp wire.Token, most int64) (end int64, err error) {
+	if u.Continues && !f.holds(u.Context, stamp) {
+		if err := f.hold(u.Context, stamp, most); err != nil {
+			return 0, err
+		}
+	}
+	if f.holds(u.Context, stamp) {
+		run.Data = f.held.others(*run)
+		return f.held.end, nil
+	}
+	file, _, err := f.files.open(u.Context, most)
 	if err != nil {
 		return 0, err
 	}

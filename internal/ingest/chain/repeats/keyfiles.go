@@ -28,6 +28,8 @@ type KeyFiles struct {
 	Filtered func(dropped int, err error)
 	// full stops files from growing.
 	full atomic.Bool
+	// held counts the bytes of all Filters' heldKeys.
+	held atomic.Int64
 }
 
 func (k *KeyFiles) name(context Context) string {
@@ -40,15 +42,19 @@ func (k *KeyFiles) note(dropped int, err error) {
 	}
 }
 
-func (k *KeyFiles) open(context Context, most int64) (vfs.File, error) {
-	if info, err := k.FS.Stat(k.name(context)); err == nil && info.Size() > most {
-		return nil, errTooLarge
+// open opens a context's file, unless it has more than most bytes.
+func (k *KeyFiles) open(context Context, most int64) (file vfs.File, size int64, err error) {
+	info, err := k.FS.Stat(k.name(context))
+	if err == nil {
+		if size = info.Size(); size > most {
+			return nil, 0, errTooLarge
+		}
+		file, err = k.FS.Open(k.name(context))
 	}
-	file, err := k.FS.Open(k.name(context))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, errOtherStamp
+		err = errOtherStamp
 	}
-	return file, err
+	return file, size, err
 }
 
 // write puts a record at an offset. At 0 it starts the file afresh.

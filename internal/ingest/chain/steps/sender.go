@@ -108,6 +108,7 @@ func (s *Sender) Close() {
 	for _, p := range s.pending {
 		p.sent()
 	}
+	s.repeats.Release()
 }
 
 // Tally returns what the round has committed so far.
