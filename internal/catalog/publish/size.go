@@ -35,6 +35,9 @@ type sizing struct {
 // MaxEntries returns the most that a round or a step should add, or 0 for no such limit.
 func (r *Rounds) MaxEntries() int { return r.sizing.maxEntries }
 
+// Serving reports whether the cluster has had readers lately.
+func (r *Rounds) Serving() bool { return r.log.Now() < r.sizing.servingUntil }
+
 // resize works that out again, once a second.
 func (r *Rounds) resize() {
 	s, now := &r.sizing, r.log.Now()
@@ -46,7 +49,7 @@ func (r *Rounds) resize() {
 		s.servingUntil = now + servingFor
 	}
 	s.at, s.lookups, s.maxEntries = now, lookups, 0
-	if now < s.servingUntil {
+	if r.Serving() {
 		s.maxEntries = max(int(r.nodes.Entries()/placement.GroupSize/indexPerRound), minRoundEntries)
 	}
 }
