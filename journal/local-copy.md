@@ -42,3 +42,14 @@ That is `go test ./test -run TestALocalCopysRequests -v -copy-seconds 100`, with
 ## A run with 64 million entries
 
 Three nodes, the exporter and the copy shared four cores of a busy Xeon. The base of 1.8 GB took 14 s, with 140 MB of memory at the exporter. Three downloads took 4.7 to 6.0 s, 3.7 core-seconds a GB and 470 MB of memory. Decoding and encoding the pages is two thirds of that work, and SHA-256 a fifth. Exporting the store's own files would save the first, but would tie the format to the store's. A copy whose exporter was frozen refused after 53.9 s.
+
+## A billion entries
+
+`go test ./internal/export/localcopy -run xx -bench Download -benchtime 1x -entries 1073741824 -pieces 2048` fetches a base of one context from a mock exporter in the same process, over loopback. It then checks 100,000 keys through a reading, and not over HTTP. On a quiet 32-core machine:
+
+| Entries | Download | `dd` with `fsync`, just before |
+|---|---|---|
+| 1,074 million, 31 GB | 32 s, 975 MB/s | 321 MB/s, on the disk's first write |
+| 134 million, twice | 1,339 and 1,417 MB/s | 1,650 and 1,700 MB/s |
+
+So with enough cores a download reaches 81 to 83% of that disk, and the billion's single run reached 58% of its later speed. No real cluster of that size has been exported.
