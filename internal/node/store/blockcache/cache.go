@@ -147,7 +147,7 @@ func (c *Cache) Prefetch(file, offset uint32) {
 
 // Peek reports whether the start of a piece is held, and if so prefetches it. That does not count as a use.
 func (c *Cache) Peek(file, offset uint32, size int) (held bool) {
-	k := slot{file, offset, uint32(min(size, maxBlock))}
+	k := slotAt(file, offset, size, size)
 	s, mu := c.lock(k.hash())
 	if s == nil {
 		return false
@@ -174,7 +174,7 @@ const (
 func (c *Cache) Get(dst []byte, file, offset uint32) Outcome {
 	held, wanted := true, false
 	for block := range slices.Chunk(dst, maxBlock) {
-		found := c.get(block, slot{file, offset, uint32(len(block))})
+		found := c.get(block, slotAt(file, offset, len(block), len(dst)))
 		held, wanted, offset = held && found == Held, wanted || found == Wanted, offset+maxBlock
 	}
 	switch {
@@ -214,7 +214,7 @@ func (c *Cache) Seed(data []byte, file, offset uint32) { c.offer(data, file, off
 
 func (c *Cache) offer(data []byte, file, offset uint32, asked bool) {
 	for block := range slices.Chunk(data, maxBlock) {
-		c.put(block, slot{file, offset, uint32(len(block))}, asked)
+		c.put(block, slotAt(file, offset, len(block), len(data)), asked)
 		offset += maxBlock
 	}
 }
@@ -259,7 +259,7 @@ func (c *Cache) rarest(s *set, claim worth) int {
 	victim := -1
 	for i := 0; i < int(s.slotCount) && claim.uses > 0; i++ {
 		// A block that would be worth as much even if nobody had asked for it needs no look at its count.
-		if k := s.slots()[i]; (worth{unseenUses, k.size}).less(claim) && s.worth(k).less(claim) {
+		if k := s.slots()[i]; (worth{unseenUses, uint32(k.counted)}).less(claim) && s.worth(k).less(claim) {
 			victim, claim = i, s.worth(k)
 		}
 	}

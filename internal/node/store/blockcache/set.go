@@ -24,7 +24,16 @@ type set struct {
 type setHead [448]byte
 
 // A slot names a block.
-type slot struct{ file, offset, size uint32 }
+type slot struct {
+	file, offset uint32
+	// counted is the size by which its worth goes. The end of a long piece is no use without the rest, and counts as a whole block.
+	size, counted uint16
+}
+
+// slotAt names the block at an offset of a piece, of which so many bytes are left.
+func slotAt(file, offset uint32, left, piece int) slot {
+	return slot{file, offset, uint16(min(left, maxBlock)), uint16(min(piece, maxBlock))}
+}
 
 const slotBytes = int(unsafe.Sizeof(slot{}))
 
@@ -63,10 +72,10 @@ type worth struct{ uses, size uint32 }
 
 func (w worth) less(other worth) bool { return w.uses*other.size < other.uses*w.size }
 
-func (s *set) worth(k slot) worth { return worth{uint32(s.frequency(k.hash())) + unseenUses, k.size} }
+func (s *set) worth(k slot) worth { return worth{uint32(s.frequency(k.hash())) + unseenUses, uint32(k.counted)} }
 
 // claim returns the worth below which a block that was asked for displaces others.
-func (s *set) claim(k slot) worth { return worth{s.worth(k).uses - chance, k.size} }
+func (s *set) claim(k slot) worth { return worth{s.worth(k).uses - chance, uint32(k.counted)} }
 
 func (s *set) count(hash uint64) {
 	next := s.frequency(hash) + 1

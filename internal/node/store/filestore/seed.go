@@ -91,12 +91,13 @@ func (s *fileStore) seedBlocks(files *fileSet) (worked bool, err error) {
 	}
 	next.seeded = true
 	share := min(float64(s.memory.blocks.Size())/wanted, 1)
+	chunk := make([]byte, loadStep)
 	for _, span := range next.live.Within(asked) {
 		r := rangeOf(span)
 		if read := share * seedChoice; read < 1 {
 			r.last.head = r.first.head + (r.last.head-r.first.head)>>10*uint64(read*(1<<10))
 		}
-		if err := next.seed(r, width, int(share*next.weight(span))); err != nil {
+		if err := next.seed(r, width, int(share*next.weight(span)), chunk); err != nil {
 			return false, next.explain(err, next.live)
 		}
 	}
@@ -131,9 +132,8 @@ func largestWithin(buckets iter.Seq[extent], room int) (size int) {
 	return size
 }
 
-// seed offers the block cache the smallest buckets of a width in r, up to about so many bytes.
-func (f *entryFile) seed(r keyRange, width, room int) error {
-	var chunk []byte
+// seed offers the block cache the smallest buckets of a width in r, up to about so many bytes. It reads into chunk.
+func (f *entryFile) seed(r keyRange, width, room int, chunk []byte) error {
 	var read extent
 	largest, end := largestWithin(f.buckets(r, width), room), f.cellsOf(r).to
 	for e := range f.buckets(r, width) {
