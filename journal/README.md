@@ -59,6 +59,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [one-hop](one-hop.md) | Gateways ask the nodes over streams, and replies set the pace. On 12 machines the median went from 6.7 to 3.6 ms, and gateways' p99 was 3 ms worse. It tells why the beat and passing were built, and then removed. | Partly: the cost of a middlebox, by [silent-targets](silent-targets.md). |
 | [gathering](gathering.md) | A front that is short of CPU keeps its requests to each node 6 ms apart. Room alone gathered nothing until the cores were full, and apps had cost a third more than with the beat. | |
 | [cold-rounds](cold-rounds.md) | A busy goroutine collects its own reads, and lookups reuse their memory. The tail is now how the kernel shares cores between nodes and ingestion. Spacing all requests and prefetching failed. | Partly: priorities, raw calls and reopened folders, by [lookup-priority](lookup-priority.md). |
+| [lookup-cpu](lookup-cpu.md) | Where a cold lookup's CPU and time go. Caching the smallest buckets saves a seventh of the reads. A node is still at three times the floor, and more prefetching only moves its waits. | |
 | [lookup-priority](lookup-priority.md) | A node raises its priority while its cores have idle time. `lookup-cold` held 17,000 a core at the standard size, 1.27 times f9691e9, and missed 1.5. | Partly: how soon the priority falls, by [priority-in-bursts](priority-in-bursts.md). |
 | [priority-in-bursts](priority-in-bursts.md) | A node keeps nice −10 for up to 5 s on full cores, since bursts of ingestion had ended its priority just when it was needed. | Undone, and then by [lookups-go-first](lookups-go-first.md). |
 | [lookups-go-first](lookups-go-first.md) | A backlog waits only in the queue, a fast disk gets its slots at once, and a handshake is paid for by its first lookup. A node on 16 cores no longer stalls after a lull. `lookup-cold` gained nothing. | |
