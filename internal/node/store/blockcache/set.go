@@ -72,7 +72,9 @@ type worth struct{ uses, size uint32 }
 
 func (w worth) less(other worth) bool { return w.uses*other.size < other.uses*w.size }
 
-func (s *set) worth(k slot) worth { return worth{uint32(s.frequency(k.hash())) + unseenUses, uint32(k.counted)} }
+func (s *set) worth(k slot) worth {
+	return worth{uint32(s.frequency(k.hash())) + unseenUses, uint32(k.counted)}
+}
 
 // claim returns the worth below which a block that was asked for displaces others.
 func (s *set) claim(k slot) worth { return worth{s.worth(k).uses - chance, uint32(k.counted)} }
