@@ -10,7 +10,7 @@ Everything here is from four cores of a busy virtual machine, a Xeon of 2.1 GHz:
 
 ## Where the time goes
 
-`perf record -g` sampled the servers' cores for 8 s of a run at a fixed rate, and each sample went to a part by its call stack. Cells are µs a lookup. The start is d7baff1d and the end is fa06ea4c with one later fix. The closing runs have 2^24 hashes in 262,144 contexts, since the standard size no longer fitted on the disk, so the start was run again at that size.
+`perf record -g` sampled the servers' cores for 8 s of a run at a fixed rate, and each sample went to a part by its call stack. Cells are µs a lookup. The start is d7baff1d and the end is fa06ea4c with a later fix to the cache. The closing runs have 2^24 hashes in 262,144 contexts, since the standard size no longer fitted on the disk, so the start was run again at that size.
 
 | Thousands a second | Standard size, start: 30 | 52 | Quarter size, start: 30 | End: 30 | Start: 60 | End: 60 | Floor |
 |---|---|---|---|---|---|---|---|
@@ -87,7 +87,8 @@ The rows add up to more than all of them gave together, against f06cef57, with t
 | The mix | 25.5, 25.7; 28.0 | 24.5; 26.0, 26.3 | 0.76 | 0.66 |
 | Eight hot keys | 18.6, 19.1; 18.9 | 19.1; 18.3, 18.6 | 0 | 0 |
 | Buckets of 128 keys | 86.9, 90.7; 89.5 | 87.2; 87.3, 86.6 | 0.88 | 0.87 |
-@OTHERS@
+| Format `ipni` | 34.3, 35.1; 35.8 | 34.7; 34.7, 35.5 | 0.79 | 0.74 |
+| Mostly small contexts, with records of real sizes | 41.4, 41.9; 34.4 | 40.6; 31.3, 32.3 | 1.5, 1.3; 0.90 | 1.1; 0.84 |
 
 ### The smallest buckets
 
@@ -102,6 +103,10 @@ A read costs about the same whatever its size, and buckets vary widely, since a 
 **The cache takes longer to fill.** Six seconds after a restart, the mix cost 28.8 µs against 26.7 in one run and 24.6 against 25.9 in another. Buckets of 128 keys, which were not seeded at all before, cost 105 against 89. By `perf` that was the seeding, and it had ended after 13 s. At a real node's size it was not measured.
 
 Counts now go up to 63, or the hottest large bucket would lose to any small one. At first the short end of a long piece could get in by itself, where it is of no use. It now counts as a whole block.
+
+### A wrong answer
+
+985825ab took any match with a record for one that the scan had given it. But a read that waits for the disk starts again and reuses its memory, so records from its first try were skipped and then overwritten. A large lookup whose records were not resident could thus get another context's bytes. The simulation found it within half an hour, and it was in no release. We had run the store's and the scanner's tests, and not the simulation. A match now says that its record was lent.
 
 ## What failed
 

@@ -65,7 +65,7 @@ func (s *Scanner) join(own *replica.Records, bucket lookup.Bucket, held *lookup.
 		if e := &s.entries[i]; e.Context == nil {
 			named = named[:len(named)+1]
 			m := &named[len(named)-1]
-			m.Generation, m.Context, m.Small, m.Inline = e.Generation, nil, false, false
+			m.Generation, m.Context, m.Small, m.Inline, m.Lent = e.Generation, nil, false, false, false
 		}
 	}
 	s.buf.Matches = named

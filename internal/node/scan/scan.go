@@ -289,7 +289,7 @@ func (s *Scanner) write(records *replica.Records, chosen *selection, maxSize int
 func (s *Scanner) readWhole(records *replica.Records, matches []store.Match, maxSize int) error {
 	size, lacks := 0, false
 	for i := range matches {
-		if m := &matches[i]; isLent(m) {
+		if m := &matches[i]; m.Lent {
 			size += len(m.Context)
 		} else {
 			lacks = true
@@ -307,9 +307,6 @@ func (s *Scanner) readWhole(records *replica.Records, matches []store.Match, max
 	}
 	return err
 }
-
-// isLent reports whether the store has set a record because of store.Buffer.WantsContexts.
-func isLent(m *store.Match) bool { return m.Context != nil && !m.Inline }
 
 func sealedProvider(records *replica.Records, n index.ProviderNumber) []byte {
 	p, _ := records.Provider(n)
@@ -330,7 +327,7 @@ type naming struct {
 
 func (n *naming) reset(records *replica.Records, held *lookup.Held) {
 	if n.unread == nil {
-		n.unread = func(m *store.Match) bool { return !isLent(m) && !n.context(m) }
+		n.unread = func(m *store.Match) bool { return !m.Lent && !n.context(m) }
 	}
 	if n.records == records && n.asked == *held {
 		return

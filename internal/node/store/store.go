@@ -150,9 +150,11 @@ type Match struct {
 	Class                           index.Class
 	// Small is set for a small context, and Inline if its Context came with the scan. That then lasts as long as Value does.
 	Small, Inline bool
-	ContextSize   uint32 // of the sealed record
-	Value         []byte
-	Context       []byte // the context's sealed record, if it has been read
+	// Lent is set if Context came because of Buffer.WantsContexts. Only this tells it from one that ReadContexts has set, which may not last.
+	Lent        bool
+	ContextSize uint32 // of the sealed record
+	Value       []byte
+	Context     []byte // the context's sealed record, if it has been read
 }
 
 // NeverHeld is later than any copy of the records, so an answer never names a record that changed then.

@@ -342,3 +342,25 @@ func TestRecordsThatScansLendAreRightAndCountAsRead(t *testing.T) {
 		t.Errorf("%d of %d records were counted", counted, lent)
 	}
 }
+
+// A read that waits for the disk starts again, and reuses the memory of the records that it has set so far.
+func TestARecordThatWasReadIsNotTakenForLent(t *testing.T) {
+	t.Parallel()
+	c := newColdStore(t, 600<<10)
+	c.look(1000, 10_000, false)
+	c.settle() // which evicts the records
+	v, buf := c.View(), store.Buffer{WantsContexts: true}
+	defer v.Release()
+	for n := range 256 {
+		_, err := v.Scan(index.Bucket(index.Key{byte(n)}, coldBits), store.Limit{Matches: 2048, Skipped: 2048}, &buf)
+		must(t, err)
+		_, err = v.ReadContexts(buf.Matches, func(m *store.Match) bool { return !m.Lent }, math.MaxInt, &buf)
+		must(t, err)
+		for _, m := range buf.Matches {
+			want, err := v.ContextsOf([]index.Generation{m.Generation})
+			if must(t, err); m.Lent || !bytes.Equal(m.Context, want[0].Sealed) {
+				t.Fatalf("%+v has another record than %x", m, want[0].Sealed)
+			}
+		}
+	}
+}

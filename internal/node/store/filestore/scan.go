@@ -120,7 +120,7 @@ func (w *work) keepOnlyValues(matches []store.Match, from int) {
 	w.data = append(w.data[:from], w.values...)
 	for i := range matches {
 		m, size := &matches[i], len(matches[i].Value)
-		m.Value, m.Context, m.Inline = w.data[from:][:size:size], nil, false
+		m.Value, m.Context, m.Inline, m.Lent = w.data[from:][:size:size], nil, false, false
 		from += size
 	}
 }
@@ -168,11 +168,11 @@ func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
 				break
 			}
 			found.key().put(&m.Key)
-			m.Generation, m.Value, m.Context, m.Inline = generations[i], found.value(b.data), nil, noRecord
+			m.Generation, m.Value, m.Context, m.Inline, m.Lent = generations[i], found.value(b.data), nil, noRecord, false
 			if noRecord {
 				m.Context = found.inline(b.data).sealed()
 			} else if lender.reader != nil && passed>>i&1 == 0 {
-				m.Context = v.lend(&locators[i], lender)
+				v.lend(m, &locators[i], lender)
 			}
 			n++
 		}
@@ -253,24 +253,23 @@ func (v *view) lenderFor(buf *store.Buffer, matches int) lender {
 	return lender{&w.reader, w.sample(&w.lendings, &v.store.traffic)}
 }
 
-// lend returns a sealed record and starts to fetch it, or returns nil if that is long or not in memory.
-func (v *view) lend(l *locator, to lender) []byte {
+// lend gives a match its record and starts to fetch that, unless it is long or not in memory.
+func (v *view) lend(m *store.Match, l *locator, to lender) {
 	if l.sealedSize() > store.SmallRecord { // ReadContexts counts one that many entries share only once
-		return nil
+		return
 	}
 	body := v.records
 	if l.place != unsaved {
 		if body = v.disk.records[l.place].inMemory(); body == nil {
-			return nil
+			return
 		}
 		to.hits++
 	}
 	if to.sampled {
 		v.noteRead(l)
 	}
-	sealed := l.sealed(l.in(body))
-	prefetch.Bytes(sealed)
-	return sealed
+	m.Context, m.Lent = l.sealed(l.in(body)), true
+	prefetch.Bytes(m.Context)
 }
 
 func (v *view) Describe(matches []store.Match, buf *store.Buffer) (allLive bool) {
@@ -295,7 +294,7 @@ func (v *view) Describe(matches []store.Match, buf *store.Buffer) (allLive bool)
 				undescribe(&some[i])
 			default:
 				if v.describe(&some[i], &locators[i]); lender.reader != nil {
-					some[i].Context = v.lend(&locators[i], lender)
+					v.lend(&some[i], &locators[i], lender)
 				}
 			}
 		}
