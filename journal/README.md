@@ -277,6 +277,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [loose-ends](loose-ends.md) | The URLs of two indexes are an error, and three more kinds of address cannot mislead Helia. Two loosened tests were mended. Both upgrades kept every hash, and an import from a real storetheindex did too. | |
 | [planted-faults](planted-faults.md) | 22 planted faults showed which tests could not fail. With every read refused, 18 of the simulation's 55 had passed. | |
 | [ledger-tapes](ledger-tapes.md) | Two builds of the ledger play the same recorded and generated inputs, and compare outcomes, writes and replies. Rules 6 are a frozen copy. | |
+| [ledger-split](ledger-split.md) | The ledger is 21 packages that depend in one direction, and each field of a row has one writer. No outcome changed, and the code grew by 9%. | |
 | [one-queue-check](one-queue-check.md) | The rebuilt read path under faults, cold: no wrong answer in over 4 million lookups. It found four faults. | Partly: the one that it left open, by [election-reserve](election-reserve.md). |
 | [fifth-check](fifth-check.md) | Takedowns under faults, power cuts on one machine, and upgrades under load: no wrong answer, loss or leak. One refusal had the wrong status. | |
 | [checking-restores-and-small-contexts](checking-restores-and-small-contexts.md) | Restores, degraded groups, small contexts and relays under faults: no wrong answer or loss. A flipped bit on a worker held up all changes. | |
