@@ -73,6 +73,7 @@ func (d *draft) add(j *job, entries index.Run, resume []byte, smallLimit uint64)
 	}
 	op.Run, op.Hashes = d.runOf[j.context], op.Hashes+uint64(entries.Len())
 	run := &d.Runs[op.Run-1]
+	run.Unfinished = resume != nil
 	run.Parts, d.Size, d.Work = append(run.Parts, entries.Data), d.Size+len(entries.Data), d.Work+limits.Work(entries.Len())
 	if !op.Continues && op.Hashes <= smallLimit {
 		d.copies += entries.Len() * wire.RecordSize(op.Ad.ContextID, op.Ad.Metadata)

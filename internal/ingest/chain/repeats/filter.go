@@ -44,7 +44,7 @@ type Filter struct {
 	files *KeyFiles
 	// newer and older hold the contexts that recent steps have filtered or removed. For these a verdict's stamp may be out of date.
 	newer, older map[Context]keyFile
-	// held is for the advertisement that the last step continued, or is nil.
+	// held is for the advertisement that the last step left unfinished, or is nil.
 	held *heldKeys
 }
 
@@ -88,8 +88,8 @@ type Origin struct {
 	Context Context
 	// Stamp is what the context had by the verdict on the run's first advertisement.
 	Stamp wire.Token
-	// Continues is whether the run starts in the middle of that advertisement.
-	Continues bool
+	// Continues is whether the run starts in the middle of that advertisement, and Unfinished whether it ends in the middle of one.
+	Continues, Unfinished bool
 	// Removed is whether the step goes on to remove the context.
 	Removed bool
 }
@@ -225,7 +225,7 @@ func readRecords(file vfs.File, stamp wire.Token, visit func(keys []byte)) (end 
 
 // dropKnown leaves out of run what its context had at stamp. If it fails, run is as it was.
 func (f *Filter) dropKnown(u Origin, run *index.Run, stamp wire.Token, most int64) (end int64, err error) {
-	if u.Continues && !f.holds(u.Context, stamp) {
+	if u.Unfinished && !f.holds(u.Context, stamp) {
 		if err := f.hold(u.Context, stamp, most); err != nil {
 			return 0, err
 		}

@@ -37,8 +37,11 @@ type sender struct {
 // send returns what is left of an advertisement's keys, after steps of so many.
 func (s *sender) send(keys []index.Key, inStep int) (left []index.Key) {
 	var origin Origin
+	unsent := len(keys)
 	for part := range slices.Chunk(keys, inStep) {
 		s.steps++
+		unsent -= len(part)
+		origin.Unfinished = unsent > 0
 		runs := []index.Run{runOf(part)}
 		s.Step(wire.Token{Session: 1, Step: s.steps}, nil, runs, func(int) Origin { return origin })
 		origin.Continues = true
@@ -49,12 +52,12 @@ func (s *sender) send(keys []index.Key, inStep int) (left []index.Key) {
 	return left
 }
 
-func TestLongAdvertisementReadsItsFileTwiceIfThereIsRoom(t *testing.T) {
+func TestLongAdvertisementReadsItsFileOnceIfThereIsRoom(t *testing.T) {
 	const steps, inStep = 20, 3 * FewestKeys
 	for _, c := range []struct {
 		heldByOthers int64
 		wantOpens    int
-	}{{0, 2}, {mostHeld, 2*steps - 1}} {
+	}{{0, 1}, {mostHeld, 2*steps - 1}} {
 		opens := 0
 		files := &KeyFiles{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpOpen {
@@ -109,7 +112,7 @@ func BenchmarkMillionRepeats(b *testing.B) {
 	}
 	for b.Loop() {
 		for i, run := range sorted { // which stays whole, since nothing is kept
-			s.Step(wire.Token{}, nil, []index.Run{run}, func(int) Origin { return Origin{Continues: i > 0} })
+			s.Step(wire.Token{}, nil, []index.Run{run}, func(int) Origin { return Origin{Continues: i > 0, Unfinished: i < len(sorted)-1} })
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(keys)), "ns/hash")
