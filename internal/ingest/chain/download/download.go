@@ -88,7 +88,7 @@ func (w *Window) Open(ad *wire.Ad, from Place, hashes int, effort fetch.Effort) 
 	if first, ok := w.bundles.piece(ad.Entries); ok {
 		d.read = startingWith(first, d.read)
 	}
-	if hashes > 0 {
+	if d.read = paced(w.round, d.read); hashes > 0 {
 		d.read, d.readsOnce = firstHashes(d.read, from.Used+hashes), true
 	}
 	return d, nil
@@ -100,6 +100,21 @@ func startingWith(first fetch.Piece, read round.ReadEntries) round.ReadEntries {
 			return first, nil
 		}
 		return read(ctx, at)
+	}
+}
+
+// paced keeps reads to the pace of the worker's throttle. They must come one at a time.
+func paced(r *round.Round, read round.ReadEntries) round.ReadEntries {
+	var asked time.Time
+	var hashes int
+	return func(ctx context.Context, at fetch.Cursor) (fetch.Piece, error) {
+		if err := r.Throttle.Pace(ctx, hashes, r.Now().Sub(asked)); err != nil {
+			return fetch.Piece{}, err
+		}
+		asked = r.Now()
+		piece, err := read(ctx, at)
+		hashes = len(piece.Hashes)
+		return piece, err
 	}
 }
 

@@ -41,6 +41,10 @@ const (
 	stepsPerSecond = 8
 	// adStepsPerSecond cuts small advertisements finer, since every member of the catalog applies a step at the same moment.
 	adStepsPerSecond = 48
+	// fetchLead is how many times the limit an advertisement's entries may be fetched at. They stay ahead of its steps.
+	fetchLead = 2
+	// shortestPause is the least that a timer can be trusted with.
+	shortestPause = 2 * time.Millisecond
 	// maxDebt bounds how long steps that do not wait can make others wait.
 	maxDebt = 2 * time.Second
 )
@@ -134,8 +138,22 @@ func (t *Throttle) Wait(ctx context.Context, work Work, urgent bool) error {
 	if urgent || debt == 0 {
 		return nil
 	}
+	return sleep(ctx, debt)
+}
+
+// Pace returns when a chunk of entries may be fetched, given the hashes in the one before it, and how long ago that was asked for.
+// Most of a worker's CPU goes to fetching and sealing, which would otherwise run on every core until the chain's budget is full.
+func (t *Throttle) Pace(ctx context.Context, hashes int, ago time.Duration) error {
+	rate := t.Rate()
+	if left := time.Duration(hashes)*time.Second/time.Duration(fetchLead*rate) - ago; rate < maxRate && left >= shortestPause {
+		return sleep(ctx, left)
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
 	select {
-	case <-time.After(debt):
+	case <-time.After(d):
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
