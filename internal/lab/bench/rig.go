@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -132,8 +133,7 @@ func (r *rig) start(ctx context.Context, c synth.Config) (err error) {
 		return err
 	}
 	r.world = synth.New(c)
-	r.chains, err = synth.Start(r.world, synth.Options{Ingest: r.index.ingest, Providers: []string{r.index.providers}})
-	if err != nil {
+	if err := r.startPublishers(); err != nil {
 		return err
 	}
 	r.checker = check.New(r.chains.Progress(), check.Options{Lenient: r.reads == load.IPNI})
@@ -143,6 +143,29 @@ func (r *rig) start(ctx context.Context, c synth.Config) (err error) {
 	err = r.watched(ctx, func(ctx context.Context) error { return r.chains.Restore(ctx, r.bookmarks()) })
 	r.restored = err == nil
 	return err
+}
+
+// startPublishers serves the chains where the folder's last run did, if it can. At a new port every
+// publisher would be down until its next announce, and the workers' retries would count as the stream's cost.
+func (r *rig) startPublishers() (err error) {
+	options := synth.Options{Ingest: r.index.ingest, Providers: []string{r.index.providers}}
+	if r.Dir == "" {
+		r.chains, err = synth.Start(r.world, options)
+		return err
+	}
+	file := filepath.Join(r.Dir, "publishers")
+	if last, err := os.ReadFile(file); err == nil {
+		options.Listen = string(last)
+	}
+	if r.chains, err = synth.Start(r.world, options); err != nil && options.Listen != "" {
+		r.Log.Warn("the publishers move to another port, so the workers will find them down", "error", err)
+		options.Listen = ""
+		r.chains, err = synth.Start(r.world, options)
+	}
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(file, []byte(strings.TrimPrefix(r.chains.URL(), "http://")), 0o600)
 }
 
 // nextTake counts the runs in the folder, so that each has events of its own to play.
