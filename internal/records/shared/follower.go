@@ -18,7 +18,7 @@ const (
 	askAgainAfter = time.Minute
 	// renewAfter is the age at which a statement is asked for by itself, while a response with steps is slow.
 	renewAfter = notice / 3
-	// waitStep is how often a lookup that waits looks again.
+	// waitStep is how often a lookup that waits for a statement looks again.
 	waitStep = 10 * time.Millisecond
 )
 
@@ -52,6 +52,8 @@ type view struct {
 	// copy is nil unless the follower has taken room for the statement's limit.
 	copy   *records.Copy
 	joined bool
+	// completed is closed when an update next leaves the copy complete.
+	completed chan struct{}
 }
 
 // age also counts the time that the machine has slept, which the monotonic clock may not.
@@ -62,7 +64,7 @@ func (v *view) age(now time.Time) time.Duration {
 // NewFollower returns one that posts to its relay, and takes what it needs of room.
 func NewFollower(room *atomic.Int64, post records.Fetch) *Follower {
 	f := &Follower{room: room, post: post}
-	f.view.Store(new(view))
+	f.view.Store(&view{completed: make(chan struct{})})
 	return f
 }
 
@@ -104,7 +106,8 @@ func (f *Follower) Recent() records.Recent {
 // Within returns a complete version that lies in an answer's span, and that the answer vouches for. It looks among
 // the present ones and those that the lookup began with, and waits while the copy has yet to come so far.
 func (f *Follower) Within(ctx context.Context, span lookup.Span, signer string, earlier records.Recent) (*records.Version, error) {
-	for ; f != nil && ctx.Err() == nil; sleep(ctx, waitStep) {
+	for f != nil && ctx.Err() == nil {
+		completed := f.view.Load().completed // first, so that no version is missed
 		recent := f.Recent()
 		v, err := recent.Within(span, earlier)
 		switch {
@@ -114,6 +117,10 @@ func (f *Follower) Within(ctx context.Context, span lookup.Span, signer string, 
 			return v, nil
 		case len(recent) > 0 && recent[0].Complete() && recent[0].Held().Mark.Position >= span.First:
 			return nil, records.ErrOutOfStep
+		}
+		select { // A busy gateway may have tens of thousands here. If they polled, they would slow the download that they await.
+		case <-completed:
+		case <-ctx.Done():
 		}
 	}
 	return nil, records.ErrOutOfStep
@@ -168,10 +175,15 @@ func (f *Follower) catchUp(ctx context.Context) (more bool, err error) {
 		c.Reset()
 		return false, err
 	}
-	// A link that takes long over every statement would leave lookups waiting most of the time.
-	f.change(func(v *view) {
-		v.joined = v.joined || v.copy == c && !p.more && c.Current().Complete() && v.age(time.Now()) < renewAfter
-	})
+	if c.Current().Complete() {
+		var completed chan struct{}
+		f.change(func(v *view) {
+			// A link that takes long over every statement would leave lookups waiting most of the time.
+			v.joined = v.joined || v.copy == c && !p.more && v.age(time.Now()) < renewAfter
+			completed, v.completed = v.completed, make(chan struct{})
+		})
+		close(completed)
+	}
 	return p.more && len(p.steps) > 0, nil
 }
 
