@@ -5,6 +5,8 @@ import "github.com/hushdex/hushdex/internal/proto/lookup"
 const (
 	// paddedRequest is the size of every request that Hushdex's clients seal, but for those of protocol 5. One lookup takes 64 bytes at most.
 	paddedRequest, paddedNamedRequest = 128, 64
+	// NamedRequestSize is that of a sealed request of protocol 5, whose answer is small.
+	NamedRequestSize = headerSize + publicSize + paddedNamedRequest + tagSize
 	// MaxRequestSize bounds a sealed request. It leaves other software room for its fields and its padding.
 	MaxRequestSize = 8 << 10
 

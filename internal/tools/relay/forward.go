@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"net/http"
 	"net/http/httptrace"
-	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
@@ -17,8 +17,11 @@ import (
 const (
 	// maxStreams bounds those to one find URL.
 	maxStreams = 64
-	// A batch is sent in parts of partSize, each on the stream with the least load among those of a few gateways.
-	partSize, fewGateways = 128, 3
+	// A batch is sent in parts of partWeight, each on the stream with the least load among those of a few gateways.
+	partWeight, fewGateways = 128, 3
+	// A request for whole records weighs wholeWeight, and any other 1. One goroutine reads a stream's answers and passes
+	// them on, so a long part of large answers would make its last ones late. See journal/relayed-messages.md.
+	wholeWeight = 4
 	// openingWait is how long requests wait for a first stream. To a distant index they leave as POSTs meanwhile.
 	openingWait = 100 * time.Millisecond
 )
@@ -34,7 +37,7 @@ func (r *Relay) dispatchAvoiding(batch []*request, avoid *gateway) {
 		return
 	}
 	patience := openingWait
-	for part := range slices.Chunk(batch, partSize) {
+	for part := range partsOf(batch) {
 		order, sound := r.gatewayOrder(avoid)
 		var s *stream.Sealed
 		var g *gateway
@@ -55,6 +58,26 @@ func (r *Relay) dispatchAvoiding(batch []*request, avoid *gateway) {
 			s.Flush()
 		} else {
 			patience = 0
+		}
+	}
+}
+
+// partsOf goes only by the requests' sizes, which the index sees anyway.
+func partsOf(batch []*request) iter.Seq[[]*request] {
+	return func(yield func([]*request) bool) {
+		first, weight := 0, 0
+		for i, q := range batch {
+			if len(q.sealed) > ohttp.NamedRequestSize {
+				weight += wholeWeight
+			} else {
+				weight++
+			}
+			if weight >= partWeight || i == len(batch)-1 {
+				if !yield(batch[first : i+1]) {
+					return
+				}
+				first, weight = i+1, 0
+			}
 		}
 	}
 }

@@ -211,7 +211,7 @@ func TestAFloodOnAStreamIsBoundedAndFailsNobodyElse(t *testing.T) {
 			ws.Close()
 		}
 		responses = []<-chan string{beside, flood("")}
-		for i := range 2 * partSize {
+		for i := range 2 * partWeight {
 			responses = append(responses, flood(fmt.Sprintf("%*d", ohttp.MaxRequestSize, i)), flood(fmt.Sprint(i)))
 		}
 		for _, response := range responses {
