@@ -58,6 +58,8 @@ type testCluster struct {
 
 type testNode struct {
 	versionsBehind atomic.Uint64
+	// noRecords makes a real replica's store unfit.
+	noRecords atomic.Bool
 
 	*Server
 	cluster  *testCluster
@@ -291,6 +293,13 @@ type realReplica struct {
 }
 
 func (r realReplica) ClusterVersion() uint64 { return r.node.ClusterVersion() }
+
+func (r realReplica) Records() *replica.Records {
+	if r.node.noRecords.Load() {
+		return nil
+	}
+	return r.Replica.Records()
+}
 
 func (n *testNode) KnownURLs() []string { return nil }
 

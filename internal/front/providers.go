@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/node/replica"
+	"github.com/hushdex/hushdex/internal/node/scan"
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/proto/version"
@@ -25,12 +26,15 @@ type apps struct {
 // advance is called once a tick.
 func (a *apps) advance(own *replica.Records, tick int, upToDate bool) {
 	if !upToDate {
-		a.terms.Store(nil)
+		a.withdraw()
 	} else if tick%termsTicks == 0 {
 		seconds, minutes := a.horizon.Advance(own, time.Now())
 		a.terms.Store(&[...]records.Terms{seconds, minutes})
 	}
 }
+
+// withdraw makes later answers name nothing. A process without records can still give those, through the nodes.
+func (a *apps) withdraw() { a.terms.Store(nil) }
 
 // termsFor must be called before the lookups begin, so that their answers are made from the span's last version or a later one.
 func (a *apps) termsFor(claim lookup.Claim) *records.Terms {
@@ -77,7 +81,9 @@ func (x *exchange) flatten(sc *serve.Scratch, r *result, bucket lookup.Bucket) (
 			}
 			w.Add(&sc.Entries[i])
 		}
-		bucket = w.End()
+		if bucket = w.End(); len(bucket) > lookup.MaxBucketSize {
+			return nil, nil, scan.ErrTooLarge
+		}
 	}
 	if id == 0 && x.renews && len(bucket)+len(x.terms.Renewing) <= lookup.MaxBucketSize {
 		return x.terms.Renewing, bucket, nil

@@ -18,6 +18,9 @@ func (n *testNode) askFlat(q lookup.Query) lookup.Answer {
 	var replies lookup.Replies
 	replies.Reset(frame)
 	reply, _ := replies.Next()
+	if reply.Status != lookup.OK {
+		return lookup.Answer{Status: reply.Status}
+	}
 	_, bucket, err := lookup.CutPreamble(reply.Bucket)
 	storetest.Must(c, err)
 	entries, err := bucket.AppendEntries(nil)
@@ -49,4 +52,13 @@ func TestProvidersAreGivenOutOnlyOnceNoOlderFrontCanAnswer(t *testing.T) {
 	if early := status(records.ProvidersRequest(1 << 20)); small != http.StatusUnprocessableEntity || bad != http.StatusBadRequest || early != http.StatusServiceUnavailable {
 		t.Errorf("too little room gets %d, a bad request %d, and one before the cluster version has risen %d", small, bad, early)
 	}
+}
+
+func TestAFrontThatHasLostItsRecordsStillAnswersAppsThatHoldTheProviders(t *testing.T) {
+	t.Parallel()
+	c, _, front := newRealCluster(t)
+	c.eventually("the front has terms", func() bool { return front.apps.terms.Load() != nil })
+	front.noRecords.Store(true)
+	c.eventually("it answers", func() bool { return front.askFlat(high).Status == lookup.OK })
+	front.wantAnswer(high, front.askFlat(high))
 }

@@ -162,6 +162,8 @@ func (s *Server) upkeep(life context.Context, vitals *vitals) {
 			s.gateways.advance(own.Position(), f.published())
 			s.apps.advance(own, tick, ready && !s.gateways.behind.Load())
 			own.Release()
+		} else {
+			s.apps.withdraw()
 		}
 		s.catchingUp.Store(catchingUp)
 		if s.keys() > 0 {

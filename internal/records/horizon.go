@@ -16,8 +16,8 @@ const ProvidersPath = "/hushdex/v1/provider-records"
 const (
 	// MaxProvidersSize has room for 5,000 providers of the usual sizes.
 	MaxProvidersSize = 2 << 20
-	// maxRenewalSize is about five answers. If more has changed, a reader is better off with its old copy, or a new one.
-	maxRenewalSize = 32 << 10
+	// updateHeadRoom covers all of an update but its records.
+	updateHeadRoom = 64
 	// A server names the providers that have not changed for one of these times. Each is well past the age that a reader may claim,
 	// since its copy came from a server that was a little behind, and its request takes time to arrive.
 	secondsWindow, minutesWindow = 20 * time.Second, 5 * time.Minute
@@ -118,7 +118,7 @@ func (h *Horizon) terms(own Log, since time.Time) Terms {
 	if p.Named {
 		t.Held = from.held
 	}
-	if u := providersAfter(own, from.held, maxRenewalSize); u != nil {
+	if u := providersAfter(own, from.held, lookup.MaxRenewalSize-updateHeadRoom); u != nil {
 		p.Renewal = u.append(nil)
 	}
 	t.Renewing = p.Append(nil)

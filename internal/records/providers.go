@@ -24,7 +24,7 @@ const (
 	// refusal the next comes at twice the count, or maxDownloadGap lookups later. So the copy never costs much more than it saves.
 	firstDownload, savedEach, maxDownloadGap = 32, 8 << 10, 4096
 	// lateRenewalAfter lookups make up for the renewal of a copy that is minutes old, which may be large.
-	lateRenewalAfter = maxRenewalSize / savedEach
+	lateRenewalAfter = lookup.MaxRenewalSize / savedEach
 )
 
 // A ProviderCopy holds the providers' records for a reader that keeps no others. What the reader sends depends only on when it has

@@ -100,21 +100,23 @@ func (v *Version) after(u *update, maxSize int) *Version {
 	return next
 }
 
+// withProviders takes changes that are in order. An empty record removes its provider.
 func (v *Version) withProviders(changed []index.Provider) *Version {
-	next := *v
-	if len(changed) > 0 {
-		next.providers = slices.Clone(v.providers)
+	next, rest := *v, v.providers
+	if len(changed) == 0 {
+		return &next
 	}
+	next.providers = make([]index.Provider, 0, max(len(rest), len(changed)))
 	for _, p := range changed {
-		i, found := findProvider(next.providers, p.Number)
-		if found {
-			next.size -= recordOverhead + len(next.providers[i].Sealed)
-			next.providers = slices.Delete(next.providers, i, i+1)
+		i, found := findProvider(rest, p.Number)
+		if next.providers, rest = append(next.providers, rest[:i]...), rest[i:]; found {
+			next.size, rest = next.size-recordOverhead-len(rest[0].Sealed), rest[1:]
 		}
 		if len(p.Sealed) > 0 {
 			next.size += recordOverhead + len(p.Sealed)
-			next.providers = slices.Insert(next.providers, i, index.Provider{Number: p.Number, Sealed: bytes.Clone(p.Sealed)})
+			next.providers = append(next.providers, index.Provider{Number: p.Number, Sealed: bytes.Clone(p.Sealed)})
 		}
 	}
+	next.providers = append(next.providers, rest...)
 	return &next
 }

@@ -133,6 +133,8 @@ function flatEntries(frame: Reader, recordsFor: RecordsFor): EntriesReader {
 }
 
 const flatMark = 0x20
+/** About as many as protocol 1 can hold, and more than any server sends. A forged entry may take one byte, and hundreds once it is decoded. */
+const maxEntries = 30 * 2 ** 20 / 24
 const head = { flags: 1, contextSize: 2, key: 4, end: 8 }
 const flag = { more: 1, contextAgain: 2, providerAgain: 4, valueSize: 8, end: 16 }
 
@@ -151,7 +153,7 @@ function decodeFlat(bucket: Bytes, providers: ReadonlyMap<number, Bytes>): Entry
     const [bits, number] = [first % head.end, Math.floor(first / head.end)]
     const flags = (bits & head.flags) === 0 ? 0 : reader.uint()
     if ((bits & head.key) !== 0) key = concat(start, reader.fixed(keyBits / 8 - shared))
-    if (key === undefined || flags >= flag.end) throw malformed()
+    if (key === undefined || flags >= flag.end || entries.length >= maxEntries) throw malformed()
     if ((flags & flag.valueSize) !== 0) valueSize = reader.byte()
     if ((bits & head.contextSize) !== 0) contextSize = reader.uint()
     entries.push({

@@ -4,6 +4,7 @@ import { type Bytes, Reader, concat, malformed, varint } from './codec.js'
 export const providersPath = '/hushdex/v1/provider-records'
 export const recordsType = 'application/vnd.hushdex.records'
 export const maxProvidersSize = 2 * 2 ** 20
+const maxRenewalSize = 32 * 2 ** 10
 
 // internal/records/providers.go explains these, and has the same, so that the two clients look alike.
 const secondsLifeMs = 12_000
@@ -49,7 +50,9 @@ export function readPreamble(reader: Reader): Preamble {
     const ends = reader.list(() => ({ epoch: readID(reader), last: reader.uint() }))
     spans = (mark) => mark.cluster === cluster && mark.position >= first && ends.some(({ epoch, last }) => epoch === mark.epoch && mark.position <= last)
   }
-  return { spans, named: reader.bool(), renewal: reader.bytes() }
+  const [named, renewal] = [reader.bool(), reader.bytes()]
+  if (renewal.length > maxRenewalSize) throw malformed()
+  return { spans, named, renewal }
 }
 
 /** Returns the version that an update leads to. */

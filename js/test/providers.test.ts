@@ -3,6 +3,8 @@ import { test } from 'node:test'
 import { setImmediate as turn } from 'node:timers/promises'
 import { Hushdex, HushdexError } from 'hushdex'
 import { base58btc } from 'multiformats/bases/base58'
+import { concat, varint } from '../dist/codec.js'
+import { decodeResponse } from '../dist/protocol.js'
 import { ProviderCopy } from '../dist/providers.js'
 import { compact, frames, hex, sharedCases, toHex, vector, vectors } from './fixtures.js'
 
@@ -105,4 +107,16 @@ test('no changed byte in protocol 6 gives a wrong record, or an error of another
     }
     assert.ok(sent.length > sound.length / 2)
   })
+})
+
+test('a forged reply of protocol 6 cannot take a hundred times its size', () => {
+  const decode = (renewal: number, entries: number): unknown => {
+    const bucket = concat([0, 0x20, 13, 8], new Uint8Array(13), new Uint8Array(entries - 1).fill(8))
+    const reply = concat([0, 0], varint(renewal), new Uint8Array(renewal), bucket)
+    const frame = concat(hex('0407636f6d706163740101000000'), varint(reply.length), reply)
+    return decodeResponse(concat(hex(frame.length.toString(16).padStart(8, '0')), frame), 1, () => new Map())
+  }
+  decode(32 * 2 ** 10, 1000)
+  assert.throws(() => decode(32 * 2 ** 10 + 1, 1), { code: 'bad-answer' })
+  assert.throws(() => decode(0, 1_400_000), { code: 'bad-answer' })
 })

@@ -36,6 +36,10 @@ const NamedEntrySize = 24
 // MaxBucketSize leaves room in a frame for its header and a request full of refusals.
 const MaxBucketSize = MaxFrameSize - headerRoom - 8*MaxQueries
 
+// maxEntries is about as many as a frame of protocol 1 can hold, and more than any server sends. A forged entry may take
+// one byte, and a hundred once it is decoded.
+const maxEntries = MaxFrameSize / NamedEntrySize
+
 // A BucketWriter appends buckets. It keeps its memory from one to the next.
 type BucketWriter struct {
 	dst []byte
@@ -200,7 +204,7 @@ func (b Bucket) decode(dst []Entry, only *index.Key) ([]Entry, error) {
 
 func decodeGroup(dst []Entry, key *index.Key, entries, records []byte, valueSize byte) (_ []Entry, sound bool) {
 	// A front does this for every entry of an app's answer, and nearly all are of the usual kind.
-	for len(entries) >= 4 && entries[0]&1 == 0 {
+	for len(entries) >= 4 && entries[0]&1 == 0 && len(dst) < maxEntries {
 		head, size := readShortUvarint(binary.LittleEndian.Uint32(entries))
 		end := size + int(valueSize)
 		if size > 4 || end > len(entries) {
@@ -212,6 +216,9 @@ func decodeGroup(dst []Entry, key *index.Key, entries, records []byte, valueSize
 	}
 	r := codec.NewReader(entries)
 	for r.Len() > 0 {
+		if len(dst) >= maxEntries {
+			return dst, false
+		}
 		dst = append(dst, Entry{Key: *key})
 		e, head, size := &dst[len(dst)-1], r.Uint64(), valueSize
 		e.Generation = index.Generation(head >> 1)

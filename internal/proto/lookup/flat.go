@@ -146,7 +146,7 @@ func (b Bucket) decodeFlat(dst []Entry, only *index.Key) ([]Entry, error) {
 		if e.Context = record(contextSize, flags&flagContextAgain != 0); e.ProviderNumber == 0 {
 			e.Provider = record(codec.Uint[uint32](r), flags&flagProviderAgain != 0)
 		}
-		if first && head&headKey == 0 || flags >= flagsEnd || uint64(e.ProviderNumber) != head>>headBits {
+		if first && head&headKey == 0 || flags >= flagsEnd || uint64(e.ProviderNumber) != head>>headBits || len(dst) >= maxEntries {
 			r.Fail()
 		}
 		if r.Err() != nil {

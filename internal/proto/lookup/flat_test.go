@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 )
 
@@ -134,5 +136,26 @@ func BenchmarkDecodeNamedBuckets(b *testing.B) {
 	var entries []Entry
 	for i := 0; b.Loop(); i++ {
 		entries, _ = buckets[i%len(buckets)].AppendEntries(entries[:0])
+	}
+}
+
+func TestABucketOfTinyEntriesIsRefused(t *testing.T) {
+	key := make([]byte, index.KeySize)
+	entries := make([]byte, maxEntries+1)
+	for name, bucket := range map[string]Bucket{
+		"flat":    slices.Concat([]byte{0, flatMark, 1<<headBits | headKey | headFlags, flagValueSize}, key, []byte{0}, bytes.Repeat([]byte{1 << headBits}, maxEntries)),
+		"grouped": codec.AppendBytes(append([]byte{0, 0, 0}, key...), entries),
+	} {
+		if got, err := bucket.AppendEntriesOf(nil, index.Key{}); err == nil || len(got) > maxEntries {
+			t.Errorf("a %s bucket of %d bytes gave %d entries, and %v", name, len(bucket), len(got), err)
+		}
+	}
+}
+
+func TestALongRenewalIsRefused(t *testing.T) {
+	for size, refused := range map[int]bool{MaxRenewalSize: false, MaxRenewalSize + 1: true} {
+		if _, _, err := CutPreamble(Preamble{Renewal: make([]byte, size)}.Append(nil)); (err != nil) != refused {
+			t.Errorf("one of %d bytes gave %v", size, err)
+		}
 	}
 }

@@ -20,6 +20,9 @@ const (
 	claimsEnd
 )
 
+// MaxRenewalSize is about five answers. If more has changed, a reader is better off with its old copy, or a new one.
+const MaxRenewalSize = 32 << 10
+
 // A Preamble comes before the bucket in a reply of protocol 6.
 type Preamble struct {
 	// Span has the marks at which a copy can complete the bucket, and can take the renewal.
@@ -40,7 +43,7 @@ func CutPreamble(body []byte) (p Preamble, _ Bucket, _ error) {
 	r := codec.NewReader(body)
 	p.Span, p.Named, p.Renewal = readSpan(r), r.Bool(), r.Bytes()
 	bucket := Bucket(r.Rest())
-	if !bucket.IsFlat() {
+	if !bucket.IsFlat() || len(p.Renewal) > MaxRenewalSize {
 		r.Fail()
 	}
 	return p, bucket, r.Err()
