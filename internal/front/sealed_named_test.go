@@ -82,6 +82,10 @@ func TestEveryVersionInASpanGivesTheTruth(t *testing.T) {
 	if span, _ := front.askNamed(everything); !span.IsZero() {
 		t.Errorf("a front that has just started names records as of %+v, which no gateway may have yet", span)
 	}
+	for _, n := range []*testNode{owner, front} {
+		n.place()
+		n.gateways.namesFrom.Store(0) // which skips the pause after a start
+	}
 	c.eventually("both name records", func() bool { return !owner.naming().span.IsZero() && !front.naming().span.IsZero() })
 
 	for step := range 30 {

@@ -11,7 +11,7 @@ import (
 	"github.com/hushdex/hushdex/internal/web"
 )
 
-// signerPause lets relays find that their copies have the wrong signer, and tell their readers to stop using them.
+// signerPause lets relays find that their copies have the wrong signer or log, and tell their readers to stop using them.
 const signerPause = 10 * time.Second
 
 // signedRecords serves a relay's copy of the records. It waits for the cluster version, since an older front's answers vouch for no signer.
@@ -33,9 +33,10 @@ func signerOf(keys *ohttp.Keyring) string {
 	return records.SignerOf(keys.Signing.Public().(ed25519.PublicKey))
 }
 
-// noteKeys stops the naming of records for a while if the signing key has changed from one placement to the next. old may be nil.
+// noteKeys stops the naming of records for a while if the signing key or the cluster has changed from one placement to the next.
+// old is nil at the start, just before which either may have changed.
 func (g *relayedGateways) noteKeys(old, next *placement) {
-	if old != nil && old.OHTTP.Accepted()[0] != next.OHTTP.Accepted()[0] {
+	if old == nil || old.identity.Cluster != next.identity.Cluster || old.OHTTP.Accepted()[0] != next.OHTTP.Accepted()[0] {
 		g.namesFrom.Store(time.Now().Add(signerPause).UnixNano())
 	}
 }

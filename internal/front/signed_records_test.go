@@ -4,9 +4,12 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store/storetest"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/records"
 )
 
@@ -24,5 +27,22 @@ func TestRecordsAreSignedOnlyOnceNoOlderFrontCanAnswer(t *testing.T) {
 	front.versionsBehind.Store(1)
 	if code := ask().StatusCode; code != http.StatusServiceUnavailable {
 		t.Errorf("before the cluster version has risen, the status is %d", code)
+	}
+}
+
+// A relay takes seconds to find that its copy is of another log or signer, and to tell its gateways. A front that has just started cannot know that it has.
+func TestNoRecordIsNamedWhileRelaysMayStillUseAnotherCopy(t *testing.T) {
+	t.Parallel()
+	of := func(cluster replication.ClusterID) *placement {
+		return &placement{Map: new(index.Map), identity: newIdentity(cluster, 1)}
+	}
+	for name, c := range map[string]struct {
+		old    *placement
+		pauses bool
+	}{"a start": {nil, true}, "a reindex": {of(2), true}, "another shard map": {of(1), false}} {
+		var g relayedGateways
+		if g.noteKeys(c.old, of(1)); c.pauses != (g.namesFrom.Load() > time.Now().UnixNano()) {
+			t.Errorf("after %s, want a pause: %t", name, c.pauses)
+		}
 	}
 }
