@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -294,8 +295,10 @@ type realReplica struct {
 
 func (r realReplica) ClusterVersion() uint64 { return r.node.ClusterVersion() }
 
+func (r realReplica) Map() *index.Map { return cmp.Or(r.node.oldMap.Load(), r.Replica.Map()) }
+
 func (r realReplica) Records() *replica.Records {
-	if r.node.noRecords.Load() {
+	if r.node.askedForState(); r.node.noRecords.Load() {
 		return nil
 	}
 	return r.Replica.Records()

@@ -51,14 +51,19 @@ type naming struct {
 	from lookup.Held
 	to   lookup.Mark
 	span lookup.Span
+	// signer is that of when the lookup began. No reader can yet have the records under a later one.
+	signer string
 }
 
 // naming must be called before the lookup begins, so that its answer is made from this version or a later one.
 func (s *Server) naming() *naming {
-	if s.gateways.behind.Load() || time.Now().UnixNano() < s.gateways.namesFrom.Load() {
+	p := s.place() // first, since a new signer sets namesFrom
+	if p == nil || s.gateways.behind.Load() || time.Now().UnixNano() < s.gateways.namesFrom.Load() {
 		return new(naming)
 	}
-	return s.usualNaming()
+	n := s.usualNaming()
+	n.signer = p.signer()
+	return n
 }
 
 func (s *Server) usualNaming() *naming {
@@ -71,7 +76,7 @@ func (s *Server) usualNaming() *naming {
 	if from == nil || !present.Includes(from) || !own.Knows(from.Mark) {
 		return new(naming)
 	}
-	return &naming{*from, present.Mark, own.Since(from.Mark.Position)}
+	return &naming{from: *from, to: present.Mark, span: own.Since(from.Mark.Position)}
 }
 
 // holds reports whether the span still lies on the front's log. A replica that starts again may follow another.
@@ -96,7 +101,7 @@ func (l *sealedLookup) sealNamed(plain ohttp.Response) {
 	named := !l.naming.span.IsZero()
 	if named {
 		l.server.gateways.named.Inc()
-		plain.Signer = l.server.place().signer()
+		plain.Signer = l.naming.signer
 	}
 	l.sealAnswer(plain, named)
 }

@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store/storetest"
+	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/records"
@@ -44,5 +47,25 @@ func TestNoRecordIsNamedWhileRelaysMayStillUseAnotherCopy(t *testing.T) {
 		if g.noteKeys(c.old, of(1)); c.pauses != (g.namesFrom.Load() > time.Now().UnixNano()) {
 			t.Errorf("after %s, want a pause: %t", name, c.pauses)
 		}
+	}
+}
+
+func TestALookupThatIsUnderWayWhenTheKeyIsRetiredNamesTheOldSigner(t *testing.T) {
+	t.Parallel()
+	c, _, front := newRealCluster(t)
+	old := front.place()
+	front.gateways.namesFrom.Store(0) // which skips the pause after a start
+	c.eventually("it names records", func() bool { return !front.naming().span.IsZero() })
+	retired, forwarded := *old.Map, testutil.ToFloat64(front.metrics.forwarded)
+	retired.OHTTP = index.OHTTPKeys{Keys: []index.OHTTPKey{{ID: 2}}}
+	front.beforeState.Store(new(func() {
+		if testutil.ToFloat64(front.metrics.forwarded) > forwarded {
+			front.oldMap.Store(&retired)
+		}
+	}))
+	request := ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendSealedRequest(nil, lookup.Protocol5, low)}
+	response, err := ohttp.RoundTrip(t.Context(), c.client.Transport, front.url+ohttp.GatewayPath, old.keyring().Offered, request)
+	if now := front.place().signer(); err != nil || response.Signer != old.signer() || now == old.signer() {
+		t.Errorf("the answer names %q, while the signer went from %q to %q: %v", response.Signer, old.signer(), now, err)
 	}
 }
