@@ -44,9 +44,43 @@ A quiet 32-core EPYC with AVX2 and no IFMA, `--quick` with 2^21 hashes, ingestio
 | | 30,000 | Not tried | 31, 34, 35 |
 | | 36,000 | Not tried | 30, 50, and a void step |
 
-**Apps' tail is about 10 ms longer than it was, and we have not found why.** The programs differ in more than these changes. It does not show on two cores with 4,000 apps and answers of 16 KiB, where p99 fell from 23 ms to 14, and messages of 64 KiB in place of 256 made no difference. The first thing to try is smaller messages and batches on many cores: the relay writes the answers of one message to their apps one after another, at about 40 µs each.
+**Apps' tail was about 10 ms longer than before,** though not on two cores. [The cause](#the-apps-tail) was the parts of 128.
 
 That run also showed that an answer of 24 KiB did not fit the relay's pooled buffer, so each was allocated. It fits now.
+
+## The apps' tail
+
+We mixed the release's relay and servers with the new ones, and put the sizes behind switches. The set-up is that of the last table. Each line is one run, with two steps at 12,000 a second.
+
+| Servers | Relay | kB an answer | p99 at 12,000 | At 24,000 | A front's µs |
+|---|---|---|---|---|---|
+| Old | Old | 17 | 18, 18 | 26 | 156 |
+| | | 25 | 22, 25 | 46 | 175 |
+| New | New | 17 | 21, 27 | 29 | 99 |
+| | | 25 | 42, 28 | 34 | 118 |
+| Old | New | 17 | 21, 20 | 31 | 153 |
+| New | Old | 17 | 18, 19 | 21 | 105 |
+| New | New, with the old sizes everywhere and the old rests | 21 | 18, 18 | 24 | 115 |
+| New | New, with parts of 16 | 25 | 18, 19 | 25 | 138 |
+
+The host was busier in the three runs of 25 kB. The tail follows the relay, and goes with shorter parts alone, so the fronts' gathering is not to blame. One goroutine reads each stream, and writes each answer to its app. A part of 128 puts a whole period's answers on one stream, which at 24,000 a second takes longer than the period. So a request for whole records now counts four times, which makes parts of 32, and gateways keep theirs of 128. The weight follows from the request's size and not from the kind of connection, or the parts would show the index something new.
+
+**A huge answer still delays the others,** because a stream carries each response whole. On four busy cores, with 500 lookups a second, the others' p99 went from 8 ms to 36 beside one reader that asked for 16 MiB again and again, and to 84 beside four. None failed. A cure needs responses in pieces, which is a new protocol for streams.
+
+## A relay can tell a lookup's group
+
+A front asks each node for all of a batch's lookups in one message, and seals the answers as each reply comes. So a relay can add lookups of its own, and give a reader's lookup the group of the one that was answered next to it. We did that on loopback, with 12 nodes in 4 groups, where a blind guess is right in 25%. Each figure is of 600 trials.
+
+| The relay goes by | Its own lookups | ab2859b0 | Now |
+|---|---|---|---|
+| The order on a stream | 4 | 35% | 35% |
+| | 32 | 57% | 60% |
+| | 96 | 63% | 67% |
+| The times of POSTs, each on its own connection | 32 | 54% | 58% |
+| The same, with 0.1 ms of jitter added | 32 | 51% | 50% |
+| With 1 ms | 32 | 31% | 27% |
+
+So the release has the leak too, and the larger batches add little to it. Shuffling each message would not end it, since the relay chooses its connections, and the times tell nearly as much. A front would have to hold every answer until the slowest node had replied, and a relay could still slow one group down with lookups of its own. So [Privacy](../docs/privacy.md#with-a-relay) states it.
 
 ## What is left
 

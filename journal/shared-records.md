@@ -54,3 +54,14 @@ The tests are in `internal/records/shared` and `client/relay_records_test.go`. T
 ## Shortening the chain
 
 The chain grows with every change, and at two steps a second even without any. So the relay downloads a second one, and extends both within a round trip until they end at the same mark. Readers cross over there. Applying a step to a copy that lies between its two marks would not need that coincidence, but is wrong after a rollback unless the epochs are compared, and leaves removed records behind.
+
+## What a test by someone else found
+
+Four gateways and three apps each made 40 lookups a second through one relay, while a provider changed its metadata, addresses and contexts several times a second. Every answer had to equal one state between the lookup's start and end. The run had a takedown, frozen, restarted and emptied fronts, elections, new keys, a frozen and a restarted relay, a restore, and a rolling upgrade from ab2859b0. No answer was wrong. Gateways' lookups failed in two cases where apps' did not:
+
+| When | Why | Now |
+|---|---|---|
+| For half a second after a restore that took 3 s | Fronts named records 2.5 s after their start, and a relay needs 7 s to switch its gateways off. | A front names nothing for 10 s after its start or a reindex, as after a new signer. |
+| A lookup that was under way during `key retire` | It chose its span before the pause, and its signer after. | It takes both when it begins. |
+
+Our first cure for the restore had the lookup wait for the new copy. That cannot work: the new copy begins past the answer's span.

@@ -24,7 +24,7 @@ A lone exchange uses `crypto/ecdh`, since a batch costs one or two of those howe
 
 ## Proving the bounds
 
-A carry that is wrong once in 2^60 inputs passes any fuzzer. So the generator keeps the least and the greatest value of every register, and stops if a sum could overflow, a difference could be negative or a multiplication could drop bits. It also decides where to carry: wherever a result would not fit the place that it is stored in. It refused four deliberate mistakes: too small a multiple of p, too low a bound, too large a factor and a missing carry. Tests call a single step with every limb at its bound, and compare it with `math/big`. We have not measured the code's timing for leaks: it is constant by construction only.
+A carry that is wrong once in 2^60 inputs passes any fuzzer. So the generator keeps the least and the greatest value of every register, and stops if a sum could overflow, a difference could be negative or a multiplication could drop bits. It also decides where to carry: wherever a result would not fit the place that it is stored in. It refused four deliberate mistakes: too small a multiple of p, too low a bound, too large a factor and a missing carry. Tests call a single step with every limb at its bound, and compare it with `math/big`.
 
 ## The rest of HPKE
 
@@ -43,3 +43,18 @@ What is left is 44 blocks of SHA-256, about 4 µs, and two AES key schedules. Ke
 The prototype cut each message of a stream into eights, which left POSTs out. And whichever workers took the other seven requests slept until the first had finished. Now the process has one batch that is filling, and a worker that finds its request's batch under way leaves the request to the worker that runs it. Nothing waits to fill a batch, so it adds no delay that could mark a request.
 
 A reader needs two lanes for each request, and its requests seldom come together. So it makes the next few keys ahead. They depend on no lookup. They expire after 20 ms by the wall clock, because two machines that resume from one snapshot would otherwise seal different requests under the same key and nonce.
+
+## A review by someone else
+
+It covered this package, the key schedule, the spare keys, the keyring, the signing key and the fronts' batches, on a Xeon that runs both codes. It found no bug in them.
+
+| Question | Method | Result |
+|---|---|---|
+| Can a secret reach a branch or an address in the assembly? | `TestNoBranchOrAddressOfTheAssemblyDependsOnASecret` allows only instructions that move nothing from vectors or masks to general registers or flags. | No |
+| Or in the compiled Go around it? | We stepped through `scalarMult` with ptrace, and compared every instruction's address and the registers of its memory operands, for random, all-zero and all-one keys and points. | The traces were identical: 401,863 steps with IFMA, and 734,165 with AVX2. |
+| Does the time differ? | Fixed against random keys (zeros, ones) and points (0, 1, 9), in random order, 40,000 batches for each. Welch's t, of the fastest 25, 50 and 90%. | All 24 values were within 2.3, where 4.5 marks a leak. With AVX2, a planted delay of about 0.15 µs gave 7.6. Power and clock frequency were not measured. |
+| Does the proof notice bugs? | 20 planted in the generator: biases, bounds, masks, carries, places and frames | The proof refused 15. The tests caught the 4 that kept the bounds and broke the algebra. The last was a tighter bound, which is true. |
+| Does it agree with `crypto/ecdh`? | 150,000 keys and points made of long runs of ones and zeros, many of them not canonical. And 5,556 points on the curve and its twist, computed backward from such outputs, of which 554 hit theirs. | Always, in both codes, also in what it rejects |
+| Does each code run only where it can? | The disassembly, the source of `x/sys/cpu`, and `GODEBUG=cpu.…=off` | The AVX2 code has no EVEX instruction, and the other needs only AVX-512F and IFMA. Both tests include the operating system's support. |
+
+**A spare key is never used twice in one process:** the pool gives a sender to one goroutine, which removes the key as it takes it. The 20 ms do not wholly protect copies of a running machine. If its snapshot is taken within 20 ms of a lookup, and the copies' wall clocks resume where they stopped, each may seal a different request under one key. The relay could then learn how the two prefixes differ. Such copies also share their TLS keys and counters, so start readers after a clone, not before.
