@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """Scripted faults under recorded load. Usage: scenes.py SCENE [SEED]. Exits 1 if the checker finds a fault."""
 
+import http.server
 import random
+import types
 from rig import *
 
 seed = int(sys.argv[2]) if len(sys.argv) > 2 else 1
@@ -485,6 +487,126 @@ def stale_copies(c, load):
         settle(c, load, what)
 
 
+def balancer(servers, port, keep):
+    """Sends each request to a random server, and takes no streams. Against the rules, it caches the providers' records for some seconds."""
+    kept = {}
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def forward(s, body):
+            try:
+                reply = DIRECT.open(rng.choice(servers).url + s.path, body, timeout=2)
+            except urllib.error.HTTPError as e:
+                reply = e
+            return reply.status, [(k, v) for k, v in reply.headers.items() if k.lower().startswith(("hushdex", "content-type"))], reply.read()
+
+        def do_POST(s):
+            body, slot = s.rfile.read(int(s.headers.get("Content-Length", 0))) or None, int(time.time() / keep)
+            cached = s.path.endswith("provider-records")
+            try:
+                status, headers, text = reply = cached and kept.get(slot) or s.forward(body)
+                if cached and status == 200:
+                    kept[slot] = reply
+                s.send_response(status)
+                for header in [*headers, ("Content-Length", len(text))]:
+                    s.send_header(*header)
+                s.end_headers()
+                s.wfile.write(text)
+            except (OSError, http.client.HTTPException):
+                s.close_connection = True
+
+        do_GET = do_POST
+
+        def log_message(*_):
+            pass
+
+    Handler.disable_nagle_algorithm = True
+    server = http.server.ThreadingHTTPServer((HUB, port), Handler)
+    server.handle_error = lambda *_: None  # readers hang up
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    return types.SimpleNamespace(url=f"http://{HUB}:{port}")
+
+
+def held_providers(c, load):
+    """Apps hold the providers' records while those move, are denied and get new numbers. Faults are far enough apart for servers to name providers."""
+
+    def change():
+        p, how = rng.randrange(6), rng.choice(["move", "move", "move", "deny", "reset"])
+        if how == "move":
+            load.do("move", P=p)
+        elif how == "reset":
+            load.order("provider reset", p, "--forget")
+        else:
+            load.order("provider deny", p)
+            load.order("provider allow", p)
+            load.do("announce")
+
+    def pause(some):
+        [p.freeze() for p in some]
+        time.sleep(rng.choice([5, 14, 23]))
+        [p.thaw() for p in some]
+
+    def front_lags():
+        handle = c.cut(c.fronts[:1], c.members)
+        time.sleep(rng.choice([2, 8]))
+        c.mend(handle)
+
+    def front_goes_back():
+        c.fronts[0].kill()
+        c.fronts[0].disk(rng.choice([None, c.fronts[0].dir + ".old"]))
+        c.fronts[0].start()
+
+    def catalog_is_restored():
+        restore_catalog(c)
+        restart(c.members)
+
+    sleepers = [c.add("gateway", "g3", "--records-mib=0", f"--index={c.fronts[0].url}")]
+    for keep in 1, 40:
+        between = balancer(c.fronts + c.nodes[:1], PORT + 10 + keep, keep)
+        load.reader(f"balanced-{keep}", [between], weight=8, most=20, OnlyGivenURLs=True, Timeout=5 * 10**9)  # its stalls would count as a slow link
+        if os.environ.get("JS"):
+            sleepers.append(c.add("app", f"app-{keep}", json.dumps({"index": between.url})))
+    for p in sleepers:
+        load.reader(f"only-gw-{p}", [p], kind="gateway", weight=8, most=20)
+    load.repeat(change, (1, 5))
+    load.repeat(load.takedown, (0.5, 3))
+    command(c, load, "archive", "snapshot")
+    c.fronts[0].copy(c.fronts[0].dir + ".old")
+    faults = {"apps sleep": lambda: pause(sleepers), "a front sleeps": lambda: pause(c.fronts[:1])}
+    faults |= {f.__name__: f for f in (front_lags, front_goes_back, catalog_is_restored)}
+    named = lambda: sum(p.metric("hushdex_lookups_naming_providers_total") for p in c.fronts)
+    for what in rng.sample(list(faults), len(faults)):
+        before = named()
+        if not any(time.sleep(1) or named() > before + 1000 for _ in range(60)):
+            load.note("before", what, fault="no-provider-named")
+        load.note(what)
+        faults[what]()
+        settle(c, load, what)
+
+
+def cold_records(c, load):
+    """The records far outgrow the cache. Large lookups read them from disk, while contexts are converted and removed and shards move."""
+    command(c, load, "catalog", "small-contexts", "0")
+    for p in range(8):
+        load.do("contexts", P=p, N=1500)
+    for p in 4, 5:
+        load.do("crowd", P=p, N=1500)
+    load.do("add", P=6, C=22, N=200000)
+    load.caught_up(90)
+    load.do("crowd-share", N=5)
+    for name, servers in ("nodes", c.nodes[:3]), ("fronts", c.fronts):
+        for all_contexts, held in itertools.product([False, True], [0, 40 << 10]):
+            load.reader(f"wide-{name}-{all_contexts}-{held}", servers, weight=2, most=2, Candidates=rng.choice([300, 3000]), AllContexts=all_contexts, RecordsBytes=held)
+    restart(c.nodes + c.fronts)  # so that the records are in files
+    settle(c, load, "the restart")
+    time.sleep(15)
+    changing(c, load, contexts=10)
+    for order in ["add"], ["drain", "1"]:
+        command(c, load, "group", *order, "--wait")
+        time.sleep(10)
+
+
 def credentials(c, load):
     """The credentials and the relay's key are replaced as the manual says. Read the timeline: nothing should be refused. The new ones then restore the catalog."""
     changing(c, load)
@@ -532,6 +654,8 @@ SCENES = {
     "restores": (restores, VARIED | dict(spares=3, archive=True)),
     "hard-restores": (hard_restores, VARIED | dict(nodes=[6, 9][seed // 2 % 2], archive=True)),
     "stale-copies": (stale_copies, VARIED),
+    "held-providers": (held_providers, VARIED | dict(nodes=3, archive=True)),
+    "cold-records": (cold_records, VARIED | dict(nodes=3, spares=3, cache=1)),
     "credentials": (credentials, VARIED | dict(archive=True)),
     "growth": (growth, VARIED | dict(nodes=3, spares=6)),
     "rolling": (rolling, dict(nodes=6)),

@@ -430,7 +430,7 @@ func load() {
 				p.mu.Unlock()
 			}
 			result = lag
-		case "add", "again", "remove", "crowd", "touch", "contexts", "renew":
+		case "add", "again", "remove", "crowd", "touch", "move", "contexts", "renew":
 			p.edit.Lock()
 			switch c.Do {
 			case "add":
@@ -441,6 +441,8 @@ func load() {
 				p.publish(Event{C: c.C, Rm: true})
 			case "touch":
 				p.publish(Event{C: 7, Meta: true})
+			case "move":
+				p.publish(Event{C: 7, Meta: true, Addr: 1})
 			case "renew": // new metadata for every context that mostly stays
 				for context := 100; context < p.next; context++ {
 					p.publish(Event{C: context, Meta: true})
