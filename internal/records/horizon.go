@@ -105,19 +105,19 @@ func (h *Horizon) Advance(own Log, now time.Time) (seconds, minutes Terms) {
 	return h.terms(own, now.Add(-secondsWindow)), h.terms(own, now.Add(-minutesWindow))
 }
 
-// terms names nothing if the samples do not go back to the time, but still renews the copies that they do cover.
+// terms names nothing if the samples do not go back to the time.
 func (h *Horizon) terms(own Log, since time.Time) Terms {
 	from := h.samples[0]
+	if from.at.After(since) {
+		return NoTerms
+	}
 	for _, s := range h.samples {
 		if !s.at.After(since) {
 			from = s
 		}
 	}
-	p := lookup.Preamble{Span: own.Since(from.held.Mark.Position), Named: !from.at.After(since)}
-	t := Terms{Held: NoTerms.Held, Last: own.Held().Mark, Preamble: p.Append(nil)}
-	if p.Named {
-		t.Held = from.held
-	}
+	p := lookup.Preamble{Span: own.Since(from.held.Mark.Position), Named: true}
+	t := Terms{Held: from.held, Last: own.Held().Mark, Preamble: p.Append(nil)}
 	if u := providersAfter(own, from.held, lookup.MaxRenewalSize-updateHeadRoom); u != nil {
 		p.Renewal = u.append(nil)
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/platform/codec"
@@ -41,6 +42,8 @@ type ProviderCopy struct {
 	unserved, downloadAt int
 	lastUsed             time.Time
 	downloading          bool
+	// drops counts the calls of Drop.
+	drops atomic.Uint64
 }
 
 // A datedVersion was asked for at one time, and has reached all servers by another.
@@ -59,6 +62,7 @@ type Holding struct {
 	Claim    lookup.Claim
 	versions [2]*Version
 	asked    time.Time
+	drops    uint64
 }
 
 // Holds reports whether the request is of protocol 6.
@@ -74,7 +78,7 @@ func (c *ProviderCopy) Ask(now time.Time, lookups int) (h Holding, download []by
 	}
 	download = c.count(now, lookups)
 	if age := since(relied.asked, now); relied.Version != nil && age < minutesLife && lookups > 0 {
-		h = Holding{versions: [2]*Version{c.newest.Version, c.before.Version}, asked: now}
+		h = Holding{versions: [2]*Version{c.newest.Version, c.before.Version}, asked: now, drops: c.drops.Load()}
 		if age >= secondsLife {
 			h.Claim |= lookup.MinutesOld
 		}
@@ -148,23 +152,28 @@ func (c *ProviderCopy) after(old *Version, body []byte) (*Version, error) {
 
 // Read takes the body of an OK reply to a request of protocol 6, and returns its bucket with the version that completes it. That
 // may be nil. After ErrOutOfStep the copy is empty, and the lookup should be sent again. That depends on nothing in the bucket.
+//
+// An index can give an app a version of its own, and test for it with a span. So that it cannot search among many, a span has
+// no effect unless a mismatch ends the copy, and that also ends it for the lookups under way.
 func (c *ProviderCopy) Read(h Holding, body []byte, now time.Time) (lookup.Bucket, *Version, error) {
 	p, bucket, err := lookup.CutPreamble(body)
 	if err != nil {
 		return nil, nil, err
+	} else if !p.Named {
+		return bucket, nil, nil
 	}
 	i := slices.IndexFunc(h.versions[:], func(v *Version) bool { return v != nil && p.Span.Contains(v.held.Mark) })
-	if i < 0 && p.Named {
+	if i < 0 || h.drops != c.drops.Load() {
 		c.Drop()
 		return nil, nil, ErrOutOfStep
-	} else if i < 0 {
-		return bucket, nil, nil
 	}
 	if len(p.Renewal) > 0 && h.Claim&lookup.WantsRenewal != 0 {
 		if v, err := c.after(h.versions[i], p.Renewal); err == nil { // else the copy just grows old
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.add(v, h.asked, now)
+			if h.drops == c.drops.Load() {
+				c.add(v, h.asked, now)
+			}
 		}
 	}
 	return bucket, h.versions[i], nil
@@ -175,4 +184,5 @@ func (c *ProviderCopy) Drop() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.newest, c.before = datedVersion{}, datedVersion{}
+	c.drops.Add(1)
 }

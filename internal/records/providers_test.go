@@ -156,3 +156,31 @@ func TestClaimsGoByAgeAlone(t *testing.T) {
 		}
 	}
 }
+
+// An index could otherwise give each app a version of its own, and find out by a few tests which of them it is talking to.
+func TestAReplyCannotTestForAVersionAndLeaveTheCopy(t *testing.T) {
+	o, start := newOrigin(t, 2), time.Unix(1, 0)
+	var s server
+	s.advance(o, start)
+	s.advance(o, start.Add(time.Minute))
+	matching, _, err := lookup.CutPreamble(s.terms[0].Renewing)
+	must(t, err)
+	unnamed, other := matching, matching
+	unnamed.Named, other.Span = false, lookup.Span{}
+
+	var c records.ProviderCopy
+	o.download(&c, records.ProvidersRequest(1<<20), start)
+	now := start.Add(10 * time.Second)
+	first, _ := c.Ask(now, 1)
+	_, _, err = c.Read(first, unnamed.Append(nil), now)
+	must(t, err)
+	now = now.Add(5 * time.Second)
+	second, _ := c.Ask(now, 1)
+	if second.Claim&lookup.MinutesOld == 0 {
+		t.Error("a reply that names nothing has renewed the copy")
+	}
+	_, _, failed := c.Read(second, other.Append(nil), now)
+	if _, _, after := c.Read(first, matching.Append(nil), now); !errors.Is(failed, records.ErrOutOfStep) || !errors.Is(after, records.ErrOutOfStep) {
+		t.Errorf("a test that fails gives %v, and a later one of a lookup that was under way %v", failed, after)
+	}
+}

@@ -94,6 +94,7 @@ export interface Holding {
   claim: number
   versions: Version[]
   asked: Instant
+  drops: number
 }
 
 export class ProviderCopy {
@@ -105,6 +106,7 @@ export class ProviderCopy {
   #downloadAt = 0
   #lastUsed: Instant | undefined
   #downloading = false
+  #drops = 0
 
   /** `download` posts a request to `providersPath`, and returns the body of a 200. */
   constructor(private readonly download: (request: Bytes) => Promise<Bytes>, private readonly clock = now) {}
@@ -121,7 +123,7 @@ export class ProviderCopy {
       claim |= wantsRenewal
       this.#renewAt = asked.steady + renewAfterMs / 2
     }
-    return { claim, asked, versions: [this.#newest, this.#before].flatMap((dated) => dated?.version ?? []) }
+    return { claim, asked, drops: this.#drops, versions: [this.#newest, this.#before].flatMap((dated) => dated?.version ?? []) }
   }
 
   #count(asked: Instant): void {
@@ -151,10 +153,14 @@ export class ProviderCopy {
     this.#downloadAt = 0
   }
 
-  /** Returns the records that complete a reply's bucket. If there are none, the copy should be dropped, and the lookup sent again. */
+  /**
+   * Returns the records that complete a reply's bucket. If there are none, the copy should be dropped, and the lookup sent again.
+   * A span has no effect unless a mismatch ends the copy, or an index could search for an app among the versions that it has given out.
+   */
   recordsFor(holding: Holding, { spans, named, renewal }: Preamble): Version['records'] | undefined {
+    if (!named) return new Map()
     const version = holding.versions.find(({ mark }) => spans(mark))
-    if (version === undefined) return named ? undefined : new Map()
+    if (version === undefined || holding.drops !== this.#drops) return undefined
     try {
       if (renewal.length > 0 && (holding.claim & wantsRenewal) !== 0) this.#add(after(version, renewal), holding.asked)
     } catch {
@@ -165,5 +171,6 @@ export class ProviderCopy {
 
   drop(): void {
     this.#newest = this.#before = undefined
+    this.#drops++
   }
 }

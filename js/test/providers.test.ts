@@ -120,3 +120,19 @@ test('a forged reply of protocol 6 cannot take a hundred times its size', () => 
   assert.throws(() => decode(32 * 2 ** 10 + 1, 1), { code: 'bad-answer' })
   assert.throws(() => decode(0, 1_400_000), { code: 'bad-answer' })
 })
+
+test('a reply cannot test for a version and leave the copy', async () => {
+  let seconds = 0
+  const renewal = hex(held('update'))
+  const copy = new ProviderCopy(() => Promise.resolve(renewal), () => ({ steady: 1000 * seconds, wall: 0 }))
+  for (let i = 0; i < 64; i++) copy.ask()
+  await turn()
+  seconds = 10
+  const first = copy.ask()
+  assert.ok(first?.claim === 1)
+  copy.recordsFor(first, { spans: () => true, named: false, renewal })
+  seconds = 15
+  assert.equal(copy.ask()?.claim, 2, 'a reply that names nothing has renewed the copy')
+  copy.drop()
+  assert.equal(copy.recordsFor(first, { spans: () => true, named: true, renewal }), undefined, 'a lookup that was under way can be tested again')
+})

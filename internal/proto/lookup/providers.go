@@ -27,7 +27,7 @@ const MaxRenewalSize = 32 << 10
 type Preamble struct {
 	// Span has the marks at which a copy can complete the bucket, and can take the renewal.
 	Span Span
-	// Named is set if the bucket may name providers.
+	// Named is set if the bucket may name providers. Otherwise readers ignore the rest.
 	Named bool
 	// Renewal is empty, or an update of the records with every provider that has changed within the span.
 	Renewal []byte
