@@ -16,7 +16,9 @@ With [records of real sizes](real-records.md) an app's lookup took 14.7 kB, and 
 
 We began with one class of a minute. A short one loses the copy whenever a user reads a page, and a long one sends every changed provider whole for minutes. A server that has run for less than a class's time cannot know what such a copy has, and names nothing.
 
-The age is only a claim, so each reply has a span, and the app checks its version against it. If that fails it drops the copy and asks again. An index can use that once, to test for an app that it has given a special copy in the last four minutes. Failing the lookup instead would show as much, through the application's own retry.
+The age is only a claim, so each reply has a span, and the app checks its version against it. If that fails it drops the copy and asks again. An index can use that to test for an app that it has given a special copy. The app that passes keeps its copy, and can be tested again, but any other loses its own. Failing the lookup instead would show as much, through the application's own retry.
+
+**At first a test could be free.** A server too young to name providers still sent a span and a renewal, to keep copies fresh, and a mismatch then cost nothing. But an app that took the renewal went on claiming seconds, and any other soon claimed minutes. So an index could have searched among all its apps, one bit every few seconds. Clients now ignore a span that names nothing, and lookups that were under way when a copy was dropped are all asked again. The price is that a server renews nothing in its first 20 s, and no copy that is minutes old in its first 5 minutes.
 
 **Apps behind a relay hold nothing.** Their copy would have to [come from the relay](shared-records.md), and a browser cannot check that its connection ends there. They are also the crowd in which a new gateway hides.
 
