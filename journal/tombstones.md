@@ -45,6 +45,22 @@ The bound was tried as a throwaway patch: admission held a step of removals whil
 | 16 MiB, the least that could be in time | | The logs filled and never recovered, in three runs of three. One had begun with two disks wholly full. |
 | None | | The logs never recovered. |
 
+A second throwaway patch paced removals by measured room, with tombstones always on. A full node spent its reserve without waiting for a map. It reported its free space, with any unspent reserve, less what it had yet to flush. A step of removals went in only if a majority would still have more than a floor. The script's removals then took these times, on shared cores. "Stuck" means not acknowledged in 200 s.
+
+| Disk, reserve | Floor | Large contexts | Filled until additions stop |
+|---|---|---|---|
+| 96 MiB, 12 MiB | No patch | 87 s | Not run |
+| | 3 MiB | 114 s (small contexts: 16 s) | Stuck |
+| | 6 MiB | 91 s, stuck | Stuck twice |
+| | 9 MiB | 103 s, 136 s | Stuck |
+| 48 MiB, 6 MiB | No patch | 7 s, 80 s | Not run |
+| | 1 MiB | 178 s, stuck | Not run |
+| | 3 MiB | 116 s | Not run |
+
+The first three runs all held, which misled us. The stuck ones were not merely slow: 200 s is time for two rounds of expiry, yet each ended with a majority at 3 MiB free or less. They had also spent reserves that `group add` needs. No floor was kept, since flushes and merges take room without asking admission.
+
+The likely cause is read from the planner, and was not isolated. **A tombstone lasts 70 s, but its room comes back only through a merge.** A merge needs about 8 MiB, and one that does not fit is tried again in place of any smaller one. From a store of 128 GiB on, one merge reads more than the largest reserve holds, so this is not only a matter of small disks. Pacing therefore needs a store that can give that room back with none free, such as by keeping tombstones in files of their own that are deleted whole. It also needs a second reserve, so that the one for a new map stays whole.
+
 **So the old way is not deleted,** which had been the aim. A cluster under rules 6 needs it too. Nodes always keep removed records in memory, and ask each other only while the leader says that some recent removal has no tombstone. In that state the three bugs remain. A store that kept a dead generation's record in place would need no room and no fallback, but it is a change of the store's format.
 
 **What a model that did not write the code found.**
