@@ -145,7 +145,9 @@ type Client struct {
 	// refreshed is when the last fetch of the layout ended, in Unix nanoseconds, and mapVersion that of the last layout.
 	refreshed  atomic.Int64
 	mapVersion atomic.Uint64
-	usesCopy   atomic.Bool
+	// knownSources has the given URLs that have said what they are.
+	knownSources        sync.Map
+	usesCopy, usesIndex atomic.Bool
 
 	// tally knows the index. cluster is set before the router's first table, and watermark is the newest position that it is known to have published.
 	tally     *lookup.Tally

@@ -237,13 +237,6 @@ func (c *Client) fetchLayout(ctx context.Context, url string) (layout fetchedLay
 		return layout, fmt.Errorf("%w: is %s a find URL? Its layout: %w", ErrBadAnswer, url, err)
 	}
 	c.tally.Note(url, layout.Identity)
-	if layout.Copy {
-		c.usesCopy.Store(true)
-	}
 	layout.source, layout.header = url, header.Get(lookup.ClusterHeader)
 	return layout, nil
 }
-
-// UsesLocalCopy reports whether one of the client's URLs has said that it is a local copy's, as `hushdex copy` serves.
-// That is known by the end of the first lookup that succeeds.
-func (c *Client) UsesLocalCopy() bool { return c.usesCopy.Load() }

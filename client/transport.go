@@ -196,6 +196,9 @@ func (c *Client) fetch(ctx context.Context, method, url, path, contentType strin
 		return nil, nil, err
 	}
 	defer response.Body.Close()
+	if path == lookup.LayoutPath {
+		c.noteSource(url, response)
+	}
 	if response.StatusCode != http.StatusOK {
 		return nil, nil, statusError(url, response.StatusCode)
 	}

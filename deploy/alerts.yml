@@ -26,6 +26,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Over 1% of relayed lookups have a key that is not accepted, or are copies"}
+      - alert: HushdexExporterBehind
+        expr: hushdex_export_lag_seconds > 30
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The exporter {{ $labels.instance }} is behind. Local copies that follow only it refuse lookups at 54 s."}
       - alert: HushdexNoFront
         expr: max(hushdex_catalog_fronts) == 0 and max(hushdex_catalog_fronts_down) > 0
         for: 30s

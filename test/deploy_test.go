@@ -24,7 +24,7 @@ func readFile(path string) string { return string(must(os.ReadFile("../" + path)
 func TestMonitoringNamesOnlyExportedMetrics(t *testing.T) {
 	t.Parallel()
 	options := withWorkerFlags("--poll", "200ms")
-	options.TLS, options.Nodes, options.Fronts = true, 3, 1
+	options.TLS, options.Nodes, options.Fronts, options.Exporters = true, 3, 1, 1
 	c := localtest.Start(t, options)
 	web := &http.Client{Transport: &http.Transport{TLSClientConfig: c.TLSConfig()}}
 	p := newProvider(t, "", c.URLs(auth.Ingest)[0])

@@ -129,3 +129,23 @@ func TestAGatewayWithACopyUsesAFallbackOnlyIfTheLeakIsWanted(t *testing.T) {
 		t.Errorf("a copy answers a gateway's request for the records with %d", response.StatusCode)
 	}
 }
+
+func TestAGatewayAsksNobodyElseBesideACopy(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
+	other, nodes := startOtherRouter(t, p.id.String(), "/ip4/192.0.2.1/tcp/1"), strings.Join(c.URLs(auth.Node), ",")
+	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	defer down.Close()
+
+	// This copy has no index yet, so the nodes would get every lookup.
+	copied := startDaemon(t, localtest.Binary(t), "copy", "--from", down.URL, "--dir", t.TempDir(), "--listen", "127.0.0.1:0").await(`http://127\.0\.0\.1:\d+`)
+	peer := "/routing/v1/peers/" + p.id.String()
+	if got := must(get(startGatewayWith(t, "--index", down.URL, "--fallback", other.url) + peer)); got.StatusCode != http.StatusServiceUnavailable || other.wasAskedFor(p.id.String()) {
+		t.Fatalf("before its URL has said what it is, a gateway answers for a peer with %d", got.StatusCode)
+	}
+	awaitAnswer(t, startGatewayWith(t, "--index", down.URL+","+nodes, "--fallback", other.url)+peer, http.StatusOK)
+	ends(t, 2, "add --allow-fallback-leak", "gateway", "--listen", "127.0.0.1:0", "--index", copied, "--fallback", other.url)
+	ends(t, 2, "give only copies", "gateway", "--listen", "127.0.0.1:0", "--index", copied+","+nodes)
+	ends(t, 2, "give only copies", "gateway", "--listen", "127.0.0.1:0", "--index", nodes+","+copied, "--fallback", other.url, "--allow-fallback-leak")
+}

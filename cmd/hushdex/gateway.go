@@ -123,6 +123,17 @@ func (f *gatewayFlags) run(cmd *cobra.Command, _ []string) error {
 	defer providers.Close()
 	g.Providers, g.Contexts, g.Probe, g.Gather = providers.FindAsync, providers.FindAllContextsAsync, providers.ProbeAsync, providers.Gather
 
+	guard := copyGuard{client: providers, noFallback: g.Fallback != nil && !f.leakWanted}
+	guarded := own == nil && len(f.index.options.Relays) == 0 && (guard.noFallback || len(f.index.urls) > 1)
+	if guarded {
+		if err := guard.ask(cmd.Context(), sourcesWait); err != nil {
+			return err
+		}
+		if guard.noFallback {
+			g.Fallback.Veto = guard.veto
+		}
+	}
+
 	listener, err := process.Listen(cmd.Context(), f.listen)
 	if err != nil {
 		return err
@@ -138,9 +149,8 @@ func (f *gatewayFlags) run(cmd *cobra.Command, _ []string) error {
 	serve := g.Serve
 	if own != nil {
 		serve = func(ctx context.Context, listener net.Listener) error { return own.serve(ctx, cmd, g, listener) }
-	} else if g.Fallback != nil && !f.leakWanted && len(f.index.options.Relays) == 0 {
-		g.Fallback.Veto = func() error { return refuseLeak(providers) }
-		tasks.Go(func() error { return watchForCopy(ctx, providers) })
+	} else if guarded {
+		tasks.Go(func() error { return guard.watch(ctx) })
 	}
 	tasks.Go(func() error { return serve(ctx, listener) })
 	return tasks.Wait()

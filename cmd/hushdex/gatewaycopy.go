@@ -49,29 +49,60 @@ func (f *gatewayFlags) checkCopyFlags(cmd *cobra.Command) error {
 	return nil
 }
 
-func refuseLeak(c *client.Client) error {
-	if c.UsesLocalCopy() {
+var (
+	errMixedSources = errors.New("--index has both a local copy and the index itself, which would get some of the lookups: give only copies, or none")
+	errMayBeCopy    = fmt.Errorf("%w: the fallback is not asked until a URL of --index has answered, since that may be a local copy's", client.ErrUnavailable)
+)
+
+// A copyGuard keeps a gateway whose --index leads to a local copy from asking anyone else.
+type copyGuard struct {
+	client *client.Client
+	// noFallback is set if the gateway has a fallback that it must not use with a copy.
+	noFallback bool
+}
+
+const (
+	// sourcesWait is how long a URL that hangs delays the gateway's start, and sourcesPeriod the pause before silent ones are asked again.
+	sourcesWait   = 2 * time.Second
+	sourcesPeriod = time.Second
+)
+
+func (g copyGuard) leak() error {
+	switch s := g.client.Sources(); {
+	case s.LocalCopy && s.Index:
+		return errMixedSources
+	case s.LocalCopy && g.noFallback:
 		return errFallbackLeaks
 	}
 	return nil
 }
 
-// watchForCopy fails if the client's URL turns out to be a local copy's, which may be down when the gateway starts.
-func watchForCopy(ctx context.Context, c *client.Client) error {
-	for probed := make(chan error, 1); ; {
-		c.ProbeAsync(func(err error) { probed <- err })
+// veto is a gateway.Fallback's.
+func (g copyGuard) veto() error {
+	if g.client.Sources() == (client.Sources{}) {
+		return errMayBeCopy
+	}
+	return g.leak()
+}
+
+// ask gives the URLs some time to say what they are, and returns why the gateway must stop.
+func (g copyGuard) ask(ctx context.Context, wait time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	g.client.AskSources(ctx)
+	return g.leak()
+}
+
+// watch returns an error if a copy turns up later. It may be down when the gateway starts, or be behind a balancer.
+func (g copyGuard) watch(ctx context.Context) error {
+	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case err := <-probed:
-			if err == nil || c.UsesLocalCopy() || errors.Is(err, client.ErrMixedIndexes) {
-				return refuseLeak(c)
-			}
+		case <-time.After(sourcesPeriod):
 		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(time.Second):
+		if err := g.ask(ctx, client.DefaultTimeout); err != nil {
+			return err
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 // frontsPerSpan is how many fronts a layout offers for each slot.
@@ -23,6 +24,12 @@ func (s *Server) keys() uint64 {
 
 func (s *Server) layout() response {
 	p := s.place()
+	var mark []string
+	if s.isCopy {
+		if mark = []string{lookup.CopyHeader, "1"}; p == nil {
+			return response{newHead(http.StatusServiceUnavailable, web.TextType, mark...), []byte("This copy has no index yet.\n")}
+		}
+	}
 	// A front that is not ready may have an old list of fronts, or only itself.
 	if p == nil || s.replica.IsFront() && s.replica.Ready() != nil {
 		return refusals[lookup.Unavailable]
@@ -31,7 +38,6 @@ func (s *Server) layout() response {
 	if layout.Keys == 0 {
 		s.estimateOwed.Store(true)
 	}
-	layout.Copy = s.isCopy
 	if layout.Identity, layout.Protocol = p.identity.Identity, lookup.Protocol4; s.speaksProtocol6() {
 		layout.Protocol = lookup.Protocol6
 	}
@@ -56,7 +62,7 @@ func (s *Server) layout() response {
 		}
 	}
 	body, _ := json.Marshal(layout) // it holds only numbers and strings
-	return response{newHead(http.StatusOK, jsonType, p.identity.fields()...), body}
+	return response{newHead(http.StatusOK, jsonType, slices.Concat(p.identity.fields(), mark)...), body}
 }
 
 func nodeDigests(m *index.Map) (digests []string) {

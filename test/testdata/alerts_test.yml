@@ -175,3 +175,14 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "The archive has a problem, or no copy of the catalog's table from the last two days"}
       - {alertname: HushdexArchiveInTrouble, eval_time: 52h}
+  - name: an exporter falls behind
+    interval: 30s
+    input_series:
+      - {series: 'hushdex_export_lag_seconds{instance="e"}', values: 1x4 40 1x4 31+30x10}
+    alert_rule_test:
+      - {alertname: HushdexExporterBehind, eval_time: 3m}
+      - alertname: HushdexExporterBehind
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: e}
+            exp_annotations: {summary: The exporter e is behind. Local copies that follow only it refuse lookups at 54 s.}

@@ -14,6 +14,9 @@ import (
 // LayoutPath is where a find URL serves its Layout, as JSON.
 const LayoutPath = "/hushdex/v1/layout"
 
+// CopyHeader is on every response that a local copy gives at LayoutPath, also while it has no layout yet.
+const CopyHeader = "Hushdex-Copy"
+
 // A Layout is what a reader needs before its first lookup: how long to make a
 // prefix and whom to ask. An old one costs time, never a wrong answer, because
 // any node answers any lookup in full or refuses it.
@@ -31,8 +34,6 @@ type Layout struct {
 	Away []string `json:"away,omitempty"`
 	// Zones has the URLs of Groups, zone by zone, if the operator wants readers to keep to their own.
 	Zones [][]string `json:"zones,omitempty"`
-	// Copy is set by a local copy of the index.
-	Copy bool `json:"copy,omitempty"`
 }
 
 // ZonesOf returns the URLs of every zone that has one of the given URLs.
