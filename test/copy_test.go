@@ -599,6 +599,36 @@ func TestALocalCopyDropsWhatARollbackOfTheWholeClusterHasUndone(t *testing.T) {
 	awaitLog(t, exporter, "contradicts it")
 }
 
+func TestAnExporterForgetsTheShardMapThatARollbackHasUndone(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3, Exporters: 1})
+	exporter := c.Role(local.Export)[0]
+	cluster, older := without(c.Processes, exporter), map[*local.Process]string{}
+	for _, process := range slices.Backward(cluster) {
+		process.Stop()
+	}
+	for _, process := range cluster {
+		older[process] = copyOf(t, process.Dir)
+	}
+	startAll(t, cluster...)
+	must(c.AddNodes(3))
+	check(c.WaitReady(t.Context()))
+	succeed(t, "group", "add", "--wait", "--dir", c.Dir)
+	awaitBase(t, c)
+
+	exporter.Freeze()
+	for _, process := range slices.Backward(without(c.Processes, exporter)) {
+		process.Stop()
+	}
+	for _, process := range cluster {
+		check(errors.Join(os.RemoveAll(process.Dir), os.Rename(older[process], process.Dir)))
+	}
+	startAll(t, cluster...)
+	exporter.Thaw()
+	awaitLog(t, exporter, "contradicts it")
+	awaitCopy(t, startCopy(t, c, "copy", exporter.URL))
+}
+
 func TestALocalCopysBaseLacksADeniedKeyThatTwoFilesShare(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 3, Exporters: 1})

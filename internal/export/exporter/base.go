@@ -46,7 +46,9 @@ func (s *series) keepBases(ctx context.Context) error {
 			rest = declinePause
 			continue
 		}
-		if err == nil && number > 0 {
+		if err == nil && number == 0 { // Reading all the records can take longer than a copy's request for slots may.
+			_, err = s.withhold.current(ctx, s)
+		} else if err == nil {
 			err = s.writeBase(ctx, number)
 			if errors.Is(err, errOtherLog) || errors.Is(err, export.ErrDamaged) {
 				s.dropBase(number, err)

@@ -141,6 +141,9 @@ func (e *Exporter) open(ctx context.Context, lost uint64) (*series, error) {
 	if err != nil {
 		return nil, err
 	}
+	if _, err := e.link.survey(ctx, visible.Cluster); err != nil {
+		return nil, err
+	}
 	if err := checkStore(ctx, e.cfg.Store); err != nil {
 		return nil, err
 	}

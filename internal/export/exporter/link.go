@@ -129,12 +129,12 @@ func (l *link) visible(ctx context.Context) (replication.ReadIndexReply, error) 
 	return askCatalog(ctx, l, replication.ReadIndexRequest{ID: id}, func(m replication.ReadIndexReply) bool { return m.ID == id })
 }
 
-// survey learns the newest shard map.
+// survey learns a member's shard map. It takes an older one too, since the cluster may have been rolled back.
 func (l *link) survey(ctx context.Context, cluster replication.ClusterID) (*index.Map, error) {
 	reach, err := askCatalog(ctx, l, replication.Fetch{Cluster: cluster, Survey: true}, func(m replication.Reach) bool { return m.Cluster == cluster })
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err == nil && (l.shards == nil || reach.Map.Version >= l.shards.Version) {
+	if err == nil {
 		l.shards = reach.Map
 	}
 	return l.shards, err

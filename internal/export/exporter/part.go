@@ -46,7 +46,7 @@ func (s *series) readPart(ctx context.Context, from index.Cursor, last index.Slo
 	// The denial of a key that the part begins or ends in may be in another part.
 	for i, cut := range []index.Cursor{from, part.Next} {
 		if cut.Generation != 0 && (i == 0 || !part.Done) {
-			if err := s.findDenial(ctx, request.Request, cut.Key, &t); err != nil {
+			if err := s.findDenial(ctx, request.Request, cut.Key, &t, &part.ReadAt); err != nil {
 				return part, nil, err
 			}
 		}
@@ -55,12 +55,12 @@ func (s *series) readPart(ctx context.Context, from index.Cursor, last index.Slo
 	return part, pages, err
 }
 
-// findDenial reads all the entries of a key.
-func (s *series) findDenial(ctx context.Context, request replication.Request, key index.Key, t *takedowns) error {
+// findDenial reads all the entries of a key, and adds to readAt. A copy that used the part before it had the denial would say that the key is absent.
+func (s *series) findDenial(ctx context.Context, request replication.Request, key index.Key, t *takedowns, readAt *export.Marks) error {
 	for from := (index.Cursor{Key: key}); from.Key == key && t.keys[key] == 0; {
 		m, err := s.exporter.link.entries(ctx, replication.EntriesRequest{Request: request, From: from, Last: key.Slot()})
 		if err == nil {
-			err = t.noteDenials(m.Page.Data)
+			*readAt, err = readAt.With(m.ReadAt), t.noteDenials(m.Page.Data)
 		}
 		if err != nil || m.Page.Done {
 			return err

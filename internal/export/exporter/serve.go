@@ -24,7 +24,9 @@ const (
 	// requestTimeout bounds a request's wait for its turn and its answer.
 	requestTimeout = 15 * time.Second
 	// filesAtOnce bounds the files that are being read, and partsAtOnce the parts that the nodes are asked for on behalf of copies.
-	filesAtOnce, partsAtOnce = 8, 4
+	filesAtOnce, partsAtOnce = 8, 8
+	// partsPerAddress leaves turns for others, since a part can keep its turn until the next sync.
+	partsPerAddress = 4
 	// maxWaiting bounds the requests of each kind that have or wait for a turn. One address may have half.
 	maxWaiting = 1024
 )
@@ -36,8 +38,8 @@ var publicName = regexp.MustCompile(`^` + export.Root + `[a-z0-9]{26}/(?:changes
 func (e *Exporter) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+export.HeadPath, e.handle(serveHead))
-	mux.Handle("POST "+export.SlotsPath, e.handle(inTurns(partsAtOnce, serveSlots)))
-	mux.Handle("GET /"+export.Root, e.handle(inTurns(filesAtOnce, serveFile)))
+	mux.Handle("POST "+export.SlotsPath, e.handle(inTurns(newTurns(partsAtOnce, partsPerAddress), serveSlots)))
+	mux.Handle("GET /"+export.Root, e.handle(inTurns(newTurns(filesAtOnce, filesAtOnce), serveFile)))
 	mux.Handle("GET "+export.PinPath, e.handle(func(_ context.Context, s *series, _ *http.Request, header http.Header) ([]byte, error) {
 		header.Set("Content-Type", web.TextType)
 		return fmt.Appendln(nil, export.PinOf(s.key)), nil
@@ -86,25 +88,25 @@ func (e *Exporter) handle(h handler) http.Handler {
 }
 
 // inTurns runs a few requests at a time, and only while there is memory for their answers.
-func inTurns(atOnce int, h handler) handler {
-	waiting, turns := web.NewGate(maxWaiting), make(chan struct{}, atOnce)
+func inTurns(turns *turns, h handler) handler {
+	waiting := web.NewGate(maxWaiting)
 	return func(ctx context.Context, s *series, r *http.Request, header http.Header) ([]byte, error) {
 		if !waiting.Enter(web.NetworkOf(r)) {
 			return nil, errBusy
 		}
 		defer waiting.Leave(web.NetworkOf(r))
 		for {
-			select {
-			case turns <- struct{}{}:
-			case <-ctx.Done():
+			release, err := turns.take(ctx, web.NetworkOf(r))
+			if err != nil {
 				return nil, errBusy
 			}
 			if web.HasMemoryFor(r) { // Past its bound, the server would close the connections of copies that are merely slow.
-				defer func() { <-turns }()
+				defer release()
 				return h(ctx, s, r, header)
 			}
-			<-turns
-			pause(ctx, declinePause)
+			if release(); !pause(ctx, declinePause) {
+				return nil, errBusy
+			}
 		}
 	}
 }

@@ -232,3 +232,65 @@ func BenchmarkDownload(b *testing.B) {
 		b.StartTimer()
 	}
 }
+
+// addChanges appends some files that change nothing but the position.
+func (m *mockExport) addChanges(n int) {
+	for range n {
+		header := export.Changes{After: m.head.Last.Mark, Through: m.head.Last, Visible: true}
+		header.Through.Number++
+		header.Through.Mark.Position++
+		name := m.head.Series.ChangesName(header.Through.Number)
+		m.files.Store("/"+name, export.Sign(m.key, name, header))
+		m.head.Last = header.Through
+	}
+}
+
+func TestACacheThatTricklesIsPassedBy(t *testing.T) {
+	t.Parallel()
+	m := newMockExport(64, 1, 1<<20, "")
+	m.addChanges(3 * filesAhead)
+	var held atomic.Int64
+	cache := serveMock(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.Contains(r.URL.Path, "/changes/") {
+			m.ServeHTTP(w, r)
+			return
+		}
+		for held.Add(1); pause(r.Context(), time.Second); {
+			w.Write(make([]byte, leastProgress))
+		}
+	}))
+	c, _ := start(t, Options{From: serveMock(t, m), Files: cache, Dir: t.TempDir()})
+	if m.expectAll(t, c, 1); held.Load() > filesAhead {
+		t.Errorf("the copy waited for %d files of the cache", held.Load())
+	}
+}
+
+func TestARequestForSlotsDoesNotShowHowFarTheStoreHasCome(t *testing.T) {
+	t.Parallel()
+	var asked []index.Position
+	for _, at := range []index.Position{20, 21} { // Lookups can slow the store.
+		s := state{Held: allSlots, At: export.Place{Mark: replication.Mark{Position: 20}}}
+		s.lose(index.Spans{{First: 5, Last: 5}})
+		s.At.Mark.Position = at
+		f := filler{head: new(head)}
+		f.plan(&s)
+		asked = append(asked, f.atLeast)
+	}
+	if asked[0] != 20 || asked[1] != 20 {
+		t.Errorf("slots that were lost at position 20 are asked for as of %v", asked)
+	}
+}
+
+func TestAnotherExportersPagesMustBeLaterThanTheCopysRecords(t *testing.T) {
+	t.Parallel()
+	baseAt := func(id string, from, readAt index.Position) export.Base {
+		return export.Base{Plan: export.Plan{ID: id, From: export.Place{Mark: replication.Mark{Position: from}}, Stride: index.Slots}, ReadAt: export.Marks{{Position: readAt}}}
+	}
+	s := state{Base: baseAt("own", 10, 30), Followed: allSlots}
+	for _, offered := range []export.Base{s.Base, baseAt("during", 20, 40), baseAt("after", 30, 40)} {
+		f := filler{head: &head{Head: export.Head{Base: &offered}}}
+		if f.plan(&s); f.live != (offered.ID == "during") {
+			t.Errorf("base %q is used: %v", offered.ID, !f.live)
+		}
+	}
+}

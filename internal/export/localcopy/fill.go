@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,7 +25,7 @@ const (
 	// liveTries is how often the exporter is asked for one part from the nodes.
 	liveTries = 3
 	// livePieces is how many the exporter is asked to read from the nodes, before the copy looks for a newer base again.
-	livePieces, livePiecesAtOnce = 64, 2
+	livePieces, livePiecesAtOnce = 64, 4
 	// storeEvery spaces the writes that take pieces, each of which is a flush.
 	storeEvery = time.Second
 )
@@ -33,7 +34,7 @@ const (
 func (c *Copy) fill(ctx context.Context, d *data) error {
 	for rest, backoff := time.Duration(0), retryPause; pause(ctx, rest); {
 		s, h := d.state(), c.head.Load()
-		rest = fillPoll
+		rest = rand.N(2 * fillPoll) // So a repair's first request does not show how long the store took to find the loss.
 		if len(s.missing()) == 0 || h == nil || h.Series != s.Series || s.RecordFiles < s.Base.RecordFiles || s.At.Mark.Position < s.Base.ReadAt.Newest() {
 			continue
 		}
@@ -66,13 +67,15 @@ type filler struct {
 func (f *filler) plan(s *state) (pieces []index.Span, atOnce int) {
 	base := f.head.Base
 	if base != nil {
-		if slots := s.completedBy(base.From.Mark.Position); len(slots) > 0 {
+		// The store may have dropped entries until its records were exact. Its own base was read after that, and another may not be.
+		if slots := s.completedBy(base.From.Mark.Position); len(slots) > 0 && (base.ID == s.Base.ID || base.From.Mark.Position >= s.Base.ReadAt.Newest()) {
 			return base.Pieces(slots), piecesAtOnce
 		}
 	} else if len(s.Followed) > 0 { // A first download is too much to ask of the nodes.
 		return nil, 1
 	}
-	f.live, f.atLeast = true, s.At.Mark.Position
+	// The store's own position would do too, but lookups can slow the store, and the request would show that.
+	f.live, f.atLeast = true, max(s.LostAt, s.Base.ReadAt.Newest())
 	missing := s.missing()
 	for _, piece := range s.Base.Pieces(missing) {
 		if part := missing.Within(index.Spans{piece}); len(part) > livePieces { // Many small requests would take longer.
@@ -168,7 +171,7 @@ func (f *filler) fetchPart(ctx context.Context, span index.Span, number int, las
 		if part = (export.Part{}); f.live {
 			pages, size, err = f.source.slots(ctx, f.head.signer, export.SlotsRequest{Series: f.head.Series.ID, From: last.Next, Last: span.Last, AtLeast: f.atLeast}, &part)
 		} else {
-			pages, size, err = f.source.file(ctx, f.head.signer, f.head.Series.BaseFolder(f.head.Base.Number).Part(span.First, number), &part)
+			pages, size, err = f.source.file(ctx, f.head.signer, f.head.Series.BaseFolder(f.head.Base.Number).Part(span.First, number), basePatience, &part)
 		}
 		if err == nil {
 			break

@@ -211,9 +211,9 @@ type changesFile[Header any] struct {
 	size    int
 }
 
-func fetchFile[Header any](ctx context.Context, s *source, h *head, name string) (file changesFile[Header], err error) {
+func fetchFile[Header any](ctx context.Context, s *source, h *head, name string, limit time.Duration) (file changesFile[Header], err error) {
 	var items [][]byte
-	if items, file.size, err = s.file(ctx, h.signer, name, &file.header); err == nil {
+	if items, file.size, err = s.file(ctx, h.signer, name, limit, &file.header); err == nil {
 		file.changes, err = export.ReadChanges(items)
 	}
 	return file, err
@@ -224,7 +224,7 @@ func (f *follower) fetchRecords(ctx context.Context, h *head) error {
 	s := &f.fetched
 	folder := h.Series.BaseFolder(s.Base.Number)
 	return inOrder(ctx, uint64(s.RecordFiles), uint64(s.Base.RecordFiles), func(ctx context.Context, n uint64) (recordsFile, error) {
-		return fetchFile[export.Records](ctx, f.source, h, folder.Records(int(n)))
+		return fetchFile[export.Records](ctx, f.source, h, folder.Records(int(n)), basePatience)
 	}, func(file recordsFile) error {
 		if !file.header.Fits(s.LastRecords, &s.Base) || s.RecordFiles+1 == s.Base.RecordFiles && file.header.ID != s.Base.LastRecords {
 			f.source.distrustCaches()
@@ -237,7 +237,7 @@ func (f *follower) fetchRecords(ctx context.Context, h *head) error {
 
 func (f *follower) fetchChanges(ctx context.Context, h *head) error {
 	return inOrder(ctx, f.fetched.At.Number+1, h.Last.Number+1, func(ctx context.Context, n uint64) (changesFile[export.Changes], error) {
-		return fetchFile[export.Changes](ctx, f.source, h, h.Series.ChangesName(n))
+		return fetchFile[export.Changes](ctx, f.source, h, h.Series.ChangesName(n), changesPatience)
 	}, func(file changesFile[export.Changes]) error {
 		from := f.fetched.At.Mark
 		if !file.header.Continues(from) {

@@ -26,7 +26,10 @@ const (
 	leastProgress = 16 << 10
 	// headPatience leaves time for several tries within MaxAge.
 	headPatience = 8 * time.Second
-	// distrustFor is how long caches are passed by after errMisfit.
+	// A separate cache has changesPatience for a file of changes, and basePatience for one of a base. One that only just meets
+	// the first still lets a copy keep up, at filesAhead files at once.
+	changesPatience, basePatience = 8 * time.Second, 2 * time.Minute
+	// distrustFor is how long all caches are passed by after errMisfit, and a separate one after it has been too slow.
 	distrustFor = 5 * time.Minute
 	// filesAhead is how many numbered files are fetched at once.
 	filesAhead = 16
@@ -47,6 +50,8 @@ type source struct {
 	now           func() time.Duration
 	received      prometheus.Counter
 	distrustUntil atomic.Int64
+	// slowUntil is until when from stands in for files.
+	slowUntil atomic.Int64
 }
 
 func (s *source) distrustCaches() { s.distrustUntil.Store(int64(s.now() + distrustFor)) }
@@ -91,12 +96,22 @@ func (s *source) head(ctx context.Context) (*head, error) {
 	return h, nil
 }
 
-// file fetches a file and fills in its header. If a cache fails or lies, it asks the exporter itself.
-func (s *source) file(ctx context.Context, signer export.Pin, name string, header any) (items [][]byte, size int, err error) {
-	if int64(s.now()) >= s.distrustUntil.Load() {
-		if items, size, err = s.fileFrom(ctx, s.files, false, signer, name, header); err == nil || ctx.Err() != nil {
-			return items, size, err
+// file fetches a file and fills in its header. If a cache fails, lies, or takes longer than limit, it asks the exporter itself.
+func (s *source) file(ctx context.Context, signer export.Pin, name string, limit time.Duration, header any) (items [][]byte, size int, err error) {
+	switch now := int64(s.now()); {
+	case now < s.distrustUntil.Load():
+		return s.ownFile(ctx, signer, name, header)
+	case s.files == s.from || now < s.slowUntil.Load():
+		items, size, err = s.fileFrom(ctx, s.from, false, signer, name, header)
+	default:
+		limited, cancel := context.WithTimeoutCause(ctx, limit, errStalled)
+		defer cancel()
+		if items, size, err = s.fileFrom(limited, s.files, false, signer, name, header); errors.Is(err, errStalled) {
+			s.slowUntil.Store(int64(s.now() + distrustFor))
 		}
+	}
+	if err == nil || ctx.Err() != nil {
+		return items, size, err
 	}
 	return s.ownFile(ctx, signer, name, header)
 }
