@@ -658,3 +658,40 @@ func TestALocalCopysBaseLacksADeniedKeyThatTwoFilesShare(t *testing.T) {
 		t.Errorf("the base has entries of denied key %d of %d", i, len(denied))
 	}
 }
+
+func TestALocalCopyServesTheStockReaderAndOutlastsAReindex(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3, Exporters: 1, Format: index.IPNI})
+	exporter, ingest := c.Role(local.Export)[0], c.URLs(auth.Ingest)[0]
+	provider, p := newProvider(t, "", ingest), startCopy(t, c, "copy", exporter.URL)
+	large, small, removed := provider.hashes(100), provider.hashes(1), provider.hashes(1)
+	provider.add("large", "m", large)
+	provider.add("small", "m", small)
+	provider.add("removed", "m", removed)
+	provider.publish()
+	expectStock := func(hash multihash.Multihash, want ...string) {
+		t.Helper()
+		if got := stockFind(t, stockReader(p.URL, ingest), hash); !slices.Equal(got, want) {
+			t.Fatalf("go-libipni's reader gets %q, want %q", got, want)
+		}
+	}
+	awaitCopy(t, p)
+	expectStock(removed[0], provider.record("removed", "m"))
+
+	backup, cluster := filepath.Join(t.TempDir(), "backup"), without(c.Processes, exporter)
+	succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
+	destroy(cluster...)
+	succeed(t, "catalog", "restore", "--nodes-stopped", "--accept-rollback", backup, "--dir", c.Role(auth.Catalog)[0].Dir, "--reindex", "--same-index")
+	for _, process := range cluster {
+		check(process.Start())
+	}
+	localtest.Eventually(t, func() error { return hushdex(t, "catalog", "open", "--dir", c.Dir).differs(0, "is open") })
+	provider.remove("removed")
+	provider.publish()
+	awaitLog(t, exporter, "is another cluster's: empty it")
+	check(os.RemoveAll(filepath.Join(c.ExportDir(), export.Root)))
+	awaitCopy(t, p)
+	expectStock(large[0], provider.record("large", "m"))
+	expectStock(small[0], provider.record("small", "m"))
+	expectStock(removed[0])
+}
