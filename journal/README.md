@@ -179,7 +179,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [held-providers](held-providers.md) | Apps hold the providers' records, and say only whether their copy is seconds or minutes old. A real answer went from 14.7 kB to 7.1, and a node's time for an app fell by a sixth. | |
 | [shared-records](shared-records.md) | The relay fetches signed records once, and tells all its gateways at the same instant whether to use them. Twelve attacks, and what stops each. | |
 | [x25519-in-lanes](x25519-in-lanes.md) | Eight key exchanges at once with AVX-512 IFMA, and four with AVX2, from a generator that proves the limbs' bounds. Each takes a fifth to a third of the time. `crypto/ecdh` alone was no fallback for x86. | |
-| [relayed-messages](relayed-messages.md) | Fronts and the relay send in fewer messages, and wake less. The relay costs a third less. Six cores held 60,000 gateways' lookups a second, and apps' tail grew. | |
+| [relayed-messages](relayed-messages.md) | Fronts and the relay send in fewer messages, and wake less. The relay costs a third less. Six cores held 60,000 gateways' lookups a second, and apps' tail grew until their parts were shortened. A relay can tell a lookup's group. | |
 | [sealed-streams](sealed-streams.md) | Sealed lookups travel on shared streams, and answers name records for a span of versions. A gateway's lookup went from 18 kB to 2.3, a front's CPU halved, and the relay's fell fourfold. | |
 | [padding](padding.md) | Each front chooses the padding from 1,024 random buckets. With half of the hashes in uploads, a fixed 2 KiB would give the relay over half a point in one index of two. | |
 | [relay-leaks](relay-leaks.md) | Leaks through replays, metrics, a reader's speed and resending were closed. A lookup's 51 copies became one. | |

@@ -65,7 +65,9 @@ We mixed the release's relay and servers with the new ones, and put the sizes be
 
 The host was busier in the three runs of 25 kB. The tail follows the relay, and goes with shorter parts alone, so the fronts' gathering is not to blame. One goroutine reads each stream, and writes each answer to its app. A part of 128 puts a whole period's answers on one stream, which at 24,000 a second takes longer than the period. So a request for whole records now counts four times, which makes parts of 32, and gateways keep theirs of 128. The weight follows from the request's size and not from the kind of connection, or the parts would show the index something new.
 
-**A huge answer still delays the others,** because a stream carries each response whole. On four busy cores, with 500 lookups a second, the others' p99 went from 8 ms to 36 beside one reader that asked for 16 MiB again and again, and to 84 beside four. None failed. A cure needs responses in pieces, which is a new protocol for streams.
+We chose 32 because it lies between the two sizes that did well, and have not measured it on the quiet machine. On two overloaded cores, a front took 56, 58 and 61 µs with it, and 57, 61 and 63 with 128.
+
+**A huge answer still delays the others,** because a stream carries each response whole. We sent about 450 lookups a second on four busy cores, three times. Beside one reader that asked for 16 MiB again and again, the others' p99 went from 8 ms to 16, 18 and 36, and beside four to 34, 57 and 84. Two runs of ab2859b0 gave 19 and 20, and 39 and 43. None failed. A cure needs responses in pieces, which is a new protocol for streams.
 
 ## A relay can tell a lookup's group
 

@@ -65,3 +65,5 @@ Four gateways and three apps each made 40 lookups a second through one relay, wh
 | A lookup that was under way during `key retire` | It chose its span before the pause, and its signer after. | It takes both when it begins. |
 
 Our first cure for the restore had the lookup wait for the new copy. That cannot work: the new copy begins past the answer's span.
+
+Two more attacks did no harm. With twice the lookups that one core can answer, for 14 s, the copy stayed in use. And when 1,500 connections from 100 addresses asked the relay for the records and read nothing, its memory peaked at 582 MiB, and none of a gateway's 1,322 lookups failed.
