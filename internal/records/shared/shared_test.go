@@ -380,6 +380,7 @@ func TestARelayCannotPassOffOldOrFalseRecords(t *testing.T) {
 				return p.Append(nil), nil
 			})}
 			w.tasks.Go(func() { r.Follow(w.Context()) })
+			synctest.Wait() // Between two steps the copy has only the first, and is refused for another reason.
 			if err := w.complete(r); !errors.Is(err, c.want) {
 				t.Errorf("%s: %v, want %v", name, err, c.want)
 			}
