@@ -14,10 +14,10 @@ const (
 var readPathShortcuts = []shortcut{
 	inReadPath("read without a bound", "admission/state.go", "if r == Disk && s.busy[Disk] >= s.slots(Disk) {", "if false {", "AQuarter", "UNBOUNDED"),
 	inReadPath("keep the most reads under way", controlFile, "return maxReads + d.added", "return d.most()", "SlowDisks", "TOO SLOW"),
-	inReadPath("serve the oldest first", queueFile, "(late || shedding) &&", "(late || shedding) && false &&", "AQuarter", "TOO SLOW"),
+	inReadPath("serve the oldest first", queueFile, "(late || shedding) &&", "(late || shedding) && false &&", "ABurst", "TOO SLOW"),
 	inReadPath("never refuse", queueFile, "return Shed, late", "return Start, late", "Overload/by_gateways", "UNBOUNDED"),
 	inReadPath("judge each app alone", queueFile, "if j.newer == nil && !j.counted && !j.Patient {", "if false {", "Overload/by_apps", "UNBOUNDED|TOO SLOW"),
-	inReadPath("forget a flood that is being refused", "proto/forward/forward.go", "return now.Before(f.until)", "return underWay > BusyFrom", "CPUQuota", "FAILED LOOKUPS"),
+	inReadPath("forget a flood that is being refused", "proto/forward/forward.go", "return now.Before(f.until)", "return underWay > BusyFrom", "BeingRefused", "TOO SLOW"),
 	inReadPath("take a front for one reader", "admission/names.go", "if n.Network == 0 {", "if true {", "CPUQuota", "FAILED LOOKUPS"),
 	inReadPath("refuse a backlog", queueFile, "now.Sub(s.lateSince) > Patience", "true", "Pause", "REFUSED A BACKLOG"),
 	inReadPath("count no cost", queueFile, "s.start += cost / time.Duration(max(reader.Weight, 1))", "", "AFlood", "TOO SLOW|FAILED LOOKUPS"),

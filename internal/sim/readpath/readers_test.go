@@ -157,8 +157,8 @@ func (r *crowd) connect() *app {
 
 // A tally describes the lookups that were due in some stretch of time. p99 counts a failure as too slow.
 type tally struct {
-	lookups, failed int
-	p99, slowest    time.Duration
+	lookups, failed      int
+	median, p99, slowest time.Duration
 	// timelyRate is in answers a second, and promptShare is the share of all others that ended within 100 ms.
 	timelyRate, promptShare float64
 }
@@ -185,7 +185,7 @@ func (r *crowd) tally(from, to time.Duration) (t tally) {
 		r.t.Fatalf("%s asked nothing from %v to %v", r.name, from, to)
 	}
 	slices.Sort(times)
-	t.p99, t.slowest = times[len(times)*99/100], times[len(times)-1]
+	t.median, t.p99, t.slowest = times[len(times)/2], times[len(times)*99/100], times[len(times)-1]
 	t.timelyRate, t.promptShare = inTime/(to-from).Seconds(), prompt/(float64(t.lookups)-inTime)
 	return t
 }

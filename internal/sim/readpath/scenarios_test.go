@@ -67,6 +67,24 @@ func TestAPauseOfAllReadersIsServed(t *testing.T) {
 	})
 }
 
+// The backlog is too short to be refused. Served in order, it would make every lookup late until it was gone.
+func TestABurstMakesOnlyItsExcessLate(t *testing.T) {
+	simulate(t, 1, 1, 0, func(c *cluster) {
+		most := 2 * c.halfRate()
+		readers := c.gateways("gateways", 32, most/2)
+		c.w.Run(second)
+		c.during(300*ms, set(&readers.rate, 2*most))
+		c.w.Run(2 * second)
+		c.finish()
+		during, after := readers.tally(second, 1300*ms).timelyRate/most, readers.tally(1300*ms, 1600*ms).timelyRate/(most/2)
+		if during < 0.9 || after < 0.9 {
+			c.t.Errorf("TOO SLOW: timely answers were %.2f of what the nodes hold during the burst, and %.2f of what was asked after it", during, after)
+		}
+		readers.wantNoFailure(0, 3300*ms)
+		readers.wantHeld(2300*ms, 3300*ms)
+	})
+}
+
 func TestTheLastNodeOfAGroup(t *testing.T) {
 	lastNode := func(c *cluster, load float64) []*crowd {
 		readers := c.mix(2 * load * nodeRate)
@@ -302,22 +320,39 @@ func TestAFloodFailsOnlyItself(t *testing.T) {
 	}
 }
 
+// floodUnderQuota returns the other readers. The flood begins after a second, and lasts for eight.
+func (c *cluster) floodUnderQuota(rate float64) []*crowd {
+	readers := []*crowd{c.gatewaysAtFronts(1, 100), c.apps(2000, 20)}
+	c.w.Run(second)
+	var stop []func()
+	for _, n := range c.nodes {
+		n.disk.rate, stop = 500, append(stop, n.stutter(90*ms, 100*ms))
+	}
+	flood := c.gatewaysAtFronts(4, rate)
+	c.during(8*second, all(stop...))
+	c.finish()
+	if flood.tally(0, 9*second).failed == 0 {
+		c.t.Error("it was no flood")
+	}
+	return readers
+}
+
 func TestAFloodOfNodesUnderACPUQuotaFailsNoOthers(t *testing.T) {
 	simulate(t, 30, 1, 2, func(c *cluster) {
-		readers := []*crowd{c.gatewaysAtFronts(1, 100), c.apps(2000, 20)}
-		c.w.Run(second)
-		var stop []func()
-		for _, n := range c.nodes {
-			n.disk.rate, stop = 500, append(stop, n.stutter(90*ms, 100*ms))
-		}
-		flood := c.gatewaysAtFronts(4, nodeRate)
-		c.during(8*second, all(stop...))
-		c.finish()
-		for _, r := range readers {
+		for _, r := range c.floodUnderQuota(nodeRate) {
 			r.wantNoFailure(0, 9*second)
 		}
-		if flood.tally(0, 9*second).failed == 0 {
-			c.t.Error("it was no flood")
+	})
+}
+
+// Quick refusals leave a flood few lookups under way. If that let it back onto the usual streams, others would wait behind it.
+func TestAFloodThatIsBeingRefusedStaysOutOfOthersWay(t *testing.T) {
+	simulate(t, 4, 1, 2, func(c *cluster) {
+		for _, r := range c.floodUnderQuota(2 * nodeRate) {
+			// The gateway's median is 120 to 150 ms. The apps ask too little for a steady one.
+			if t := r.tally(4*second, 9*second); t.p99 > 2*second || r.name == "gateways" && t.median > 165*ms {
+				c.t.Errorf("TOO SLOW: %s had a median of %v and a p99 of %v", r.name, t.median, t.p99)
+			}
 		}
 	})
 }
