@@ -14,7 +14,7 @@ A copy hides lookups, but its operator can still forge a record and see who conn
 
 ## Knowing a copy at a URL
 
-We first put a header on the copy's `/ready`. But a gateway may start before its copy, and must decide on each fallback, so the mark is in the layout, which every lookup needs first. An index that lies about it only stops a gateway that has a fallback. The mark never makes a client send whole keys: only a copy in the gateway's own process gets those.
+We first put a header on the copy's `/ready`. But a gateway may start before its copy, and must decide on each fallback, so the mark is a header of the layout's response, which every lookup needs first. An index that lies about it only stops a gateway that has a fallback or other URLs. The mark never makes a client send whole keys: only a copy in the gateway's own process gets those.
 
 A copy answers 404 for the records. That keeps gateways of every release from holding them twice, with no change in the client.
 

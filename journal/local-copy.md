@@ -39,6 +39,20 @@ Reading lost slots from the last base would cost the cluster nothing. But the st
 
 That is `go test ./test -run TestALocalCopysRequests -v -copy-seconds 100`, with about 110 heads each. The requests themselves were the same with and without lookups, and the repairs began after 8.2 to 8.8 s, when the scrub got there. The wait only covers the difference: an observer of very many requests could still find it, and so could one who times TCP's acknowledgements.
 
+## What a tester found
+
+The second reader raced `content allow`, `provider allow`, rebuilds, conversions of small contexts and a shard move against a new base every few seconds and twelve downloads, half of them from two exporters with separate folders. About 270,000 checked answers had no wrong one. A reindex, go-libipni's reader and an exporter that started before a rolling upgrade also worked. These did not:
+
+| Fault | Cure |
+|---|---|
+| A `--files` server that sent 16 KiB now and then held a copy for good, since only silence ended a request. | It has 8 s for a file of changes and 2 minutes for one of a base, and is then passed by for 5 minutes. A cache in front of `--from` has no such limit, since all copies would then turn on an exporter that is merely slow. |
+| With 500 requests for slots from one address, another's took 12.7 s, and then twice failed at 15 s. A part keeps its turn until the next sync has confirmed it. | An address has at most four places in the line. The same requests then took 0.7 to 1.0 s. |
+| After a rollback that undid `group add`, the exporter kept the shard map with the higher version, and never wrote a base. | It takes whichever map a member gives. |
+| A request for slots named the store's present position, which lookups can hold back. The test of requests had cut that field off. | It names the position of the loss. |
+| A gateway used a copy and the index's own URLs together, and a copy said what it was only once it had a layout. | The mark is a header, also on the 503, and the gateway asks every URL before it listens. |
+
+Three more were found only by reading. The denial of a key at a part's edge could be read later than the part's pages, so a copy could lack both for a second, and say "absent". Another exporter's base could be older than the copy's exact records. And reading a large index's records for a changed list of denied providers could outlast every request that began it.
+
 ## A run with 64 million entries
 
 Three nodes, the exporter and the copy shared four cores of a busy Xeon. The base of 1.8 GB took 14 s, with 140 MB of memory at the exporter. Three downloads took 4.7 to 6.0 s, 3.7 core-seconds a GB and 470 MB of memory. Decoding and encoding the pages is two thirds of that work, and SHA-256 a fifth. Exporting the store's own files would save the first, but would tie the format to the store's. A copy whose exporter was frozen refused after 53.9 s.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -18,9 +19,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/hushdex/hushdex/client"
 	judge "github.com/hushdex/hushdex/internal/lab/check"
 	"github.com/hushdex/hushdex/internal/lab/load"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/node/store/filestore"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/synth"
 	"github.com/hushdex/hushdex/internal/tools/local"
@@ -279,8 +284,17 @@ func (w *copyWorkload) audit(p *local.Process) {
 	w.holdTo(p)
 	find := w.finder(p, 0)
 	hashes := slices.Concat(w.world.Base, w.publishers.Released(w.world.Stream)).Sample(rand.New(rand.NewPCG(1, 1)))
+	var passed sync.Map // A refusal, which a busy machine may cause, does not start the audit again.
 	localtest.Eventually(w.t, func() error {
-		right, err := load.Audit(w.t.Context(), hashes, find)
+		hashes = slices.DeleteFunc(hashes, func(h synth.Hash) bool { _, found := passed.Load(h); return found })
+		right, err := load.Audit(w.t.Context(), hashes, func(h synth.Hash, done func(error)) {
+			find(h, func(err error) {
+				if err == nil {
+					passed.Store(h, nil)
+				}
+				done(err)
+			})
+		})
 		if w.answered.Add(right); errors.Is(err, load.ErrWrong) {
 			w.t.Fatal(err)
 		}
@@ -298,6 +312,37 @@ func spoil(path string, share float64) {
 		data[i] ^= 0xff
 	}
 	must(f.WriteAt(data[:n], at))
+}
+
+// spoilEntries damages entries that a closed store still uses. Not every byte would do: a merge
+// that was stopped leaves files that the next start deletes, and inputs of which only a part is read.
+func spoilEntries(t *testing.T, dir string) {
+	t.Helper()
+	check(scrub(dir))
+	for _, file := range largeFiles(filepath.Join(dir, "*.hx")) {
+		for _, share := range []float64{0.3, 0.6, 0.9} {
+			spoil(file, share)
+			if damage, found := errors.AsType[*store.CorruptError](scrub(dir)); found && len(damage.Entries) > 0 {
+				return
+			}
+			spoil(file, share) // which undoes it
+		}
+	}
+	t.Fatalf("the scrub finds no damage that is done to %s", dir)
+}
+
+// scrub opens a store, and returns the first error of one pass.
+func scrub(dir string) error {
+	s, err := filestore.Options{CacheBytes: 1}.Open(vfs.Default, dir, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	for {
+		if size, err := s.Scrub(); size == 0 || err != nil {
+			return err
+		}
+	}
 }
 
 // largeFiles returns, in order of their names, the files that match a pattern and are at least half as large as the largest.

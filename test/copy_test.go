@@ -182,7 +182,7 @@ func TestALocalCopyGivesNoWrongAnswerUnderFaults(t *testing.T) {
 			awaitCopy(t, p)
 			restart(func() {
 				check(errors.Join(os.RemoveAll(p.Dir), os.Rename(older, p.Dir)))
-				spoil(largeFiles(filepath.Join(p.Dir, "store", "*.hx"))[0], 0.3)
+				spoilEntries(t, filepath.Join(p.Dir, "store"))
 			})
 			awaitLog(t, p, "dropped damaged slots")
 			w.audit(p)
