@@ -471,3 +471,23 @@ func TestALookupWhoseRequestIsReleasedAllocatesNothing(t *testing.T) {
 		t.Errorf("%v allocations", allocations)
 	}
 }
+
+func TestALookupWaitsForRoomNoLongerAtASlowTarget(t *testing.T) {
+	r := newRig(t, 1)
+	sent, last := r.queries(), r.now
+	for i := range 300 {
+		for _, p := range r.peers { // they slow down by degrees, since one that falls silent gets ever fewer requests
+			p.word.Room, p.delay = 1, ms+time.Duration(i)*ms/10
+		}
+		r.ask(i << 16)
+		r.wait(ms)
+		if now := r.queries(); !slices.Equal(now, sent) {
+			sent, last = now, r.now
+		} else if r.now-last > 9*ms {
+			t.Fatalf("after %d ms, lookups have waited %v to be sent", i, r.now-last)
+		}
+	}
+	if requests := len(r.peers[0].got); requests > 300/4 {
+		t.Errorf("300 lookups took %d requests", requests)
+	}
+}
