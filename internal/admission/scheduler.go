@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"github.com/hushdex/hushdex/internal/platform/xv"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -66,7 +65,7 @@ func NewScheduler(registry prometheus.Registerer) *Scheduler {
 }
 
 // Room returns how many requests each asker may have unanswered.
-func (s *Scheduler) Room() int { return min(int(s.requests.Load()), xv.V.Room) }
+func (s *Scheduler) Room() int { return int(s.requests.Load()) }
 
 // Shedding reports whether any lookup has lately been refused a core or the disk.
 func (s *Scheduler) Shedding(now time.Time) bool {

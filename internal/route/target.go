@@ -1,7 +1,6 @@
 package route
 
 import (
-	"github.com/hushdex/hushdex/internal/platform/xv"
 	"slices"
 	"time"
 )
@@ -193,7 +192,7 @@ func (t *Target[Q]) hasRoom(now time.Duration) bool {
 	// A full request would gain nothing by waiting, and a backlog belongs in the server's queue, which can refuse it.
 	// Requests that are all held up for reasons of their own must not stop the rest, so ever fewer others follow them.
 	return t.launched-t.heard < room*int(max(t.quickest/nearby, 1)) || len(t.waiting) >= MaxBatch ||
-		now-t.launchedAt >= max(time.Duration(xv.V.Gap)*time.Millisecond, (now-max(t.heardAt, t.awaitedSince))/8*7)
+		now-t.launchedAt >= max(maxRoomWait, (now-max(t.heardAt, t.awaitedSince))/8*7)
 }
 
 // gathers reports whether the lookups that wait are to be joined by more first, and then sees to it that they leave.

@@ -77,12 +77,7 @@ func (r *rig) run(ctx context.Context, plan load.Plan, mix synth.MixOptions, eve
 	_, void := t.conditions.void()
 	r.Log.Info("ran", "rate", math.Round(plan.Rate), "for", t.Elapsed.Round(time.Second), "p99_ms", load.Milliseconds(load.WorstP99(t.Windows)),
 		"server_cores", t.used.cores(t.used.total().CPU), "generator_cores", t.used.cores(t.used.generator.CPU), "stolen_cores", t.used.stolen(),
-		"bytes_per_lookup", t.perLookup(float64(t.used.bytes)), "timely", float64(t.Total.Timely)/float64(t.Total.Offered), "p50", load.Milliseconds(t.Total.Percentile(50)), "overdue", t.overdue, "start", t.Start.UnixMilli(), "secs", func() (s string) {
-			for i := range t.Seconds {
-				s += fmt.Sprintf("%.0f,", load.Milliseconds(t.Seconds[i].Percentile(99)))
-			}
-			return
-		}(), "not_held", t.held(), "void", void, "slow_seconds", countCauses(t.slow))
+		"bytes_per_lookup", t.perLookup(float64(t.used.bytes)), "not_held", t.held(), "void", void, "slow_seconds", countCauses(t.slow))
 	return t, t.FirstWrong
 }
 

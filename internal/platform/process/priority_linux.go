@@ -3,7 +3,6 @@ package process
 import (
 	"context"
 	"errors"
-	"github.com/hushdex/hushdex/internal/platform/xv"
 	"log/slog"
 	"os"
 	"time"
@@ -30,7 +29,6 @@ func RaisePriority(ctx context.Context, busy func() bool, log *slog.Logger) {
 	if inverted, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err != nil || inverted != 20 { // which is nice 0
 		return
 	}
-	slice := 0
 	p := priority{idleTime: idleTime, setNice: setNice}
 	for ticks := time.Tick(priorityPeriod); ; {
 		select {
@@ -38,21 +36,6 @@ func RaisePriority(ctx context.Context, busy func() bool, log *slog.Logger) {
 			_ = p.adjust(false) // the process is ending anyway
 			return
 		case <-ticks:
-		}
-		if v := xv.V.Slice; v != slice {
-			slice = v
-			threads, _ := procfs.AllThreads(os.Getpid())
-			for _, t := range threads {
-				unix.SchedSetAttr(t.PID, &unix.SchedAttr{Nice: int32(p.nice), Runtime: uint64(v) * 1000}, 0)
-			}
-		}
-		if v := xv.V.Nice; v <= 0 {
-			if p.idle, _ = idleTime(); v != p.nice {
-				p.nice = v
-				setNice(v)
-			}
-			p.left = raisedLasts
-			continue
 		}
 		if err := p.adjust(busy()); err != nil {
 			log.Info("lookups have no priority over other processes; if they share cores, allow it with LimitNICE=-20 or ulimit -e 40", "error", err)

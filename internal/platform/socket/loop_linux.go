@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"github.com/hushdex/hushdex/internal/platform/xv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -100,7 +99,7 @@ func (l *loop) await() (taken int, waited bool) {
 	if !l.resting && !l.due {
 		return l.epoll.wait(l.events[:])
 	}
-	end := l.began.Add(time.Duration(xv.V.Round) * time.Microsecond)
+	end := l.began.Add(restLength)
 	if left := time.Until(end); left > 0 {
 		l.epoll.sleep(left)
 		l.mu.Lock()
