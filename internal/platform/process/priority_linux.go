@@ -52,8 +52,9 @@ type priority struct {
 	nice int
 	// idle is the last result of idleTime, or 0 if the process was not busy then.
 	idle time.Duration
-	// left is for how much longer the priority is raised, unless the cores are idle again.
-	left time.Duration
+	// full is how long the process has been busy since the cores were last seen idle. It starts at 0, since lookups that
+	// begin with a rush fill the cores at once. A lull keeps it, or lookups that come and go would keep the priority for ever.
+	full time.Duration
 }
 
 // adjust is for the end of each period.
@@ -63,16 +64,17 @@ func (p *priority) adjust(busy bool) (err error) {
 		p.idle, err = p.idleTime()
 	}
 	switch {
-	case before == 0 || p.idle == 0:
-		p.left = 0
-	case p.idle-before >= leastIdle:
-		p.left = raisedLasts
+	case p.idle == 0:
+	case before != 0 && p.idle-before >= leastIdle:
+		p.full = 0
 	default:
-		p.left = max(p.left-priorityPeriod, 0)
+		p.full = min(p.full+priorityPeriod, raisedLasts)
 	}
-	if p.left > raisedLasts-burstLasts { // a burst of ingestion fills the cores, and is just what the priority is for
+	switch {
+	case p.idle == 0:
+	case p.full < burstLasts: // a burst of ingestion fills the cores, and is just what the priority is for
 		nice = highestPriority
-	} else if p.left > 0 {
+	case p.full < raisedLasts:
 		nice = middlePriority
 	}
 	if nice != p.nice {
@@ -82,11 +84,17 @@ func (p *priority) adjust(busy bool) (err error) {
 }
 
 // idleTime returns how long the cores that the process may use have been idle, since the machine started.
-func idleTime() (idle time.Duration, _ error) {
+func idleTime() (time.Duration, error) {
+	idle, _, err := idleCores()
+	return idle, err
+}
+
+// idleCores is idleTime, and also returns the number of those cores.
+func idleCores() (idle time.Duration, cores int, _ error) {
 	var allowed unix.CPUSet
 	proc, err := procfs.NewDefaultFS()
 	if err = errors.Join(err, unix.SchedGetaffinity(0, &allowed)); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	stat, err := proc.Stat()
 	for core, times := range stat.CPU {
@@ -94,7 +102,7 @@ func idleTime() (idle time.Duration, _ error) {
 			idle += time.Duration((times.Idle + times.Iowait) * float64(time.Second))
 		}
 	}
-	return idle, err
+	return idle, allowed.Count(), err
 }
 
 // setNice sets the priority of every thread. New threads inherit it.

@@ -72,3 +72,30 @@ func TestPriorityOutlastsBurstsThatFillTheCores(t *testing.T) {
 		}
 	}
 }
+
+// Lookups that begin with a rush fill the cores at once, so they would never see the idle time from before it.
+func TestPriorityComesWithTheFirstLookupsAndEndsOnFullCores(t *testing.T) {
+	nice := 0
+	p := priority{idleTime: func() (time.Duration, error) { return time.Hour, nil }, setNice: func(n int) error { nice = n; return nil }}
+	if err := errors.Join(p.adjust(false), p.adjust(true)); err != nil || nice != highestPriority {
+		t.Errorf("after the first lookups, nice is %d: %v", nice, err)
+	}
+	for range 3 * time.Second / priorityPeriod {
+		if err := p.adjust(true); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if nice != 0 {
+		t.Errorf("after 3 s on full cores, nice is %d", nice)
+	}
+}
+
+func TestLookupsThatComeAndGoKeepNoPriorityOnFullCores(t *testing.T) {
+	nice := 0
+	p := priority{idleTime: func() (time.Duration, error) { return time.Hour, nil }, setNice: func(n int) error { nice = n; return nil }}
+	for period := range 200 {
+		if err := p.adjust(period%4 != 3); err != nil || period > 20 && nice != 0 {
+			t.Fatalf("in period %d, nice is %d: %v", period, nice, err)
+		}
+	}
+}
