@@ -157,14 +157,12 @@ func (f *nodeFlags) run(ctx context.Context) error {
 	p.Handle(loop.FollowProtocol, shards.Receive)
 	p.Handle(loop.OperatorProtocol, shards.ReceiveFromOperator)
 	public := server.Web()
-	var load process.Load
-	public.TrustedProxies, public.Shares, public.CoresFull = trusted, relayShares, load.Full
+	public.TrustedProxies, public.Shares = trusted, relayShares
 	ready := func() error { return cmp.Or(shards.Ready(), shards.Warm()) }
 	tune := func(ctx context.Context) error {
-		var watching sync.WaitGroup
-		defer watching.Wait()
-		watching.Go(func() { process.RaisePriority(ctx, p.Queue.HasLookups, p.Log) })
-		watching.Go(func() { load.Watch(ctx, p.Queue.HasLookups) })
+		var raising sync.WaitGroup
+		defer raising.Wait()
+		raising.Go(func() { process.RaisePriority(ctx, p.Queue.HasLookups, p.Log) })
 		return process.LimitGarbage(ctx, uint64(cache)<<20)
 	}
 	err = p.Serve(ctx, process.Service{Public: public, MetricsFor: audience, Ready: ready, Work: tune, ClusterVersion: shards.ClusterVersion, Drain: func(ctx context.Context) {

@@ -72,8 +72,6 @@ type Config struct {
 	Prompt bool
 	// Patient has a busy server gather requests however few its clients are. Set it where they wait longer anyway, as in a relay.
 	Patient bool
-	// CoresFull, if set, has a busy server gather requests for longer while it returns true.
-	CoresFull func() bool
 	// Fields go with the errors that the server answers by itself.
 	Fields []Field
 	// TrustedProxies may say in X-Forwarded-For whose request they pass on.
@@ -102,8 +100,7 @@ type Server struct {
 
 // NewServer returns a server, which must be closed.
 func NewServer(c Config) *Server {
-	rests := socket.Rests{Never: c.Prompt, Patient: c.Patient, CoresFull: c.CoresFull}
-	s := &Server{config: c, networks: admission.NewNetworks(), poller: socket.NewPoller(func() socket.Round { return &round{queue: c.Queue} }, rests)}
+	s := &Server{config: c, networks: admission.NewNetworks(), poller: socket.NewPoller(func() socket.Round { return &round{queue: c.Queue} }, socket.Rests{Never: c.Prompt, Patient: c.Patient})}
 	for _, share := range c.Shares {
 		s.shared = append(s.shared, admission.NewNetwork(share.Readers))
 	}

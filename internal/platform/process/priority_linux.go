@@ -84,17 +84,11 @@ func (p *priority) adjust(busy bool) (err error) {
 }
 
 // idleTime returns how long the cores that the process may use have been idle, since the machine started.
-func idleTime() (time.Duration, error) {
-	idle, _, err := idleCores()
-	return idle, err
-}
-
-// idleCores is idleTime, and also returns the number of those cores.
-func idleCores() (idle time.Duration, cores int, _ error) {
+func idleTime() (idle time.Duration, _ error) {
 	var allowed unix.CPUSet
 	proc, err := procfs.NewDefaultFS()
 	if err = errors.Join(err, unix.SchedGetaffinity(0, &allowed)); err != nil {
-		return 0, 0, err
+		return 0, err
 	}
 	stat, err := proc.Stat()
 	for core, times := range stat.CPU {
@@ -102,7 +96,7 @@ func idleCores() (idle time.Duration, cores int, _ error) {
 			idle += time.Duration((times.Idle + times.Iowait) * float64(time.Second))
 		}
 	}
-	return idle, allowed.Count(), err
+	return idle, err
 }
 
 // setNice sets the priority of every thread. New threads inherit it.

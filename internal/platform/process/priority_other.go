@@ -4,12 +4,8 @@ package process
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"time"
 )
 
 // RaisePriority does nothing.
 func RaisePriority(context.Context, func() bool, *slog.Logger) {}
-
-func idleCores() (time.Duration, int, error) { return 0, 0, errors.ErrUnsupported }

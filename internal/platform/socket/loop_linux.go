@@ -26,8 +26,6 @@ type loop struct {
 	began, rested, working time.Time
 	// due is what the last round's End returned.
 	resting, due bool
-	// rest is how long after began the next round begins, if the loop waits for that.
-	rest time.Duration
 }
 
 func (l *loop) run() {
@@ -86,7 +84,6 @@ func (l *loop) next() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.resting, l.rested = l.pace.rests(l.began), l.restedUntil
-	l.rest = l.pace.length()
 	for i, event := range l.events[:l.taken] {
 		if l.ready[i] = l.sockets[event.Fd]; l.ready[i] != nil {
 			l.pace.count(&l.ready[i].period)
@@ -102,7 +99,7 @@ func (l *loop) await() (taken int, waited bool) {
 	if !l.resting && !l.due {
 		return l.epoll.wait(l.events[:])
 	}
-	end := l.began.Add(l.rest)
+	end := l.began.Add(restLength)
 	if left := time.Until(end); left > 0 {
 		l.epoll.sleep(left)
 		l.mu.Lock()

@@ -5,8 +5,6 @@ import "time"
 const (
 	// restLength is how far apart the rounds of a loop that rests begin.
 	restLength = time.Millisecond
-	// longRest takes its place on full cores. It saves a cold node about a twelfth of its CPU, and delays a lookup by 2.5 ms.
-	longRest = 2 * restLength
 	// A period is so many rests long.
 	periodRests = 32
 	// A rest must gather leastGathered events on average, from at most one in leastIdle of the connections in use.
@@ -19,8 +17,6 @@ type Rests struct {
 	Never bool
 	// Patient allows them however few the clients are, for a server that holds its requests back anyway.
 	Patient bool
-	// CoresFull, if set, says when CPU is worth more than a little latency. Rests are then longer.
-	CoresFull func() bool
 }
 
 // A pace decides whether a Poller rests between rounds, so that requests share a wake-up and all that a round sends.
@@ -32,7 +28,7 @@ type pace struct {
 	period              uint32
 	since               time.Time
 	events, connections int
-	resting, long       bool
+	resting             bool
 }
 
 // rests goes by the last whole period.
@@ -43,18 +39,9 @@ func (p *pace) rests(now time.Time) bool {
 	if rests := int(now.Sub(p.since) / restLength); rests >= periodRests {
 		gathered := p.events / rests
 		resting := gathered >= leastGathered && (p.Patient || p.connections >= leastIdle*gathered)
-		long := resting && p.CoresFull != nil && p.CoresFull() && p.connections >= leastIdle*gathered*int(longRest/restLength)
-		*p = pace{Rests: p.Rests, period: p.period + 1, since: now, resting: resting, long: long}
+		*p = pace{Rests: p.Rests, period: p.period + 1, since: now, resting: resting}
 	}
 	return p.resting
-}
-
-// length returns how far apart rounds begin, as of the last call of rests.
-func (p *pace) length() time.Duration {
-	if p.long {
-		return longRest
-	}
-	return restLength
 }
 
 // count takes an event, and the number of the period in which its connection last had one.

@@ -46,27 +46,3 @@ func TestAPatientPollerRestsForAFewBusyClients(t *testing.T) {
 		}
 	}
 }
-
-func TestRestsAreLongerOnlyOnFullCoresAndWhereThatThrottlesNobody(t *testing.T) {
-	for _, c := range []struct {
-		name   string
-		askers int
-		full   bool
-		want   time.Duration
-	}{
-		{"thousands of apps", 5000, false, restLength},
-		{"the same on full cores", 5000, true, longRest},
-		{"so few that each may be awaiting its answer", 100, true, restLength},
-	} {
-		p := pace{Rests: Rests{CoresFull: func() bool { return c.full }}}
-		now, periods := time.Now(), make([]uint32, c.askers)
-		for i := range 20_000 {
-			now = now.Add(time.Second / 20_000)
-			p.rests(now)
-			p.count(&periods[i%c.askers])
-		}
-		if !p.rests(now) || p.length() != c.want {
-			t.Errorf("%s: rests is %t, for %v", c.name, p.resting, p.length())
-		}
-	}
-}
