@@ -50,7 +50,7 @@ It saves a twentieth of the nodes' CPU and holds no more, as before. That does n
 
 ## A mistake in measuring
 
-To save time we ran two clusters at once on the quiet machine, with separate cores and one disk. That includes all figures above for the standard size. In a second such run, at 55,000 and 63,000 a second, most steps failed with every variant. They included rounds of 1, 2 and 3 ms, and always −20. But one cluster's first steps held, and so did four of the other's last six, at 63,000. The likely cause is that the two shared the disk's limit, and that one was then running alone. We did not confirm that, nor rule out a slower host. **Run one cold cluster at a time.**
+To save time we ran two clusters at once on the quiet machine, with separate cores and one disk. That includes all figures above for the standard size. In a second such run, at 55,000 and 63,000 a second, most steps failed with every variant. They included rounds of 1, 2 and 3 ms, and always −20. But one cluster's first two steps held, and so did five of the other's last six, at 63,000. The likely cause is that the two shared the disk's limit, and that one was then running alone. We did not confirm that, nor rule out a slower host. **Run one cold cluster at a time.**
 
 ## What is left
 
