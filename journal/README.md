@@ -112,7 +112,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [repeats-at-the-worker](repeats-at-the-worker.md) | A file of keys for each large context, vouched for by a stamp in the ledger. Cold growth went from 31% to 0.002%, for 14% more disk. | |
 | [yielding](yielding.md) | Workers slow down while lookups are slow, to no less than 120,000 hashes a second. The runs do not show that it saves a rate. | Partly: an advertisement's charge, and when a lookup is slow, by [loading-limits](loading-limits.md). |
 | [stream-bursts](stream-bursts.md) | Six sources of bursts were spread out. With a quieter lab too, the worst second went from 106 ms to 26. The gains could not be told apart. | |
-| [cheaper-stream](cheaper-stream.md) | A context's keys stay in memory, two SHA-256 blocks go at once, the sweep gives way, and chunks are paced. The catalog and workers went from 0.28 cores to 0.16, and their bursts from 1.0 to 0.6. | |
+| [cheaper-stream](cheaper-stream.md) | A context's keys stay in memory, two SHA-256 blocks go at once, the sweep gives way, and chunks are paced. The catalog and workers went from 0.28 cores to 0.16, and their bursts from 1.0 to 0.6. A better tail is not shown. | |
 | [slow-load](slow-load.md) | Loading had slowed mostly because the catalog never settled: now 8 s, from over 300. One chain may have 48 MiB unpublished, not 16. | Partly: what a chain may have unpublished and in flight, by [loading-limits](loading-limits.md). |
 | [loading-limits](loading-limits.md) | A long chain was held by its window: with up to 192 MiB unpublished it took 23 s, not 51. Small advertisements need a core for each 1,100 a second, and are now charged what they cost. | Partly: an advertisement's cost and charge, by [ingest-cpu](ingest-cpu.md). |
 | [ingest-cpu](ingest-cpu.md) | Ingestion's CPU went to waking threads for messages. With fewer and cheaper ones the stream takes 0.48 cores, not 0.64. A replay took 89 s, and misses 75. | |

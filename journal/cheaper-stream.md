@@ -2,7 +2,7 @@
 
 **Problem.** In `lookup-cold` the catalog and workers took 0.27 to 0.4 of the two cores, where the hashes' floor is 0.08. Most slow lookups fell in their bursts, and [a node that may not raise its priority](lookups-go-first.md#the-priority) has no defence against those.
 
-**Kept: three causes removed, and one rule for what remains.** The mean fell from 0.28 cores to 0.16 and 0.15, which just misses half. The busiest tenths of a second fell from 1.0 cores to 0.6. No outcome of the ledger changed.
+**Kept: three causes removed, and one rule for what remains.** The mean fell from 0.28 cores to 0.16 and 0.15, which just misses half. The busiest tenths of a second fell from 1.0 cores to 0.6. No outcome of the ledger changed. **A better tail is not shown:** the runs overlap.
 
 ## What the bursts were
 
@@ -33,6 +33,18 @@ Each run was 38 s of the same stream, on a copy of one folder: `lookup-cold --ha
 - **Keys in memory.** An advertisement that takes several steps reads the file once, into a hash table. `BenchmarkMillionRepeats` went from 540 ns a hash to 100. A worker holds 64 MiB of such tables at most, and past that reads the files as before. The table may omit a key, which only lets a repeat through, so keys that are aimed at one place cost a bounded time.
 - **The sweep** takes a step for every 100 advertisements and not 25, and otherwise every 4 s and not 1, while the cluster serves lookups. That puts work off, and saves it only in that passes come less often. Rows that could go stay up to four times as long. From about 800 advertisements a second the pace is as before.
 - **The rule:** an advertisement's chunks are fetched at no more than twice the throttle's limit. So it does nothing without lookups, or for a far publisher. It delays a large advertisement by up to half a step, or 62 ms, and one of a single chunk not at all.
+
+## The tail
+
+These runs were in turn on the same folder and cores, for 18 s at 46,000 lookups a second, from 8 gateways without records and 1,000 apps. Every process had nice 1, so no node raised its priority. No answer was wrong, and no hash was overdue.
+
+| | Before | After |
+|---|---|---|
+| p99, ms | 28, 45, 28 | 23, 29, 34 |
+| Late or refused | 0.23%, 1.25%, not known | 0.09%, 0.33%, 0.64% |
+| Catalog and workers, cores | 0.26, 0.28, not known | 0.16, 0.20, 0.18 |
+
+Our time limit ended the third run of the old program before its report. Nothing here was run at the standard size, or on a quiet machine.
 
 ## What it cost elsewhere
 
