@@ -10,8 +10,6 @@ const (
 	// Work that lookups have earned has one part in 1<<earnedHalvings. At most maxEarned of all cores' time is kept for it,
 	// which at that pace outlasts a distant client's way from its handshake to its first lookup.
 	earnedHalvings, maxEarned = 1, 200 * time.Millisecond
-	// Processes that share cores cannot each give half of them. So for calm after lookups have waited over nearlyLate, that work has one part in 1<<lateHalvings.
-	nearlyLate, lateHalvings = Timely / 2, 3
 	// maxRest keeps one costly job from holding up all others for longer than they may wait.
 	maxRest = timelyIfLarge / 2
 )
@@ -23,7 +21,6 @@ type rest struct {
 	wait               time.Duration
 	halvings           int
 	heardAt, changedAt time.Time
-	nearlyLateAt       time.Time
 	// The work so far is paid for at paidAt. From owedAt, it has had less than its least part.
 	paidAt, owedAt time.Time
 	earned         time.Duration
@@ -32,9 +29,6 @@ type rest struct {
 // waited counts a lookup's wait for a core.
 func (r *rest) waited(wait time.Duration, now time.Time) {
 	r.wait, r.heardAt = r.wait+(min(wait, Timely)-r.wait)/8, now
-	if r.wait > nearlyLate {
-		r.nearlyLateAt = now
-	}
 	if since := now.Sub(r.changedAt); r.wait > pressing && since > pressing {
 		r.halvings, r.changedAt = min(r.halvings+1, maxHalvings), now
 	} else if since > calm {
@@ -57,12 +51,8 @@ func (r *rest) spend(cost time.Duration, now time.Time) {
 	}
 	earned := min(cost, r.earned)
 	r.earned -= earned
-	most := earnedHalvings
-	if now.Sub(r.nearlyLateAt) < calm {
-		most = lateHalvings
-	}
 	stretched := func(halvings int) time.Duration {
-		return earned<<min(halvings, most) + (cost-earned)<<halvings
+		return earned<<min(halvings, earnedHalvings) + (cost-earned)<<halvings
 	}
 	r.paidAt, r.owedAt = after(r.paidAt, stretched(r.halvings)-cost), after(r.owedAt, stretched(maxHalvings))
 }
