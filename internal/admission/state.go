@@ -60,7 +60,7 @@ func (s *State) Passes(t *Ticket, cost time.Duration, now time.Time) bool {
 // fair share can an address earn time for more handshakes.
 func (s *State) welcome(j *Job) {
 	if j.Handshake > 0 && !j.Spare {
-		s.Charge(CPU, j.Reader, j.Handshake)
+		s.Charge(CPU, j.Reader, min(j.Handshake, maxStint)) // the rest was a wait for the core, which is not the reader's fault
 		s.rest.earn(j.Handshake / time.Duration(max(s.Cores, 1)))
 	}
 	j.Handshake = 0

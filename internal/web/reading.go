@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"sync"
 	"time"
 
@@ -49,7 +50,7 @@ func (c *Conn) shakeHands() (protocol string, ok bool) {
 	if c.server.config.TLS == nil || c.peer {
 		return "", true
 	}
-	secure := tls.Server(c.socket, c.server.config.TLS)
+	secure := tls.Server(timedSocket{c.socket, c}, c.server.config.TLS)
 	c.begun.Store(c.arrived.UnixNano())
 	c.shaking = true
 	if err := secure.HandshakeContext(context.WithValue(context.Background(), connKey{}, c)); err != nil { // which can name the client, and is not logged
@@ -160,4 +161,23 @@ func (c *Conn) pace(now time.Time, stint time.Duration) {
 		c.server.config.Queue.Wait(ticket, cost)
 		c.working = time.Now()
 	}
+}
+
+// A timedSocket charges a handshake for the time from its turn to its reply. That is more than handshakeCost on a core that others share.
+type timedSocket struct {
+	net.Conn
+	c *Conn
+}
+
+func (s timedSocket) Write(p []byte) (int, error) {
+	n, err := s.Conn.Write(p)
+	if c := s.c; c.shaking {
+		now := time.Now()
+		if extra := min(now.Sub(c.working), maxHandshakeCost) - handshakeCost; extra > 0 {
+			c.server.config.Queue.Charge(sparingly(&c.network.Handshakes, now), extra)
+			c.shook = min(c.shook+extra, maxHandshakeCost)
+		}
+		c.working = now
+	}
+	return n, err
 }

@@ -1,9 +1,11 @@
 package web
 
 import (
+	"crypto/tls"
 	"io"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
@@ -47,6 +49,26 @@ func TestAServerThatIsBehindMakesFloodsInsideTLSTakeTurns(t *testing.T) {
 			if must(io.ReadFull((*input)(c), make([]byte, reads))); c.working.After(began) != takesTurn {
 				t.Errorf("%d reads took a turn: %v", reads, !takesTurn)
 			}
+		}
+	})
+}
+
+func TestAHandshakeCostsAllTheTimeFromItsTurnToItsReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const preempted = 7 * time.Millisecond
+		var cost time.Duration
+		s := start(t, Config{Handler: func(r *Request) {
+			cost = r.Conn.shook
+			r.Response.Send(okHead, []byte("first"), true)
+		}}, true)
+		s.config.TLS.Certificates, s.config.TLS.GetCertificate = nil, func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			time.Sleep(preempted)
+			return &s.tls.Certificates[0], nil
+		}
+		reader := s.dialFrames()
+		reader.ask(1, "/p", true)
+		if reader.want(t, "1:200|first|end"); cost != preempted {
+			t.Errorf("a handshake that took %v cost %v", preempted, cost)
 		}
 	})
 }

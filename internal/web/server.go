@@ -39,8 +39,8 @@ const (
 	RequestCost = 15 * time.Microsecond
 	// handshakeCost is that of TLS 1.3 with ML-KEM and an ECDSA certificate.
 	handshakeCost = 300 * time.Microsecond
-	// maxHandshakeCost is the most that one counts for. An honest one takes that only on a slow or crowded core.
-	maxHandshakeCost = 10 * handshakeCost
+	// maxHandshakeCost is the most that one counts for. An honest one takes that only if other processes had its core meanwhile.
+	maxHandshakeCost = admission.Timely
 	// peerWeight is the share of a process of the cluster, which asks for many readers.
 	peerWeight = 32
 
@@ -186,10 +186,11 @@ func (s *Server) ServePeer(secure net.Conn, raw *socket.Conn) {
 // spare work unless they lead to lookups, so a storm of them delays only itself.
 func awaitHandshakeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c := hello.Context().Value(connKey{}).(*Conn)
-	if !c.server.config.Queue.Wait(sparingly(&c.network.Handshakes, c.arrived), handshakeCost) {
+	granted := c.server.config.Queue.Wait(sparingly(&c.network.Handshakes, c.arrived), handshakeCost)
+	if c.working = time.Now(); !granted { // the alert must not be charged for the wait
 		return nil, errors.New("too many handshakes")
 	}
-	c.working, c.shook = time.Now(), c.shook+handshakeCost
+	c.shook += handshakeCost
 	return nil, nil
 }
 
