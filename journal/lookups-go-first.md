@@ -81,6 +81,21 @@ In one run each of `upgrade --quick --rate 24000` on a busy machine, d7baff1d lo
 
 The test for this found an older fault. Spare work that was waiting when lookups paused for 250 ms then went before all new lookups, until none was left.
 
+### Floods that ask once
+
+A fair share limits an address only while lookups wait, so on a server with room even one address earns half of the cores. And a handshake counted as 300 µs, however long other processes had the core meanwhile. Three nodes on one core therefore each tried to give it half.
+
+Those nodes served one gateway at 10,000 lookups a second on a busy machine. For 7 s, 300 connections each shook hands, asked for one lookup and came back. Cells are the gateway's p99 in ms, which was 2.4 without a flood. None of its lookups was refused in any run.
+
+| Rule | From many addresses | From one |
+|---|---|---|
+| d7baff1d: a 32nd for all handshakes | 13 | 12 |
+| Each earns two more, and costs 300 µs | 121 | 88 |
+| The same, with an eighth of the cores while lookups wait over 10 ms | 32; 72 | 60 |
+| **Each earns two more, and costs the time from its turn to its reply** | **38; 44; 37** | **32; 38** |
+
+The kept rule does as many handshakes as the second, and over twice as many as the first. The eighth (the commit "Try an eighth of the cores for handshakes while lookups are nearly late") is also too little for a stopped front's apps. In one run each of `upgrade --quick --rate 24000`, neither the second rule nor the kept one lost a lookup. Their worst windows had a p99 of 0.5 and 1.2 s. We did not measure servers with a core each.
+
 ## What stands in the way
 
 - **Three one-thread nodes on two cores.** The kernel leaves two on one core for seconds. In an overload such a node had 0.3 cores, and spent them all on refusing 11,000 requests a second. Its apps cannot move.
