@@ -34,3 +34,29 @@ func (h *heat[Q]) note(q Q, overlaps bool, now time.Duration) bool {
 	h.last = q
 	return now < h.hotUntil && q == h.hot
 }
+
+// A hotRoute keeps one asker's hot key at one replica. Each replica that it asks gets a request every hotGap, so an asker
+// that followed their delays from moment to moment would send three times as many. Askers pick different ones, since
+// one key needs no cache.
+type hotRoute[Q comparable] struct {
+	query Q
+	until time.Duration
+	// shift moves this asker's choice from the replica that the slot prefers.
+	shift int
+}
+
+// keep notes that a query is hot at a busy target.
+func (h *hotRoute[Q]) keep(q Q, now time.Duration) {
+	if now >= h.until || q != h.query {
+		h.query, h.shift = q, int(now/time.Microsecond%1021) // as good as random, and the same in each run of a simulation
+	}
+	h.until = now + hotFor
+}
+
+// of returns a query's shift, and what counts against all replicas but the chosen one. Both are 0 unless it is hot.
+func (h *hotRoute[Q]) of(q Q, now time.Duration) (shift int, penalty time.Duration) {
+	if now < h.until && q == h.query {
+		return h.shift, hotGap
+	}
+	return 0, 0
+}

@@ -136,6 +136,7 @@ type Router[Q comparable] struct {
 	heardAt time.Duration
 	// hedgeDebt is what hedges have spent of their budget, in lookups.
 	hedgeDebt, maxHedgeDebt int
+	hot                     hotRoute[Q]
 	// sinceProbe counts the lookups since one could last be a probe.
 	sinceProbe int
 	// active holds the targets that have lookups, and stirred those that may have a request to send.

@@ -491,3 +491,43 @@ func TestALookupWaitsForRoomNoLongerAtASlowTarget(t *testing.T) {
 		t.Errorf("300 lookups took %d requests", requests)
 	}
 }
+
+func TestAnAskerKeepsAHotKeyAtOneReplicaOfItsOwn(t *testing.T) {
+	chosen := map[int]int{}
+	for asker := range 30 {
+		r := newRig(t, 1)
+		r.wait(time.Duration(asker) * 37 * time.Microsecond)
+		// The replicas take turns at being the slowest, as they do when all askers move together.
+		run := func(period time.Duration) {
+			for end := r.now + period; r.now < end; r.wait(hotGap / 20) {
+				for i, p := range r.peers {
+					p.word.Room, p.delay = 1, 2*ms+time.Duration((int(r.now/(40*ms))+i)%3)*6*ms
+				}
+				r.ask(0)
+			}
+		}
+		run(time.Second)
+		for _, p := range r.peers {
+			p.got = nil
+		}
+		run(100 * hotGap)
+		requests := []int{len(r.peers[0].got), len(r.peers[1].got), len(r.peers[2].got)}
+		if all := requests[0] + requests[1] + requests[2]; all > 105 {
+			t.Fatalf("in 100 gaps the replicas got %v requests", requests)
+		}
+		favourite := slices.Index(requests, slices.Max(requests))
+		chosen[favourite]++
+
+		r.peers[favourite].delay = silent
+		for range 200 {
+			r.ask(0)
+			r.wait(ms)
+		}
+		if l := r.find(0); l.by == nil || l.took > 40*ms {
+			t.Fatalf("once its replica was silent, the key took %v: %v", l.took, l.outcome)
+		}
+	}
+	if min(chosen[0], chosen[1], chosen[2]) < 5 {
+		t.Errorf("30 askers chose these replicas: %v", chosen)
+	}
+}

@@ -96,18 +96,20 @@ func (r *Router[Q]) chooseKept(c *Call[Q], now time.Duration) (best *Target[Q]) 
 	if r.table.inZone != nil {
 		near = r.table.inZone[group]
 	}
+	shift, away := r.hot.of(c.Query, now)
 	for _, some := range [...][]*Target[Q]{replicas[:near], replicas[near:]} {
 		if len(some) > 0 {
 			// The slots of a replica that is left go to the others in equal parts.
-			first, step := lookup.Preferred(c.Slot, len(some), len(r.table.Groups)), 1+int(c.Slot%2)*(len(some)-2)
+			first, step := lookup.Preferred(c.Slot, len(some), len(r.table.Groups))+shift, 1+int(c.Slot%2)*(len(some)-2)
 			for i := range some {
 				if t := some[(first+i*step)%len(some)]; !t.wellBeyond(nearest, now) {
 					consider(t)
+					penalty = max(penalty, away)
 				}
 			}
 		}
 		if r.table.inZone != nil {
-			penalty = otherZoneDelay
+			penalty = max(penalty, otherZoneDelay)
 		}
 	}
 	for _, t := range replicas { // No gain in cache is worth a trip to another region, so no slot prefers one.

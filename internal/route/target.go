@@ -163,6 +163,7 @@ func (t *Target[Q]) gapFor(c *Call[Q], now time.Duration) time.Duration {
 	case c.tried > 1:
 		return 0
 	case hot && !t.own && (t.room == 1 || t.delay > t.quickest+queueingFrom):
+		t.router.hot.keep(c.Query, now)
 		return hotGap
 	case c.Gathers:
 		return gatherFor
