@@ -55,13 +55,8 @@ func (h *hotRoute[Q]) keep(q Q, now time.Duration) {
 
 // of returns a query's shift, and what counts against all replicas but the chosen one. Both are 0 unless it is hot.
 func (h *hotRoute[Q]) of(q Q, now time.Duration) (shift int, penalty time.Duration) {
-	if now < h.until && q == h.query && variant() != 0 {
+	if now < h.until && q == h.query {
 		return h.shift, hotGap
 	}
 	return 0, 0
 }
-
-// variant changes every 15 s on all machines together.
-func variant() int64 { return time.Now().Unix() / 15 % 4 }
-
-func variantGap() time.Duration { return [...]time.Duration{12, 12, 18, 8}[variant()] * time.Millisecond }

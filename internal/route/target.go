@@ -144,7 +144,7 @@ func (t *Target[Q]) enqueue(c *Call[Q], now time.Duration) {
 	c.tried++
 	c.open++
 	if len(t.waiting) == 0 {
-		t.waitingSince, t.waitingWatch, t.gap = now, watch{}, 18*time.Millisecond
+		t.waitingSince, t.waitingWatch, t.gap = now, watch{}, hotGap
 	}
 	t.gap = min(t.gap, t.gapFor(c, now))
 	t.waitingWatch.include(c.Deadline.Sub(t.router.epoch))
@@ -164,7 +164,7 @@ func (t *Target[Q]) gapFor(c *Call[Q], now time.Duration) time.Duration {
 		return 0
 	case hot && !t.own && (t.room == 1 || t.delay > t.quickest+queueingFrom):
 		t.router.hot.keep(c.Query, now)
-		return variantGap()
+		return hotGap
 	case c.Gathers:
 		return gatherFor
 	}
