@@ -112,3 +112,21 @@ From reading:
 All are from reading.
 
 - A bare mount point that most members share at an attach looks like an empty archive. A volume that is mounted inside the archive's folder is not checked.
+
+## Since the local copy and the new read path
+
+Seen, and not fixed:
+
+- In the read path's simulation, a gateway at 200 lookups a second, beside a flood on nodes with a CPU quota, has up to 107 of 1,800 lookups fail. d7baff1d does the same. The test uses 100 a second, and passes.
+- `chains/random-chains SEED=11 SECS=50` fails its world 11003 in about half of its runs, as on d7baff1d. `reset --forget` asks for `--accept` after a handover, which the generator does not expect. We do not know which of the two is wrong.
+- The lab's `flip-node` and `smear-node` can damage a node that has no store file yet, and then fail.
+- A step of `lookup-cold` that falls behind stays behind for seconds. Hedges to replicas with cold caches may feed that.
+- Apps that hold the providers cost the nodes behind a front about a tenth more, although their work is the same.
+- One relayed reader that fetches 16 MiB takes the others' p99 from 8 ms to as much as 36.
+
+Thinly tested:
+
+- The copy's fault test resumes its audit after a refusal, so it would pass a copy that goes on refusing now and then.
+- No copy has run with a changed wall clock, or from a real cluster of over 134 million entries.
+- The relay's shared copy has not been through a restore that loses changes.
+- `recovery.Behind` in the ledger still compares the text of a message.

@@ -56,7 +56,41 @@ Each step took 30 s. The control's figures are from beside it, so they include t
 - **At a million a second the apps ran out.** Each has one lookup under way, so 10,000 of them cannot make 200,000 a second at 50 ms. Their queue grew until 232,000 timed out, and it cost 99,000 more in the next step, on four machines. No server refused anything, and the gateways lost none.
 - **Twelve times the ingestion changed nothing for the median reader.** Acknowledgements took 5.5 s at p99, against 3.5 beside the hot key and 7.9 over the rising load.
 
-## What follows
+## A hot key stays at one replica
 
-- For lookups: send fewer messages to a machine whose delay has grown, by one rule for hot keys and for load.
-- For the load: half of its time is two chains that run alone, so one chain must use more than one worker's pipeline. In the other half no machine is full, so the serial parts of the log need measuring next.
+We first meant to space all requests by a target's delay, as one rule for hot keys and for load. The arithmetic ruled that out. At 500,000 a second a gateway has a lookup for each node every 20 ms, so it cannot fill a message within the 40 ms.
+
+A hot key can be cheaper. Every sender preferred the same replica, and then followed the delays from lookup to lookup, so it kept a beat of 12 ms at up to three. Now each keeps the key at one replica of its own choosing (02f071ed).
+
+Commit 2a1b38f4 changed the rule every 15 s on a second such cluster, and went round three times. Half of 250,000 lookups a second were for one key. **By mistake no ingestion ran.** Cells are the median gateway's p99 in ms, and then that of all readers. The hosts grew busier with each round.
+
+| | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| As before | 44, 60 | 44, 59 | 52, 160 |
+| **One replica, every 12 ms** | **26, 44** | **36, 61** | **50, 270** |
+| The same, every 18 ms | 26, 43 | 41, 60 | 45, 184 |
+| The same, every 8 ms | 26, 40 | 33, 119 | 51, 160 |
+
+The median gateway gained in each round, by less as the hosts took more. The p99 of all readers gained only in the first, and **the rate was not held.** The gap made no clear difference, so it stays.
+
+## After the work on the read path
+
+That second cluster then ran d7baff1d and 1f278db2, once each, just after a restart and during ingestion. Each cell has three steps of 20 s at 250,000 a second. The first run lacked 3% of its rate, since five machines of apps did not get ready.
+
+| | d7baff1d | 1f278db2 |
+|---|---|---|
+| Cores of a node; of a front | 0.18; 0.47 to 0.48 | 0.19; 0.48 to 0.50 |
+| Gateways' p50, and the control's | 4.7 to 5.5; 4.2 to 5.0 | 4.6 to 5.0; 4.0 to 4.5 |
+| Gateways' p99, and the control's | 94 to 131; 74 to 100 | 106 to 139; 85 to 107 |
+| Apps' p99, and the control's | 119 to 164; 109 to 144 | 147 to 176; 136 to 169 |
+| Half, 90% and last of the gateways' own p99s, in the second step | | 29, 121 and 221 |
+| A node's time then: computing, kernel, tunnel, host, idle | | 10, 9, 31, 5 and 41% |
+| The same of a front | | 7, 5, 25, 17 and 42% |
+
+**Nothing changed at this size, as the first table predicts.** Neither program nor the control held 40 ms, because the hosts took 40% or more of a tenth of the gateways' and fronts' machines. No answer was wrong, and none was missing.
+
+## What stands in the way
+
+- **Lookups:** one message for each lookup. A one-core machine on this network is full at about 1,500 of them a second, and the bare program's cost is five sixths of ours. Fewer and larger nodes would let lookups share messages.
+- **The tail:** readers' and fronts' machines that their hosts starve. The control shows the same tail.
+- **The load:** half of its time is two chains that run alone, so one chain must use more than one worker's pipeline. In the other half no machine is full, so the serial parts of the log need measuring next.
