@@ -31,9 +31,6 @@ func newReporter(e *Exporter) *reporter {
 	return r
 }
 
-// ClusterVersion returns the one that the catalog has told of, or 0.
-func (e *Exporter) ClusterVersion() uint64 { return e.reporter.clusterVersion.Load() }
-
 // denied returns the providers that the operator has denied, as of the last reply.
 func (r *reporter) denied() []index.ProviderNumber { return *r.deniedList.Load() }
 
