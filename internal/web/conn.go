@@ -43,6 +43,8 @@ type Conn struct {
 	// shaking is set during the handshake, and shook is what that has cost, until the first job takes it over.
 	shaking bool
 	shook   time.Duration
+	// timed is what TLS runs over. It is here so that it is no object of its own for the collector.
+	timed timedSocket
 
 	// requests counts those that are not yet answered. The times are in Unix nanoseconds: when the last request ended,
 	// when the one that is being read began if there is one, and when the client last took a piece of what is unsent.

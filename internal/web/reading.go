@@ -50,7 +50,8 @@ func (c *Conn) shakeHands() (protocol string, ok bool) {
 	if c.server.config.TLS == nil || c.peer {
 		return "", true
 	}
-	secure := tls.Server(timedSocket{c.socket, c}, c.server.config.TLS)
+	c.timed = timedSocket{c.socket, c}
+	secure := tls.Server(&c.timed, c.server.config.TLS)
 	c.begun.Store(c.arrived.UnixNano())
 	c.shaking = true
 	if err := secure.HandshakeContext(context.WithValue(context.Background(), connKey{}, c)); err != nil { // which can name the client, and is not logged
@@ -169,7 +170,7 @@ type timedSocket struct {
 	c *Conn
 }
 
-func (s timedSocket) Write(p []byte) (int, error) {
+func (s *timedSocket) Write(p []byte) (int, error) {
 	n, err := s.Conn.Write(p)
 	if c := s.c; c.shaking {
 		now := time.Now()
