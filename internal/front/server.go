@@ -258,6 +258,7 @@ func (s *Server) room() uint8 {
 // A node's refusal has only its own, or nodes could keep telling each other of a position that a rollback has undone.
 func (s *Server) published(answers bool) index.Position {
 	switch p := s.placement.Load(); {
+	case s.isCopy: // It asks no node, so nothing would lower its watermark after a rollback.
 	case p == nil || !p.grouped:
 		return s.forwarder.published()
 	case answers:
