@@ -56,3 +56,17 @@ To save time we ran two clusters at once on the quiet machine, with separate cor
 
 - A step that falls behind often stays behind for seconds, even at nice −20. Hedges and moved slots go to replicas that have not cached those buckets, which may feed the backlog. We did not test that.
 - At 64,000 a second the servers take about 1.95 of their 2 cores. So 32,000 a core needs cheaper lookups, more than it needs another rule.
+
+## All the changes together
+
+Standard `lookup-cold --duration 10s --near 48000 --cpu-at 32000`, in turn on a quiet 32-core machine, with one cluster at a time. Each program reopened a folder that it had loaded, and the new lab and client drove both. No answer was wrong, and no step was void.
+
+| | ab2859b0 | 399d7f06 |
+|---|---|---|
+| Held a second per core | 26,967; 22,642; 25,440 | 30,300; 36,088; 32,118 |
+| µs a lookup at that rate | 35, 43, 38 | 32, 27, 30 |
+| µs a lookup at 32,000 a second in all | 52, 53, 56 | 58, 60, 51 |
+
+**The median is 1.26 times the release's, and the target of 1.6 is missed.** At the same rate a lookup costs no less, so the gain is in the tail: the new program holds until its cores are full. What stands in the way is now [a node's own CPU](lookup-cpu.md), at three times the floor. In two of the new program's runs, the closing 3 s at the held rate without ingestion failed, with p99s of 188 and 48 ms. We did not trace that.
+
+The release itself held more than the 16,800 to 21,900 of earlier days. The machine may differ, and it too had the new client's 8 ms wait for room.

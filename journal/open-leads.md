@@ -130,3 +130,4 @@ Thinly tested:
 - No copy has run with a changed wall clock, or from a real cluster of over 134 million entries.
 - The relay's shared copy has not been through a restore that loses changes.
 - `recovery.Behind` in the ledger still compares the text of a message.
+- Only `TestALocalCopyDropsWhatARollbackOfTheWholeClusterHasUndone` shows that a copy states its own position after a rollback, and only when the new log is still the shorter.
