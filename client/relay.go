@@ -30,8 +30,10 @@ const (
 // relays take the router's place. Each lookup is sealed by itself, since a batch would tell the index
 // that its lookups are one reader's. Nothing in an answer reaches another lookup's request.
 type relays struct {
-	client *Client
-	all    []*relay
+	// shuffle is rand.Shuffle, unless a test sets the order.
+	shuffle func(n int, swap func(i, j int))
+	client  *Client
+	all     []*relay
 	// offered holds the relays' pin, for a reader that gave none.
 	offered ohttp.PinCache
 	// turns has a value for each lookup that is under way, posting for each that is using POSTs, and abandoned for each whose POSTs outlast it.
@@ -64,7 +66,7 @@ type relay struct {
 
 func newRelays(c *Client, urls []string) (*relays, error) {
 	o := &c.options
-	rs := &relays{client: c, turns: make(chan struct{}, maxRelayed), posting: make(chan struct{}, maxPosting), abandoned: make(chan struct{}, maxPosting)}
+	rs := &relays{shuffle: rand.Shuffle, client: c, turns: make(chan struct{}, maxRelayed), posting: make(chan struct{}, maxPosting), abandoned: make(chan struct{}, maxPosting)}
 	rs.offered.Fetch = rs.fetchPin
 	dialer, dials := stream.DialerOf(o.Transport)
 	for _, raw := range urls {
@@ -106,7 +108,7 @@ func (rs *relays) order() (order []*relay, up int) {
 		return rs.all, 1
 	}
 	order = slices.Clone(rs.all)
-	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	rs.shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 	for i, r := range order {
 		if _, known := r.shared.Use(); known && !r.down.Load() && !r.offersAnotherIndex() {
 			order[up], order[i] = r, order[up]

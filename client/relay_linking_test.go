@@ -159,9 +159,15 @@ func (c starvedConn) Read(p []byte) (int, error) {
 }
 
 // Nothing gets through from one relay for 4 s. If there is a second, its answers are what fills the link.
+// The 20 lookups are split between the two in every way that gives the second any.
 func TestAStarvedConnectionShowsTheIndexNoRepeat(t *testing.T) {
+	const perStream = 14 // answers that the second's stream carries in MaxDefaultTimeout, at 4 s each
 	for _, way := range []carrier{posts, streams} {
-		for relays := 1; relays <= 2; relays++ {
+		for toSecond := range 21 {
+			relays, mayFail := min(1+toSecond, 2), 0
+			if way == streams {
+				mayFail = max(toSecond-perStream, 0)
+			}
 			synctest.Test(t, func(t *testing.T) {
 				g, from := newFakeGateway(t), time.Now().Add(time.Minute)
 				other, _ := g.newRelay(g.network.Dial)
@@ -185,8 +191,14 @@ func TestAStarvedConnectionShowsTheIndexNoRepeat(t *testing.T) {
 					}
 				}
 				time.Sleep(time.Until(from))
-				if failed, _ := burst(c); failed > 0 || len(g.seen) != 20 {
-					t.Errorf("by %v through %d relays, %d failed, and the index saw %d requests", way, relays, failed, len(g.seen))
+				var drawn atomic.Int64
+				c.relays.shuffle = func(_ int, swap func(i, j int)) {
+					if drawn.Add(1) <= int64(toSecond) {
+						swap(0, 1)
+					}
+				}
+				if failed, _ := burst(c); failed > mayFail || len(g.seen) != 20 {
+					t.Errorf("by %v with %d through a second relay, %d failed, and the index saw %d requests", way, toSecond, failed, len(g.seen))
 				}
 				c.Close()
 				time.Sleep(2 * MaxDefaultTimeout) // for the link's reads
