@@ -70,3 +70,7 @@ It did neither, because an advertisement was charged as 50 hashes and costs 140:
 
 We kept 140, 15 and 20 ms, **and have no sound run of exactly that:** the machine's load average had passed 100, and both builds then refused lookups before the replay began.
 An unlimited walk kept p99 under 40 ms in nearly every second of the quiet runs, and charging it in full doubled its time. At 15 ms a healthy cold cluster might sit at the floor, where an advertisement of a million hashes takes 8 s.
+
+## On separate machines
+
+One machine cannot answer these, since a load fills its cores first. What caps a load from scratch when no machine is full? Do 4 and 8 workers go faster than 2? What holds one long chain to 1.3 million hashes a second?
