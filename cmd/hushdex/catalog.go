@@ -79,7 +79,7 @@ func init() {
 		}
 		return runCatalog(cmd.Context(), common, cfg)
 	}
-	root.AddCommand(catalogCommand)
+	addServer(catalogCommand)
 }
 
 func runCatalog(ctx context.Context, common *process.Flags, cfg catalog.Config) error {

@@ -59,11 +59,17 @@ whenever it may be 60 s behind. /ready says when it answers.`,
 	flags.StringArrayVar(&o.Pins, "pin", nil, "accept only this `key` of the exporter, which its URL gives at /pin; repeat it for several; without one, --from is trusted")
 	cache, scrapers = addCacheFlag(cmd, " (default an eighth of the memory)"), addMetricsAllow(cmd)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("dir")))
-	root.AddCommand(cmd)
+	addServer(cmd)
 }
 
 func runCopy(cmd *cobra.Command, o localcopy.Options, cache cacheSize, listen string) error {
 	process.SurviveHangup()
+	if err := process.CheckAddress(listen); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	if process.IsEveryAddress(listen) && o.URL == "" {
+		return fmt.Errorf("--listen %s is every address of this machine: give the one that readers use with --url", listen)
+	}
 	c, err := openCopy(cmd.Context(), o, cache)
 	if err != nil {
 		return err
@@ -75,12 +81,8 @@ func runCopy(cmd *cobra.Command, o localcopy.Options, cache cacheSize, listen st
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer listener.Close()
-	address := listener.Addr().(*net.TCPAddr).IP
-	if address.IsUnspecified() && o.URL == "" {
-		return fmt.Errorf("--listen %s is every address of this machine: give the one that readers use with --url", listen)
-	}
 	cmd.PrintErrf("Listening on http://%s\n", listener.Addr())
-	if !address.IsLoopback() {
+	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		cmd.PrintErrln("Lookups from other machines carry their prefixes over the network in the clear.")
 	}
 	return keepCopy(cmd.Context(), cmd, c, listener)
@@ -92,7 +94,7 @@ func openCopy(ctx context.Context, o localcopy.Options, cache cacheSize) (*local
 		return nil, err
 	}
 	process.UseHugePages()
-	o.CacheBytes, o.Log, o.Metrics = int64(size)<<20, slog.New(slog.NewTextHandler(logqueue.Stderr, nil)), prometheus.NewRegistry()
+	o.CacheBytes, o.Log, o.Metrics = int64(size)<<20, logqueue.Stderr.Logger(slog.LevelInfo), prometheus.NewRegistry()
 	return localcopy.Open(ctx, o)
 }
 

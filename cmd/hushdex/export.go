@@ -53,7 +53,7 @@ another dies.`,
 	flags.DurationVar(&f.baseEvery, "base-every", 7*24*time.Hour, "longest `time` between bases, while the index changes")
 	flags.DurationVar(&f.keepChanges, "keep-changes", 72*time.Hour, "least `time` for which changes are kept; a copy that is further behind may need a new base")
 	flags.StringSliceVar(&f.proxies, "trusted-proxy", nil, "address or `CIDR` of a cache or load balancer whose X-Forwarded-For says who a reader is")
-	root.AddCommand(cmd)
+	addServer(cmd)
 }
 
 func (f *exportFlags) run(ctx context.Context) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/bits"
 	"net"
 	"os"
@@ -49,7 +50,9 @@ func recordsBytes(cmd *cobra.Command, mib, mostMiB int) (int, error) {
 }
 
 // logStop is for a gateway or a relay whose URLs have led to two indexes. It never blocks.
-func logStop(why error) { fmt.Fprintln(logqueue.Stderr, "Every lookup fails from now on, since", why) }
+func logStop(why error) {
+	fmt.Fprintln(logqueue.Stderr.Sentences(slog.LevelError), "Every lookup fails from now on, since", why)
+}
 
 type gatewayFlags struct {
 	index                       indexFlags
@@ -93,13 +96,16 @@ and no lookup leaves this machine.`,
 	flags.StringArrayVar(&f.copy.Pins, "copy-pin", nil, "accept only this `key` of the exporter, which its URL gives at /pin; repeat it for several")
 	f.cache, f.scrapers = addCacheFlag(cmd, ", for the local copy (default an eighth of the memory)"), addMetricsAllow(cmd)
 	f.index.add(cmd, "copy-from")
-	root.AddCommand(cmd)
+	addServer(cmd)
 }
 
 func (f *gatewayFlags) run(cmd *cobra.Command, _ []string) error {
 	process.SurviveHangup()
 	if err := cmp.Or(cli.RefuseEmpty(cmd, "fallback", "providers", "copy-from", "copy-dir", "copy-files"), f.checkCopyFlags(cmd)); err != nil {
 		return err
+	}
+	if err := process.CheckAddress(f.listen); err != nil {
+		return fmt.Errorf("--listen: %w", err)
 	}
 	g, err := f.newGateway(cmd)
 	if err != nil {
@@ -121,6 +127,9 @@ func (f *gatewayFlags) run(cmd *cobra.Command, _ []string) error {
 		return err
 	}
 	defer providers.Close()
+	if err := process.EndCheck(cmd.Context()); err != nil {
+		return err
+	}
 	g.Providers, g.Contexts, g.Probe, g.Gather = providers.FindAsync, providers.FindAllContextsAsync, providers.ProbeAsync, providers.Gather
 
 	guard := copyGuard{client: providers, noFallback: g.Fallback != nil && !f.leakWanted}

@@ -59,7 +59,7 @@ restored catalog lacks.`,
 	flags.StringVar(&o.gossipTopic, "gossip-topic", fetch.DefaultTopic, "the gossipsub topic of announces")
 	addForgetCommand(cmd, "worker", operator.ForgetWorker)
 	cmd.AddCommand(resumeIngestionCommand())
-	root.AddCommand(cmd)
+	addServer(cmd)
 }
 
 func (o *ingestOptions) run(ctx context.Context) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"log/slog"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -64,7 +65,7 @@ func main() {
 	err := cli.Execute(ctx, root, os.Args[1:])
 	code, chosen := errors.AsType[exitCode](err)
 	if err != nil && !chosen {
-		fmt.Fprintln(logqueue.Stderr, "hushdex:", err)
+		fmt.Fprintln(logqueue.Stderr.Sentences(slog.LevelError), "hushdex:", err)
 		code = 2
 	}
 	logqueue.Stderr.Flush()

@@ -84,7 +84,7 @@ func addNodeCommand(command *cobra.Command, isFront bool) {
 		}
 		return f.run(cmd.Context())
 	}
-	root.AddCommand(command)
+	addServer(command)
 }
 
 // ownZone returns the zone that lookups are to keep to, or "".

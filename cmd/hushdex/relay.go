@@ -75,27 +75,31 @@ trust the relay not to put in its own key. It needs no credential or disk.`,
 			return fmt.Errorf("--metrics-allow: %w", err)
 		}
 		server := relayServer(r, metrics, process.Audience{Allowed: allowed})
-		listener, err := process.Listen(cmd.Context(), *listen)
+		address, err := net.ResolveTCPAddr("tcp", *listen)
 		if err != nil {
-			return err
+			return fmt.Errorf("--listen: %w", err)
 		}
-		defer listener.Close()
 		scheme := "http"
 		if *certFile != "" {
-			certificate, err := process.LoadCertificate(*certFile, *keyFile, slog.New(slog.NewTextHandler(logqueue.Stderr, nil)), metrics)
+			certificate, err := process.LoadCertificate(*certFile, *keyFile, logqueue.Stderr.Logger(slog.LevelInfo), metrics)
 			if err != nil {
 				return err
 			}
 			go certificate.Watch(cmd.Context())
 			scheme, server.TLS = "https", certificate.TLSConfig()
-		} else if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() && !*allowPlain {
+		} else if !address.IP.IsLoopback() && !*allowPlain {
 			return fmt.Errorf("--listen %s: %w: give --tls-cert and --tls-key, or --allow-plain-http", *listen, ohttp.ErrPlainHTTP)
 		}
+		listener, err := process.Listen(cmd.Context(), address.String())
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
 		go process.LimitGarbage(cmd.Context(), 0) //nolint:errcheck // it cannot fail
 		cmd.PrintErrf("Listening on %s://%s\n", scheme, listener.Addr())
 		return web.Serve(cmd.Context(), listener, server, 5*time.Second)
 	}
-	root.AddCommand(cmd)
+	addServer(cmd)
 }
 
 // relayServer guards the metrics, since an index that read them would see when a reader has taken its response.

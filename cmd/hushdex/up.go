@@ -19,6 +19,8 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/cli"
+	"github.com/hushdex/hushdex/internal/platform/logqueue"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/local"
@@ -66,7 +68,7 @@ cluster on Ctrl-C or SIGTERM. DIR keeps the data, and remembers --members,
 	flags.BoolVar(&export, "export", false, "also run an exporter, for 'hushdex copy'")
 	flags.BoolVar(&demo, "demo", false, "also index synthetic providers, and print a lookup to try")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
-	root.AddCommand(cmd)
+	addServer(cmd)
 }
 
 func up(cmd *cobra.Command, o local.Options, cache cacheSize, demo bool) (err error) {
@@ -80,11 +82,18 @@ func up(cmd *cobra.Command, o local.Options, cache cacheSize, demo bool) (err er
 	if cmd.Flags().Changed("fronts") && o.Fronts == 0 {
 		o.Fronts = local.NoFronts
 	}
+	if _, err := objects.Parse(o.Archive); err != nil && cmd.Flags().Changed("archive") {
+		return fmt.Errorf("--archive: %w", err)
+	}
+	if err := process.EndCheck(ctx); err != nil {
+		return err
+	}
 	if cmd.Flags().Changed("archive") {
 		if err := checkArchiveFor(ctx, o); err != nil {
 			return fmt.Errorf("--archive: %w", err)
 		}
 	}
+	cli.ForgetVariables()
 	shared, err := cache.orDefault()
 	if err != nil {
 		return err
@@ -97,7 +106,7 @@ func up(cmd *cobra.Command, o local.Options, cache cacheSize, demo bool) (err er
 	if o.BasePort == 0 && !local.Exists(o.Dir) {
 		o.BasePort = defaultBasePort
 	}
-	o.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	o.Log = logqueue.Stderr.Logger(slog.LevelInfo)
 	cluster, err := local.Start(ctx, o)
 	if err != nil {
 		if ctx.Err() != nil {

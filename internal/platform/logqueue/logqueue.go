@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,7 +22,8 @@ var Stderr = New(os.Stderr)
 
 // A Writer passes lines on in order, and never blocks. Past a bound it drops them, and later logs how many.
 type Writer struct {
-	out io.Writer
+	out  io.Writer
+	json atomic.Bool
 
 	mu      sync.Mutex
 	queued  []byte
@@ -32,6 +34,27 @@ type Writer struct {
 
 // New returns a Writer to out.
 func New(out io.Writer) *Writer { return &Writer{out: out} }
+
+// UseJSON makes each line a JSON object, in the loggers and writers that are made from now on.
+func (w *Writer) UseJSON() { w.json.Store(true) }
+
+// Logger returns one that writes to w, and leaves out what is below a level.
+func (w *Writer) Logger(least slog.Level) *slog.Logger { return slog.New(w.handler(w, least)) }
+
+// Sentences returns a writer for plain text. After UseJSON, each write becomes the message of a record of that level.
+func (w *Writer) Sentences(level slog.Level) io.Writer {
+	if !w.json.Load() {
+		return w
+	}
+	return slog.NewLogLogger(w.handler(w, level), level).Writer()
+}
+
+func (w *Writer) handler(out io.Writer, least slog.Level) slog.Handler {
+	if w.json.Load() {
+		return slog.NewJSONHandler(out, &slog.HandlerOptions{Level: least})
+	}
+	return slog.NewTextHandler(out, &slog.HandlerOptions{Level: least})
+}
 
 // Write takes whole lines.
 func (w *Writer) Write(line []byte) (int, error) {
@@ -57,7 +80,7 @@ func (w *Writer) drain() {
 		w.queued, w.dropped = nil, 0
 		w.mu.Unlock()
 		if _, _ = w.out.Write(lines); dropped > 0 { // there is nowhere to report an error
-			slog.New(slog.NewTextHandler(w.out, nil)).Warn("dropped lines of the log, since it was not read in time", "lines", dropped)
+			slog.New(w.handler(w.out, slog.LevelInfo)).Warn("dropped lines of the log, since it was not read in time", "lines", dropped)
 		}
 		w.mu.Lock()
 	}

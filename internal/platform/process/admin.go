@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/cli"
 )
 
 // What an operator's command reads in a folder made by `hushdex up`.
@@ -38,6 +39,7 @@ func AddAdminFlags(set *pflag.FlagSet) *AdminFlags {
 	set.StringVar(&f.Dir, "dir", "", "`folder` of a cluster started by 'hushdex up'")
 	set.StringSliceVar(&f.Catalog, "catalog", nil, "mesh `addresses` of the catalog's members, with commas between")
 	set.StringVar(&f.Credentials, "credentials", "", "`folder` that holds the subfolder admin made by 'hushdex credentials'")
+	cli.TakeFromEnvironment(set, "dir", "catalog", "credentials")
 	return f
 }
 

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -73,7 +74,27 @@ func (f *Flags) check() error {
 	if u, err := url.Parse(f.url); f.url != "" && (err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https") {
 		return fmt.Errorf("--url %q: want http://HOST[:PORT] or https://HOST[:PORT]", f.url)
 	}
+	return cmp.Or(
+		checkListener("mesh", f.mesh, f.advertise != ""),
+		checkListener("listen", f.listen, f.advertise != "" || f.url != ""),
+		checkListener("pprof", cmp.Or(f.pprof, ":0"), true),
+	)
+}
+
+// checkListener takes whether others know how to reach the listener without its own address.
+func checkListener(flag, addr string, named bool) error {
+	err := CheckAddress(addr)
+	if err == nil && !named && IsEveryAddress(addr) {
+		err = errEveryAddress(addr)
+	}
+	if err != nil {
+		return fmt.Errorf("--%s: %w", flag, err)
+	}
 	return nil
+}
+
+func errEveryAddress(addr string) error {
+	return fmt.Errorf("%s is every address of this machine: name the one that others use with --advertise", addr)
 }
 
 // parseMembers checks the value of --catalog.
@@ -96,7 +117,7 @@ func advertised(host, asked string, listener net.Listener) (string, error) {
 	bound := listener.Addr().(*net.TCPAddr)
 	if host == "" {
 		if bound.IP.IsUnspecified() {
-			return "", fmt.Errorf("%s is every address of this machine: name the one that others use with --advertise", asked)
+			return "", errEveryAddress(asked)
 		}
 		host, _, _ = net.SplitHostPort(asked) // it has been listened on
 	}

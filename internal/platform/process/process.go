@@ -129,7 +129,7 @@ func (f *Flags) Start(ctx context.Context) (*Process, error) {
 	if f.verbose {
 		level = slog.LevelDebug
 	}
-	log := slog.New(slog.NewTextHandler(logqueue.Stderr, &slog.HandlerOptions{Level: level}))
+	log := logqueue.Stderr.Logger(level)
 	slog.SetDefault(log)
 
 	p := &Process{Name: f.name, Dir: f.dir, Metrics: prometheus.NewRegistry(), role: f.role}
@@ -140,6 +140,12 @@ func (f *Flags) Start(ctx context.Context) (*Process, error) {
 	p.Endpoint, err = newEndpoint(f.role, f.credentials, f.catalog, log, p.Metrics)
 	if err != nil {
 		return nil, err
+	}
+	if f.tlsCert != "" {
+		p.certificate, err = LoadCertificate(f.tlsCert, f.tlsKey, p.Log, p.Metrics)
+		if err != nil {
+			return nil, err
+		}
 	}
 	p.lock, err = Lock(ctx, f.dir)
 	if err != nil {
@@ -174,11 +180,7 @@ func (p *Process) listen(ctx context.Context, f *Flags) (err error) {
 		}
 	}
 	scheme := "http://"
-	if f.tlsCert != "" {
-		p.certificate, err = LoadCertificate(f.tlsCert, f.tlsKey, p.Log, p.Metrics)
-		if err != nil {
-			return err
-		}
+	if p.certificate != nil {
 		scheme, p.TLS = "https://", p.certificate.TLSConfig()
 	}
 

@@ -36,6 +36,9 @@ func TakeOver(ctx context.Context, what string, take func() error) error {
 
 // Listen listens on a TCP address, for which it waits as TakeOver does.
 func Listen(ctx context.Context, addr string) (listener net.Listener, err error) {
+	if err := EndCheck(ctx); err != nil {
+		return nil, err
+	}
 	err = TakeOver(ctx, addr, func() error {
 		listener, err = net.Listen("tcp", addr)
 		return err
@@ -48,6 +51,9 @@ func Listen(ctx context.Context, addr string) (listener net.Listener, err error)
 func Lock(ctx context.Context, dir string) (*os.File, error) { return lockOn(ctx, vfs.Default, dir) }
 
 func lockOn(ctx context.Context, disk vfs.FS, dir string) (*os.File, error) {
+	if err := EndCheck(ctx); err != nil {
+		return nil, err
+	}
 	if err := wal.MakeDir(disk, dir); err != nil {
 		return nil, err
 	}
