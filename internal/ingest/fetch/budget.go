@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+
+	"github.com/hushdex/hushdex/internal/ingest/delay"
 )
 
 const (
@@ -65,6 +67,7 @@ func (p *pool) take(ctx context.Context, by *Client) (release func(), err error)
 			}
 		})
 	})
+	defer delay.OnIndex(ctx)()
 	select {
 	case <-mine.granted:
 		return release, nil

@@ -16,6 +16,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 
+	"github.com/hushdex/hushdex/internal/ingest/delay"
 	"github.com/hushdex/hushdex/internal/outside"
 	"github.com/hushdex/hushdex/internal/proto/batch"
 )
@@ -27,6 +28,7 @@ type Client struct {
 	made        time.Time
 	detached    detachedRequests
 	interrupted interrupted
+	meter       *delay.Meter
 	// stored is as given to RecallHead.
 	stored atomic.Pointer[cid.Cid]
 

@@ -38,6 +38,7 @@ const (
 func (a *candidate) get(ctx context.Context, r request) (body, error) {
 	n, place, proven := a.client.network, a.pacer.ticket(), a.proven()
 	r.by = a.client
+	defer a.client.meter.OnPublisher()()
 	longest := min(retryRateLimits, n.timeout)
 	// A request that hangs is most often just lost, so the first gets little time.
 	wait := n.timeout
@@ -103,12 +104,16 @@ func (a *candidate) send(ctx context.Context, r request, wait time.Duration, pro
 	n, began := a.client.network, time.Now()
 	inAll := n.requests.Add(1)
 	defer n.requests.Add(-1)
+	var took time.Duration
 	started := sync.OnceFunc(func() {
-		slowest, took := a.slowest.Load(), time.Since(began)
+		slowest := a.slowest.Load()
+		took = time.Since(began)
 		a.slowest.Store(max(slowest-slowest/32, int64(took)))
 		a.pacer.answered(took, inAll)
 	})
-	return n.send(ctx, r, wait, func() { started(); progress() })
+	got, err := n.send(ctx, r, wait, func() { started(); progress() })
+	a.measure(ctx, took, err)
+	return got, err
 }
 
 // A detachedRequest goes on when its caller gives up, for the next caller to take over.

@@ -17,6 +17,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/chain/reach"
 	"github.com/hushdex/hushdex/internal/ingest/chain/remote"
 	"github.com/hushdex/hushdex/internal/ingest/chain/round"
+	"github.com/hushdex/hushdex/internal/ingest/delay"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/seal"
 )
@@ -100,6 +101,9 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 	// A restored catalog does not list the publisher either, so only a step of its own strikes it from those ingested.
 	givenUp := false
 	publisher := remote.Publisher{Client: w.Publishers.Client(id)}
+	meter, unmeter := w.Delays.Board.Add(id)
+	defer unmeter()
+	publisher.ReportTo(meter)
 	f := chain.New(chain.Config{
 		Publisher: id, Session: rand.Uint64() | 1<<63, Open: w.Open, Timing: w.Timing,
 		Sealer: seal.New(of.Sealing.Format, of.Sealing.Secret), Ledger: w.ledger, Notes: chainNotes{w, id, of},
@@ -112,6 +116,9 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 		Committed: func(step *wire.Advance) {
 			givenUp = step.Forget
 			w.metrics.count(step)
+			if meter.SetLag(step.Progress.Outstanding()); len(step.Ops) > 0 {
+				meter.Advanced()
+			}
 			w.observe(of, id, c, step.Progress)
 		},
 	})
@@ -121,7 +128,7 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 	var busy wire.Token // the other worker's last, while undoes is set
 	courtesy := 0
 	for pace := rate.NewLimiter(roundsPerSecond, 4); pace.Wait(ctx) == nil; {
-		turn, interrupt := context.WithCancel(ctx)
+		turn, interrupt := context.WithCancel(delay.With(ctx, meter))
 		w.mu.Lock()
 		ranked, reach := c.ranking, c.reach
 		c.interrupt = interrupt
@@ -138,11 +145,13 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 		owns := ranked.owns(w.Self.Name)
 		waits := owns && courtesy > 0 && len(ranked) > 1
 		ingests := owns && !waits && (place == 0 || f.Probed() && ranked[place].reach() == reach)
+		meter.Begin(time.Now(), owns)
 		if ingests {
 			busy, courtesy = wire.Token{}, 0
 			w.noteUndoes(c, false)
 			again, err = f.Round(turn)
 			w.observe(of, id, c, f.Progress()) // a chain that was taken over may need no step
+			meter.SetLag(c.lag.Load())
 		} else {
 			var now wire.Token
 			again, now, err = f.Probe(turn)
@@ -162,6 +171,9 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 		again = min(again, w.noteStandIn(c, &served, succeeded))
 		interrupted := turn.Err() != nil
 		interrupt()
+		if !interrupted {
+			noteEnd(meter, err)
+		}
 
 		if errors.Is(err, round.ErrForgotten) && w.drop(id, c) {
 			if givenUp {

@@ -66,6 +66,10 @@ func newMetrics(w *Worker) *metrics {
 	gauge("read_ahead_limit_bytes", "Memory that chains may share for advertisements fetched ahead of their walks.", func() int { return ahead.SharedMemory })
 	gauge("read_ahead_bytes", "How much of that is in use.", w.aheadMemory.Used)
 
+	if w.Metrics != nil {
+		w.Metrics.MustRegister(w.Delays.Board)
+	}
+
 	ads := counters("advertisements_total", "Advertisements committed, by outcome.", "outcome")
 	return &metrics{
 		steps:        counter("steps_total", "Steps committed."),

@@ -23,6 +23,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
 	"github.com/hushdex/hushdex/internal/ingest/chain/remote"
 	"github.com/hushdex/hushdex/internal/ingest/chain/repeats"
+	"github.com/hushdex/hushdex/internal/ingest/delay"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -67,6 +68,8 @@ type Config struct {
 // A Worker follows the chains that fall to it among the workers on the roster.
 type Worker struct {
 	Config
+	// Delays takes the messages of loop.DelayProtocol.
+	Delays delay.Exchange
 	// disk is Config.FS, with deadlines.
 	disk     *disk
 	ledger   wire.Client
@@ -105,8 +108,9 @@ func New(cfg Config) *Worker {
 	cfg.FS = disk
 	w := &Worker{
 		Config:      cfg,
+		Delays:      delay.Exchange{Mesh: cfg.Mesh, Board: &delay.Board{}},
 		disk:        disk,
-		ledger:      wire.Client{Catalog: wire.Blocking(cfg.Catalog)},
+		ledger:      wire.Client{Catalog: meteredCatalog{wire.Blocking(cfg.Catalog)}},
 		turns:       limits.NewTurns(turns),
 		throttle:    limits.NewThrottle(),
 		nudged:      make(chan struct{}, 1),
@@ -170,6 +174,7 @@ func (w *Worker) Run(ctx context.Context) error {
 	w.running.Go(func() { w.watchAbsent(ctx) })
 	w.running.Go(func() { w.watchRunning(ctx) })
 	w.running.Go(func() { w.answerInquiries(ctx) })
+	w.running.Go(func() { w.Delays.Board.Run(ctx, func() index.Position { return w.roster.Load().Acknowledged }) })
 	var bookmark string
 	last := &roster{}
 	for {

@@ -32,6 +32,7 @@ const (
 	CatalogProtocol                   // from workers, operators and followers to the catalog's leader
 	WorkerProtocol                    // between workers
 	OperatorProtocol                  // between operators and nodes
+	DelayProtocol                     // from workers and operators to workers, about what delays a chain
 )
 
 // MaxMessageSize bounds a message's payload.

@@ -61,6 +61,7 @@ var parties = map[byte][]auth.Role{
 	loop.FollowProtocol:    {auth.Catalog, auth.Node},
 	loop.CatalogProtocol:   {auth.Catalog, auth.Ingest, auth.Admin},
 	loop.WorkerProtocol:    {auth.Ingest, auth.Admin},
+	loop.DelayProtocol:     {auth.Ingest, auth.Admin},
 	loop.OperatorProtocol:  {auth.Node, auth.Admin},
 }
 

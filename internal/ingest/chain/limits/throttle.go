@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/hushdex/hushdex/internal/ingest/delay"
 )
 
 // Work is what ingesting something costs the cluster, in hashes.
@@ -152,6 +154,7 @@ func (t *Throttle) Pace(ctx context.Context, hashes int, ago time.Duration) erro
 }
 
 func sleep(ctx context.Context, d time.Duration) error {
+	defer delay.OnIndex(ctx)()
 	select {
 	case <-time.After(d):
 		return nil

@@ -4,6 +4,8 @@ package limits
 import (
 	"context"
 	"sync/atomic"
+
+	"github.com/hushdex/hushdex/internal/ingest/delay"
 )
 
 // Turns bounds how many chains hold more than LightWork of entries or commit a backlog at the same time, and so
@@ -63,6 +65,7 @@ func (t *Turns) Judge(ctx context.Context, ads int, f func() error) error {
 	if t == nil || ads <= shortStretch {
 		return f()
 	}
+	defer delay.OnIndex(ctx)()
 	select {
 	case t.judging <- struct{}{}:
 		defer func() { <-t.judging }()
@@ -103,6 +106,7 @@ func (t *Turn) Take(ctx context.Context) error {
 	}
 	t.turns.waiting.Add(1)
 	defer t.turns.waiting.Add(-1)
+	defer delay.OnIndex(ctx)()
 	select {
 	case t.turns.common <- struct{}{}:
 		t.held = t.turns.common
