@@ -25,11 +25,17 @@ type manner struct {
 	batches bool
 	// ownHost gives it an address of its own on loopback, since an index limits the announces from one address.
 	ownHost bool
+	// announcer is set for an uploader that announces each advertisement on its own, and timed if it is polled often.
+	announcer, timed bool
 }
 
-// host returns the address of a provider that has its own.
+// host returns the address of a provider that has its own, or shares one with a few announcers.
 func (p *Provider) host() *net.TCPAddr {
-	return &net.TCPAddr{IP: net.IPv4(127, byte(1+p.Number/250/256), byte(p.Number/250), byte(1+p.Number%250))}
+	n := p.Number
+	if p.announcer {
+		n -= n % announcersPerHost
+	}
+	return &net.TCPAddr{IP: net.IPv4(127, byte(1+n/250/256), byte(n/250), byte(1+n%250))}
 }
 
 type usedKey struct{}

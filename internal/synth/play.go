@@ -57,8 +57,12 @@ func (s Stats) Since(earlier Stats) Stats {
 
 // Of returns only the Acks of some providers.
 func (s Stats) Of(providers ...*Provider) (of Stats) {
+	wanted := map[*Provider]bool{}
+	for _, p := range providers {
+		wanted[p] = true
+	}
 	for _, ack := range s.Acks {
-		if slices.Contains(providers, ack.Provider) {
+		if wanted[ack.Provider] {
 			of.Acks = append(of.Acks, ack)
 		}
 	}

@@ -95,6 +95,7 @@ type Publishers struct {
 // A publisher is one provider's side of ingestion.
 type publisher struct {
 	*chain
+	home     url.URL
 	addr     multiaddr.Multiaddr
 	client   *http.Client  // for announces
 	wake     chan struct{} // signalled at each release
@@ -180,31 +181,39 @@ func Start(w *World, o Options) (*Publishers, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	for _, p := range s.publishers {
-		if p != nil {
+		switch {
+		case p == nil:
+		case p.provider.announcer:
+			s.running.Go(func() { s.keepAnnouncing(ctx, p) })
+		default:
 			s.running.Go(func() { s.follow(ctx, p) })
 		}
 	}
+	s.watchAnnouncers(ctx)
 	return s, nil
 }
 
 // addPublisher adds to listeners that of p's own host, if it has one.
 func (s *Publishers) addPublisher(p *Provider, listeners []net.Listener) ([]net.Listener, error) {
 	home, client := s.url, s.client
-	if p.ownHost {
+	if before := s.publishers[max(p.Number-1, 0)]; p.announcer && before != nil && before.provider.announcer && before.provider.host().IP.Equal(p.host().IP) {
+		home, client = before.home, before.client
+	} else if p.ownHost || p.announcer {
 		own, err := net.ListenTCP("tcp", p.host())
 		if err != nil {
 			return listeners, fmt.Errorf("serve a chain on a host of its own: %w", err)
 		}
 		listeners, home.Host = append(listeners, own), own.Addr().String()
 		dialer := &net.Dialer{LocalAddr: p.host()}
-		client = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
+		transport := &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: p.ownHost, MaxIdleConnsPerHost: announcersPerHost}
+		client = &http.Client{Timeout: requestTimeout, Transport: transport}
 	}
 	addr, err := maurl.FromURL(home.JoinPath(strconv.Itoa(p.Number)))
 	if err != nil {
 		return listeners, fmt.Errorf("advertise %s: %w", home.Host, err)
 	}
 	addr = addr.Encapsulate(multiaddr.StringCast("/p2p/" + p.ID.String()))
-	s.publishers[p.Number] = &publisher{chain: newChain(s.progress.world, p), addr: addr, client: client, via: p.Number, wake: make(chan struct{}, 1)}
+	s.publishers[p.Number] = &publisher{chain: newChain(s.progress.world, p), home: home, addr: addr, client: client, via: p.Number, wake: make(chan struct{}, 1)}
 	return listeners, nil
 }
 
@@ -214,6 +223,11 @@ func (s *Publishers) Close() error {
 	err := s.server.Close()
 	s.running.Wait()
 	s.client.CloseIdleConnections()
+	for _, p := range s.publishers {
+		if p != nil {
+			p.client.CloseIdleConnections()
+		}
+	}
 	return err
 }
 

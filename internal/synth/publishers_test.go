@@ -35,6 +35,14 @@ func (x *stockIndex) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch ad, isStatus := strings.CutPrefix(r.URL.Path, "/sync/status/ad/"); {
 	case isStatus:
 		reply = map[string]bool{"Indexed": must(x.blocks.Has(r.Context(), must(cid.Decode(ad)).KeyString()))}
+	case r.URL.Path == "/sync/status/ad":
+		var asked struct{ Ads []string }
+		var statuses []map[string]bool
+		_ = json.NewDecoder(r.Body).Decode(&asked) // or there are none
+		for _, ad := range asked.Ads {
+			statuses = append(statuses, map[string]bool{"Indexed": must(x.blocks.Has(r.Context(), must(cid.Decode(ad)).KeyString()))})
+		}
+		reply = map[string]any{"Statuses": statuses}
 	case r.URL.Path == "/providers":
 		var infos []model.ProviderInfo
 		for id, head := range x.heads {

@@ -44,9 +44,16 @@ const (
 func (w *World) planUploads() {
 	c := w.Config
 	if c.Uploads > 0 {
-		for range c.Uploaders {
-			w.Uploaders = append(w.Uploaders, w.addUploader((c.Uploads+c.Uploaders-1)/c.Uploaders))
+		for i := range c.Uploaders {
+			p := w.addUploader((c.Uploads + c.Uploaders - 1) / c.Uploaders)
+			p.announcer, p.timed = c.Announce, c.Announce && i%timedOneIn == 0
+			w.Uploaders = append(w.Uploaders, p)
 		}
+	}
+	for range c.Quiet {
+		p := w.addUploader(roundUploads)
+		p.announcer, p.timed = true, true
+		w.Quiet = append(w.Quiet, p)
 	}
 	if c.LoneUploads > 0 {
 		w.LoneUploader = w.addUploader(c.LoneUploads)

@@ -74,6 +74,9 @@ type Config struct {
 	LoneRoundTrip time.Duration `json:"lone_round_trip,omitempty"`
 	// LoneBatches makes LoneUploader offer batches. All others serve only the requests of IPNI.
 	LoneBatches bool `json:"lone_batches,omitempty"`
+	// Announce makes the Uploaders announcers, which announce each advertisement on its own. Quiet is how many more announcers there are, with 20 uploads each.
+	Announce bool `json:"announce,omitempty"`
+	Quiet    int  `json:"quiet,omitempty"`
 }
 
 // A World is providers and their whole chains. It never changes after New.
@@ -108,6 +111,7 @@ type World struct {
 	// These have a context for each upload, and their chains in no script.
 	Uploaders    []*Provider
 	LoneUploader *Provider
+	Quiet        []*Provider
 
 	// Outages has a few providers with the same chain, since a change can be played only once.
 	Outages []Outage
