@@ -21,6 +21,11 @@ func openFiltered(t *testing.T, cacheSize int64) *tables {
 	return tables
 }
 
+func tendUntilRest(t *tables) {
+	for t.tendFilter() != filterRest {
+	}
+}
+
 func keysOf(r table.Reader, first, end []byte) (keys string) {
 	r.Scan(first, end, func(key, _ []byte) bool {
 		keys += string(key) + ","
@@ -41,7 +46,10 @@ func TestAFilterHidesNoRow(t *testing.T) {
 		}
 	}
 	for range 3000 {
-		must(tables.fillFilter(rng.IntN(20)))
+		if rng.IntN(100) == 0 {
+			tables.current.Load().filters.drop()
+		}
+		tables.tendFilter()
 		must(tables.update(func(w *tableWriter) {
 			switch key, end, n := anyKey(), anyKey(), rng.IntN(10); {
 			case n < 5:
@@ -71,7 +79,10 @@ func TestAViewFindsItsRowsWhileFiltersAreReplaced(t *testing.T) {
 	var others sync.WaitGroup
 	others.Go(func() {
 		for !done.Load() {
-			must(tables.fillFilter(1))
+			if filters := &tables.current.Load().filters; filters.next == nil {
+				filters.begin(newKeyFilter(rand.Uint64(), 1000), nil)
+			}
+			tables.tendFilter()
 		}
 	})
 	others.Go(func() {
@@ -99,7 +110,7 @@ func TestAViewFindsItsRowsWhileFiltersAreReplaced(t *testing.T) {
 func TestAFilterRulesOutMostKeysAndStaysWithinItsMemory(t *testing.T) {
 	const words = 1000
 	tables := openFiltered(t, 2*8*words)
-	must(tables.fillFilter(fillBytes))
+	tendUntilRest(tables)
 	key, filters := func(i int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(i)) }, &tables.current.Load().filters
 	must(tables.update(func(w *tableWriter) {
 		passed := 0
@@ -114,10 +125,11 @@ func TestAFilterRulesOutMostKeysAndStaysWithinItsMemory(t *testing.T) {
 		if passed > 300 {
 			t.Errorf("%d of 10,000 absent keys pass", passed)
 		}
+		for i := range words { // A filter counts keys only roughly, so the next one might just hold those so far.
+			w.Set(key(1<<20+i), nil)
+		}
 	}))
-	for range 2 {
-		must(tables.fillFilter(fillBytes))
-	}
+	tendUntilRest(tables)
 	if filters.inUse.Load() != nil || filters.next != nil {
 		t.Error("a table that has outgrown the memory still has a filter")
 	}

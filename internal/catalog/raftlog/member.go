@@ -141,6 +141,9 @@ func Open(env loop.Env, cfg Config, machine Machine) (*Member, error) {
 	m.beginIncarnation()
 	env.Post(m.tick)
 	loop.Every(env, tickPeriod, m.tick)
+	if cfg.filterSize() > 0 {
+		env.Post(m.tendFilter)
+	}
 	return m, nil
 }
 
@@ -208,7 +211,6 @@ func (m *Member) tick() {
 	m.tickPaces()
 	m.tickRepair()
 	m.tickCopy()
-	m.fillFilter()
 	if m.ticks%secondTicks == 0 {
 		m.pastCommits = [3]uint64{m.pastCommits[1], m.pastCommits[2], m.log.commit}
 		m.probeAll()

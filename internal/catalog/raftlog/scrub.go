@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -122,11 +121,9 @@ func (t *tables) dataFiles(g *tableDB) (names []string) {
 		if current != g {
 			return nil
 		}
-		levels, err := g.db.SSTables()
-		for _, level := range levels {
-			for _, file := range level {
-				names = append(names, t.cfg.FS.PathJoin(t.path(g.number), file.BackingSSTNum.String()+dataSuffix))
-			}
+		files, err := t.liveFiles(g)
+		for _, file := range files {
+			names = append(names, file.path)
 		}
 		return err
 	})
@@ -161,22 +158,5 @@ func (t *tables) verifyMetadata(g *tableDB) (int64, error) {
 
 // verifyData checks every block of a data file, and returns its size.
 func (t *tables) verifyData(g *tableDB, name string) (size int64, err error) {
-	file, err := diskio.OpenReader(t.cfg.FS, name)
-	if err != nil {
-		return 0, err
-	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return 0, errors.Join(err, file.Close())
-	}
-	reader, err := sstable.NewReader(context.Background(), readable, g.options.MakeReaderOptions())
-	if err == nil {
-		err = errors.Join(reader.ValidateBlockChecksums(), reader.Close())
-	} else {
-		err = errors.Join(err, file.Close())
-	}
-	if err != nil {
-		return 0, fmt.Errorf("%s: %w", name, err)
-	}
-	return readable.Size(), nil
+	return t.readData(g.options, name, (*sstable.Reader).ValidateBlockChecksums)
 }

@@ -23,8 +23,6 @@ const (
 	tableFormat = "table-%d"
 	// completeFile marks a table version that is whole. The newest one with it is the table.
 	completeFile = "COMPLETE"
-	// dataSuffix ends the names of the files that hold a table's rows.
-	dataSuffix = ".sst"
 
 	memTables, memTableSize = 4, 32 << 20
 	// maxOpenFiles suits a table of a terabyte. Keys are random, so every file is in use.
@@ -56,6 +54,8 @@ func (g *tableDB) close() (err error) {
 	if g == nil || g.db == nil {
 		return nil
 	}
+	g.filters.stopLoading()
+	g.filters.saving.stop()
 	for _, snapshot := range g.snapshots {
 		err = errors.Join(err, snapshot.Close())
 	}
@@ -73,8 +73,6 @@ type tables struct {
 	pace      *pacingFS       // under reads
 	// incoming is used by one goroutine at a time: that of applyQueue.
 	incoming *tableDB
-	// filling is set while fillFilter is under way. Only the loop uses it.
-	filling bool
 
 	mu      sync.RWMutex // held to replace or close current, and shared to use it
 	current atomic.Pointer[tableDB]
@@ -317,21 +315,26 @@ func (t *tables) update(write func(*tableWriter)) error {
 
 // flush reports whether the table is now durable. It does not wait for space, which would hold up a shutdown.
 func (t *tables) flush() (durable bool) {
-	_ = t.use(func(g *tableDB) error {
-		if t.disk.full() {
-			return nil
-		}
-		flushed, err := g.db.AsyncFlush()
-		for err == nil && !durable && !t.disk.full() {
-			select {
-			case <-flushed:
-				durable = true
-			case <-time.After(t.disk.pause):
-			}
-		}
+	_ = t.use(func(g *tableDB) (err error) {
+		durable, err = t.flushDB(g)
 		return err
 	})
 	return durable
+}
+
+func (t *tables) flushDB(g *tableDB) (durable bool, err error) {
+	if t.disk.full() {
+		return false, nil
+	}
+	flushed, err := g.db.AsyncFlush()
+	for err == nil && !durable && !t.disk.full() {
+		select {
+		case <-flushed:
+			durable = true
+		case <-time.After(t.disk.pause):
+		}
+	}
+	return durable, err
 }
 
 func (t *tables) close() error {
