@@ -263,6 +263,9 @@ func TestNewWorkersAndCommandsServeBeforeTheRise(t *testing.T) {
 		if tooNew.code == 0 || !strings.Contains(tooNew.stderr, "must wait until the cluster has been upgraded") {
 			t.Fatalf("a command that rules 6 lack: %+v", tooNew)
 		}
+		if o := hushdex(t, "settings", "set", "open", "false", "--dir", c.Dir); o.code == 0 || !strings.Contains(o.stderr, "must wait until the cluster has been upgraded") {
+			t.Fatalf("a setting before the rise: %+v", o)
+		}
 		for command, want := range map[string]string{"provider list": providers[7].id.String(), "catalog history": "123", "status": "Healthy"} {
 			if got := succeed(t, append(strings.Fields(command), "--dir", c.Dir)...); !strings.Contains(got, want) {
 				t.Fatalf("%s lacks %q:\n%s", command, want, got)

@@ -7,6 +7,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/receipts"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -19,6 +20,8 @@ type appliedEntry struct {
 	change     index.Change
 	reply      []byte
 	checkpoint logstate.Checkpoint
+	// byOperator is set for an operator's step.
+	byOperator bool
 	// receipts is set if the entry has changed them, even if it does not count.
 	receipts *receipts.Book
 }
@@ -60,6 +63,7 @@ func applyRecord(ledger control.Ledger, e raftlog.Entry, t table.Writer) (applie
 
 	var result control.Outcome
 	var runs []index.Run
+	var byOperator bool
 	switch record := record.(type) {
 	case logstate.RowRecord:
 		err = record.Apply(t)
@@ -69,6 +73,7 @@ func applyRecord(ledger control.Ledger, e raftlog.Entry, t table.Writer) (applie
 		err = ledger.Adopt(t, record)
 	case logstate.Step:
 		result, runs = ledger.Apply(t, after.Sealing, at, record.By, record.Step), record.Runs
+		byOperator = record.By == auth.Admin
 	}
 	if err != nil {
 		return appliedEntry{}, err
@@ -88,5 +93,5 @@ func applyRecord(ledger control.Ledger, e raftlog.Entry, t table.Writer) (applie
 		reached.Digest = logstate.NextDigest(logstate.ReadDigest(t, before.Head), result)
 		logstate.WriteDigest(t, reached)
 	}
-	return appliedEntry{counts: true, state: after, change: change, reply: result.Reply, checkpoint: reached}, nil
+	return appliedEntry{counts: true, state: after, change: change, reply: result.Reply, checkpoint: reached, byOperator: byOperator}, nil
 }

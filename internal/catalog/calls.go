@@ -137,7 +137,7 @@ func (l *leader) onJoin(from caller, worker control.Joining) {
 		}
 	}
 	roster := control.Roster{Sealing: control.Sealing{Format: l.state.Sealing.Format}, Published: l.state.Published, Acknowledged: l.state.Acknowledged(), Stalled: l.stalled()}
-	roster.ClusterVersion = l.state.Rules
+	roster.ClusterVersion, roster.Settings = l.state.Rules, l.settings
 	roster.Lookups, roster.SlowLookups = l.nodes.Lookups()
 	roster.StepEntries = l.steps.LimitEntries(l.rounds.MaxEntries())
 	if from.role == auth.Ingest {

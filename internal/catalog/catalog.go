@@ -28,6 +28,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/catalog/receipts"
 	"github.com/hushdex/hushdex/internal/catalog/rollback"
+	"github.com/hushdex/hushdex/internal/catalog/settings"
 	"github.com/hushdex/hushdex/internal/catalog/spares"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/catalog/upgrade"
@@ -113,6 +114,8 @@ type Catalog struct {
 	archiveState *archiving.Member
 	// receipts is as of the last entry applied.
 	receipts receipts.Book
+	// settings are the log's, as of the last entry applied.
+	settings settings.Values
 	// resuming is set from a restore without a reindex until the first resumption.
 	resuming bool
 	// lostSteps is control.Ledger.LostSteps, as of the last entry applied. Only a restore sets it.

@@ -15,7 +15,7 @@ func (c *Catalog) degradedStatus() (status control.DegradedStatus) {
 			status.Unserved = append(status.Unserved, g.ID)
 		}
 	}
-	status.AdditionRoom, status.RemovalRoom = admission.LogRoom(&c.state, c.bytesSince, c.cfg.LogBudget)
+	status.AdditionRoom, status.RemovalRoom = admission.LogRoom(&c.state, c.bytesSince, c.logBudget())
 	return status
 }
 

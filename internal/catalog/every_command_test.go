@@ -60,6 +60,7 @@ var everyCommand = map[string]tabledCommand{
 	"provider reset":            {order: &operator.Command{Verb: operator.Reset, Peer: somePeer}, subject: (*stage).storeProvider, leaves: "1 resends"},
 	"provider import":           {order: beginImport},
 	"catalog small-contexts":    {order: &operator.Command{Verb: operator.SetSmallLimit, SmallLimit: operator.SmallLimit{Fixed: true, Entries: 4}}},
+	"settings set":              {order: &operator.Command{Verb: operator.Configure, Name: "open", Value: "true"}},
 	"catalog open":              {order: operator.Command{Verb: operator.OpenIndex, Accept: true}, first: []any{beginImport}},
 	"catalog remove":            {order: operator.Command{Verb: operator.RemoveMember, Old: "m4"}, first: []any{operator.Command{Verb: operator.AddMember, New: "m4"}}},
 	"catalog add":               {order: operator.Command{Verb: operator.AddMember, New: "m4"}},

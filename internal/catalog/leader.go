@@ -90,13 +90,13 @@ func newLeader(c *Catalog) *leader {
 		ArchiveAgrees: func() bool { return l.archive.Vouches() && l.rollback.VerifiedAfter(c.archiveState.After) },
 	})
 	l.leases = lease.NewManager(log, l.nodes, &c.leaseState)
-	l.steps = admission.New(log, l.nodes, c.member, c.cfg.LogBudget, c.cfg.Ledger.Updates, l.takesWorkersSteps, admission.Metrics{
+	l.steps = admission.New(log, l.nodes, c.member, c.logBudget, c.cfg.Ledger.Updates, l.takesWorkersSteps, admission.Metrics{
 		Bytes: c.metrics.stepBytes, TurnedAway: c.metrics.busy, AcknowledgeTime: c.metrics.acknowledgeTime,
 	})
 	l.agreement = agreement.NewTracker(log, c.cfg.Self)
 	l.upgrade = upgrade.NewTracker(log, upgrade.Config{Self: string(c.cfg.Self), Rules: c.rules, Expected: c.expectedProcesses, Listed: c.listed})
 	l.archive = archiving.NewGate(log, c.archiveState, archiving.Config{
-		Env: c.env, Self: c.cfg.Self, Log: c.member, Nodes: l.nodes, Fetched: l.fetched, Wake: l.review,
+		Env: c.env, Self: c.cfg.Self, Log: c.member, Nodes: l.nodes, Fetched: l.fetched, History: c.archiveHistory, Wake: l.review,
 	})
 	l.panels = panel.NewKeeper(log, l.nodes, &c.panelState, panel.Config{
 		Self: c.cfg.Self, Outlast: c.cfg.Outlast, Trusted: l.rollback.Trusted, Answering: l.answering, Unarchived: l.archive.Awaits, Ask: c.askAboutOutlast,
@@ -109,7 +109,7 @@ func newLeader(c *Catalog) *leader {
 	})
 	l.planner = reshape.New(log, l.nodes, reshape.Config{
 		Credentials: c.cfg.Credentials,
-		Nodes:       c.cfg.Nodes, ReplaceAfter: c.cfg.ReplaceAfter, Leased: l.leases.Leased, Disputed: l.rollback.Disputed,
+		Nodes:       c.cfg.Nodes, ReplaceAfter: c.replaceAfter, Leased: l.leases.Leased, Disputed: l.rollback.Disputed,
 		FirstGroupsWait: l.firstGroupsWait,
 	})
 	l.spares = spares.NewRoster(log, l.nodes, &c.spareState)

@@ -13,6 +13,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/catalog/rollback"
+	"github.com/hushdex/hushdex/internal/catalog/settings"
 	"github.com/hushdex/hushdex/internal/catalog/spares"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/catalog/workers"
@@ -38,6 +39,7 @@ func (m machine) Load(t table.Reader, applied uint64) {
 	}
 	m.leaseState.Load(t)
 	m.feeder.Reset()
+	m.settings = m.cfg.Ledger.Settings(t)
 	m.resuming = logstate.AwaitsResumption(t)
 	m.lostSteps.Store(m.cfg.Ledger.LostSteps(t))
 }
@@ -89,7 +91,14 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 		return func() { m.env.Halt(err) }
 	}
 	lossLogged := m.lostSteps.Load() && !m.cfg.Ledger.LostSteps(t)
+	var changed settings.Values
+	if result.byOperator {
+		changed = m.cfg.Ledger.Settings(t)
+	}
 	return func() {
+		if result.byOperator {
+			m.settings = changed
+		}
 		if lossLogged {
 			m.lostSteps.Store(false)
 		}

@@ -37,6 +37,7 @@ func (c *Catalog) localStatus() control.Status {
 		Map: s.Shards, Moving: s.Shards != nil && (placement.Moving(s.Shards) || s.MapAt > s.Published), Archive: c.archiveState.LocalStatus(),
 		Panel: control.PanelStatus{Outlast: c.panelState.Outlast()}, Acknowledged: s.Acknowledged(), Degraded: c.degradedStatus(),
 	}
+	status.Settings = c.settings
 	consensus := c.member.Status()
 	for _, member := range consensus.Members {
 		status.Members = append(status.Members, control.MemberStatus{Addr: member, Up: !slices.Contains(consensus.Silent, member), Slow: slices.Contains(consensus.Slow, member)})
@@ -45,7 +46,7 @@ func (c *Catalog) localStatus() control.Status {
 }
 
 func (c *Catalog) probe() control.Probe {
-	return control.Probe{Status: c.localStatus(), Leads: c.leading(), URL: c.cfg.URL, Trouble: c.unready(c.member.Status())}
+	return control.Probe{Status: c.localStatus(), Leads: c.leading(), Followed: c.followedSettings(), URL: c.cfg.URL, Trouble: c.unready(c.member.Status())}
 }
 
 // rollCall sends the status once every process has either reported since the

@@ -69,7 +69,7 @@ type Config struct {
 	// CopyAfter is the least weight of log for which the table is copied again, or 0 for the default.
 	CopyAfter uint64
 	// History is how far back in time a restore must be able to go.
-	History time.Duration
+	History func() time.Duration
 }
 
 // Progress is what an Archiver has achieved.

@@ -115,7 +115,8 @@ func newRig(t *testing.T) *rig {
 	r := &rig{T: t, world: world.New(1), dir: t.TempDir(), catalog: &fakeCatalog{term: 1, joined: 1}}
 	r.store = &failingStore{Store: must(objects.Open(t.Context(), "file://"+r.dir))}
 	r.Config = Config{
-		Env: r.world.Env("member"), Archive: archive.New(r.store).OfCatalog(7, [32]byte{1}), Credential: &archive.Key{2},
+		History: func() time.Duration { return 0 },
+		Env:     r.world.Env("member"), Archive: archive.New(r.store).OfCatalog(7, [32]byte{1}), Credential: &archive.Key{2},
 		Attachment: archive.Attachment{ID: 1, Writer: 2}, Source: r.catalog,
 		Changed: func() {}, Log: slog.New(slog.DiscardHandler), AppendTime: prometheus.ObserverFunc(func(float64) {}),
 	}
@@ -381,7 +382,7 @@ func TestACopyOfTheMembersCannotEndARunningCatalogsArchive(t *testing.T) {
 
 func TestALossThatAWriteFindsIsMendedWithoutADeletion(t *testing.T) {
 	r := newRig(t)
-	r.History = time.Hour
+	r.History = func() time.Duration { return time.Hour }
 	a, _ := r.start()
 	for range 6 {
 		r.publish(a, 1)

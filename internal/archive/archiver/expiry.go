@@ -44,9 +44,9 @@ func (a *Archiver) keepExpiring() {
 		e.wait = checkPeriod
 	}
 	e.busy, e.done = true, true
-	at := a.position
+	at, history := a.position, a.cfg.History()
 	a.Work(expiryQueue, func(ctx context.Context, store archive.Archive) (err error) {
-		expiryErr := store.Expire(ctx, a.cfg.Attachment.ID, a.cfg.History)
+		expiryErr := store.Expire(ctx, a.cfg.Attachment.ID, history)
 		found, err = a.cfg.audit(ctx, at)
 		return cmp.Or(expiryErr, err)
 	}, func(err error) {

@@ -73,7 +73,7 @@ type Queue struct {
 	members Members
 	metrics Metrics
 	// logBudget is how many bytes the log may keep for degraded groups.
-	logBudget int64
+	logBudget func() int64
 	updates   func(command []byte) bool
 	// takesWorkers reports whether workers' steps may go in.
 	takesWorkers func() bool
@@ -136,7 +136,7 @@ type Step struct {
 
 // New returns the Queue of a new leader. What earlier leaders left unpublished counts as one step. updates is control.Ledger.Updates.
 // Workers' steps wait while takesWorkers is false.
-func New(log *logstate.Leader, nodes *session.Table, members Members, logBudget int64, updates func(command []byte) bool, takesWorkers func() bool, metrics Metrics) *Queue {
+func New(log *logstate.Leader, nodes *session.Table, members Members, logBudget func() int64, updates func(command []byte) bool, takesWorkers func() bool, metrics Metrics) *Queue {
 	q := &Queue{
 		log: log, nodes: nodes, members: members, logBudget: logBudget, updates: updates, takesWorkers: takesWorkers, metrics: metrics,
 		sources: map[string]*source{}, shortages: map[loop.Addr]Shortage{},

@@ -35,7 +35,7 @@ func (f *fixture) Overrun() int64 { return f.overrun }
 func newFixture(groups int) *fixture {
 	f := &fixture{Log: logtest.New(groups)}
 	counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "c"})
-	f.Queue = New(f.Leader, session.NewTable(f.Leader), f, logBudget, isUpdate, func() bool { return true }, Metrics{counter, counter, prometheus.ObserverFunc(func(float64) {})})
+	f.Queue = New(f.Leader, session.NewTable(f.Leader), f, func() int64 { return logBudget }, isUpdate, func() bool { return true }, Metrics{counter, counter, prometheus.ObserverFunc(func(float64) {})})
 	return f
 }
 

@@ -20,13 +20,13 @@ func LogRoom(log *logstate.View, bytesSince func(index.Position) int64, budget i
 
 // lacksDisk reports whether a step must wait for space in the log, or on the members' or a group's disks. An operator's command never does.
 func (q *Queue) lacksDisk(by auth.Role, hasEntries bool) bool {
-	_, removals := LogRoom(q.log.View, q.log.BytesSince, q.logBudget)
+	_, removals := LogRoom(q.log.View, q.log.BytesSince, q.logBudget())
 	return by != auth.Admin && (removals == 0 || q.shortage >= onlyCommands || hasEntries && (q.AdditionsWait() || q.shortage >= noAdditions))
 }
 
 // AdditionsWait reports whether the space that is left, in the log or on a group's disks, is being kept for removals and commands.
 func (q *Queue) AdditionsWait() bool {
-	additions, _ := LogRoom(q.log.View, q.log.BytesSince, q.logBudget)
+	additions, _ := LogRoom(q.log.View, q.log.BytesSince, q.logBudget())
 	return additions == 0 || q.fullGroup != 0
 }
 

@@ -22,6 +22,8 @@ type Config struct {
 	Nodes *session.Table
 	// Fetched returns the newest position that some node has on its disk.
 	Fetched func() index.Position
+	// History returns how far back a restore must be able to go.
+	History func() time.Duration
 	// Wake has Limit called again soon.
 	Wake func()
 }
@@ -166,7 +168,7 @@ func (g *Gate) start(of Attachment, at archiver.Position) {
 	ctx, stop := context.WithCancel(location.Context)
 	opened := location.Archive.OfCatalog(uint64(g.log.Cluster), g.log.Sealing.Secret)
 	g.run = &run{of: of, told: at, stop: stop, Archiver: archiver.Start(ctx, archiver.Config{
-		Env: g.cfg.Env, Archive: opened, Credential: location.Credential, History: location.History,
+		Env: g.cfg.Env, Archive: opened, Credential: location.Credential, History: g.cfg.History,
 		Attachment: of.Attachment, AttachedAfter: uint64(of.After), Written: of.ID != g.chosen, Detached: of.Detached, Overruled: of.Overruled,
 		Source: source{g.cfg.Log}, Changed: g.cfg.Wake, Log: g.log.Log, AppendTime: g.member.appendTime,
 	}, at)}

@@ -30,6 +30,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/view"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
+	"github.com/hushdex/hushdex/internal/catalog/settings"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -104,6 +105,7 @@ func applyCommand(x *rows.Tx, command wire.Command, scope wire.Scope) *wire.Refu
 		if c.Followed {
 			return recovery.Recall(x, c)
 		}
+		c.Open = policy.IsOpen(x.State, c.Open)
 		refusal := contacts.Announce(x, c)
 		if refusal == nil {
 			recovery.Announced(x, c.Publisher)
@@ -190,6 +192,15 @@ func (Ledger) Tombstones(t table.Reader) control.Tombstones {
 	}
 	left := !s.Globals().NoTombstones
 	return control.Tombstones{Left: left, Switch: coding.Encode(&wire.Logged{Command: &wire.Upkeep{Switch: true, NoTombstones: left}})}
+}
+
+// Settings implements control.Ledger.
+func (Ledger) Settings(t table.Reader) settings.Values {
+	s := open(t)
+	if frozen(s) {
+		return nil
+	}
+	return policy.Settings(s)
 }
 
 // LostSteps implements control.Ledger.

@@ -57,6 +57,8 @@ const (
 	AmendQuota
 	// AllowServing lets Publisher serve the advertisements of Peer, and takes away any permission to sign them.
 	AllowServing
+	// Configure gives the cluster's setting Name a Value or, with none, leaves it to the processes' flags.
+	Configure
 )
 
 // The catalog's leader carries these out. Their numbers are never sent or stored.
@@ -133,6 +135,7 @@ type Command struct {
 	Others         []peer.ID
 	Succession     []peer.ID
 	SmallLimit     SmallLimit
+	Value          string
 
 	// These are for the leader's. History, if set, is the command of a step that lists this one in the history.
 	History  []byte
@@ -209,6 +212,7 @@ var table = map[Verb]row{
 	SetQuota:        {words: "provider quota", args: quotaArgs("--reset"), survival: SavedPolicy},
 	AmendQuota:      {words: "provider quota", args: quotaArgs(""), survival: SavedPolicy, overwrites: SetQuota},
 	SetOnMissing:    {words: "provider skip-missing", args: onMissingArgs, survival: SavedPolicy},
+	Configure:       {words: "settings", args: settingArgs, survival: SavedPolicy},
 	Reset:           {words: "provider reset", args: resetArgs, survival: Saved},
 	CancelRebuild:   {words: "provider reset", args: peerArgs(" --cancel"), survival: Saved},
 	Follow:          {words: "provider import", args: adArgs, survival: Saved},
@@ -305,6 +309,10 @@ func (c *Command) Code(to *coding.Coder) {
 	coding.List(to, &c.Others, coding.Text)
 	coding.List(to, &c.Succession, coding.Text)
 	c.SmallLimit.Code(to)
+	if c.Verb == Configure {
+		coding.Text(to, &c.Name)
+		coding.Text(to, &c.Value)
+	}
 	if to.Is(coding.Sixth) && c.Verb == Skip && c.Peer == "" {
 		to.Flag(new(true)) // which tells rules 6 that a worker may be missing
 	}

@@ -93,6 +93,13 @@ func smallLimitArgs(c *Command) string {
 	return "auto"
 }
 
+func settingArgs(c *Command) string {
+	if c.Value == "" {
+		return "unset " + c.Name
+	}
+	return "set " + c.Name + " " + c.Value
+}
+
 func adArgs(c *Command) string { return peerArgs(" at " + c.Ad.String())(c) }
 
 func skipArgs(c *Command) string { return peerArgs(when(c.Ad.Defined(), " at "+c.Ad.String()))(c) }

@@ -22,7 +22,7 @@ type Config struct {
 	// Nodes is how many must have shown up before the first groups form.
 	Nodes int
 	// ReplaceAfter is how long a node may be silent, or unable to write, before a spare takes its place.
-	ReplaceAfter time.Duration
+	ReplaceAfter func() time.Duration
 	// Leased reports whether a node has a lease.
 	Leased func(*session.Session) bool
 	// Disputed reports whether nodes contradict the log. None is replaced then, since it may hold the only copy of what the log has lost.
@@ -215,7 +215,7 @@ func (p *Planner) replaceSilent() {
 			}
 			for _, node := range g.Nodes {
 				silence := p.nodes.Outage(node.Name)
-				due := min(silence, p.log.Now()-p.outageAt[g.ID]) >= p.cfg.ReplaceAfter
+				due := min(silence, p.log.Now()-p.outageAt[g.ID]) >= p.cfg.ReplaceAfter()
 				if !due && (!urgent || silence < session.SilentAfter) {
 					continue
 				}

@@ -24,7 +24,7 @@ type fixture struct {
 func newFixture(groups int) *fixture {
 	f := &fixture{Log: logtest.New(groups)}
 	nodes := session.NewTable(f.Leader)
-	f.Planner = New(f.Leader, nodes, Config{Nodes: 3, ReplaceAfter: 10 * time.Second, Leased: nodes.Up, Disputed: func() bool { return f.disputed }})
+	f.Planner = New(f.Leader, nodes, Config{Nodes: 3, ReplaceAfter: func() time.Duration { return 10 * time.Second }, Leased: nodes.Up, Disputed: func() bool { return f.disputed }})
 	return f
 }
 
@@ -156,12 +156,12 @@ func TestKnownIssueElectionsPutOffAReplacement(t *testing.T) {
 	for range 10 {
 		f.Since = f.Clock
 		f.Planner = New(f.Leader, session.NewTable(f.Leader), f.cfg)
-		f.run(f.cfg.ReplaceAfter*3/4, "b1", "c1", "a9")
+		f.run(f.cfg.ReplaceAfter()*3/4, "b1", "c1", "a9")
 	}
 	if f.InMap("a9") {
 		t.Fatal("the bug is gone: make this an ordinary test, and take it out of the README's known issues")
 	}
-	if f.run(f.cfg.ReplaceAfter, "b1", "c1", "a9"); !f.InMap("a9") {
+	if f.run(f.cfg.ReplaceAfter(), "b1", "c1", "a9"); !f.InMap("a9") {
 		t.Fatal("the node is not replaced under a lasting leader either")
 	}
 	t.Log("expected failure: a dead node keeps its place for as long as leaders change")

@@ -4,10 +4,12 @@ package workers
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/settings"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -103,7 +105,14 @@ func (r *Roster) FillStatus(status *control.Status, clash func(name, first, seco
 	status.WorkersUnwritable = r.NamesWhere(func(w control.Joining) bool { return w.NotesFail })
 	status.WorkerURLsHung = r.hanging()
 	status.Unfetched = map[string]int{}
+	status.WorkerSettings = map[string]settings.Values{}
 	for _, w := range r.workers {
+		if w.Settings != nil && !w.Stopping {
+			status.WorkerSettings[w.Name] = w.Settings
+			if !maps.Equal(w.Logged, status.Settings) {
+				status.SettingsAwaited = append(status.SettingsAwaited, w.Name)
+			}
+		}
 		for name, chains := range w.StandsInFor {
 			status.Unfetched[name] += chains
 		}

@@ -104,8 +104,9 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 	meter, unmeter := w.Delays.Board.Add(id)
 	defer unmeter()
 	publisher.ReportTo(meter)
+	terms := w.termsUnder(of.Settings)
 	f := chain.New(chain.Config{
-		Publisher: id, Session: rand.Uint64() | 1<<63, Open: w.Open, Timing: w.Timing,
+		Publisher: id, Session: rand.Uint64() | 1<<63, Open: terms.open, Timing: terms.timing,
 		Sealer: seal.New(of.Sealing.Format, of.Sealing.Secret), Ledger: w.ledger, Notes: chainNotes{w, id, of},
 		Source: publisher, Shortcuts: publisher, AheadMemory: &w.aheadMemory, Runtime: round.Goroutines{}, Workers: peers{w, c},
 		Positions: func() (published, acknowledged index.Position) {
@@ -220,7 +221,7 @@ func (w *Worker) noteStandIn(c *followed, s *streak, succeeded bool) time.Durati
 		return left
 	}
 	c.standsInFor = slices.Clone(failing)
-	return w.Timing.Poll
+	return w.terms().timing.Poll
 }
 
 // drop forgets a publisher, unless it has just been announced again.

@@ -24,7 +24,7 @@ func (w *Worker) checkLink(ctx context.Context) {
 		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(w.Timing.Poll / 2):
+		case <-time.After(w.terms().timing.Poll / 2):
 		}
 	}
 }
@@ -42,7 +42,7 @@ func (w *Worker) answeringElsewhere() peer.ID {
 }
 
 func (w *Worker) servesHead(ctx context.Context, id peer.ID) bool {
-	p, err := w.ledger.Publisher(ctx, id, w.Open)
+	p, err := w.ledger.Publisher(ctx, id, w.terms().open)
 	if err != nil || p.Barred != "" {
 		return false
 	}

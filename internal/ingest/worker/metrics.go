@@ -117,7 +117,7 @@ func (w *Worker) watchSilent(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(min(w.Timing.Poll, 15*time.Second)):
+		case <-time.After(min(w.terms().timing.Poll, 15*time.Second)):
 		}
 		silent, err := w.ledger.Silent(ctx)
 		if err != nil {

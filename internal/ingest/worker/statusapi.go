@@ -112,7 +112,7 @@ func (a statusAPI) getChain(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, err := a.worker.ledger.Publisher(r.Context(), id, a.worker.Open)
+	p, err := a.worker.ledger.Publisher(r.Context(), id, a.worker.terms().open)
 	if p.Contact.Position == 0 {
 		return nil, err
 	}

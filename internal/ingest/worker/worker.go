@@ -53,7 +53,7 @@ type Config struct {
 	// Mesh reaches the other workers. What they send goes to Receive.
 	Mesh       loop.Network
 	Publishers *fetch.Network
-	// Open admits providers that are not on the allow list.
+	// Open admits providers that are not on the allow list. The log's settings take the place of this and of Timing: see terms.
 	Open   bool
 	Timing chain.Timing
 	// Dir is a folder on FS that the worker empties and then spools to. KeysDir is one that it keeps, to drop repeats by.
@@ -191,10 +191,16 @@ func (w *Worker) Run(ctx context.Context) error {
 			w.mu.Unlock()
 			bookmark = ""
 		}
+		terms := w.termsUnder(now.Settings)
+		newTerms := terms != w.termsUnder(last.Settings)
+		if newTerms { // What the followers have planned may not hold under these, so each starts again.
+			w.Log.Info("following the cluster's settings", "settings", terms.values())
+			w.reassign(ctx, &roster{})
+		}
 		if !slices.Equal(last.Workers, now.Workers) {
 			w.Log.Info("sharing publishers", "workers", len(now.Workers))
 		}
-		if !slices.Equal(last.Workers, now.Workers) || last.FailuresVersion != now.FailuresVersion || last.risen() != now.risen() {
+		if newTerms || !slices.Equal(last.Workers, now.Workers) || last.FailuresVersion != now.FailuresVersion || last.risen() != now.risen() {
 			w.reassign(ctx, now)
 		}
 		if now.Published < last.Published {
@@ -224,6 +230,8 @@ func (w *Worker) beat(ctx context.Context) {
 	for {
 		joining := w.joining()
 		joining.Memo, joining.Stopping, joining.DiskHangs = notes.memo, w.stopping.Load(), w.disk.hangs()
+		joining.Logged = w.roster.Load().Settings
+		joining.Settings = w.termsUnder(joining.Logged).values()
 		joining.Origins, joining.Recalled = w.ingested.origins(), w.ingested.told.Load()
 		joining.NotesFail = notes.unwritable && !joining.DiskHangs
 		joining.Ingested, joining.IngestedFor = w.ingested.shown()
@@ -277,14 +285,18 @@ func (w *Worker) leave() {
 // Announce puts an announce in the ledger, where no crash loses it, and tells the publisher's worker.
 func (w *Worker) Announce(ctx context.Context, a fetch.Announce) error {
 	// The ledger would refuse it too, but only from its place in the log, which strangers could so fill.
-	if p, err := w.ledger.Publisher(ctx, a.Publisher, w.Open); err != nil {
+	r := w.roster.Load()
+	open := w.termsUnder(r.Settings).open
+	if p, err := w.ledger.Publisher(ctx, a.Publisher, open); err != nil {
 		return err
+	} else if p.Barred != "" && !open && r.Cluster == 0 {
+		return fmt.Errorf("%w: this worker has not yet heard who may publish", control.ErrUnavailable)
 	} else if p.Barred != "" && !p.Awaits {
 		return &wire.Refusal{Cause: wire.Forbidden, Reason: p.Barred}
 	} else if p.NoRoom != "" {
 		return &wire.Refusal{Cause: wire.OverLimit, Reason: p.NoRoom}
 	}
-	command := &wire.Announce{Publisher: a.Publisher, Ad: a.Head, Addrs: remote.Texts(a.Addrs), Open: w.Open}
+	command := &wire.Announce{Publisher: a.Publisher, Ad: a.Head, Addrs: remote.Texts(a.Addrs), Open: open}
 	if _, err := w.ledger.Send(time.Now(), command)(ctx); err != nil {
 		return err
 	}

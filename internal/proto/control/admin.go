@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/settings"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -17,6 +18,11 @@ type Status struct {
 	Format    index.Format   `json:"format"`
 	// Name is what readers know the index by. A member of release ab2859b0 gives none.
 	Name string `json:"name,omitempty"`
+	// Settings are those in the log. WorkerSettings has, by name, those that each worker follows.
+	Settings       settings.Values            `json:"settings,omitempty"`
+	WorkerSettings map[string]settings.Values `json:"worker_settings,omitempty"`
+	// SettingsAwaited names the running workers and members that do not have the log's settings yet.
+	SettingsAwaited []string `json:"settings_awaited,omitempty"`
 	// Committed is the position of the newest change, and Published of the newest that lookups show.
 	// Acknowledged is behind that while some group has no node serving it.
 	Committed    index.Position `json:"committed"`
@@ -109,6 +115,8 @@ type MemberStatus struct {
 	Addr loop.Addr `json:"addr"`
 	// Up is set if the leader has heard from the member lately.
 	Up bool `json:"up"`
+	// Settings are those that it follows, from a Probe.
+	Settings settings.Values `json:"settings,omitempty"`
 	// Slow is set if the leader has lately held back ingestion for it.
 	Slow bool `json:"slow,omitempty"`
 	// URL and Trouble come from a Probe.
@@ -122,6 +130,8 @@ type Probe struct {
 	Status
 	Leads bool
 	URL   string
+	// Followed are the settings that the member follows, whether from the log or from its flags.
+	Followed settings.Values `json:",omitempty"`
 	// Trouble says why the member is not ready, or is empty.
 	Trouble string
 }

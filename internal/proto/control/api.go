@@ -4,6 +4,7 @@ package control
 import (
 	"errors"
 
+	"github.com/hushdex/hushdex/internal/catalog/settings"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -65,6 +66,8 @@ type Joining struct {
 	Worker
 	// Program is set by the Client to version.Program. Release ab2859b0 sends none.
 	Program uint64 `json:",omitempty"`
+	// Settings are those that it follows, whether from the log or from its flags. Logged is the last Roster's Settings.
+	Settings, Logged settings.Values `json:",omitempty"`
 	// Stopping is set in the last one of a worker that stops in good order.
 	Stopping bool `json:",omitempty"`
 	// Failures lists the publishers that it cannot fetch from. It is for the other workers to read.
@@ -110,6 +113,8 @@ type Roster struct {
 	Published, Acknowledged index.Position
 	// ClusterVersion is as in package version. It is 0 from a leader of release ab2859b0.
 	ClusterVersion uint64 `json:",omitempty"`
+	// Settings are those in the log.
+	Settings settings.Values `json:",omitempty"`
 	// Inherited has a position for each earlier cluster of this index, oldest first: how much of its log the next was restored with.
 	Inherited []index.Position `json:",omitempty"`
 	// Ancestors has those clusters' IDs, with 0 for one that is not known.
@@ -177,6 +182,8 @@ type Ledger interface {
 	Upkeep(t table.Reader, settled index.Position, mayConvert bool) (command []byte, urgent bool)
 	// LostSteps reports whether a restore has lost steps, and upkeep has yet to put that in the log. No worker's step may come before then.
 	LostSteps(t table.Reader) bool
+	// Settings returns those that the operator has put in the log. Only an operator's step changes them.
+	Settings(t table.Reader) settings.Values
 	// Tombstones tells whether removals leave any.
 	Tombstones(t table.Reader) Tombstones
 	// DeniedProviders lists, in order, the numbers of those that the operator has denied.

@@ -50,6 +50,7 @@ func markPolicy(commands []*LaterCommand, restored table.Reader) {
 	type setting struct {
 		verb                operator.Verb
 		provider, publisher peer.ID
+		name                string
 	}
 	last, effects := map[setting]*LaterCommand{}, map[setting]*operator.Command{}
 	for _, o := range commands {
@@ -57,7 +58,7 @@ func markPolicy(commands []*LaterCommand, restored table.Reader) {
 		if !isCommand || effect.Verb.Survival() != operator.SavedPolicy {
 			continue
 		}
-		about := setting{effect.Verb.Setting(), effect.Peer, effect.Publisher}
+		about := setting{effect.Verb.Setting(), effect.Peer, effect.Publisher, effect.Name}
 		if earlier := effects[about]; earlier != nil {
 			effect = effect.After(earlier)
 		}

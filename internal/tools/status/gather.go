@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -48,6 +49,8 @@ func Gather(ctx context.Context, catalog *control.Client, nodes *Nodes) (Report,
 
 	providers, err := admin.Summaries(ctx, wire.Client{Catalog: queries})
 	report := newReport(cluster, providers)
+	stalling, harmless := disagreements(cluster)
+	report.Problems, report.Notices = append(report.Problems, stalling...), append(report.Notices, harmless...)
 	chains, chainsErr := wire.Client{Catalog: queries}.LeftOut(ctx)
 	report.Problems = append(report.Problems, leftOut(chains)...)
 	if err = cmp.Or(err, chainsErr); err != nil {
@@ -130,6 +133,9 @@ func (p probes) describe(ctx context.Context, catalog *control.Client, cluster *
 		probe := p[m.Addr]
 		if probe != nil {
 			m.URL, m.Trouble = probe.URL, probe.Trouble
+			if m.Settings = probe.Followed; !maps.Equal(probe.Settings, cluster.Settings) {
+				cluster.SettingsAwaited = append(cluster.SettingsAwaited, string(m.Addr))
+			}
 		}
 		if probe != nil && !m.Up && cluster.Leader != "" {
 			m.Trouble = cmp.Or(m.Trouble, "the leader does not hear from it: check the network between them")

@@ -26,6 +26,8 @@ func Apply(x *rows.Tx, o *operator.Command, scope wire.Scope) *wire.Refusal {
 		policy.SetDefaultQuota(x, o)
 	case o.Verb == operator.SetSmallLimit:
 		return content.SetSmallLimit(x, o.SmallLimit)
+	case o.Verb == operator.Configure:
+		return policy.Configure(x, o.Name, o.Value)
 	case o.Verb == operator.SetOnMissing:
 		return setOnMissing(x, o.Peer, o.OnMissing)
 	case o.Verb == operator.Skip && o.Peer == "":

@@ -4,10 +4,11 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
+	"github.com/hushdex/hushdex/internal/catalog/settings"
 )
 
 // Spaces hold the operator's settings, and the past commands that denials refer to. The settings for all providers are in globals.
-var Spaces = []byte{rows.PolicySpace, rows.PermissionSpace, rows.DenialSpace, rows.UndeniedSpace, rows.PastCommandSpace}
+var Spaces = []byte{rows.PolicySpace, rows.PermissionSpace, rows.DenialSpace, rows.UndeniedSpace, rows.PastCommandSpace, rows.SettingSpace}
 
 // Restricting returns as much of a command as gives nothing that the policy withholds, or nil.
 // defaults is the sum of the later commands that have changed the default quota, or nil.
@@ -15,6 +16,7 @@ func Restricting(s *rows.State, o, defaults *operator.Command) wire.Command {
 	switch {
 	case o.Verb == operator.SetStanding && (o.Standing == operator.Denied || o.Standing == operator.Unlisted && s.Policy(o.Peer).Standing != operator.Denied),
 		o.Verb == operator.AllowServing && o.Publisher != o.Peer && SignsFor(s, o.Publisher, o.Peer),
+		o.Verb == operator.Configure && o.Name == settings.Open && !settings.Values{o.Name: o.Value}.Bool(o.Name, true),
 		o.Verb == operator.RevokePublisher, o.Verb == operator.SetOnMissing && o.OnMissing == operator.MissingWaits:
 		return o
 	case o.Verb == operator.SetQuota || o.Verb == operator.AmendQuota:

@@ -110,6 +110,9 @@ func Advance(x *rows.Tx, r Reading, a *wire.Advance) *wire.Refusal {
 	if a.Sealing != wire.Fingerprint(x.Sealer) {
 		return wire.Refuse(wire.Outdated, "the step was sealed for another cluster, or for this one before it was restored")
 	}
+	if a.Open != policy.IsOpen(x.State, a.Open) {
+		return wire.Refuse(wire.Outdated, "the step was planned before the operator changed who may publish")
+	}
 	if refusal := a.CheckSizes(x.Rules()); refusal != nil {
 		return refusal
 	}

@@ -26,6 +26,7 @@ const (
 	PolicySpace      = 'o' // provider: wire.Policy
 	PermissionSpace  = 's' // publisher, provider: nothing; mirrors Policy.Publishers
 	PastCommandSpace = 'l' // number: wire.PastCommand
+	SettingSpace     = 'C' // name: settingRow
 
 	// Package history:
 
