@@ -55,7 +55,6 @@ func TestWhoMayPublishIsSettledInTheLog(t *testing.T) {
 	}
 	startAll(t, c.Processes...)
 	awaitStatus(t, c, 0, "Healthy")
-	succeed(t, "settings", "set", "poll", "1m", "--dir", c.Dir) // which waits for the workers to have the log's settings
 	expectClosed()
 	allowed, hashes := providers[0], providers[0].hashes(2)
 	succeed(t, "provider", "allow", allowed.id.String(), "--dir", c.Dir)

@@ -102,7 +102,7 @@ func (r *rig) lead(located ...loop.Addr) {
 		r.Close()
 	}
 	r.Since = r.Clock
-	r.Gate = NewGate(r.Leader, r.member, Config{Env: r.env, Nodes: session.NewTable(r.Leader), Self: "m1", Log: rigLog{&r.applied}, Fetched: func() index.Position { return r.fetched }, Wake: func() {}, History: func() time.Duration { return 0 }})
+	r.Gate = NewGate(r.Leader, r.member, Config{Env: r.env, Nodes: session.NewTable(r.Leader), Self: "m1", Log: rigLog{&r.applied}, Fetched: func() index.Position { return r.fetched }, Wake: func() {}, History: func() time.Duration { return r.member.location.History }})
 	for _, addr := range located {
 		r.NoteMember(addr, Unproven)
 	}

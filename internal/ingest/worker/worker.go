@@ -285,12 +285,9 @@ func (w *Worker) leave() {
 // Announce puts an announce in the ledger, where no crash loses it, and tells the publisher's worker.
 func (w *Worker) Announce(ctx context.Context, a fetch.Announce) error {
 	// The ledger would refuse it too, but only from its place in the log, which strangers could so fill.
-	r := w.roster.Load()
-	open := w.termsUnder(r.Settings).open
+	open := w.terms().open
 	if p, err := w.ledger.Publisher(ctx, a.Publisher, open); err != nil {
 		return err
-	} else if p.Barred != "" && !open && r.Cluster == 0 {
-		return fmt.Errorf("%w: this worker has not yet heard who may publish", control.ErrUnavailable)
 	} else if p.Barred != "" && !p.Awaits {
 		return &wire.Refusal{Cause: wire.Forbidden, Reason: p.Barred}
 	} else if p.NoRoom != "" {

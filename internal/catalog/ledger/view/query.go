@@ -13,6 +13,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/content"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/history"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/lists"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/presence"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/reading"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rebuild"
@@ -45,7 +46,7 @@ func Answer(live *rows.State, visible, acknowledged index.Position, data []byte)
 	}
 	switch q.Kind {
 	case wire.PublisherQuery:
-		p.Add(reading.Describe(reading.Of(s, q.Scope, q.Peer), q.Open, acknowledged))
+		p.Add(reading.Describe(reading.Of(s, q.Scope, q.Peer), q.Open || policy.IsOpen(s, false), acknowledged))
 	case wire.PublishersQuery:
 		rows.FillPage(s, &p, rows.Key(rows.ContactSpace), q.After, func(id string) {
 			p.Add(reading.Describe(reading.Of(s, q.Scope, peer.ID(id)), true, acknowledged))
