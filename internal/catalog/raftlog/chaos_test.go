@@ -9,7 +9,11 @@ import (
 )
 
 func runChaos(t *testing.T, w *world.World) {
-	c := newCluster(t, w, world.Pick(w, []int{1, 3, 3, 3, 5, 5}))
+	disturb(newCluster(t, w, world.Pick(w, []int{1, 3, 3, 3, 5, 5})))
+}
+
+func disturb(c *cluster) {
+	t, w := c.T, c.w
 	var forgetful *world.Process
 	chaos := world.Chaos{
 		World: w, Processes: c.processes,

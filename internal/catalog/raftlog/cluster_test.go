@@ -37,6 +37,9 @@ type cluster struct {
 	// Members that start while crowded is set have a crowdedFS, which full fills.
 	crowded bool
 	full    map[loop.Addr]bool
+	// byFiles is as if the cluster version had risen. Members that start get a filter if cacheSize is set.
+	byFiles   bool
+	cacheSize int64
 
 	confirmed, copies int
 }
@@ -70,7 +73,10 @@ func (c *cluster) add(addr loop.Addr, peers []loop.Addr) *world.Process {
 			fs = crowdedFS{fs, func() bool { return c.full[addr] }}
 		}
 		var err error
-		m.Member, err = Open(env, Config{Self: addr, Peers: peers, Gone: c.gone, FS: fs, Dir: "catalog", Log: log, SegmentSize: testSegmentSize}, m)
+		m.Member, err = Open(env, Config{
+			Self: addr, Peers: peers, Gone: c.gone, FS: fs, Dir: "catalog", Log: log, SegmentSize: testSegmentSize,
+			CacheSize: c.cacheSize, MayCopyFiles: func() bool { return c.byFiles },
+		}, m)
 		loop.Every(env, 30*time.Millisecond, m.work)
 		return m, err
 	})

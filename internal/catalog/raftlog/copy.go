@@ -50,7 +50,7 @@ func (p page) append(dst []byte) []byte {
 
 func readPage(r *codec.Reader) page { return page{readFetch(r), r.Bytes(), r.Bytes()} }
 
-// A tableCopy is this member's fetching of another's table, a page at a time.
+// A tableCopy is this member's fetching of another's table, by pages or by files, as the source decides.
 type tableCopy struct {
 	source *peer
 	want   fetch
@@ -60,6 +60,10 @@ type tableCopy struct {
 	writing             bool
 	installing          bool
 	outdated            bool
+	// files is nil unless the source has sent a chunk.
+	files *fileCopy
+	// failure is why it cannot be stored, and is about to be given up.
+	failure error
 }
 
 func (m *Member) installing() bool { return m.copying != nil && m.copying.installing }
@@ -105,10 +109,13 @@ func (m *Member) sendFetch(c *tableCopy) {
 
 func (m *Member) tickCopy() {
 	switch c, now := m.copying, m.env.Now(); {
-	case c == nil || c.writing:
-	case copyExpired(c.began, c.moved, now) || m.leader == m.id:
+	case c == nil:
+	case !c.writing && !c.files.busy() && (copyExpired(c.began, c.moved, now) || m.leader == m.id):
 		m.abandonCopy()
-	case now-c.asked > fetchRetry:
+	case now-c.asked <= fetchRetry:
+	case c.files != nil:
+		m.repeatRequest(c)
+	case !c.writing:
 		m.sendFetch(c)
 	}
 }
@@ -123,34 +130,49 @@ func (m *Member) abandonCopy() {
 	}, nil)
 }
 
+func (m *Member) copyIsUseless() bool {
+	caughtUp := !m.needsTable() && m.applier.delivered > m.copying.want.atLeast
+	return caughtUp || m.copying.outdated
+}
+
 func (m *Member) receivePage(p page) {
 	c := m.copying
-	if c == nil || c.writing || p.copyID != c.want.copyID || !bytes.Equal(p.first, c.want.first) {
+	if c == nil || c.writing || c.files != nil || p.copyID != c.want.copyID || !bytes.Equal(p.first, c.want.first) {
 		return
 	}
-	if caughtUp := !m.needsTable() && m.applier.delivered > c.want.atLeast; caughtUp || c.outdated {
+	if m.copyIsUseless() {
 		m.abandonCopy()
 		return
 	}
 	var err error
 	c.writing, c.installing, c.index = true, p.next == nil, p.atLeast
 	m.env.Work(applyQueue, func() { err = m.tables.takePage(p) }, func() {
-		switch {
-		case err != nil:
-			m.cfg.Log.Error("cannot store a copy of the table", "error", err)
-			m.env.After(fetchRetry, m.abandonCopy)
-		case c.installing:
-			m.copying = nil
-			m.load()
-			m.cfg.Log.Info("copied the table", "index", m.applier.applied.index)
-			m.finishEvent()
-		default:
-			m.env.After(pagePause, func() {
-				c.writing, c.moved, c.want.first = false, m.env.Now(), p.next
-				m.sendFetch(c)
-			})
+		if err != nil || c.installing {
+			m.endCopy(c, err)
+			return
 		}
+		m.env.After(pagePause, func() {
+			c.writing, c.moved, c.want.first = false, m.env.Now(), p.next
+			m.sendFetch(c)
+		})
 	})
+}
+
+// endCopy follows the installing of a copy, or a failure to store it.
+func (m *Member) endCopy(c *tableCopy, err error) {
+	if c.failure = err; err != nil {
+		m.cfg.Log.Error("cannot store a copy of the table", "error", err)
+		pause := fetchRetry
+		if c.files != nil { // Each attempt costs the source a checkpoint.
+			pause = copyTimeout
+		}
+		m.env.After(pause, m.abandonCopy)
+		return
+	}
+	m.copying = nil
+	m.load()
+	m.cfg.Log.Info("copied the table", "index", m.applier.applied.index, "took", (m.env.Now() - c.began).Round(time.Millisecond))
+	m.finishEvent()
 }
 
 func (t *tables) takePage(p page) error {

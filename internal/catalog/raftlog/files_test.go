@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/hushdex/hushdex/internal/catalog/raftlog/filespb"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/codec"
@@ -165,6 +166,7 @@ func FuzzDecoders(f *testing.F) {
 		}
 		readAnswer(codec.NewReader(data))
 		readPage(codec.NewReader(data))
+		readProto(codec.NewReader(data), &filespb.Chunk{})
 		_, _ = readRaft(codec.NewReader(data))
 		_ = new(entryLog).replay(new(hardState), wal.Location{Size: len(data)}, data)
 		if readPages(bytes.NewReader(data), []string{backupMagic}, func([]byte) error { return nil }) == nil {

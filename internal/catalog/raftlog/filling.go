@@ -74,21 +74,28 @@ func (m *Member) tendFilter() {
 // tendFilter does a little of what the table's filter needs, and returns how long to wait before the next call.
 // A failed read of the table marks it as damaged. Calls must not overlap.
 func (t *tables) tendFilter() (pause time.Duration) {
-	pause = filterRest
-	_ = t.use(func(g *tableDB) (err error) {
-		f := &g.filters
-		size, more := t.saveFilter(g)
-		if !more {
-			size, more, err = t.prepareFilter(g)
-		}
-		if more && f.inUse.Load() == nil {
-			pause = 0
-		} else if more {
-			pause = time.Duration(size) * time.Second / filterRate
-		}
-		return err
-	})
-	return pause
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	g := t.current.Load()
+	f := &g.filters
+	if g.damage.Load() != nil || t.folder.Load() != nil { // The next table's filter needs the memory.
+		f.drop()
+		f.stopLoading()
+		f.tried = false
+		return filterRest
+	}
+	var err error
+	size, more := t.saveFilter(g)
+	if !more {
+		size, more, err = t.prepareFilter(g)
+	}
+	switch {
+	case g.check(err) != nil || !more:
+		return filterRest
+	case f.inUse.Load() == nil:
+		return 0
+	}
+	return time.Duration(size) * time.Second / filterRate
 }
 
 // prepareFilter takes a step toward the next filter. It returns the bytes that it read, and whether another step can follow at once.

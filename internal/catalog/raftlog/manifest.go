@@ -18,6 +18,8 @@ type manifestFS struct {
 	*spaceWaitingFS
 	// durable has, by name, the digest of what Pebble has read from each manifest, or has written and synced.
 	durable sync.Map
+	// live has the names of those that Pebble is writing. A checkpoint reads one, which must change neither it nor its digest.
+	live sync.Map
 }
 
 // A digest stands for the first bytes of a file.
@@ -36,7 +38,7 @@ func (d *manifestFS) isManifest(name string) bool {
 }
 
 func (d *manifestFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if !d.isManifest(name) {
+	if _, live := d.live.Load(name); live || !d.isManifest(name) {
 		return d.spaceWaitingFS.Open(name, options...)
 	}
 	if err := d.awaitRoom(func() error { return diskio.Settle(d.spaceWaitingFS, name) }); err != nil {
@@ -51,9 +53,10 @@ func (d *manifestFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 
 func (d *manifestFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := d.spaceWaitingFS.Create(name, category)
-	if err != nil || !d.isManifest(name) {
+	if err != nil || category != manifestCategory {
 		return file, err
 	}
+	d.live.Store(name, true)
 	return &manifestFile{File: file, files: d, name: name}, nil
 }
 
@@ -98,6 +101,11 @@ func (f *manifestFile) Sync() error {
 		f.files.durable.Store(f.name, f.seen)
 	}
 	return err
+}
+
+func (f *manifestFile) Close() error {
+	f.files.live.Delete(f.name)
+	return f.File.Close()
 }
 
 func (f *manifestFile) Read(p []byte) (int, error) {

@@ -83,6 +83,8 @@ type Config struct {
 	Slack int64
 	// CacheSize is the memory for blocks of the table and the filter of its keys. Blocks also get what its memtables leave free.
 	CacheSize int64
+	// MayCopyFiles reports whether every member can take a copy of the table as files. It runs on the loop. If it is nil, none can.
+	MayCopyFiles func() bool
 }
 
 // A Member is one replica of the log and the table. Its methods are for use on
@@ -124,6 +126,8 @@ type Member struct {
 	learner          learner
 	copying          *tableCopy
 	snapshotSessions map[loop.Addr]*snapshotSession
+	// Until pagesUntil, it serves new copies by pages.
+	pagesUntil time.Duration
 }
 
 // Open opens or creates the member in cfg.Dir and calls the machine's Load.

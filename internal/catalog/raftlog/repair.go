@@ -34,6 +34,8 @@ func (m *Member) trouble() string {
 		return "cannot write the log: " + m.writer.err.Error()
 	case m.tables.disk.full():
 		return "cannot write the table: " + (*m.tables.disk.refusal.Load()).Error()
+	case m.copying != nil && m.copying.failure != nil:
+		return "cannot store a copy of the table: " + m.copying.failure.Error()
 	case err != nil:
 		return "rebuilding from the other members: " + err.Error()
 	case m.copying != nil:

@@ -26,6 +26,8 @@ type snapshotSession struct {
 	reading     bool
 	// pastFirstPage shows that pages reach the client.
 	pastFirstPage bool
+	// checkpoint is nil unless the client copies files.
+	checkpoint *checkpoint
 }
 
 // A Rewrite returns the value that a backup has for a row.
@@ -46,6 +48,9 @@ func (m *Member) ReadSnapshot(client loop.Addr, copyID uint64, first []byte, rew
 		return
 	}
 	if fresh {
+		if l != nil && l.checkpoint != nil {
+			m.endSession(client)
+		}
 		l = &snapshotSession{copyID: copyID, index: m.applier.applied.index, began: m.env.Now()}
 		m.snapshotSessions[client] = l
 	}
@@ -67,8 +72,15 @@ func (m *Member) serveFetch(p *peer, f fetch) {
 		return
 	}
 	f.atLeast = m.applier.applied.index
+	byFiles := m.servesFiles()
 	if l := m.snapshotSessions[p.addr]; l != nil && l.copyID == f.copyID {
-		f.atLeast = l.index
+		f.atLeast, byFiles = l.index, l.checkpoint != nil
+	}
+	if byFiles {
+		if f.first == nil {
+			m.serveFirstChunk(p, f.copyID)
+		}
+		return
 	}
 	head := m.head(p, pageKind)
 	m.ReadSnapshot(p.addr, f.copyID, f.first, nil, func(pairs, next []byte, err error) {
@@ -122,9 +134,20 @@ func (t *tables) releaseSnapshot(to loop.Addr) {
 func (m *Member) expireSnapshots() {
 	for _, client := range slices.Sorted(maps.Keys(m.snapshotSessions)) {
 		if l := m.snapshotSessions[client]; !l.reading && copyExpired(l.began, l.used, m.env.Now()) {
-			delete(m.snapshotSessions, client)
-			m.env.Work(snapshotQueue, func() { m.tables.releaseSnapshot(client) }, nil)
+			m.endSession(client)
 		}
+	}
+}
+
+func (m *Member) endSession(client loop.Addr) {
+	l := m.snapshotSessions[client]
+	delete(m.snapshotSessions, client)
+	switch {
+	case l == nil:
+	case l.checkpoint != nil:
+		m.env.Work(snapshotQueue, func() { m.tables.removeCheckpoint(l.checkpoint) }, nil)
+	default:
+		m.env.Work(snapshotQueue, func() { m.tables.releaseSnapshot(client) }, nil)
 	}
 }
 

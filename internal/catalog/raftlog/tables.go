@@ -24,6 +24,9 @@ const (
 	// completeFile marks a table version that is whole. The newest one with it is the table.
 	completeFile = "COMPLETE"
 
+	// fileFilter is Pebble's own, in each file.
+	fileFilter = bloom.FilterPolicy(10)
+
 	memTables, memTableSize = 4, 32 << 20
 	// maxOpenFiles suits a table of a terabyte. Keys are random, so every file is in use.
 	maxOpenFiles = 1 << 17
@@ -73,6 +76,8 @@ type tables struct {
 	pace      *pacingFS       // under reads
 	// incoming is used by one goroutine at a time: that of applyQueue.
 	incoming *tableDB
+	// folder takes its place while the next table comes as files.
+	folder atomic.Pointer[incomingFolder]
 
 	mu      sync.RWMutex // held to replace or close current, and shared to use it
 	current atomic.Pointer[tableDB]
@@ -111,6 +116,7 @@ func (t *tables) load(log logExtent, makeRoom func()) error {
 		}
 		return t.install()
 	}
+	t.removeCheckpoints(newest)
 	g := &tableDB{number: newest}
 	if err = t.checkWhole(newest, log); err == nil {
 		g, err = t.open(newest, false)
@@ -216,7 +222,7 @@ func (t *tables) open(number uint64, readOnly bool) (g *tableDB, err error) {
 			},
 		},
 	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].FilterPolicy = fileFilter
 	// Every advertisement deletes its mark, and no scan crosses those tombstones.
 	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	// A copy or a restore writes in order, so its files keep the size that they are flushed with.
@@ -243,6 +249,7 @@ func (t *tables) begin() error {
 }
 
 func (t *tables) abandon() error {
+	t.folder.Swap(nil).close()
 	err := t.incoming.close()
 	t.incoming = nil
 	return errors.Join(err, t.removeOthers())
@@ -344,5 +351,6 @@ func (t *tables) close() error {
 	_ = closed.check(errClosed)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.folder.Swap(nil).close()
 	return errors.Join(t.current.Swap(closed).close(), t.incoming.close())
 }

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hushdex/hushdex/internal/catalog/raftlog/filespb"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -17,13 +18,15 @@ const wireVersion = 5
 type kind byte
 
 const (
-	raftKind   kind = 1 + iota // a Raft message
-	askKind                    // asks for an answer
-	answerKind                 // a member's term and log
-	fetchKind                  // asks for a page of the table
-	pageKind                   // a page of the table
-	probeKind                  // padding, to show that large messages pass
-	inviteKind                 // asks a process to be a learner
+	raftKind    kind = 1 + iota // a Raft message
+	askKind                     // asks for an answer
+	answerKind                  // a member's term and log
+	fetchKind                   // asks for a page of the table
+	pageKind                    // a page of the table
+	probeKind                   // padding, to show that large messages pass
+	inviteKind                  // asks a process to be a learner
+	chunkKind                   // a part of one of the table's files, from version 7 on
+	requestKind                 // asks for such parts
 )
 
 // An envelope starts every message between members.
@@ -194,10 +197,36 @@ func (m *Member) dispatch(e envelope, r *codec.Reader) error {
 		if pg := readPage(r); r.Close() == nil {
 			m.receivePage(pg)
 		}
+	case chunkKind:
+		k := chunk{Chunk: &filespb.Chunk{}}
+		if readProto(r, k.Chunk); r.Err() == nil {
+			k.data = r.Rest()
+			m.receiveChunk(k)
+		}
+	case requestKind:
+		request := &filespb.Request{}
+		if readProto(r, request); r.Close() == nil {
+			m.serveChunks(p, request)
+		}
 	default:
 		r.Fail()
 	}
 	return r.Close()
+}
+
+// appendProto puts the message's length first, so that more can follow it.
+func appendProto(dst []byte, msg proto.Message) []byte {
+	data, err := proto.Marshal(msg)
+	if err != nil {
+		panic(err) // Only a string could fail to encode, and the names of Pebble's files are ASCII.
+	}
+	return codec.AppendBytes(dst, data)
+}
+
+func readProto(r *codec.Reader, msg proto.Message) {
+	if proto.Unmarshal(r.Bytes(), msg) != nil {
+		r.Fail()
+	}
 }
 
 func appendRaft(dst []byte, msg *pb.Message) []byte {

@@ -41,10 +41,12 @@ type Disk struct {
 func newDisk(w *World) *Disk { return &Disk{world: w, files: vfs.NewCrashableMem()} }
 
 func (d *Disk) isPebble(name string) bool {
-	name = path.Join("/", name)
-	_, self := d.pebble.Load(name)
-	_, parent := d.pebble.Load(path.Dir(name))
-	return self || parent
+	for name = path.Join("/", name); name != "/"; name = path.Dir(name) {
+		if _, locked := d.pebble.Load(name); locked {
+			return true
+		}
+	}
+	return false
 }
 
 type mounted struct{ vfs.FS }

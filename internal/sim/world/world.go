@@ -3,6 +3,7 @@
 package world
 
 import (
+	"bytes"
 	"container/heap"
 	"encoding/binary"
 	"hash"
@@ -161,7 +162,11 @@ func (w *World) Close() {
 
 func (w *World) send(from *Process, to loop.Addr, lane loop.Lane, payload []byte) {
 	w.trace.Write(append(binary.AppendUvarint([]byte(from.Addr+to), uint64(w.now)), byte(lane)))
-	w.trace.Write(payload)
+	if lane == loop.Bulk && bytes.Contains(payload, []byte("MANIFEST-")) { // A copy of Pebble's manifest has times from the real clock.
+		w.trace.Write(binary.AppendUvarint(nil, uint64(len(payload))))
+	} else {
+		w.trace.Write(payload)
+	}
 	r, target := route{link{from.Addr, to}, lane}, w.processes[to]
 	if target == nil || w.cut[r.link] > 0 || lane == loop.Bulk && w.narrow[r.link] || len(payload) > loop.MaxMessageSize || w.Chance(w.Weather.Loss) {
 		return

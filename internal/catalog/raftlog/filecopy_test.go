@@ -1,0 +1,169 @@
+package raftlog
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/raftlog/filespb"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+// emptiedCluster returns a cluster of five that may copy files, in which one member has just lost its disk.
+func emptiedCluster(t *testing.T) (c *cluster, source, empty *world.Process) {
+	c = runningCluster(t, 5)
+	c.byFiles, c.cacheSize = true, 1<<16
+	source, followers := c.roles()
+	c.wipeAfterATrim(followers[0])
+	return c, source, followers[0]
+}
+
+func (c *cluster) awaitChunks(p *world.Process, n uint64) *tableCopy {
+	c.Helper()
+	m := machineOf(p)
+	c.await("some chunks", func() bool { return m.copying != nil && m.copying.files != nil && m.copying.files.written >= n })
+	return m.copying
+}
+
+// foldersOf lists the tables and checkpoints on a member's disk.
+func foldersOf(p *world.Process) (folders []string) {
+	m := machineOf(p)
+	numbers, err := m.tables.list()
+	must(err)
+	for _, number := range numbers {
+		names, err := m.cfg.FS.List(m.tables.path(number))
+		must(err)
+		folders = append(folders, m.tables.path(number))
+		folders = append(folders, slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, checkpointPrefix) })...)
+	}
+	return folders
+}
+
+func (c *cluster) expectNoLeftovers() {
+	c.Helper()
+	c.w.Run(2 * copyTimeout)
+	for _, p := range c.processes {
+		if folders := foldersOf(p); len(folders) != 1 {
+			c.Errorf("%s has %v", p.Addr, folders)
+		}
+	}
+}
+
+func TestACopyByFilesComesWithItsFilter(t *testing.T) {
+	c, _, empty := emptiedCluster(t)
+	c.awaitChunks(empty, 1)
+	c.await("the copy", func() bool { return c.copies == 1 })
+	if machineOf(empty).tables.current.Load().filters.inUse.Load() == nil {
+		t.Error("the new table has no filter")
+	}
+	checkFilter(t, machineOf(empty).tables)
+	c.awaitProgress(c.processes...)
+	c.expectNoLeftovers()
+}
+
+func TestNoFilesAreSentBeforeTheVersionRises(t *testing.T) {
+	c, source, empty := emptiedCluster(t)
+	c.byFiles = false
+	m := machineOf(empty)
+	c.await("some pages", func() bool { return m.copying != nil && m.copying.want.first != nil })
+	c.byFiles = true // and a copy ends as it began
+	c.await("the copy", func() bool {
+		if len(foldersOf(source)) > 1 {
+			t.Fatal("the source made a checkpoint")
+		}
+		return c.copies == 1
+	})
+	c.awaitProgress(c.processes...)
+}
+
+func TestACopyByFilesSurvivesAPowerCutAtEitherEnd(t *testing.T) {
+	for _, ofSource := range []bool{false, true} {
+		for chunks, last := uint64(0), false; !last; chunks += 3 {
+			c, source, empty := emptiedCluster(t)
+			files := c.awaitChunks(empty, 0).files
+			last = chunks >= files.chunks
+			c.awaitChunks(empty, min(chunks, files.chunks))
+			victim := map[bool]*world.Process{false: empty, true: source}[ofSource]
+			victim.Crash(true)
+			victim.Start()
+			c.awaitProgress(c.processes...)
+			if last {
+				c.expectNoLeftovers()
+			}
+		}
+	}
+}
+
+func TestACopyByFilesIsDurableOnceInstalled(t *testing.T) {
+	c, _, empty := emptiedCluster(t)
+	c.await("the copy", func() bool { return c.copies == 1 })
+	applied := machineOf(empty).applier.applied.index
+	empty.Crash(true)
+	empty.Start()
+	if m := machineOf(empty); m == nil || m.damage() != nil || m.applier.applied.index < applied {
+		t.Fatalf("the copy is lost: %v", empty.Err)
+	}
+	c.awaitProgress(c.processes...)
+}
+
+func TestASourcesDamagedFileIsNotCopiedButMended(t *testing.T) {
+	c, source, empty := emptiedCluster(t)
+	m := machineOf(source)
+	m.scrub.busy = true // so that only the copy finds it
+	c.await("a checkpoint", func() bool { return len(foldersOf(source)) > 1 })
+	checkpoint := m.snapshotSessions[empty.Addr].checkpoint
+	source.Disk.Flip(path.Join(checkpoint.dir, checkpoint.files[len(checkpoint.files)-5].name), func(int) int { return 100 })
+	c.await("the source to know", func() bool { return m.tables.damage() != nil })
+	if c.copies != 0 {
+		t.Error("a damaged copy was installed")
+	}
+	c.awaitProgress(c.processes...)
+}
+
+func TestACopyThatDoesNotFitIsReportedAndTriedAgain(t *testing.T) {
+	c, _, empty := emptiedCluster(t)
+	empty.Disk.Cramped = dataSuffix
+	c.await("the trouble", func() bool { return strings.Contains(machineOf(empty).Status().Trouble, "no space") })
+	empty.Disk.Cramped = ""
+	c.awaitProgress(c.processes...)
+	c.expectNoLeftovers()
+}
+
+func TestACopyByFilesOutlastsLostMessages(t *testing.T) {
+	c, _, empty := emptiedCluster(t)
+	first := c.awaitChunks(empty, 0)
+	c.w.Weather.Loss = 0.3
+	c.await("the end of the copy", func() bool { return machineOf(empty).copying != first })
+	if c.w.Weather.Loss = 0; !first.installing {
+		t.Error("the copy was given up")
+	}
+	c.awaitProgress(c.processes...)
+}
+
+func TestAChunkWritesOnlyPebblesFiles(t *testing.T) {
+	tables := openFiltered(t, 0)
+	for _, name := range []string{completeFile, filterFile, "../1.sst", "marker.a/../../b", "1.sst\n", ""} {
+		if _, err := tables.takeChunk(&incomingFolder{}, chunk{Chunk: &filespb.Chunk{File: name}}); err == nil {
+			t.Errorf("%q was written", name)
+		}
+	}
+}
+
+func runChaosWithFiles(t *testing.T, w *world.World) {
+	c := newCluster(t, w, world.Pick(w, []int{3, 5}))
+	c.cacheSize = int64(w.Rand.IntN(2)) << 16
+	w.After(w.Upto(15*time.Second), func() { c.byFiles = true })
+	disturb(c)
+}
+
+func TestRandomFaultsWithCopiesByFiles(t *testing.T) { world.ForSeeds(t, 15, runChaosWithFiles) }
+
+func TestSeedReplaysWithCopiesByFiles(t *testing.T) {
+	world.ForSeeds(t, 5, world.Twice(func(t *testing.T, w *world.World) {
+		c := newCluster(t, w, 3)
+		c.byFiles = true
+		disturb(c)
+	}))
+}
