@@ -34,6 +34,7 @@ func init() {
 	common := process.AddFlags(set, auth.Catalog)
 	cfg := catalog.Config{FS: vfs.Default, Ledger: newLedger(), AwaitWorker: true}
 	format := set.String("format", string(index.DefaultFormat), "how a new cluster seals its entries: compact or ipni")
+	set.StringVar(&cfg.Zone, "zone", "", zoneUsage)
 	set.IntVar(&cfg.Nodes, "nodes", placement.GroupSize, "how many nodes a new cluster waits for before it forms groups of three")
 	retention := set.Uint16("log-retention", catalog.DefaultRetention>>20, "`MiB` of log to keep for a node that is behind; past that it copies from its group")
 	budget := set.Uint32("log-budget", catalog.DefaultLogBudget>>20, "`MiB` of further log to keep for groups that lack a majority; additions wait once three quarters are used")
@@ -102,7 +103,7 @@ func runCatalog(ctx context.Context, common *process.Flags, cfg catalog.Config) 
 		}
 		cfg.Archive.Credential = keys[0]
 	}
-	cfg.Credentials, cfg.Holders = p.Credential.Current(), p.Holders
+	cfg.Name, cfg.Credentials, cfg.Holders = p.Name, p.Credential.Current(), p.Holders
 	member, err := catalog.Open(p.Loop, cfg)
 	if err != nil {
 		return err

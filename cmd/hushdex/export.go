@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/archive/objects"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/export/exporter"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -21,7 +22,7 @@ import (
 
 type exportFlags struct {
 	common                 *process.Flags
-	to                     string
+	to, zone               string
 	proxies                []string
 	baseEvery, keepChanges time.Duration
 }
@@ -53,6 +54,8 @@ another dies.`,
 	flags.DurationVar(&f.baseEvery, "base-every", 7*24*time.Hour, "longest `time` between bases, while the index changes")
 	flags.DurationVar(&f.keepChanges, "keep-changes", 72*time.Hour, "least `time` for which changes are kept; a copy that is further behind may need a new base")
 	flags.StringSliceVar(&f.proxies, "trusted-proxy", nil, "address or `CIDR` of a cache or load balancer whose X-Forwarded-For says who a reader is")
+	flags.StringVar(&f.zone, "zone", "", zoneUsage)
+	addForgetCommand(cmd, "exporter", operator.ForgetExporter)
 	addServer(cmd)
 }
 
@@ -83,7 +86,7 @@ func (f *exportFlags) run(ctx context.Context) error {
 	}
 	defer store.Close()
 	e := exporter.New(exporter.Config{
-		Self: index.Node{Name: p.Name, Mesh: string(p.Mesh), URL: p.URL}, Network: p.Loop, Catalog: p.Catalog, Store: store,
+		Self: index.Node{Name: p.Name, Zone: f.zone, Mesh: string(p.Mesh), URL: p.URL}, Network: p.Loop, Catalog: p.Catalog, Store: store,
 		Secrets: secrets, Trusted: p.Credential.Trusted(), BaseEvery: f.baseEvery, KeepChanges: f.keepChanges, Log: p.Log, Metrics: p.Metrics,
 	})
 	p.HandleDirect(loop.FollowProtocol, e.Receive)

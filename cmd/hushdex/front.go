@@ -28,14 +28,14 @@ func init() {
 		Long: `Run a front. It serves all that a node's find URL does, and holds every sealed
 record but no shard. It takes a node's flags and credential. Start, stop and
 replace fronts at will: ingestion never waits for one. Status names one that
-died without leaving, until it returns or you run "front forget".`,
+is down, until it returns, another starts, or you run "front forget".`,
 	}
 	addNodeCommand(command, true)
 	addForgetCommand(command, "front", operator.ForgetFront)
 }
 
 func addForgetCommand(command *cobra.Command, role string, verb operator.Verb) {
-	forget := &cobra.Command{Use: "forget NAME", Short: "Stop expecting a " + role + " that is down", Args: cobra.ExactArgs(1)}
+	forget := &cobra.Command{Use: "forget NAME", Short: "Stop expecting the " + role + " of this name, which is down", Args: cobra.ExactArgs(1)}
 	flags := process.AddAdminFlags(forget.Flags())
 	forget.RunE = func(cmd *cobra.Command, args []string) error {
 		if args[0] == "" {
@@ -58,10 +58,13 @@ func alreadyForgotten(ctx context.Context, cmd *cobra.Command, catalog *control.
 	history, _ := ledgerFor(cmd, catalog).Given(ctx) // After an error, the refusal stands.
 	given := slices.ContainsFunc(history, func(c operator.Command) bool { return c.Verb == verb && c.Name == name })
 	status, err := wire.Promise(catalog.Status)(ctx)
-	return given && err == nil && !slices.Contains(status.WorkersDown, name) &&
+	named := func(n index.Node) bool { return n.Name == name }
+	return given && err == nil && !slices.Contains(slices.Concat(status.WorkersDown, status.SparesDown), name) &&
+		!slices.ContainsFunc(slices.Concat(status.FrontsDown, status.ExportersDown), named) &&
 		!slices.ContainsFunc(status.Workers, func(w control.Worker) bool { return w.Name == name }) &&
-		!slices.ContainsFunc(status.Fronts, func(f control.FrontStatus) bool { return f.Name == name }) &&
-		!slices.ContainsFunc(status.FrontsDown, func(f index.Node) bool { return f.Name == name })
+		!slices.ContainsFunc(status.Fronts, func(f control.FrontStatus) bool { return named(f.Node) }) &&
+		!slices.ContainsFunc(status.Exporters, func(e control.ExporterStatus) bool { return named(e.Node) }) &&
+		!slices.ContainsFunc(status.Nodes, func(n control.NodeStatus) bool { return named(n.Node) })
 }
 
 // awaitUnlisted returns once the catalog has taken a stopping front off its list, or has had its time to.

@@ -17,11 +17,19 @@ import (
 func init() {
 	cmd := &cobra.Command{Use: "history", Short: "List every operator command, with its time and its reason", Args: cobra.NoArgs}
 	flags := process.AddAdminFlags(cmd.Flags())
+	asJSON := addJSONFlag(cmd, "print one line of JSON for each command")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
 			commands, err := ledgerFor(cmd, catalog).PastCommands(ctx)
 			if err != nil {
 				return err
+			}
+			if *asJSON {
+				listed := make([]listedCommand, len(commands))
+				for i, c := range commands {
+					listed[i] = listedCommand{c.Number, c.Time, c.Text, c.Reason}
+				}
+				return writeJSONLines(cmd.OutOrStdout(), listed)
 			}
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 			fmt.Fprintln(table, "TIME\tREASON\tORDER")
@@ -32,6 +40,13 @@ func init() {
 		})
 	}
 	catalogCommand.AddCommand(cmd)
+}
+
+type listedCommand struct {
+	Number  uint64    `json:"number"`
+	Time    time.Time `json:"time"`
+	Command string    `json:"command"`
+	Reason  string    `json:"reason,omitempty"`
 }
 
 // A reason is the value of --reason. Its length is checked before any command is given.

@@ -30,6 +30,7 @@ const workerBallast = 48 << 20
 
 type ingestOptions struct {
 	process     *process.Flags
+	zone        string
 	open        bool
 	timing      chain.Timing
 	network     fetch.Options
@@ -50,6 +51,7 @@ restored catalog lacks.`,
 	}
 	flags := cmd.Flags()
 	o.process = process.AddFlags(flags, auth.Ingest)
+	flags.StringVar(&o.zone, "zone", "", zoneUsage)
 	flags.BoolVar(&o.open, "open", false, "ingest any provider that is not denied, and not only the allow list")
 	flags.BoolVar(&o.network.AllowPrivate, "allow-private", false, "also fetch from loopback, private and link-local addresses")
 	flags.DurationVar(&o.timing.Poll, "poll", chain.DefaultTiming.Poll, "how often to ask a publisher for its head when it announces nothing")
@@ -90,7 +92,7 @@ func (o *ingestOptions) run(ctx context.Context) error {
 
 	catalog := control.NewClient(p.Loop, p.Catalog)
 	w := worker.New(worker.Config{
-		Self:    control.Worker{Name: p.Name, Mesh: p.Mesh, URL: p.URL},
+		Self:    control.Worker{Name: p.Name, Mesh: p.Mesh, URL: p.URL, Zone: o.zone},
 		Catalog: catalog, Mesh: p.Loop, Publishers: network,
 		Open: o.open, Timing: o.timing,
 		FS: vfs.Default, Dir: filepath.Join(p.Dir, "spool"), KeysDir: keysDir, MemoFile: filepath.Join(p.Dir, "last-order"),

@@ -8,15 +8,20 @@ import (
 )
 
 func init() {
-	root.AddCommand(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "inspect STORE",
 		Short: "List and verify the files of a stopped node's store",
 		Long: `List and verify the files in STORE, which is data/store under a node's --dir.
 It changes nothing and shows no key. Stop the node first: one that is running
 replaces files, which then look lost.`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return filestore.Inspect(vfs.Default, args[0], cmd.OutOrStdout())
-		},
-	})
+	}
+	asJSON := addJSONFlag(cmd, "print JSON, for programs")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *asJSON {
+			return filestore.InspectAsJSON(vfs.Default, args[0], cmd.OutOrStdout())
+		}
+		return filestore.Inspect(vfs.Default, args[0], cmd.OutOrStdout())
+	}
+	root.AddCommand(cmd)
 }

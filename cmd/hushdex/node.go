@@ -15,6 +15,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/objects"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/front"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
@@ -36,12 +37,14 @@ import (
 const resignGrace = 200 * time.Millisecond
 
 func init() {
-	addNodeCommand(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run a node, which holds sealed entries and answers lookups",
 		Long: `Run a node. It joins the cluster under its --name: in its old place if the
 shard map has that name, even with an empty --dir, and otherwise as a spare.`,
-	}, false)
+	}
+	addNodeCommand(command, false)
+	addForgetCommand(command, "spare", operator.ForgetSpare)
 }
 
 // nodeFlags are those of a node or a front.
@@ -55,6 +58,8 @@ type nodeFlags struct {
 	// preferZone saves traffic between close zones. It is off by default, since each node then serves all of its group's slots.
 	// Turn it on where that traffic costs more than disk reads do. Distant zones are avoided anyway. See journal/nearness.md.
 	preferZone bool
+	// stopDelay is 0 unless the operator has fixed it.
+	stopDelay time.Duration
 }
 
 // addNodeCommand adds a command that runs a node or a front.
@@ -72,12 +77,17 @@ func addNodeCommand(command *cobra.Command, isFront bool) {
 		"address or `CIDR` of a load balancer whose X-Forwarded-For says who a reader is, so that each gets a share of its own")
 	flags.StringSliceVar(&f.relays, "relay-share", nil,
 		"`CIDR=N`: in overload, let the relay at this address or network have as much work as N other readers")
+	flags.DurationVar(&f.stopDelay, "stop-delay", 0, fmt.Sprintf(
+		"`time` for which /ready fails and lookups go on, once told to stop (default: three checks of whoever keeps asking for /ready, up to %v)", process.MaxStopDelay))
 	if !isFront {
 		flags.StringVar(&f.archiveURL, "archive", "", "the `URL` of the catalog's archive, to copy entries to and restore them from: "+archiveURLs)
 	}
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
 		if _, err := objects.Parse(f.archiveURL); err != nil && flags.Changed("archive") {
 			return fmt.Errorf("--archive: %w", err)
+		}
+		if f.stopDelay < 0 {
+			return errors.New("--stop-delay must not be negative")
 		}
 		if f.preferZone && f.zone == "" {
 			return errors.New("--prefer-own-zone needs --zone")
@@ -160,22 +170,47 @@ func (f *nodeFlags) run(ctx context.Context) error {
 	public.TrustedProxies, public.Shares = trusted, relayShares
 	ready := func() error { return cmp.Or(shards.Ready(), shards.Warm()) }
 	tune := func(ctx context.Context) error {
-		var raising sync.WaitGroup
-		defer raising.Wait()
-		raising.Go(func() { process.RaisePriority(ctx, p.Queue.HasLookups, p.Log) })
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		tasks.Go(func() { process.RaisePriority(ctx, p.Queue.HasLookups, p.Log) })
+		tasks.Go(func() {
+			p.AwaitOwnName(ctx, func(why string) { p.Loop.Post(func() { shards.SetUnreachable(why) }) })
+		})
 		return process.LimitGarbage(ctx, uint64(cache)<<20)
 	}
-	err = p.Serve(ctx, process.Service{Public: public, MetricsFor: audience, Ready: ready, Work: tune, ClusterVersion: shards.ClusterVersion, Drain: func(ctx context.Context) {
-		p.Loop.Post(shards.Resign)
-		awaitUnlisted(ctx, shards)
-		time.Sleep(resignGrace)
-		server.Drain(ctx)
-	}})
+	checks := new(process.Checks)
+	err = p.Serve(ctx, process.Service{
+		Public: public, MetricsFor: audience, Ready: ready, Work: tune, ClusterVersion: shards.ClusterVersion, Checks: checks,
+		Linger: func(ctx context.Context) {
+			p.Loop.Post(shards.AnnounceStop)
+			f.awaitBalancers(ctx, checks)
+		},
+		Drain: func(ctx context.Context) {
+			p.Loop.Post(shards.Resign)
+			awaitUnlisted(ctx, shards)
+			time.Sleep(resignGrace)
+			server.Drain(ctx)
+		},
+	})
 	server.Close()
 	p.Queue.Close()
 	local.Close()
 	return errors.Join(err, shards.Close())
 }
+
+func (f *nodeFlags) awaitBalancers(ctx context.Context, checks *process.Checks) {
+	if f.stopDelay == 0 {
+		checks.AwaitBalancers(ctx)
+		return
+	}
+	select {
+	case <-ctx.Done():
+	case <-time.After(f.stopDelay):
+	}
+}
+
+// zoneUsage describes --zone in the roles whose placement is the operator's job.
+const zoneUsage = "the failure zone of this machine, for 'status' and 'can-stop'"
 
 func addMetricsAllow(command *cobra.Command) *[]string {
 	return command.Flags().StringSlice("metrics-allow", nil, "address or `CIDR` that may read /metrics besides loopback; whoever does can watch single lookups")

@@ -73,8 +73,19 @@ func init() {
 	}
 	one, two, some := cobra.ExactArgs(1), cobra.ExactArgs(2), cobra.MinimumNArgs(1)
 
-	add(noVerb, "list", "List providers and publishers, with their lag and what they wait for", cobra.NoArgs, admin.List)
-	add(noVerb, "status ID", "Show all that is known of one provider or publisher", one, admin.Show)
+	var asJSON bool
+	textOrJSON := func(text, json providerAction) providerAction {
+		return func(ctx context.Context, c wire.Client, out io.Writer, ids []peer.ID) error {
+			if asJSON {
+				return json(ctx, c, out, ids)
+			}
+			return text(ctx, c, out, ids)
+		}
+	}
+	add(noVerb, "list", "List providers and publishers, with their lag and what they wait for", cobra.NoArgs, textOrJSON(admin.List, listProvidersAsJSON)).
+		Flags().BoolVar(&asJSON, "json", false, "print one line of JSON for each")
+	add(noVerb, "status ID", "Show all that is known of one provider or publisher", one, textOrJSON(admin.Show, admin.ShowJSON)).
+		Flags().BoolVar(&asJSON, "json", false, "print JSON, for programs")
 	var unseen bool
 	standing := func(s operator.Standing) operatorAction {
 		return func(ctx context.Context, o admin.Operator, ids []peer.ID) error {
@@ -161,6 +172,14 @@ func init() {
 	}
 	parent.AddCommand(importCommand(cluster))
 	root.AddCommand(parent)
+}
+
+func listProvidersAsJSON(ctx context.Context, c wire.Client, out io.Writer, _ []peer.ID) error {
+	summaries, err := admin.Summaries(ctx, c)
+	if err != nil {
+		return err
+	}
+	return writeJSONLines(out, summaries)
 }
 
 func addWaitFlag(cmd *cobra.Command) *time.Duration {

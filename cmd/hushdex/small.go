@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"strconv"
@@ -30,6 +31,7 @@ and changes no answer. That waits while a node is short of room: see "hushdex st
 	}
 	flags := process.AddAdminFlags(cmd.Flags())
 	addReasonFlag(cmd)
+	asJSON := addJSONFlag(cmd, "print JSON, for programs")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		command := operator.Command{Verb: operator.SetSmallLimit}
 		if len(args) > 0 && args[0] != "auto" {
@@ -48,7 +50,11 @@ and changes no answer. That waits while a node is short of room: see "hushdex st
 				}
 			}
 			status, err := ledgerFor(cmd, catalog).SmallStatus(ctx)
-			if err == nil {
+			if err == nil && *asJSON {
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]any{
+					"limit": status.Limit.Entries, "fixed": status.Limit.Fixed, "contexts": status.Contexts, "converting": status.Converting, "judged": status.Judged,
+				})
+			} else if err == nil {
 				printSmallStatus(cmd.OutOrStdout(), status)
 			}
 			return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -37,6 +38,7 @@ listed. This needs no running cluster, and writes nothing.`,
 	url := cmd.Flags().String("archive", "", "the archive's `URL`: "+archiveURLs)
 	credentials := cmd.Flags().String("credentials", "", "the `folder` that holds the subfolder catalog made by 'hushdex credentials'")
 	sinceText := cmd.Flags().String("since", "0", "list only what follows this `point`: a position, or a time such as 2027-01-08T14:00:00Z")
+	asJSON := addJSONFlag(cmd, "print one line of JSON for each advertisement or command")
 	cobra.CheckErr(cmd.MarkFlagRequired("archive"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		since, err := archive.ParsePoint(*sinceText)
@@ -44,7 +46,13 @@ listed. This needs no running cluster, and writes nothing.`,
 			return fmt.Errorf("--since: %w", err)
 		}
 		return withArchive(cmd, *url, *credentials, func(restore admin.ArchiveRestore) error {
+			if *asJSON {
+				restore.Out = cmd.ErrOrStderr()
+			}
 			return restore.ListLog(cmd.Context(), since, func(e admin.Event) error {
+				if *asJSON {
+					return json.NewEncoder(cmd.OutOrStdout()).Encode(e)
+				}
 				_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s  %d  %s\n", e.Time.Format(timeWithMillis), e.Position, asText(e.Text))
 				return err
 			})

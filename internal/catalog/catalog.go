@@ -59,6 +59,8 @@ type Config struct {
 	Self loop.Addr
 	// URL is where this member serves its metrics.
 	URL string
+	// Name and Zone are only for the operator.
+	Name, Zone string
 	// Members includes Self.
 	Members []loop.Addr
 	// Gone lists the members that the operator says are lost for good.

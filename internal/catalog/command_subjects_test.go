@@ -72,6 +72,20 @@ func (s *stage) loseFront() {
 	s.within(10*time.Second, "the front is down", func() bool { return len(l.status().FrontsDown) > 0 })
 }
 
+func (s *stage) loseExporter() {
+	_, l := s.leader()
+	l.onFrontReport("x", replication.FrontReport{Report: replication.Report{Node: index.Node{Name: "x"}, Serial: 1}, State: replication.FrontExporting})
+	s.within(10*time.Second, "the exporter is down", func() bool { return len(l.status().ExportersDown) > 0 })
+}
+
+func (s *stage) loseSpare() {
+	spare := s.startNode("s")
+	s.w.Run(time.Second)
+	spare.Freeze()
+	_, l := s.leader()
+	s.within(10*time.Second, "the spare is down", func() bool { return len(l.status().SparesDown) > 0 })
+}
+
 // attachArchive restarts the members with one, which they attach by themselves.
 func (s *stage) attachArchive() {
 	url := "file://" + s.TempDir()

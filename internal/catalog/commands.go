@@ -53,7 +53,11 @@ func (l *leader) carryOut(from caller, c operator.Command) {
 	case operator.ForgetWorker:
 		l.forget(from, l.workers, "worker", c.Name)
 	case operator.ForgetFront:
-		l.forget(from, l.fronts, "front", c.Name)
+		l.forget(from, l.fronts.ExpectedFronts, "front", c.Name)
+	case operator.ForgetExporter:
+		l.forget(from, l.fronts.ExpectedExporters, "exporter", c.Name)
+	case operator.ForgetSpare:
+		l.forget(from, l.spares, "spare", c.Name)
 	default:
 		l.reshape(from, c)
 	}
@@ -101,7 +105,7 @@ func (l *leader) reshape(from caller, c operator.Command) {
 	}
 }
 
-// An expectedList is the fronts or the workers that ought to be running.
+// An expectedList is the processes of one role that ought to be running.
 type expectedList interface {
 	ChangedAt() index.Position
 	Forget(name string) error

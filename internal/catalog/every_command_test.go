@@ -81,6 +81,8 @@ var everyCommand = map[string]tabledCommand{
 	"ingest resume":             {order: operator.Command{Verb: operator.ResumeIngestion}},
 	"ingest forget":             {order: operator.Command{Verb: operator.ForgetWorker, Name: "w"}, subject: (*stage).loseWorker, leaves: "0 workers down"},
 	"front forget":              {order: operator.Command{Verb: operator.ForgetFront, Name: "f"}, subject: (*stage).loseFront, leaves: "0 fronts down"},
+	"export forget":             {order: operator.Command{Verb: operator.ForgetExporter, Name: "x"}, subject: (*stage).loseExporter, leaves: "0 others down"},
+	"node forget":               {order: operator.Command{Verb: operator.ForgetSpare, Name: "s"}, subject: (*stage).loseSpare, leaves: "0 others down"},
 	"archive attach":            {order: operator.Command{Verb: operator.AttachArchive}, subject: (*stage).detachArchive, leaves: "archived true"},
 	"archive detach":            {order: operator.Command{Verb: operator.DetachArchive}, subject: (*stage).attachArchive, leaves: "archived false"},
 }
@@ -208,7 +210,8 @@ func (s *stage) describeEffects() string {
 	return fmt.Sprintf("history %q, %d groups, moving %v, node a in group %d, %d keys for %d bits, %d members, imports %q",
 		history, len(m.Groups), l.status().Moving, m.GroupOf("a"), len(m.OHTTP.Accepted()), m.OHTTP.PlannedBits, len(l.members()), l.state.Imports) +
 		fmt.Sprintf(", cursor %s, accepted %s, held %v, %d resends, %d workers down, %d fronts down, archived %v",
-			chain.Cursor, chain.Accepted.Ad, provider.Held, provider.Resends, len(l.status().WorkersDown), len(l.status().FrontsDown), l.archiveState.Attached())
+			chain.Cursor, chain.Accepted.Ad, provider.Held, provider.Resends, len(l.status().WorkersDown), len(l.status().FrontsDown), l.archiveState.Attached()) +
+		fmt.Sprintf(", %d others down", len(l.status().ExportersDown)+len(l.status().SparesDown))
 }
 
 func (s *stage) noted() bool {

@@ -101,7 +101,7 @@ func (m *metrics) observe(c *Catalog) {
 			}
 		}
 		if list := l.fronts.List(); list != nil {
-			serving, frontsDown = float64(len(list.Fronts)), float64(len(l.fronts.Down()))
+			serving, frontsDown = float64(len(list.Fronts)), float64(len(l.fronts.ExpectedFronts.Down()))
 		}
 		roundAge, archive, panel = l.waited().Seconds(), l.archive.Status(), l.panels.Status()
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-func TestAHungSpareIsMissedAfterAllMembersRestart(t *testing.T) {
+func TestAHungOrStoppedSpareIsMissedAfterAllMembersRestart(t *testing.T) {
 	s := newStage(t)
 	hung, stopped := s.startNode("hung"), s.startNode("stopped")
 	s.startNode("sound")
@@ -22,9 +22,9 @@ func TestAHungSpareIsMissedAfterAllMembersRestart(t *testing.T) {
 		m.Start()
 	}
 	_, l := s.leader()
-	if s.w.Run(5 * time.Second); !slices.Equal(l.spares.Silent(), []string{"hung"}) {
+	if s.w.Run(5 * time.Second); !slices.Equal(l.spares.Silent(), []string{"hung", "stopped"}) {
 		t.Fatalf("the silent spares are %q", l.spares.Silent())
 	}
 	thaw()
-	s.within(time.Second, "no spare is silent", func() bool { return len(l.spares.Silent()) == 0 })
+	s.within(time.Second, "the hung spare is back", func() bool { return slices.Equal(l.spares.Down(), []string{"stopped"}) })
 }

@@ -46,7 +46,7 @@ func (c *Catalog) localStatus() control.Status {
 }
 
 func (c *Catalog) probe() control.Probe {
-	return control.Probe{Status: c.localStatus(), Leads: c.leading(), Followed: c.followedSettings(), URL: c.cfg.URL, Trouble: c.unready(c.member.Status())}
+	return control.Probe{Status: c.localStatus(), Leads: c.leading(), Followed: c.followedSettings(), URL: c.cfg.URL, Member: c.cfg.Name, Zone: c.cfg.Zone, Trouble: c.unready(c.member.Status())}
 }
 
 // rollCall sends the status once every process has either reported since the
@@ -56,7 +56,7 @@ func (l *leader) rollCall(from caller, asked time.Duration) {
 	case !l.current():
 		l.reply(from, control.NotLeader, []byte(l.member.Leader()))
 	case slices.ContainsFunc(l.followers(), func(s *session.Session) bool { return l.nodes.Up(s) && s.HeardAt < asked }), !l.workers.HeardSince(asked),
-		l.log.Age() < session.SilentAfter && len(l.spares.Silent()) > 0:
+		l.log.Age() < session.SilentAfter && len(l.spares.Silent())+len(l.fronts.ExpectedExporters.Down()) > 0:
 		l.env.After(tickPeriod/2, func() { l.rollCall(from, asked) })
 	default:
 		l.fronts.Refresh()
@@ -70,7 +70,8 @@ func (l *leader) status() control.Status {
 	status := l.localStatus()
 	status.Leader, status.LeaderURL, status.Stalled = l.cfg.Self, l.cfg.URL, l.stalled()
 	status.Nodes, status.TakingOver, status.Undone = l.nodes.Statuses(l.leases.Leased), l.planner.TakingOver(), l.commands.DescribeLost()
-	status.Fronts, status.FrontsDown, status.Exporters = l.fronts.Statuses(), l.fronts.Down(), l.fronts.Exporters()
+	status.Fronts, status.FrontsDown, status.Exporters = l.fronts.Statuses(), l.fronts.ExpectedFronts.Down(), l.fronts.Exporters()
+	status.ExportersDown, status.SparesDown = l.fronts.ExpectedExporters.Down(), l.spares.Down()
 	status.Archive, status.Panel, status.Conversion = l.archive.Status(), l.panels.Status(), l.upkeep.Conversion()
 	clash := func(name, first, second string) {
 		status.Clashes = append(status.Clashes, fmt.Sprintf("%q is running at both %q and %q: give each its own --name", name, first, second))

@@ -28,7 +28,7 @@ func TestAWorkerThatDiesIsMissedUntilItIsForgotten(t *testing.T) {
 		}
 		join("stops", false)
 		join("stops", true)
-		expect()
+		expect("stops")
 		join("dies", false)
 		crash(c.leader())
 		expect("dies")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -150,7 +151,7 @@ func TestAFrontNeverTakesANodesPlace(t *testing.T) {
 	})
 }
 
-func TestOnlyAFrontThatLeavesInGoodOrderIsNotMissed(t *testing.T) {
+func TestAFrontIsMissedHoweverItLeft(t *testing.T) {
 	forFronts(t, func(c *cluster, a, b *world.Process) {
 		third := c.startFront("front3", "front3")
 		c.await("it to be listed", func() bool { return c.listed(a, b, third) })
@@ -168,6 +169,8 @@ func TestOnlyAFrontThatLeavesInGoodOrderIsNotMissed(t *testing.T) {
 			}
 		}
 		stop(a)
+		expect(2, "front1")
+		c.operator.Program().(*worker).client.Administer(operator.Command{Verb: operator.ForgetFront, Name: "front1"}, func(string, error) {})
 		expect(2)
 		b.Crash(false)
 		expect(1, "front2")
@@ -178,7 +181,7 @@ func TestOnlyAFrontThatLeavesInGoodOrderIsNotMissed(t *testing.T) {
 		expect(2)
 		stop(b)
 		stop(third)
-		expect(0, "front3")
+		expect(0, "front2", "front3")
 	})
 }
 

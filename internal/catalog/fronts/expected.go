@@ -13,69 +13,93 @@ import (
 
 // Names returns those of the expected fronts.
 func (s *State) Names() (names []string) {
-	for _, n := range s.expected {
+	for _, n := range s.fronts {
 		names = append(names, n.Name)
 	}
 	return names
 }
 
-func (r *Roster) down(n index.Node) bool {
-	return !slices.ContainsFunc(r.fronts, func(f *front) bool { return f.Node.Name == n.Name && !f.exports() })
+// Expected keeps the log's list of the fronts, or of the exporters, that ought to be running.
+// One leaves it only when a new one takes its place, or the operator forgets it: one that was stopped in good order may have failed to start.
+type Expected struct {
+	roster *Roster
+	// role names them in messages, and kind is that of their record.
+	role string
+	kind logstate.Kind
+	// logged is the committed list.
+	logged *expected
+	// changedAt is the position of the last list proposed. No other is proposed until that one is committed.
+	changedAt index.Position
 }
 
-// Down returns the fronts that are expected and silent, by name.
-func (r *Roster) Down() []index.Node {
-	down := slices.DeleteFunc(slices.Clone(r.state.expected), func(n index.Node) bool { return !r.down(n) })
+// is reports whether f is a process of this list's role with n's name.
+func (e *Expected) is(f *front, n index.Node) bool {
+	return f.Node.Name == n.Name && f.exports() == (e.kind == logstate.KindExpectedExporters)
+}
+
+func (e *Expected) down(n index.Node) bool {
+	return !slices.ContainsFunc(e.roster.fronts, func(f *front) bool { return e.is(f, n) && !e.roster.silent(f) })
+}
+
+// vacant reports whether n is down or stopping, so that a new process may take its place.
+func (e *Expected) vacant(n index.Node) bool {
+	return !slices.ContainsFunc(e.roster.fronts, func(f *front) bool {
+		return e.is(f, n) && !e.roster.silent(f) && f.state != replication.FrontStopping
+	})
+}
+
+// Down returns those that are expected and silent, by name.
+func (e *Expected) Down() []index.Node {
+	down := slices.DeleteFunc(slices.Clone(*e.logged), func(n index.Node) bool { return !e.down(n) })
 	slices.SortFunc(down, func(a, b index.Node) int { return cmp.Compare(a.Name, b.Name) })
 	return down
 }
 
-// updateExpected adds each new front, in the place of one that is down if there is one.
-// It drops one that is stopping in good order, unless that is the last, or would come back in the place of another.
-func (r *Roster) updateExpected() {
-	if r.list == nil || r.expectedAt > r.log.Committed {
+// update adds each new one of those that are working, in a vacant place if there is one.
+func (e *Expected) update(working []index.Node) {
+	if e.changedAt > e.roster.log.Committed {
 		return
 	}
-	next := slices.Clone(r.state.expected)
-	for _, f := range r.fronts {
-		i, serving := next.index(f.Node.Name), slices.Contains(r.list.Fronts, f.Node)
-		if i < 0 && serving {
-			i = slices.IndexFunc(next, r.down)
+	next := slices.Clone(*e.logged)
+	for _, n := range working {
+		i := next.index(n.Name)
+		if i < 0 {
+			i = slices.IndexFunc(next, e.vacant)
 		}
-		switch {
-		case serving && i < 0:
-			next = append(next, f.Node)
-		case serving && !slices.Contains(r.list.Fronts, next[i]): // two of one name must not take turns
-			next[i] = f.Node
-		case f.state == replication.FrontStopping && i >= 0 && next[i] == f.Node && len(next) > 1 && !slices.ContainsFunc(next, r.down):
-			next = slices.Delete(next, i, i+1)
+		if i < 0 {
+			next = append(next, n)
+		} else if !slices.Contains(working, next[i]) { // Two of one name must not take turns.
+			next[i] = n
 		}
 	}
-	if !slices.Equal(next, r.state.expected) {
-		r.proposeExpected(next)
+	if !slices.Equal(next, *e.logged) {
+		e.propose(next)
 	}
 }
 
-func (r *Roster) proposeExpected(next expected) bool {
-	at, ok := r.log.Propose(next.append(logstate.Header(logstate.KindExpectedFronts)))
+func (e *Expected) propose(next expected) bool {
+	at, ok := e.roster.log.Propose(next.append(logstate.Header(e.kind)))
 	if ok {
-		r.expectedAt = at
+		e.changedAt = at
 	}
 	return ok
 }
 
-// ChangedAt returns the position of the last change to the expected fronts.
-func (r *Roster) ChangedAt() index.Position { return r.expectedAt }
+// ChangedAt returns the position of the last change to the list.
+func (e *Expected) ChangedAt() index.Position { return e.changedAt }
 
-// Forget proposes that a front which is down be no longer expected. ChangedAt must be committed.
-func (r *Roster) Forget(name string) error {
-	switch i := r.state.expected.index(name); {
+// Forget proposes that one which is down be no longer expected. ChangedAt must be committed.
+func (e *Expected) Forget(name string) error {
+	list := *e.logged
+	i := list.index(name)
+	switch {
 	case i < 0:
-		return fmt.Errorf("no front named %q is expected", name)
-	case !r.down(r.state.expected[i]):
-		return fmt.Errorf("front %q has been heard from in the last %v: stop it first", name, session.SilentAfter)
-	case !r.proposeExpected(slices.Delete(slices.Clone(r.state.expected), i, i+1)):
+		return fmt.Errorf("no %s named %q is expected", e.role, name)
+	case !e.down(list[i]):
+		return fmt.Errorf("%s %q has been heard from in the last %v: stop it first", e.role, name, session.SilentAfter)
+	case !e.propose(slices.Delete(slices.Clone(list), i, i+1)):
 		return logstate.ErrNotProposed
 	}
+	e.roster.fronts = slices.DeleteFunc(slices.Clone(e.roster.fronts), func(f *front) bool { return e.is(f, list[i]) })
 	return nil
 }

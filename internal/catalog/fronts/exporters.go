@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/session"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
-// An exporter reports as a front does, but is never listed for readers or expected.
+// An exporter reports as a front does, but is never listed for readers.
 
 // exporterMemory is how long a leader remembers one that is silent. It keeps the log for it meanwhile, since a gap makes every copy download the index again.
 const exporterMemory = time.Hour
@@ -30,6 +32,15 @@ func (r *Roster) forgotten(f *front) bool {
 func (r *Roster) overtaken(f *front) bool {
 	return f.exports() && !r.nodes.Up(&f.Session) &&
 		slices.ContainsFunc(r.fronts, func(other *front) bool { return other.exports() && other.Durable.Position > f.Durable.Position })
+}
+
+func (r *Roster) runningExporters() (running []index.Node) {
+	for _, f := range r.fronts {
+		if f.exports() && !r.silent(f) && r.log.Rules >= version.Seventh {
+			running = append(running, f.Node)
+		}
+	}
+	return running
 }
 
 // Exporters describes those that this leader remembers.

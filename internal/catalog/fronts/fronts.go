@@ -40,13 +40,18 @@ type Roster struct {
 	digest   replication.FrontsDigest
 	// movedAt is when each node last had an address that was not published.
 	movedAt map[string]time.Duration
-	// expectedAt and knownAt are the positions of the last such lists proposed. No other is proposed until that one is committed.
-	expectedAt, knownAt index.Position
+	// knownAt is the position of the last list of URLs proposed. No other is proposed until that one is committed.
+	knownAt index.Position
+
+	// ExpectedFronts and ExpectedExporters say which ought to be running.
+	ExpectedFronts, ExpectedExporters *Expected
 }
 
 // NewRoster returns an empty roster. leased reports whether a node has a lease, and changed is called when the list has.
 func NewRoster(log *logstate.Leader, nodes *session.Table, state *State, leased func(*session.Session) bool, changed func()) *Roster {
 	r := &Roster{log: log, nodes: nodes, state: state, leased: leased, changed: changed, movedAt: map[string]time.Duration{}}
+	r.ExpectedFronts = &Expected{roster: r, role: "front", kind: logstate.KindExpectedFronts, logged: &state.fronts}
+	r.ExpectedExporters = &Expected{roster: r, role: "exporter", kind: logstate.KindExpectedExporters, logged: &state.exporters}
 	if log.Cluster != 0 {
 		r.listFrom = log.Since + session.SilentAfter
 	}
@@ -73,17 +78,19 @@ func (r *Roster) NoteReport(from loop.Addr, report replication.FrontReport, repl
 	}
 	r.Refresh()
 	r.rememberURLs()
-	if f.state == replication.FrontStopping {
-		r.updateExpected()
-	}
 }
 
-// Tick refreshes the list, and logs the known URLs and the expected fronts.
+// Tick refreshes the list, and logs the known URLs and the expected fronts and exporters.
 func (r *Roster) Tick() {
 	r.Refresh()
 	r.rememberURLs()
-	r.updateExpected()
+	if r.list != nil { // Until then, some that seem down may have yet to find this leader.
+		r.ExpectedFronts.update(r.list.Fronts)
+		r.ExpectedExporters.update(r.runningExporters())
+	}
 }
+
+func (r *Roster) silent(f *front) bool { return r.log.Now()-f.HeardAt >= session.SilentAfter }
 
 // Refresh forgets the fronts that are silent, and makes the list again.
 func (r *Roster) Refresh() {

@@ -71,10 +71,10 @@ func TestASilentFrontIsMissedUntilItIsForgottenAndItsURLStaysKnown(t *testing.T)
 	f := newFixture()
 	f.run(2*session.SilentAfter, "f", "g")
 	f.run(2*session.SilentAfter, "f")
-	if down := f.Down(); len(down) != 1 || down[0].Name != "g" || f.Forget("f") == nil || f.Forget("g") != nil {
+	if down := f.ExpectedFronts.Down(); len(down) != 1 || down[0].Name != "g" || f.ExpectedFronts.Forget("f") == nil || f.ExpectedFronts.Forget("g") != nil {
 		t.Fatalf("%v are down, or the wrong one can be forgotten", down)
 	}
-	if f.run(time.Second, "f"); len(f.Down()) != 0 || !slices.Contains(f.List().Known, "https://g") {
-		t.Fatalf("%v are down, and %v are known", f.Down(), f.List().Known)
+	if f.run(time.Second, "f"); len(f.ExpectedFronts.Down()) != 0 || !slices.Contains(f.List().Known, "https://g") {
+		t.Fatalf("%v are down, and %v are known", f.ExpectedFronts.Down(), f.List().Known)
 	}
 }

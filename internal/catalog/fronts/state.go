@@ -25,32 +25,49 @@ func (e expected) Apply(t table.Writer) error {
 	return nil
 }
 
+// expectedExporters is the same for exporters, which report only from cluster version 7 on.
+type expectedExporters expected
+
+var exportersKey = []byte{table.CatalogSpace, 'X'}
+
+func (e expectedExporters) Apply(t table.Writer) error {
+	t.Set(exportersKey, expected(e).append(nil))
+	return nil
+}
+
 func (e expected) index(name string) int {
 	return slices.IndexFunc(e, func(n index.Node) bool { return n.Name == name })
 }
 
 // Readers decodes this package's records.
 var Readers = logstate.Readers{
-	logstate.KindExpectedFronts: func(r *codec.Reader) logstate.RowRecord { return readExpected(r) },
-	logstate.KindKnownURLs:      func(r *codec.Reader) logstate.RowRecord { return readKnownURLs(r) },
+	logstate.KindExpectedFronts:    func(r *codec.Reader) logstate.RowRecord { return readExpected(r) },
+	logstate.KindExpectedExporters: func(r *codec.Reader) logstate.RowRecord { return expectedExporters(readExpected(r)) },
+	logstate.KindKnownURLs:         func(r *codec.Reader) logstate.RowRecord { return readKnownURLs(r) },
 }
 
 // State is what the log says of the fronts. Every member keeps it.
 type State struct {
-	expected expected
-	known    knownURLs
+	fronts, exporters expected
+	known             knownURLs
 }
 
 // Load starts again from a table.
 func (s *State) Load(t table.Reader) error {
-	return cmp.Or(logstate.LoadRow(t, KnownURLsKey, &s.known, readKnownURLs), logstate.LoadRow(t, expectedKey, &s.expected, readExpected))
+	return cmp.Or(
+		logstate.LoadRow(t, KnownURLsKey, &s.known, readKnownURLs),
+		logstate.LoadRow(t, expectedKey, &s.fronts, readExpected),
+		logstate.LoadRow(t, exportersKey, &s.exporters, readExpected),
+	)
 }
 
 // Commit takes the next record of any kind.
 func (s *State) Commit(record any) {
 	switch record := record.(type) {
 	case expected:
-		s.expected = record
+		s.fronts = record
+	case expectedExporters:
+		s.exporters = expected(record)
 	case knownURLs:
 		s.known = record
 	}

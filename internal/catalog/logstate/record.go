@@ -47,6 +47,7 @@ const (
 	KindCommand
 	KindImport
 	KindSpares
+	KindExpectedExporters
 )
 
 // A Founding gives a cluster its identity. Only the first one counts.

@@ -97,6 +97,10 @@ const (
 	ForgetWorker
 	// ForgetFront does the same for a front.
 	ForgetFront
+	// ForgetExporter does the same for an exporter.
+	ForgetExporter
+	// ForgetSpare does the same for a spare node.
+	ForgetSpare
 	// RotateKey adds an Oblivious HTTP key, which is offered to readers once the nodes have it.
 	RotateKey
 	// SizePin makes PinBits the new index.OHTTPKeys.PlannedBits.
@@ -251,6 +255,10 @@ var table = map[Verb]row{
 		request: func(c *Command) []field { return []field{required("forget_worker", &c.Name)} }},
 	ForgetFront: {words: "front forget", read: readName,
 		request: func(c *Command) []field { return []field{required("forget_front", &c.Name)} }},
+	ForgetExporter: {words: "export forget", read: readName,
+		request: func(c *Command) []field { return []field{required("forget_exporter", &c.Name)} }},
+	ForgetSpare: {words: "node forget", read: readName,
+		request: func(c *Command) []field { return []field{required("forget_spare", &c.Name)} }},
 	RotateKey:  {words: "key rotate", survival: SavedKeys, request: flag("rotate_key")},
 	RetireKeys: {words: "key retire", survival: SavedKeys, request: flag("retire_keys")},
 	SizePin: {words: "key size", survival: SavedKeys,

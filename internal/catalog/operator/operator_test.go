@@ -27,6 +27,8 @@ var requests = map[string]Command{
 	`{"verify_archive":18446744073709551615}`:    {Verb: VerifyArchive, Request: 1<<64 - 1},
 	`{"snapshot_archive":0}`:                     {Verb: SnapshotArchive},
 	`{"forget_worker":"w"}`:                      {Verb: ForgetWorker, Name: "w"},
+	`{"forget_exporter":"x"}`:                    {Verb: ForgetExporter, Name: "x"},
+	`{"forget_spare":"s"}`:                       {Verb: ForgetSpare, Name: "s"},
 	`{"forget_front":"f"}`:                       {Verb: ForgetFront, Name: "f"},
 	`{"rotate_key":true}`:                        {Verb: RotateKey},
 	`{"pin_bits":0}`:                             {Verb: SizePin},

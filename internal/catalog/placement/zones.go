@@ -23,8 +23,10 @@ const (
 	ZonesMayShare Zoning = true
 )
 
-// zoneOf disregards case and the space around a name, such as the carriage return that a file of flags may leave.
-func zoneOf(n index.Node) string { return strings.ToLower(strings.TrimSpace(n.Zone)) }
+// ZoneName disregards case and the space around a name, such as the carriage return that a file of flags may leave.
+func ZoneName(given string) string { return strings.ToLower(strings.TrimSpace(given)) }
+
+func zoneOf(n index.Node) string { return ZoneName(n.Zone) }
 
 func sameZone(a, b index.Node) bool { return zoneOf(a) != "" && zoneOf(a) == zoneOf(b) }
 

@@ -1,8 +1,9 @@
-// Package spares remembers the nodes that run outside every group, so that one which hangs is missed. The log has their
+// Package spares remembers the nodes that run outside every group, so that one which hangs or fails to restart is missed. The log has their
 // names, since a later leader would never hear of it.
 package spares
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -15,7 +16,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// missedFor is how long, under one leader, a silent spare may only be hung. No command says that one is gone for good.
+// missedFor is how long a silent spare that has left its group may only be hung. Any other is missed until the operator forgets it.
 const missedFor = time.Hour
 
 // names is a record, which replaces the sorted list, and the row that keeps it.
@@ -54,40 +55,77 @@ type Roster struct {
 	log   *logstate.Leader
 	nodes *session.Table
 	state *State
-	// heardAt has every spare. The log follows it, and was last asked to at changedAt.
-	heardAt   map[string]time.Duration
+	// known has every spare. The log follows it, and was last asked to at changedAt.
+	known     map[string]spare
 	changedAt index.Position
+}
+
+type spare struct {
+	heardAt time.Duration
+	// retired is set if it has been drained or replaced, after which the operator may well stop it for good.
+	retired bool
 }
 
 // NewRoster takes over from earlier leaders.
 func NewRoster(log *logstate.Leader, nodes *session.Table, state *State) *Roster {
-	r := &Roster{log: log, nodes: nodes, state: state, heardAt: map[string]time.Duration{}}
+	r := &Roster{log: log, nodes: nodes, state: state, known: map[string]spare{}}
 	for _, name := range state.names {
-		r.heardAt[name] = log.Since
+		r.known[name] = spare{heardAt: log.Since}
 	}
 	return r
 }
 
-// Tick adds new spares, and drops those that have joined a group, stopped in good order, or been silent for long.
+// Tick adds new spares. It drops those that have joined a group, and retired ones that have stopped or been silent for long.
 func (r *Roster) Tick() {
 	if r.log.Shards == nil {
 		return
 	}
 	for _, node := range r.nodes.Spares() {
-		r.heardAt[node.Name] = r.log.Now()
+		r.known[node.Name] = spare{heardAt: r.log.Now(), retired: r.nodes.Latest(node.Name).WasPlaced}
 	}
-	maps.DeleteFunc(r.heardAt, func(name string, at time.Duration) bool {
+	maps.DeleteFunc(r.known, func(name string, known spare) bool {
 		s := r.nodes.Latest(name)
-		return r.log.InMap(name) || s != nil && s.LeaseRequest == replication.RequestRelease || r.log.Now()-at > missedFor
+		stopped := s != nil && s.LeaseRequest == replication.RequestRelease
+		return r.log.InMap(name) || known.retired && (stopped || r.log.Now()-known.heardAt > missedFor)
 	})
-	if next := slices.Sorted(maps.Keys(r.heardAt)); r.changedAt <= r.log.Committed && !slices.Equal(next, r.state.names) {
-		r.changedAt, _ = r.log.Propose(codec.AppendTexts(logstate.Header(logstate.KindSpares), next)) // The next tick tries again.
+	if next := slices.Sorted(maps.Keys(r.known)); r.changedAt <= r.log.Committed && !slices.Equal(next, r.state.names) {
+		r.propose(next) // If that fails, the next tick tries again.
 	}
 }
 
-// Silent names the spares that do not report.
+func (r *Roster) propose(next names) (ok bool) {
+	r.changedAt, ok = r.log.Propose(codec.AppendTexts(logstate.Header(logstate.KindSpares), next))
+	return ok
+}
+
+// Silent names the spares that have stopped, or do not report.
 func (r *Roster) Silent() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.heardAt)), func(name string) bool {
-		return r.nodes.Latest(name) != nil && r.nodes.Silence(name) < session.SilentAfter
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.known)), func(name string) bool {
+		s := r.nodes.Latest(name)
+		return s != nil && s.LeaseRequest != replication.RequestRelease && r.nodes.Silence(name) < session.SilentAfter
 	})
+}
+
+// Down names those of Silent that ought to be running.
+func (r *Roster) Down() []string {
+	return slices.DeleteFunc(r.Silent(), func(name string) bool { return r.known[name].retired })
+}
+
+// ChangedAt returns the position of the last change to the list.
+func (r *Roster) ChangedAt() index.Position { return r.changedAt }
+
+// Forget proposes that a silent spare be no longer expected. ChangedAt must be committed.
+func (r *Roster) Forget(name string) error {
+	switch _, known := r.known[name]; {
+	case r.log.InMap(name):
+		return fmt.Errorf("node %q is in a group: give its place to a spare with `hushdex group replace`", name)
+	case !known:
+		return fmt.Errorf("no spare named %q is expected", name)
+	case !slices.Contains(r.Silent(), name):
+		return fmt.Errorf("spare %q has been heard from in the last %v: stop it first", name, session.SilentAfter)
+	case !r.propose(slices.DeleteFunc(slices.Clone(r.state.names), func(n string) bool { return n == name })):
+		return logstate.ErrNotProposed
+	}
+	delete(r.known, name)
+	return nil
 }

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// restartTime is how long a silent process is awaited although the log does not list it, as
-	// after a stop in good order. Its new program may fail to start, and it must then be able to go back.
+	// restartTime is how long a silent process is awaited although the log does not list it, as after a stop in good
+	// order under a leader of release ab2859b0. Its new program may fail to start, and it must then be able to go back.
 	restartTime = time.Minute
 	// maxNamed bounds the processes that one message names.
 	maxNamed = 4
@@ -39,8 +39,8 @@ type Config struct {
 	Listed Listed
 }
 
-// Listed has when the log last listed each process. A front or spare that stops in good order leaves
-// the lists, so every member keeps this until the rise, in case that it is elected during such a restart.
+// Listed has when the log last listed each process. A leader of release ab2859b0 drops a front or spare that stops in good
+// order, so every member keeps this until the rise, in case that it is elected during such a restart.
 type Listed map[control.Process]time.Duration
 
 // Note takes the processes that the log lists now.

@@ -16,7 +16,7 @@ import (
 type workerList struct {
 	// expected names the workers that ought to be running, since providers announce to their URLs.
 	expected []string
-	// urls has theirs by name, and those of workers that have stopped in good order. Readers may still ask at any.
+	// urls has theirs by name, and those of workers that have been replaced. Readers may still ask at any.
 	urls map[string]string
 	// everReached names those that another worker has reached at their URL.
 	everReached []string
@@ -60,12 +60,12 @@ func (l workerList) clone() workerList {
 	return workerList{slices.Clone(l.expected), maps.Collect(maps.All(l.urls)), slices.Clone(l.everReached)}
 }
 
-func (l workerList) stopped() []string {
+func (l workerList) replaced() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.urls)), func(name string) bool { return slices.Contains(l.expected, name) })
 }
 
-// all names the expected workers, and then those that have stopped.
-func (l workerList) all() []string { return slices.Concat(l.expected, l.stopped()) }
+// all names the expected workers, and then those that have been replaced, but whose URLs are still watched.
+func (l workerList) all() []string { return slices.Concat(l.expected, l.replaced()) }
 
 func (l workerList) without(name string) workerList {
 	l = l.clone()
@@ -106,12 +106,12 @@ func (r *Roster) allDown() []string {
 	return slices.DeleteFunc(slices.Clone(r.state.expected), func(name string) bool { return !r.down(name) })
 }
 
-// absent names the workers that are down or have stopped, and have been neither replaced nor forgotten.
+// absent names the workers of the list that are down.
 func (r *Roster) absent() []string {
 	return slices.DeleteFunc(r.state.all(), func(name string) bool { return !r.down(name) })
 }
 
-// Tick expects each new worker, in the place of one that is absent if there is one, and no longer expects those that stop in good order.
+// Tick expects each new worker, in the place of one that is absent if there is one. One that stops in good order stays expected, since it may fail to start again.
 // A closed index drops none, since it needs their lists of publishers.
 func (r *Roster) Tick() {
 	if r.UntilComplete() > 0 || r.expectedAt > r.log.Committed {
@@ -120,8 +120,6 @@ func (r *Roster) Tick() {
 	next := r.state.clone()
 	for _, w := range r.workers {
 		switch i := slices.Index(next.expected, w.Name); {
-		case w.Stopping && i >= 0 && !r.log.Closed:
-			next.expected = slices.Delete(next.expected, i, i+1)
 		case w.Stopping || r.down(w.Name):
 		case i < 0:
 			if !r.log.Closed && !slices.Contains(next.all(), w.Name) {
@@ -144,9 +142,10 @@ func (r *Roster) Tick() {
 }
 
 // vacate gives up the absent worker that a new one replaces: that which had its URL, or else the first.
-// Readers may still ask at another URL, so one that may hang stays watched, as if its worker had stopped.
+// Readers may still ask at another URL, so one that may hang stays watched.
 func (r *Roster) vacate(l workerList, w control.Worker) workerList {
-	absent := slices.DeleteFunc(l.all(), func(name string) bool { return !r.down(name) })
+	staying := r.NamesWhere(func(w control.Joining) bool { return !w.Stopping })
+	absent := slices.DeleteFunc(l.all(), func(name string) bool { return slices.Contains(staying, name) })
 	switch i := slices.IndexFunc(absent, func(name string) bool { return l.urls[name] == w.URL }); {
 	case i >= 0:
 		if l.urls[w.Name] = w.URL; slices.Contains(l.everReached, absent[i]) {

@@ -49,7 +49,7 @@ func NewRoster(log *logstate.Leader, state *State) *Roster {
 	return &Roster{log: log, state: state}
 }
 
-// Names returns those of the expected workers, and of those that have stopped and were neither replaced nor forgotten.
+// Names returns those of the expected workers, and of others whose URLs are still watched.
 func (s *State) Names() []string { return s.all() }
 
 // UntilComplete returns how much is left of the JoinWindow.
@@ -101,6 +101,7 @@ func (r *Roster) FillRoster(roster *control.Roster, asker control.Joining, role 
 // FillStatus adds the workers to a status. It calls clash for each name that two of them use.
 func (r *Roster) FillStatus(status *control.Status, clash func(name, first, second string)) {
 	status.Workers, status.WorkersDown, status.WorkersStuck = r.live(), r.allDown(), r.stuck()
+	status.WorkersStopping = r.NamesWhere(func(w control.Joining) bool { return w.Stopping })
 	status.WorkersHung = r.NamesWhere(func(w control.Joining) bool { return w.DiskHangs })
 	status.WorkersUnwritable = r.NamesWhere(func(w control.Joining) bool { return w.NotesFail })
 	status.WorkerURLsHung = r.hanging()

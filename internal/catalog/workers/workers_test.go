@@ -38,13 +38,13 @@ func named(name string) control.Joining {
 	return control.Joining{Worker: control.Worker{Name: name, Mesh: loop.Addr(name)}}
 }
 
-func TestASilentWorkerIsMissedUntilItIsReplacedForgottenOrStopped(t *testing.T) {
+func TestASilentWorkerIsMissedUntilItIsReplacedOrForgotten(t *testing.T) {
 	stopping := named("w")
 	stopping.Stopping = true
 	for name, end := range map[string]func(fixture) control.Status{
-		"replaced":  func(f fixture) control.Status { return f.after(named("v")) },
-		"stopped":   func(f fixture) control.Status { f.after(stopping); return f.after() },
-		"forgotten": func(f fixture) control.Status { _ = f.Forget("w"); return f.after() },
+		"replaced":                func(f fixture) control.Status { return f.after(named("v")) },
+		"replaced while it stops": func(f fixture) control.Status { f.after(stopping, named("v")); return f.after(named("v")) },
+		"forgotten":               func(f fixture) control.Status { _ = f.Forget("w"); return f.after() },
 	} {
 		f := newFixture()
 		if f.after(named("w")); f.Forget("w") == nil || !slices.Equal(f.after().WorkersDown, []string{"w"}) {
@@ -53,6 +53,17 @@ func TestASilentWorkerIsMissedUntilItIsReplacedForgottenOrStopped(t *testing.T) 
 		if down := end(f).WorkersDown; len(down) > 0 {
 			t.Errorf("%s: %v are down", name, down)
 		}
+	}
+}
+
+func TestAStoppedWorkerIsMissedByTheNextLeaderToo(t *testing.T) {
+	f, stopping := newFixture(), named("w")
+	stopping.Stopping = true
+	f.after(named("w"), named("other"))
+	f.after(stopping, named("other"))
+	f.Roster = NewRoster(f.Leader, f.state)
+	if down := f.after(named("other")).WorkersDown; !slices.Equal(down, []string{"w"}) {
+		t.Errorf("%v are down", down)
 	}
 }
 

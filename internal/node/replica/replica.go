@@ -79,6 +79,12 @@ type Replica struct {
 	fronts knownFronts
 	// resigned is set once the node has handed back its lease for good.
 	resigned bool
+	// wasPlaced is set once the node has had a shard map that puts it in a group.
+	wasPlaced bool
+	// stopping is set once the process has been told to stop.
+	stopping bool
+	// unreachable says why readers may not find the process at its URL, or is empty.
+	unreachable string
 
 	// disk is nil while a damaged or outdated one is being replaced.
 	disk       *disk.Disk

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"github.com/hushdex/hushdex/internal/node/replica/probe"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/replication"
@@ -10,12 +12,23 @@ import (
 // SetVitals gives what later reports say. Any goroutine may call it.
 func (r *Replica) SetVitals(v replication.Vitals) { r.vitals.Store(&v) }
 
+// AnnounceStop tells the catalog that the process will soon stop, so that nobody counts on it. It goes on serving.
+// A front also leaves the list that readers get.
+func (r *Replica) AnnounceStop() {
+	if r.stopping = true; r.front != nil {
+		r.front.stopping = true
+	}
+	r.report(replication.RequestNotice)
+}
+
+// SetUnreachable tells the operator why readers may not find the process at its URL. "" ends that.
+func (r *Replica) SetUnreachable(why string) { r.unreachable = why }
+
 // Resign hands back the lease and any seat for good, so that the catalog need not wait for them to run out.
 // A front leaves the list of fronts instead, and goes on following the log for the requests that it still has.
 func (r *Replica) Resign() {
 	if r.front != nil {
-		r.front.stopping = true
-		r.report(replication.RequestNotice)
+		r.AnnounceStop()
 		return
 	}
 	r.seat.Stop()
@@ -59,7 +72,13 @@ func (r *Replica) report(request replication.LeaseRequest) {
 	d.Describe(&m)
 	m.Node, m.HostLocks, m.Fronts, m.Panel = r.cfg.Node, r.cfg.HostLocks, r.fronts.digest, r.seat.Describe()
 	r.latest.Describe(&m.Panel)
-	m.Program = version.Program
+	if shards := d.Manifest().Map; shards != nil && !r.wasPlaced {
+		r.wasPlaced = shards.GroupOf(r.cfg.Node.Name) != 0
+	}
+	m.Program, m.WasPlaced, m.Trouble = version.Program, r.wasPlaced, cmp.Or(m.Trouble, r.unreachable)
+	if r.stopping && r.front == nil {
+		m.Trouble = "it is stopping"
+	}
 	m.Cluster, m.Published = r.catalog.Cluster(), max(r.catalog.Published(), d.Manifest().Position())
 	m.Lookups, m.SlowLookups = r.lookups.pacer.TakeCounts()
 	if v := r.vitals.Load(); v != nil {

@@ -28,14 +28,18 @@ type Service struct {
 	Ready func() error
 	// Work runs beside the loop until its context ends. An error stops the process.
 	Work func(context.Context) error
-	// Drain runs first when the process is told to stop, while everything else still works.
+	// Checks is told of every request for /ready.
+	Checks *Checks
+	// Linger runs first when the process is told to stop. /ready fails from then on, and all else is served.
+	Linger func(context.Context)
+	// Drain runs next, while everything else still works.
 	Drain func(context.Context)
 	// ClusterVersion has the folder closed to earlier releases after the rise. Any goroutine may call it.
 	ClusterVersion func() uint64
 }
 
 // Serve runs the process until ctx ends or something fails. It stops in this
-// order: Drain, the public listener, Work, the loop, the mesh.
+// order: Linger, Drain, the public listener, Work, the loop, the mesh.
 func (p *Process) Serve(ctx context.Context, s Service) error {
 	// Only a failure ends alive, so that Drain can tell one from being told to stop.
 	return p.Run(context.WithoutCancel(ctx), func(alive context.Context) error {
@@ -74,6 +78,9 @@ func (p *Process) Serve(ctx context.Context, s Service) error {
 		case <-alive.Done():
 		case <-ctx.Done():
 			p.Log.Info("stopping")
+			if s.Linger != nil {
+				s.Linger(alive)
+			}
 			if s.Drain != nil {
 				draining, cancel := context.WithTimeout(alive, stopTimeout)
 				s.Drain(draining)
@@ -126,6 +133,9 @@ func (p *Process) routes(ctx context.Context, s Service) http.Handler {
 				err = errors.New("stopping")
 			} else if s.Ready != nil {
 				err = s.Ready()
+			}
+			if s.Checks != nil {
+				s.Checks.noteRequest(r, err == nil)
 			}
 			if err != nil {
 				http.Error(w, err.Error(), http.StatusServiceUnavailable)

@@ -54,10 +54,16 @@ type Status struct {
 	Exporters []ExporterStatus `json:"exporters,omitempty"`
 	// FrontsDown are expected, and have not reported lately.
 	FrontsDown []index.Node `json:"fronts_down,omitempty"`
+	// ExportersDown are expected, and have not reported lately.
+	ExportersDown []index.Node `json:"exporters_down,omitempty"`
+	// SparesDown names the spares that are expected, and have not reported lately.
+	SparesDown []string `json:"spares_down,omitempty"`
 	// WorkersDown names the workers that are expected, and have not reported lately.
 	WorkersDown []string `json:"workers_down,omitempty"`
 	// SparesSilent is only in the reply to a roll call. It names the spares that have lately fallen silent.
 	SparesSilent []string `json:"spares_silent,omitempty"`
+	// WorkersStopping names those of Workers that have been told to stop.
+	WorkersStopping []string `json:"workers_stopping,omitempty"`
 	// WorkersHung names those whose disks hang.
 	WorkersHung []string `json:"workers_hung,omitempty"`
 	// WorkersUnwritable names the others that cannot store their notes.
@@ -119,7 +125,9 @@ type MemberStatus struct {
 	Settings settings.Values `json:"settings,omitempty"`
 	// Slow is set if the leader has lately held back ingestion for it.
 	Slow bool `json:"slow,omitempty"`
-	// URL and Trouble come from a Probe.
+	// The rest comes from a Probe. A member of release ab2859b0 gives no name or zone.
+	Name    string `json:"name,omitempty"`
+	Zone    string `json:"zone,omitempty"`
 	URL     string `json:"url,omitempty"`
 	Trouble string `json:"trouble,omitempty"`
 }
@@ -132,6 +140,9 @@ type Probe struct {
 	URL   string
 	// Followed are the settings that the member follows, whether from the log or from its flags.
 	Followed settings.Values `json:",omitempty"`
+	// Member and Zone are its --name and --zone.
+	Member string `json:",omitempty"`
+	Zone   string `json:",omitempty"`
 	// Trouble says why the member is not ready, or is empty.
 	Trouble string
 }

@@ -59,6 +59,7 @@ type Worker struct {
 	Name string    `json:"name"`
 	Mesh loop.Addr `json:"mesh"`
 	URL  string    `json:"url"`
+	Zone string    `json:"zone,omitempty"`
 }
 
 // A Joining is a worker's heartbeat.

@@ -15,6 +15,19 @@ type ReportExtension struct {
 	Cramped bool
 	// ExportLag is the time since an exporter last had every visible change.
 	ExportLag time.Duration
+	// WasPlaced is set once the process has been in a group. If it is a spare now, it has been drained or replaced.
+	WasPlaced bool
+	Space     Space
+}
+
+// Space describes a node's disk, in bytes. It is zero from a node that cannot tell, such as one of release ab2859b0.
+type Space struct {
+	// Capacity is how much the node may store in all, and Room how much more it can take now.
+	Capacity uint64 `json:"capacity_bytes"`
+	Room     uint64 `json:"room_bytes"`
+	// Growth is what its store has gained in the last GrowthTime, which is 0 until that has been measured.
+	Growth     uint64        `json:"growth_bytes"`
+	GrowthTime time.Duration `json:"growth_ns"`
 }
 
 // A NoticeExtension is the same for a Notice.
@@ -33,12 +46,18 @@ func (e ReportExtension) extensionProto() *panelpb.ReportExtension {
 	if e == (ReportExtension{}) {
 		return nil
 	}
-	return &panelpb.ReportExtension{Program: e.Program, Cramped: e.Cramped, ExportLag: int64(e.ExportLag)}
+	return &panelpb.ReportExtension{
+		Program: e.Program, Cramped: e.Cramped, ExportLag: int64(e.ExportLag), WasPlaced: e.WasPlaced,
+		Capacity: e.Space.Capacity, Room: e.Space.Room, Growth: e.Space.Growth, GrowthTime: int64(e.Space.GrowthTime),
+	}
 }
 
 func reportExtensionOf(carrier *panelpb.PanelReport) ReportExtension {
 	m := carrier.GetExtension()
-	return ReportExtension{Program: m.GetProgram(), Cramped: m.GetCramped(), ExportLag: time.Duration(m.GetExportLag())}
+	return ReportExtension{
+		Program: m.GetProgram(), Cramped: m.GetCramped(), ExportLag: time.Duration(m.GetExportLag()), WasPlaced: m.GetWasPlaced(),
+		Space: Space{Capacity: m.GetCapacity(), Room: m.GetRoom(), Growth: m.GetGrowth(), GrowthTime: time.Duration(m.GetGrowthTime())},
+	}
 }
 
 func (e NoticeExtension) extensionProto() *panelpb.NoticeExtension {

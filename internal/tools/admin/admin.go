@@ -140,6 +140,24 @@ type Summary struct {
 	RebuildReason string     `json:"rebuild_reason,omitempty"`
 }
 
+func (v *view) summaryOf(id peer.ID) Summary {
+	state, lag, progress := v.summary()
+	return Summary{
+		ID: id, Number: v.provider.Number, Policy: v.policy.Standing.String(), State: state, Silent: v.silent, Lag: lag, Contexts: v.provider.Contexts, Hashes: v.provider.Hashes,
+		Addrs: v.provider.Addrs, LastError: v.problem().Reason, Forked: progress.Forked, FallsBehind: progress.FallsBehind,
+		Rebuild: v.rebuild.State, RebuildReason: v.rebuild.Reason,
+	}
+}
+
+// knownView is viewOf for a peer that must be known.
+func knownView(ctx context.Context, c wire.Client, id peer.ID) (*view, error) {
+	v, err := viewOf(ctx, c, id)
+	if err == nil && v == nil {
+		err = fmt.Errorf("%s is unknown: it has not been announced, and no policy names it", id)
+	}
+	return v, err
+}
+
 // Summaries returns a Summary of every peer, in order of ID.
 func Summaries(ctx context.Context, c wire.Client) ([]Summary, error) {
 	all, err := views(ctx, c)
@@ -148,13 +166,7 @@ func Summaries(ctx context.Context, c wire.Client) ([]Summary, error) {
 	}
 	summaries := make([]Summary, 0, len(all))
 	for _, id := range slices.Sorted(maps.Keys(all)) {
-		v := all[id]
-		state, lag, progress := v.summary()
-		summaries = append(summaries, Summary{
-			ID: id, Number: v.provider.Number, Policy: v.policy.Standing.String(), State: state, Silent: v.silent, Lag: lag, Contexts: v.provider.Contexts, Hashes: v.provider.Hashes,
-			Addrs: v.provider.Addrs, LastError: v.problem().Reason, Forked: progress.Forked, FallsBehind: progress.FallsBehind,
-			Rebuild: v.rebuild.State, RebuildReason: v.rebuild.Reason,
-		})
+		summaries = append(summaries, all[id].summaryOf(id))
 	}
 	return summaries, nil
 }
@@ -190,12 +202,9 @@ func List(ctx context.Context, c wire.Client, out io.Writer, _ []peer.ID) error 
 
 // Show writes all that is known of the peer ids[0]. Text that came from a publisher is quoted.
 func Show(ctx context.Context, c wire.Client, out io.Writer, ids []peer.ID) error {
-	v, err := viewOf(ctx, c, ids[0])
+	v, err := knownView(ctx, c, ids[0])
 	if err != nil {
 		return err
-	}
-	if v == nil {
-		return fmt.Errorf("%s is unknown: it has not been announced, and no policy names it", ids[0])
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	state, lag, progress := v.summary()

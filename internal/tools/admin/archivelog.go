@@ -18,10 +18,10 @@ import (
 // An Event is a command in the archived log, or what one step did for one provider.
 type Event struct {
 	// Time is when it was archived.
-	Time     time.Time
-	Position uint64
+	Time     time.Time `json:"time"`
+	Position uint64    `json:"position"`
 	// Text may hold an operator's words.
-	Text string
+	Text string `json:"text"`
 }
 
 // ListLog tells Out how far back a restore can go, and gives show each event since then, or since a later point.

@@ -20,12 +20,12 @@ import (
 // electionTimeout is how long to wait for a leader when no member says that it leads.
 const electionTimeout = 4 * time.Second
 
-// Gather asks the catalog for a Report. Without a leader it reports what the
-// other members know, and leaves Leader empty. It fails if no member answers.
-func Gather(ctx context.Context, catalog *control.Client, nodes *Nodes) (Report, error) {
+// RollCall returns the state of every process. Without a leader it gives what the other members know, and leaves Leader empty.
+// It fails if no member answers. The ledger's queries go to the same source.
+func RollCall(ctx context.Context, catalog *control.Client) (control.Status, wire.Catalog, error) {
 	known, err := wire.Promise(catalog.Members)(ctx)
 	if err != nil {
-		return Report{}, err
+		return control.Status{}, nil, err
 	}
 	members := probes{}
 	members.ask(ctx, catalog, known)
@@ -40,11 +40,20 @@ func Gather(ctx context.Context, catalog *control.Client, nodes *Nodes) (Report,
 	if err != nil {
 		newest := members.newest()
 		if newest == "" || ctx.Err() != nil {
-			return Report{}, cmp.Or(ctx.Err(), withoutDeadline(err))
+			return control.Status{}, nil, cmp.Or(ctx.Err(), withoutDeadline(err))
 		}
 		cluster, queries = leaderless(members[newest].Status), wire.Blocking(memberQueries{catalog, newest})
 	}
 	members.describe(ctx, catalog, &cluster)
+	return cluster, queries, nil
+}
+
+// Gather makes a Report of a RollCall.
+func Gather(ctx context.Context, catalog *control.Client, nodes *Nodes) (Report, error) {
+	cluster, queries, err := RollCall(ctx, catalog)
+	if err != nil {
+		return Report{}, err
+	}
 	silent := nodes.describe(ctx, cluster.Nodes)
 
 	providers, err := admin.Summaries(ctx, wire.Client{Catalog: queries})
@@ -132,7 +141,7 @@ func (p probes) describe(ctx context.Context, catalog *control.Client, cluster *
 		m := &cluster.Members[i]
 		probe := p[m.Addr]
 		if probe != nil {
-			m.URL, m.Trouble = probe.URL, probe.Trouble
+			m.Name, m.Zone, m.URL, m.Trouble = probe.Member, probe.Zone, probe.URL, probe.Trouble
 			if m.Settings = probe.Followed; !maps.Equal(probe.Settings, cluster.Settings) {
 				cluster.SettingsAwaited = append(cluster.SettingsAwaited, string(m.Addr))
 			}

@@ -96,12 +96,30 @@ func problems(s control.Status) []string {
 	if n := len(s.Members); n == 1 || n == 2 {
 		found.add("the catalog has fewer than three members, so stopping one stops all acknowledgements: run `hushdex catalog add NEW`")
 	}
+	if zone := membersZone(s.Members); zone != "" {
+		found.add("zone %s has so many of the catalog's members that its loss would stop all acknowledgements: "+
+			"move one with `hushdex catalog replace OLD NEW`", zone)
+	}
 	found.addNodes(s)
 	found.addSharedZones(s)
 	found.addFronts(s)
 	found.addExporters(s)
 	return found
 }
+
+// membersZone returns a zone without which three or more members would have no majority, or "".
+func membersZone(members []control.MemberStatus) string {
+	counts := map[string]int{}
+	for _, m := range members {
+		zone := placement.ZoneName(m.Zone)
+		if counts[zone]++; zone != "" && len(members) >= 3 && len(members)-counts[zone] < majorityOf(len(members)) {
+			return zone
+		}
+	}
+	return ""
+}
+
+func majorityOf(count int) int { return count/2 + 1 }
 
 func serving(f control.FrontStatus) bool { return f.State == string(replication.FrontServing) }
 
@@ -112,6 +130,8 @@ func (l *problemList) addFronts(s control.Status) {
 			troubled.add("front %s: %s", f.Name, f.Trouble)
 		} else if f.State == string(replication.FrontCatchingUp) {
 			troubled.add("front %s is catching up; if that lasts, its /ready says why", f.Name)
+		} else if f.State == string(replication.FrontStopping) {
+			troubled.add("front %s is stopping", f.Name)
 		} else if f.Vitals.Warming {
 			troubled.add("front %s "+warming, f.Name)
 		}
@@ -128,10 +148,15 @@ const lateExport = 10
 
 func (l *problemList) addExporters(s control.Status) {
 	anyUp := slices.ContainsFunc(s.Exporters, func(e control.ExporterStatus) bool { return e.Up })
+	for _, e := range s.ExportersDown {
+		harm := ""
+		if !anyUp {
+			harm = ", so local copies refuse lookups"
+		}
+		l.add("exporter %s is down%s: start it or another with the same --to, or do without it with `hushdex export forget %[1]s`", e.Name, harm)
+	}
 	for _, e := range s.Exporters {
 		switch {
-		case !e.Up && !anyUp:
-			l.add("exporter %s is down, so local copies refuse lookups: start it or another with the same --to", e.Name)
 		case !e.Up:
 		case e.Trouble != "":
 			l.add("exporter %s: %s", e.Name, e.Trouble)
@@ -254,6 +279,11 @@ func (l *problemList) addNodes(s control.Status) {
 	}
 	l.addAlike(down, "nodes are down"+where)
 	l.addAlike(behind, "nodes are catching up")
+	var spares problemList
+	for _, name := range s.SparesDown {
+		spares.add("spare %s is down: start it, or do without it with `hushdex node forget %[1]s`", name)
+	}
+	l.addAlike(spares, "spares are down")
 }
 
 // crowding names the providers that some node has found crowding a bucket.

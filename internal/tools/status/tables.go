@@ -53,7 +53,7 @@ func printable(text string, limit int) string {
 func (r Report) tables() []table { return []table{r.processTable(), r.nodeTable(), r.providerTable()} }
 
 func (r Report) processTable() table {
-	t := table{Name: "processes", Title: "Catalog, workers and fronts", Columns: []string{"Role", "Name", "State", "URL", "Version"}}
+	t := table{Name: "processes", Title: "Catalog, workers and fronts", Columns: []string{"Role", "Name", "State", "URL", "Zone", "Version"}}
 	for _, m := range r.Members {
 		state := "following"
 		switch {
@@ -64,13 +64,16 @@ func (r Report) processTable() table {
 		case m.Trouble != "":
 			state = "not ready"
 		}
-		t.add(!m.Up || m.Trouble != "", state, "catalog", m.Addr, state, m.URL, r.versionOf(control.MemberRole, string(m.Addr)))
+		t.add(!m.Up || m.Trouble != "", state, "catalog", m.Addr, state, m.URL, m.Zone, r.versionOf(control.MemberRole, string(m.Addr)))
 	}
 	for _, w := range r.Workers {
-		t.add(false, "ingesting", "ingest", w.Name, "ingesting", w.URL, r.versionOf(control.WorkerRole, w.Name))
+		t.add(false, "ingesting", "ingest", w.Name, "ingesting", w.URL, w.Zone, r.versionOf(control.WorkerRole, w.Name))
+	}
+	for _, name := range r.WorkersDown {
+		t.add(true, "down", "ingest", name, "down", "", "", "")
 	}
 	for _, f := range r.Fronts {
-		t.add(f.Trouble != "" || f.Vitals.Slowness != "", f.State, "front", f.Name, f.State+slowDetail(f.Vitals), f.URL, r.versionOf(control.FrontRole, f.Name))
+		t.add(f.Trouble != "" || f.Vitals.Slowness != "", f.State, "front", f.Name, f.State+slowDetail(f.Vitals), f.URL, f.Zone, r.versionOf(control.FrontRole, f.Name))
 	}
 	for _, e := range r.Exporters {
 		state := "exporting"
@@ -80,10 +83,10 @@ func (r Report) processTable() table {
 			state = "writing a base"
 		}
 		t.add(!e.Up || e.Trouble != "" || e.LagSeconds >= lateExport, state,
-			"export", e.Name, fmt.Sprintf("%s, lag %.0f s", state, e.LagSeconds), e.URL, r.versionOf(control.FrontRole, e.Name))
+			"export", e.Name, fmt.Sprintf("%s, lag %.0f s", state, e.LagSeconds), e.URL, e.Zone, r.versionOf(control.FrontRole, e.Name))
 	}
 	for _, f := range r.FrontsDown {
-		t.add(true, "down", "front", f.Name, "down", f.URL, r.versionOf(control.FrontRole, f.Name))
+		t.add(true, "down", "front", f.Name, "down", f.URL, f.Zone, r.versionOf(control.FrontRole, f.Name))
 	}
 	return t
 }

@@ -1,9 +1,12 @@
 package filestore
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"text/tabwriter"
 
@@ -12,9 +15,41 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
+// An inspection describes a store.
+type inspection struct {
+	Format    uint64          `json:"format"`
+	Position  index.Position  `json:"position"`
+	Providers int             `json:"providers"`
+	Contexts  int64           `json:"contexts"`
+	Entries   int64           `json:"entries"`
+	Bytes     int64           `json:"bytes"`
+	Files     []inspectedFile `json:"files"`
+}
+
+type inspectedFile struct {
+	Name    string  `json:"name"`
+	Holds   string  `json:"holds"`
+	Bytes   int64   `json:"bytes"`
+	Count   int     `json:"count"`
+	Dead    float64 `json:"dead_share"`
+	Slots   string  `json:"slots,omitempty"`
+	Damaged bool    `json:"damaged"`
+}
+
+const holdsLiveness = "liveness"
+
 // Inspect describes the store in dir, a line for each file, and verifies all that it
 // needs. It changes nothing and shows no key. It returns the damage that it finds.
 func Inspect(fs vfs.FS, dir string, out io.Writer) error {
+	return inspect(fs, dir, func(found inspection) error { return found.writeText(out) })
+}
+
+// InspectAsJSON is Inspect for programs.
+func InspectAsJSON(fs vfs.FS, dir string, out io.Writer) error {
+	return inspect(fs, dir, func(found inspection) error { return json.NewEncoder(out).Encode(found) })
+}
+
+func inspect(fs vfs.FS, dir string, write func(inspection) error) error {
 	if _, err := fs.Stat(dir); err != nil {
 		return err
 	}
@@ -29,14 +64,16 @@ func Inspect(fs vfs.FS, dir string, out io.Writer) error {
 	}
 	s.current = &view{snapshot: snapshotOf(l)}
 	stats := s.Stats()
-	var table strings.Builder
+	found := inspection{
+		Format: uint64(m.version), Position: l.state.Position, Providers: l.providers.len, Contexts: stats.Contexts, Entries: stats.Entries, Bytes: stats.DiskBytes,
+	}
 	var damage []error
 	line := func(f *file, holds string, count int, dead float64, slots string, err error) {
-		state := "sound"
-		if err != nil {
-			state, damage = "DAMAGED", append(damage, err)
+		if math.IsNaN(dead) { // The file is empty.
+			dead = 0
 		}
-		fmt.Fprintf(&table, "%v\t%s\t%d\t%d\t%.0f%%\t%s\t%s\n", f.number, holds, f.size, count, 100*dead, slots, state)
+		damage = append(damage, err)
+		found.Files = append(found.Files, inspectedFile{fmt.Sprint(f.number), holds, int64(f.size), count, dead, slots, err != nil})
 	}
 	for i, holds := range [treeCount]string{"entries", "aliases"} {
 		for _, p := range l.fileSets[i].parts {
@@ -54,16 +91,30 @@ func Inspect(fs vfs.FS, dir string, out io.Writer) error {
 			if p.lastOverride != 0 {
 				holds = "overrides"
 			}
-			line(&p.file, holds, len(live), float64(p.deadBytes)/float64(p.body), "-", err)
+			line(&p.file, holds, len(live), float64(p.deadBytes)/float64(p.body), "", err)
 		}
 	}
 	for _, f := range l.livenessLog.files { // which were verified as they were loaded
-		fmt.Fprintf(&table, "%v\tliveness\t%d\t-\t-\t-\tsound\n", f.number, f.size)
+		found.Files = append(found.Files, inspectedFile{Name: fmt.Sprint(f.number), Holds: holdsLiveness, Bytes: int64(f.size)})
 	}
+	return errors.Join(errors.Join(damage...), write(found), closeAll(l.files()))
+}
+
+func (i inspection) writeText(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	_, err = fmt.Fprintf(w, "format %d, position %d: %d providers, %d contexts, about %d entries, %d bytes\n\nFILE\tHOLDS\tBYTES\tCOUNT\tDEAD\tSLOTS\tSTATE\n%s",
-		m.version, l.state.Position, l.providers.len, stats.Contexts, stats.Entries, stats.DiskBytes, &table)
-	return errors.Join(errors.Join(damage...), err, w.Flush(), closeAll(l.files()))
+	fmt.Fprintf(w, "format %d, position %d: %d providers, %d contexts, about %d entries, %d bytes\n\nFILE\tHOLDS\tBYTES\tCOUNT\tDEAD\tSLOTS\tSTATE\n",
+		i.Format, i.Position, i.Providers, i.Contexts, i.Entries, i.Bytes)
+	for _, f := range i.Files {
+		counts, state := fmt.Sprintf("%d\t%.0f%%", f.Count, 100*f.Dead), "sound"
+		if f.Holds == holdsLiveness {
+			counts = "-\t-"
+		}
+		if f.Damaged {
+			state = "DAMAGED"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\n", f.Name, f.Holds, f.Bytes, counts, cmp.Or(f.Slots, "-"), state)
+	}
+	return w.Flush()
 }
 
 func spansText(spans index.Spans) string {

@@ -813,6 +813,11 @@ type ReportExtension struct {
 	Program       uint64                 `protobuf:"varint,1,opt,name=program,proto3" json:"program,omitempty"`
 	Cramped       bool                   `protobuf:"varint,2,opt,name=cramped,proto3" json:"cramped,omitempty"`
 	ExportLag     int64                  `protobuf:"varint,3,opt,name=export_lag,json=exportLag,proto3" json:"export_lag,omitempty"`
+	WasPlaced     bool                   `protobuf:"varint,4,opt,name=was_placed,json=wasPlaced,proto3" json:"was_placed,omitempty"`
+	Capacity      uint64                 `protobuf:"varint,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Room          uint64                 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`
+	Growth        uint64                 `protobuf:"varint,7,opt,name=growth,proto3" json:"growth,omitempty"`
+	GrowthTime    int64                  `protobuf:"varint,8,opt,name=growth_time,json=growthTime,proto3" json:"growth_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -864,6 +869,41 @@ func (x *ReportExtension) GetCramped() bool {
 func (x *ReportExtension) GetExportLag() int64 {
 	if x != nil {
 		return x.ExportLag
+	}
+	return 0
+}
+
+func (x *ReportExtension) GetWasPlaced() bool {
+	if x != nil {
+		return x.WasPlaced
+	}
+	return false
+}
+
+func (x *ReportExtension) GetCapacity() uint64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *ReportExtension) GetRoom() uint64 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+func (x *ReportExtension) GetGrowth() uint64 {
+	if x != nil {
+		return x.Growth
+	}
+	return 0
+}
+
+func (x *ReportExtension) GetGrowthTime() int64 {
+	if x != nil {
+		return x.GrowthTime
 	}
 	return 0
 }
@@ -1473,12 +1513,19 @@ const file_panel_proto_rawDesc = "" +
 	"\arenewed\x18\x05 \x03(\x06R\arenewed\x12\x14\n" +
 	"\x05raise\x18\x06 \x01(\bR\x05raise\x122\n" +
 	"\x06latest\x18\a \x01(\v2\x1a.hushdex.panel.LatestPanelR\x06latest\x12<\n" +
-	"\textension\x18\b \x01(\v2\x1e.hushdex.panel.NoticeExtensionR\textension\"d\n" +
+	"\textension\x18\b \x01(\v2\x1e.hushdex.panel.NoticeExtensionR\textension\"\xec\x01\n" +
 	"\x0fReportExtension\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x18\n" +
 	"\acramped\x18\x02 \x01(\bR\acramped\x12\x1d\n" +
 	"\n" +
-	"export_lag\x18\x03 \x01(\x03R\texportLag\"\x97\x01\n" +
+	"export_lag\x18\x03 \x01(\x03R\texportLag\x12\x1d\n" +
+	"\n" +
+	"was_placed\x18\x04 \x01(\bR\twasPlaced\x12\x1a\n" +
+	"\bcapacity\x18\x05 \x01(\x04R\bcapacity\x12\x12\n" +
+	"\x04room\x18\x06 \x01(\x04R\x04room\x12\x16\n" +
+	"\x06growth\x18\a \x01(\x04R\x06growth\x12\x1f\n" +
+	"\vgrowth_time\x18\b \x01(\x03R\n" +
+	"growthTime\"\x97\x01\n" +
 	"\x0fNoticeExtension\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\x04R\x0eclusterVersion\x12\x1c\n" +
 	"\timporting\x18\x02 \x01(\bR\timporting\x12%\n" +

@@ -1,0 +1,36 @@
+# Status as a gate
+
+The manual said to wait for `Healthy` after each restart. Two scripts showed that this was not safe. Status stayed `Healthy` beside a front or worker whose new program had failed to start (`operator/healthy-after-failed-restart`). And a roll that obeyed it stalled lookups if fronts came back at new addresses (`clients/fronts-at-new-addresses-stall-lookups`). `Healthy` was also too strict as a gate: one dead spare or a late archive would have stopped a roll for good.
+
+## What `can-stop` asks
+
+It asks only whether enough remains of each team that the stop touches. These lost:
+
+- *No problems at all.* With Kubernetes all roles roll at once, and new workers report a stall until the version rises, so the roll would wait for itself.
+- *Yes if the process is down already.* For 2 s a new leader has not heard from nodes that run, and would have said yes to two of a group. So the state of those to be stopped is ignored.
+- *A lock in the log,* so that two askers cannot both get a yes. It needs a new record, which an upgrade from ab2859b0 cannot have, and an expiry. A stopping process is reported at once instead, which leaves the gap between the yes and the signal.
+- *Inferring a zone from the host.* That is a guess. A process without a zone counts as in every zone.
+
+Members' zones come from the probe that status already sent to each, so nothing new is logged or sent between members.
+
+## Who is expected
+
+The log already listed fronts, workers and spares, and dropped each on SIGTERM. The fix deletes that. A new name still takes the place of a front or worker that is down, as it did, and now also of one that is stopping: a replacement that started within 2 s would otherwise have left a problem behind. Exporters were only in the leader's memory, and got a list.
+
+A drained node becomes a spare, and the manual says to stop it. To keep that from being a problem, the node reports whether it has been in a group since it started. The leader could not know that after an election, and the list's format is frozen until the version rises. If such a node is killed and the leader then changes, it has to be forgotten by hand.
+
+## How long to fail `/ready`
+
+It was 200 ms. HAProxy's and Kubernetes' defaults need three checks.
+
+- *A fixed 10 s* would be added to every stop in the tests and in `up`, and is all that `docker stop` allows.
+- *Only off loopback* is wrong for a balancer on the same machine.
+- *Learning the period from the checks* won. An address counts after four checks have passed, since a wait for a start ends at the first. Its period is the second longest of its last eight gaps: two balancers behind one address make short gaps, and a person makes one long one.
+
+A balancer that has checked fewer than four times is not waited for. A reader who asks for `/ready` can lengthen a stop, up to 20 s.
+
+## A new address
+
+In the script all three names led nowhere at once, so no change to the client could have helped. The layout could carry IP addresses, but that would bypass the operator's DNS and certificates. So the server connects to its own URL, and is a problem until that works. This is kept out of `/ready`, since Kubernetes may publish a name only once its pod is ready. With that, none of 640 lookups failed or took over 0.01 s.
+
+The server sees only its own resolver. A reader's cache can lag by one more TTL, which is not covered.
