@@ -2,7 +2,7 @@ import js from '@eslint/js'
 import { defineConfig } from 'eslint/config'
 import ts from 'typescript-eslint'
 
-export default defineConfig({ ignores: ['dist', 'build', 'eslint.config.js'] }, js.configs.recommended, ts.configs.strictTypeChecked, {
+export default defineConfig({ ignores: ['dist', 'build', 'bundle.js', 'eslint.config.js'] }, js.configs.recommended, ts.configs.strictTypeChecked, {
   languageOptions: { parserOptions: { projectService: true } },
   rules: {
     '@typescript-eslint/restrict-template-expressions': ['error', { allowNumber: true }],

@@ -110,8 +110,8 @@ func TestABrowserOnAnotherOriginGetsTheClientsBucket(t *testing.T) {
 	}
 }
 
-// render returns the document that Chromium makes of a page.
-func render(t *testing.T, url string, flags ...string) string {
+// chromiumCommand returns the command line of a Chromium that reaches only this machine.
+func chromiumCommand(t *testing.T) []string {
 	chromium, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("needs chromium on PATH")
@@ -119,12 +119,17 @@ func render(t *testing.T, url string, flags ...string) string {
 	argv := []string{
 		chromium, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
 		"--disable-component-update", "--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-		"--user-data-dir=" + t.TempDir(), "--window-size=1400,950", "--dump-dom",
+		"--user-data-dir=" + t.TempDir(), "--window-size=1400,950",
 	}
 	if os.Geteuid() == 0 {
 		argv = append(argv, "--no-sandbox")
 	}
-	o := run(t, append(append(argv, flags...), url)...)
+	return argv
+}
+
+// render returns the document that Chromium makes of a page.
+func render(t *testing.T, url string, flags ...string) string {
+	o := run(t, append(append(chromiumCommand(t), flags...), "--dump-dom", url)...)
 	if o.code != 0 {
 		t.Fatalf("%+v", o)
 	}

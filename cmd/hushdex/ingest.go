@@ -16,6 +16,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/ingest/page"
 	"github.com/hushdex/hushdex/internal/ingest/worker"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -36,6 +37,7 @@ type ingestOptions struct {
 	network     fetch.Options
 	gossipPeers []string
 	gossipTopic string
+	lookups     page.Lookups
 }
 
 func init() {
@@ -59,6 +61,8 @@ restored catalog lacks.`,
 	flags.DurationVar(&o.timing.Delete, "delete-after", 0, "delete a provider's entries, and stop polling it, once no worker has had a head from its publishers for this long; an announce brings them back (default never)")
 	flags.StringArrayVar(&o.gossipPeers, "gossip-peer", nil, "`multiaddr`, ending in /p2p/ID, of a peer to take gossipsub announces from (repeatable)")
 	flags.StringVar(&o.gossipTopic, "gossip-topic", fetch.DefaultTopic, "the gossipsub topic of announces")
+	flags.StringArrayVar(&o.lookups.Index, "page-find-url", nil, "find `URL` to which browsers send the public page's lookups (repeatable; default those of some fronts, or else nodes)")
+	flags.StringArrayVar(&o.lookups.Relay, "page-relay", nil, "`URL` of a relay to send them through instead (repeatable)")
 	addForgetCommand(cmd, "worker", operator.ForgetWorker)
 	cmd.AddCommand(resumeIngestionCommand())
 	addServer(cmd)
@@ -67,6 +71,9 @@ restored catalog lacks.`,
 func (o *ingestOptions) run(ctx context.Context) error {
 	if t := o.timing; t.Poll <= 0 || t.Hide < 0 || t.Delete != 0 && t.Delete < t.Hide {
 		return errors.New("--poll must be positive, --hide-after not negative, and --delete-after no less than --hide-after")
+	}
+	if err := o.lookups.Check(); err != nil {
+		return fmt.Errorf("--page-find-url or --page-relay: %w", err)
 	}
 	var gossipPeers []peer.AddrInfo
 	for _, text := range o.gossipPeers {
@@ -100,7 +107,8 @@ func (o *ingestOptions) run(ctx context.Context) error {
 	})
 	p.Handle(loop.CatalogProtocol, catalog.Receive)
 	p.HandleDirect(loop.WorkerProtocol, w.Receive)
-	handler := process.RefuseLookups("an ingest URL", w.Handler())
+	p.HandleDirect(loop.DelayProtocol, w.Delays.Receive)
+	handler := process.RefuseLookups("an ingest URL", page.Handler(o.lookups, catalog.Status, w.Handler()))
 	return p.Serve(ctx, process.Service{Handler: handler, Public: web.Config{MaxBody: fetch.MaxAnnounceSize + 1}, Ready: w.Ready, Drain: w.Drain, Work: func(ctx context.Context) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return w.Run(ctx) })

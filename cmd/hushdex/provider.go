@@ -84,8 +84,6 @@ func init() {
 	}
 	add(noVerb, "list", "List providers and publishers, with their lag and what they wait for", cobra.NoArgs, textOrJSON(admin.List, listProvidersAsJSON)).
 		Flags().BoolVar(&asJSON, "json", false, "print one line of JSON for each")
-	add(noVerb, "status ID", "Show all that is known of one provider or publisher", one, textOrJSON(admin.Show, admin.ShowJSON)).
-		Flags().BoolVar(&asJSON, "json", false, "print JSON, for programs")
 	var unseen bool
 	standing := func(s operator.Standing) operatorAction {
 		return func(ctx context.Context, o admin.Operator, ids []peer.ID) error {
@@ -170,7 +168,7 @@ func init() {
 			addReasonFlag(cmd)
 		}
 	}
-	parent.AddCommand(importCommand(cluster))
+	parent.AddCommand(providerStatusCommand(cluster), importCommand(cluster))
 	root.AddCommand(parent)
 }
 

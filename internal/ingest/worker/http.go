@@ -138,6 +138,7 @@ func (w *Worker) Handler() http.Handler {
 		handle("POST", "/sync/status/ad", gated(batches, api.postAds))
 		handle("OPTIONS", "/sync/status/ad", http.HandlerFunc(allowJSONPost))
 	}
+	mux.Handle("GET /explain/{id}", gated(queries, w.getExplanation))
 	return mux
 }
 

@@ -60,7 +60,7 @@ func (a statusAPI) describeAds(ctx context.Context, texts []string) ([]any, erro
 	}
 	for n, status := range statuses {
 		i := places[n]
-		if codec := ads[n].Type(); status.State == wire.Unknown && codec != cid.DagJSON && codec != cid.DagCBOR {
+		if isNoAd(ads[n], status) {
 			described[i] = refusedAd{Ad: texts[i], Error: errNotAnAd.Error()}
 			continue
 		}
