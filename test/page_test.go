@@ -125,7 +125,8 @@ func TestThePageTheCommandAndTheMetricsBlameTheSameCause(t *testing.T) {
 		b.await(blamed.cause, blamed.advice)
 		b.screenshot(blamed.cause)
 	}
-	b.await("Advertisements behind")
+	b.await("Behind by", "Advertisements behind") // in the middle of the walk
+	b.screenshot("walking")
 	awaitBlame(t, c, sound.provider, "")
 
 	slow.latency.Store(0)
@@ -133,6 +134,7 @@ func TestThePageTheCommandAndTheMetricsBlameTheSameCause(t *testing.T) {
 	broken.advertise(0)
 	quota("1000")
 	b.await("Indexed") // without being loaded again
+	b.screenshot("caught-up")
 	if e := must(getJSON[explanation](workers[0] + "/explain/" + slow.id.String())); slices.Max(e.History[0].Lags) == 0 {
 		t.Errorf("the history shows no lag: %+v", e)
 	}
@@ -147,10 +149,32 @@ func TestThePageTheCommandAndTheMetricsBlameTheSameCause(t *testing.T) {
 	sound.advertise(1)
 	awaitBlame(t, c, sound.provider, "index")
 	b.visit(workers[0]+"/#"+sound.id.String(), phoneWidth)
-	b.await("Being indexed", "The index itself is slow")
+	b.await("Being indexed", "The index itself is slow", "Advertisements behind")
 	b.screenshot("index")
 	if b.complaints != nil {
 		t.Errorf("the browser complains: %q", b.complaints)
+	}
+}
+
+func TestAChainThatIsCatchingUpHasAnEstimate(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	workers := c.URLs(auth.Ingest)
+	p := newProvider(t, "", workers[0])
+	for i := range 2000 {
+		entries := p.entries(p.hashes(1))
+		p.faults.Store(entries, func() error { time.Sleep(1500 * time.Millisecond); return nil })
+		p.extend(p.draft(fmt.Sprint(i), "m", entries, false))
+	}
+	p.announce()
+	for _, asked := range []string{workers[0] + "/explain/" + p.id.String(), workers[1] + "/explain/" + p.head.String()} {
+		localtest.Eventually(t, func() error {
+			e, err := getJSON[explanation](asked)
+			if err == nil && (e.Cause != "publisher-latency" || !strings.HasPrefix(e.Estimate, "About ")) {
+				err = fmt.Errorf("%s says %+v", asked, e)
+			}
+			return err
+		})
 	}
 }
 

@@ -32,7 +32,7 @@ function show(e: Explanation): void {
   setText('summary', e.Summary)
   fill(element('findings'), [
     ['Behind by', e.Lag > 0 ? counted(e.Lag, 'advertisement') : ''],
-    ['Cause of delay', e.Cause === undefined ? '' : `${e.Cause}\n${e.Delay ?? ''}`],
+    ['Cause of delay', e.Cause === undefined ? '' : `${e.Cause}\n${e.Delay?.replace(/(\d) (m?s)\b/, '$1\u00a0$2') ?? ''}`],
     ['Reason', e.Reason],
     ['Estimate', e.Estimate],
     ['What to do', e.Next],
@@ -86,7 +86,7 @@ export function check(lookUp: (content: string) => void): void {
   const maySend = maybeSubject.test(subject)
   setText('warning-text', maySend
     ? 'Nothing has been sent. If this is your advertisement or peer ID, it is public anyway. If it is content, sending it tells the index what you are looking for.'
-    : 'Nothing has been sent, since this is neither a peer ID nor an advertisement’s CID. If it is content, you can look it up without sending it.')
+    : 'Nothing has been sent, since this is neither a peer ID nor the CID of an advertisement. If it is content, you can look it up without sending it.')
   element('send').hidden = !maySend
   element('send').onclick = () => void watch(subject)
   element('keep').onclick = () => {

@@ -102,7 +102,7 @@ func (b *Board) Collect(to chan<- prometheus.Metric) {
 	for publisher, m := range meters {
 		m.mu.Lock()
 		if cause := m.cause(now); m.owned && cause != "" {
-			all = append(all, delayed{publisher, cause, m.lag})
+			all = append(all, delayed{publisher, cause, m.lag()})
 			counts[cause]++
 		}
 		m.mu.Unlock()

@@ -92,7 +92,7 @@ func TestTheCauseIsWhatTakesTheTime(t *testing.T) {
 		"a quota that was raised": {func(c *chain) {
 			c.Blocked(Quota)
 			c.pass(time.Minute)
-			c.Advanced()
+			c.Advanced(1)
 			c.awaitIndex(quick)
 			c.CaughtUp(c.now)
 		}, ""},
@@ -122,6 +122,28 @@ func TestTheEstimateFollowsTheNetFallOfThePresentBacklog(t *testing.T) {
 	if c.Blocked(Quota); c.report(c.now).Estimate != 0 {
 		t.Error("a chain that waits has an estimate")
 	}
+}
+
+func TestTheLagCountsAWalkAndWhatIsNotYetAcknowledged(t *testing.T) {
+	c := newChain()
+	expect := func(lag uint64) {
+		t.Helper()
+		if c.pass(time.Second); c.report(c.now).Lag != lag {
+			t.Errorf("the lag is %d, want %d", c.report(c.now).Lag, lag)
+		}
+	}
+	Found(c.ctx, 30)
+	expect(30)
+	for step := range 2 {
+		Committed(c.ctx, c.now, index.Position(step+1))
+		c.SetLag(uint64(20 - 10*step))
+		c.Advanced(10)
+		expect(30)
+	}
+	c.acknowledged = 1
+	expect(20)
+	c.acknowledged = 2
+	expect(10)
 }
 
 func TestTheHistoryIsBoundedAndKeepsPeaks(t *testing.T) {

@@ -43,13 +43,16 @@ type Meter struct {
 	// oldest and newest are steps that were not acknowledged at the last sample. Either may be zero.
 	oldest, newest commit
 	replies        replies
-	lag            uint64
-	history        history
+	// uncommitted counts the advertisements that are known and not yet committed, and committed all others.
+	uncommitted, committed uint64
+	history                history
 }
 
 type commit struct {
 	position index.Position
 	at       time.Time
+	// before counts the advertisements of earlier steps.
+	before uint64
 }
 
 // replies sums up a publisher's recent ones. The sums fade only when another comes, so an idle chain keeps its means.
@@ -131,7 +134,7 @@ func Committed(ctx context.Context, now time.Time, position index.Position) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.newest = (commit{position, now}); m.oldest.position == 0 {
+	if m.newest = (commit{position, now, m.committed}); m.oldest.position == 0 {
 		m.oldest = m.newest
 	}
 }
@@ -145,8 +148,12 @@ func (m *Meter) Begin(now time.Time, owned bool) {
 	}
 }
 
-// Advanced notes that the chain has got further, so whatever stopped it is over.
-func (m *Meter) Advanced() { m.Blocked("") }
+// Advanced notes how many advertisements the last step has committed. Whatever stopped the chain is then over.
+func (m *Meter) Advanced(ads int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.blocked, m.committed = "", m.committed+uint64(ads)
+}
 
 // Blocked notes why a round has fallen short.
 func (m *Meter) Blocked(by Cause) {
@@ -167,21 +174,37 @@ func (m *Meter) CaughtUp(now time.Time) {
 func (m *Meter) SetLag(ads uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.lag = ads
+	m.uncommitted = ads
+}
+
+// Found notes how many advertisements a walk of the context's chain has found so far. The catalog hears of few before the walk ends.
+func Found(ctx context.Context, ads uint64) {
+	if m := meterOf(ctx); m != nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.uncommitted = max(m.uncommitted, ads)
+	}
+}
+
+// lag counts the advertisements that are known and not yet acknowledged. It needs m.mu.
+func (m *Meter) lag() uint64 {
+	if m.oldest.position == 0 {
+		return m.uncommitted
+	}
+	return m.uncommitted + m.committed - m.oldest.before
 }
 
 // sample counts the time since the last sample toward whatever the chain waits for now.
 func (m *Meter) sample(now time.Time, elapsed time.Duration, acknowledged index.Position) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.history.note(now, m.lag)
 	if m.newest.position <= acknowledged {
 		m.newest = commit{}
 	}
 	if m.oldest.position <= acknowledged {
 		m.oldest = m.newest
 	}
-	if m.began.IsZero() {
+	if m.history.note(now, m.lag()); m.began.IsZero() {
 		return
 	}
 	kept := fading(elapsed)
@@ -230,6 +253,8 @@ func (m *Meter) cause(now time.Time) Cause {
 // A Report is what a chain's worker has measured. It is sent as JSON, so it may gain fields.
 type Report struct {
 	Cause Cause `json:",omitempty"`
+	// Lag counts the advertisements that are known and not yet acknowledged.
+	Lag uint64
 	// ReplyTime is the mean time until the publisher's recent replies started. Failures is the share of requests that failed.
 	ReplyTime time.Duration
 	Failures  float64
@@ -245,9 +270,9 @@ func (m *Meter) report(now time.Time) *Report {
 	if !m.owned {
 		return nil
 	}
-	r := &Report{Cause: m.cause(now), ReplyTime: m.replies.meanTime(), Failures: m.replies.failedShare(), History: m.history.series()}
+	r := &Report{Cause: m.cause(now), Lag: m.lag(), ReplyTime: m.replies.meanTime(), Failures: m.replies.failedShare(), History: m.history.series()}
 	if m.blocked == "" {
-		r.Estimate = m.history.estimate(now, m.lag)
+		r.Estimate = m.history.estimate(now, r.Lag)
 	}
 	return r
 }

@@ -3,7 +3,6 @@ package explain
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -66,8 +65,8 @@ func Peer(p wire.ProviderStatus, c Chain) Explanation {
 	}
 	e.describe(c, peerWords)
 	if p.ID != "" {
-		e.add("Contexts", fmt.Sprintf("%d, of a quota of %d", p.Contexts, p.Quota.Contexts))
-		e.add("Hashes", fmt.Sprintf("%d, of a quota of %d", p.Hashes, p.Quota.Hashes))
+		e.add("Contexts", english.Sprintf("%d, of a quota of %d", p.Contexts, p.Quota.Contexts))
+		e.add("Hashes", english.Sprintf("%d, of a quota of %d", p.Hashes, p.Quota.Hashes))
 		e.add("Last indexed", linkText(p.LastAd))
 		e.add("Last indexed at", timeText(p.LastAdTime))
 		e.addCount("Postponed", p.Postponed)
@@ -108,6 +107,9 @@ func (e *Explanation) describe(c Chain, own map[wire.State]words) {
 	if !pending(e.State) {
 		return
 	}
+	if c.Report != nil {
+		e.Lag = max(e.Lag, c.Report.Lag)
+	}
 	e.Next, e.Reason = cmp.Or(causeAdvice[e.Cause], e.Next), cmp.Or(e.Reason, c.Stalled)
 	switch {
 	case e.State == wire.Waiting:
@@ -119,7 +121,7 @@ func (e *Explanation) describe(c Chain, own map[wire.State]words) {
 	case e.Cause == "":
 		e.Estimate = "Usually a few seconds"
 	default:
-		e.Estimate = "None yet, since the lag is not falling"
+		e.Estimate = "None yet. The backlog is still being counted, or is not shrinking."
 	}
 }
 

@@ -4,9 +4,15 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/text/language"
+	"golang.org/x/text/message"
+
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/delay"
 )
+
+// english writes numbers with commas.
+var english = message.NewPrinter(language.English)
 
 // words are the Summary and the Next of one state.
 type words struct{ summary, next string }
@@ -97,5 +103,5 @@ func counted(n uint64, noun string) string {
 	if n == 1 {
 		return "1 " + noun
 	}
-	return fmt.Sprintf("%d %ss", n, noun)
+	return english.Sprintf("%d %ss", n, noun)
 }

@@ -118,7 +118,7 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 			givenUp = step.Forget
 			w.metrics.count(step)
 			if meter.SetLag(step.Progress.Outstanding()); len(step.Ops) > 0 {
-				meter.Advanced()
+				meter.Advanced(len(step.Ops))
 			}
 			w.observe(of, id, c, step.Progress)
 		},

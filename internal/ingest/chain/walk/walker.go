@@ -12,6 +12,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
 	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/ingest/chain/steps"
+	"github.com/hushdex/hushdex/internal/ingest/delay"
 )
 
 // State is what a Walker leaves to that of the next round. It must be cleared in the end.
@@ -165,7 +166,8 @@ func (k *Walker) Finish() error {
 			ahead = 0
 		}
 		for ; len(unsettled) > ahead; unsettled = unsettled[1:] {
-			if err := k.settle(w, unsettled[0]); err != nil || w.findings.End != Unfinished {
+			err := k.settle(w, unsettled[0])
+			if delay.Found(r.Ctx, uint64(w.found.Len())); err != nil || w.findings.End != Unfinished {
 				return err
 			}
 		}
