@@ -242,7 +242,7 @@ func (m *Meter) cause(now time.Time) Cause {
 		return Index
 	case slow != "":
 		return slow
-	case m.last != "" && now.Sub(m.lastEnded) < lingers:
+	case m.last != "" && !m.began.IsZero() && now.Sub(m.lastEnded) < lingers:
 		return m.last
 	case m.replies.meanTime() >= slowReply:
 		return PublisherLatency

@@ -51,7 +51,7 @@ var causeAdvice = map[delay.Cause]string{
 func Delay(r *delay.Report) string {
 	switch r.Cause {
 	case delay.PublisherLatency:
-		return fmt.Sprintf("The index is waiting for the publisher, whose replies take %s to start.", replyTime(r))
+		return fmt.Sprintf("The publisher is what takes the time. Its replies take %s to start.", replyTime(r))
 	case delay.PublisherErrors:
 		return "The publisher cannot be reached, or does not serve what the index asks for."
 	case delay.Quota:
