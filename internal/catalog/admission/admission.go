@@ -42,7 +42,7 @@ const (
 	maxHeld = 128 << 20
 	// minCharge makes the bounds hold for the number of steps too.
 	minCharge = 4 << 10
-	// smallStepReserve is extra room for steps within minCharge, such as announces, removals
+	// smallStepReserve is extra room for small steps, such as announces, removals
 	// and an operator's commands, which should not queue behind bulk data.
 	smallStepReserve = 16 << 20
 	// maxFraming is what a step may spend on its source's name and its runs' headers.
@@ -116,6 +116,8 @@ type heldStep struct {
 	// copies is the most bytes that nodes may add to it.
 	copies  int
 	hasRuns bool
+	// small is set for a step within minCharge, and for a batch of announces.
+	small bool
 	// update is its size if it changes records and came while a group was full, and otherwise 0.
 	update int
 	// room is how much may be unpublished when the step goes in.
@@ -177,6 +179,7 @@ func (q *Queue) offer(by auth.Role, body []byte, wrap func([]byte) []byte, reply
 	r := codec.NewReader(body)
 	step := control.ReadStep(r)
 	size := max(len(body), minCharge)
+	small := size == minCharge || step.Source == control.AnnounceSource && size <= control.MaxAnnouncesSize
 	switch {
 	case r.Close() != nil || slices.ContainsFunc(step.Runs, func(run index.Run) bool { return !run.Sorted() }):
 		reply(control.Refused, []byte("the step is malformed"))
@@ -184,7 +187,7 @@ func (q *Queue) offer(by auth.Role, body []byte, wrap func([]byte) []byte, reply
 	case step.Size() > control.MaxStepSize || len(body) > control.MaxStepSize+maxFraming:
 		reply(control.Refused, fmt.Appendf(nil, "a step may hold %d bytes", control.MaxStepSize))
 		return 0
-	case q.held+size > maxHeld && size > minCharge || q.held > maxHeld+smallStepReserve,
+	case q.held+size > maxHeld && !small || q.held > maxHeld+smallStepReserve,
 		q.held > maxHeld/2 && q.lacksDisk(by, len(step.Runs) > 0): // or those would leave no place for a removal to wait
 		q.turnAway(reply)
 		return 0
@@ -198,10 +201,10 @@ func (q *Queue) offer(by auth.Role, body []byte, wrap func([]byte) []byte, reply
 		q.turns = append(q.turns, s)
 	}
 	room := min(max(sharePerGroup*len(q.log.Groups()), minUnpublished), cmp.Or(q.diskRoom, maxUnpublished))
-	if size == minCharge {
+	if small {
 		room += smallStepReserve
 	}
-	held := heldStep{role: by, wrap: wrap, reply: reply, record: logstate.EncodeStep(q.log.Epoch, by, body), size: size, hasRuns: len(step.Runs) > 0, room: room, receivedAt: q.log.Now()}
+	held := heldStep{role: by, wrap: wrap, reply: reply, record: logstate.EncodeStep(q.log.Epoch, by, body), size: size, small: small, hasRuns: len(step.Runs) > 0, room: room, receivedAt: q.log.Now()}
 	if q.fullGroup != 0 && !held.hasRuns && q.updates(step.Command) {
 		held.update = len(body)
 	}
@@ -271,7 +274,7 @@ func (q *Queue) Admit() {
 	for passed := 0; passed < len(q.turns) && q.log.Shards != nil && q.log.Rules > 0 && q.members.HasRoom(); {
 		s := q.turns[0]
 		q.turns = q.turns[1:]
-		bulk, room := s.held[0].size > minCharge, s.held[0].room
+		bulk, room := !s.held[0].small, s.held[0].room
 		if bulk {
 			room = min(room, max(2*int(q.paceNow(q.log.Now())), leastPerGroup*len(q.log.Shards.Groups)))
 		}
@@ -307,7 +310,7 @@ func (q *Queue) Admit() {
 
 // waitsFor reports whether a step must wait for a slow member. Announces and commands do not queue behind bulk data.
 func (h *heldStep) waitsFor(overrun int64) bool {
-	if h.size == minCharge || h.role == auth.Admin {
+	if h.small || h.role == auth.Admin {
 		return overrun > smallStepReserve
 	}
 	return overrun > 0

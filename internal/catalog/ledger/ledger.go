@@ -111,6 +111,12 @@ func applyCommand(x *rows.Tx, command wire.Command, scope wire.Scope) *wire.Refu
 			recovery.Announced(x, c.Publisher)
 		}
 		return refusal
+	case *wire.Announces:
+		publishers, refusal := contacts.AnnounceAll(x, *c)
+		for _, id := range publishers {
+			recovery.Announced(x, id)
+		}
+		return refusal
 	case *wire.Sampled:
 		return contacts.AddSampled(x, c)
 	case *wire.Advance:

@@ -32,14 +32,12 @@ const (
 	usualAnnounce = 4 << 10
 	maxDecoding   = 4
 	// Announces, small queries, batches of them and whole lists each have their own bound on
-	// requests at the catalog, so that a flood of one kind leaves the others alone.
-	maxAnnounces = 1024
-	maxQueries   = 2048
-	maxBatches   = 64
-	maxLists     = 32
-	// waitingAnnounces includes those that wait to be among maxAnnounces. All publishers may announce at once, after an outage.
+	// requests that wait for the catalog, so that a flood of one kind leaves the others alone.
+	maxQueries = 2048
+	maxBatches = 64
+	maxLists   = 32
+	// waitingAnnounces lets all publishers announce at once, after an outage.
 	waitingAnnounces = wire.MaxPublishers
-	announceWait     = 10 * time.Second
 	// afterHangUp is how long a request keeps its place once its client has gone, since what it asked the catalog goes on.
 	afterHangUp = 2 * time.Second
 )
@@ -168,7 +166,7 @@ var refusalCodes = map[wire.Cause]int{
 }
 
 func (w *Worker) takeAnnounce(senders *senders, g *web.Gate) endpoint {
-	decoding, asking := semaphore.NewWeighted(maxDecoding), semaphore.NewWeighted(maxAnnounces)
+	decoding := semaphore.NewWeighted(maxDecoding)
 	return func(r *http.Request) (any, error) {
 		if !senders.allow(r) {
 			return nil, fail(http.StatusTooManyRequests, "past the limit of %d announces a second from one address, where each %d bytes count as one", AnnounceRate, usualAnnounce)
@@ -177,15 +175,7 @@ func (w *Worker) takeAnnounce(senders *senders, g *web.Gate) endpoint {
 		if err != nil {
 			return nil, err
 		}
-		_, err = gated(g, func(r *http.Request) (any, error) {
-			queued, cancel := context.WithTimeout(r.Context(), announceWait)
-			defer cancel()
-			if asking.Acquire(queued, 1) != nil {
-				return nil, fail(http.StatusServiceUnavailable, "the catalog has not taken the announces before this one in %v", announceWait)
-			}
-			defer asking.Release(1)
-			return nil, w.Announce(r.Context(), a)
-		})(r)
+		_, err = gated(g, func(r *http.Request) (any, error) { return nil, w.Announce(r.Context(), a) })(r)
 		if refusal, ok := errors.AsType[*wire.Refusal](err); ok {
 			return nil, fail(refusalCodes[refusal.Cause], "%s", refusal.Reason)
 		}

@@ -54,6 +54,7 @@ func newMetrics(w *Worker) *metrics {
 	sum("chains_taken_over", "Chains that this worker fetches while another cannot. `hushdex status` names that one.", func(c *followed) int {
 		return min(len(c.standsInFor), 1)
 	})
+	gauge("announces_waiting", "Announces that wait for the catalog to take earlier ones.", w.intake.Waiting)
 	gauge("turns_limit", "Chains that may read and seal entries at once.", func() int { return turns })
 	gauge("turns_taken", "Chains that are reading and sealing entries.", func() int { n, _ := w.turns.Load(); return n })
 	gauge("turns_wanted", "Chains that wait for a turn.", func() int { _, n := w.turns.Load(); return n })

@@ -25,6 +25,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/chain/repeats"
 	"github.com/hushdex/hushdex/internal/ingest/delay"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/ingest/intake"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -73,6 +74,7 @@ type Worker struct {
 	// disk is Config.FS, with deadlines.
 	disk     *disk
 	ledger   wire.Client
+	intake   *intake.Intake
 	turns    *limits.Turns
 	throttle *limits.Throttle
 	keys     *repeats.KeyFiles
@@ -122,6 +124,7 @@ func New(cfg Config) *Worker {
 	w.roster.Store(&roster{})
 	w.heardAt.Store(&time.Time{})
 	w.joinErr.Store(new(errors.New("the catalog has not answered yet")))
+	w.intake = intake.New(intake.Config{Ledger: w.ledger, TakesBatches: func() bool { return w.roster.Load().risen() }, Logged: w.nudge})
 	w.keys = w.newKeyFiles()
 	w.metrics = newMetrics(w)
 	return w
@@ -169,6 +172,7 @@ func (w *Worker) Run(ctx context.Context) error {
 	// The next start tries again, and reports a failure. No stop waits for it, since the disk may hang.
 	defer time.AfterFunc(leftoversKept, func() { _ = w.FS.RemoveAll(w.leftovers()) }).Stop()
 	w.running.Go(func() { w.beat(ctx) })
+	w.running.Go(func() { w.intake.Run(ctx) })
 	w.running.Go(func() { w.watchSilent(ctx) })
 	w.running.Go(func() { w.checkLink(ctx) })
 	w.running.Go(func() { w.watchAbsent(ctx) })
@@ -284,28 +288,26 @@ func (w *Worker) leave() {
 
 // Announce puts an announce in the ledger, where no crash loses it, and tells the publisher's worker.
 func (w *Worker) Announce(ctx context.Context, a fetch.Announce) error {
-	// The ledger would refuse it too, but only from its place in the log, which strangers could so fill.
-	open := w.terms().open
-	if p, err := w.ledger.Publisher(ctx, a.Publisher, open); err != nil {
-		return err
-	} else if p.Barred != "" && !p.Awaits {
-		return &wire.Refusal{Cause: wire.Forbidden, Reason: p.Barred}
-	} else if p.NoRoom != "" {
-		return &wire.Refusal{Cause: wire.OverLimit, Reason: p.NoRoom}
-	}
-	command := &wire.Announce{Publisher: a.Publisher, Ad: a.Head, Addrs: remote.Texts(a.Addrs), Open: open}
-	if _, err := w.ledger.Send(time.Now(), command)(ctx); err != nil {
-		return err
-	}
-	ranked := w.roster.Load().rank(a.Publisher)
-	for _, to := range ranked {
-		switch {
-		case !ranked.concerns(to.Name):
-		case to.Name == w.Self.Name:
-			signal(w.nudged)
-		default:
-			w.Mesh.Send(to.Mesh, loop.Control, []byte{loop.WorkerProtocol})
+	return w.intake.Announce(ctx, wire.Announce{Publisher: a.Publisher, Ad: a.Head, Addrs: remote.Texts(a.Addrs), Open: w.terms().open})
+}
+
+// nudge has the workers of some publishers read the ledger's notices.
+func (w *Worker) nudge(publishers []peer.ID) {
+	r, told := w.roster.Load(), map[string]bool{}
+	for _, id := range publishers {
+		if len(told) == len(r.Workers) {
+			return
+		}
+		ranked := r.rank(id)
+		for _, to := range ranked {
+			if told[to.Name] || !ranked.concerns(to.Name) {
+				continue
+			}
+			if told[to.Name] = true; to.Name == w.Self.Name {
+				signal(w.nudged)
+			} else {
+				w.Mesh.Send(to.Mesh, loop.Control, []byte{loop.WorkerProtocol})
+			}
 		}
 	}
-	return nil
 }

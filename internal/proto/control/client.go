@@ -17,6 +17,9 @@ import (
 const (
 	// MaxHold is how long the catalog keeps a step waiting for room before it answers ErrBusy.
 	MaxHold = 5 * time.Second
+	// AnnounceSource is the Source of all announces. Their steps never queue behind bulk data, up to MaxAnnouncesSize each.
+	AnnounceSource   = "announces"
+	MaxAnnouncesSize = 128 << 10
 	// MaxAwait is how long the leader holds an AwaitPublication.
 	MaxAwait = 200 * time.Millisecond
 	// CallTimeout is how long a client waits for a reply. It covers MaxHold and an election.

@@ -28,28 +28,76 @@ func Check(x *rows.Tx, a *wire.Announce) *wire.Refusal {
 
 // Announce has a publisher followed, if the policy admits it, and wakes its worker. If it refuses, it has changed nothing.
 func Announce(x *rows.Tx, a *wire.Announce) *wire.Refusal {
+	if refusal := permit(x, a); refusal != nil {
+		return refusal
+	}
+	return take(x, a)
+}
+
+// AnnounceAll is Announce for each of several. It returns their publishers. After a refusal, the step must fail.
+func AnnounceAll(x *rows.Tx, all wire.Announces) (publishers []peer.ID, _ *wire.Refusal) {
+	if len(all) > wire.MaxAnnounces || slices.ContainsFunc(all, func(a wire.Announce) bool { return a.Followed }) {
+		return nil, wire.Refuse(wire.Invalid, "a step may have %d announces, and none from a worker's notes", wire.MaxAnnounces)
+	}
+	// A step does not see its own changes to a contact, so those of one publisher go together.
+	byPublisher := make(map[peer.ID][]*wire.Announce, len(all))
+	for i := range all {
+		a := &all[i]
+		if refusal := permit(x, a); refusal != nil {
+			refusal.Op = uint32(i + 1)
+			return nil, refusal
+		}
+		if byPublisher[a.Publisher] == nil {
+			publishers = append(publishers, a.Publisher)
+		}
+		byPublisher[a.Publisher] = append(byPublisher[a.Publisher], a)
+	}
+	for _, id := range publishers {
+		if refusal := take(x, byPublisher[id]...); refusal != nil {
+			refusal.Op = uint32(slices.IndexFunc(all, func(a wire.Announce) bool { return a.Publisher == id }) + 1)
+			return nil, refusal
+		}
+	}
+	return publishers, nil
+}
+
+func permit(x *rows.Tx, a *wire.Announce) *wire.Refusal {
 	if refusal := Check(x, a); refusal != nil {
 		return refusal
 	}
-	rules := x.Rules()
 	if reason := policy.Barred(x.State, a.Publisher, a.Open); reason != "" {
 		return wire.Refuse(wire.Forbidden, "%s", reason)
 	}
-	contact, known := x.Contact(a.Publisher)
+	return nil
+}
+
+// take stores one publisher's announces, which are permitted and oldest first.
+func take(x *rows.Tx, announces ...*wire.Announce) *wire.Refusal {
+	rules, publisher := x.Rules(), announces[0].Publisher
+	contact, known := x.Contact(publisher)
 	if !known {
-		if reason := NoRoom(x.State, a.Publisher, x.Global.Contacts); reason != "" {
+		if reason := NoRoom(x.State, publisher, x.Global.Contacts); reason != "" {
 			return wire.Refuse(wire.OverLimit, "%s", reason)
 		}
 		x.Global.Contacts++
-		history.Revive(x, a.Publisher)
+		history.Revive(x, publisher)
 	}
-	contact.Candidates, _ = NewestFirst(a.Addrs, contact.Candidates, rules.Candidates)
-	var dropped []cid.Cid
-	contact.Announced, dropped = NewestFirst([]cid.Cid{a.Ad}, contact.Announced, rules.Announced)
-	keepOverflow(x, a.Publisher, &contact, dropped)
-	history.UnmarkAnnounced(x, a.Publisher, dropped)
-	history.MarkOpen(x, a.Ad, a.Publisher, history.Mark{Kind: history.Announced})
-	notice(x, a.Publisher, contact)
+	var ads, dropped []cid.Cid
+	for _, a := range announces {
+		var last []cid.Cid
+		contact.Candidates, _ = NewestFirst(a.Addrs, contact.Candidates, rules.Candidates)
+		contact.Announced, last = NewestFirst([]cid.Cid{a.Ad}, contact.Announced, rules.Announced)
+		ads, dropped = append(ads, a.Ad), append(dropped, last...)
+	}
+	dropped = slices.DeleteFunc(dropped, func(ad cid.Cid) bool { return slices.Contains(contact.Announced, ad) })
+	keepOverflow(x, publisher, &contact, dropped, ads)
+	history.UnmarkAnnounced(x, publisher, dropped)
+	for _, ad := range contact.Announced {
+		if slices.Contains(ads, ad) {
+			history.MarkOpen(x, ad, publisher, history.Mark{Kind: history.Announced})
+		}
+	}
+	notice(x, publisher, contact)
 	return nil
 }
 

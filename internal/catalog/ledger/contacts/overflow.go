@@ -45,9 +45,10 @@ func isAhead(s *rows.State, publisher peer.ID, ad cid.Cid) bool {
 	return !applied
 }
 
-func keepOverflow(x *rows.Tx, publisher peer.ID, contact *wire.Contact, dropped []cid.Cid) {
+// keepOverflow takes the announces that a step has dropped, and those that it has brought, which have no mark yet.
+func keepOverflow(x *rows.Tx, publisher peer.ID, contact *wire.Contact, dropped, brought []cid.Cid) {
 	for _, ad := range dropped {
-		if x.Chain(publisher).Presence != wire.Unheard && isAhead(x.State, publisher, ad) {
+		if x.Chain(publisher).Presence != wire.Unheard && (slices.Contains(brought, ad) || isAhead(x.State, publisher, ad)) {
 			addOverflow(x, publisher, contact, ad)
 		}
 	}

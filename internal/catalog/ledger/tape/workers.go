@@ -22,6 +22,14 @@ func (g *generator) announce() {
 	}
 	g.worker().Send(g.now(), a)
 	if g.rarely() {
+		all := make(wire.Announces, 1+g.IntN(6))
+		for i := range all {
+			id := g.peer()
+			all[i] = wire.Announce{Publisher: id, Ad: pick(g, g.heads[id], g.someAd()), Addrs: g.addrs(), Open: true}
+		}
+		g.worker().Send(g.now(), &all)
+	}
+	if g.rarely() {
 		g.worker().Send(g.now(), &wire.Sampled{Publisher: publisher, Heads: []cid.Cid{g.heads[publisher]}})
 	}
 }

@@ -70,6 +70,25 @@ func (a *Announce) Code(c *coding.Coder) {
 	}
 }
 
+// Size returns about how many bytes it takes in a step.
+func (a *Announce) Size() int {
+	size := len(a.Publisher) + a.Ad.ByteLen() + 8
+	for _, addr := range a.Addrs {
+		size += len(addr) + 2
+	}
+	return size
+}
+
+// MaxAnnounces keeps the time of Announces in the ledger to a few milliseconds.
+const MaxAnnounces = 256
+
+// Announces are several in one step, oldest first, none of which is Followed. If one is refused, so are all, and Refusal.Op is its index plus 1.
+type Announces []Announce
+
+func (*Announces) StepKind() uint8 { return announcesKind }
+
+func (all *Announces) Code(c *coding.Coder) { coding.List(c, (*[]Announce)(all), coding.Record) }
+
 // A Sampled puts heads that a worker has seen into the ring. They are only places to fetch from, and count as no announce.
 type Sampled struct {
 	Publisher peer.ID

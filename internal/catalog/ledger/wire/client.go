@@ -116,8 +116,8 @@ type Client struct {
 func (c Client) Send(now time.Time, command Command, runs ...index.Run) (wait func(context.Context) (index.Position, error)) {
 	step := control.Step{Source: "operator", Command: EncodeLogged(Logged{now, command, c.Reason, c.Scope}), Runs: runs}
 	switch command := command.(type) {
-	case *Announce, *Sampled:
-		step.Source = "announces"
+	case *Announce, *Announces, *Sampled:
+		step.Source = control.AnnounceSource
 	case *Advance:
 		step.Source = command.Publisher.String()
 	}

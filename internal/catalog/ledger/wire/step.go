@@ -55,26 +55,27 @@ func Refuse(cause Cause, format string, args ...any) *Refusal {
 	return &Refusal{Cause: cause, Reason: fmt.Sprintf(format, args...)}
 }
 
-// A Command is an *Announce, a *Sampled, an *Advance, an *operator.Command, a *Takedown, a *Note or an *Upkeep.
+// A Command is an *Announce, *Announces, a *Sampled, an *Advance, an *operator.Command, a *Takedown, a *Note or an *Upkeep.
 type Command interface {
 	coding.Coded
 	StepKind() uint8
 }
 
 const (
-	announceKind uint8 = 1
-	advanceKind  uint8 = 2
-	operatorKind       = operator.StepKind
-	upkeepKind   uint8 = 4
-	takedownKind uint8 = 5
-	noteKind     uint8 = 6
-	sampledKind  uint8 = 7
+	announceKind  uint8 = 1
+	advanceKind   uint8 = 2
+	operatorKind        = operator.StepKind
+	upkeepKind    uint8 = 4
+	takedownKind  uint8 = 5
+	noteKind      uint8 = 6
+	sampledKind   uint8 = 7
+	announcesKind uint8 = 8
 )
 
 // senders holds the role that each kind of command needs.
 var senders = [...]auth.Role{
 	announceKind: auth.Ingest, advanceKind: auth.Ingest, operatorKind: auth.Admin, upkeepKind: auth.Catalog, takedownKind: auth.Admin, noteKind: auth.Admin,
-	sampledKind: auth.Ingest,
+	sampledKind: auth.Ingest, announcesKind: auth.Ingest,
 }
 
 // A Logged is a Command as it stands in the log.
@@ -100,6 +101,8 @@ func (s *Logged) Code(c *coding.Coder) {
 		switch kind {
 		case announceKind:
 			s.Command = new(Announce)
+		case announcesKind:
+			s.Command = new(Announces)
 		case advanceKind:
 			s.Command = new(Advance)
 		case operatorKind:

@@ -1,0 +1,253 @@
+// Package intake puts a worker's announces into the catalog's log, many in each step when many come.
+package intake
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/fair"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+const (
+	// MaxWait is how long an announce may wait for its place in a batch.
+	MaxWait = 10 * time.Second
+	// maxChecks bounds the queries that ask whether a publisher would be refused.
+	maxChecks = 1024
+	// A batch is sent once the one before it is answered, so announces get a bounded share of a catalog that is overloaded.
+	// One that is far away is sent another after overlapAfter, up to maxBatches.
+	overlapAfter = 100 * time.Millisecond
+	maxBatches   = 4
+	// The next batch gathers for gatherEach for each announce of the last one but the first, and for gatherMost at most.
+	// So a lone announce never waits, and thousands a second take 50 steps.
+	gatherEach, gatherMost = 2 * time.Millisecond, 20 * time.Millisecond
+	// remembered is how long a publisher counts as accepted after its last announce.
+	remembered = time.Minute
+)
+
+var (
+	errOverdue = fmt.Errorf("the catalog has not taken the announces before this one in %v", MaxWait)
+	errStopped = errors.New("this worker is stopping")
+)
+
+// A Config connects an Intake to its worker.
+type Config struct {
+	Ledger wire.Client
+	// TakesBatches reports whether the cluster version has them.
+	TakesBatches func() bool
+	// Logged hears of the publishers whose announces have just gone into the log.
+	Logged func([]peer.ID)
+}
+
+// An Intake takes announces from any goroutine. Its callers bound how many wait.
+type Intake struct {
+	Config
+	checks *semaphore.Weighted
+	// arrived holds a token when the queue may not be empty. stopped is closed when Run ends.
+	arrived, stopped chan struct{}
+
+	mu    sync.Mutex
+	queue fair.Queue[*request]
+	// accepted has when each publisher last announced or was answered, if the ledger has taken its last announce.
+	accepted map[peer.ID]time.Time
+	sweptAt  time.Time
+}
+
+type request struct {
+	wire.Announce
+	// answer has room for the one that it gets.
+	answer chan error
+}
+
+// New returns an Intake, which takes nothing until it runs.
+func New(cfg Config) *Intake {
+	return &Intake{
+		Config: cfg, checks: semaphore.NewWeighted(maxChecks),
+		arrived: make(chan struct{}, 1), stopped: make(chan struct{}), accepted: map[peer.ID]time.Time{},
+	}
+}
+
+// Announce returns nil once an announce is in the log. Its error may be a *wire.Refusal.
+func (in *Intake) Announce(ctx context.Context, a wire.Announce) error {
+	queued, cancel := context.WithTimeoutCause(ctx, MaxWait, errOverdue)
+	defer cancel()
+	rest, accepted := in.rest(a.Publisher)
+	if !accepted {
+		if err := in.check(ctx, queued, &a); err != nil {
+			return err
+		}
+	}
+	r := &request{a, make(chan error, 1)}
+	in.mu.Lock()
+	place := in.queue.Push(r, rest)
+	in.mu.Unlock()
+	in.signal()
+	var why error
+	select {
+	case err := <-r.answer:
+		return err
+	case <-queued.Done():
+		why = context.Cause(queued)
+	case <-in.stopped:
+		why = errStopped
+	}
+	in.mu.Lock()
+	unsent := in.queue.Remove(place)
+	in.mu.Unlock()
+	if unsent {
+		return why
+	}
+	select {
+	case err := <-r.answer:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Waiting returns how many announces wait for a batch.
+func (in *Intake) Waiting() int {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.queue.Len()
+}
+
+func (in *Intake) signal() {
+	select {
+	case in.arrived <- struct{}{}:
+	default:
+	}
+}
+
+// rest returns how long a publisher has been quiet, and whether the ledger has lately taken an announce of it.
+func (in *Intake) rest(publisher peer.ID) (_ time.Duration, accepted bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	rest := min(time.Since(in.accepted[publisher]), remembered)
+	if accepted = rest < remembered; accepted {
+		in.accepted[publisher] = time.Now()
+	}
+	return rest, accepted
+}
+
+// check refuses what the ledger would refuse too, but only from its place in the log, which strangers could so fill.
+func (in *Intake) check(ctx, queued context.Context, a *wire.Announce) error {
+	if in.checks.Acquire(queued, 1) != nil {
+		return context.Cause(queued)
+	}
+	defer in.checks.Release(1)
+	switch p, err := in.Ledger.Publisher(ctx, a.Publisher, a.Open); {
+	case err != nil:
+		return err
+	case p.Barred != "" && !p.Awaits:
+		return &wire.Refusal{Cause: wire.Forbidden, Reason: p.Barred}
+	case p.NoRoom != "":
+		return &wire.Refusal{Cause: wire.OverLimit, Reason: p.NoRoom}
+	}
+	return nil
+}
+
+// Run sends batches until ctx ends.
+func (in *Intake) Run(ctx context.Context) {
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	defer close(in.stopped)
+	for room := semaphore.NewWeighted(maxBatches); room.Acquire(ctx, 1) == nil; {
+		batch := in.next(ctx)
+		if len(batch) == 0 {
+			return
+		}
+		gathered, answered := time.Now().Add(min(time.Duration(len(batch)-1)*gatherEach, gatherMost)), make(chan struct{})
+		sending.Go(func() {
+			defer room.Release(1)
+			defer close(answered)
+			in.commit(ctx, batch)
+		})
+		select {
+		case <-answered:
+			time.Sleep(time.Until(gathered))
+		case <-time.After(overlapAfter):
+		}
+	}
+}
+
+// next waits for announces, and returns as many as fit a step. It returns none once ctx ends.
+func (in *Intake) next(ctx context.Context) (batch []*request) {
+	for {
+		in.mu.Lock()
+		for size := 0; in.queue.Len() > 0 && len(batch) < wire.MaxAnnounces && size < control.MaxAnnouncesSize/2; {
+			r := in.queue.Pop()
+			batch, size = append(batch, r), size+r.Size()
+		}
+		in.mu.Unlock()
+		if len(batch) > 0 {
+			return batch
+		}
+		select {
+		case <-in.arrived:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// commit answers every request of a batch. The ledger takes all of one or none, so it is sent again without one that is refused.
+func (in *Intake) commit(ctx context.Context, batch []*request) {
+	for len(batch) > 1 && in.TakesBatches() {
+		all := make(wire.Announces, len(batch))
+		for i, r := range batch {
+			all[i] = r.Announce
+		}
+		_, err := in.Ledger.Send(time.Now(), &all)(ctx)
+		refusal, refused := errors.AsType[*wire.Refusal](err)
+		if !refused {
+			in.answer(batch, err)
+			return
+		} else if refusal.Op == 0 || int(refusal.Op) > len(batch) { // It is about the batch as such.
+			break
+		}
+		i := int(refusal.Op) - 1
+		in.answer(batch[i:i+1], err)
+		batch = slices.Delete(batch, i, i+1)
+	}
+	var waits []func()
+	for i, r := range batch {
+		committed := in.Ledger.Send(time.Now(), &r.Announce)
+		waits = append(waits, func() { _, err := committed(ctx); in.answer(batch[i:i+1], err) })
+	}
+	for _, wait := range waits {
+		wait()
+	}
+}
+
+func (in *Intake) answer(requests []*request, err error) {
+	now, publishers := time.Now(), make([]peer.ID, len(requests))
+	in.mu.Lock()
+	for i, r := range requests {
+		if publishers[i] = r.Publisher; err == nil {
+			in.accepted[r.Publisher] = now
+		} else if _, refused := errors.AsType[*wire.Refusal](err); refused {
+			delete(in.accepted, r.Publisher)
+		}
+	}
+	if now.Sub(in.sweptAt) >= remembered {
+		in.sweptAt = now
+		maps.DeleteFunc(in.accepted, func(_ peer.ID, at time.Time) bool { return now.Sub(at) >= remembered })
+	}
+	in.mu.Unlock()
+	if err == nil {
+		in.Logged(publishers)
+	}
+	for _, r := range requests {
+		r.answer <- err
+	}
+}
