@@ -128,10 +128,15 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 	var served streak
 	var busy wire.Token // the other worker's last, while undoes is set
 	courtesy := 0
+	// busyAt is the end of the last round that was more than a poll which found nothing.
+	busyAt, polls := time.Now().Add(-w.Timing.Poll), false
 	for pace := rate.NewLimiter(roundsPerSecond, 4); pace.Wait(ctx) == nil; {
-		turn, interrupt := context.WithCancel(delay.With(ctx, meter))
+		turn, interrupt, entered := w.enter(delay.With(ctx, meter), c, time.Since(busyAt))
+		if !entered {
+			return
+		}
 		w.mu.Lock()
-		ranked, reach := c.ranking, c.reach
+		ranked, reach, headBefore := c.ranking, c.reach, f.Progress().Head
 		c.interrupt = interrupt
 		w.mu.Unlock()
 		if !slices.Equal(ranked, last) {
@@ -186,10 +191,15 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 			w.metrics.failedRounds.Inc()
 			w.Log.Debug("could not finish reading a chain, and will try again", "publisher", id, "error", err, "again", again)
 		}
+		if !polls || err != nil || f.Progress().Head != headBefore {
+			busyAt = time.Now()
+		}
 		select {
 		case <-ctx.Done():
 		case <-c.wake:
+			polls = false
 		case <-time.After(again):
+			polls = again > 0
 		}
 	}
 }

@@ -55,6 +55,7 @@ func newMetrics(w *Worker) *metrics {
 		return min(len(c.standsInFor), 1)
 	})
 	gauge("announces_waiting", "Announces that wait for the catalog to take earlier ones.", w.intake.Waiting)
+	gauge("chains_queued", "Chains that wait for the catalog to answer others, before they ask their publishers for more.", w.gate.Waiting)
 	gauge("turns_limit", "Chains that may read and seal entries at once.", func() int { return turns })
 	gauge("turns_taken", "Chains that are reading and sealing entries.", func() int { n, _ := w.turns.Load(); return n })
 	gauge("turns_wanted", "Chains that wait for a turn.", func() int { _, n := w.turns.Load(); return n })

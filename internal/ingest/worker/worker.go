@@ -24,6 +24,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/chain/remote"
 	"github.com/hushdex/hushdex/internal/ingest/chain/repeats"
 	"github.com/hushdex/hushdex/internal/ingest/delay"
+	"github.com/hushdex/hushdex/internal/ingest/fair"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/ingest/intake"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -74,6 +75,7 @@ type Worker struct {
 	// disk is Config.FS, with deadlines.
 	disk     *disk
 	ledger   wire.Client
+	gate     *fair.Gate
 	intake   *intake.Intake
 	turns    *limits.Turns
 	throttle *limits.Throttle
@@ -106,13 +108,14 @@ type Worker struct {
 
 // New returns a worker that is not yet running.
 func New(cfg Config) *Worker {
-	disk := &disk{FS: cfg.FS}
+	disk, gate := &disk{FS: cfg.FS}, &fair.Gate{}
 	cfg.FS = disk
 	w := &Worker{
 		Config:      cfg,
 		Delays:      delay.Exchange{Mesh: cfg.Mesh, Board: &delay.Board{}},
 		disk:        disk,
-		ledger:      wire.Client{Catalog: meteredCatalog{wire.Blocking(cfg.Catalog)}},
+		ledger:      wire.Client{Catalog: meteredCatalog{gatedCatalog{wire.Blocking(cfg.Catalog), gate}}},
+		gate:        gate,
 		turns:       limits.NewTurns(turns),
 		throttle:    limits.NewThrottle(),
 		nudged:      make(chan struct{}, 1),
