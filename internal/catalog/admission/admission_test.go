@@ -313,3 +313,12 @@ func TestWorkersCutStepsToTheSmallestReserve(t *testing.T) {
 		t.Errorf("on a small disk the limit is %d", got)
 	}
 }
+
+func TestABatchOfAnnouncesDoesNotWaitBehindBulkData(t *testing.T) {
+	f := newFixture(1)
+	for n := 0; f.offer(fmt.Sprint(n), stepSize); n++ {
+	}
+	if f.offer("chain", 40<<10) || !f.offer(control.AnnounceSource, 40<<10) {
+		t.Error("only the announces should have passed")
+	}
+}

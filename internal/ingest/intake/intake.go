@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -34,10 +33,7 @@ const (
 	remembered = time.Minute
 )
 
-var (
-	errOverdue = fmt.Errorf("the catalog has not taken the announces before this one in %v", MaxWait)
-	errStopped = errors.New("this worker is stopping")
-)
+var errOverdue = fmt.Errorf("the catalog has not taken the announces before this one in %v", MaxWait)
 
 // A Config connects an Intake to its worker.
 type Config struct {
@@ -51,12 +47,13 @@ type Config struct {
 // An Intake takes announces from any goroutine. Its callers bound how many wait.
 type Intake struct {
 	Config
-	checks *semaphore.Weighted
-	// arrived holds a token when the queue may not be empty. stopped is closed when Run ends.
-	arrived, stopped chan struct{}
+	rules           wire.RuleSet
+	checks, batches *semaphore.Weighted
 
 	mu    sync.Mutex
 	queue fair.Queue[*request]
+	// sending is set while a goroutine empties the queue. It ends when that is done.
+	sending bool
 	// accepted has when each publisher last announced or was answered, if the ledger has taken its last announce.
 	accepted map[peer.ID]time.Time
 	sweptAt  time.Time
@@ -68,16 +65,19 @@ type request struct {
 	answer chan error
 }
 
-// New returns an Intake, which takes nothing until it runs.
+// New returns an Intake.
 func New(cfg Config) *Intake {
 	return &Intake{
-		Config: cfg, checks: semaphore.NewWeighted(maxChecks),
-		arrived: make(chan struct{}, 1), stopped: make(chan struct{}), accepted: map[peer.ID]time.Time{},
+		Config: cfg, rules: wire.NewestRules(), accepted: map[peer.ID]time.Time{},
+		checks: semaphore.NewWeighted(maxChecks), batches: semaphore.NewWeighted(maxBatches),
 	}
 }
 
 // Announce returns nil once an announce is in the log. Its error may be a *wire.Refusal.
 func (in *Intake) Announce(ctx context.Context, a wire.Announce) error {
+	if refusal := a.Check(&in.rules); refusal != nil { // or it would spoil a batch
+		return refusal
+	}
 	queued, cancel := context.WithTimeoutCause(ctx, MaxWait, errOverdue)
 	defer cancel()
 	rest, accepted := in.rest(a.Publisher)
@@ -89,22 +89,21 @@ func (in *Intake) Announce(ctx context.Context, a wire.Announce) error {
 	r := &request{a, make(chan error, 1)}
 	in.mu.Lock()
 	place := in.queue.Push(r, rest)
+	if !in.sending {
+		in.sending = true
+		go in.send()
+	}
 	in.mu.Unlock()
-	in.signal()
-	var why error
 	select {
 	case err := <-r.answer:
 		return err
 	case <-queued.Done():
-		why = context.Cause(queued)
-	case <-in.stopped:
-		why = errStopped
 	}
 	in.mu.Lock()
 	unsent := in.queue.Remove(place)
 	in.mu.Unlock()
 	if unsent {
-		return why
+		return context.Cause(queued)
 	}
 	select {
 	case err := <-r.answer:
@@ -119,13 +118,6 @@ func (in *Intake) Waiting() int {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	return in.queue.Len()
-}
-
-func (in *Intake) signal() {
-	select {
-	case in.arrived <- struct{}{}:
-	default:
-	}
 }
 
 // rest returns how long a publisher has been quiet, and whether the ledger has lately taken an announce of it.
@@ -156,22 +148,20 @@ func (in *Intake) check(ctx, queued context.Context, a *wire.Announce) error {
 	return nil
 }
 
-// Run sends batches until ctx ends.
-func (in *Intake) Run(ctx context.Context) {
-	var sending sync.WaitGroup
-	defer sending.Wait()
-	defer close(in.stopped)
-	for room := semaphore.NewWeighted(maxBatches); room.Acquire(ctx, 1) == nil; {
-		batch := in.next(ctx)
+// send sends batches until the queue is empty. The catalog's client answers or fails every call, so it needs no deadline.
+func (in *Intake) send() {
+	for ctx := context.Background(); in.batches.Acquire(ctx, 1) == nil; {
+		batch := in.next()
 		if len(batch) == 0 {
+			in.batches.Release(1)
 			return
 		}
 		gathered, answered := time.Now().Add(min(time.Duration(len(batch)-1)*gatherEach, gatherMost)), make(chan struct{})
-		sending.Go(func() {
-			defer room.Release(1)
+		go func() {
+			defer in.batches.Release(1)
 			defer close(answered)
 			in.commit(ctx, batch)
-		})
+		}()
 		select {
 		case <-answered:
 			time.Sleep(time.Until(gathered))
@@ -180,44 +170,29 @@ func (in *Intake) Run(ctx context.Context) {
 	}
 }
 
-// next waits for announces, and returns as many as fit a step. It returns none once ctx ends.
-func (in *Intake) next(ctx context.Context) (batch []*request) {
-	for {
-		in.mu.Lock()
-		for size := 0; in.queue.Len() > 0 && len(batch) < wire.MaxAnnounces && size < control.MaxAnnouncesSize/2; {
-			r := in.queue.Pop()
-			batch, size = append(batch, r), size+r.Size()
-		}
-		in.mu.Unlock()
-		if len(batch) > 0 {
-			return batch
-		}
-		select {
-		case <-in.arrived:
-		case <-ctx.Done():
-			return nil
-		}
+// next returns as many announces as fit a step. If there are none, the sending ends.
+func (in *Intake) next() (batch []*request) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for size := 0; in.queue.Len() > 0 && len(batch) < wire.MaxAnnounces && size < control.MaxAnnouncesSize/2; {
+		r := in.queue.Pop()
+		batch, size = append(batch, r), size+r.Size()
 	}
+	in.sending = len(batch) > 0
+	return batch
 }
 
-// commit answers every request of a batch. The ledger takes all of one or none, so it is sent again without one that is refused.
+// commit answers every request of a batch. The ledger takes all of it or none. A refusal is rare, since each was checked, and then they go one by one.
 func (in *Intake) commit(ctx context.Context, batch []*request) {
-	for len(batch) > 1 && in.TakesBatches() {
+	if len(batch) > 1 && in.TakesBatches() {
 		all := make(wire.Announces, len(batch))
 		for i, r := range batch {
 			all[i] = r.Announce
 		}
-		_, err := in.Ledger.Send(time.Now(), &all)(ctx)
-		refusal, refused := errors.AsType[*wire.Refusal](err)
-		if !refused {
+		if _, err := in.Ledger.Send(time.Now(), &all)(ctx); !isRefusal(err) {
 			in.answer(batch, err)
 			return
-		} else if refusal.Op == 0 || int(refusal.Op) > len(batch) { // It is about the batch as such.
-			break
 		}
-		i := int(refusal.Op) - 1
-		in.answer(batch[i:i+1], err)
-		batch = slices.Delete(batch, i, i+1)
 	}
 	var waits []func()
 	for i, r := range batch {
@@ -229,13 +204,18 @@ func (in *Intake) commit(ctx context.Context, batch []*request) {
 	}
 }
 
+func isRefusal(err error) bool {
+	_, refused := errors.AsType[*wire.Refusal](err)
+	return refused
+}
+
 func (in *Intake) answer(requests []*request, err error) {
 	now, publishers := time.Now(), make([]peer.ID, len(requests))
 	in.mu.Lock()
 	for i, r := range requests {
 		if publishers[i] = r.Publisher; err == nil {
 			in.accepted[r.Publisher] = now
-		} else if _, refused := errors.AsType[*wire.Refusal](err); refused {
+		} else if isRefusal(err) {
 			delete(in.accepted, r.Publisher)
 		}
 	}

@@ -175,7 +175,6 @@ func (w *Worker) Run(ctx context.Context) error {
 	// The next start tries again, and reports a failure. No stop waits for it, since the disk may hang.
 	defer time.AfterFunc(leftoversKept, func() { _ = w.FS.RemoveAll(w.leftovers()) }).Stop()
 	w.running.Go(func() { w.beat(ctx) })
-	w.running.Go(func() { w.intake.Run(ctx) })
 	w.running.Go(func() { w.watchSilent(ctx) })
 	w.running.Go(func() { w.checkLink(ctx) })
 	w.running.Go(func() { w.watchAbsent(ctx) })

@@ -14,18 +14,6 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
-// Check refuses an announce that is incomplete or too long.
-func Check(x *rows.Tx, a *wire.Announce) *wire.Refusal {
-	rules := x.Rules()
-	if a.Publisher == "" || !a.Ad.Defined() || uint64(max(len(a.Publisher), a.Ad.ByteLen())) > rules.NameSize {
-		return wire.Refuse(wire.Invalid, "an announce needs a publisher and an advertisement, each of at most %d bytes", rules.NameSize)
-	}
-	if rules.LongText(a.Addrs...) {
-		return wire.Refuse(wire.Invalid, "an address may take %d bytes", rules.TextSize)
-	}
-	return nil
-}
-
 // Announce has a publisher followed, if the policy admits it, and wakes its worker. If it refuses, it has changed nothing.
 func Announce(x *rows.Tx, a *wire.Announce) *wire.Refusal {
 	if refusal := permit(x, a); refusal != nil {
@@ -44,7 +32,6 @@ func AnnounceAll(x *rows.Tx, all wire.Announces) (publishers []peer.ID, _ *wire.
 	for i := range all {
 		a := &all[i]
 		if refusal := permit(x, a); refusal != nil {
-			refusal.Op = uint32(i + 1)
 			return nil, refusal
 		}
 		if byPublisher[a.Publisher] == nil {
@@ -54,7 +41,6 @@ func AnnounceAll(x *rows.Tx, all wire.Announces) (publishers []peer.ID, _ *wire.
 	}
 	for _, id := range publishers {
 		if refusal := take(x, byPublisher[id]...); refusal != nil {
-			refusal.Op = uint32(slices.IndexFunc(all, func(a wire.Announce) bool { return a.Publisher == id }) + 1)
 			return nil, refusal
 		}
 	}
@@ -62,7 +48,7 @@ func AnnounceAll(x *rows.Tx, all wire.Announces) (publishers []peer.ID, _ *wire.
 }
 
 func permit(x *rows.Tx, a *wire.Announce) *wire.Refusal {
-	if refusal := Check(x, a); refusal != nil {
+	if refusal := a.Check(x.Rules()); refusal != nil {
 		return refusal
 	}
 	if reason := policy.Barred(x.State, a.Publisher, a.Open); reason != "" {

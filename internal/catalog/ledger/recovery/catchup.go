@@ -59,7 +59,7 @@ func StopExpecting(x *rows.Tx, provider peer.ID, ad string) {
 
 // Recall takes a worker's note. The chain must come that far again, even if it may not be followed now.
 func Recall(x *rows.Tx, a *wire.Announce) *wire.Refusal {
-	if refusal := contacts.Check(x, a); refusal != nil {
+	if refusal := a.Check(x.Rules()); refusal != nil {
 		return refusal
 	}
 	sum := sha256.Sum256(coding.EncodeAs(coding.Sixth, a)) // in one encoding, so that an upgrade makes no note new

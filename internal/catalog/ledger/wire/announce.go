@@ -70,6 +70,17 @@ func (a *Announce) Code(c *coding.Coder) {
 	}
 }
 
+// Check refuses an announce that is incomplete or too long.
+func (a *Announce) Check(rules *RuleSet) *Refusal {
+	if a.Publisher == "" || !a.Ad.Defined() || uint64(max(len(a.Publisher), a.Ad.ByteLen())) > rules.NameSize {
+		return Refuse(Invalid, "an announce needs a publisher and an advertisement, each of at most %d bytes", rules.NameSize)
+	}
+	if rules.LongText(a.Addrs...) {
+		return Refuse(Invalid, "an address may take %d bytes", rules.TextSize)
+	}
+	return nil
+}
+
 // Size returns about how many bytes it takes in a step.
 func (a *Announce) Size() int {
 	size := len(a.Publisher) + a.Ad.ByteLen() + 8
@@ -82,7 +93,7 @@ func (a *Announce) Size() int {
 // MaxAnnounces keeps the time of Announces in the ledger to a few milliseconds.
 const MaxAnnounces = 256
 
-// Announces are several in one step, oldest first, none of which is Followed. If one is refused, so are all, and Refusal.Op is its index plus 1.
+// Announces are several in one step, oldest first, none of which is Followed. If one is refused, so are all.
 type Announces []Announce
 
 func (*Announces) StepKind() uint8 { return announcesKind }

@@ -1,0 +1,62 @@
+package ledger_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+)
+
+func TestABatchOfAnnouncesDoesWhatTheyDoOneByOne(t *testing.T) {
+	const ads = 40
+	publishers := []peer.ID{ledgertest.Provider, ledgertest.Stranger}
+	describe := func(c *ledgertest.Catalog) (lines []string) {
+		client := c.Client(auth.Ingest)
+		noticed, _, err := client.Notices(t.Context(), "")
+		lines = append(lines, fmt.Sprint(slices.Sorted(slices.Values(noticed)), err))
+		for _, id := range publishers {
+			p, err := client.Publisher(t.Context(), id, true)
+			lines = append(lines, fmt.Sprint(p.Contact.Announced, p.Contact.Candidates, err))
+		}
+		for n := range ads {
+			status, err := client.Ad(t.Context(), ledgertest.Name(n))
+			lines = append(lines, fmt.Sprint(n, status.State, status.Publisher, err))
+		}
+		return lines
+	}
+	rng := rand.New(rand.NewPCG(1, 2))
+	batched, single := ledgertest.New(t, index.Compact), ledgertest.New(t, index.Compact)
+	for range 50 {
+		all := make(wire.Announces, 1+rng.IntN(60))
+		for i := range all {
+			all[i] = wire.Announce{Publisher: publishers[rng.IntN(2)], Ad: ledgertest.Name(rng.IntN(ads)), Addrs: []string{fmt.Sprint(rng.IntN(50))}, Open: true}
+			if err := ledgertest.Send(single, auth.Ingest, &all[i]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := ledgertest.Send(batched, auth.Ingest, &all); err != nil {
+			t.Fatal(err)
+		}
+		if got, want := describe(batched), describe(single); !slices.Equal(got, want) {
+			t.Fatalf("after %v:\n got %v\nwant %v", all, got, want)
+		}
+	}
+	before := describe(batched)
+	fresh := wire.Announce{Publisher: publishers[0], Ad: ledgertest.Name("new"), Open: true}
+	for name, bad := range map[string]wire.Announce{
+		"closed":   {Publisher: publishers[1], Ad: fresh.Ad},
+		"no CID":   {Publisher: publishers[1], Open: true},
+		"followed": {Publisher: publishers[1], Ad: fresh.Ad, Open: true, Followed: true},
+	} {
+		if ledgertest.Send(batched, auth.Ingest, &wire.Announces{fresh, bad}) == nil || !slices.Equal(describe(batched), before) {
+			t.Errorf("%s: the batch was not refused whole", name)
+		}
+	}
+}

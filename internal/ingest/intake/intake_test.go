@@ -1,0 +1,139 @@
+package intake_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/intake"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+// A rig is an Intake at a catalog that takes some time to answer a step.
+type rig struct {
+	ledgertest.Conn
+	*intake.Intake
+	t              *testing.T
+	commitTakes    time.Duration
+	old            bool
+	steps, queries atomic.Int64
+}
+
+func newRig(t *testing.T, commitTakes time.Duration) *rig {
+	r := &rig{Conn: ledgertest.Conn{Catalog: ledgertest.New(t, index.Compact), Role: auth.Ingest}, t: t, commitTakes: commitTakes}
+	r.Intake = intake.New(intake.Config{Ledger: wire.Client{Catalog: wire.Blocking(r)}, TakesBatches: func() bool { return !r.old }, Logged: func([]peer.ID) {}})
+	t.Cleanup(func() { time.Sleep(time.Second) }) // for its goroutine to end
+	return r
+}
+
+func (r *rig) Commit(step control.Step, done func(control.Receipt, error)) {
+	r.steps.Add(1)
+	r.Conn.Commit(step, func(receipt control.Receipt, err error) {
+		time.AfterFunc(r.commitTakes, func() { done(receipt, err) })
+	})
+}
+
+func (r *rig) Query(query []byte, done func(control.Answer, error)) {
+	r.queries.Add(1)
+	r.Conn.Query(query, done)
+}
+
+func publisher(n int) peer.ID { return peer.ID(ledgertest.Name(n).Hash()) }
+
+// announce checks that an announce which is accepted is queued at once.
+func (r *rig) announce(n, ad int, addrs ...string) error {
+	a := wire.Announce{Publisher: publisher(n), Ad: ledgertest.Name(fmt.Sprint(n, " ", ad)), Addrs: addrs, Open: true}
+	err := r.Announce(r.t.Context(), a)
+	if status, _ := r.Client(auth.Ingest).Ad(r.t.Context(), a.Ad); (status.State == wire.Queued) != (err == nil) {
+		r.t.Errorf("an announce got %v, and its advertisement is %s", err, status.State)
+	}
+	return err
+}
+
+// announceAll has so many publishers announce at once, and returns what each got.
+func (r *rig) announceAll(publishers, ad int) []error {
+	errs := make([]error, publishers)
+	var all sync.WaitGroup
+	for n := range errs {
+		all.Go(func() { errs[n] = r.announce(n, ad) })
+	}
+	all.Wait()
+	return errs
+}
+
+func TestALoneAnnounceNeverWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, began := newRig(t, time.Millisecond), time.Now()
+		for ad := range 100 {
+			if err := r.announce(0, ad); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if took := time.Since(began); took != 100*time.Millisecond || r.queries.Load() != 1 {
+			t.Errorf("100 announces in a row took %v and %d queries", took, r.queries.Load())
+		}
+	})
+}
+
+func TestManyAnnouncesShareStepsOnceTheVersionHasRisen(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, time.Millisecond)
+			r.old = old
+			if err := errors.Join(r.announceAll(1000, 0)...); err != nil {
+				t.Fatal(err)
+			}
+			if steps := r.steps.Load(); old && steps != 1000 || !old && steps > 6 {
+				t.Errorf("1000 announces took %d steps; before the rise: %v", steps, old)
+			}
+		})
+	}
+}
+
+func TestARefusalSparesTheRestOfItsBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, time.Millisecond)
+		deny := &operator.Command{Verb: operator.SetStanding, Peer: publisher(7), Standing: operator.Denied}
+		if err := errors.Join(append(r.announceAll(20, 0), ledgertest.Send(r.Catalog, auth.Admin, deny))...); err != nil {
+			t.Fatal(err)
+		}
+		for n, err := range r.announceAll(20, 1) {
+			if refusal, refused := errors.AsType[*wire.Refusal](err); refused != (n == 7) || refused && refusal.Cause != wire.Forbidden {
+				t.Errorf("publisher %d got %v", n, err)
+			}
+		}
+		before := r.steps.Load()
+		if r.announce(7, 2) == nil || r.announce(8, 2, strings.Repeat("x", 4096)) == nil || r.steps.Load() != before {
+			t.Error("an announce that must be refused has reached the log")
+		}
+	})
+}
+
+func TestAQuietPublisherPassesAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 50*time.Millisecond)
+		if err := errors.Join(r.announceAll(3000, 0)...); err != nil {
+			t.Fatal(err)
+		}
+		var flood sync.WaitGroup
+		flood.Go(func() { r.announceAll(3000, 1) })
+		synctest.Wait()
+		began := time.Now()
+		if err := r.announce(-1, 0); err != nil || time.Since(began) > 2*r.commitTakes || r.Waiting() < 2000 {
+			t.Errorf("it got %v after %v, ahead of %d others", err, time.Since(began), r.Waiting())
+		}
+		flood.Wait()
+	})
+}
