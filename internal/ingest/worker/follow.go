@@ -129,7 +129,7 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 	var busy wire.Token // the other worker's last, while undoes is set
 	courtesy := 0
 	// busyAt is the end of the last round that was more than a poll which found nothing.
-	busyAt, polls := time.Now().Add(-w.Timing.Poll), false
+	busyAt, polls := time.Now().Add(-terms.timing.Poll), false
 	for pace := rate.NewLimiter(roundsPerSecond, 4); pace.Wait(ctx) == nil; {
 		turn, interrupt, entered := w.enter(delay.With(ctx, meter), c, time.Since(busyAt))
 		if !entered {
