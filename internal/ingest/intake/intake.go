@@ -54,6 +54,8 @@ type Intake struct {
 	queue fair.Queue[*request]
 	// sending is set while a goroutine empties the queue. It ends when that is done.
 	sending bool
+	// gathered is when the next batch may go.
+	gathered time.Time
 	// accepted has when each publisher last announced or was answered, if the ledger has taken its last announce.
 	accepted map[peer.ID]time.Time
 	sweptAt  time.Time
@@ -156,7 +158,7 @@ func (in *Intake) send() {
 			in.batches.Release(1)
 			return
 		}
-		gathered, answered := time.Now().Add(min(time.Duration(len(batch)-1)*gatherEach, gatherMost)), make(chan struct{})
+		answered := make(chan struct{})
 		go func() {
 			defer in.batches.Release(1)
 			defer close(answered)
@@ -164,7 +166,6 @@ func (in *Intake) send() {
 		}()
 		select {
 		case <-answered:
-			time.Sleep(time.Until(gathered))
 		case <-time.After(overlapAfter):
 		}
 	}
@@ -174,11 +175,18 @@ func (in *Intake) send() {
 func (in *Intake) next() (batch []*request) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	if left := time.Until(in.gathered); left > 0 && in.queue.Len() > 0 {
+		in.mu.Unlock()
+		time.Sleep(left)
+		in.mu.Lock()
+	}
 	for size := 0; in.queue.Len() > 0 && len(batch) < wire.MaxAnnounces && size < control.MaxAnnouncesSize/2; {
 		r := in.queue.Pop()
 		batch, size = append(batch, r), size+r.Size()
 	}
-	in.sending = len(batch) > 0
+	if in.sending = len(batch) > 0; in.sending {
+		in.gathered = time.Now().Add(min(time.Duration(len(batch)-1)*gatherEach, gatherMost))
+	}
 	return batch
 }
 

@@ -34,7 +34,6 @@ type rig struct {
 func newRig(t *testing.T, commitTakes time.Duration) *rig {
 	r := &rig{Conn: ledgertest.Conn{Catalog: ledgertest.New(t, index.Compact), Role: auth.Ingest}, t: t, commitTakes: commitTakes}
 	r.Intake = intake.New(intake.Config{Ledger: wire.Client{Catalog: wire.Blocking(r)}, TakesBatches: func() bool { return !r.old }, Logged: func([]peer.ID) {}})
-	t.Cleanup(func() { time.Sleep(time.Second) }) // for its goroutine to end
 	return r
 }
 
