@@ -141,6 +141,9 @@ func (s Sealer) Provider(p Provider) []byte {
 	return s.appendBox([]byte{envelope.Version}, s.providerSecret(p.ID), p.append(nil))
 }
 
+// Salt returns a secret for the catalog's own hashes, which tells nothing about the sealing secret.
+func (s Sealer) Salt() [16]byte { return [16]byte(s.derive("catalog salt")) }
+
 func (s Sealer) providerSecret(provider peer.ID) ProviderSecret {
 	return s.derive("provider secret", []byte(provider))[:secretSize]
 }

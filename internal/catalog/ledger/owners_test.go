@@ -93,6 +93,21 @@ func TestEachFieldOfASharedRowHasOneWriter(t *testing.T) {
 	exempt := []string{"rows", "wire", "inherited", "rules6", "legacy"}
 	all, set := listPackages(t), token.NewFileSet()
 	config := types.Config{Importer: importer.ForCompiler(set, "gc", func(name string) (io.ReadCloser, error) { return os.Open(all[name].export) })}
+	t.Run("and each space has one name", func(t *testing.T) {
+		p, err := config.Importer.Import(ledger + "/rows")
+		if err != nil {
+			t.Fatal(err)
+		}
+		spaces := map[string]string{}
+		for _, name := range p.Scope().Names() {
+			if c, ok := p.Scope().Lookup(name).(*types.Const); ok && strings.HasSuffix(name, "Space") {
+				if other, taken := spaces[c.Val().String()]; taken {
+					t.Errorf("%s is also %s", name, other)
+				}
+				spaces[c.Val().String()] = name
+			}
+		}
+	})
 	names := map[*types.Var]string{}
 	for name, rows := range map[string][]string{
 		"rows": {"Globals", "Provider", "Context", "Rebuild"}, "wire": {"Chain", "OpenList", "Policy", "Contact"}, "history": {"Row", "Mark"},

@@ -3,7 +3,10 @@ package coding
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -168,6 +171,81 @@ func (c *Coder) Flag(v *bool) {
 		c.out = codec.AppendBool(c.out, *v)
 	} else {
 		*v = c.in.Bool()
+	}
+}
+
+// Flags codes up to 64 flags as one number, so the first seven take one byte.
+func (c *Coder) Flags(flags ...*bool) {
+	var bits uint64
+	for i, flag := range flags {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	if Number(c, &bits); c.in == nil {
+		return
+	}
+	for i, flag := range flags {
+		*flag = bits>>i&1 != 0
+	}
+	if bits>>len(flags) != 0 {
+		c.in.Fail()
+	}
+}
+
+// Fixed codes bytes whose length the reader knows.
+func (c *Coder) Fixed(v []byte) {
+	if c.in == nil {
+		c.out = append(c.out, v...)
+	} else {
+		copy(v, c.in.Fixed(len(v)))
+	}
+}
+
+// Count codes the length of a list whose items take a byte or more each, and returns it.
+func (c *Coder) Count(n int) int {
+	if c.in != nil {
+		return c.in.Count()
+	}
+	c.out = codec.AppendCount(c.out, n)
+	return n
+}
+
+// Pairs codes a list of numbers that take two bytes each.
+func (c *Coder) Pairs(v *[]uint16) {
+	n := c.Count(len(*v))
+	if c.in != nil && n > 0 {
+		*v = make([]uint16, n)
+	}
+	for i := range n {
+		var pair [2]byte
+		binary.BigEndian.PutUint16(pair[:], (*v)[i])
+		if c.Fixed(pair[:]); c.in != nil {
+			(*v)[i] = binary.BigEndian.Uint16(pair[:])
+		}
+	}
+}
+
+// commonPrefixes start the CIDs of DAG-JSON and DAG-CBOR blocks that are named by SHA-256.
+var commonPrefixes = [...]string{"\x01\xa9\x02\x12\x20", "\x01\x71\x12\x20"}
+
+// ShortCID is CID, with one byte in place of a common prefix.
+func (c *Coder) ShortCID(v *cid.Cid) {
+	var kind uint8
+	for i, prefix := range commonPrefixes {
+		if strings.HasPrefix(v.KeyString(), prefix) {
+			kind = uint8(i + 1)
+		}
+	}
+	switch Number(c, &kind); {
+	case kind == 0:
+		c.CID(v)
+	case int(kind) > len(commonPrefixes):
+		c.in.Fail()
+	case c.in == nil:
+		c.out = append(c.out, v.KeyString()[len(commonPrefixes[kind-1]):]...)
+	default:
+		*v, _ = cid.Cast(append([]byte(commonPrefixes[kind-1]), c.in.Fixed(sha256.Size)...)) // It fails only if the reader has.
 	}
 }
 

@@ -62,9 +62,9 @@ func Remove(x *rows.Tx, p *rows.Provider, c *rows.Context) {
 		p.Contexts--
 	}
 	p.Hashes, p.ExtendedBytes = p.Hashes-c.Hashes, p.ExtendedBytes-c.Extension.Size()
-	crowding.Removed(p, c)
+	crowding.Removed(x, p, c)
 	classes.Release(p, c)
-	x.NoteRows(c.Samples + c.CopySamples + c.Postponed)
+	x.NoteRows(c.Postponed)
 	*c = rows.Context{}
 }
 
@@ -186,6 +186,7 @@ func Recount(p *rows.Provider, c *rows.Context) {
 // Empty takes a context's generation, and with that its entries. It keeps its metadata and extended providers.
 func Empty(x *rows.Tx, p *rows.Provider, c *rows.Context) {
 	dropSpilledLinks(x, p, c)
+	crowding.EndGeneration(x, p, c)
 	classes.Release(p, c)
 	c.Origin, c.Generation, c.Links, c.Stamp = c.Life(), 0, nil, wire.Token{}
 }

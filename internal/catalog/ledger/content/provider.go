@@ -44,7 +44,7 @@ func Swap(x *rows.Tx, id peer.ID, next rows.Provider) (old rows.Provider) {
 	p := x.EditProvider(id)
 	old = *p
 	if old.Number != 0 {
-		x.DeleteNumbered(old.Number)
+		x.RetireNumber(old.Number, id)
 		x.NoteRows(old.MilestoneAt(x.At).Count)
 	}
 	x.Global.Contexts += next.Contexts - x.ProviderBefore(id).Contexts

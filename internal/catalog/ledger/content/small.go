@@ -126,7 +126,7 @@ func judgeSizesOfProvider(x *rows.Tx, pass *rows.Sizing, left *rows.Allowance) (
 			return false
 		}
 		var c rows.Context
-		rows.MustDecode(value, &c)
+		x.Decode(rows.ContextSpace, value, &c)
 		within := limit > 0 && c.Distinct.Count <= limit && (c.WithinLimit || !crowding.MayCrowd(&c, crowded)) || pass.Upgrade && c.WithinLimit
 		if c.Life() != 0 && within != c.WithinLimit {
 			x.EditContext(pass.Provider, []byte(id)).WithinLimit = within

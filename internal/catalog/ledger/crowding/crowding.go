@@ -29,7 +29,8 @@ func Admit(x *rows.Tx, p *rows.Provider, c *rows.Context, op *wire.Op, run index
 }
 
 // Removed takes a context that is being removed out of its provider's counts.
-func Removed(p *rows.Provider, c *rows.Context) {
+func Removed(x *rows.Tx, p *rows.Provider, c *rows.Context) {
+	EndGeneration(x, p, c)
 	level(&p.ProviderCrowding, c)
 	p.Sampled.Samples -= c.Samples
 	p.Copies.Samples -= min(c.CopySamples, p.Copies.Samples)
@@ -39,6 +40,7 @@ func Removed(p *rows.Provider, c *rows.Context) {
 func Recount(p *rows.Provider, c *rows.Context) {
 	p.Sampled.Samples -= min(c.Samples, p.Sampled.Samples)
 	p.Copies.Samples -= min(c.CopySamples, p.Copies.Samples)
+	c.Recounted = c.Recounted || c.Samples+c.CopySamples > 0
 	c.Samples, c.CopySamples, c.Peaks = 0, 0, nil
 }
 
@@ -54,6 +56,7 @@ type findings struct {
 func Forget(x *rows.Tx, p *rows.Provider) {
 	x.DeleteAll(rows.Key(rows.SampleSpace, rows.Ordered(p.Number)))
 	x.DeleteAll(rows.Key(rows.CopySampleSpace, rows.Ordered(p.Number)))
+	x.DeleteAll(rows.Key(rows.SampledSpace, rows.Ordered(p.Number)))
 	p.Spread, p.Levelled, p.Crowding, p.Recent, p.Sampled.Densest, p.Copies.Crowded = nil, 0, 0, nil, 0, nil
 	p.Shared = nil
 }

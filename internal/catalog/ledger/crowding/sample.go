@@ -46,6 +46,7 @@ func keepSample(x *rows.Tx, space byte, p *rows.Provider, c *rows.Context, conte
 	_, repeat := x.Table.Get(k)
 	if !repeat {
 		x.Set(k, &sampleRow{contextID, uint16(head)})
+		x.Set(IndexKey(space, string(k[2:])))
 	}
 	return !repeat
 }
@@ -84,7 +85,7 @@ func samplesNear(x *rows.Tx, space byte, number index.ProviderNumber, place, rea
 		if rest[:rows.OrderedSize] > rows.Ordered(place+reach) {
 			return false
 		}
-		if SweepSample(x, space, owner+rest, value) {
+		if DropIfRemoved(x, space, owner+rest, value) {
 			dropped++
 		} else {
 			var row sampleRow
@@ -96,8 +97,8 @@ func samplesNear(x *rows.Tx, space byte, number index.ProviderNumber, place, rea
 	return live
 }
 
-// SweepSample drops a sample if its context has been removed.
-func SweepSample(x *rows.Tx, space byte, name string, value []byte) (dropped bool) {
+// DropIfRemoved drops a sample if its context has been removed.
+func DropIfRemoved(x *rows.Tx, space byte, name string, value []byte) (dropped bool) {
 	var row sampleRow
 	rows.MustDecode(value, &row)
 	owner := index.ProviderNumber(binary.BigEndian.Uint64([]byte(name)))
@@ -105,7 +106,30 @@ func SweepSample(x *rows.Tx, space byte, name string, value []byte) (dropped boo
 		return false
 	}
 	x.Delete(rows.Key(space, name))
+	x.Delete(IndexKey(space, name))
 	return true
+}
+
+// IndexKey returns the key by which its generation leads to a sample, given the rest of the sample's own.
+func IndexKey(space byte, name string) []byte {
+	const size = rows.OrderedSize
+	return rows.Key(rows.SampledSpace, name[:size], name[2*size:], string(space), name[size:2*size])
+}
+
+// EndGeneration queues the samples of a context that is about to lose its generation.
+func EndGeneration(x *rows.Tx, p *rows.Provider, c *rows.Context) {
+	if n := c.Samples + c.CopySamples; n > 0 || c.Recounted {
+		x.Set(rows.Key(rows.UnsampledSpace, rows.Ordered(p.Number), rows.Ordered(c.Generation)))
+		x.NoteQueued(1 + n)
+	}
+	c.Recounted = false
+}
+
+// DeleteSamples deletes some of those of a generation, given by its row in UnsampledSpace.
+func DeleteSamples(x *rows.Tx, generation string, _ []byte, left *rows.Allowance) rows.Visited {
+	return x.Drain(rows.Key(rows.UnsampledSpace, generation), rows.Key(rows.SampledSpace, generation), left, func(rest string, _ []byte) {
+		x.Delete(rows.Key(rest[0], generation[:rows.OrderedSize], rest[1:], generation[rows.OrderedSize:]))
+	})
 }
 
 func checkDensest(u *rows.SampleUsage, q operator.Quota) *wire.Refusal {

@@ -12,72 +12,88 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
-// SweepRow drops the row of an advertisement, given by its key, if it can no longer matter. Its chain then knows how far it has forgotten.
+// A fate is what has become of a row that was in the queue.
+type fate uint8
+
+// The fates of a row.
+const (
+	// held means that it must stay for now.
+	held fate = iota
+	// kept means that it stays for as long as it counts.
+	kept
+	forgotten
+)
+
+// forget deletes a row whose context is gone, if it can no longer matter. Its chain then knows how far it has forgotten.
 // settled is a position that has been visible for long enough that those who waited for it have seen it.
-func SweepRow(x *rows.Tx, ad string, row *Row, settled index.Position) (dropped bool) {
-	if needed(x.State, ad, row, settled) || stillNeeded(x.State, ad, row) {
-		return false
-	}
+func forget(x *rows.Tx, key rows.AdKey, row *Row, removal *Removal, settled index.Position) fate {
 	void := Void(x.State, row)
-	if row.Opening > 0 && row.Opening <= x.Rules().Opening() && !void {
-		if !row.Retired {
-			row.Retired = true
-			x.Set(rows.Key(rows.AppliedSpace, ad), row)
-		}
-		return false
+	switch {
+	case row.Sequence == 0, row.First && !void:
+		return kept
+	case needed(x.State, key, row, removal, settled) || stillNeeded(x.State, key, row):
+		return held
+	case row.Opening > 0 && row.Opening <= x.Rules().Opening() && !void:
+		row.Retired = true
+		writeRow(x, key, row)
+		return kept
 	}
-	x.Delete(rows.Key(rows.AppliedSpace, ad))
-	removal, removed := RemovalOf(x.State, row)
-	if removed && (row.Generation > x.Chain(row.Publisher).Opened || void) {
+	x.Delete(key.In(rows.AppliedSpace))
+	if removal != nil && (row.Generation > x.Chain(row.Publisher).Opened || void) {
 		x.Delete(RemovalKey(row.Provider, row.Generation))
 	}
 	if void {
 		ForgetBeforeSwap(x, row.Provider)
-		return true
+		return forgotten
 	}
-	x.Scan(rows.Key(rows.MarkSpace, ad), "", func(publisher string, _ []byte) bool {
-		x.Delete(rows.Key(rows.MarkSpace, ad, publisher)) // A chain that had rejected it could otherwise apply it once more.
-		return true
-	})
+	if ad, found := markedAd(x.State, key); found { // A chain that had rejected it could otherwise apply it once more.
+		x.DeleteAll(MarkKey(ad, ""))
+		x.Delete(key.In(rows.MarkedSpace))
+	}
 	ch := x.EditChain(row.Publisher)
 	ch.Forgotten = min(ch.Forgotten+1, ch.Ads)
 	raiseHorizon(ch, row.Sequence)
-	if removed && removal.Own {
+	if removal != nil && removal.Own {
 		raiseHorizon(ch, max(removal.Sequence, 1)-1)
 	}
-	return true
+	return forgotten
 }
 
-// needed reports whether an advertisement's row must stay. Most are of live contexts, which is told without decoding a chain and a provider.
-func needed(s *rows.State, ad string, row *Row, settled index.Position) bool {
-	if row.Generation != 0 && s.Context(row.Number, row.ContextID).Life() == row.Generation {
-		return true
-	}
+// IsAd reports whether a key is an advertisement's, which may be undefined.
+func IsAd(s *rows.State, key rows.AdKey, ad cid.Cid) bool { return ad.Defined() && s.AdKey(ad) == key }
+
+// recent reports whether a Sequence is among a chain's last.
+func recent(s *rows.State, publisher peer.ID, sequence uint64) bool {
+	return sequence+s.Rules().RecentAds > s.Chain(publisher).Sequence
+}
+
+// needed reports whether a row must stay, although its context is gone.
+func needed(s *rows.State, key rows.AdKey, row *Row, removal *Removal, settled index.Position) bool {
 	ch, p := s.Chain(row.Publisher), s.Provider(row.Provider)
-	switch recent := row.Sequence+s.Rules().RecentAds > ch.Sequence; {
-	case row.Sequence == 0 || ad == ch.Cursor.KeyString():
+	switch recentRow := recent(s, row.Publisher, row.Sequence); {
+	case IsAd(s, key, ch.Cursor):
 		return true
 	case Void(s, row):
-		stopsReplays := SwappedOut(s, row) && ch.Walked && (row.First || recent && s.Followed(row.Publisher))
+		stopsReplays := SwappedOut(s, row) && ch.Walked && (row.First || recentRow && s.Followed(row.Publisher))
 		return stopsReplays || row.First && ch.Erased || p.Erased || p.Rebuild != 0
-	case row.First || row.Position > settled || recent:
+	case row.Position > settled || recentRow:
 		return true
-	case slices.ContainsFunc(p.Milestones, func(m rows.Milestone) bool { return m.Ad.KeyString() == ad }):
+	case slices.ContainsFunc(p.Milestones, func(m rows.Milestone) bool { return IsAd(s, key, m.Ad) }):
 		return true // on a chain of several providers, this shows that all of this one's earlier advertisements were applied
 	}
-	return removedLately(s, row)
+	return removal != nil && recent(s, row.Publisher, removal.Sequence)
 }
 
 // stillNeeded reports whether a row is of addresses or extended providers that are in force, or is its provider's last
 // on its chain, or if another publisher of its provider is getting on with a backlog. Dropping it would cost that one its walk.
-func stillNeeded(s *rows.State, ad string, row *Row) bool {
+func stillNeeded(s *rows.State, key rows.AdKey, row *Row) bool {
 	p := s.Provider(row.Provider)
 	if Void(s, row) {
 		return false
 	}
-	inForce := ad == p.AddrsBy.KeyString() || ad == p.ExtendedBy.KeyString() ||
-		row.Generation == 0 && len(row.ContextID) > 0 && s.Context(p.Number, row.ContextID).ExtendedBy.KeyString() == ad
-	last := slices.ContainsFunc(p.Furthest, func(l rows.LastAd) bool { return l.Ad.KeyString() == ad })
+	inForce := IsAd(s, key, p.AddrsBy) || IsAd(s, key, p.ExtendedBy) ||
+		row.Generation == 0 && len(row.ContextID) > 0 && IsAd(s, key, s.Context(p.Number, row.ContextID).ExtendedBy)
+	last := slices.ContainsFunc(p.Furthest, func(l rows.LastAd) bool { return IsAd(s, key, l.Ad) })
 	return inForce || last || slices.ContainsFunc(policy.Speakers(s, row.Provider), func(other peer.ID) bool {
 		ch := s.Chain(other)
 		return other != row.Publisher && ch.Lag > 0 && ch.Waiting == ""
@@ -106,15 +122,23 @@ func ForgetBeforeSwap(x *rows.Tx, id peer.ID) {
 func SweepMark(x *rows.Tx, rest string, value []byte, disposable func(*rows.State, peer.ID) bool) (dropped bool) {
 	var m Mark
 	rows.MustDecode(value, &m)
-	size, ad, err := cid.CidFromBytes([]byte(rest))
-	if err != nil {
-		panic("the ledger holds a mark whose key is not a CID: " + err.Error())
-	}
-	publisher := peer.ID(rest[size:])
+	ad, name := CutAd(rest)
+	publisher := peer.ID(name)
 	ch := x.Chain(publisher)
 	if m.Holds(ch) && (x.Followed(publisher) || ad == ch.Cursor || m.Kind >= Rejected && !disposable(x.State, publisher)) {
 		return false
 	}
 	x.Delete(rows.Key(rows.MarkSpace, rest))
+	return true
+}
+
+// SweepMarked drops a row of MarkedSpace whose advertisement has no marks left.
+func SweepMarked(x *rows.Tx, key string, value []byte) (dropped bool) {
+	var marked wire.Waypoint
+	rows.MustDecode(value, &marked)
+	if x.HasAny(MarkKey(marked.Ad, "")) {
+		return false
+	}
+	x.Delete(rows.Key(rows.MarkedSpace, key))
 	return true
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
@@ -139,7 +141,44 @@ func SetMarkAt(x *rows.Tx, ad cid.Cid, publisher peer.ID, sequence uint64, m Mar
 		x.EditChain(publisher).Settles = true
 	}
 	x.Set(MarkKey(ad, publisher), &m)
+	IndexMark(x, ad, &m)
 	x.NoteRows(1)
+}
+
+// IndexMark lets an advertisement's AdKey lead to its marks, if this is one that would matter once the row has been deleted.
+func IndexMark(x *rows.Tx, ad cid.Cid, m *Mark) {
+	if m.Kind >= Rejected || m.Kind == Queued && hasRow(x.State, ad) {
+		indexMarks(x, ad)
+	}
+}
+
+func indexMarks(x *rows.Tx, ad cid.Cid) {
+	x.Set(x.AdKey(ad).In(rows.MarkedSpace), &wire.Waypoint{Ad: ad})
+}
+
+// indexOthersMarks does the same for an advertisement that is being applied, if the live chain of another publisher, or of a draft's, has marked it.
+func indexOthersMarks(x *rows.Tx, publisher peer.ID, ad *wire.Ad) {
+	if slices.ContainsFunc(policy.EverSpeakers(x.State, ad.Provider), func(other peer.ID) bool {
+		return (other != publisher || x.Rebuild != nil) && x.Live.Has(MarkKey(ad.CID, other))
+	}) {
+		indexMarks(x, ad.CID)
+	}
+}
+
+// markedAd returns the advertisement of a key, if it may have marks that matter.
+func markedAd(s *rows.State, key rows.AdKey) (_ cid.Cid, found bool) {
+	var marked wire.Waypoint
+	found = s.Load(key.In(rows.MarkedSpace), &marked)
+	return marked.Ad, found
+}
+
+// CutAd splits the rest of a key after the advertisement that it starts with.
+func CutAd(rest string) (cid.Cid, string) {
+	size, ad, err := cid.CidFromBytes([]byte(rest))
+	if err != nil {
+		panic("the ledger holds a key without a CID: " + err.Error())
+	}
+	return ad, rest[size:]
 }
 
 // MarkOpen marks ad, unless the chain has nothing left to do for it.

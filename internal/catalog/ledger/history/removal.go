@@ -38,12 +38,6 @@ func RemovalOf(s *rows.State, row *Row) (r Removal, found bool) {
 	return r, found
 }
 
-// removedLately reports whether the removal of a row's context is among its chain's recent advertisements.
-func removedLately(s *rows.State, row *Row) bool {
-	r, found := RemovalOf(s, row)
-	return found && r.Sequence+s.Rules().RecentAds > s.Chain(row.Publisher).Sequence
-}
-
 // RemovedOffChain reports whether a row's context was removed before its chain forked. The present branch may have it and lack the removal.
 func RemovedOffChain(s *rows.State, row *Row) bool {
 	ch := s.Chain(row.Publisher)
@@ -68,6 +62,11 @@ func NoteSpeaker(x *rows.Tx, publisher peer.ID, p *rows.Provider, ad *wire.Ad, s
 		ch.Retracts = true
 	}
 	if ad.Remove && c.Life() != 0 {
-		x.Set(RemovalKey(ad.Provider, c.Life()), &Removal{Own: c.Life() > max(p.Handover, x.Global.Inherited), Sequence: sequence})
+		x.Set(RemovalKey(ad.Provider, c.Life()), &Removal{Own: filledBySpeaker(x, p, c), Sequence: sequence})
 	}
+}
+
+// filledBySpeaker reports whether the publisher and the signer that now speak for a provider have given a context all that it has.
+func filledBySpeaker(x *rows.Tx, p *rows.Provider, c *rows.Context) bool {
+	return c.Life() > max(p.Handover, x.Global.Inherited)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
@@ -35,7 +34,8 @@ type Row struct {
 	Sequence uint64
 	// First is set unless the advertisement follows the one that the same chain applied last.
 	First bool
-	// Generation is the life of the context that it was for, or 0.
+	// Generation is the life of the context that it was for, or 0. The table keeps ContextID only if Generation does not
+	// tell enough: if that is 0, or if the advertisement has lacked its entries.
 	ContextID  []byte
 	Generation index.Generation
 	// Opening is its place in its chain's opening, from 1, or 0. Retired means that nothing else keeps it.
@@ -52,42 +52,13 @@ type Row struct {
 	Postponed bool
 	PaidAt    index.Position
 
-	// Old is set if the row was an earlier release's, and rank to when release f9691e9 first applied the advertisement. Neither is stored.
+	// Old is set if the row was an earlier release's, up to f9691e9, and Rank to when that one first applied the advertisement.
 	Old  bool
 	Rank index.Position
-}
 
-func (a *Row) Code(c *coding.Coder) {
-	coding.Text(c, &a.Publisher)
-	coding.Text(c, &a.Provider)
-	coding.Number(c, &a.Number)
-	coding.Number(c, &a.Position)
-	c.Time(&a.Time)
-	coding.Text(c, &a.Superseded)
-	if c.Has(coding.Second) {
-		coding.Number(c, &a.Sequence)
-		c.Flag(&a.First)
-		c.Bytes(&a.ContextID)
-		coding.Number(c, &a.Generation)
-	}
-	a.Old = !c.Has(coding.Fifth)
-	if !a.Old {
-		coding.Number(c, &a.Gap)
-		c.Flag(&a.Rebuilt)
-		coding.Number(c, &a.ShownAt)
-		coding.Number(c, &a.Place)
-	} else if c.Has(coding.Fourth) {
-		c.SkipNumbers(1)
-		coding.Number(c, &a.Rank)
-	}
-	if c.Has(coding.Fourth) {
-		coding.Number(c, &a.Opening)
-		c.Flag(&a.Retired)
-	}
-	if c.Has(coding.Seventh) {
-		c.Flag(&a.Postponed)
-		coding.Number(c, &a.PaidAt)
-	}
+	// source is 0 if Publisher is Provider, or else 1 more than its index in Peers. If spelled is set, the row has both in full.
+	source  uint64
+	spelled bool
 }
 
 // ShownFrom returns the position from which lookups show the advertisement, which is of provider p.
@@ -104,17 +75,6 @@ func (a *Row) ListPlace() uint64 {
 		return a.Place
 	}
 	return a.Sequence
-}
-
-// AnyRow returns an advertisement's row, even if a rebuild has voided it.
-func AnyRow(s *rows.State, ad cid.Cid) (_ Row, found bool) {
-	data, found := s.Table.Get(rows.Key(rows.AppliedSpace, ad.KeyString()))
-	if !found {
-		return Row{}, false
-	}
-	var a Row // which escapes, so it is made only now
-	rows.MustDecode(data, &a)
-	return a, true
 }
 
 // Applied returns the record of an advertisement that has had its effect. A rebuild of its provider undoes that.
@@ -185,7 +145,8 @@ func Record(x *rows.Tx, p *rows.Provider, op *wire.Op, row *Row, sequence uint64
 	noteFurthest(p, rows.LastAd{Publisher: row.Publisher, Ad: ad.CID, Sequence: sequence, At: at})
 	noteLacking(&p.Lacking, op)
 	x.NoteRows(1)
-	x.Set(rows.Key(rows.AppliedSpace, ad.CID.KeyString()), row)
+	Store(x, ad.CID, row)
+	indexOthersMarks(x, row.Publisher, ad)
 	x.Delete(MarkKey(ad.CID, row.Publisher))
 }
 
@@ -214,7 +175,7 @@ func editUnpaid(x *rows.Tx, ad cid.Cid, life index.Generation, edit func(*Row)) 
 	edited = row.Superseded != "" && row.Generation == life
 	if edited {
 		edit(&row)
-		x.Set(rows.Key(rows.AppliedSpace, ad.KeyString()), &row)
+		Store(x, ad, &row)
 	}
 	return row, edited
 }
@@ -230,9 +191,9 @@ func NoteDrafted(draft *rows.State, p *rows.Part, ad cid.Cid, row *Row) {
 	}
 }
 
-// Merged drops the live chain's mark of an advertisement, given by its key, whose row has moved out of a draft.
-func Merged(x *rows.Tx, ad string, value []byte) {
-	var row Row
-	rows.MustDecode(value, &row)
-	x.Delete(rows.Key(rows.MarkSpace, ad, string(row.Publisher)))
+// Merged drops the live chain's mark of an advertisement whose row has moved out of a draft.
+func Merged(x *rows.Tx, key rows.AdKey, value []byte) {
+	if ad, found := markedAd(x.State, key); found {
+		x.Delete(MarkKey(ad, decodeRow(x.State, value).Publisher))
+	}
 }

@@ -25,6 +25,7 @@ func Reindexed(x *rows.Tx) {
 
 // Rise brings a table from rules 6 to today's. Every member runs it at the same place in the log, so it must depend on the table alone.
 func Rise(x *rows.Tx) {
+	planMigration(x)
 	if lineage.Refounded(x.Table) {
 		recovery.LoseOrder(x)
 		x.RestartRefresh()

@@ -14,11 +14,16 @@ import (
 type (
 	oldChain    struct{ *wire.Chain }
 	oldProvider struct{ *rows.Provider }
+	// Contexts had another up to version 6. They keep it until they next change, or their advertisements are migrated.
+	oldContext struct{ *rows.Context }
 )
 
 func (Data) OldLayout(row coding.Coded) coding.Coded {
-	if ch, ok := row.(*wire.Chain); ok {
-		return oldChain{ch}
+	switch row := row.(type) {
+	case *wire.Chain:
+		return oldChain{row}
+	case *rows.Context:
+		return oldContext{row}
 	}
 	return oldProvider{row.(*rows.Provider)}
 }
@@ -122,4 +127,41 @@ func (p oldProvider) Code(c *coding.Coder) {
 	c.SkipNumbers(4)
 	c.Flag(&p.Merged)
 	coding.Number(c, &p.UnclassedBytes)
+}
+
+// Code decodes a context of an earlier release.
+func (r oldContext) Code(c *coding.Coder) {
+	r.Description.Code(c)
+	coding.Number(c, &r.Hashes)
+	coding.List(c, &r.Links, (*coding.Coder).CID)
+	if c.Has(coding.Second) {
+		r.Stamp.Code(c)
+		coding.Number(c, &r.Samples)
+	}
+	if c.Has(coding.Fourth) {
+		coding.Number(c, &r.Origin)
+		coding.Number(c, &r.Owed)
+		coding.Number(c, &r.Cuts)
+		coding.Number(c, &r.PaidAt)
+		coding.List(c, &r.Peaks, coding.Record)
+		c.CID(&r.ExtendedBy)
+		coding.Number(c, &r.UnclassedBytes)
+	}
+	if c.Has(coding.Fifth) {
+		coding.Number(c, &r.Resends)
+		coding.Number(c, &r.Distinct.Count)
+		coding.List(c, &r.Distinct.Lowest, coding.Number)
+		c.Flag(&r.WithinLimit)
+		c.Flag(&r.Small)
+		c.Flag(&r.Crowds)
+		coding.Number(c, &r.CopySamples)
+		if c.Has(coding.Sixth) {
+			c.Flag(&r.MisleadsStock)
+		}
+		return
+	}
+	if c.Has(coding.Fourth) {
+		c.SkipNumbers(4)
+	}
+	r.Distinct.Count = r.Hashes // which includes repeats
 }

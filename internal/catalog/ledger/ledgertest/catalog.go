@@ -108,7 +108,8 @@ func (c *Catalog) Refresh() {
 	}
 }
 
-// Size finishes all upkeep, and returns what the table then holds.
+// Size finishes all upkeep, and returns what the table then holds. The count of rows leaves out those that
+// only lead to others, which it checks one by one.
 func (c *Catalog) Size() (rows, bytes int) {
 	for more := true; more; {
 		more = c.KeepUp()
@@ -116,9 +117,12 @@ func (c *Catalog) Size() (rows, bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.table.Scan(nil, nil, func(key, value []byte) bool {
-		rows, bytes = rows+1, bytes+len(key)+len(value)
+		if bytes += len(key) + len(value); !tape.IsLink(key) {
+			rows++
+		}
 		return true
 	})
+	must(tape.Audit(&c.table))
 	return rows, bytes
 }
 

@@ -180,6 +180,7 @@ func effect(x *rows.Tx, publisher peer.ID, p *rows.Provider, op *wire.Op, sequen
 	c := x.EditContext(ad.Provider, ad.ContextID)
 	if ad.Remove {
 		refetch.CancelDebts(x, ad.Provider, c)
+		history.NoteRemoved(x, publisher, p, c, sequence)
 		content.Remove(x, p, c)
 		return nil
 	}

@@ -141,8 +141,9 @@ func Merge(x *rows.Tx) {
 		k := rows.LiveKey(keys[i])
 		x.SetRaw(k, value)
 		if k[1] == rows.AppliedSpace {
-			history.Merged(x, string(k[2:]), value)
+			history.Merged(x, rows.AdKey(k[2:]), value)
 		}
+		x.Inherited.Merged(x, k, value)
 	}
 	x.DeleteGone(keys[0], keys[len(keys)-1])
 }

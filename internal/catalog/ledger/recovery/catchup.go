@@ -42,8 +42,8 @@ func expect(x *rows.Tx, publisher peer.ID, ads ...cid.Cid) {
 }
 
 // StopExpecting ends the wait for an applied advertisement, given by its key, whose row is being dropped. A mirror may never have come to it.
-func StopExpecting(x *rows.Tx, provider peer.ID, ad string) {
-	is := func(other cid.Cid) bool { return other.KeyString() == ad }
+func StopExpecting(x *rows.Tx, provider peer.ID, key rows.AdKey) {
+	is := func(other cid.Cid) bool { return history.IsAd(x.State, key, other) }
 	for _, publisher := range policy.EverSpeakers(x.State, provider) {
 		u := &x.Chain(publisher).CatchUp
 		if !is(u.Expected) && !slices.ContainsFunc(u.Recalled, is) {

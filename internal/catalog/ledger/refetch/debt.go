@@ -184,6 +184,9 @@ func CancelDebts(x *rows.Tx, id peer.ID, c *rows.Context) {
 	}
 	p := x.Provider(id)
 	p.Postponed -= c.Postponed
+	if c.PaidAt != 0 {
+		x.Delete(paidKey(p.Number, c.Life()))
+	}
 	if c.Resends > 0 {
 		x.DeleteAll(debtKey(rows.ResendSpace, p.Number, c.Life(), ""))
 		p.Refetch.Resends -= c.Resends
@@ -195,9 +198,32 @@ func release(x *rows.Tx, id peer.ID, c *rows.Context, debts uint64) {
 	c.Owed, r.Owed = c.Owed-debts, r.Owed-debts
 	if r.Gate.GivenUp() {
 		c.PaidAt = x.At
+		x.Set(paidKey(x.Provider(id).Number, c.Life()), &wire.Count{N: uint64(x.At)})
 	} else if r.Owed == 0 {
 		end(x, id)
 	}
+}
+
+func paidKey(number index.ProviderNumber, life index.Generation) []byte {
+	return rows.Key(rows.PaidSpace, rows.Ordered(number), rows.Ordered(life))
+}
+
+// Lacks reports whether lookups at a position lack entries that a context has ingested, since its debts were given up.
+// It needs only the context's life, but uses its ID if that is known.
+func Lacks(s *rows.State, number index.ProviderNumber, life index.Generation, id []byte, acknowledged index.Position) bool {
+	known := len(id) > 0
+	s.Scan(debtKey(rows.DebtSpace, number, life, ""), "", func(_ string, value []byte) bool {
+		var d debt
+		rows.MustDecode(value, &d)
+		id, known = d.ContextID, true
+		return false
+	})
+	if known {
+		c := s.Context(number, id)
+		return c.Life() == life && (c.Owed > 0 || c.PaidAt > acknowledged)
+	}
+	var paid wire.Count
+	return s.Load(paidKey(number, life), &paid) && index.Position(paid.N) > acknowledged
 }
 
 // debtsPerPage bounds one query, and what a worker has under way for a refetch.

@@ -2,6 +2,7 @@ package rows
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -16,6 +17,7 @@ type Context struct {
 	ContextContent
 	ContextCrowding
 	ContextRefetch
+	ContextHistory
 	// UnclassedBytes is what it counts toward RuleSet.UnclassedBytes.
 	UnclassedBytes uint64
 }
@@ -69,11 +71,6 @@ type DistinctCount struct {
 	Lowest []uint16
 }
 
-func (d *DistinctCount) Code(c *coding.Coder) {
-	coding.Number(c, &d.Count)
-	coding.List(c, &d.Lowest, coding.Number)
-}
-
 // ContextRefetch counts a context's debts.
 type ContextRefetch struct {
 	// Owed counts its links whose entries nodes lack, and Resends those that a reset has yet to send again.
@@ -86,43 +83,67 @@ type ContextRefetch struct {
 	Postponed uint64
 }
 
+// ContextHistory leads to the rows of a context's advertisements, so that its removal can queue them for deletion.
+type ContextHistory struct {
+	// FirstAd is zero until one has a row. LaterAds is set once LaterAdSpace has more.
+	FirstAd  AdKey
+	LaterAds bool
+}
+
 // Life names the context from its first entries until its removal, also if it is emptied on the way. It is 0 before and after.
 func (r *Context) Life() index.Generation { return cmp.Or(r.Origin, r.Generation) }
 
+// Code leaves out the groups of fields that most contexts lack, since a large table is mostly contexts.
 func (r *Context) Code(c *coding.Coder) {
-	r.Description.Code(c)
+	var (
+		hasAd, sampled, stamped = r.FirstAd != AdKey{}, r.Samples+r.CopySamples > 0, r.Stamp != wire.Token{}
+		extended                = r.Extension.Override || len(r.Extension.Providers)+len(r.Withheld) > 0 || r.ExtendedBy.Defined() || r.UnclassedBytes > 0
+		refetched               = r.Origin != 0 || r.ContextRefetch != ContextRefetch{}
+		// An upload has one link, and as many distinct keys as hashes.
+		upload   = len(r.Links) == 1 && r.Distinct.Count == r.Hashes
+		onlyKeys = !slices.ContainsFunc(r.Peaks, func(p Peak) bool { return p.Entries == 0 || uint64(len(p.Keys)) != 2*p.Entries })
+	)
+	c.Flags(&r.WithinLimit, &r.Small, &hasAd, &r.LaterAds, &upload, &onlyKeys, &sampled, &stamped, &extended, &refetched, &r.Crowds, &r.Recounted, &r.MisleadsStock)
+	coding.Number(c, &r.Generation)
+	coding.Number(c, &r.Class)
 	coding.Number(c, &r.Hashes)
-	coding.List(c, &r.Links, (*coding.Coder).CID)
-	if c.Has(coding.Second) {
-		r.Stamp.Code(c)
-		coding.Number(c, &r.Samples)
+	c.Bytes(&r.Metadata)
+	if upload {
+		if c.Reading() {
+			r.Links, r.Distinct.Count = make([]cid.Cid, 1), r.Hashes
+		}
+		c.ShortCID(&r.Links[0])
+	} else {
+		coding.List(c, &r.Links, (*coding.Coder).ShortCID)
+		coding.Number(c, &r.Distinct.Count)
 	}
-	if c.Has(coding.Fourth) {
-		coding.Number(c, &r.Origin)
-		coding.Number(c, &r.Owed)
-		coding.Number(c, &r.Cuts)
-		coding.Number(c, &r.PaidAt)
+	c.Pairs(&r.Distinct.Lowest)
+	if onlyKeys {
+		codeKeysOfPeaks(c, &r.Peaks)
+	} else {
 		coding.List(c, &r.Peaks, coding.Record)
+	}
+	if hasAd {
+		c.Fixed(r.FirstAd[:])
+	}
+	if sampled {
+		coding.Number(c, &r.Samples)
+		coding.Number(c, &r.CopySamples)
+	}
+	if stamped {
+		r.Stamp.Code(c)
+	}
+	if extended {
+		r.Extension.Code(c)
+		coding.List(c, &r.Withheld, coding.Text)
 		c.CID(&r.ExtendedBy)
 		coding.Number(c, &r.UnclassedBytes)
 	}
-	if c.Has(coding.Fifth) {
-		coding.Number(c, &r.Resends)
-		r.Distinct.Code(c)
-		c.Flag(&r.WithinLimit)
-		c.Flag(&r.Small)
-		c.Flag(&r.Crowds)
-		coding.Number(c, &r.CopySamples)
-		if c.Has(coding.Sixth) {
-			c.Flag(&r.MisleadsStock)
+	if refetched {
+		coding.Number(c, &r.Origin)
+		coding.Number(c, &r.PaidAt)
+		for _, count := range []*uint64{&r.Owed, &r.Resends, &r.Cuts, &r.Postponed} {
+			coding.Number(c, count)
 		}
-		if c.Has(coding.Seventh) {
-			coding.Number(c, &r.Postponed)
-		}
-		return
 	}
-	if c.Has(coding.Fourth) {
-		c.SkipNumbers(4)
-	}
-	r.Distinct.Count = r.Hashes // which includes repeats
 }

@@ -1,6 +1,10 @@
 package rows
 
-import "github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+import (
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
+)
 
 // ProviderCrowding is how evenly a provider's entries are spread over the keys.
 type ProviderCrowding struct {
@@ -66,6 +70,8 @@ type ContextCrowding struct {
 	Peaks                []Peak
 	// Crowds means that it is never within the limit, since it has an entry where its provider gets no more copies.
 	Crowds bool
+	// Recounted means that it may have samples which those counts leave out.
+	Recounted bool
 }
 
 // A Peak is by how many entries a context's runs have passed twice the even share in one region.
@@ -81,5 +87,31 @@ func (p *Peak) Code(c *coding.Coder) {
 	coding.Number(c, &p.Entries)
 	if c.Has(coding.Sixth) {
 		coding.Text(c, &p.Keys)
+	}
+}
+
+// codeKeysOfPeaks codes peaks that each have a key for every entry, as a small context's do: just those keys, each after its region.
+func codeKeysOfPeaks(c *coding.Coder, peaks *[]Peak) {
+	const size = 3
+	packed := make([]byte, 0, 16*size)
+	for _, p := range *peaks {
+		for i := 0; i < len(p.Keys); i += 2 {
+			packed = append(packed, p.Region, p.Keys[i], p.Keys[i+1])
+		}
+	}
+	n := c.Count(len(packed) / size)
+	if !c.Reading() {
+		c.Fixed(packed)
+		return
+	}
+	packed = slices.Grow(packed, n*size)[:n*size]
+	c.Fixed(packed)
+	*peaks = slices.Grow(*peaks, n)
+	for key := range slices.Chunk(packed, size) {
+		if len(*peaks) == 0 || (*peaks)[len(*peaks)-1].Region != key[0] {
+			*peaks = append(*peaks, Peak{Region: key[0]})
+		}
+		last := &(*peaks)[len(*peaks)-1]
+		last.Entries, last.Keys = last.Entries+1, last.Keys+string(key[1:])
 	}
 }

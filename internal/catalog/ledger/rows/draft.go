@@ -12,7 +12,7 @@ import (
 // The swap has to be one step, however many rows there are. So it only lays the draft over the table, and upkeep then moves the rows.
 var (
 	// mergedSpaces are those of a draft that become live.
-	mergedSpaces = []byte{AppliedSpace, MarkSpace, ListSpace, RemovalSpace}
+	mergedSpaces = []byte{AppliedSpace, MarkSpace, MarkedSpace, ListSpace, RemovalSpace, QueueSpace, RemovedSpace, OldAppliedSpace}
 	// ScratchSpaces are those that end with the rebuild. A draft shares all other spaces with the table.
 	ScratchSpaces = []byte{ChainSpace, WaypointSpace, ProviderSpace, IgnoredSpace, DifferenceSpace}
 )

@@ -17,7 +17,15 @@ type Globals struct {
 	Quota          operator.Quota
 	OnMissing      operator.OnMissing
 	Refresh        Refresh
-	Sweep          Sweep
+	// Deletion goes through the queues of rows to delete, and Sweep through the few rows that have no queue.
+	Deletion, Sweep Pass
+	// Queued counts the rows that have joined those queues since the last step of Deletion.
+	Queued uint64
+	// SweptLast is whether Sweep had the last step that both wanted.
+	SweptLast bool
+	Migration Migration
+	// Salt is the secret of AdKey. It never changes once the first step has set it.
+	Salt [16]byte
 	// Inherited and InheritedProviders are the last generation and provider number that were begun under the first rules.
 	Inherited          index.Generation
 	InheritedProviders index.ProviderNumber
@@ -71,6 +79,11 @@ func (g *Globals) Code(c *coding.Coder) {
 		coding.Number(c, &g.OldestTombstone)
 		c.Flag(&g.NoTombstones)
 		c.Flag(&g.OrderLost)
+		g.Deletion.Code(c)
+		coding.Number(c, &g.Queued)
+		c.Flag(&g.SweptLast)
+		g.Migration.Code(c)
+		c.Fixed(g.Salt[:])
 	}
 }
 
@@ -186,38 +199,41 @@ func (a *Allowance) TakeRow() bool {
 // Spend counts bytes that the step sends to nodes.
 func (a *Allowance) Spend(bytes int) { a.bytes -= bytes }
 
-// A Sweep is a pass that drops the rows which can no longer matter. It is due once
-// enough has changed since the last, so its cost for each advertisement is constant.
-type Sweep struct {
-	// Changed counts the rows written or voided since the last pass began, and Kept those that the pass left.
-	Changed, Kept uint64
-	// DueAt is when Changed became large enough, or 0.
-	DueAt index.Position
-	// While the pass runs, it goes on at key From of the space that Stage counts from 1.
-	Stage uint8
-	From  string
+// A Migration rewrites the rows that earlier releases have left.
+type Migration struct {
+	// Its DueAt is the first step after the rise, until it starts.
+	Pass
+	// LastRebuild is the last that was begun before the rise. Its draft, and earlier ones, may have such rows.
+	LastRebuild wire.RebuildID
 }
 
-func (s *Sweep) Code(c *coding.Coder) {
-	coding.Number(c, &s.Changed)
-	coding.Number(c, &s.Kept)
-	coding.Number(c, &s.DueAt)
-	coding.Number(c, &s.Stage)
-	coding.Text(c, &s.From)
+func (m *Migration) Code(c *coding.Coder) {
+	m.Pass.Code(c)
+	coding.Number(c, &m.LastRebuild)
 }
 
-// SweepDue reports whether the sweep has work. It drops nothing before a reindexed cluster opens,
-// since a worker's note may then ask whether any advertisement has been applied.
-func (g *Globals) SweepDue(settled index.Position) bool {
-	s := &g.Sweep
-	return !g.AwaitsOpening && (s.Stage > 0 || s.DueAt != 0 && s.DueAt <= settled)
-}
+// Pending reports whether the migration has yet to finish.
+func (m *Migration) Pending() bool { return m.Stage > 0 || m.Changed > 0 }
 
-// NoteRows counts rows that a sweep may come to drop.
-func (x *Tx) NoteRows(n uint64) {
-	s := &x.Global.Sweep
-	s.Changed += n
-	if s.DueAt == 0 && s.Changed > s.Kept/x.Rules().SweepShare {
-		s.DueAt = x.At
+// MayHaveOldRows reports whether an advertisement's row may be in OldAppliedSpace.
+func (s *State) MayHaveOldRows() bool {
+	g := s.Live.globals()
+	draft := g.Merging
+	if s.Rebuild != nil {
+		draft = s.Rebuild.ID
 	}
+	return g.Migration.Pending() || draft != 0 && draft <= g.Migration.LastRebuild
+}
+
+// NoteRows counts changes after which some row may no longer be needed.
+func (x *Tx) NoteRows(n uint64) {
+	g, share := &x.Global, x.Rules().SweepShare
+	g.Deletion.note(x.At, n, g.Deletion.Kept/share)
+	g.Sweep.note(x.At, n, (g.Sweep.Kept+g.Contexts)/share) // It steps over the deleted mark of each advertisement, so a large table sweeps seldom.
+}
+
+// NoteQueued counts rows that have joined a queue.
+func (x *Tx) NoteQueued(n uint64) {
+	x.Global.Queued += n
+	x.Global.Deletion.note(x.At, n, x.Global.Deletion.Kept/x.Rules().SweepShare)
 }

@@ -11,11 +11,24 @@ import (
 // Inherited is all that the rules ask about data and unfinished work from earlier releases. Package inherited implements it,
 // so that no rule imports that code. On a table that only this release has written, it does nothing and objects to nothing.
 type Inherited interface {
-	// OldLayout returns what decodes a chain or a provider from before the fifth encoding into row.
+	// OldLayout returns what decodes a chain or a provider from before the fifth encoding, or a context from before the seventh, into row.
 	OldLayout(row coding.Coded) coding.Coded
+	inheritedRows
 	inheritedBranches
 	inheritedRebuilds
 	inheritedRecords
+}
+
+// inheritedRows is about the rows of advertisements that earlier releases have written, until they are migrated.
+type inheritedRows interface {
+	// OldRow replaces a *history.Row, which may have been found under ad's AdKey, if such a row counts in its place. Call it only if s.MayHaveOldRows.
+	OldRow(s *State, ad cid.Cid, row coding.Coded, found bool) (replaced bool)
+	// DropOldRow deletes such a row, since today's is being written.
+	DropOldRow(x *Tx, ad cid.Cid)
+	// Merged migrates a row that has just moved out of a draft, if an earlier release has written it.
+	Merged(x *Tx, k, value []byte)
+	// Migrate takes the migration a step further.
+	Migrate(x *Tx)
 }
 
 // inheritedBranches is about provisional branches, which the fifth rules followed.

@@ -1,8 +1,10 @@
 package rows
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
 
@@ -30,7 +32,13 @@ const (
 
 	// Package history:
 
-	AppliedSpace  = 'a' // advertisement: Row
+	AppliedSpace  = 'B' // AdKey: Row
+	PeersSpace    = 'N' // provider number: Peers
+	MarkedSpace   = 'M' // AdKey: the advertisement, which may have marks that must go with its row
+	LaterAdSpace  = 'H' // provider number, a context's life, AdKey: nothing; for those after Context.FirstAd. Life 0 has those that stay for good.
+	QueueSpace    = 'Q' // publisher, Sequence, a life that has ended or 0, AdKey: nothing; the row may be deleted once that Sequence is old
+	RemovedSpace  = 'E' // provider number, a life that has ended: the place in QueueSpace for its rows of LaterAdSpace
+	RetiredSpace  = 'V' // a provider number that a rebuild has replaced: the provider; its rows are yet to be queued
 	MarkSpace     = 'm' // advertisement, publisher: Mark
 	WaypointSpace = 'w' // publisher, position, advertisement: nothing
 	RemovalSpace  = 'h' // provider, generation: Removal
@@ -45,6 +53,8 @@ const (
 
 	SampleSpace     = 'k' // provider number, a key's leading bits, generation: sampleRow
 	CopySampleSpace = 'i' // as SampleSpace, for the entries that have a copy of their record
+	SampledSpace    = 'K' // provider number, generation, one of those two spaces, a key's leading bits: nothing
+	UnsampledSpace  = 'J' // provider number, a generation that has ended: nothing; its samples are yet to be deleted
 
 	// Package content:
 
@@ -72,6 +82,7 @@ const (
 	DebtSpace      = 'f'                    // provider number, a context's life, entries link: debt
 	ResendSpace    = 'F'                    // as DebtSpace
 	PostponedSpace = wire.PostponedBookmark // provider number, time, position, advertisement: postponement
+	PaidSpace      = 'Y'                    // provider number, a context's life: Context.PaidAt
 	FormerSpace    = 'q'                    // publisher, provider: nothing; it may have entries, and has lost its permission
 
 	// Package recovery:
@@ -87,7 +98,8 @@ const (
 
 	// Package inherited:
 
-	UnlistedSpace = 'u' // provider, extended provider, context ID: nothing; an earlier release saw it taken off that list
+	OldAppliedSpace = 'a' // advertisement: the Row of an earlier release, until it is migrated
+	UnlistedSpace   = 'u' // provider, extended provider, context ID: nothing; an earlier release saw it taken off that list
 )
 
 // Key returns the key of a row in a space.
@@ -120,11 +132,57 @@ func Ordered[T codec.Unsigned](v T) string {
 	return string(binary.BigEndian.AppendUint64(nil, uint64(v)))
 }
 
+// ReadOrdered returns the number that the rest of a key starts with.
+func ReadOrdered[T codec.Unsigned](rest string) T {
+	return T(binary.BigEndian.Uint64([]byte(rest[:OrderedSize])))
+}
+
 func contextName(number index.ProviderNumber, id []byte) string { return Ordered(number) + string(id) }
 
-// DeleteNumbered deletes the rows that are kept under a provider's number.
+// DeleteNumbered deletes the rows that are kept under a provider's number. No advertisement's row may have that number, unless it is in the queue.
 func (x *Tx) DeleteNumbered(number index.ProviderNumber) {
-	for _, space := range []byte{ContextSpace, ExtensionSpace, LinkSpace, DebtSpace, ResendSpace, PostponedSpace, SampleSpace, CopySampleSpace, TombstoneSpace} {
+	x.deleteContent(number)
+	x.DeleteAll(Key(ContextSpace, Ordered(number)))
+	x.DeleteAll(Key(LaterAdSpace, Ordered(number)))
+}
+
+// RetireNumber is DeleteNumbered for a number that rows have. Its contexts lead to those, so they stay until upkeep has queued the rows.
+func (x *Tx) RetireNumber(number index.ProviderNumber, id peer.ID) {
+	x.deleteContent(number)
+	x.Set(Key(RetiredSpace, Ordered(number)), &wire.Named{ID: id})
+}
+
+func (x *Tx) deleteContent(number index.ProviderNumber) {
+	for _, space := range []byte{
+		ExtensionSpace, LinkSpace, DebtSpace, ResendSpace, PostponedSpace, PaidSpace, SampleSpace, CopySampleSpace, SampledSpace, TombstoneSpace,
+	} {
 		x.DeleteAll(Key(space, Ordered(number)))
 	}
+}
+
+// An AdKey stands for an advertisement's CID in the table. It is the start of a hash with a secret salt, so no provider can search
+// for two advertisements that share one. The chance that any two of 4 billion do is 1 in 8 billion.
+type AdKey [12]byte
+
+// AdKeyOf returns an advertisement's key in a table with this Globals.Salt.
+func AdKeyOf(salt [16]byte, ad cid.Cid) AdKey {
+	sum := sha256.Sum256(append(append(make([]byte, 0, 64), salt[:]...), ad.KeyString()...))
+	return AdKey(sum[:])
+}
+
+// AdKey returns an advertisement's key.
+func (s *State) AdKey(ad cid.Cid) AdKey { return AdKeyOf(s.Live.globals().Salt, ad) }
+
+// In returns the key of a row that is named by k alone.
+func (k AdKey) In(space byte) []byte {
+	return append(append(make([]byte, 0, 2+len(k)), table.LedgerSpace, space), k[:]...)
+}
+
+// Part returns k as a part of a key.
+func (k AdKey) Part() string { return string(k[:]) }
+
+// CutAdKey splits the rest of a key before the AdKey that it ends with.
+func CutAdKey(rest string) (string, AdKey) {
+	at := len(rest) - len(AdKey{})
+	return rest[:at], AdKey([]byte(rest[at:]))
 }

@@ -98,19 +98,34 @@ func (s *State) Has(k []byte) bool {
 	return found
 }
 
+// HasAny reports whether the table has a key with a prefix.
+func (s *State) HasAny(prefix []byte) (found bool) {
+	s.Table.Scan(prefix, table.PrefixEnd(prefix), func(_, _ []byte) bool {
+		found = true
+		return false
+	})
+	return found
+}
+
 // Load fills v from the table, or leaves it alone and returns false.
 func (s *State) Load(k []byte, v coding.Coded) bool {
 	data, found := s.Table.Get(k)
 	if found {
-		if k[1] == ChainSpace || k[1] == ProviderSpace {
-			s.read += uint64(len(data))
-			if data[0] < coding.Fifth {
-				v = s.Inherited.OldLayout(v)
-			}
-		}
-		MustDecode(data, v)
+		s.Decode(k[1], data, v)
 	}
 	return found
+}
+
+// Decode fills v from a row of a space, whichever release has written it.
+func (s *State) Decode(space byte, data []byte, v coding.Coded) {
+	isPeer := space == ChainSpace || space == ProviderSpace
+	if isPeer {
+		s.read += uint64(len(data))
+	}
+	if isPeer && data[0] < coding.Fifth || space == ContextSpace && data[0] < coding.Seventh {
+		v = s.Inherited.OldLayout(v)
+	}
+	MustDecode(data, v)
 }
 
 // MustDecode reads a row of a table that has passed Check. Rows are checksummed, so a failure is a bug.
@@ -158,12 +173,14 @@ func (s *State) Rules() *wire.RuleSet {
 }
 
 // Globals returns the globals as they were before the step.
-func (s *State) Globals() Globals {
+func (s *State) Globals() Globals { return *s.globals() }
+
+func (s *State) globals() *Globals {
 	if s.stored == nil {
 		s.stored = new(Globals)
 		s.Load(Key(GlobalsSpace), s.stored)
 	}
-	return *s.stored
+	return s.stored
 }
 
 // Policy returns a peer's policy, which is the zero value if the operator has set none.

@@ -47,8 +47,11 @@ type Tx struct {
 
 // NewTx starts the step at a position of the log.
 func NewTx(s *State, sealer seal.Sealer, at index.Position, now time.Time, runs []index.Run) *Tx {
+	if g := s.Live.globals(); g.Salt == [16]byte{} && sealer != (seal.Sealer{}) { // Until the first step, no row has needed it.
+		g.Salt = sealer.Salt()
+	}
 	return &Tx{
-		State: s, Sealer: sealer, At: at, Now: now, Runs: runs, Global: s.Globals(),
+		State: s, Sealer: sealer, At: at, Now: now, Runs: runs, Global: s.Live.Globals(),
 		oldProviders: map[peer.ID]*Provider{}, oldContexts: map[string]*EditedContext{}, editedChains: map[peer.ID]bool{},
 	}
 }
@@ -114,6 +117,13 @@ func (x *Tx) EditContext(provider peer.ID, id []byte) *Context {
 		x.oldContexts[name] = &EditedContext{*c, provider, id, name, c}
 	}
 	return c
+}
+
+// SaveContext writes a context, after a change of which nodes need not hear.
+func (x *Tx) SaveContext(number index.ProviderNumber, id []byte) {
+	if name := contextName(number, id); x.oldContexts[name] == nil {
+		x.Set(Key(ContextSpace, name), x.Context(number, id))
+	}
 }
 
 // ProviderBefore returns a provider that the step has edited, as it was before.

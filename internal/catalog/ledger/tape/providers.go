@@ -15,7 +15,7 @@ func (g *generator) advertise() {
 	for range 1 + g.IntN(3) {
 		provider := pick(g, publisher, g.provider())
 		ad := wire.Ad{
-			CID: name("ad", len(g.made)), Previous: g.heads[publisher], Provider: provider, Signer: provider,
+			CID: name("ad", len(g.made), len(g.events)), Previous: g.heads[publisher], Provider: provider, Signer: provider,
 			Addrs: g.addrs(), ContextID: fmt.Append(nil, g.IntN(3)),
 		}
 		switch g.IntN(8) {

@@ -11,7 +11,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ipfs/go-cid"
+
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -92,6 +95,89 @@ func TestAnyCommandsHaveOneResultAndARefusalChangesNothing(t *testing.T) {
 	}
 	if refused == 0 || refused > steps/2 {
 		t.Errorf("%d of %d steps are refused, so the generator no longer fits the ledger", refused, steps)
+	}
+}
+
+// finishUpkeep applies the steps that the ledger asks for after some events, and calls each between them.
+func finishUpkeep(t *testing.T, p *Player, events []Event, each func()) {
+	step := Event{Kind: Step, Role: auth.Catalog, Sealing: &control.Sealing{Format: index.Compact}}
+	for _, e := range events {
+		if e.Kind == Step {
+			step.Sealing, step.At = e.Sealing, max(step.At, e.At)
+		}
+	}
+	for range 10_000 {
+		if step.Step.Command, _ = ledger.New().Upkeep(p.table, step.At, true); step.Step.Command == nil {
+			return
+		}
+		step.At++
+		must(p.call(step))
+		each()
+	}
+	t.Fatalf("upkeep does not end: %+v", rows.Open(p.table, nil).Globals())
+}
+
+func TestEveryRowIsLinkedToItsContextOrQueued(t *testing.T) {
+	t.Parallel()
+	check := func(t *testing.T, events []Event) {
+		p := NewPlayer()
+		for _, e := range events {
+			_, _ = p.call(e)
+		}
+		rules := rows.Open(p.table, nil).Rules()
+		rules.RefreshRows = max(rules.RefreshRows, 2) // One would go to the provider, and none to its contexts.
+		must(p.call(Event{Kind: Adopt, Rules: rules.Encode()}))
+		finishUpkeep(t, p, events, func() {})
+		if err := Audit(p.table); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { check(t, Generate(seed, nil)) })
+	}
+	var seed uint64
+	eachReleasedTape(t, func(t *testing.T, events []Event, _ []byte) {
+		if seed++; seed%4 == 0 { // These go on while the migration is under way.
+			check(t, Generate(seed, events))
+		}
+	})
+}
+
+func TestAMigrationChangesNoStatusOrVerdict(t *testing.T) {
+	t.Parallel()
+	var migrated int
+	eachReleasedTape(t, func(t *testing.T, events []Event, _ []byte) {
+		p, rules := NewPlayer(), wire.NewestRules()
+		p.PlayAll(events)
+		rules.SweepRows = 5
+		must(p.call(Event{Kind: Adopt, Rules: rules.Encode()}))
+		var ads wire.Ads
+		p.table.Scan(rows.Key(rows.OldAppliedSpace), rows.Key(rows.OldAppliedSpace+1), func(k, _ []byte) bool {
+			ads = append(ads, wire.Ad{CID: must(cid.Cast(k[2:]))})
+			return len(ads) < 50
+		})
+		c := wire.Client{Catalog: queried(func(query []byte) ([]byte, error) { return ledger.New().Query(p.Table(), 1<<40, 1<<40, query) })}
+		ask := func() (answers []any) {
+			for _, ad := range ads {
+				status := must(c.Ad(t.Context(), ad.CID))
+				answers = append(answers, status, must(c.Verdicts(t.Context(), status.Publisher, true, wire.Ads{ad})))
+			}
+			return answers
+		}
+		var before []any
+		finishUpkeep(t, p, events, func() {
+			switch m := rows.Open(p.table, nil).Globals().Migration; {
+			case m.DueAt != 0: // It is the next to run.
+				before = ask()
+			case m.Stage == 1 || m.Stage == 2 && m.From == "": // The next stage drops stale marks.
+				if migrated += len(ads); !reflect.DeepEqual(before, ask()) {
+					t.Fatalf("they were %+v, and are %+v", before, ask())
+				}
+			}
+		})
+	})
+	if migrated == 0 {
+		t.Fatal("no row was migrated")
 	}
 }
 

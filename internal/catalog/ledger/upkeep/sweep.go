@@ -5,8 +5,6 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger/contacts"
-	"github.com/hushdex/hushdex/internal/catalog/ledger/crowding"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/history"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/lists"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
@@ -18,69 +16,21 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
-// sweptSpaces has marks before chains, since a mark is read against its chain.
-var sweptSpaces = [...]byte{
-	rows.AppliedSpace, rows.MarkSpace, rows.ChainSpace, rows.SampleSpace,
-	rows.ListSpace, rows.SignerSpace, rows.CopySampleSpace, rows.PostponedSpace,
+// The sweep goes through the spaces that grow with peers and their troubles, and not with content. A mark is read against its chain, so marks come first.
+var swept = []rows.Section{
+	{Space: rows.MarkSpace, Visit: rows.EachRow(SweepMark)},
+	{Space: rows.MarkedSpace, Visit: rows.EachRow(history.SweepMarked)},
+	{Space: rows.ChainSpace, Visit: rows.EachRow(func(x *rows.Tx, rest string, _ []byte) bool { return dropChain(x, peer.ID(rest)) })},
+	{Space: rows.ListSpace, Visit: rows.EachRow(lists.SweepItem)},
+	{Space: rows.SignerSpace, Visit: rows.EachRow(func(x *rows.Tx, rest string, _ []byte) bool { return lists.SweepSigner(x, rest, rebuild.Reads) })},
+	{Space: rows.PostponedSpace, Visit: rows.EachRow(refetch.SweepPostponed)},
 }
 
-// sweep takes the pass a step further, within one space.
-func sweep(x *rows.Tx, settled index.Position) {
-	s, r := &x.Global.Sweep, x.Rules()
-	left := r.SweepRows
-	if s.Stage == 0 {
-		*s = rows.Sweep{Stage: 1}
-	}
-	space, finished := sweptSpaces[s.Stage-1], true
-	x.ScanFrom(rows.Key(space), s.From, func(rest string, value []byte) bool {
-		s.From, finished = rest, left == r.SweepRows || left > 0 && (r.SweepBytes == 0 || x.BytesRead() < r.SweepBytes)
-		if !finished {
-			return false
-		}
-		left--
-		var dropped bool
-		switch space {
-		case rows.AppliedSpace:
-			dropped = sweepApplied(x, rest, value, settled)
-		case rows.MarkSpace:
-			dropped = history.SweepMark(x, rest, value, disposable)
-		case rows.ChainSpace:
-			dropped = dropChain(x, peer.ID(rest))
-		case rows.SampleSpace, rows.CopySampleSpace:
-			dropped = crowding.SweepSample(x, space, rest, value)
-		case rows.SignerSpace:
-			dropped = lists.SweepSigner(x, rest, rebuild.Reads)
-		case rows.PostponedSpace:
-			dropped = refetch.SweepPostponed(x, rest, value)
-		case rows.ListSpace:
-			dropped = lists.SweepItem(x, rest, value)
-		}
-		if !dropped {
-			s.Kept++
-		}
-		return true
-	})
-	if finished {
-		s.Stage, s.From = (s.Stage+1)%uint8(len(sweptSpaces)+1), ""
-	}
-}
+func sweep(x *rows.Tx, _ index.Position) { x.Continue(&x.Global.Sweep, swept, x.Rules().SweepRows) }
 
-// sweepApplied has package history judge an advertisement's row, and tells the provider's chains if that drops one which still counted.
-func sweepApplied(x *rows.Tx, ad string, value []byte, settled index.Position) (dropped bool) {
-	var row history.Row
-	rows.MustDecode(value, &row)
-	dropped = history.SweepRow(x, ad, &row, settled)
-	if !dropped || history.Void(x.State, &row) {
-		return dropped
-	}
-	recovery.StopExpecting(x, row.Provider, ad)
-	for _, other := range policy.Speakers(x.State, row.Provider) {
-		// Its worker may hold the advertisement from an earlier walk, and would now take it for new.
-		if ch := x.Chain(other); other != row.Publisher && ch.Lag > 0 && ch.Token != (wire.Token{Step: uint64(x.At)}) {
-			contacts.Fence(x, other)
-		}
-	}
-	return true
+// SweepMark drops a mark that no longer matters.
+func SweepMark(x *rows.Tx, rest string, value []byte) (dropped bool) {
+	return history.SweepMark(x, rest, value, disposable)
 }
 
 // disposable reports whether nothing of a chain would matter if its publisher came back.

@@ -1,5 +1,5 @@
 // Package upkeep runs the steps that the catalog's leader logs for work that is too large for one step. It chooses the most urgent,
-// and has two passes of its own: the refresh of records, and the sweep of rows that no longer matter.
+// and has passes of its own: the refresh of records, the deletion of queued rows, and the sweep of the few rows that have no queue.
 package upkeep
 
 import (
@@ -19,7 +19,7 @@ func Next(s *rows.State, settled index.Position, mayConvert bool) (next *wire.Up
 	}
 	g := s.Globals()
 	urgent = g.Refresh.Pending || g.Merging != 0 || g.TombstonesDue(settled)
-	if !urgent && (!g.Sizing.Pending || !mayConvert) && !g.SweepDue(settled) {
+	if !urgent && (!g.Sizing.Pending || !mayConvert) && duePass(&g, settled) == nil {
 		return nil, false
 	}
 	return &wire.Upkeep{Settled: settled, MayConvert: mayConvert}, urgent
@@ -47,8 +47,34 @@ func Apply(x *rows.Tx, u *wire.Upkeep) *wire.Refusal {
 		content.ExpireTombstones(x, u.Settled)
 	} else if x.Global.Sizing.Pending && u.MayConvert {
 		content.JudgeSizes(x)
-	} else if x.Global.SweepDue(u.Settled) {
-		sweep(x, u.Settled)
+	} else if pass := duePass(&x.Global, u.Settled); pass != nil {
+		pass(x, u.Settled)
+	}
+	return nil
+}
+
+// duePass returns what takes the next step in dropping rows, or nil. Nothing is dropped before a reindexed cluster opens, since a
+// worker's note may then ask whether any advertisement has been applied. Nor is anything before the migration has ended, since an old
+// row could come to light.
+func duePass(g *rows.Globals, settled index.Position) func(*rows.Tx, index.Position) {
+	deletes, sweeps := g.Deletion.Due(settled), g.Sweep.Due(settled)
+	switch m := &g.Migration; {
+	case g.AwaitsOpening, m.Pending() && m.DueAt > settled:
+		return nil
+	case m.Pending():
+		return func(x *rows.Tx, _ index.Position) { x.Inherited.Migrate(x) }
+	case deletes && sweeps: // They take turns, since either may go on for long.
+		return func(x *rows.Tx, settled index.Position) {
+			if x.Global.SweptLast = !x.Global.SweptLast; x.Global.SweptLast {
+				sweep(x, settled)
+			} else {
+				deleteQueued(x, settled)
+			}
+		}
+	case deletes:
+		return deleteQueued
+	case sweeps:
+		return sweep
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/history"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/lists"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/refetch"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
@@ -161,12 +162,7 @@ func refetchStatus(s *rows.State, row *history.Row, status *wire.AdStatus, ackno
 			status.State, status.Reason = wire.Waiting, problem.Reason
 		}
 	case !r.Gate.GivenUp() || row.Position > r.WholeAt:
-	case row.Sequence == 0 && r.Owed > 0, row.Generation != 0 && lacks(s.Context(p.Number, row.ContextID), acknowledged):
+	case row.Sequence == 0 && r.Owed > 0, row.Generation != 0 && refetch.Lacks(s, p.Number, row.Generation, row.ContextID, acknowledged):
 		status.State, status.Reason = wire.Skipped, "entries of its context could not be fetched again, and were given up"
 	}
-}
-
-// lacks reports whether lookups at a position lack entries that the context has ingested.
-func lacks(c *rows.Context, acknowledged index.Position) bool {
-	return c.Owed > 0 || c.PaidAt > acknowledged
 }
