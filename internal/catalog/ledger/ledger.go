@@ -167,6 +167,24 @@ func (Ledger) Upkeep(t table.Reader, settled index.Position, mayConvert bool) (c
 	return coding.Encode(&wire.Logged{Command: next}), urgent
 }
 
+// Reads implements control.Ledger.
+func (Ledger) Reads(t table.Reader, command []byte) [][]byte {
+	s := open(t)
+	logged, err := wire.ReadLogged(command)
+	if err != nil || frozen(s) {
+		return nil
+	}
+	switch c := logged.Command.(type) {
+	case *wire.Advance:
+		if scoped := rebuild.StateIn(s, logged.Scope); scoped != nil {
+			return reading.Reads(scoped, c)
+		}
+	case *wire.Upkeep:
+		return upkeep.Reads(s, c)
+	}
+	return nil
+}
+
 // Updates implements control.Ledger.
 func (Ledger) Updates(command []byte) bool {
 	var s wire.Logged

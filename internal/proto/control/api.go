@@ -175,6 +175,8 @@ type Ledger interface {
 	// Apply carries out a step that a holder of the given role sent. A malformed or
 	// outdated step changes nothing, and says so in its reply.
 	Apply(t table.Writer, sealing Sealing, at index.Position, by auth.Role, step Step) Outcome
+	// Reads lists keys that Apply will probably get for a command, and that may not be cached. It decides nothing, so t may lag behind the log.
+	Reads(t table.Reader, command []byte) [][]byte
 	// Updates reports whether a worker's command may give nodes records to store, even without entries.
 	Updates(command []byte) bool
 	// Upkeep returns the command of a step that the catalog's leader should send for the ledger's own sake, or

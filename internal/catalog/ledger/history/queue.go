@@ -139,6 +139,18 @@ func Dequeue(x *rows.Tx, rest string, settled index.Position, deleted func(rows.
 	return rows.Dropped
 }
 
+// DequeueReads adds the keys that Dequeue will get for an entry.
+func DequeueReads(s *rows.State, rest string, keys *[][]byte) rows.Visited {
+	at, ended, key := cutEntry(rest)
+	if waits(s, at) {
+		return rows.PeerWaits
+	}
+	if *keys = append(*keys, key.In(rows.AppliedSpace)); ended != 0 {
+		*keys = append(*keys, RemovalKey(at.Publisher, ended)) // if the publisher is the provider
+	}
+	return rows.Stays
+}
+
 func cutEntry(rest string) (_ place, ended index.Generation, _ rows.AdKey) {
 	publisher, rest := rows.CutPeer(rest)
 	numbers, key := rows.CutAdKey(rest)

@@ -47,6 +47,18 @@ func (Data) Migrate(x *rows.Tx) {
 	}
 }
 
+func (Data) MigrationReads(s *rows.State) (keys [][]byte) {
+	collect := func(_ *rows.Tx, _ string, value []byte) (dropped bool) {
+		var row history.Row
+		if rows.MustDecode(value, oldAdRow{&row}); row.Generation != 0 {
+			keys = append(keys, rows.ContextKey(row.Number, row.ContextID))
+		}
+		return false
+	}
+	s.Preview(s.Globals().Migration.Pass, migration, s.Rules().SweepRows, rows.Section{Space: rows.OldAppliedSpace, Visit: rows.EachRow(collect)})
+	return keys
+}
+
 func oldKey(ad cid.Cid) []byte { return rows.Key(rows.OldAppliedSpace, ad.KeyString()) }
 
 // OldRow finds both kinds of row only after a swap, when one is the draft's and the other is void.

@@ -123,6 +123,22 @@ func Advance(x *rows.Tx, r Reading, a *wire.Advance) *wire.Refusal {
 	return r.advance(x, a)
 }
 
+// Reads lists the keys of the contexts and advertisements that a step is about.
+func Reads(s *rows.State, a *wire.Advance) (keys [][]byte) {
+	for i := range a.Ops {
+		switch op := &a.Ops[i]; {
+		case op.Action == wire.Pass:
+			keys = append(keys, s.AdKey(op.Ad.CID).In(rows.AppliedSpace))
+		case op.Action.Changes() || op.Action == wire.Refetch:
+			keys = append(keys, rows.ContextKey(s.Provider(op.Ad.Provider).Number, op.Ad.ContextID))
+		}
+		if s.Rebuild != nil { // which looks at the live provider too
+			keys = append(keys, s.AdKey(a.Ops[i].Ad.CID).In(rows.AppliedSpace))
+		}
+	}
+	return keys
+}
+
 // Describe returns all that the ledger knows of a publisher, as the worker of one of its readings needs it.
 func Describe(r Reading, open bool, acknowledged index.Position) *wire.Publisher {
 	b, p := r.subject(), r.describe(open, acknowledged)

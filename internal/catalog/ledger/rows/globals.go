@@ -21,7 +21,7 @@ type Globals struct {
 	Deletion, Sweep Pass
 	// Queued counts the rows that have joined those queues since the last step of Deletion.
 	Queued uint64
-	// SweptLast is whether Sweep had the last step that both wanted.
+	// SweptLast is whether Sweep had the last step of any pass.
 	SweptLast bool
 	Migration Migration
 	// Salt is the secret of AdKey. It never changes once the first step has set it.

@@ -29,6 +29,8 @@ type inheritedRows interface {
 	Merged(x *Tx, k, value []byte)
 	// Migrate takes the migration a step further.
 	Migrate(x *Tx)
+	// MigrationReads lists the keys of the contexts that such a step will get.
+	MigrationReads(s *State) [][]byte
 }
 
 // inheritedBranches is about provisional branches, which the fifth rules followed.

@@ -139,6 +139,11 @@ func ReadOrdered[T codec.Unsigned](rest string) T {
 
 func contextName(number index.ProviderNumber, id []byte) string { return Ordered(number) + string(id) }
 
+// ContextKey returns the key of a context's row.
+func ContextKey(number index.ProviderNumber, id []byte) []byte {
+	return Key(ContextSpace, Ordered(number), string(id))
+}
+
 // DeleteNumbered deletes the rows that are kept under a provider's number. No advertisement's row may have that number, unless it is in the queue.
 func (x *Tx) DeleteNumbered(number index.ProviderNumber) {
 	x.deleteContent(number)

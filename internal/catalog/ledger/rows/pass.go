@@ -80,6 +80,17 @@ func (x *Tx) Continue(p *Pass, stages []Section, most uint64) {
 	}
 }
 
+// Preview visits the rows of one section that the next step of a pass would, and changes nothing.
+func (s *State) Preview(p Pass, stages []Section, most uint64, section Section) {
+	stages = slices.Clone(stages)
+	for i := range stages {
+		if stages[i].Visit = section.Visit; stages[i].Space != section.Space {
+			stages[i].Visit = func(*Tx, string, []byte, *Allowance) Visited { return Unfinished }
+		}
+	}
+	(&Tx{State: s}).Continue(&p, stages, most)
+}
+
 // A walk is one step of a pass.
 type walk struct {
 	x     *Tx

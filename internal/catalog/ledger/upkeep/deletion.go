@@ -11,23 +11,41 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
-// deleteQueued takes the deletion of queued rows a step further. Beyond its fixed share, a step takes twice as many rows as
-// have been queued since the last, so it keeps up however seldom steps come.
-func deleteQueued(x *rows.Tx, settled index.Position) {
-	g, r := &x.Global, x.Rules()
-	if g.Deletion.Stage == 0 { // Those have come over a long time.
-		g.Queued = 0
-	}
-	most := r.SweepRows + min(2*g.Queued, r.RefreshRows)
-	g.Queued = 0
-	x.Continue(&g.Deletion, []rows.Section{
+// queues returns the sections of the deletion. The others fill the last.
+func queues(settled index.Position) []rows.Section {
+	return []rows.Section{
 		{Space: rows.UnsampledSpace, Visit: crowding.DeleteSamples},
 		{Space: rows.RetiredSpace, Visit: history.QueueRetired},
 		{Space: rows.RemovedSpace, Visit: history.QueueLaterAds},
 		{Space: rows.QueueSpace, Visit: func(x *rows.Tx, rest string, _ []byte, _ *rows.Allowance) rows.Visited {
 			return history.Dequeue(x, rest, settled, func(key rows.AdKey, row *history.Row) { tellChains(x, key, row) })
 		}},
-	}, most)
+	}
+}
+
+// deletionRows bounds the next step of the deletion. Beyond a fixed share, it takes twice as many
+// rows as have been queued since the last step of the same pass, so it keeps up however seldom steps come.
+func deletionRows(r *wire.RuleSet, g *rows.Globals) uint64 {
+	if g.Deletion.Stage == 0 {
+		return r.SweepRows
+	}
+	return r.SweepRows + min(2*g.Queued, r.RefreshRows)
+}
+
+func deleteQueued(x *rows.Tx, settled index.Position) {
+	most := deletionRows(x.Rules(), &x.Global)
+	x.Global.Queued = 0
+	x.Continue(&x.Global.Deletion, queues(settled), most)
+}
+
+func deletionReads(s *rows.State, g *rows.Globals) (keys [][]byte) {
+	s.Preview(g.Deletion, queues(0), deletionRows(s.Rules(), g), rows.Section{
+		Space: rows.QueueSpace,
+		Visit: func(_ *rows.Tx, rest string, _ []byte, _ *rows.Allowance) rows.Visited {
+			return history.DequeueReads(s, rest, &keys)
+		},
+	})
+	return keys
 }
 
 // tellChains tells a provider's chains that a row has been deleted, if it still counted.

@@ -13,7 +13,6 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/refetch"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
-	"github.com/hushdex/hushdex/internal/index"
 )
 
 // The sweep goes through the spaces that grow with peers and their troubles, and not with content. A mark is read against its chain, so marks come first.
@@ -25,8 +24,6 @@ var swept = []rows.Section{
 	{Space: rows.SignerSpace, Visit: rows.EachRow(func(x *rows.Tx, rest string, _ []byte) bool { return lists.SweepSigner(x, rest, rebuild.Reads) })},
 	{Space: rows.PostponedSpace, Visit: rows.EachRow(refetch.SweepPostponed)},
 }
-
-func sweep(x *rows.Tx, _ index.Position) { x.Continue(&x.Global.Sweep, swept, x.Rules().SweepRows) }
 
 // SweepMark drops a mark that no longer matters.
 func SweepMark(x *rows.Tx, rest string, value []byte) (dropped bool) {

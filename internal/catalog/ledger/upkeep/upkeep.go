@@ -19,7 +19,7 @@ func Next(s *rows.State, settled index.Position, mayConvert bool) (next *wire.Up
 	}
 	g := s.Globals()
 	urgent = g.Refresh.Pending || g.Merging != 0 || g.TombstonesDue(settled)
-	if !urgent && (!g.Sizing.Pending || !mayConvert) && duePass(&g, settled) == nil {
+	if !urgent && (!g.Sizing.Pending || !mayConvert) && duePass(&g, settled) == noPass {
 		return nil, false
 	}
 	return &wire.Upkeep{Settled: settled, MayConvert: mayConvert}, urgent
@@ -47,34 +47,57 @@ func Apply(x *rows.Tx, u *wire.Upkeep) *wire.Refusal {
 		content.ExpireTombstones(x, u.Settled)
 	} else if x.Global.Sizing.Pending && u.MayConvert {
 		content.JudgeSizes(x)
-	} else if pass := duePass(&x.Global, u.Settled); pass != nil {
-		pass(x, u.Settled)
+	} else {
+		continuePass(x, u.Settled)
 	}
 	return nil
 }
 
-// duePass returns what takes the next step in dropping rows, or nil. Nothing is dropped before a reindexed cluster opens, since a
-// worker's note may then ask whether any advertisement has been applied. Nor is anything before the migration has ended, since an old
-// row could come to light.
-func duePass(g *rows.Globals, settled index.Position) func(*rows.Tx, index.Position) {
-	deletes, sweeps := g.Deletion.Due(settled), g.Sweep.Due(settled)
-	switch m := &g.Migration; {
+// A pass is one of those that drop rows.
+type pass uint8
+
+const (
+	noPass pass = iota
+	migrating
+	deleting
+	sweeping
+)
+
+// duePass returns the one whose turn it is. Nothing is dropped before a reindexed cluster opens, since a worker's note may then ask
+// whether any advertisement has been applied. Nor is any row deleted before the migration has ended, since an old one could come to light.
+func duePass(g *rows.Globals, settled index.Position) pass {
+	switch m, sweeps := &g.Migration, g.Sweep.Due(settled); {
 	case g.AwaitsOpening, m.Pending() && m.DueAt > settled:
-		return nil
+		return noPass
 	case m.Pending():
-		return func(x *rows.Tx, _ index.Position) { x.Inherited.Migrate(x) }
-	case deletes && sweeps: // They take turns, since either may go on for long.
-		return func(x *rows.Tx, settled index.Position) {
-			if x.Global.SweptLast = !x.Global.SweptLast; x.Global.SweptLast {
-				sweep(x, settled)
-			} else {
-				deleteQueued(x, settled)
-			}
-		}
-	case deletes:
-		return deleteQueued
+		return migrating
+	case g.Deletion.Due(settled) && (!sweeps || g.SweptLast): // They take turns, since either may go on for long.
+		return deleting
 	case sweeps:
-		return sweep
+		return sweeping
+	}
+	return noPass
+}
+
+func continuePass(x *rows.Tx, settled index.Position) {
+	due := duePass(&x.Global, settled)
+	switch x.Global.SweptLast = due == sweeping; due {
+	case migrating:
+		x.Inherited.Migrate(x)
+	case deleting:
+		deleteQueued(x, settled)
+	case sweeping:
+		x.Continue(&x.Global.Sweep, swept, x.Rules().SweepRows)
+	}
+}
+
+// Reads lists the keys that a step will get at random, unless more urgent work comes first.
+func Reads(s *rows.State, u *wire.Upkeep) [][]byte {
+	switch g := s.Globals(); duePass(&g, u.Settled) {
+	case migrating:
+		return s.Inherited.MigrationReads(s)
+	case deleting:
+		return deletionReads(s, &g)
 	}
 	return nil
 }
