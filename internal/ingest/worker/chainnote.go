@@ -81,6 +81,16 @@ func (p publisherNotes) lostBy(r control.Roster) (lost []chainNote) {
 	return lost
 }
 
+// covers reports whether p has a note in the place of each of earlier ones. A line that is appended to the file cannot drop one.
+func (p publisherNotes) covers(earlier publisherNotes) bool {
+	for by := range earlier {
+		if _, has := p[by]; !has {
+			return false
+		}
+	}
+	return true
+}
+
 // with returns them with a new note of a cluster. One with a head makes up for those that the cluster has inherited.
 func (p publisherNotes) with(r *control.Roster, n chainNote) publisherNotes {
 	next := maps.Collect(maps.All(p))
@@ -134,7 +144,7 @@ func (c chainNotes) Require(p wire.Progress, removes bool) error {
 		return nil
 	}
 	c.Note(p, undated)
-	return c.w.saveIngested(lacking)
+	return c.w.saveRequired(name, lacking)
 }
 
 func (c chainNotes) Note(p wire.Progress, at index.Position) {

@@ -127,6 +127,39 @@ func TestTheNoteOfARemovalOutlastsAPowerCut(t *testing.T) {
 	startNotes(t, fs.CrashClone(vfs.CrashCloneCfg{}), reindexed(2, 5)).wantRecalled(t, []index.Position{5}, newHead)
 }
 
+func TestARemovalIsAppendedAndATornOneIsPassedOver(t *testing.T) {
+	created := 0
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate {
+			created++
+		}
+		return nil
+	}))
+	c := startNotes(t, fs, founded)
+	first := c.Require(wire.Progress{Head: oldHead}, true)
+	whole := int(c.w.ingested.length)
+	if err := errors.Join(first, c.Require(wire.Progress{Head: newHead}, true)); err != nil || created != 1 {
+		t.Fatalf("two removals wrote the whole file %d times, with error %v", created, err)
+	}
+	file, _ := c.w.readFile(c.w.ingestedFile(founded.Origin))
+	for end := whole; end <= len(file); end++ {
+		want := oldHead
+		if end == len(file) {
+			want = newHead
+		}
+		for _, torn := range [][]byte{file[:end], slices.Concat(file[:end], make([]byte, len(file)-end))} {
+			if notes := decodeChainNotes(torn); len(notes) != 1 || notes[c.id.String()][founded.Cluster].head != want {
+				t.Fatalf("%q is read as %v", torn, notes)
+			}
+		}
+	}
+	// A file that has been deleted is written whole again.
+	if err := errors.Join(fs.Remove(c.w.ingestedFile(founded.Origin)), c.Require(wire.Progress{Head: oldHead}, true)); err != nil {
+		t.Fatal(err)
+	}
+	startNotes(t, fs, reindexed(2, 5)).wantRecalled(t, []index.Position{5}, oldHead)
+}
+
 func TestARemovalDoesNotWaitForEverForASync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		synced := make(chan struct{})

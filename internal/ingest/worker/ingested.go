@@ -31,6 +31,9 @@ type ingested struct {
 	saved          map[string]publisherNotes
 	unsaved, stale bool
 	savedAt        time.Time
+	// required names the publishers whose notes a step waits for. length is the file's, or 0 if nothing may be appended to it.
+	required []string
+	length   int64
 	// origin is that of the index, once its file has been read. Only the noteKeeper changes it and the next three.
 	origin    uint64
 	closed    bool
@@ -148,33 +151,79 @@ func (w *Worker) loadIngested(origin uint64) error {
 	if in.origin != 0 {
 		clear(in.notes)
 	}
-	in.origin, in.saved = origin, decodeChainNotes(file)
+	in.origin, in.saved, in.length = origin, decodeChainNotes(file), 0
 	maps.Copy(in.notes, in.saved)
 	return nil
 }
 
 // saveIngested writes the file if that is due, which it asks under ingested.mu.
 func (w *Worker) saveIngested(due func() bool) error {
+	w.ingested.saving.Lock()
+	defer w.ingested.saving.Unlock()
+	return w.rewriteIngested(due)
+}
+
+// rewriteIngested needs ingested.saving.
+func (w *Worker) rewriteIngested(due func() bool) error {
 	in := &w.ingested
-	in.saving.Lock()
-	defer in.saving.Unlock()
 	in.mu.Lock()
 	if in.origin == 0 || !due() {
 		in.mu.Unlock()
 		return nil
 	}
 	notes := maps.Clone(in.notes)
-	if in.unsaved, in.stale = false, false; !slices.Contains(in.stored, in.origin) {
+	if in.unsaved, in.stale, in.required, in.length = false, false, nil, 0; !slices.Contains(in.stored, in.origin) {
 		in.stored = append(in.stored, in.origin)
 	}
 	in.mu.Unlock()
-	err := w.replaceFile(w.ingestedFile(in.origin), encodeChainNotes(notes))
+	file := append(encodeChainNotes(notes), endOfNotes...)
+	err := w.replaceFile(w.ingestedFile(in.origin), file)
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.unsaved = in.unsaved || err != nil; err == nil {
-		in.saved, in.savedAt = notes, time.Now()
+		in.saved, in.savedAt, in.length = notes, time.Now(), int64(len(file))
 	}
 	return err
+}
+
+// saveRequired makes one publisher's notes durable, unless the file has what is needed by then, which it asks under ingested.mu.
+// Thousands of chains remove something many times a second, so it appends to the file, and one sync serves all that wait.
+func (w *Worker) saveRequired(name string, lacking func() bool) error {
+	in := &w.ingested
+	in.mu.Lock()
+	in.required = append(in.required, name)
+	in.mu.Unlock()
+	in.saving.Lock()
+	defer in.saving.Unlock()
+	w.appendRequired(lacking)
+	return w.rewriteIngested(lacking)
+}
+
+// appendRequired needs ingested.saving. If it cannot append, the file must be rewritten.
+func (w *Worker) appendRequired(due func() bool) {
+	in := &w.ingested
+	in.mu.Lock()
+	length, notes := in.length, map[string]publisherNotes{}
+	if length > 0 && due() {
+		for _, name := range in.required {
+			if in.notes[name].covers(in.saved[name]) {
+				notes[name] = in.notes[name]
+			}
+		}
+		in.required = nil
+	}
+	in.mu.Unlock()
+	if len(notes) == 0 {
+		return
+	}
+	lines := encodeLaterNotes(notes)
+	err := w.appendToFile(w.ingestedFile(in.origin), length, lines)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.length = 0; err == nil {
+		in.length = length + int64(len(lines))
+		maps.Copy(in.saved, notes)
+	}
 }
 
 // dropUnlisted drops the publishers that the index has been opened without, unless it was told how far they must come.

@@ -2,7 +2,9 @@ package worker
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 
@@ -87,6 +89,19 @@ func (w *Worker) replaceFile(name string, data []byte) error {
 		return err
 	}
 	return errors.Join(w.FS.Rename(draft, name), wal.SyncDir(w.FS, w.FS.PathDir(name)))
+}
+
+// appendToFile adds data durably to a file that must have some length.
+func (w *Worker) appendToFile(name string, length int64, data []byte) error {
+	if info, err := w.FS.Stat(name); err != nil || info.Size() != length {
+		return cmp.Or(err, fmt.Errorf("%s has been changed by something else", name))
+	}
+	file, err := w.FS.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(bytes.Clone(data), length)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // replaceChecked is replaceFile for a file that ends in a checksum.

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"strconv"
@@ -21,6 +22,19 @@ func encodeChainNotes(notes map[string]publisherNotes) (file []byte) {
 	return file
 }
 
+// endOfNotes is the empty line after those. Only the lines of encodeLaterNotes may follow it.
+const endOfNotes = "\n"
+
+// encodeLaterNotes returns lines to append, which take the place of earlier notes. A crash can tear them, so each begins with a checksum.
+func encodeLaterNotes(notes map[string]publisherNotes) (lines []byte) {
+	for line := range strings.Lines(string(encodeChainNotes(notes))) {
+		lines = append(append(lines, checksumOf(line)...), line...)
+	}
+	return lines
+}
+
+func checksumOf(line string) string { return fmt.Sprintf("%08x ", crc32.ChecksumIEEE([]byte(line))) }
+
 func (n chainNote) appendLine(file []byte, name string, by uint64) []byte {
 	file = append(file, name...)
 	if n.head.Defined() || by != 0 {
@@ -35,10 +49,18 @@ func (n chainNote) appendLine(file []byte, name string, by uint64) []byte {
 	return append(file, '\n')
 }
 
-// decodeChainNotes keeps of a damaged line what it can read.
+// decodeChainNotes keeps of a damaged line what it can read, unless that was appended: no step has waited for a torn one.
 func decodeChainNotes(file []byte) map[string]publisherNotes {
 	notes := map[string]publisherNotes{}
+	later := false
 	for line := range strings.Lines(string(file)) {
+		if later {
+			sum, rest, _ := strings.Cut(line, " ")
+			if line = rest; sum+" " != checksumOf(line) {
+				continue
+			}
+		}
+		later = later || line == endOfNotes
 		if fields := strings.Split(strings.TrimSpace(line), "\t"); fields[0] != "" {
 			if notes[fields[0]] == nil {
 				notes[fields[0]] = publisherNotes{}
