@@ -70,6 +70,7 @@ func (a *Applier) Backlog(atHead bool, following uint64) error {
 	b.givingUp = round.MayBeOlder(a.round.Chain.Doubt) // or waiting for the same entries again would hide that doubt from the operator
 	a.steps.SetLag(a.backlog.Len() + following)
 	b.loadAhead()
+	a.round.Judged.Forget()
 	for len(b.later) > 0 {
 		if err := b.applyBatch(); round.IsBlocked(err) && b.span != nil {
 			return b.giveUpSpan(err)

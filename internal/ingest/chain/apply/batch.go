@@ -72,11 +72,14 @@ func (b *builder) loadAhead() {
 	}
 	for len(b.ahead) < BatchesAhead && len(rest) > 0 {
 		next, bundled := readBatch(b.backlog, rest), b.wantsBundles()
+		next.verdicts = b.round.Judged.Of(b.round.Now(), next.ads)
 		next.loaded = b.round.Runtime.Start(func() {
-			next.askErr = b.round.Turns.Judge(b.fetching, len(next.ads), func() (err error) {
-				next.verdicts, err = b.round.Verdicts(next.ads)
-				return err
-			})
+			if next.verdicts == nil {
+				next.askErr = b.round.Turns.Judge(b.fetching, len(next.ads), func() (err error) {
+					next.verdicts, err = b.round.Verdicts(next.ads)
+					return err
+				})
+			}
 			if bundled {
 				next.bundles = b.window.StartBundles(next.wanted())
 			}

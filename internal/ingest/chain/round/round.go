@@ -14,7 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
 )
 
-// A Round does not change once it has begun.
+// A Round does not change once it has begun, except for Judged.
 type Round struct {
 	World
 	// Ctx ends with the round.
@@ -28,6 +28,8 @@ type Round struct {
 	// Ahead fetches advertisements before a walk needs them. It may be nil.
 	Ahead *ahead.Reader
 	Turn  *limits.Turn
+	// Judged is filled only by the walks of the live chain.
+	Judged Judged
 }
 
 // Now returns the time by the round's clock.

@@ -225,6 +225,9 @@ func (k *Walker) settle(w *Walk, s *stretch) error {
 			queue.Queued = append(queue.Queued, ads[i].CID)
 		}
 	}
+	if k.round.Ledger.Scope == (wire.Scope{}) {
+		k.round.Judged.Keep(k.round.Now(), ads, s.verdicts)
+	}
 	if err := w.Add(ads, removals, next); err != nil {
 		return round.Blockedf(f.Next, "%w", err)
 	}
