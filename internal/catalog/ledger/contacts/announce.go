@@ -68,6 +68,10 @@ func take(x *rows.Tx, announces ...*wire.Announce) *wire.Refusal {
 		x.Global.Contacts++
 		history.Revive(x, publisher)
 	}
+	// Announces that the chain has dealt with go now, while their marks are still in memory. So the row stays small too.
+	for n := len(contact.Announced); n > 0 && !isOpen(x.State, publisher, contact.Announced[n-1]); n-- {
+		contact.Announced = contact.Announced[:n-1]
+	}
 	var ads, dropped []cid.Cid
 	for _, a := range announces {
 		var last []cid.Cid
@@ -85,6 +89,12 @@ func take(x *rows.Tx, announces ...*wire.Announce) *wire.Refusal {
 	}
 	notice(x, publisher, contact)
 	return nil
+}
+
+// isOpen reports whether a chain has marked an advertisement as announced or queued.
+func isOpen(s *rows.State, publisher peer.ID, ad cid.Cid) bool {
+	m, marked := history.MarkOf(s, ad, publisher)
+	return marked && m.Kind <= history.Queued
 }
 
 // Wake makes the chain's worker start a round. After a restore or an upgrade, all do anyway.

@@ -110,16 +110,34 @@ func (s *Sender) observed(atHead bool) wire.Progress {
 	return p
 }
 
+// MarkIfLeft takes a whole backlog, newest first, whose announces show it as queued. It usually takes one step, so marking it first would
+// double the steps. But later announces push those marks out, so Report marks whatever a round leaves.
+func (s *Sender) MarkIfLeft(ads []cid.Cid) { s.state.unmarked = ads }
+
+// passUnmarked drops one of those that the chain has come to, and the ones before it.
+func (s *Sender) passUnmarked(ad cid.Cid) {
+	if i := slices.Index(s.state.unmarked, ad); i >= 0 {
+		s.state.unmarked = s.state.unmarked[:i]
+	}
+}
+
 // Report commits the progress, if the ledger does not have it yet. With forget, it has the ledger forget the publisher.
 func (s *Sender) Report(atHead, forget bool) error {
 	if atHead {
 		s.ReachHead()
 	}
 	p, old := s.observed(atHead), &s.round.Chain
-	if !forget && s.token == old.Token && tellsNothingNew(&p, &old.Progress) {
+	if s.passUnmarked(old.Cursor); atHead {
+		s.state.unmarked = nil
+	}
+	if !forget && s.token == old.Token && len(s.state.unmarked) == 0 && tellsNothingNew(&p, &old.Progress) {
 		return nil
 	}
-	return s.Commit(wire.Advance{AtHead: atHead, Forget: forget})
+	err := s.Commit(wire.Advance{AtHead: atHead, Forget: forget, Queued: s.state.unmarked})
+	if err == nil {
+		s.state.unmarked = nil
+	}
+	return err
 }
 
 // tellsNothingNew compares the fields that are worth a step of their own.

@@ -37,6 +37,8 @@ type State struct {
 	barrier cid.Cid
 	// overLimit holds the last advertisements that the ledger refused for passing a limit.
 	overLimit []cid.Cid
+	// unmarked is as given to MarkIfLeft, less those that are committed.
+	unmarked []cid.Cid
 }
 
 // Reported returns the chain's progress, as last committed or found.
@@ -97,7 +99,7 @@ func (s *Sender) Rebase() (continues bool) {
 	case s.token.Session == s.round.Session && s.token.Step > state.basisSteps:
 		state.basis, state.basisSteps = s.token, s.token.Step
 	case s.token != state.basis:
-		state.basis, state.basisSteps = s.token, state.sent
+		state.basis, state.basisSteps, state.unmarked = s.token, state.sent, nil
 		return false
 	}
 	return true
@@ -249,6 +251,7 @@ func (s *Sender) committed(step *Step, at index.Position) {
 	}
 	if step.moves() {
 		s.lastCommitted = step.Ops[len(step.Ops)-1].Ad.CID
+		s.passUnmarked(s.lastCommitted)
 	}
 	// A removal in flight has a later note already.
 	if s.hooks.Notes != nil && (step.moves() || step.AtHead) && !slices.ContainsFunc(s.pending, func(later *pendingStep) bool { return later.Removes }) {

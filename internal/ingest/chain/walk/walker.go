@@ -23,6 +23,8 @@ type State struct {
 	aside *Walk
 	// firstStretch is how many advertisements a walk reads before it first asks the ledger, if that is over one.
 	firstStretch int
+	// grows is whether the last walk ended at the cursor.
+	grows bool
 	// overAnnounced is the last head whose walk passed an announced one, and that one.
 	overAnnounced [2]cid.Cid
 }
@@ -31,7 +33,7 @@ type State struct {
 func (s *State) Clear() {
 	s.current.drop()
 	s.aside.drop()
-	s.current, s.aside, s.firstStretch = nil, nil, 0
+	s.current, s.aside, s.firstStretch, s.grows = nil, nil, 0, false
 }
 
 // A Walker makes the walks of one round, one at a time.
@@ -116,6 +118,7 @@ func (k *Walker) DropAside() {
 // ExpectLike sizes the next walk's first stretch by a finished one.
 // The next walk of a chain that just grows will end at its cursor too, so it need not feel its way.
 func (k *Walker) ExpectLike(f *Findings) {
+	k.state.grows = f.Next == k.round.Chain.Cursor
 	if k.state.firstStretch = 0; f.EndsAt(k.round.Chain.Cursor) && f.Ads > 1 {
 		k.state.firstStretch = 4 * int(min(f.Ads, backlog.SegmentAds))
 	}
@@ -151,7 +154,7 @@ func (k *Walker) ReplaceBacklog() {
 // Finish takes the current walk to its end. After an error it can go on where it was.
 func (k *Walker) Finish() error {
 	r, w := k.round, k.state.current
-	rd := newReader(r, k.Known, k.state.firstStretch)
+	rd := newReader(r, k.Known, max(k.state.firstStretch, k.announcedStretch()))
 	defer rd.close()
 	var unsettled []*stretch
 	for next := w.findings.Next; ; {
@@ -178,6 +181,14 @@ func (k *Walker) Finish() error {
 			return cmp.Or(k.steps.Await(), round.ErrPaused)
 		}
 	}
+}
+
+// announcedStretch is the first stretch of a live chain that has announced several advertisements since it last moved, or else 0.
+func (k *Walker) announcedStretch() int {
+	if n := len(k.round.Chain.Contact.Announced); n > 1 && k.state.grows {
+		return 2 * n
+	}
+	return 0
 }
 
 // endOrWait is for a walk whose next advertisement cannot be fetched. It need not be, if it is applied.
@@ -234,9 +245,13 @@ func (k *Walker) settle(w *Walk, s *stretch) error {
 	f.End, k.found = end, k.found || len(ads) > 0
 	k.steps.SetLag(max(k.steps.Progress().Lag, k.backlog.Len()+w.found.Len()))
 	// On a chain that has started again, the mark of an announce may have been used up.
-	announced := len(ads) == 1 && slices.Contains(chain.Contact.Announced, ads[0].CID) && !chain.Restart.Head.Defined()
-	if len(queue.Queued) == 0 || announced {
+	announced := !chain.Restart.Head.Defined() && !slices.ContainsFunc(ads, func(ad wire.Ad) bool { return !slices.Contains(chain.Contact.Announced, ad.CID) })
+	switch {
+	case len(queue.Queued) == 0, announced && len(ads) == 1:
 		return nil // an earlier walk or an announce has marked them
+	case announced && next == chain.Cursor && k.backlog.Len() == 0 && w.found.Len() == uint64(len(queue.Queued)):
+		k.steps.MarkIfLeft(queue.Queued)
+		return nil
 	}
 	return k.steps.Send(queue)
 }
