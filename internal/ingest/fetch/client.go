@@ -12,12 +12,10 @@ import (
 	"time"
 
 	"github.com/ipfs/go-cid"
-	"github.com/ipni/go-libipni/dagsync/ipnisync/head"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/hushdex/hushdex/internal/ingest/delay"
-	"github.com/hushdex/hushdex/internal/outside"
 	"github.com/hushdex/hushdex/internal/proto/batch"
 )
 
@@ -30,7 +28,8 @@ type Client struct {
 	interrupted interrupted
 	meter       *delay.Meter
 	// stored is as given to RecallHead.
-	stored atomic.Pointer[cid.Cid]
+	stored   atomic.Pointer[cid.Cid]
+	lastHead atomic.Pointer[verifiedHead]
 
 	mu sync.Mutex
 	// candidates holds every address, oldest first. It and inUse, which Addrs returns, are replaced and never changed.
@@ -283,7 +282,7 @@ func (c *Client) getHead(ctx context.Context, from *candidate, r request) (cid.C
 	if r.pastCaches {
 		c.noteCache(from, checkAge(body.header))
 	}
-	id, key, err := verifyHead(body.data, c.id)
+	id, key, err := c.verifyHead(body.data)
 	if err == nil {
 		c.noteAge(from, body.header)
 	}
@@ -293,22 +292,6 @@ func (c *Client) getHead(ctx context.Context, from *candidate, r request) (cid.C
 		from.named = true
 	}
 	return id, err
-}
-
-// verifyHead returns the head, and the publisher's marshaled key.
-func verifyHead(body []byte, publisher peer.ID) (cid.Cid, []byte, error) {
-	signed, err := outside.JSON(body, func(body []byte) (*head.SignedHead, error) { return head.Decode(bytes.NewReader(body)) })
-	if err != nil {
-		return cid.Undef, nil, failure(ErrCorrupt, fmt.Errorf("head: %w", err))
-	}
-	signer, err := signed.Validate()
-	if err != nil {
-		return cid.Undef, nil, failure(ErrCorrupt, fmt.Errorf("head: %w", err))
-	}
-	if signer != publisher {
-		return cid.Undef, nil, fmt.Errorf("%w: the head is signed by %s", ErrCorrupt, signer)
-	}
-	return cidOf(signed.Head), signed.Pubkey, nil
 }
 
 // Advertisement fetches and decodes an advertisement. It does not Verify it.

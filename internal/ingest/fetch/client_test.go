@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"bytes"
 	"compress/gzip"
 	"context"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +19,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/dagsync/ipnisync"
+	"github.com/ipni/go-libipni/dagsync/ipnisync/head"
 	"github.com/libp2p/go-libp2p"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/multiformats/go-multiaddr"
@@ -393,10 +396,27 @@ func FuzzHead(f *testing.F) {
 	c := newChain(cid.DagJSON)
 	c.extend()
 	f.Add(c.signedHead())
+	for _, topic := range []string{"", "/indexer/ingest/mainnet"} {
+		body := must(must(head.NewSignedHead(c.head, topic, c.key)).Encode())
+		if _, ok := scanHead(body); !ok {
+			f.Errorf("the scanner does not read %s", body)
+		}
+		f.Add(body)
+	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		defer fuzzing.Bound(t, len(body))()
 		if got, _, err := verifyHead(body, c.id); err == nil && got != c.head {
 			t.Fatalf("accepted %v, which was never signed", got)
+		}
+		if scanned, ok := scanHead(body); ok {
+			stock, err := head.Decode(bytes.NewReader(body))
+			if err != nil || !reflect.DeepEqual(scanned, stock) {
+				t.Fatalf("scanned %+v, where go-libipni has %+v and %v", scanned, stock, err)
+			}
+			got, _ := signerOfHead(scanned)
+			if want, _ := stock.Validate(); got != want {
+				t.Fatalf("the signer is %q, where go-libipni has %q", got, want)
+			}
 		}
 	})
 }

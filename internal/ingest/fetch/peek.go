@@ -102,7 +102,7 @@ func (c *Client) PeekHead(ctx context.Context) (cid.Cid, error) {
 	if err != nil {
 		return cid.Undef, err
 	}
-	id, _, err := verifyHead(body.data, c.id)
+	id, _, err := c.verifyHead(body.data)
 	return id, err
 }
 

@@ -108,7 +108,7 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 	f := chain.New(chain.Config{
 		Publisher: id, Session: rand.Uint64() | 1<<63, Open: terms.open, Timing: terms.timing,
 		Sealer: seal.New(of.Sealing.Format, of.Sealing.Secret), Ledger: w.ledger, Notes: chainNotes{w, id, of},
-		Source: publisher, Shortcuts: publisher, AheadMemory: &w.aheadMemory, Runtime: round.Goroutines{}, Workers: peers{w, c},
+		Source: publisher, Shortcuts: publisher, AheadMemory: &w.aheadMemory, Runtime: w.tasks, Workers: peers{w, c},
 		Positions: func() (published, acknowledged index.Position) {
 			roster := w.roster.Load()
 			return roster.Published, roster.Acknowledged

@@ -23,6 +23,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
 	"github.com/hushdex/hushdex/internal/ingest/chain/remote"
 	"github.com/hushdex/hushdex/internal/ingest/chain/repeats"
+	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/ingest/delay"
 	"github.com/hushdex/hushdex/internal/ingest/fair"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
@@ -76,6 +77,7 @@ type Worker struct {
 	disk     *disk
 	ledger   wire.Client
 	gate     *fair.Gate
+	tasks    *round.Pool
 	intake   *intake.Intake
 	turns    *limits.Turns
 	throttle *limits.Throttle
@@ -115,6 +117,7 @@ func New(cfg Config) *Worker {
 		Delays:      delay.Exchange{Mesh: cfg.Mesh, Board: &delay.Board{}},
 		disk:        disk,
 		ledger:      wire.Client{Catalog: meteredCatalog{gatedCatalog{wire.Blocking(cfg.Catalog), gate}}},
+		tasks:       round.NewPool(),
 		gate:        gate,
 		turns:       limits.NewTurns(turns),
 		throttle:    limits.NewThrottle(),
@@ -175,6 +178,7 @@ func (w *Worker) Run(ctx context.Context) error {
 	// The next start tries again, and reports a failure. No stop waits for it, since the disk may hang.
 	defer time.AfterFunc(leftoversKept, func() { _ = w.FS.RemoveAll(w.leftovers()) }).Stop()
 	w.running.Go(func() { w.beat(ctx) })
+	w.running.Go(func() { w.tasks.Run(ctx) })
 	w.running.Go(func() { w.watchSilent(ctx) })
 	w.running.Go(func() { w.checkLink(ctx) })
 	w.running.Go(func() { w.watchAbsent(ctx) })
