@@ -60,3 +60,42 @@ func TestABatchOfAnnouncesDoesWhatTheyDoOneByOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnnounceStaysQueuedWhileItsChainLags(t *testing.T) {
+	const ring, kept = 4096, 16
+	c := ledgertest.New(t, index.Compact)
+	announce := func(from, to int) {
+		for ; from < to; from += 100 {
+			var all wire.Announces
+			for n := from; n < min(from+100, to); n++ {
+				all = append(all, wire.Announce{Publisher: ledgertest.Provider, Ad: ledgertest.Name(n), Open: true})
+			}
+			if err := ledgertest.Send(c, auth.Ingest, &all); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	want := func(n int, state wire.State) {
+		t.Helper()
+		if status, err := c.Client(auth.Ingest).Ad(t.Context(), ledgertest.Name(n)); err != nil || status.State != state {
+			t.Errorf("announce %d is %s, with error %v", n, status.State, err)
+		}
+	}
+	announce(0, 1)
+	heard := ledgertest.Advance(0, ledgertest.Add(0, "a"))
+	heard.Progress.Presence = wire.Present
+	if err := ledgertest.Send(c, auth.Ingest, heard); err != nil {
+		t.Fatal(err)
+	}
+	announce(1, 1+ring+kept)
+	for _, n := range []int{1, 99, 100, ring + kept} {
+		want(n, wire.Queued)
+	}
+	full, _ := c.Size()
+	announce(1+ring+kept, 3*ring)
+	want(1, wire.Unknown)
+	want(2*ring, wire.Queued)
+	if now, _ := c.Size(); now != full {
+		t.Errorf("a flood of announces has taken the table from %d rows to %d", full, now)
+	}
+}

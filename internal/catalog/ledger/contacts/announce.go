@@ -81,7 +81,6 @@ func take(x *rows.Tx, announces ...*wire.Announce) *wire.Refusal {
 	}
 	dropped = slices.DeleteFunc(dropped, func(ad cid.Cid) bool { return slices.Contains(contact.Announced, ad) })
 	keepOverflow(x, publisher, &contact, dropped, ads)
-	history.UnmarkAnnounced(x, publisher, dropped)
 	for _, ad := range contact.Announced {
 		if slices.Contains(ads, ad) {
 			history.MarkOpen(x, ad, publisher, history.Mark{Kind: history.Announced})

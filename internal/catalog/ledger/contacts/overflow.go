@@ -16,7 +16,7 @@ import (
 
 // Each announce is a place from which a worker can fetch a chain, beside its walk. A Contact has room for only a few.
 // Those that it drops before the chain has come to them go into a ring of rows, where a worker that takes over finds them too.
-// A near chain that keeps up writes none.
+// A near chain that keeps up writes none. The sweep drops the marks of those that turn out not to be on the chain.
 const overflowRows = 4096
 
 // An overflow is an announce in that ring.
@@ -45,17 +45,30 @@ func isAhead(s *rows.State, publisher peer.ID, ad cid.Cid) bool {
 	return !applied
 }
 
-// keepOverflow takes the announces that a step has dropped, and those that it has brought, which have no mark yet.
+// keepOverflow takes the announces that a step has dropped from a contact, and those that it has brought, which have no mark yet.
+// One that the chain has yet to come to goes into the ring and keeps its mark, so it stays queued however far the chain lags.
 func keepOverflow(x *rows.Tx, publisher peer.ID, contact *wire.Contact, dropped, brought []cid.Cid) {
 	for _, ad := range dropped {
-		if x.Chain(publisher).Presence != wire.Unheard && (slices.Contains(brought, ad) || isAhead(x.State, publisher, ad)) {
-			addOverflow(x, publisher, contact, ad)
+		fresh := slices.Contains(brought, ad)
+		if x.Chain(publisher).Presence == wire.Unheard || !fresh && !isAhead(x.State, publisher, ad) {
+			history.UnmarkAnnounced(x, publisher, []cid.Cid{ad})
+			continue
+		}
+		if addOverflow(x, publisher, contact, ad); fresh {
+			history.MarkOpen(x, ad, publisher, history.Mark{Kind: history.Announced})
 		}
 	}
 }
 
+// addOverflow also unmarks the announce whose place it takes, unless that has been announced again since.
 func addOverflow(x *rows.Tx, publisher peer.ID, contact *wire.Contact, ad cid.Cid) {
-	x.Set(overflowKey(publisher, contact.Overflowed), &overflow{ad, x.At})
+	var old overflow
+	key := overflowKey(publisher, contact.Overflowed)
+	if contact.Overflowed >= overflowRows && x.Load(key, &old) && old.Position > x.Chain(publisher).Served &&
+		!slices.Contains(contact.Announced, old.Ad) && history.MarkFor(x.State, old.Ad, publisher).Position <= old.Position {
+		history.UnmarkAnnounced(x, publisher, []cid.Cid{old.Ad})
+	}
+	x.Set(key, &overflow{ad, x.At})
 	contact.Overflowed++
 }
 

@@ -111,7 +111,7 @@ func (s *Sender) observed(atHead bool) wire.Progress {
 }
 
 // MarkIfLeft takes a whole backlog, newest first, whose announces show it as queued. It usually takes one step, so marking it first would
-// double the steps. But later announces push those marks out, so Report marks whatever a round leaves.
+// double the steps. Those marks have no distance from the head, so Report marks whatever a round leaves.
 func (s *Sender) MarkIfLeft(ads []cid.Cid) { s.state.unmarked = ads }
 
 // passUnmarked drops one of those that the chain has come to, and the ones before it.
