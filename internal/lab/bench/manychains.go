@@ -31,19 +31,23 @@ const (
 type chainLoad struct {
 	rate  float64
 	cores int
+	event func(context.Context) error
 }
 
 // manyChains returns the p99 of the first of its parts.
 func manyChains(ctx context.Context, r *rig) (value float64, err error) {
 	r.quickly("usual")
-	parts, err := r.chosen("usual", "peak", "overload")
+	parts, err := r.chosen("usual", "reset", "peak", "overload")
 	if err != nil {
 		return 0, err
 	}
 	shrink := sized(r, 1.0, 5.0)
-	peak := cmp.Or(r.AdRate, peakAdRate/shrink)
+	usual, peak := cmp.Or(r.AdRate, usualAdRate/shrink), cmp.Or(r.AdRate, peakAdRate/shrink)
 	loads := map[string]chainLoad{
-		"usual": {cmp.Or(r.AdRate, usualAdRate/shrink), usualChainCores}, "peak": {peak, peakChainCores}, "overload": {3 * peak, peakChainCores},
+		"usual":    {usual, usualChainCores, r.killInTurn},
+		"reset":    {usual, usualChainCores, r.resetLargest},
+		"peak":     {peak, peakChainCores, r.killInTurn},
+		"overload": {3 * peak, peakChainCores, r.killInTurn},
 	}
 	length := r.lasting(time.Minute, 15*time.Second)
 	var ads float64
@@ -54,6 +58,7 @@ func manyChains(ctx context.Context, r *rig) (value float64, err error) {
 	if err != nil {
 		return 0, err
 	}
+	r.keepsBlocks = slices.Contains(parts, "reset")
 	if err := r.startOwn(ctx, c); err != nil {
 		return 0, err
 	}
@@ -66,7 +71,7 @@ func manyChains(ctx context.Context, r *rig) (value float64, err error) {
 			if err := r.giveServers(loads[part].cores); err != nil {
 				return err
 			}
-			played, err := r.playAnnouncers(ctx, loads[part].rate, length, r.killInTurn)
+			played, err := r.playAnnouncers(ctx, loads[part].rate, length, loads[part].event)
 			value, taken[part] = cmp.Or(value, played.p99), played.perSecond
 			return err
 		}); err != nil {
@@ -195,6 +200,19 @@ func (r *rig) playQuiet(ctx context.Context) {
 			r.chains.Announce(synth.Script{p.Ad(seq)})
 		}
 	}
+}
+
+// resetLargest has the index fetch all entries of its largest provider again, and reports how far that has come when ctx ends.
+func (r *rig) resetLargest(ctx context.Context) error {
+	largest := slices.MaxFunc(r.world.Providers[:r.world.Config.Providers], func(a, b *synth.Provider) int { return len(a.Contexts) - len(b.Contexts) })
+	_, before := r.chains.Served(largest)
+	if err := r.command(ctx, "provider", "reset", largest.ID.String(), "--dir", r.index.cluster.Dir); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	_, after := r.chains.Served(largest)
+	r.report["reset_contexts"], r.report["reset_chunks_fetched"] = len(largest.Contexts), after-before
+	return nil
 }
 
 // killInTurn kills workers and leaders, if the options say so, and starts each again at once. It goes on until ctx ends.

@@ -40,6 +40,9 @@ type rig struct {
 	reads                       load.Protocol
 	allowed, servers, generator host.Cores
 
+	// keepsBlocks has the providers go on serving what was loaded, for a refetch.
+	keepsBlocks bool
+
 	// These are set by start.
 	index    *subject
 	world    *synth.World
@@ -256,7 +259,9 @@ func (r *rig) startLoaded(ctx context.Context, c synth.Config) error {
 		if err := r.load(ctx, r.world.Base); err != nil {
 			return err
 		}
-		r.chains.Forget()
+		if !r.keepsBlocks {
+			r.chains.Forget()
+		}
 		return errors.Join(r.save(), r.settle(ctx, r.calm()))
 	})
 }
