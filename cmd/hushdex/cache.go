@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"log/slog"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -39,14 +40,22 @@ func (s cacheSize) orDefault() (cacheSize, error) {
 
 // or returns the size that was given, or else a share of the machine's or container's memory.
 func (s cacheSize) or(share func(memory uint64) cacheSize) (cacheSize, error) {
-	if s > 0 {
-		return s, nil
-	}
-	memory, err := process.Memory()
-	if err != nil {
+	switch memory, err := process.Memory(); {
+	case err != nil && s == 0:
 		return 0, fmt.Errorf("cannot tell how much memory there is, so give --cache-mib: %w", err)
+	case s == 0:
+		return share(memory), nil
+	case err == nil && s > largestCacheSize(memory):
+		slog.Warn("using a smaller cache than --cache-mib, which this machine or container cannot hold", "mib", largestCacheSize(memory), "memory_mib", memory>>20)
+		return largestCacheSize(memory), nil
 	}
-	return share(memory), nil
+	return s, nil
+}
+
+// largestCacheSize leaves the 640 MiB that a node can need during a bulk load, or three quarters of a small container.
+func largestCacheSize(memory uint64) cacheSize {
+	mib := cacheSize(memory >> 20)
+	return max(mib-640, mib/4, 1)
 }
 
 // defaultCacheSize leaves 2 GiB for the rest of the process, and a quarter of what remains for the system and for growth.

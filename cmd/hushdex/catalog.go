@@ -75,6 +75,7 @@ func init() {
 			return err
 		}
 		cfg.CacheSize = int64(cache) << 20
+		process.KeepWithinMemory(uint64(cfg.CacheSize))
 		for _, addr := range *gone {
 			cfg.Gone = append(cfg.Gone, loop.Addr(addr))
 		}

@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
@@ -37,7 +36,7 @@ func defaultRecordsMiB(memory uint64) int {
 // recordsBytes returns the size that --records-mib gives, or else the default, which is at most mostMiB.
 func recordsBytes(cmd *cobra.Command, mib, mostMiB int) (int, error) {
 	if !cmd.Flags().Changed("records-mib") {
-		memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+		memory, err := process.Memory()
 		if err != nil {
 			return 0, fmt.Errorf("cannot tell how much memory there is, so give --records-mib: %w", err)
 		}

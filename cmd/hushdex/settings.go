@@ -40,6 +40,7 @@ func applySettings(cmd *cobra.Command, _ []string) error {
 	if len(unknown) > 0 {
 		logqueue.Stderr.Logger(slog.LevelInfo).Warn("ignoring variables that name no flag of this command", "variables", strings.Join(unknown, ","))
 	}
+	process.KeepWithinMemory(0) // A server with a cache calls it again.
 	if err == nil && cli.OnlyChecks(cmd) {
 		onlyCheck(cmd, applied)
 	}

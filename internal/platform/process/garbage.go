@@ -7,8 +7,6 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
-
-	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 const (
@@ -21,15 +19,11 @@ const (
 	garbageShare = 3
 )
 
-// Memory returns the container's limit, or else the machine's memory.
-func Memory() (uint64, error) {
-	return memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-}
-
 // LimitGarbage keeps a large heap from doubling between collections, and lets a small one grow more, until ctx ends. It suits a process whose
 // heap is mostly records and buffers, which cost a collection nothing. It leaves an operator's GOGC alone.
 // offHeap is the memory that the process may use beside its heap.
 func LimitGarbage(ctx context.Context, offHeap uint64) error {
+	KeepWithinMemory(offHeap)
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}

@@ -11,8 +11,13 @@ import (
 // It counts in go_memstats_sys_bytes from the start, so it must stay under the 1 GiB that a front may take.
 const hugeHeap = 768 << 20
 
-// UseHugePages is UseHugePagesFor the heap of a server.
-func UseHugePages() { UseHugePagesFor(hugeHeap) }
+// UseHugePages is UseHugePagesFor the heap of a server. It does nothing in a small container, where a page that Go has given back in part
+// would still count in full, and where Go may clear all of hugeHeap at once.
+func UseHugePages() {
+	if memory, err := Memory(); err != nil || memory >= 2*hugeHeap {
+		UseHugePagesFor(hugeHeap)
+	}
+}
 
 // UseHugePagesFor asks the kernel to map at least the next so many bytes of the heap in pages of 2 MiB, which spares work
 // that is spread over much memory most of its page walks. It takes no memory. Call it before the heap grows.
