@@ -75,6 +75,8 @@ func readMapping(path string) ([]*yaml.Node, error) {
 		var document yaml.Node
 		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 			return pairs, nil
+		} else if before, _, found := bytes.Cut(text, []byte(":\u00a0")); err != nil && found {
+			return nil, fmt.Errorf("%s:%d: a non-breaking space follows the colon: type a plain one", path, bytes.Count(before, []byte("\n"))+1)
 		} else if err != nil {
 			return nil, fmt.Errorf("%s: %w: %s", path, err, want)
 		}
