@@ -54,11 +54,13 @@ func logStop(why error) {
 }
 
 type gatewayFlags struct {
-	index                       indexFlags
-	listen, fallback, allowlist string
-	leakWanted                  bool
-	scrapers                    *[]string
-	recordsMiB                  int
+	index             indexFlags
+	listen, allowlist string
+	fallbacks         []string
+	publicAddrs       bool
+	leakWanted        bool
+	scrapers          *[]string
+	recordsMiB        int
 	// copy is for a local copy in the gateway's own process.
 	copy  localcopy.Options
 	cache *cacheSize
@@ -86,7 +88,8 @@ and no lookup leaves this machine.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7390", "`HOST:PORT` to serve on")
 	flags.IntVar(&f.recordsMiB, "records-mib", 0, "`MiB` of memory for a copy of the index's sealed records, which makes answers a tenth of the size; 0 keeps none (default: about an eighth of the memory; with --relay, that is for the relays' shared copies)")
-	flags.StringVar(&f.fallback, "fallback", "", "`URL` of another router, which is asked in the clear for what nobody in the index has, and for peers and IPNS")
+	flags.StringArrayVar(&f.fallbacks, "fallback", nil, "`URL` of another router, which is asked in the clear for what nobody in the index has, and for peers and IPNS; repeat it for several, which are asked in order")
+	flags.BoolVar(&f.publicAddrs, "public-addrs", false, "drop loopback, private and reserved addresses from all answers")
 	flags.StringVar(&f.allowlist, "providers", "", "`FILE` of the only providers to return: on each line a peer ID and its addresses, which replace the index's")
 	flags.BoolVar(&f.leakWanted, "allow-fallback-leak", false, "allow --fallback with a local copy, although lookups then leave this machine")
 	flags.StringVar(&f.copy.From, "copy-from", "", "keep a local copy from the exporter at this `URL`, and look up only in that")
@@ -100,7 +103,7 @@ and no lookup leaves this machine.`,
 
 func (f *gatewayFlags) run(cmd *cobra.Command, _ []string) error {
 	process.SurviveHangup()
-	if err := cmp.Or(cli.RefuseEmpty(cmd, "fallback", "providers", "copy-from", "copy-dir", "copy-files"), f.checkCopyFlags(cmd)); err != nil {
+	if err := cmp.Or(cli.RefuseEmpty(cmd, "providers", "copy-from", "copy-dir", "copy-files"), f.checkCopyFlags(cmd)); err != nil {
 		return err
 	}
 	if err := process.CheckAddress(f.listen); err != nil {
@@ -166,20 +169,20 @@ func (f *gatewayFlags) run(cmd *cobra.Command, _ []string) error {
 
 // newGateway returns one that has no way to look up yet.
 func (f *gatewayFlags) newGateway(cmd *cobra.Command) (g gateway.Gateway, err error) {
-	g = gateway.Gateway{Stopped: logStop, Metrics: prometheus.NewRegistry()}
+	g = gateway.Gateway{Stopped: logStop, PublicAddrs: f.publicAddrs, Metrics: prometheus.NewRegistry()}
 	g.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewBuildInfoCollector())
 	if g.Audience.Allowed, err = parseNetworks(*f.scrapers); err != nil {
 		return g, fmt.Errorf("--metrics-allow: %w", err)
 	}
 	switch {
-	case f.allowlist != "" && f.fallback != "":
+	case f.allowlist != "" && len(f.fallbacks) > 0:
 		return g, errors.New("--providers rules out --fallback, whose answers could name any provider")
 	case f.allowlist != "":
 		if g.Allowlist, err = readAllowlist(cmd, f.allowlist); err != nil {
 			return g, fmt.Errorf("--providers: %w", err)
 		}
-	case f.fallback != "":
-		if g.Fallback, err = gateway.NewFallback(f.fallback); err != nil {
+	case len(f.fallbacks) > 0:
+		if g.Fallback, err = gateway.NewFallback(f.fallbacks...); err != nil {
 			return g, fmt.Errorf("--fallback: %w", err)
 		}
 	}

@@ -43,7 +43,7 @@ func (f *gatewayFlags) checkCopyFlags(cmd *cobra.Command) error {
 		return errors.New("--pin is for asking an index: give an exporter's key as --copy-pin")
 	case ofIndex != "":
 		return fmt.Errorf("%s is for asking an index, and with --copy-from the gateway asks only its own copy", ofIndex)
-	case f.fallback != "" && !f.leakWanted:
+	case len(f.fallbacks) > 0 && !f.leakWanted:
 		return errFallbackLeaks
 	}
 	return nil

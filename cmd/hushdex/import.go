@@ -176,9 +176,7 @@ func (f *importFlags) printPermissions(out io.Writer, plan *importer.Plan) {
 			fmt.Fprintf(out, "Would allow %s, published by %s at %s\n", p.ID, p.Publisher, asText(fmt.Sprint(p.Addrs)))
 		}
 	}
-	for _, g := range plan.Grants {
-		fmt.Fprintf(out, "%s %s to publish for %s, %s\n", verb, g.Publisher, g.Peer, map[bool]string{true: "and to sign for it", false: "but not to sign for it"}[g.Verb == operator.AllowPublisher])
-	}
+	printGrants(out, verb, plan.Grants)
 	for _, p := range plan.Providers {
 		if why := plan.Unread(p); why != "" {
 			fmt.Fprintf(out, "Check %s: %s\n", p.ID, asText(why))

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/catalog/operator"
+	"github.com/hushdex/hushdex/internal/ingest/carmirror"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/ingest/page"
@@ -37,6 +38,7 @@ type ingestOptions struct {
 	network     fetch.Options
 	gossipPeers []string
 	gossipTopic string
+	takeover    takeoverFlags
 	lookups     page.Lookups
 }
 
@@ -63,6 +65,7 @@ restored catalog lacks.`,
 	flags.StringVar(&o.gossipTopic, "gossip-topic", fetch.DefaultTopic, "the gossipsub topic of announces")
 	flags.StringArrayVar(&o.lookups.Index, "page-find-url", nil, "find `URL` to which browsers send the public page's lookups (repeatable; default those of some fronts, or else nodes)")
 	flags.StringArrayVar(&o.lookups.Relay, "page-relay", nil, "`URL` of a relay to send them through instead (repeatable)")
+	o.takeover.addTo(flags)
 	addForgetCommand(cmd, "worker", operator.ForgetWorker)
 	cmd.AddCommand(resumeIngestionCommand())
 	addServer(cmd)
@@ -74,6 +77,9 @@ func (o *ingestOptions) run(ctx context.Context) error {
 	}
 	if err := o.lookups.Check(); err != nil {
 		return fmt.Errorf("--page-find-url or --page-relay: %w", err)
+	}
+	if err := o.takeover.check(ctx); err != nil {
+		return err
 	}
 	var gossipPeers []peer.AddrInfo
 	for _, text := range o.gossipPeers {
@@ -94,6 +100,9 @@ func (o *ingestOptions) run(ctx context.Context) error {
 		return err
 	}
 	defer runtime.KeepAlive(make([]byte, workerBallast))
+	if o.network.CARMirrors, err = carmirror.Open(ctx, o.takeover.mirrors, p.Log, p.Metrics); err != nil {
+		return fmt.Errorf("--car-mirror: %w", err)
+	}
 	network := fetch.NewNetwork(o.network)
 	defer network.Close()
 
@@ -112,6 +121,7 @@ func (o *ingestOptions) run(ctx context.Context) error {
 	return p.Serve(ctx, process.Service{Handler: handler, Public: web.Config{MaxBody: fetch.MaxAnnounceSize + 1}, Ready: w.Ready, Drain: w.Drain, Work: func(ctx context.Context) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return w.Run(ctx) })
+		o.takeover.follow(ctx, group, p, w)
 		if len(gossipPeers) > 0 {
 			group.Go(func() error { return w.Gossip(ctx, gossipPeers, o.gossipTopic) })
 		}

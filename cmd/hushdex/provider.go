@@ -168,7 +168,7 @@ func init() {
 			addReasonFlag(cmd)
 		}
 	}
-	parent.AddCommand(providerStatusCommand(cluster), importCommand(cluster))
+	parent.AddCommand(providerStatusCommand(cluster), importCommand(cluster), importPolicyCommand(cluster))
 	root.AddCommand(parent)
 }
 

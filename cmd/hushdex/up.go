@@ -31,6 +31,7 @@ const defaultBasePort = 7500
 
 func init() {
 	var o local.Options
+	var takeover takeoverFlags
 	var demo, export bool
 	var cache *cacheSize
 	cmd := &cobra.Command{
@@ -53,6 +54,14 @@ cluster on Ctrl-C or SIGTERM. DIR keeps the data, and remembers --members,
 			} else if cmd.Flags().Changed("export") {
 				o.Exporters = local.NoExporters
 			}
+			if err := takeover.check(cmd.Context()); err != nil {
+				return err
+			}
+			o.Prepare = func(p *local.Process) {
+				if p.Role == auth.Ingest && len(takeover.mirrors)+len(takeover.indexers) > 0 {
+					p.Argv = append(p.Argv, takeover.args()...)
+				}
+			}
 			return up(cmd, o, *cache, demo)
 		},
 	}
@@ -67,6 +76,7 @@ cluster on Ctrl-C or SIGTERM. DIR keeps the data, and remembers --members,
 	cache = addCacheFlag(cmd, ", in each node and front (by default they share what one would take)")
 	flags.BoolVar(&export, "export", false, "also run an exporter, for 'hushdex copy'")
 	flags.BoolVar(&demo, "demo", false, "also index synthetic providers, and print a lookup to try")
+	takeover.addTo(flags)
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	addServer(cmd)
 }

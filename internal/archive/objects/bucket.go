@@ -36,13 +36,22 @@ type bucket struct {
 	doublings *atomic.Int32
 }
 
-func openBucket(ctx context.Context, u *url.URL, patience time.Duration) (Store, error) {
+// OpenBucket returns the bucket at an s3 URL from Parse, for objects that are too large for a Store.
+func OpenBucket(ctx context.Context, u *url.URL) (*blob.Bucket, error) {
 	b, err := openClient(ctx, *u)
 	if err != nil {
 		return nil, err
 	}
 	if prefix := strings.Trim(u.Path, "/"); prefix != "" { // The library would ignore it.
 		b = blob.PrefixedBucket(b, prefix+"/")
+	}
+	return b, nil
+}
+
+func openBucket(ctx context.Context, u *url.URL, patience time.Duration) (Store, error) {
+	b, err := OpenBucket(ctx, u)
+	if err != nil {
+		return nil, err
 	}
 	return bucket{b, patience, new(atomic.Int32)}, nil
 }

@@ -27,6 +27,9 @@ type Client struct {
 	detached    detachedRequests
 	interrupted interrupted
 	meter       *delay.Meter
+	// These three are for CAR mirrors.
+	adContest, entriesContest contest
+	search                    adSearch
 	// stored is as given to RecallHead.
 	stored   atomic.Pointer[cid.Cid]
 	lastHead atomic.Pointer[verifiedHead]
@@ -50,7 +53,7 @@ type Client struct {
 
 // Client returns a client for the publisher id.
 func (n *Network) Client(id peer.ID, addrs ...multiaddr.Multiaddr) *Client {
-	c := &Client{network: n, id: id, made: time.Now()}
+	c := &Client{network: n, id: id, made: time.Now(), search: adSearch{turn: make(chan struct{}, 1)}}
 	if len(addrs) > 0 {
 		c.Offer(addrs[0]) // alone, so that it stays in front whatever its kind
 		c.Offer(addrs[1:]...)
@@ -296,15 +299,19 @@ func (c *Client) getHead(ctx context.Context, from *candidate, r request) (cid.C
 
 // Advertisement fetches and decodes an advertisement. It does not Verify it.
 func (c *Client) Advertisement(ctx context.Context, id cid.Cid) (*Advertisement, error) {
-	block, err := c.block(ctx, request{link: id, schema: "Advertisement", limit: MaxNodeSize})
-	if err != nil {
-		return nil, err
-	}
-	ad, err := block.advertisement(ctx, id)
+	ad, err := c.advertisement(ctx, id)
 	if err == nil {
 		c.noteListing(ad)
 	}
 	return ad, err
+}
+
+func (c *Client) advertisement(ctx context.Context, id cid.Cid) (*Advertisement, error) {
+	block, err := c.block(ctx, request{link: id, ad: id, schema: "Advertisement", limit: MaxNodeSize})
+	if err != nil {
+		return nil, err
+	}
+	return block.advertisement(ctx, id)
 }
 
 // advertisement decodes and releases b.
@@ -325,7 +332,11 @@ func (c *Client) block(ctx context.Context, r request) (body, error) {
 	if isInline(link) {
 		return body{data: link.Bytes()[link.ByteLen()-link.Prefix().MhLength:]}, nil
 	}
-	first := c.first()
+	return c.orMirror(ctx, r, func(ctx context.Context) (body, error) { return c.publishersBlock(ctx, r) })
+}
+
+func (c *Client) publishersBlock(ctx context.Context, r request) (body, error) {
+	link, first := r.link, c.first()
 	var taken atomic.Bool
 	block, from, err := fetch(ctx, c, first, false, func(ctx context.Context, from *candidate, client *http.Client, base string) (body, error) {
 		r := r

@@ -101,7 +101,7 @@ func (r *EntryReader) Read(ctx context.Context, at Cursor) (piece Piece, err err
 }
 
 func (r *EntryReader) readChunk(ctx context.Context, p place) (Piece, error) {
-	block, err := r.client.block(ctx, request{link: p.chunk, schema: "EntryChunk", limit: MaxChunkSize, effort: r.effort})
+	block, err := r.chunk(ctx, p.chunk)
 	if err != nil {
 		return Piece{}, err
 	}

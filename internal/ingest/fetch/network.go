@@ -14,6 +14,10 @@ import (
 	"syscall"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/ingest/carmirror"
 	"github.com/hushdex/hushdex/internal/ingest/plainhttp"
 	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/hushdex/hushdex/internal/platform/socket"
@@ -36,6 +40,8 @@ type Options struct {
 	AllowPrivate bool
 	// Timeout bounds connecting, and the wait for an answer to start. The default is 10 s.
 	Timeout time.Duration
+	// CARMirrors, if set, give blocks that a publisher lacks or is slower with. The Network closes them.
+	CARMirrors *carmirror.Mirrors
 }
 
 // A Network holds the connections to all publishers. It is safe for concurrent use.
@@ -49,6 +55,9 @@ type Network struct {
 	web     *http.Client
 	streams *http.Client // HTTP over libp2p, where a URL's host is a peer ID
 	budget  *budget
+	// mirrors and adsOfEntries may both be nil.
+	mirrors      *carmirror.Mirrors
+	adsOfEntries *lru.Cache[entriesOf, cid.Cid]
 	// requests counts those that are under way.
 	requests atomic.Int64
 
@@ -65,6 +74,9 @@ type Network struct {
 func NewNetwork(opts Options) *Network {
 	n := &Network{timeout: cmp.Or(opts.Timeout, defaultTimeout), guard: publicOnly, budget: newBudget()}
 	n.open, n.stop = context.WithCancel(context.Background())
+	if n.mirrors = opts.CARMirrors; n.mirrors != nil {
+		n.adsOfEntries, _ = lru.New[entriesOf, cid.Cid](maxAdsOfEntries) // which fails only for a size of 0
+	}
 	if opts.AllowPrivate {
 		n.guard = anywhere
 	}
@@ -83,6 +95,7 @@ func NewNetwork(opts Options) *Network {
 // Close drops the connections. No Client may be in use.
 func (n *Network) Close() {
 	n.stop()
+	n.mirrors.Close()
 	n.detached.Wait()
 	n.web.CloseIdleConnections()
 	n.streams.CloseIdleConnections()

@@ -111,7 +111,8 @@ func (c *Client) PeekAdvertisement(ctx context.Context, id cid.Cid, effort Effor
 	if err := checkLink(id); err != nil {
 		return nil, err
 	}
-	block, err := peek(ctx, c.first(), id.String(), request{link: id, schema: "Advertisement", limit: smallBody, effort: effort})
+	r := request{link: id, ad: id, schema: "Advertisement", limit: smallBody, effort: effort}
+	block, err := c.orMirror(ctx, r, func(ctx context.Context) (body, error) { return peek(ctx, c.first(), id.String(), r) })
 	if err != nil {
 		return nil, err
 	}

@@ -34,6 +34,8 @@ type request struct {
 	// link is set for a block, whose answer may be waited for long: with mayDetach, even after its caller has given up.
 	link      cid.Cid
 	mayDetach bool
+	// ad, if set, is the advertisement in whose file a CAR mirror may have the block.
+	ad cid.Cid
 	// toStranger is set for a block that is asked of an address which anyone may have announced.
 	toStranger bool
 	// pastCaches is set by uncached.

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -26,28 +28,38 @@ const (
 	maxFallbacks = 1024
 	// fallbackTimeout allows for a router that walks the DHT.
 	fallbackTimeout = time.Minute
+	// fallbackTurn is how long a router may take to start its answer, unless it is the last.
+	fallbackTurn = 5 * time.Second
+	// longestEmptyAnswer is more than any router needs to say that it knows nobody.
+	longestEmptyAnswer = 512
 	// maxFallbackAnswer bounds an answer that is passed on.
 	maxFallbackAnswer = 4 << 20
 	// fallbackPart is how much of it is read at a time, and fallbackMemory about what a request takes with that.
 	fallbackPart   = 8 << 10
 	fallbackMemory = 64 << 10
+
+	cutAnswer = "The fallback's answer was cut short, malformed or too long."
 )
 
-// A Fallback is another router, which gets requests in the clear.
+// A Fallback is one or more other routers, which get requests in the clear.
 type Fallback struct {
 	// Veto, unless it is nil, is called before each request. An error goes to the reader, and nothing to the router.
 	Veto func() error
 
-	base   string
+	bases  []string
 	client http.Client
 	gate   *web.Gate
 }
 
-// NewFallback takes the router's URL, with or without /routing/v1.
-func NewFallback(raw string) (*Fallback, error) {
-	u, err := url.Parse(raw)
-	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || strings.ContainsAny(raw, "?#") {
-		return nil, errors.New("the URL must look like https://host[:port][/path]")
+// NewFallback takes the URLs of one or more routers, with or without /routing/v1, in the order in which they are to be asked.
+func NewFallback(urls ...string) (_ *Fallback, err error) {
+	var bases []string
+	for _, raw := range urls {
+		u, err := url.Parse(raw)
+		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || strings.ContainsAny(raw, "?#") {
+			return nil, errors.New("the URL must look like https://host[:port][/path]")
+		}
+		bases = append(bases, strings.TrimSuffix(strings.TrimRight(raw, "/"), "/routing/v1"))
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	if transport.Proxy, err = proxy.FromEnvironment(); err != nil {
@@ -55,7 +67,7 @@ func NewFallback(raw string) (*Fallback, error) {
 	}
 	transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = transport.MaxIdleConns, 16<<10
 	return &Fallback{
-		base: strings.TrimSuffix(strings.TrimRight(raw, "/"), "/routing/v1"),
+		bases: bases,
 		// A redirect would send the CID to a host that the user did not choose.
 		client: http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 		gate:   web.NewGate(maxFallbacks),
@@ -79,6 +91,9 @@ func (x *exchange) askFallback() {
 	if x.needsLength {
 		memory += 2 * maxFallbackAnswer
 	}
+	if x.server.PublicAddrs {
+		memory += addrFilterMemory
+	}
 	if !x.conn.TryHold(memory) {
 		f.gate.Leave(x.from)
 		x.refuseFallback("The gateway has no memory for another answer of the fallback.")
@@ -99,43 +114,133 @@ func (x *exchange) refuseFallback(why string) {
 	text(http.StatusTooManyRequests, why).send(x.to)
 }
 
-// passOn makes the request, answers, and returns the outcome. Errors are in the gateway's own words, and none becomes an empty answer.
+// A verdict is what a router's reply comes to. Of several, the reader gets the greatest.
+type verdict uint8
+
+const (
+	unserved verdict = iota + 1
+	lacking
+	broken
+	published
+)
+
+// A routerReply has a body that is to be passed on, or else a response in the gateway's own words.
+type routerReply struct {
+	verdict verdict
+	outcome string
+	response
+	rest io.Reader
+}
+
+// passOn asks the routers in order until one has an answer, gives that to the reader, and returns the outcome.
+// It says that nobody has the content only if no router has failed. A record goes to every router.
 func (x *exchange) passOn(ctx context.Context) (outcome string) {
-	answer, err := x.server.Fallback.do(ctx, x.query, x.record)
-	if err != nil {
-		text(http.StatusBadGateway, "The fallback cannot be reached.").send(x.to)
-		return failed
+	var kept routerReply
+	bases := x.server.Fallback.bases
+	for i, base := range bases {
+		ctx, cancel := context.WithCancel(ctx)
+		patience := time.AfterFunc(fallbackTurn, cancel)
+		if i == len(bases)-1 {
+			patience.Stop()
+		}
+		r := x.ask(ctx, base)
+		if patience.Stop(); r.rest != nil {
+			defer cancel()
+			return x.copyAnswer(headOf(r.status, r.contentType), r.rest)
+		}
+		if cancel(); r.verdict > kept.verdict {
+			kept = r
+		}
 	}
-	defer answer.Body.Close()
+	kept.send(x.to)
+	return kept.outcome
+}
+
+// ask makes one request, which lasts until ctx ends. No error becomes an empty answer.
+func (x *exchange) ask(ctx context.Context, base string) routerReply {
+	failure := func(v verdict, status int, why string) routerReply {
+		return routerReply{verdict: v, outcome: failed, response: text(status, why)}
+	}
+	answer, err := x.server.Fallback.do(ctx, base, x.query, x.record)
+	if err != nil {
+		return failure(broken, http.StatusBadGateway, "The fallback cannot be reached.")
+	}
+	context.AfterFunc(ctx, func() { _ = answer.Body.Close() })
 	contentType, _, _ := mime.ParseMediaType(answer.Header.Get("Content-Type"))
 	switch status := answer.StatusCode; {
 	case status == http.StatusNotFound:
-		x.nobody().send(x.to)
-		return answered
+		return routerReply{verdict: lacking, outcome: answered, response: x.nobody()}
 	case status/100 == 2 && x.put:
-		response{status: http.StatusOK}.send(x.to)
-		return answered
+		return routerReply{verdict: published, outcome: answered, response: response{status: http.StatusOK}}
 	case status == http.StatusOK && x.dir == ipnsDir && contentType != ipnsType:
 		// Delegated Routing says so that there is no record.
-		text(status, "The fallback has no record of this name.").send(x.to)
-		return answered
-	case status == http.StatusOK && slices.Contains([]string{jsonType, ndjsonType, ipnsType}, contentType):
-		return x.copyAnswer(headOf(status, contentType), http.MaxBytesReader(nil, answer.Body, maxFallbackAnswer))
+		return routerReply{verdict: lacking, outcome: answered, response: text(status, "The fallback has no record of this name.")}
+	case status == http.StatusOK && slices.Contains([]string{jsonType, ndjsonType}, contentType), status == http.StatusOK && x.dir == ipnsDir:
+		body := bufio.NewReaderSize(http.MaxBytesReader(nil, answer.Body, maxFallbackAnswer), longestEmptyAnswer)
+		r := routerReply{verdict: lacking, outcome: answered, response: response{status: status, contentType: contentType}}
+		var empty []byte
+		if len(x.server.Fallback.bases) > 1 {
+			empty, err = emptyAnswer(body, contentType)
+		}
+		switch {
+		case err != nil:
+			return failure(broken, http.StatusBadGateway, cutAnswer)
+		case empty != nil:
+			r.body = empty
+		case x.server.PublicAddrs && contentType != ipnsType:
+			r.rest = newAddrFilter(body)
+		default:
+			r.rest = body
+		}
+		return r
 	case status == http.StatusTooManyRequests:
-		text(status, "The fallback is overloaded.").send(x.to)
-		return overloaded
+		return routerReply{verdict: broken, outcome: overloaded, response: text(status, "The fallback is overloaded.")}
 	case status == http.StatusBadRequest && x.put:
-		text(status, "The fallback has refused the record.").send(x.to)
+		return failure(broken, status, "The fallback has refused the record.")
 	case status == http.StatusNotImplemented && x.hash == nil:
-		text(status, "The fallback does not serve this.").send(x.to)
+		return failure(unserved, status, "The fallback does not serve this.")
 	default:
-		text(http.StatusBadGateway, fmt.Sprintf("The fallback answered %d, and not as a router does.", status)).send(x.to)
+		return failure(broken, http.StatusBadGateway, fmt.Sprintf("The fallback answered %d, and not as a router does.", status))
 	}
-	return failed
+}
+
+// emptyAnswer waits for enough of a body to tell whether it names anyone. If it does not, it returns the whole body, which is then not nil.
+func emptyAnswer(body *bufio.Reader, contentType string) ([]byte, error) {
+	// A router may stream its records, so the first must not wait for more.
+	start, err := body.Peek(1)
+	for err == nil && len(start) < longestEmptyAnswer && (contentType == jsonType || len(bytes.TrimSpace(start)) == 0) {
+		start, err = body.Peek(len(start) + 1)
+	}
+	if !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	var lists struct {
+		Providers, Peers []json.RawMessage
+		MultihashResults []struct {
+			Multihash       []byte
+			ProviderResults []json.RawMessage
+		}
+	}
+	if contentType == jsonType {
+		decoder := json.NewDecoder(bytes.NewReader(start))
+		if decoder.DisallowUnknownFields(); !json.Valid(start) {
+			return nil, io.ErrUnexpectedEOF
+		} else if decoder.Decode(&lists) != nil {
+			return nil, nil //nolint:nilerr // The reader may know a form that the gateway does not.
+		}
+	}
+	named := len(lists.Providers) + len(lists.Peers)
+	for _, result := range lists.MultihashResults {
+		named += len(result.ProviderResults)
+	}
+	if named > 0 {
+		return nil, nil
+	}
+	return append([]byte{}, start...), nil
 }
 
 // do sends nothing of the reader's request but its method, path, filters and record, and the type that it wants.
-func (f *Fallback) do(ctx context.Context, q query, record []byte) (*http.Response, error) {
+func (f *Fallback) do(ctx context.Context, base string, q query, record []byte) (*http.Response, error) {
 	filters, method := url.Values{}, http.MethodGet
 	header := http.Header{"Accept": {q.contentType}, "User-Agent": {""}}
 	if q.protocols != "" {
@@ -147,7 +252,7 @@ func (f *Fallback) do(ctx context.Context, q query, record []byte) (*http.Respon
 	if q.put {
 		method, header["Content-Type"] = http.MethodPut, []string{ipnsType}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, f.base+q.dir+url.PathEscape(q.name), bytes.NewReader(record))
+	request, err := http.NewRequestWithContext(ctx, method, base+q.dir+url.PathEscape(q.name), bytes.NewReader(record))
 	if err != nil {
 		return nil, err
 	}
@@ -157,7 +262,7 @@ func (f *Fallback) do(ctx context.Context, q query, record []byte) (*http.Respon
 
 // copyAnswer passes a body on as it comes, since a router may stream providers for many seconds.
 func (x *exchange) copyAnswer(head *web.Head, body io.Reader) (outcome string) {
-	cut := text(http.StatusBadGateway, "The fallback's answer was cut short or too long.")
+	cut := text(http.StatusBadGateway, cutAnswer)
 	if x.needsLength {
 		whole, err := io.ReadAll(body)
 		if err != nil {

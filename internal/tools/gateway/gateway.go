@@ -52,7 +52,9 @@ type Gateway struct {
 	Local bool
 	// Fallback, unless it is nil, is asked for what nobody in the index has, and for peers and IPNS.
 	Fallback *Fallback
-	// Allowlist, unless it is nil, limits every answer. It rules out a Fallback, whose answers are passed on unread.
+	// PublicAddrs drops the addresses that are not public from the answers of the index and the Fallback.
+	PublicAddrs bool
+	// Allowlist, unless it is nil, limits every answer. It rules out a Fallback, whose answers could name any provider.
 	Allowlist Allowlist
 	// Metrics, unless it is nil, gets the gateway's own, and is served to Audience.
 	Metrics  *prometheus.Registry

@@ -189,6 +189,9 @@ func (x *exchange) answer(records []client.Record, err error) {
 	m := &x.server.metrics
 	m.underWay.Dec()
 	m.seconds.Observe(time.Since(x.arrived).Seconds())
+	if x.server.PublicAddrs {
+		records = withPublicAddrs(records)
+	}
 	outcome, list := outcomeOf(records, err), x.server.Allowlist
 	if list != nil && outcome == found {
 		if records = list.apply(records); len(records) == 0 {

@@ -39,6 +39,8 @@ type Provider struct {
 	Addrs []multiaddr.Multiaddr
 	// LastAd is the newest advertisement that the indexer has, if it has any.
 	LastAd cid.Cid
+	// lastAdTime is when the indexer took that, or zero.
+	lastAdTime time.Time
 	// Inactive providers are left out of the indexer's answers.
 	Inactive bool
 	// Blocked providers are left out too, by its operator's command.
@@ -60,27 +62,45 @@ type providerInfo struct {
 	LastAdvertisement, Head struct {
 		CID string `json:"/"`
 	}
-	Inactive bool
+	LastAdvertisementTime string
+	Inactive              bool
 }
 
-// List fetches the providers of the indexer at base, which may already end in /providers.
-func List(ctx context.Context, base *url.URL) ([]Provider, error) {
-	if !strings.HasSuffix(strings.TrimSuffix(base.Path, "/"), "/providers") {
-		base = base.JoinPath("providers")
+// listURL returns that of the list of the indexer at base, which may already end in /providers.
+func listURL(base *url.URL) *url.URL {
+	if strings.HasSuffix(strings.TrimSuffix(base.Path, "/"), "/providers") {
+		return base
 	}
+	return base.JoinPath("providers")
+}
+
+// fetchList is List without what the list itself does not show.
+func fetchList(ctx context.Context, u *url.URL) ([]Provider, error) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	response, err := get(ctx, base)
+	response, err := get(ctx, u)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s answered with status %d: give the URL under which the indexer serves /providers", base.Redacted(), response.StatusCode)
+		return nil, fmt.Errorf("%s answered with status %d: give the URL under which the indexer serves /providers", u.Redacted(), response.StatusCode)
 	}
 	providers, err := decodeList(http.MaxBytesReader(nil, response.Body, maxListSize))
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", base.Redacted(), err)
+		return nil, fmt.Errorf("%s: %w", u.Redacted(), err)
+	}
+	return providers, nil
+}
+
+// List fetches the providers of the indexer at base.
+func List(ctx context.Context, base *url.URL) ([]Provider, error) {
+	base = listURL(base)
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	providers, err := fetchList(ctx, base)
+	if err != nil {
+		return nil, err
 	}
 	elsewhere := func(addr multiaddr.Multiaddr) bool { return addr[0].Value() != base.Hostname() }
 	for i, p := range providers {
@@ -151,13 +171,15 @@ func isBlocked(ctx context.Context, u *url.URL, id peer.ID) (bool, error) {
 	return false, nil
 }
 
+var errEmptyList = errors.New("the indexer lists no providers")
+
 func decodeList(r io.Reader) ([]Provider, error) {
 	var infos []providerInfo
 	if err := json.NewDecoder(r).Decode(&infos); err != nil {
 		return nil, fmt.Errorf("not an IPNI list of providers of at most %d MiB: %w", maxListSize>>20, err)
 	}
 	if len(infos) == 0 {
-		return nil, errors.New("the indexer lists no providers")
+		return nil, errEmptyList
 	}
 	providers := make([]Provider, len(infos))
 	for i, info := range infos {
@@ -172,6 +194,7 @@ func decodeList(r io.Reader) ([]Provider, error) {
 
 func (info providerInfo) provider() (p Provider, err error) {
 	p.Inactive = info.Inactive
+	p.lastAdTime, _ = time.Parse(time.RFC3339, info.LastAdvertisementTime)
 	p.ID, err = decodeID("its ID", info.AddrInfo.ID, outside.Peer)
 	p.Publisher = p.ID
 	if err == nil && info.Publisher.ID != "" {

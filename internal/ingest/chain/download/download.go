@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ipfs/go-cid"
+
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
@@ -84,7 +86,7 @@ func (w *Window) Open(ad *wire.Ad, from Place, hashes int, effort fetch.Effort) 
 	if err != nil {
 		return nil, round.Blockedf(ad.CID, "sealing advertisement %s: %w", ad.CID, err)
 	}
-	d := &Download{window: w, sealer: sealer, place: from, read: w.round.Source.Entries(ad.Entries, effort)}
+	d := &Download{window: w, sealer: sealer, place: from, read: under(ad.CID, w.round.Source.Entries(ad.Entries, effort))}
 	if first, ok := w.bundles.piece(ad.Entries); ok {
 		d.read = startingWith(first, d.read)
 	}
@@ -92,6 +94,13 @@ func (w *Window) Open(ad *wire.Ad, from Place, hashes int, effort fetch.Effort) 
 		d.read, d.readsOnce = firstHashes(d.read, from.Used+hashes), true
 	}
 	return d, nil
+}
+
+// under tells each read whose entries it is for.
+func under(ad cid.Cid, read round.ReadEntries) round.ReadEntries {
+	return func(ctx context.Context, at fetch.Cursor) (fetch.Piece, error) {
+		return read(fetch.UnderAd(ctx, ad), at)
+	}
 }
 
 func startingWith(first fetch.Piece, read round.ReadEntries) round.ReadEntries {

@@ -30,7 +30,7 @@ func Probe(ctx context.Context, w *round.World, chain *wire.Publisher, head cid.
 			at = download.DecodePlace(chain.Partial.Resume)
 		}
 		if entries := link.Verify().Entries; entries.Defined() {
-			_, err = w.Source.Entries(entries, fetch.Retry)(ctx, at.Cursor)
+			_, err = w.Source.Entries(entries, fetch.Retry)(fetch.UnderAd(ctx, wanted), at.Cursor)
 		}
 	}
 	if fetch.Unfetched(err) {

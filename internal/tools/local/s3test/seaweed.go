@@ -2,6 +2,7 @@
 package s3test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -89,11 +90,23 @@ func StartSeaweedFS(t testing.TB) *Server {
 	return proxyTo(t, target)
 }
 
-func makeBucket(ctx context.Context, endpoint string) error {
-	client := s3.New(s3.Options{
+func clientOf(endpoint string) *s3.Client {
+	return s3.New(s3.Options{
 		BaseEndpoint: &endpoint, Region: region, UsePathStyle: true, Retryer: aws.NopRetryer{},
 		Credentials: credentials.NewStaticCredentialsProvider(accessKey, secretKey, ""),
 	})
+}
+
+// Put stores an object in the server's bucket.
+func (s *Server) Put(t testing.TB, name string, data []byte) {
+	t.Helper()
+	if _, err := clientOf(s.endpoint).PutObject(t.Context(), &s3.PutObjectInput{Bucket: aws.String(bucketName), Key: &name, Body: bytes.NewReader(data)}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func makeBucket(ctx context.Context, endpoint string) error {
+	client := clientOf(endpoint)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for {

@@ -1,0 +1,105 @@
+package carmirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"gocloud.dev/gcerrors"
+
+	"github.com/hushdex/hushdex/internal/archive/objects"
+	"github.com/hushdex/hushdex/internal/outside"
+)
+
+// A source opens a mirror's file by its path. It returns fs.ErrNotExist only if the mirror has said that it has none.
+// The end of ctx also ends the reading, except in a folder.
+type source func(ctx context.Context, path string) (io.ReadCloser, error)
+
+// openSource takes a folder, or a file, s3, http or https URL.
+func openSource(ctx context.Context, location string) (source, error) {
+	switch scheme, _, isURL := strings.Cut(location, "://"); {
+	case !isURL:
+		return openFolder(location)
+	case scheme == "http" || scheme == "https":
+		base, err := outside.HTTPURL(location)
+		if err != nil {
+			return nil, err
+		}
+		return openServer(base), nil
+	}
+	u, err := objects.Parse(location)
+	if err != nil {
+		return nil, errors.New("give a folder, s3://BUCKET[/PREFIX] without a password, or an HTTP URL")
+	} else if u.Scheme == "file" {
+		return openFolder(u.Path)
+	}
+	return openBucket(ctx, u)
+}
+
+func openFolder(dir string) (source, error) {
+	if info, err := os.Stat(dir); err != nil {
+		return nil, err
+	} else if !info.IsDir() {
+		return nil, fmt.Errorf("%s is not a folder", dir)
+	}
+	return func(_ context.Context, path string) (io.ReadCloser, error) {
+		file, err := os.Open(filepath.Join(dir, path))
+		if err == nil {
+			return file, nil
+		}
+		if _, gone := os.Stat(dir); gone != nil {
+			return nil, errors.New(gone.Error()) // A folder that has gone says nothing of its files.
+		}
+		return nil, err
+	}, nil
+}
+
+func openBucket(ctx context.Context, u *url.URL) (source, error) {
+	bucket, err := objects.OpenBucket(ctx, u)
+	if err != nil {
+		return nil, err
+	}
+	return func(ctx context.Context, path string) (io.ReadCloser, error) {
+		object, err := bucket.NewReader(ctx, path, nil)
+		if err == nil {
+			return object, nil
+		} else if gcerrors.Code(err) == gcerrors.NotFound && !strings.Contains(err.Error(), "NoSuchBucket") {
+			return nil, fs.ErrNotExist
+		}
+		return nil, err
+	}, nil
+}
+
+func openServer(base *url.URL) source {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = maxInUse, maxInUse, 64<<10
+	transport.Proxy, transport.DisableCompression = nil, true
+	// The operator has chosen this host, which may be private. A redirect would let the mirror choose another.
+	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	return func(ctx context.Context, path string) (io.ReadCloser, error) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, base.JoinPath(path).String(), nil)
+		if err != nil {
+			return nil, err
+		}
+		response, err := client.Do(request)
+		if err != nil {
+			return nil, err
+		} else if response.StatusCode == http.StatusOK {
+			return response.Body, nil
+		}
+		defer response.Body.Close()
+		_, _ = io.CopyN(io.Discard, response.Body, 4096) // so that the connection can be used again
+		switch response.StatusCode {
+		case http.StatusNotFound, http.StatusGone, http.StatusForbidden: // A public bucket that cannot be listed gives the last.
+			return nil, fs.ErrNotExist
+		}
+		return nil, fmt.Errorf("status %d for %s", response.StatusCode, path)
+	}
+}

@@ -1,0 +1,95 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/ingest/carmirror"
+)
+
+const (
+	// maxAdsOfEntries bounds what a worker remembers of its searches, to about 70 MB.
+	maxAdsOfEntries = 1 << 18
+	// searchSlice is how long a search runs before its caller may do something else.
+	searchSlice = 5 * time.Second
+	// searchPause is the least time from the end of a search to the next from the same head, which finds again what was forgotten.
+	searchPause = time.Hour
+)
+
+var errSearching = errors.New("the chain is still being searched for their advertisement, which names their file in the CAR mirror")
+
+// entriesOf names a publisher's entries. Another's chain may link to the same ones from an advertisement that no mirror has.
+type entriesOf struct {
+	publisher peer.ID
+	root      cid.Cid
+}
+
+// An adSearch goes back through a chain, and notes which advertisement has which entries.
+type adSearch struct {
+	// turn holds a token while a caller searches, and covers the rest.
+	turn chan struct{}
+	// The search began at head, goes on at next, and ends before until. next is undefined once it has ended.
+	head, next, until cid.Cid
+	// wholeAt is when a search last came to the chain's start.
+	wholeAt time.Time
+}
+
+// searchForAd returns the newest advertisement that has some entries, or carmirror.ErrAbsent.
+func (c *Client) searchForAd(ctx context.Context, root cid.Cid) (cid.Cid, error) {
+	s, known, deadline := &c.search, c.network.adsOfEntries, time.Now().Add(searchSlice)
+	select {
+	case s.turn <- struct{}{}:
+		defer func() { <-s.turn }()
+	case <-ctx.Done():
+		return cid.Undef, ctx.Err()
+	}
+	for {
+		if ad, found := known.Get(entriesOf{c.id, root}); found {
+			return ad, nil
+		} else if !s.next.Defined() && !s.restart(c.newestHead()) {
+			return cid.Undef, carmirror.ErrAbsent
+		} else if time.Now().After(deadline) {
+			return cid.Undef, errSearching
+		}
+		ad, err := c.advertisement(ctx, s.next)
+		switch {
+		case err == nil:
+			known.ContainsOrAdd(entriesOf{c.id, ad.Entries}, ad.CID)
+			s.next = ad.Previous
+		case errors.Is(err, ErrMissing), errors.Is(err, ErrMalformed), errors.Is(err, ErrLimit):
+			s.next = cid.Undef
+		default:
+			return cid.Undef, fmt.Errorf("%w: %s", errSearching, err.Error())
+		}
+		if !s.next.Defined() {
+			s.wholeAt = time.Now()
+		} else if s.next == s.until {
+			s.next = cid.Undef
+		}
+	}
+}
+
+// restart begins another search, if that could find anything.
+func (s *adSearch) restart(head cid.Cid) bool {
+	if s.until = s.head; time.Since(s.wholeAt) >= searchPause {
+		s.until = cid.Undef
+	}
+	if !head.Defined() || head == s.until {
+		return false
+	}
+	s.head, s.next = head, head
+	return true
+}
+
+// newestHead returns the last that the chain has followed, or cid.Undef.
+func (c *Client) newestHead() cid.Cid {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return cmp.Or(c.followed, *cmp.Or(c.stored.Load(), &cid.Undef))
+}

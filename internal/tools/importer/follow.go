@@ -1,0 +1,114 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+// A Follower turns what is new in another indexer's list into announces. Those are only hints, like any that a stranger could send:
+// the list gives no permission, and content still comes from signed heads.
+type Follower struct {
+	Source *url.URL
+	Ledger wire.Client
+	// Announce is a worker's, which applies this index's policy.
+	Announce func(context.Context, fetch.Announce) error
+	Log      *slog.Logger
+
+	// sent has the last announce of each listed publisher that was taken, and refused has the publishers whose last was not.
+	sent    map[peer.ID]fetch.Announce
+	refused map[peer.ID]bool
+}
+
+// Run reads the list once in a period, until ctx ends.
+func (f *Follower) Run(ctx context.Context, period time.Duration, metrics prometheus.Registerer) {
+	gauge := func(name, help string) prometheus.Gauge {
+		labels := prometheus.Labels{"indexer": f.Source.Redacted()}
+		return promauto.With(metrics).NewGauge(prometheus.GaugeOpts{Name: "hushdex_ingest_followed_indexer_" + name, Help: help, ConstLabels: labels})
+	}
+	up := gauge("up", "1 if the last attempt to read and announce the other indexer's list succeeded.")
+	refused := gauge("refused_publishers", "Publishers on that list whose announces this index's policy refuses. The log names each.")
+	for tick, failing := time.Tick(period), false; ; {
+		err := f.pass(ctx)
+		if err == nil {
+			up.Set(1)
+			refused.Set(float64(len(f.refused)))
+		} else if up.Set(0); !failing && ctx.Err() == nil {
+			f.Log.Warn("cannot follow the other indexer's list, and will try again", "error", err)
+		}
+		failing = err != nil
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+	}
+}
+
+func (f *Follower) pass(ctx context.Context) error {
+	list, err := fetchList(ctx, listURL(f.Source))
+	if err != nil && !errors.Is(err, errEmptyList) {
+		return err
+	}
+	sent, refused := map[peer.ID]fetch.Announce{}, map[peer.ID]bool{}
+	var changed []fetch.Announce
+	for _, a := range newestOf(list) {
+		if last := f.sent[a.Publisher]; last.Head == a.Head && slices.EqualFunc(last.Addrs, a.Addrs, multiaddr.Multiaddr.Equal) {
+			sent[a.Publisher] = last
+		} else {
+			changed = append(changed, a)
+		}
+	}
+	f.sent = sent
+	for announces := range slices.Chunk(changed, adsPerQuery) {
+		ads := make(wire.Ads, len(announces))
+		for i, a := range announces {
+			ads[i].CID = a.Head
+		}
+		statuses, err := f.Ledger.AdStatuses(ctx, ads)
+		if err != nil {
+			return err
+		}
+		for i, a := range announces {
+			// To announce an advertisement that the chain has passed would say that its publisher has gone back. One that waits may have a new address.
+			if state := statuses[i].State; state == wire.Unknown || state == wire.Waiting && statuses[i].Provider == "" {
+				err = f.Announce(ctx, a)
+			}
+			if refusal, ok := errors.AsType[*wire.Refusal](err); ok {
+				if refused[a.Publisher], err = true, nil; !f.refused[a.Publisher] {
+					f.Log.Info("the other indexer lists a publisher that this index does not take", "publisher", a.Publisher, "reason", refusal.Reason)
+				}
+			} else if err != nil {
+				return err
+			} else {
+				sent[a.Publisher] = a
+			}
+		}
+	}
+	f.refused = refused
+	return nil
+}
+
+// newestOf returns an announce for each publisher of an active provider, with the advertisement that the indexer took last.
+func newestOf(list []Provider) (announces []fetch.Announce) {
+	slices.SortStableFunc(list, func(a, b Provider) int { return b.lastAdTime.Compare(a.lastAdTime) })
+	seen := map[peer.ID]bool{}
+	for _, p := range list {
+		if p.followable() && !p.Inactive && !seen[p.Publisher] {
+			seen[p.Publisher] = true
+			announces = append(announces, fetch.Announce{Publisher: p.Publisher, Head: p.LastAd, Addrs: p.Addrs})
+		}
+	}
+	return announces
+}
