@@ -170,7 +170,7 @@ func (k *Walker) Finish() error {
 		}
 		for ; len(unsettled) > ahead; unsettled = unsettled[1:] {
 			err := k.settle(w, unsettled[0])
-			if delay.Found(r.Ctx, uint64(w.found.Len())); err != nil || w.findings.End != Unfinished {
+			if delay.Found(r.Ctx, w.found.Len()); err != nil || w.findings.End != Unfinished {
 				return err
 			}
 		}
