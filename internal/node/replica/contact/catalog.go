@@ -24,6 +24,8 @@ const (
 	// A feeder is taken to be in another region once slowFetches in a row have each taken over nearFetch.
 	nearFetch   = 40 * time.Millisecond
 	slowFetches = 8
+	// A feed of bulkFeed bytes is slow from any member. Only a bulk load has one in every round.
+	bulkFeed = 512 << 10
 )
 
 // A Catalog is what one node knows of the catalog. Its methods run on the loop.
@@ -250,12 +252,18 @@ func (c *Catalog) SendToFeeder(m replication.Fetch) {
 // NextFeeder turns to another member for the log.
 func (c *Catalog) NextFeeder() { c.feeder, c.slowFetches = c.feeder+1, 0 }
 
-// NoteFetch takes how long the feeder took to reply. A node goes round the members until it finds one that is near.
-func (c *Catalog) NoteFetch(took time.Duration) {
-	if c.slowFetches++; took <= nearFetch {
+// NoteFetch takes how long the feeder took to send so many bytes. A node goes round the members until it finds one that is near.
+// In a bulk load it leaves the leader, whose link already carries the log to every other member, and is the first to fill.
+func (c *Catalog) NoteFetch(took time.Duration, size int) {
+	switch n := len(c.members); {
+	case took <= nearFetch:
 		c.slowFetches = 0
-	} else if c.slowFetches >= slowFetches {
-		c.NextFeeder()
+	case size < bulkFeed:
+		if c.slowFetches++; c.slowFetches >= slowFetches {
+			c.NextFeeder()
+		}
+	case n > 1 && c.members[c.feeder%n] == c.leader:
+		c.feeder, c.slowFetches = c.feeder+1+c.env.Rand().IntN(n-1), 0
 	}
 }
 

@@ -106,9 +106,25 @@ func TestANodeFindsTheNearMemberAndKeepsIt(t *testing.T) {
 			t.Fatalf("fetch %d went to a distant member", i)
 		}
 		if near && i%3 == 0 { // The others are large.
-			c.NoteFetch(nearFetch)
+			c.NoteFetch(nearFetch, 0)
 		} else {
-			c.NoteFetch(2 * nearFetch)
+			c.NoteFetch(2*nearFetch, bulkFeed-1)
 		}
+	}
+}
+
+func TestInABulkLoadNodesLeaveTheLeaderForTheOtherMembers(t *testing.T) {
+	env, c := ledByM2(t)
+	fed := map[loop.Addr]int{}
+	for range 40 {
+		c.UseFeeder("m2")
+		for range 2 * slowFetches {
+			c.NoteFetch(2*nearFetch, bulkFeed)
+			c.SendToFeeder(replication.Fetch{})
+			fed[scripted.Take[replication.Fetch](env)[0].To]++
+		}
+	}
+	if fed["m2"] > 0 || min(fed["m1"], fed["m3"]) < 20*slowFetches {
+		t.Errorf("the fetches went to %v", fed)
 	}
 }

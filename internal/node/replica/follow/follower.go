@@ -130,7 +130,11 @@ func (f *Follower) OnFeed(feed replication.Feed, omitted index.Spans) {
 	began := env.Now()
 	f.appending, f.unanswered, f.trimmed, f.refetchAt, f.mismatch = true, 0, false, 0, nil
 	f.fetchTook = min(began-f.fetchedAt, maxFetchTimeout)
-	f.cfg.Catalog.NoteFetch(f.fetchTook)
+	size := 0
+	for i := range feed.Changes {
+		size += feed.Changes[i].Size()
+	}
+	f.cfg.Catalog.NoteFetch(f.fetchTook, size)
 	var at wal.Location
 	var kept slice
 	f.cfg.Job(func(view store.View) (err error) {
