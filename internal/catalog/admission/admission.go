@@ -38,8 +38,6 @@ const (
 	// published in order, so whatever the nodes' pace, a new one then waits a few seconds behind those of a flood.
 	paceWindow    = 2 * time.Second
 	leastPerGroup = 2 * sharePerGroup
-	// maxHeld bounds the steps that wait for room.
-	maxHeld = 128 << 20
 	// minCharge makes the bounds hold for the number of steps too.
 	minCharge = 4 << 10
 	// smallStepReserve is extra room for small steps, such as announces, removals
@@ -187,8 +185,8 @@ func (q *Queue) offer(by auth.Role, body []byte, wrap func([]byte) []byte, reply
 	case step.Size() > control.MaxStepSize || len(body) > control.MaxStepSize+maxFraming:
 		reply(control.Refused, fmt.Appendf(nil, "a step may hold %d bytes", control.MaxStepSize))
 		return 0
-	case q.held+size > maxHeld && !small || q.held > maxHeld+smallStepReserve,
-		q.held > maxHeld/2 && q.lacksDisk(by, len(step.Runs) > 0): // or those would leave no place for a removal to wait
+	case q.held+size > control.MaxHeld && !small || q.held > control.MaxHeld+smallStepReserve,
+		q.held > control.MaxHeld/2 && q.lacksDisk(by, len(step.Runs) > 0): // or those would leave no place for a removal to wait
 		q.turnAway(reply)
 		return 0
 	}

@@ -28,6 +28,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/fair"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/ingest/intake"
+	"github.com/hushdex/hushdex/internal/ingest/outbox"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -116,7 +117,6 @@ func New(cfg Config) *Worker {
 		Config:      cfg,
 		Delays:      delay.Exchange{Mesh: cfg.Mesh, Board: &delay.Board{}},
 		disk:        disk,
-		ledger:      wire.Client{Catalog: meteredCatalog{gatedCatalog{wire.Blocking(cfg.Catalog), gate}}},
 		tasks:       round.NewPool(),
 		gate:        gate,
 		turns:       limits.NewTurns(turns),
@@ -126,6 +126,8 @@ func New(cfg Config) *Worker {
 		inquiries:   make(chan inquiry, maxQueries),
 		chains:      map[peer.ID]*followed{},
 	}
+	steps := outbox.New(cfg.Catalog, func() int { return len(w.roster.Load().Workers) })
+	w.ledger = wire.Client{Catalog: meteredCatalog{gatedCatalog{wire.Blocking(steps), gate}}}
 	w.ingested.notes = map[string]publisherNotes{}
 	w.roster.Store(&roster{})
 	w.heardAt.Store(&time.Time{})

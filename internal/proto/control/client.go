@@ -17,6 +17,8 @@ import (
 const (
 	// MaxHold is how long the catalog keeps a step waiting for room before it answers ErrBusy.
 	MaxHold = 5 * time.Second
+	// MaxHeld bounds the bytes of all the steps that wait so.
+	MaxHeld = 128 << 20
 	// AnnounceSource is the Source of all announces. Their steps never queue behind bulk data, up to MaxAnnouncesSize each.
 	AnnounceSource   = "announces"
 	MaxAnnouncesSize = 128 << 10
