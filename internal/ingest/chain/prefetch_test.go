@@ -142,3 +142,30 @@ func TestEmptyChunksCountInTheBudget(t *testing.T) {
 func lend(turns *limits.Turns, bytes int) {
 	limits.NewBudget(turns, nil, false).Charge(limits.LightWork + bytes)
 }
+
+// One advertisement in 64 has so many chunks that all those up to the next such have come meanwhile.
+func TestLongAdvertisementsAreFetchedSideBySideThoughManyShortOnesLieBetween(t *testing.T) {
+	t.Parallel()
+	const ads, every, longChunks, shortSize = 256, 64, 100, 1500
+	w := newWorld(t)
+	p := w.publisher("p")
+	var last cid.Cid
+	for n := range ads {
+		chunks := [][]int{count(0, shortSize)}
+		for c := 1; n%every == every/2 && c < longChunks; c++ {
+			chunks = append(chunks, count(shortSize+c, 1))
+		}
+		last = p.publish(wire.Ad{ContextID: []byte(strconv.Itoa(n)), Metadata: []byte("m"), Entries: w.link(chunks...)})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		far, cfg := &farSource{source: p, turns: limits.NewTurns(4)}, p.follower.Config
+		cfg.Source, cfg.Runtime, cfg.Turns = far, round.Goroutines{}, far.turns
+		p.follower = New(cfg)
+		began := time.Now()
+		p.sync()
+		if trips := int(time.Since(began)/roundTrip) - ads; trips > 2*longChunks {
+			t.Errorf("after the walk, the entries took %d round trips", trips)
+		}
+	})
+	w.wantState(wire.Acknowledged, last)
+}

@@ -94,7 +94,7 @@ func (b *builder) await(j *job) (*download.Piece, error) {
 
 // prefetch starts what the window and the budget allow, nearest first. With a turn, the current job always gets a piece.
 func (b *builder) prefetch() (err error) {
-	room := b.window.Room()
+	room, spare := b.window.Room()
 	for i, j := range b.jobs {
 		if !j.fetches() {
 			continue
@@ -106,7 +106,11 @@ func (b *builder) prefetch() (err error) {
 				break // it fails again when it is the current one
 			}
 		}
-		if room--; !j.download.Extend(i == 0) || room == 0 {
+		if !j.download.Extend(i == 0) {
+			break
+		} else if spare > 0 && j.download.Complete() {
+			spare--
+		} else if room--; room == 0 {
 			break
 		}
 	}

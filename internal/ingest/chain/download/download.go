@@ -167,6 +167,11 @@ func (d *Download) Extend(current bool) bool {
 	return d.last.following != nil
 }
 
+// Complete reports whether Extend has seen the last piece come.
+func (d *Download) Complete() bool {
+	return d.last != nil && d.last.Done() && d.last.Err == nil && !d.last.Continues()
+}
+
 // start returns nil if the budget has no room.
 func (d *Download) start(at fetch.Cursor) *Piece {
 	w := d.window

@@ -21,6 +21,8 @@ const (
 	firstWindow = 4
 	// UsualWindow is where it ends, unless the publisher is far enough to be allowed more requests at once.
 	UsualWindow = 32
+	// completePerPlace is how many large advertisements may wait, complete, for each place in the window.
+	completePerPlace = 7
 	// quickPiece is how soon a piece must come to show that the link has room for twice as many.
 	quickPiece = 5 * time.Second
 )
@@ -58,10 +60,16 @@ func (w *Window) Size() int { return w.size }
 // Resize sets that.
 func (w *Window) Resize(ads int) { w.size = ads }
 
-// Room returns how many advertisements may be downloaded now.
-func (w *Window) Room() int {
+// Room returns how many advertisements may be downloaded now, and how many more may wait that are complete.
+// A long advertisement takes many round trips, in which those after it would otherwise fill the window and leave the link idle.
+func (w *Window) Room() (downloading, complete int) {
 	// Many large advertisements would each get a little of the budget, and none would be ready in time.
-	return min(w.size, cmp.Or(w.state.widest, w.size), 1+w.budget.Most()/max(w.adSize, 1))
+	fit := 1 + w.budget.Most()/max(w.adSize, 1)
+	downloading = min(w.size, cmp.Or(w.state.widest, w.size), fit)
+	if w.adSize <= limits.LightWork {
+		return downloading, 0
+	}
+	return downloading, min(fit-downloading, completePerPlace*downloading)
 }
 
 // Finished notes that all the entries of an advertisement have come, and how many bytes they took.
