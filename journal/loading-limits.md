@@ -74,3 +74,21 @@ An unlimited walk kept p99 under 40 ms in nearly every second of the quiet runs,
 ## On separate machines
 
 One machine cannot answer these, since a load fills its cores first. What caps a load from scratch when no machine is full? Do 4 and 8 workers go faster than 2? What holds one long chain to 1.3 million hashes a second?
+
+We loaded 2^28 hashes, or 570 million entries in 125,000 contexts, into 72 one-core nodes. Three members, the workers and four machines of providers had 8 cores each. They were virtual, and their hosts took up to half of a machine's CPU, so each figure, from one run, is good to about a fifth. Rates are the leader's `step_bytes_total` over 50 s or more, at 27 bytes an entry, less what was sent twice.
+
+| Million entries a second | 2 workers | 4 | 8 | Two long chains alone |
+|---|---|---|---|---|
+| 292cd116 | 3.2 | 2.7 | **1.6** | 2.3 |
+| With the first two changes below | | | 3.6 | 2.3 to 2.6 |
+| With all three | | 2.9 | 3.9 | 3.5; or 2.6 where both fell to one starved worker |
+
+**More workers made it slower.** Each sent the steps of 16 chains, and the leader holds 128 MiB. With eight it turned away 116 steps a second, and took 62. A chain then fetched and sealed everything again, so the leader received 329 MB/s to log 45. Each worker now has an outbox (`ingest/outbox`), whose window is what it committed in the last second, and at most its share of the leader's room. Nothing was turned away after that. A least window of 4 MiB failed in the unit test, with eight workers at 10 MiB/s, so it is 2.
+
+**With two, the leader's link was full.** It sent 273 MB/s, and so did a bare program between the same machines. Two copies went to the other members, and a third of three copies to the nodes. Nodes now leave the leader when their feeds are large, and its link carried 206 MB/s for an eighth more entries. This was not run apart from the outbox, but without it the link would have allowed 3.3 million.
+
+**A long chain waited for its publisher 60% of the time, with 5 to 8 requests under way of the 32 allowed.** Chunks link to each other, so an advertisement of a million hashes takes 61 round trips. Meanwhile the 31 after it were complete, and filled the window. They no longer count, within the same memory.
+
+**What stands in the way now** is that a round is serial. It moves 41 MB, half of what may be unpublished. By the link's speed two members need 0.22 s to send its three copies, and the slowest node's write and the prepare take the other 0.2. The median node is idle for three quarters of the time. With 48 groups or more the bound is twice as large, which by that arithmetic gives 4.7 million, against the 5.0 of the leader's link. So we left it: **a load needs two workers, and is capped by the leader's link divided by the other members.** On 10 Gbit/s that is 23 million entries a second with three members, where the leader's one loop would be the limit first, at about 10.
+
+One run was void. Our script began it while some machines still ran the last cluster, and the new catalog rightly refused their nodes.
