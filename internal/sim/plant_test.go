@@ -234,7 +234,8 @@ func TestShortcutsAreCaught(t *testing.T) {
 
 // smallBuffers lets a few dozen entries fill pages, feeds, steps and queues that are made for megabytes.
 var smallBuffers = map[string]map[string]int{
-	"catalog/admission/admission.go":  {"BurstPerGroup": 8 << 10, "minUnpublished": 64 << 10, "smallStepReserve": 16 << 10, "maxHeld": 128 << 10},
+	"catalog/admission/admission.go":  {"BurstPerGroup": 8 << 10, "minUnpublished": 64 << 10, "smallStepReserve": 16 << 10},
+	"proto/control/client.go":         {"MaxHeld": 128 << 10},
 	"catalog/feed/feed.go":            {"recentSize": 2000, "feedSize": 600, "backlogSize": 1500},
 	"catalog/raftlog/raft.go":         {"maxAppendBytes": 1000, "maxInflightBytes": 8000, "maxProbeBytes": 200},
 	"catalog/raftlog/apply.go":        {"applyBytes": 2000},
