@@ -43,13 +43,14 @@ var ErrRefused = errors.New("the ledger refuses it")
 type laterMap struct {
 	version uint64
 	keys    index.OHTTPKeys
+	readers index.Readers
 }
 
 // TakeLater takes the next entry that the branch leaves out, and returns its record.
 func (b *Branch) TakeLater(at index.Position, data []byte) (any, error) {
 	record, err := decodeRecord(data)
 	if remap, is := record.(logstate.Remap); is {
-		b.maps = append(b.maps, laterMap{remap.Map.Version, remap.Map.OHTTP})
+		b.maps = append(b.maps, laterMap{remap.Map.Version, remap.Map.OHTTP, remap.Map.Readers})
 	}
 	if note := noteIn(data, record); note != nil {
 		b.Notes = append(b.Notes, *note)
@@ -124,7 +125,7 @@ func (b *Branch) Publish(draft raftlog.Draft) error {
 			return err
 		}
 	}
-	newest := laterMap{shards.Version, shards.OHTTP}
+	newest := laterMap{shards.Version, shards.OHTTP, shards.Readers}
 	for _, m := range b.maps {
 		if m.version > newest.version { // or else it lost a race between leaders
 			newest = m
@@ -138,7 +139,7 @@ func (b *Branch) Publish(draft raftlog.Draft) error {
 			g.Leavers[i].Mesh, g.Leavers[i].URL = "", ""
 		}
 	}
-	shards.Name = b.Inherited.Name
+	shards.Name, shards.Readers = b.Inherited.Name, newest.readers.Restored()
 	result, err := b.append(draft, logstate.Remap{Epoch: b.Epoch, Map: placement.WithKeys(shards, newest.keys)}.Encode())
 	if head := result.checkpoint; err == nil {
 		_, err = b.append(draft, logstate.Publication{Published: head.At, Oldest: head.At, Digest: head.Digest}.Encode())

@@ -20,6 +20,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/spares"
 	"github.com/hushdex/hushdex/internal/catalog/upgrade"
 	"github.com/hushdex/hushdex/internal/catalog/upkeep"
+	"github.com/hushdex/hushdex/internal/catalog/usage"
 	"github.com/hushdex/hushdex/internal/catalog/workers"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -48,6 +49,7 @@ type leader struct {
 	upkeep    *upkeep.Scheduler
 	archive   *archiving.Gate
 	stamps    *stamps
+	use       usage.Total
 
 	// trusting is what each member has last reported. operatorTrusts is set by operator.Trust.
 	trusting       map[loop.Addr]trust

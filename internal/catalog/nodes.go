@@ -127,7 +127,8 @@ func (l *leader) answerReport(s *session.Session, decision replication.LeaseDeci
 		notice.Importing = l.state.Imports != "" && !l.outOfDate()
 		l.panels.FillReply(s, &notice)
 		if m := l.state.PublishedMap(); m != nil {
-			notice.MapVersion, notice.KeyIDs = m.Version, m.OHTTP.IDs()
+			notice.MapVersion, notice.KeyIDs = m.Version, m.KeyIDs()
+			l.tellOfReaders(s, &notice, m)
 			if len(l.state.Degraded) > 0 { // which spares a healthy cluster the search for the group
 				_, notice.Degraded = l.state.Degraded.Group(m.GroupOf(s.Node.Name))
 				notice.OutsideCopies = l.nodes.OutsideCopies(s)

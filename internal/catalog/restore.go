@@ -29,7 +29,16 @@ func ReadKeys(t table.Reader) (index.OHTTPKeys, error) {
 	return m.OHTTP, nil
 }
 
-// refoundedKeys name the rows that Refound keeps. The shard map is there only for its keys, which readers have pinned.
+// ReadReaders returns the readers' keys of a table.
+func ReadReaders(t table.Reader) (index.Readers, error) {
+	var shards *index.Map
+	if err := logstate.LoadRow(t, logstate.MapKey, &shards, index.ReadMap); err != nil || shards == nil {
+		return index.Readers{}, err
+	}
+	return shards.Readers, nil
+}
+
+// refoundedKeys name the rows that Refound keeps. The shard map is there only for its keys: those that readers have pinned, and their own.
 var refoundedKeys = [][]byte{logstate.MapKey, workers.ExpectedKey, archiving.PausedKey}
 
 // Refound makes a restored table found a new cluster of the same format, for empty nodes, with the Oblivious HTTP keys of

@@ -85,7 +85,7 @@ func (l *leader) status() control.Status {
 		}
 	}
 	l.workers.FillStatus(&status, clash)
-	status.Upgrade = l.upgrade.Status()
+	status.Upgrade, status.Readers = l.upgrade.Status(), l.readersStatus()
 	maps.DeleteFunc(status.Unfetched, func(worker string, _ int) bool { return l.upgrade.Waits(worker) })
 	if l.cfg.Holders != nil {
 		status.Credentials = l.cfg.Holders()

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 
@@ -60,8 +61,18 @@ type Map struct {
 	Shards  []Shard `json:"shards"` // in order, covering every slot once
 	// OHTTP is here because every node and front follows the map.
 	OHTTP OHTTPKeys `json:"ohttp,omitzero"`
+	// Readers is here for the same reason, and so that no server has the index's data without the list of who may read it.
+	Readers Readers `json:"-"`
 	// Name is 0, unless the cluster has taken over the name of an earlier one. It is the same in all of a cluster's maps.
 	Name Name `json:"-"`
+}
+
+// KeyIDs changes whenever a map ends a key, of Oblivious HTTP or of a reader. A server must not go on with a map whose KeyIDs are old.
+func (m *Map) KeyIDs() string {
+	if m.Readers.NarrowedAt == 0 {
+		return m.OHTTP.IDs()
+	}
+	return fmt.Sprintf("%s, narrowed at %d", m.OHTTP.IDs(), m.Readers.NarrowedAt)
 }
 
 // Overlapping returns the shards that hold a part of s.
@@ -172,6 +183,9 @@ const withKeys = 0
 // withName stands in place of the format in a map that has a Name. The name and the format follow it.
 const withName = "named"
 
+// withReaders does the same in a map that has Readers, after any name.
+const withReaders = "readers"
+
 // Append encodes m.
 func (m *Map) Append(dst []byte) []byte {
 	if len(m.OHTTP.Keys) > 0 {
@@ -179,6 +193,9 @@ func (m *Map) Append(dst []byte) []byte {
 	}
 	if dst = codec.AppendUint(dst, m.Version); m.Name != 0 {
 		dst = codec.AppendUint(codec.AppendBytes(dst, withName), m.Name)
+	}
+	if !m.Readers.IsZero() {
+		dst = m.Readers.Append(codec.AppendBytes(dst, withReaders))
 	}
 	dst = codec.AppendBytes(dst, m.Format)
 	dst = codec.AppendList(dst, m.Groups, Group.append)
@@ -199,7 +216,12 @@ func ReadMap(r *codec.Reader) *Map {
 	if format == withName {
 		name, format = codec.Uint[Name](r), r.Text()
 	}
+	var readers Readers
+	if format == withReaders {
+		readers, format = ReadReaders(r), r.Text()
+	}
 	m := &Map{
+		Readers: readers,
 		Name:    name,
 		Version: version,
 		OHTTP:   keys,

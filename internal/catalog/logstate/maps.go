@@ -76,7 +76,7 @@ func (v *View) loadMaps(t table.Reader) (err error) {
 	row, _ := t.Get(MapKey)
 	v.Shards, v.superseded = decode(row), nil
 	if v.MapVersion == 0 && v.Shards != nil {
-		v.RestoredKeys, v.RestoredName = v.Shards.OHTTP, v.Shards.Name
+		v.RestoredKeys, v.RestoredReaders, v.RestoredName = v.Shards.OHTTP, v.Shards.Readers.Restored(), v.Shards.Name
 		v.Shards, v.RestoredKeys.Keys = nil, v.RestoredKeys.Accepted()
 	}
 	t.Scan(supersededSpace, table.PrefixEnd(supersededSpace), func(key, row []byte) bool {

@@ -14,11 +14,12 @@ type View struct {
 	// Shards is the newest shard map, or nil before the first.
 	Shards     *index.Map
 	superseded []supersededMap // oldest first
-	// RestoredKeys and any RestoredName are those of the cluster that a restore replaced. They go into the first shard map.
-	RestoredKeys index.OHTTPKeys
-	RestoredName index.Name
-	Degraded     Degraded
-	intent       Intent
+	// RestoredKeys, RestoredReaders and any RestoredName are those of the cluster that a restore replaced. They go into the first shard map.
+	RestoredKeys    index.OHTTPKeys
+	RestoredReaders index.Readers
+	RestoredName    index.Name
+	Degraded        Degraded
+	intent          Intent
 
 	// Committed and Applied are the newest records that the State and the table reflect.
 	Committed, Applied index.Position

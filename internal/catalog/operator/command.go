@@ -119,6 +119,16 @@ const (
 	DrainGroup
 	// ReplaceNode gives the place of node Name to a spare.
 	ReplaceNode
+	// AddReader gives reader Name the key with TokenHash, and any Floor and Cap.
+	AddReader
+	// SetReader changes the Floor or the Cap of reader Name.
+	SetReader
+	// RevokeReader ends the key of reader Name.
+	RevokeReader
+	// AllowKeyless serves the readers without a key, up to any Cap.
+	AllowKeyless
+	// RefuseKeyless turns them away.
+	RefuseKeyless
 )
 
 // A Command is the operator's. Each Verb reads only the fields that it names.
@@ -154,6 +164,9 @@ type Command struct {
 	Import     Import
 	Note       string
 	Request    uint64
+	TokenHash  index.TokenHash
+	// Floor and Cap are nil unless the operator has given them.
+	Floor, Cap *uint32
 }
 
 // An Import stops lookups while an empty index is filled from another indexer, until it is Done.
@@ -276,6 +289,21 @@ var table = map[Verb]row{
 	CancelMoves: {words: "group cancel", request: flag("cancel_moves")},
 	MendZones:   {words: "group mend", repeat: Freely, request: flag("mend_zones")},
 	Balance:     {words: "group balance", request: flag("balance")},
+	AddReader: {words: "reader add", repeat: Freely, survival: SavedKeys,
+		request: func(c *Command) []field {
+			return append(readerFields("add_reader", c), required("token_hash", &c.TokenHash))
+		}},
+	SetReader: {words: "reader set", repeat: Freely, survival: SavedKeys, overwrites: AddReader,
+		request: func(c *Command) []field { return readerFields("set_reader", c) }},
+	RevokeReader: {words: "reader revoke", survival: SavedKeys, overwrites: AddReader,
+		request: func(c *Command) []field { return []field{required("revoke_reader", &c.Name)} }},
+	AllowKeyless: {words: "reader keyless allow", repeat: Freely, survival: SavedKeys, overwrites: AddReader,
+		request: func(c *Command) []field { return append(flag("allow_keyless")(c), optional("cap", &c.Cap)) }},
+	RefuseKeyless: {words: "reader keyless refuse", repeat: Freely, survival: SavedKeys, overwrites: AddReader, request: flag("refuse_keyless")},
+}
+
+func readerFields(verb string, c *Command) []field {
+	return []field{required(verb, &c.Name), optional("floor", &c.Floor), optional("cap", &c.Cap)}
 }
 
 // Verbs returns them all, in order.

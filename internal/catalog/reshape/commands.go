@@ -25,6 +25,8 @@ func (p *Planner) Plan(c operator.Command, proposed index.Position) (next *index
 		return next, "forming the first groups", err
 	case p.log.Shards == nil:
 		return nil, "", ErrNoGroups
+	case c.Verb.Setting() == operator.AddReader:
+		return p.planReaders(c)
 	case c.Verb == operator.RotateKey:
 		var salt [16]byte
 		p.log.FillRandom(salt[:])

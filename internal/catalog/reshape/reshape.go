@@ -106,7 +106,7 @@ func (p *Planner) planFirst(count int, zoning placement.Zoning) (*index.Map, err
 	if err != nil {
 		return nil, err
 	}
-	first.Name = p.log.RestoredName
+	first.Name, first.Readers = p.log.RestoredName, p.log.RestoredReaders
 	if first.OHTTP = p.log.RestoredKeys; len(first.OHTTP.Keys) == 0 {
 		first.OHTTP.Keys = []index.OHTTPKey{{ID: 1, Set: string(p.cfg.Credentials)}}
 		p.log.FillRandom(first.OHTTP.Keys[0].Salt[:])

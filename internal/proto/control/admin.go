@@ -50,6 +50,7 @@ type Status struct {
 	Nodes   []NodeStatus  `json:"nodes"`
 	Fronts  []FrontStatus `json:"fronts"`
 	Workers []Worker      `json:"workers"`
+	Readers ReadersStatus `json:"readers,omitzero"`
 	// Exporters are those that the leader has heard from in the last hour.
 	Exporters []ExporterStatus `json:"exporters,omitempty"`
 	// FrontsDown are expected, and have not reported lately.

@@ -18,6 +18,10 @@ type ReportExtension struct {
 	// WasPlaced is set once the process has been in a group. If it is a spare now, it has been drained or replaced.
 	WasPlaced bool
 	Space     Space
+	// Use is nil in a server that has had no lookup.
+	Use *Use
+	// WantsReaders asks for NoticeExtension.Readers.
+	WantsReaders bool
 }
 
 // Space describes a node's disk, in bytes. It is zero from a node that cannot tell, such as one of release ab2859b0.
@@ -40,6 +44,9 @@ type NoticeExtension struct {
 	HasTombstones bool
 	// Denied lists, in order, the providers that the operator has denied. It is set only in a reply to an exporter.
 	Denied []index.ProviderNumber
+	// Use is set only in a reply, and Readers only if that was asked for. Those are the published map's.
+	Use     *Use
+	Readers *index.Readers
 }
 
 func (e ReportExtension) extensionProto() *panelpb.ReportExtension {
@@ -49,6 +56,7 @@ func (e ReportExtension) extensionProto() *panelpb.ReportExtension {
 	return &panelpb.ReportExtension{
 		Program: e.Program, Cramped: e.Cramped, ExportLag: int64(e.ExportLag), WasPlaced: e.WasPlaced,
 		Capacity: e.Space.Capacity, Room: e.Space.Room, Growth: e.Space.Growth, GrowthTime: int64(e.Space.GrowthTime),
+		Use: e.Use.proto(), WantsReaders: e.WantsReaders,
 	}
 }
 
@@ -57,20 +65,25 @@ func reportExtensionOf(carrier *panelpb.PanelReport) ReportExtension {
 	return ReportExtension{
 		Program: m.GetProgram(), Cramped: m.GetCramped(), ExportLag: time.Duration(m.GetExportLag()), WasPlaced: m.GetWasPlaced(),
 		Space: Space{Capacity: m.GetCapacity(), Room: m.GetRoom(), Growth: m.GetGrowth(), GrowthTime: time.Duration(m.GetGrowthTime())},
+		Use:   useOf(m.GetUse()), WantsReaders: m.GetWantsReaders(),
 	}
 }
 
 func (e NoticeExtension) extensionProto() *panelpb.NoticeExtension {
-	if e.ClusterVersion == 0 && !e.Importing && !e.HasTombstones && len(e.Denied) == 0 {
+	if e.ClusterVersion == 0 && !e.Importing && !e.HasTombstones && len(e.Denied) == 0 && e.Use == nil && e.Readers == nil {
 		return nil
 	}
-	return &panelpb.NoticeExtension{ClusterVersion: e.ClusterVersion, Importing: e.Importing, HasTombstones: e.HasTombstones, Denied: convert[uint32](e.Denied)}
+	return &panelpb.NoticeExtension{
+		ClusterVersion: e.ClusterVersion, Importing: e.Importing, HasTombstones: e.HasTombstones, Denied: convert[uint32](e.Denied),
+		Use: e.Use.proto(), Readers: encodeReaders(e.Readers),
+	}
 }
 
 func noticeExtensionOf(carrier *panelpb.PanelNotice) NoticeExtension {
 	m := carrier.GetExtension()
 	return NoticeExtension{
 		ClusterVersion: m.GetClusterVersion(), Importing: m.GetImporting(), HasTombstones: m.GetHasTombstones(), Denied: convert[index.ProviderNumber](m.GetDenied()),
+		Use: useOf(m.GetUse()), Readers: decodeReaders(m.GetReaders()),
 	}
 }
 

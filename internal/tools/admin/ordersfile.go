@@ -146,13 +146,15 @@ func (o *Orders) checkAgainst(backup table.Reader, reindex bool) error {
 	saved, err := lineage.Read(backup)
 	oldKeys, oldErr := catalog.ReadKeys(backup)
 	keys, keysErr := catalog.ReadKeys(o.rows)
-	if err := cmp.Or(err, oldErr, keysErr, ledger.New().Check(backup)); err != nil {
+	oldReaders, oldReadersErr := catalog.ReadReaders(backup)
+	readers, readersErr := catalog.ReadReaders(o.rows)
+	if err := cmp.Or(err, oldErr, keysErr, oldReadersErr, readersErr, ledger.New().Check(backup)); err != nil {
 		return err
 	}
 	if err := o.lineage.Succeeds(saved); err != nil && (!reindex || !o.lineage.Amends(saved)) {
 		return fmt.Errorf("compared with the backup, the file of --keep %w", err)
 	}
-	if !reindex && (!slices.Equal(keys.Accepted(), oldKeys.Accepted()) || !ledger.SamePolicy(o.rows, backup)) {
+	if !reindex && (!slices.Equal(keys.Accepted(), oldKeys.Accepted()) || !readers.Equal(oldReaders) || !ledger.SamePolicy(o.rows, backup)) {
 		return errors.New("the keys or the policy have changed since the backup, and keeping that takes --reindex")
 	}
 	return nil

@@ -9,7 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// Keys tells whether a server's keys of Oblivious HTTP are current. It could otherwise go on with retired ones for as long as its disk hangs.
+// Keys tells whether a server's keys, of Oblivious HTTP and of readers, are current. It could otherwise go on with retired ones for as long as its disk hangs.
 type Keys struct {
 	env loop.Env
 	// change is the last change of keys that a node or the catalog was seen to have first.
@@ -33,7 +33,7 @@ type keyReport struct {
 }
 
 func (r *keyReport) agrees(own *index.Map) bool {
-	return own != nil && (r.mapVersion <= own.Version || r.keyIDs == own.OHTTP.IDs())
+	return own != nil && (r.mapVersion <= own.Version || r.keyIDs == own.KeyIDs())
 }
 
 // validUntil returns how long a map's keys are known not to have been retired. r may be nil.

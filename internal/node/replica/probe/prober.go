@@ -67,7 +67,7 @@ func (p *Prober) Probe(cluster replication.ClusterID, own *index.Map) {
 
 // Reply returns what a ready node of some group answers to a probe.
 func Reply(probe replication.ReadyProbe, own *index.Map, group index.GroupID) replication.ReadyProbe {
-	return replication.ReadyProbe{Cluster: probe.Cluster, Reply: true, MapVersion: own.Version, KeyIDs: own.OHTTP.IDs(), Sent: probe.Sent, Group: group}
+	return replication.ReadyProbe{Cluster: probe.Cluster, Reply: true, MapVersion: own.Version, KeyIDs: own.KeyIDs(), Sent: probe.Sent, Group: group}
 }
 
 // OnReply takes the reply of a node of the server's cluster, and reports whether none had been within reach.

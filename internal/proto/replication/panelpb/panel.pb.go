@@ -818,6 +818,8 @@ type ReportExtension struct {
 	Room          uint64                 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`
 	Growth        uint64                 `protobuf:"varint,7,opt,name=growth,proto3" json:"growth,omitempty"`
 	GrowthTime    int64                  `protobuf:"varint,8,opt,name=growth_time,json=growthTime,proto3" json:"growth_time,omitempty"`
+	Use           *Use                   `protobuf:"bytes,10,opt,name=use,proto3" json:"use,omitempty"`
+	WantsReaders  bool                   `protobuf:"varint,11,opt,name=wants_readers,json=wantsReaders,proto3" json:"wants_readers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -908,12 +910,28 @@ func (x *ReportExtension) GetGrowthTime() int64 {
 	return 0
 }
 
+func (x *ReportExtension) GetUse() *Use {
+	if x != nil {
+		return x.Use
+	}
+	return nil
+}
+
+func (x *ReportExtension) GetWantsReaders() bool {
+	if x != nil {
+		return x.WantsReaders
+	}
+	return false
+}
+
 type NoticeExtension struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ClusterVersion uint64                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Importing      bool                   `protobuf:"varint,2,opt,name=importing,proto3" json:"importing,omitempty"`
 	HasTombstones  bool                   `protobuf:"varint,3,opt,name=has_tombstones,json=hasTombstones,proto3" json:"has_tombstones,omitempty"`
 	Denied         []uint32               `protobuf:"varint,4,rep,packed,name=denied,proto3" json:"denied,omitempty"`
+	Use            *Use                   `protobuf:"bytes,10,opt,name=use,proto3" json:"use,omitempty"`
+	Readers        []byte                 `protobuf:"bytes,11,opt,name=readers,proto3" json:"readers,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -976,6 +994,156 @@ func (x *NoticeExtension) GetDenied() []uint32 {
 	return nil
 }
 
+func (x *NoticeExtension) GetUse() *Use {
+	if x != nil {
+		return x.Use
+	}
+	return nil
+}
+
+func (x *NoticeExtension) GetReaders() []byte {
+	if x != nil {
+		return x.Readers
+	}
+	return nil
+}
+
+type Use struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Readers       []*ReaderUse           `protobuf:"bytes,1,rep,name=readers,proto3" json:"readers,omitempty"`
+	Answering     uint64                 `protobuf:"varint,2,opt,name=answering,proto3" json:"answering,omitempty"`
+	Peak          uint64                 `protobuf:"varint,3,opt,name=peak,proto3" json:"peak,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Use) Reset() {
+	*x = Use{}
+	mi := &file_panel_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Use) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Use) ProtoMessage() {}
+
+func (x *Use) ProtoReflect() protoreflect.Message {
+	mi := &file_panel_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Use.ProtoReflect.Descriptor instead.
+func (*Use) Descriptor() ([]byte, []int) {
+	return file_panel_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Use) GetReaders() []*ReaderUse {
+	if x != nil {
+		return x.Readers
+	}
+	return nil
+}
+
+func (x *Use) GetAnswering() uint64 {
+	if x != nil {
+		return x.Answering
+	}
+	return 0
+}
+
+func (x *Use) GetPeak() uint64 {
+	if x != nil {
+		return x.Peak
+	}
+	return 0
+}
+
+type ReaderUse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Rate          uint64                 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	Lookups       uint64                 `protobuf:"varint,3,opt,name=lookups,proto3" json:"lookups,omitempty"`
+	OverCap       uint64                 `protobuf:"varint,4,opt,name=over_cap,json=overCap,proto3" json:"over_cap,omitempty"`
+	Refused       uint64                 `protobuf:"varint,5,opt,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReaderUse) Reset() {
+	*x = ReaderUse{}
+	mi := &file_panel_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReaderUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReaderUse) ProtoMessage() {}
+
+func (x *ReaderUse) ProtoReflect() protoreflect.Message {
+	mi := &file_panel_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReaderUse.ProtoReflect.Descriptor instead.
+func (*ReaderUse) Descriptor() ([]byte, []int) {
+	return file_panel_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReaderUse) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ReaderUse) GetRate() uint64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *ReaderUse) GetLookups() uint64 {
+	if x != nil {
+		return x.Lookups
+	}
+	return 0
+}
+
+func (x *ReaderUse) GetOverCap() uint64 {
+	if x != nil {
+		return x.OverCap
+	}
+	return 0
+}
+
+func (x *ReaderUse) GetRefused() uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
 type Renewal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Process       uint64                 `protobuf:"fixed64,1,opt,name=process,proto3" json:"process,omitempty"`
@@ -987,7 +1155,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_panel_proto_msgTypes[11]
+	mi := &file_panel_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1167,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[11]
+	mi := &file_panel_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1180,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{11}
+	return file_panel_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Renewal) GetProcess() uint64 {
@@ -1048,7 +1216,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_panel_proto_msgTypes[12]
+	mi := &file_panel_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1228,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[12]
+	mi := &file_panel_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1241,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{12}
+	return file_panel_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GrantRequest) GetCluster() uint64 {
@@ -1117,7 +1285,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_panel_proto_msgTypes[13]
+	mi := &file_panel_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1297,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[13]
+	mi := &file_panel_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1310,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{13}
+	return file_panel_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Grant) GetRequest() *GrantRequest {
@@ -1189,7 +1357,7 @@ type PanelQuery struct {
 
 func (x *PanelQuery) Reset() {
 	*x = PanelQuery{}
-	mi := &file_panel_proto_msgTypes[14]
+	mi := &file_panel_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1369,7 @@ func (x *PanelQuery) String() string {
 func (*PanelQuery) ProtoMessage() {}
 
 func (x *PanelQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[14]
+	mi := &file_panel_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1382,7 @@ func (x *PanelQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelQuery.ProtoReflect.Descriptor instead.
 func (*PanelQuery) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{14}
+	return file_panel_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PanelQuery) GetCluster() uint64 {
@@ -1234,7 +1402,7 @@ type PanelList struct {
 
 func (x *PanelList) Reset() {
 	*x = PanelList{}
-	mi := &file_panel_proto_msgTypes[15]
+	mi := &file_panel_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1414,7 @@ func (x *PanelList) String() string {
 func (*PanelList) ProtoMessage() {}
 
 func (x *PanelList) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[15]
+	mi := &file_panel_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1427,7 @@ func (x *PanelList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelList.ProtoReflect.Descriptor instead.
 func (*PanelList) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{15}
+	return file_panel_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PanelList) GetCluster() uint64 {
@@ -1286,7 +1454,7 @@ type OutlastQuestion struct {
 
 func (x *OutlastQuestion) Reset() {
 	*x = OutlastQuestion{}
-	mi := &file_panel_proto_msgTypes[16]
+	mi := &file_panel_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1466,7 @@ func (x *OutlastQuestion) String() string {
 func (*OutlastQuestion) ProtoMessage() {}
 
 func (x *OutlastQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[16]
+	mi := &file_panel_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1479,7 @@ func (x *OutlastQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutlastQuestion.ProtoReflect.Descriptor instead.
 func (*OutlastQuestion) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{16}
+	return file_panel_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OutlastQuestion) GetEpoch() uint64 {
@@ -1339,7 +1507,7 @@ type OutlastAnswer struct {
 
 func (x *OutlastAnswer) Reset() {
 	*x = OutlastAnswer{}
-	mi := &file_panel_proto_msgTypes[17]
+	mi := &file_panel_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1519,7 @@ func (x *OutlastAnswer) String() string {
 func (*OutlastAnswer) ProtoMessage() {}
 
 func (x *OutlastAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[17]
+	mi := &file_panel_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1532,7 @@ func (x *OutlastAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutlastAnswer.ProtoReflect.Descriptor instead.
 func (*OutlastAnswer) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{17}
+	return file_panel_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OutlastAnswer) GetQuestion() *OutlastQuestion {
@@ -1398,7 +1566,7 @@ type OutlastAnswer_Closed struct {
 
 func (x *OutlastAnswer_Closed) Reset() {
 	*x = OutlastAnswer_Closed{}
-	mi := &file_panel_proto_msgTypes[18]
+	mi := &file_panel_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1578,7 @@ func (x *OutlastAnswer_Closed) String() string {
 func (*OutlastAnswer_Closed) ProtoMessage() {}
 
 func (x *OutlastAnswer_Closed) ProtoReflect() protoreflect.Message {
-	mi := &file_panel_proto_msgTypes[18]
+	mi := &file_panel_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1591,7 @@ func (x *OutlastAnswer_Closed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutlastAnswer_Closed.ProtoReflect.Descriptor instead.
 func (*OutlastAnswer_Closed) Descriptor() ([]byte, []int) {
-	return file_panel_proto_rawDescGZIP(), []int{17, 0}
+	return file_panel_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *OutlastAnswer_Closed) GetPanel() uint64 {
@@ -1513,7 +1681,7 @@ const file_panel_proto_rawDesc = "" +
 	"\arenewed\x18\x05 \x03(\x06R\arenewed\x12\x14\n" +
 	"\x05raise\x18\x06 \x01(\bR\x05raise\x122\n" +
 	"\x06latest\x18\a \x01(\v2\x1a.hushdex.panel.LatestPanelR\x06latest\x12<\n" +
-	"\textension\x18\b \x01(\v2\x1e.hushdex.panel.NoticeExtensionR\textension\"\xec\x01\n" +
+	"\textension\x18\b \x01(\v2\x1e.hushdex.panel.NoticeExtensionR\textension\"\xb7\x02\n" +
 	"\x0fReportExtension\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x18\n" +
 	"\acramped\x18\x02 \x01(\bR\acramped\x12\x1d\n" +
@@ -1525,12 +1693,28 @@ const file_panel_proto_rawDesc = "" +
 	"\x04room\x18\x06 \x01(\x04R\x04room\x12\x16\n" +
 	"\x06growth\x18\a \x01(\x04R\x06growth\x12\x1f\n" +
 	"\vgrowth_time\x18\b \x01(\x03R\n" +
-	"growthTime\"\x97\x01\n" +
+	"growthTime\x12$\n" +
+	"\x03use\x18\n" +
+	" \x01(\v2\x12.hushdex.panel.UseR\x03use\x12#\n" +
+	"\rwants_readers\x18\v \x01(\bR\fwantsReaders\"\xd7\x01\n" +
 	"\x0fNoticeExtension\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\x04R\x0eclusterVersion\x12\x1c\n" +
 	"\timporting\x18\x02 \x01(\bR\timporting\x12%\n" +
 	"\x0ehas_tombstones\x18\x03 \x01(\bR\rhasTombstones\x12\x16\n" +
-	"\x06denied\x18\x04 \x03(\rR\x06denied\"O\n" +
+	"\x06denied\x18\x04 \x03(\rR\x06denied\x12$\n" +
+	"\x03use\x18\n" +
+	" \x01(\v2\x12.hushdex.panel.UseR\x03use\x12\x18\n" +
+	"\areaders\x18\v \x01(\fR\areaders\"k\n" +
+	"\x03Use\x122\n" +
+	"\areaders\x18\x01 \x03(\v2\x18.hushdex.panel.ReaderUseR\areaders\x12\x1c\n" +
+	"\tanswering\x18\x02 \x01(\x04R\tanswering\x12\x12\n" +
+	"\x04peak\x18\x03 \x01(\x04R\x04peak\"~\n" +
+	"\tReaderUse\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\x04R\x04rate\x12\x18\n" +
+	"\alookups\x18\x03 \x01(\x04R\alookups\x12\x19\n" +
+	"\bover_cap\x18\x04 \x01(\x04R\aoverCap\x12\x18\n" +
+	"\arefused\x18\x05 \x01(\x04R\arefused\"O\n" +
 	"\aRenewal\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
@@ -1576,7 +1760,7 @@ func file_panel_proto_rawDescGZIP() []byte {
 }
 
 var file_panel_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_panel_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_panel_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_panel_proto_goTypes = []any{
 	(Listing_Stage)(0),           // 0: hushdex.panel.Listing.Stage
 	(*Seat)(nil),                 // 1: hushdex.panel.Seat
@@ -1590,14 +1774,16 @@ var file_panel_proto_goTypes = []any{
 	(*PanelNotice)(nil),          // 9: hushdex.panel.PanelNotice
 	(*ReportExtension)(nil),      // 10: hushdex.panel.ReportExtension
 	(*NoticeExtension)(nil),      // 11: hushdex.panel.NoticeExtension
-	(*Renewal)(nil),              // 12: hushdex.panel.Renewal
-	(*GrantRequest)(nil),         // 13: hushdex.panel.GrantRequest
-	(*Grant)(nil),                // 14: hushdex.panel.Grant
-	(*PanelQuery)(nil),           // 15: hushdex.panel.PanelQuery
-	(*PanelList)(nil),            // 16: hushdex.panel.PanelList
-	(*OutlastQuestion)(nil),      // 17: hushdex.panel.OutlastQuestion
-	(*OutlastAnswer)(nil),        // 18: hushdex.panel.OutlastAnswer
-	(*OutlastAnswer_Closed)(nil), // 19: hushdex.panel.OutlastAnswer.Closed
+	(*Use)(nil),                  // 12: hushdex.panel.Use
+	(*ReaderUse)(nil),            // 13: hushdex.panel.ReaderUse
+	(*Renewal)(nil),              // 14: hushdex.panel.Renewal
+	(*GrantRequest)(nil),         // 15: hushdex.panel.GrantRequest
+	(*Grant)(nil),                // 16: hushdex.panel.Grant
+	(*PanelQuery)(nil),           // 17: hushdex.panel.PanelQuery
+	(*PanelList)(nil),            // 18: hushdex.panel.PanelList
+	(*OutlastQuestion)(nil),      // 19: hushdex.panel.OutlastQuestion
+	(*OutlastAnswer)(nil),        // 20: hushdex.panel.OutlastAnswer
+	(*OutlastAnswer_Closed)(nil), // 21: hushdex.panel.OutlastAnswer.Closed
 }
 var file_panel_proto_depIdxs = []int32{
 	1,  // 0: hushdex.panel.Panel.seats:type_name -> hushdex.panel.Seat
@@ -1613,16 +1799,19 @@ var file_panel_proto_depIdxs = []int32{
 	2,  // 10: hushdex.panel.PanelNotice.panels:type_name -> hushdex.panel.Panel
 	4,  // 11: hushdex.panel.PanelNotice.latest:type_name -> hushdex.panel.LatestPanel
 	11, // 12: hushdex.panel.PanelNotice.extension:type_name -> hushdex.panel.NoticeExtension
-	13, // 13: hushdex.panel.Grant.request:type_name -> hushdex.panel.GrantRequest
-	6,  // 14: hushdex.panel.Grant.bound:type_name -> hushdex.panel.Bound
-	2,  // 15: hushdex.panel.PanelList.panels:type_name -> hushdex.panel.Panel
-	17, // 16: hushdex.panel.OutlastAnswer.question:type_name -> hushdex.panel.OutlastQuestion
-	19, // 17: hushdex.panel.OutlastAnswer.closed:type_name -> hushdex.panel.OutlastAnswer.Closed
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 13: hushdex.panel.ReportExtension.use:type_name -> hushdex.panel.Use
+	12, // 14: hushdex.panel.NoticeExtension.use:type_name -> hushdex.panel.Use
+	13, // 15: hushdex.panel.Use.readers:type_name -> hushdex.panel.ReaderUse
+	15, // 16: hushdex.panel.Grant.request:type_name -> hushdex.panel.GrantRequest
+	6,  // 17: hushdex.panel.Grant.bound:type_name -> hushdex.panel.Bound
+	2,  // 18: hushdex.panel.PanelList.panels:type_name -> hushdex.panel.Panel
+	19, // 19: hushdex.panel.OutlastAnswer.question:type_name -> hushdex.panel.OutlastQuestion
+	21, // 20: hushdex.panel.OutlastAnswer.closed:type_name -> hushdex.panel.OutlastAnswer.Closed
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_panel_proto_init() }
@@ -1636,7 +1825,7 @@ func file_panel_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_panel_proto_rawDesc), len(file_panel_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
