@@ -18,6 +18,8 @@ type Name struct {
 	// Connection is 0 for those of the network that ask little.
 	Network, Connection uint32
 	Weight              uint32
+	// Assured is set for lookups within a floor.
+	Assured bool
 }
 
 // An account is what a reader has open in this process, and its number once it has needed one.
@@ -44,6 +46,7 @@ func (r *Reader) Open(lookups int) (n Name, ofNetwork int) {
 			n.Connection = r.account.name()
 		}
 	}
+	n.Assured = r.Assured
 	return n, ofNetwork
 }
 
@@ -66,6 +69,7 @@ type Names struct {
 type nameKey struct {
 	network    uint32
 	connection int64
+	assured    bool
 }
 
 const wholeNetwork = -1
@@ -75,18 +79,21 @@ func (t *Names) Of(n Name, now time.Time) *Reader {
 	if now.Sub(t.turnedAt) > namesLast {
 		t.recent, t.earlier, t.turnedAt = map[nameKey]*Reader{}, t.recent, now
 	}
-	if n.Network == 0 {
+	above := t.Crowd.Parent
+	if n.Assured {
+		above = nil
+	} else if n.Network == 0 {
 		return t.Crowd
 	}
-	network := t.child(nameKey{n.Network, wholeNetwork}, t.Crowd.Parent, int(n.Weight))
-	return t.child(nameKey{n.Network, int64(n.Connection)}, network, 1)
+	network := t.child(nameKey{n.Network, wholeNetwork, n.Assured}, above, int(n.Weight))
+	return t.child(nameKey{n.Network, int64(n.Connection), n.Assured}, network, 1)
 }
 
 func (t *Names) child(key nameKey, parent *Reader, weight int) *Reader {
 	r := t.recent[key]
 	if r == nil {
 		if r = t.earlier[key]; r == nil {
-			r = &Reader{Parent: parent, Weight: weight}
+			r = &Reader{Parent: parent, Weight: weight, Assured: key.assured}
 		}
 		t.recent[key] = r
 	}

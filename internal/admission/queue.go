@@ -1,7 +1,7 @@
 // Package admission decides whose work a process does next, and whose it refuses.
 //
 // All work for readers waits in one Queue for a slot of the Resource that it needs. Readers share
-// each resource equally, by cost. A short backlog is worked off, and only a lasting one leads to refusals.
+// each resource equally, by cost, except that work within a reader's floor goes first. A short backlog is worked off, and only a lasting one leads to refusals.
 // The Queue is a state machine that is handed the time, and a Scheduler runs it.
 package admission
 
@@ -139,9 +139,12 @@ func (s *share) noteLate(late bool, now time.Time) {
 
 // A Queue holds jobs until their turn. The zero value is empty. It is not safe for concurrent use.
 type Queue struct {
-	root  Reader
-	order uint64
-	lens  [Resources]int
+	// All readers are below one of these two. Those below assured go first, and the others' overload is not theirs.
+	root, assured Reader
+	// othersTurn alternates between them, for the resources whose jobs can be long.
+	othersTurn [Resources]bool
+	order      uint64
+	lens       [Resources]int
 	// refusable is the cost of the jobs for the CPU that are not patient.
 	refusable    time.Duration
 	futility     futility
@@ -152,10 +155,26 @@ type Queue struct {
 func (q *Queue) Len(r Resource) int { return q.lens[r] }
 
 func (q *Queue) parent(of *Reader) *Reader {
-	if of.Parent == nil && of != &q.root {
+	switch {
+	case of.Parent != nil || q.isTop(of):
+		return of.Parent
+	case of.Assured:
+		return &q.assured
+	}
+	return &q.root
+}
+
+func (q *Queue) isTop(r *Reader) bool { return r == &q.root || r == &q.assured }
+
+// top returns the tree whose turn it is. A floor is counted in lookups of the usual size, so it gives only every other turn at larger work.
+func (q *Queue) top(r Resource) *Reader {
+	if q.assured.shares[r].idle() {
 		return &q.root
 	}
-	return of.Parent
+	if q.othersTurn[r] = r > Disk && !q.othersTurn[r]; q.othersTurn[r] && !q.root.shares[r].idle() {
+		return &q.root
+	}
+	return &q.assured
 }
 
 // Add puts a job among its reader's, in the order of arrival.
@@ -171,7 +190,7 @@ func (q *Queue) Add(r Resource, j *Job) {
 	}
 	*s.after(j.older), *s.before(j.newer) = j, j
 
-	for reader := j.Reader; reader != &q.root && reader.shares[r].place == 0; reader = q.parent(reader) {
+	for reader := j.Reader; !q.isTop(reader) && reader.shares[r].place == 0; reader = q.parent(reader) {
 		own, above := &reader.shares[r], &q.parent(reader).shares[r]
 		q.order++
 		own.start, own.order, above.waiting.resource = max(own.start, above.clock), q.order, r
@@ -205,7 +224,8 @@ func (q *Queue) Next(r Resource, now time.Time) (*Job, Verdict) {
 	if q.lens[r] == 0 {
 		return nil, Start
 	}
-	reader, shedding := &q.root, now.Before(q.root.shares[r].sheddingUntil)
+	reader := q.top(r)
+	shedding := now.Before(reader.shares[r].sheddingUntil)
 	for reader.shares[r].oldest == nil {
 		above := &reader.shares[r]
 		reader = above.waiting.readers[0]
@@ -234,7 +254,7 @@ func (q *Queue) Sweep(r Resource, now time.Time, refuse func(*Job, Verdict)) {
 		}
 		q.spareSweptAt = now
 	}
-	readers := []*Reader{&q.root}
+	readers := []*Reader{&q.root, &q.assured}
 	for i := 0; i < len(readers); i++ {
 		readers = append(readers, readers[i].shares[r].waiting.readers...)
 	}
@@ -310,7 +330,7 @@ func (q *Queue) spares(j *Job, now time.Time) bool {
 
 // Rest tells the queue that a reader has found nobody waiting for a resource. That ends any lateness, and its debts.
 func (q *Queue) Rest(r Resource, reader *Reader) {
-	for ; reader != &q.root; reader = q.parent(reader) {
+	for ; !q.isTop(reader); reader = q.parent(reader) {
 		above := &q.parent(reader).shares[r]
 		above.lateLeaves, above.lateSince, reader.shares[r].start = 0, time.Time{}, above.clock
 	}
@@ -329,7 +349,7 @@ func (q *Queue) remove(r Resource, j *Job, cost time.Duration) {
 
 // Charge counts work for a reader beyond its jobs' costs.
 func (q *Queue) Charge(r Resource, reader *Reader, cost time.Duration) {
-	for ; reader != &q.root; reader = q.parent(reader) {
+	for ; !q.isTop(reader); reader = q.parent(reader) {
 		s, siblings := &reader.shares[r], &q.parent(reader).shares[r].waiting
 		s.start += cost / time.Duration(max(reader.Weight, 1))
 		switch {

@@ -13,7 +13,9 @@ type Reader struct {
 	// Parent is nil at the top.
 	Parent *Reader
 	// Weight is how many shares it has, if more than one.
-	Weight  int
+	Weight int
+	// Assured is set for work within a floor, and for all readers above it.
+	Assured bool
 	account account
 	shares  [Resources]share
 	// refusedAt is when it was last refused a core along with its crowd.
@@ -33,6 +35,13 @@ type Network struct {
 func NewNetwork(weight int) *Network {
 	n := &Network{Reader: Reader{Weight: weight}}
 	n.Others.Parent, n.Handshakes.Parent = &n.Reader, &n.Reader
+	return n
+}
+
+// NewAssuredNetwork returns one whose work goes before that of all others.
+func NewAssuredNetwork() *Network {
+	n := NewNetwork(1)
+	n.Assured, n.Others.Assured, n.Handshakes.Assured = true, true, true
 	return n
 }
 

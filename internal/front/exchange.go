@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/serve"
@@ -39,6 +40,9 @@ type exchange struct {
 	firstID int
 	// mapVersion is that of an asker inside the cluster.
 	mapVersion uint64
+	// account is the reader's, or nil if the lookups are not counted here. overCap is set if they are to be refused for it.
+	account *access.Account
+	overCap bool
 	// choosesReplica is set if the asker has a router of its own.
 	choosesReplica bool
 	// sealed is set inside Oblivious HTTP.
@@ -118,6 +122,9 @@ func (x *exchange) prepare() *admission.Job {
 	if !x.conn.Peer() {
 		x.server.prefixes.note(bits, x.sealed, x.server.keys(), x.Arrived)
 	}
+	if x.account != nil && !x.sealed { // A sealed request was graded before it was opened.
+		x.overCap = grade(x.account, &x.Ticket, len(x.Queries), !forward.Wide(bits, x.server.keys()))
+	}
 	x.each = int(min(x.server.keys()>>bits, serve.LargeAt/2)+1) * x.keySize()
 	x.place, x.job = x.server.place(), admission.Job{Ticket: x.Ticket, Task: x, Cost: web.RequestCost, Lone: x.lone()}
 	x.unsettled.Store(int32(len(x.Queries)))
@@ -147,6 +154,14 @@ func (x *exchange) Run(p *admission.Pass) (cost time.Duration) {
 	s, left := x.server, len(x.Queries)-x.started
 	if left == 0 || x.place == nil || x.conn.Closed() {
 		x.refuseRest(p, refused(lookup.Unavailable, notServing))
+		return 0
+	}
+	switch {
+	case x.overCap:
+		x.refuseRest(p, refused(lookup.Overloaded, overCap))
+		return 0
+	case x.outdated(p.Now):
+		x.refuseRest(p, refused(lookup.Unavailable, outdatedReaders))
 		return 0
 	}
 	n := x.conn.Reserve(x.each, min(left, serve.Stride), x)
@@ -185,7 +200,11 @@ func (x *exchange) Resume() {
 
 // Refuse implements admission.Task.
 func (x *exchange) Refuse(p *admission.Pass, _ admission.Resource, _ admission.Verdict) {
-	x.refuseRest(p, refused(lookup.Overloaded, cpuShort))
+	why := cpuShort
+	if x.overCap {
+		why = overCap
+	}
+	x.refuseRest(p, refused(lookup.Overloaded, why))
 }
 
 func (x *exchange) refuseRest(p *admission.Pass, r result) {

@@ -31,9 +31,10 @@ type forwarder struct {
 	server *Server
 	// A node shares itself equally between streams. So large lookups, and those of readers with hundreds under
 	// way, have streams of their own: they neither hold up the usual ones nor get them refused.
-	usual, bulk lane
-	baseline    baseline
-	watermark   lookup.Watermark
+	// So have those within a floor, which would otherwise wait for room on a stream behind the rest.
+	usual, bulk, assured lane
+	baseline             baseline
+	watermark            lookup.Watermark
 	// keys is the estimate in the latest frame that had one, and heard is set by any.
 	keys  atomic.Uint64
 	heard atomic.Bool
@@ -69,7 +70,7 @@ func newForwarder(s *Server, dial func(context.Context, string, string) (net.Con
 	return f
 }
 
-func (f *forwarder) lanes() [2]*lane { return [...]*lane{&f.usual, &f.bulk} }
+func (f *forwarder) lanes() [3]*lane { return [...]*lane{&f.usual, &f.bulk, &f.assured} }
 
 const meshScheme = "https://"
 
@@ -102,8 +103,13 @@ func (f *forwarder) follow(m *index.Map) {
 	f.usual.streams.ConnectAhead()
 }
 
-func (f *forwarder) lane(busy bool) *lane {
-	if busy {
+// lane returns that of the exchange's lookups of the usual size. busy is as in receiver.begin.
+func (x *exchange) lane(busy bool) *lane {
+	f := x.server.forwarder
+	switch {
+	case x.name.Assured:
+		return &f.assured
+	case busy || x.floods:
 		return &f.bulk
 	}
 	return &f.usual
@@ -201,8 +207,8 @@ func (x *exchange) forward(p *admission.Pass, id int, busy bool) {
 	s, c := x.server, x.newCall(id, p.Now)
 	// A process that is short of CPU saves itself and the nodes messages. Once half its readers are waiting, few more could join them.
 	// Sealed lookups have been gathered already, by a sealedBatch.
-	c.Gathers = !x.sealed && s.queue.Room() == 1 && 2*s.open.Load() < x.conn.Siblings()
-	l := s.forwarder.lane(busy || x.floods)
+	c.Gathers = !x.sealed && !x.name.Assured && s.queue.Room() == 1 && 2*s.open.Load() < x.conn.Siblings()
+	l := x.lane(busy)
 	s.metrics.forwarded.Inc()
 	l.router.Start(&c.Call, p.Now)
 	p.Once(l)

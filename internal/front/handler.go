@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/ohttp/streamserver"
 	"github.com/hushdex/hushdex/internal/proto/forward"
@@ -83,7 +84,7 @@ var (
 		lookup.TooLarge:    failure(codes[lookup.TooLarge], fmt.Sprintf("The answer would exceed %d MiB.", lookup.MaxFrameSize>>20)),
 	}
 	deadEnd   = failure(http.StatusGatewayTimeout, "No replica can answer now.")
-	preflight = response{head: newHead(http.StatusNoContent, "", "Access-Control-Allow-Headers", "*", "Access-Control-Max-Age", "86400")}
+	preflight = response{head: newHead(http.StatusNoContent, "", "Access-Control-Allow-Headers", "*, Authorization", "Access-Control-Max-Age", "86400")}
 )
 
 // Web returns what a web.Server needs to be the find URL.
@@ -92,12 +93,16 @@ func (s *Server) Web() web.Config {
 }
 
 func (s *Server) handle(r *web.Request) {
+	account, ok := s.letIn(r)
+	if !ok {
+		return
+	}
 	post, get := r.Method == http.MethodPost, r.Method == http.MethodGet || r.Method == http.MethodHead
 	switch path := r.Path; {
 	case post && path == lookup.LookupPath:
-		s.native(r)
+		s.native(r, account)
 	case post && path == ohttp.GatewayPath:
-		s.sealed(r)
+		s.sealed(r, account)
 	case post && path == records.Path:
 		s.records(r)
 	case post && path == records.ProvidersPath:
@@ -105,12 +110,12 @@ func (s *Server) handle(r *web.Request) {
 	case post && path == records.SignedPath:
 		s.signedRecords(r)
 	case get && (strings.HasPrefix(path, encryptedPath) || strings.HasPrefix(path, metadataPath)):
-		s.stock(r)
+		s.stock(r, account)
 	case !r.Turn(s.costOf(path)):
 	case path == lookup.StreamPath && streamserver.Wanted(r):
-		s.sealedStream(r)
+		s.sealedStream(r, account)
 	case r.Method == http.MethodGet && path == lookup.StreamPath:
-		s.stream(r)
+		s.stream(r, account)
 	default:
 		s.describe(r, get).send(r.Response)
 	}
@@ -168,7 +173,7 @@ const pageful = 16
 
 var parsedRequests = sync.Pool{New: func() any { return new(lookup.Request) }}
 
-func (s *Server) native(r *web.Request) {
+func (s *Server) native(r *web.Request, account *access.Account) {
 	parsed := parsedRequests.Get().(*lookup.Request)
 	defer parsedRequests.Put(parsed)
 	if err := parsed.Parse(r.Body); err != nil {
@@ -186,7 +191,7 @@ func (s *Server) native(r *web.Request) {
 	x.life.usual.Store(x.lone() || out.repeated == nil)
 	out.output = output{server: s, conn: r.Conn, protocol: parsed.Protocol, carrier: out, open: len(parsed.Queries), positions: parsed.HasPositions()}
 	x.setQueries(parsed)
-	x.out = &out.output
+	x.out, x.account = &out.output, account
 	x.Spare = len(parsed.Queries) > pageful && r.Unproven()
 	x.Patient = x.Spare
 	r.Conn.Submit(x.prepare())

@@ -21,7 +21,7 @@ func (x *exchange) Waits(p *admission.Pass, id int) serve.Sink {
 		return x
 	}
 	s, c := x.server, x.newCall(id, p.Now)
-	c.lane = s.forwarder.lane(x.floods)
+	c.lane = x.lane(false)
 	c.Own = c.lane.own
 	p.Once(c.lane)
 	request := c.lane.router.Continue(&c.Call, p.Now)

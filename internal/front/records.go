@@ -67,6 +67,9 @@ func (d *download) respond() response {
 	if d.conn.Closed() || !d.conn.HasMemory() || !d.server.queue.Wait(patient(d.job.Ticket), web.RequestCost) {
 		return refusals[lookup.Overloaded]
 	}
+	if !d.server.knowsReaders() {
+		return refusals[lookup.Unavailable]
+	}
 	own := d.server.replica.Records()
 	if own == nil {
 		return refusals[lookup.Unavailable]

@@ -3,6 +3,7 @@ package front
 import (
 	"errors"
 
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/route"
 )
@@ -26,13 +27,15 @@ const (
 	prefixTooShort
 	answerTooLarge
 	workersDown
+	overCap
+	outdatedReaders
 	causes
 )
 
 func (c cause) String() string {
 	return [causes]string{
 		"", "cpu", "disk", "large_slots", "memory", "nodes_overloaded", "not_serving", "nodes_unavailable", "nodes_silent",
-		"records_unreadable", "reader_gone", "prefix_too_short", "answer_too_large", "workers_down",
+		"records_unreadable", "reader_gone", "prefix_too_short", "answer_too_large", "workers_down", "over_cap", "outdated_keys",
 	}[c]
 }
 
@@ -72,5 +75,12 @@ func (x *exchange) countRefusal(r *result) {
 	default:
 		why = notServing
 	}
-	x.server.metrics.refusals[why].Inc()
+	x.server.noteRefusal(x.account, why)
+}
+
+// noteRefusal counts one. The account may be nil, and has counted those over its cap already.
+func (s *Server) noteRefusal(account *access.Account, why cause) {
+	if s.metrics.refusals[why].Inc(); account != nil && why != overCap {
+		account.Refused()
+	}
 }

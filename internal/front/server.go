@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
@@ -66,6 +67,8 @@ type Config struct {
 	OHTTPSecrets auth.Secrets
 	Metrics      prometheus.Registerer
 	Log          *slog.Logger
+	// Accounts is made if it is nil.
+	Accounts *access.Accounts
 	// Report, if set, is given the process's vitals every second.
 	Report func(replication.Vitals)
 }
@@ -79,6 +82,7 @@ type Server struct {
 	local        *serve.Server
 	queue        *admission.Scheduler
 	forwarder    *forwarder
+	accounts     *access.Accounts
 	ohttpSecrets auth.Secrets
 	replays      ohttp.Replays
 	log          *slog.Logger
@@ -99,6 +103,8 @@ type Server struct {
 	// unfit is set in a process that has not been ready for unfitAfter, and in a front that has never been.
 	unfit      atomic.Bool
 	stockDrain stockDrain
+	// wasReady belongs to knowsReaders.
+	wasReady atomic.Bool
 	// open counts the lookups of the requests that are under way.
 	open atomic.Int64
 
@@ -113,6 +119,11 @@ func New(c Config) *Server {
 	s := &Server{
 		name: c.Name, url: c.URL, isCopy: c.Copy, ownZone: c.OwnZone, replica: c.Replica, local: c.Local, queue: c.Queue, ohttpSecrets: c.OHTTPSecrets, log: c.Log,
 		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
+	}
+	if s.accounts = c.Accounts; s.accounts == nil {
+		s.accounts = access.NewAccounts()
+	} else {
+		c.Metrics.MustRegister(s.accounts)
 	}
 	s.metrics = newMetrics(c.Metrics, s)
 	s.forwarder = newForwarder(s, c.Dial, c.TLS)
@@ -154,6 +165,7 @@ func (s *Server) upkeep(life context.Context, vitals *vitals) {
 		ready := s.replica.Ready() == nil
 		if ready {
 			readyAt = time.Now()
+			s.knowsReaders()
 		}
 		s.unfit.Store(!ready && (s.unfit.Load() || time.Since(readyAt) > unfitAfter))
 		catchingUp := s.replica.IsFront() && !ready
@@ -220,6 +232,7 @@ func (s *Server) place() *placement {
 		return last
 	}
 	s.forwarder.follow(m)
+	s.accounts.Follow(m.Readers, s.wasReady.Load(), time.Now())
 	next := &placement{Map: m, identity: newIdentity(s.replica.Cluster(), m.Name), group: m.GroupOf(s.name), keyring: sync.OnceValue(func() *ohttp.Keyring {
 		keys, err := ohttp.NewKeyring(s.ohttpSecrets, m.OHTTP)
 		if err != nil {

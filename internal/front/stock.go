@@ -15,6 +15,7 @@ import (
 	"github.com/mr-tron/base58"
 	"github.com/multiformats/go-multihash"
 
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/index/envelope"
@@ -92,7 +93,7 @@ func parseSecondHash(path string) []byte {
 }
 
 // stock answers a GET for one of the two endpoints.
-func (s *Server) stock(r *web.Request) {
+func (s *Server) stock(r *web.Request, account *access.Account) {
 	var l *stockLookup
 	var q forward.Query
 	var problem string
@@ -115,7 +116,9 @@ func (s *Server) stock(r *web.Request) {
 	}
 	l.query, l.response, l.repeated, l.arrived = q, r.Response, r.Header(repeatsHeader) != "", r.Arrived
 	l.underWay = s.stockDrain.mayFollowAnswer(r.Arrived)
-	r.Conn.Submit(l.job(s.newExchange(r.Conn, r.Reader, r.Arrived, 1)))
+	x := s.newExchange(r.Conn, r.Reader, r.Arrived, 1)
+	x.account = account
+	r.Conn.Submit(l.job(x))
 }
 
 // job makes x one try at the lookup.
@@ -199,7 +202,7 @@ func (l *stockLookup) add(_ *admission.Pass, sc *serve.Scratch, x *exchange, r r
 func (l *stockLookup) refuseToSendOn(x *exchange, room int, why cause, text string) {
 	answer := l.refusal(lookup.Unavailable, x.server.replica.Ready() == nil)
 	answer.body = []byte(text)
-	x.server.metrics.refusals[why].Inc()
+	x.server.noteRefusal(x.account, why)
 	answer.send(l.response)
 	l.end(x, lookup.Unavailable, room)
 }

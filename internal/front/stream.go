@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
@@ -23,6 +24,8 @@ type readerStream struct {
 	// identity is the one that was given when the stream opened.
 	identity lookup.Identity
 	readers  admission.Names
+	// account is nil if the lookups are not counted.
+	account *access.Account
 	// Each request is parsed into inner if the asker is of the cluster, and otherwise into public.
 	public lookup.Request
 	inner  forward.Request
@@ -36,14 +39,14 @@ func (s *Server) turnsAway(conn *web.Conn) bool {
 	return !conn.Peer() && s.unfit.Load() && s.replica.Ready() != nil && !s.place().joining()
 }
 
-func (s *Server) stream(r *web.Request) {
+func (s *Server) stream(r *web.Request, account *access.Account) {
 	conn := r.Conn
 	if s.turnsAway(conn) {
 		refusals[lookup.Unavailable].send(r.Response)
 		return
 	}
 	s.place()
-	st, header := &readerStream{identity: s.identity().Identity, readers: admission.Names{Crowd: r.Reader}}, http.Header{}
+	st, header := &readerStream{identity: s.identity().Identity, readers: admission.Names{Crowd: r.Reader}, account: account}, http.Header{}
 	st.output = output{server: s, conn: conn, protocol: lookup.Protocol3, carrier: st}
 	st.identity.AddTo(header)
 	limit := lookup.StreamOverhead + lookup.MaxRequestSize
@@ -57,11 +60,22 @@ func (s *Server) stream(r *web.Request) {
 	}
 }
 
+// keepsStream reports whether a stream may have its next message. If not, the asker opens another, and so learns why.
+func (s *Server) keepsStream(conn *web.Conn, opened lookup.Identity, account *access.Account) bool {
+	if s.place(); s.identity().Identity != opened || s.turnsAway(conn) || account != nil && account.Ended() {
+		return false
+	}
+	if account != nil && account.HasFloor() { // which it may have got since the stream opened
+		conn.Guarantee(account)
+	}
+	return true
+}
+
 // receive is a web.Receiver.
 func (st *readerStream) receive(message []byte, arrived time.Time) (open bool) {
 	s, conn, public, inner := st.server, st.conn, &st.public, &st.inner
-	if s.place(); s.identity().Identity != st.identity || s.turnsAway(conn) {
-		return false // the asker opens another, and learns whose answers those are
+	if !s.keepsStream(conn, st.identity, st.account) {
+		return false
 	}
 	firstID, request, err := lookup.CutStreamRequest(message)
 	if err == nil && conn.Peer() {
@@ -88,7 +102,7 @@ func (st *readerStream) receive(message []byte, arrived time.Time) (open bool) {
 
 func (st *readerStream) newExchange(firstID, n int, name admission.Name, arrived time.Time) *exchange {
 	x := st.server.newExchange(st.conn, st.readers.Of(name, arrived), arrived, n)
-	x.out, x.firstID, x.choosesReplica = &st.output, firstID, true
+	x.out, x.firstID, x.choosesReplica, x.account = &st.output, firstID, true, st.account
 	x.life.usual.Store(true)
 	return x
 }
@@ -98,7 +112,9 @@ func (st *readerStream) submitInner(firstID int, arrived time.Time) {
 	for rest, done := inner.Queries, false; !done; done = len(rest) == 0 {
 		run, first := sameKind(rest)
 		x := st.newExchange(firstID, len(run), first.For, arrived)
-		copy(x.Queries, run)
+		if copy(x.Queries, run); first.For.Assured {
+			st.conn.ReadFirst()
+		}
 		x.Held, x.mapVersion, x.Deadline, x.Renewed = inner.Held, inner.MapVersion, arrived.Add(inner.TimeLeft), 0
 		if x.Patient = first.ByAlias; len(run) == len(inner.Queries) {
 			st.conn.Submit(x.prepare())

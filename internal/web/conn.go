@@ -43,6 +43,10 @@ type Conn struct {
 	// shaking is set during the handshake, and shook is what that has cost, until the first job takes it over.
 	shaking bool
 	shook   time.Duration
+	// guarantee is nil unless a reader with a floor has used the connection. Other goroutines ask guaranteed.
+	guarantee  Guarantee
+	guaranteed atomic.Bool
+	readFirst  bool
 	// timed is what TLS runs over. It is here so that it is no object of its own for the collector.
 	timed timedSocket
 

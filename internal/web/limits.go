@@ -33,8 +33,8 @@ const (
 // It makes room by closing those that take the most, so that they cannot shut others out.
 type connections struct {
 	limit int
-	// count is how many are being served.
-	count atomic.Int64
+	// count is how many are being served, and guaranteed how many of those have a Guarantee.
+	count, guaranteed atomic.Int64
 	// held is the memory of all requests and answers, also of connections that have closed.
 	held    atomic.Int64
 	maxHeld int64
@@ -98,6 +98,7 @@ func (cs *connections) remove(c *Conn) {
 	c.socket.Close()
 	c.socket.Wait()
 	c.Release(0) // for its waiters
+	c.endGuarantee()
 	cs.mu.Lock()
 	delete(cs.open, c)
 	cs.mu.Unlock()
@@ -192,7 +193,7 @@ func (cs *connections) closeIdlest(mayGo func(candidate) bool) {
 		counts[c.network]++
 	}
 	most := (len(all) + 99) / 100
-	all = slices.DeleteFunc(all, func(c candidate) bool { return !mayGo(c) })
+	all = slices.DeleteFunc(all, func(c candidate) bool { return c.guaranteed.Load() || !mayGo(c) })
 	slices.SortFunc(all, func(a, b candidate) int { return cmp.Or(b.dearer-a.dearer, a.compare(b)) })
 	for _, c := range all[:min(most, len(all))] {
 		cs.evict(c.Conn)

@@ -159,7 +159,7 @@ func (c *Conn) pace(now time.Time, stint time.Duration) {
 			c.shook = min(c.shook+cost, maxHandshakeCost)
 		}
 		c.socket.Detach()
-		c.server.config.Queue.Wait(ticket, cost)
+		c.server.config.Queue.Wait(c.ticket(ticket, cost), cost)
 		c.working = time.Now()
 	}
 }

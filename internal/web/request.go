@@ -66,7 +66,7 @@ func (r *Request) Turn(cost time.Duration) bool {
 		return true
 	}
 	r.Conn.socket.Detach()
-	granted := queue.Wait(ticket, cost)
+	granted := queue.Wait(r.Conn.ticket(ticket, cost), cost)
 	if !granted {
 		r.Conn.server.fail(r.Response, http.StatusTooManyRequests, "The server is overloaded.")
 	}

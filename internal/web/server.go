@@ -91,6 +91,8 @@ type Server struct {
 	date     date
 	poller   *socket.Poller
 	stopping atomic.Bool
+	// guarantees has the last Guarantee that was seen from each Network.
+	guarantees sync.Map
 
 	// life ends when the listener is to close, and work when the connections are.
 	life, work   context.Context
@@ -186,7 +188,7 @@ func (s *Server) ServePeer(secure net.Conn, raw *socket.Conn) {
 // spare work unless they lead to lookups, so a storm of them delays only itself.
 func awaitHandshakeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c := hello.Context().Value(connKey{}).(*Conn)
-	granted := c.server.config.Queue.Wait(sparingly(&c.network.Handshakes, c.arrived), handshakeCost)
+	granted := c.server.config.Queue.Wait(c.ticket(sparingly(&c.network.Handshakes, c.arrived), handshakeCost), handshakeCost)
 	if c.working = time.Now(); !granted { // the alert must not be charged for the wait
 		return nil, errors.New("too many handshakes")
 	}

@@ -3,6 +3,7 @@ package socket
 import (
 	"errors"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -14,6 +15,9 @@ import (
 // A thread that waited in epoll_wait would keep its processor from the other goroutines.
 type epoll struct {
 	sockets int
+	// favoured is a set of those that go first, which are in both. A socket's second event finds nothing to read.
+	favoured    int
+	anyFavoured atomic.Bool
 	// gate is a second set, whose one member is the first. While it is shut, arrivals wake no thread.
 	gate, timer waitable
 
@@ -46,7 +50,12 @@ func newEpoll() (*epoll, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &epoll{sockets: sockets}
+	favoured, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		unix.Close(sockets)
+		return nil, err
+	}
+	e := &epoll{sockets: sockets, favoured: favoured}
 	e.tryTake, e.setTimer = e.takeAny, e.setTimerOnce
 	err = errors.Join(e.gate.open(unix.EpollCreate1(unix.EPOLL_CLOEXEC)), e.timer.open(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)))
 	if err == nil {
@@ -67,12 +76,31 @@ func (e *epoll) add(fd int32) error {
 	return unix.EpollCtl(e.sockets, unix.EPOLL_CTL_ADD, int(fd), &unix.EpollEvent{Events: events, Fd: fd})
 }
 
+// favour reports whether the system had room for that.
+func (e *epoll) favour(fd int32) bool {
+	e.anyFavoured.Store(true)
+	return unix.EpollCtl(e.favoured, unix.EPOLL_CTL_ADD, int(fd), &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: fd}) == nil
+}
+
 // remove is needed because a child process may have a copy of the descriptor for a moment, which would keep it in the set.
-func (e *epoll) remove(fd int32) { _ = unix.EpollCtl(e.sockets, unix.EPOLL_CTL_DEL, int(fd), nil) }
+func (e *epoll) remove(fd int32, favoured bool) {
+	if _ = unix.EpollCtl(e.sockets, unix.EPOLL_CTL_DEL, int(fd), nil); favoured {
+		_ = unix.EpollCtl(e.favoured, unix.EPOLL_CTL_DEL, int(fd), nil)
+	}
+}
 
 // take returns how many events it has found, without waiting. Any goroutine may call it.
-func (e *epoll) take(events []unix.EpollEvent) int {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.sockets), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+func (e *epoll) take(events []unix.EpollEvent) int { return takeFrom(e.sockets, events) }
+
+func (e *epoll) takeFavoured(events []unix.EpollEvent) int {
+	if !e.anyFavoured.Load() {
+		return 0
+	}
+	return takeFrom(e.favoured, events)
+}
+
+func takeFrom(set int, events []unix.EpollEvent) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
 	if errno != 0 {
 		return 0
 	}
@@ -126,4 +154,5 @@ func (e *epoll) close() {
 	e.gate.file.Close()
 	e.timer.file.Close()
 	unix.Close(e.sockets)
+	unix.Close(e.favoured)
 }

@@ -71,7 +71,8 @@ func offer(to chan<- struct{}) {
 func (l *loop) next() {
 	waited := false
 	if l.taken == maxTaken {
-		l.taken = l.epoll.take(l.events[:])
+		l.taken = l.epoll.takeFavoured(l.events[:maxTaken/2])
+		l.taken += l.epoll.take(l.events[l.taken:])
 	} else {
 		l.taken, waited = l.await()
 	}

@@ -16,7 +16,7 @@ type polled struct {
 	mu sync.Mutex
 	fd int32
 	// parked is set while no goroutine runs the handler.
-	closed, parked bool
+	closed, parked, favoured bool
 	// Events set readable and writable, and a call that finds nothing more to do clears them. The kernel reports each arrival,
 	// so a read that does not fill its buffer has found all. That does not hold once the peer has closed or sent urgent data.
 	readable, writable, stopsShort bool
@@ -85,6 +85,10 @@ func (s *polled) detach() {
 		s.loop = nil
 		go l.run()
 	}
+}
+
+func (s *polled) favour() {
+	s.control(func(int) { s.favoured = s.poller.epoll.favour(s.fd) })
 }
 
 func (s *polled) hurry(hurried bool) { s.hurried = hurried }

@@ -111,7 +111,7 @@ func (p *Poller) addCopy(original uintptr, s *polled) bool {
 
 // remove must come before the descriptor is closed.
 func (p *Poller) remove(s *polled) {
-	p.epoll.remove(s.fd)
+	p.epoll.remove(s.fd, s.favoured)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.sockets[s.fd] = nil

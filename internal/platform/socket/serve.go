@@ -26,6 +26,7 @@ type parker interface {
 	serve(Handler)
 	round() Round
 	detach()
+	favour()
 	// hurry makes reads fail with errEmpty where they would wait, or ends that.
 	hurry(bool)
 	// awaitsPeer is told whether a read is under way.
@@ -73,6 +74,13 @@ func (c *Conn) Round() Round {
 func (c *Conn) Detach() {
 	if c.parker != nil {
 		c.parker.detach()
+	}
+}
+
+// Favour has the connection served before others whose bytes arrived earlier, whenever its Poller is behind.
+func (c *Conn) Favour() {
+	if c.parker != nil {
+		c.parker.favour()
 	}
 }
 

@@ -44,7 +44,10 @@ func (q *Query) ExpectedKeys(keys uint64) uint64 { return keys >> q.Bits }
 const wideAt = 256
 
 // Wide reports whether q's prefix is meant for over wideAt keys.
-func (q *Query) Wide(keys uint64) bool { return q.ExpectedKeys(keys) > wideAt }
+func (q *Query) Wide(keys uint64) bool { return Wide(q.Bits, keys) }
+
+// Wide is Query.Wide for a prefix of some length.
+func Wide(bits uint8, keys uint64) bool { return keys>>bits > wideAt }
 
 // Greedy reports whether q, if it is large, is so by its asker's choice.
 func (q *Query) Greedy(keys uint64) bool { return q.All || q.Wide(keys) }
@@ -55,7 +58,7 @@ const BusyFrom = 1000
 
 // Floods reports whether lookups are those of a flood that is spread over connections, by what admission.Reader.Open says of them.
 func Floods(name admission.Name, ofNetwork int) bool {
-	return name.Connection != 0 && ofNetwork > BusyFrom
+	return !name.Assured && name.Connection != 0 && ofNetwork > BusyFrom
 }
 
 // floodMemory outlasts the time for which a node serves a new backlog before it refuses again.
@@ -91,6 +94,8 @@ const (
 	flagAlias
 	flagNamed
 	flagPublished
+	// flagAssured needs a key with a floor, which a cluster can have only once all its processes know the flag.
+	flagAssured
 )
 
 // MaxQuerySize is the size of the largest encoded Query.
@@ -102,9 +107,9 @@ func (m *Request) Append(dst []byte) []byte {
 	dst = codec.AppendCount(m.Held.Append(codec.AppendUint(dst, m.Published)), len(m.Queries))
 	for i := range m.Queries {
 		q := &m.Queries[i]
-		named, ahead := q.For != admission.Name{}, q.Published > m.Published
+		named, ahead := q.For.Network|q.For.Connection|q.For.Weight != 0, q.Published > m.Published
 		flags := flag(q.All, flagAll) | flag(q.Nonces, flagNonces) | flag(q.Large, flagLarge) | flag(q.ByAlias, flagAlias)
-		dst = append(append(dst, q.Key[:]...), q.Bits, flags|flag(named, flagNamed)|flag(ahead, flagPublished))
+		dst = append(append(dst, q.Key[:]...), q.Bits, flags|flag(named, flagNamed)|flag(ahead, flagPublished)|flag(q.For.Assured, flagAssured))
 		if q.ByAlias {
 			dst = append(dst, q.Alias[:]...)
 		}
@@ -149,6 +154,7 @@ func (m *Request) Parse(request []byte) error {
 		if flags&flagNamed != 0 {
 			q.For = admission.Name{Network: codec.Uint[uint32](r), Connection: codec.Uint[uint32](r), Weight: codec.Uint[uint32](r)}
 		}
+		q.For.Assured = flags&flagAssured != 0
 		if q.Published = m.Published; flags&flagPublished != 0 {
 			q.Published = max(q.Published, codec.Uint[index.Position](r))
 		}
