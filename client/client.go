@@ -73,6 +73,7 @@ type Options struct {
 	// Relays are more of them, for the same index. Each lookup takes one at random, and leaves out those that are down.
 	Relays []string
 	// AllowPlainHTTP allows a relay's URL of plain HTTP that is not on loopback. Whoever sees both of its hops then knows who asked.
+	// It also allows a Token to be sent to such a find URL.
 	AllowPlainHTTP bool
 	// Pin is the index's key and prefix length, as `hushdex status` prints them. It keeps the index
 	// from giving this reader a key or a length of its own. Without it, the relay or the index chooses them.
@@ -81,6 +82,9 @@ type Options struct {
 	// index's answers, and needs only one of its URLs to be up. Without it, the client takes the name that over half of its URLs give,
 	// and all its lookups fail with ErrMixedIndexes once any gives another.
 	Expect string
+	// Token is a reader's key, from the index's operator. It goes to the given URLs and to the servers that those name as their index's,
+	// or with OnlyGivenURLs to no others. It is never sent through a relay, since it would tell the index who asks.
+	Token string
 	// Candidates is about how many stored hashes a lookup hides among.
 	Candidates int
 	// MaxPrefixBits caps the prefix. The index says how large it is, and one that
@@ -118,10 +122,12 @@ type Options struct {
 type Client struct {
 	options Options
 	given   []string // URLs
-	opener  opener
-	pin     *ohttp.Pin    // or nil
-	relays  *relays       // or nil
-	records *records.Copy // or nil
+	// authorization is empty without a Token, and with a relay.
+	authorization string
+	opener        opener
+	pin           *ohttp.Pin    // or nil
+	relays        *relays       // or nil
+	records       *records.Copy // or nil
 	// providers is for direct lookups without records.
 	providers records.ProviderCopy
 	// largeOpeners has a place for each large answer that may be opened at once, and unopened counts the bytes of those that are not done.
@@ -239,6 +245,9 @@ func New(urls []string, o Options) (*Client, error) {
 			return nil, fmt.Errorf("find URL %q must look like https://host[:port][/path]", raw)
 		}
 		c.given = append(c.given, strings.TrimRight(raw, "/"))
+	}
+	if err := c.useToken(); err != nil {
+		return nil, err
 	}
 	switch {
 	case !relayed:

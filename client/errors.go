@@ -19,6 +19,8 @@ var (
 	ErrClientBusy error = clientBusyError{}
 	// ErrUnavailable means that no replica that could vouch for an answer was reached in time.
 	ErrUnavailable = route.ErrUnavailable
+	// ErrUnauthorized means that the index needs an Options.Token, or does not know this one. It matches ErrUnavailable too.
+	ErrUnauthorized error = unauthorizedError{}
 	// ErrTooLarge means that the answer is past the protocol's limits. Ask for
 	// fewer candidates, allow a longer prefix, or leave AllContexts off. It also
 	// means that the index withheld a hash that crowds its bucket, which an exact lookup finds.
@@ -43,6 +45,14 @@ func (clientBusyError) Error() string { return "this client is overloaded" }
 
 func (clientBusyError) Unwrap() error { return ErrOverloaded }
 
+type unauthorizedError struct{}
+
+func (unauthorizedError) Error() string {
+	return "the index has turned this reader away: its key is missing, wrong or revoked (commands take it from HUSHDEX_TOKEN)"
+}
+
+func (unauthorizedError) Unwrap() error { return ErrUnavailable }
+
 var errUnanswered = fmt.Errorf("%w: the response ended early", ErrUnavailable)
 
 var errUnopened = fmt.Errorf("%w: it has more large answers than it can open in time", ErrClientBusy)
@@ -59,8 +69,11 @@ var errWithheld = fmt.Errorf("%w: only a provider that crowds its bucket has thi
 // statusError returns the error for an HTTP status other than 200. Even a 404 is
 // a failure: it comes from something that is not an index.
 func statusError(url string, code int) error {
-	if code == http.StatusTooManyRequests {
+	switch code {
+	case http.StatusTooManyRequests:
 		return ErrOverloaded
+	case http.StatusUnauthorized:
+		return fmt.Errorf("%s: %w", url, ErrUnauthorized)
 	}
 	hint := ""
 	if code < http.StatusInternalServerError {

@@ -85,7 +85,7 @@ func (c *Client) newTable(layout fetchedLayout) *route.Table[lookup.Query] {
 // unfit reports whether a URL from the index would drop TLS, or choose the path of the client's requests.
 func (c *Client) unfit(raw string) bool {
 	u, err := url.Parse(raw)
-	return err != nil || raw != u.Scheme+"://"+u.Host ||
+	return err != nil || raw != u.Scheme+"://"+u.Host || c.exposesToken(raw) ||
 		!slices.ContainsFunc(c.given, func(given string) bool { return strings.HasPrefix(given, u.Scheme+":") })
 }
 

@@ -29,7 +29,7 @@ func (c *Client) connect() {
 	dialer, dials := stream.DialerOf(c.options.Transport)
 	config := stream.Config[lookup.Query, holding]{
 		User: streamUser{c}, Router: c.router, Dial: dialer.Dial, Proxy: dialer.Proxy, TLS: dialer.TLS, Silence: serverSilence, LastStatus: lookup.Later,
-		Fallback: true, Admit: c.admit, Opened: c.noteStream, Watermark: &c.watermark,
+		Authorization: c.authorization, Fallback: true, Admit: c.admit, Opened: c.noteStream, Watermark: &c.watermark,
 	}
 	c.requests.Store(math.MaxInt64)
 	if dials {

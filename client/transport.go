@@ -224,6 +224,9 @@ func (c *Client) roundTrip(ctx context.Context, method, url, path, contentType s
 	}
 	// An empty Idempotency-Key is not sent, but lets net/http retry on a connection that has gone stale.
 	r.Header = http.Header{"Content-Type": {contentType}, "User-Agent": {""}, "Idempotency-Key": nil}
+	if c.authorization != "" {
+		r.Header.Set("Authorization", c.authorization)
+	}
 	response, err := c.options.Transport.RoundTrip(r)
 	if err != nil {
 		return nil, unreachable(url, err)

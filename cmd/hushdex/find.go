@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/platform/cli"
 	"github.com/hushdex/hushdex/internal/tools/hashlist"
 )
@@ -39,6 +40,8 @@ func init() {
 A CID may be of any version and base, or be a multihash, an ipfs:// URL or an
 /ipfs/ path, whose root is looked up. With no CID and no --file, or with "-",
 a list is read from standard input.
+
+A reader's key is taken from HUSHDEX_TOKEN, and never sent through a relay.
 
 The exit status is 0 if every CID was found, 1 if nobody has one of them, and 2
 on any error. An error never means that nobody has the content.`,
@@ -88,11 +91,12 @@ func (f *indexFlags) add(cmd *cobra.Command, alternatives ...string) {
 	flags.DurationVar(&f.options.Timeout, "timeout", 0, "give up on a lookup after this long (default: 5s, and up to 1m while answers are arriving slowly)")
 	flags.StringSliceVar(&f.options.Relays, "relay", nil,
 		"`URL` of an Oblivious HTTP relay, which hides from the index who asks; give several to survive the loss of one; the index is then never contacted")
-	flags.BoolVar(&f.options.AllowPlainHTTP, "allow-plain-http", false, "allow a --relay of plain HTTP beyond loopback, although whoever sees both of its hops knows who asked")
+	flags.BoolVar(&f.options.AllowPlainHTTP, "allow-plain-http", false, "allow a --relay of plain HTTP beyond loopback, although whoever sees both of its hops knows who asked; or "+access.TokenVariable+" on such an --index")
 	flags.StringVar(&f.options.Pin, "pin", "", "the index's key and prefix length, as 'hushdex status' prints them, so that neither can be chosen for this reader")
 	cmd.MarkFlagsOneRequired(append([]string{"index", "relay"}, alternatives...)...)
 	// An unset shell variable must not send lookups past the relay, or under a key that the relay chooses.
 	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		f.options.Token = access.TokenFromEnvironment()
 		switch o := f.options; { // the client would take 0 for its default
 		case o.MaxPrefixBits == 0 && cmd.Flags().Changed("max-prefix-bits"):
 			return errors.New("--max-prefix-bits must be at least 1")
@@ -180,6 +184,8 @@ func newFinding(text string, records []client.Record, err error) finding {
 	switch {
 	case errors.Is(err, client.ErrOverloaded):
 		return finding{CID: text, Error: err.Error(), Reason: "overloaded"}
+	case errors.Is(err, client.ErrUnauthorized):
+		return finding{CID: text, Error: err.Error(), Reason: "unauthorized"}
 	case errors.Is(err, client.ErrUnavailable):
 		return finding{CID: text, Error: err.Error(), Reason: "unavailable"}
 	case errors.Is(err, client.ErrDenied):

@@ -120,7 +120,7 @@ func (f *gatewayFlags) run(cmd *cobra.Command, _ []string) error {
 	if own != nil {
 		defer own.close()
 		// The prefix would hide the key only from this process.
-		f.index.urls, f.index.options.Exact = []string{own.url()}, true
+		f.index.urls, f.index.options.Exact, f.index.options.Token = []string{own.url()}, true, ""
 	} else if err := f.sizeRecords(cmd); err != nil {
 		return err
 	}

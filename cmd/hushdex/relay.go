@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/cli"
 	"github.com/hushdex/hushdex/internal/platform/logqueue"
@@ -54,7 +55,12 @@ trust the relay not to put in its own key. It needs no credential or disk.`,
 			return err
 		}
 		metrics := prometheus.NewRegistry()
-		r, err := relay.New(*urls, *expect, relay.NewTransport(nil), metrics)
+		transport := relay.NewTransport(nil)
+		var err error
+		if transport.Authorization, err = access.Authorization(access.TokenFromEnvironment()); err != nil { // Plain HTTP is refused below.
+			return err
+		}
+		r, err := relay.New(*urls, *expect, transport, metrics)
 		if err != nil {
 			return err
 		}

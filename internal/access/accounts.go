@@ -121,7 +121,8 @@ func (as *Accounts) Identify(authorization string) (*Account, error) {
 }
 
 // Report returns what the catalog's leader is to be told, or nil if there is nothing.
-func (as *Accounts) Report(now time.Time) *replication.Use {
+func (as *Accounts) Report() *replication.Use {
+	now := time.Now()
 	as.mu.Lock()
 	defer as.mu.Unlock()
 	all := as.table.Load().all

@@ -5,36 +5,19 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
-	"regexp"
 	"strings"
 
 	"github.com/hushdex/hushdex/internal/index"
 )
 
-// TokenVariable is where commands take a reader's token from. A flag would show it in the list of processes.
-const TokenVariable = "HUSHDEX_TOKEN"
-
 // tokenPrefix tells a reader's token from one that is meant for a proxy or for /metrics.
-const tokenPrefix = "hdxr_"
-
-var tokenForm = regexp.MustCompile(`^` + tokenPrefix + `[A-Z2-7]{52}$`)
+const tokenPrefix = index.TokenPrefix
 
 // NewToken returns a token with 256 random bits.
 func NewToken() string { return tokenPrefix + rand.Text()[:26] + rand.Text()[:26] }
 
 // Hash returns what servers keep of a token.
 func Hash(token string) index.TokenHash { return sha256.Sum256([]byte(token)) }
-
-// Authorization returns the value of the header that carries a token, or "" for none. Its error never quotes the token.
-func Authorization(token string) (string, error) {
-	switch token = strings.TrimSpace(token); {
-	case token == "":
-		return "", nil
-	case !tokenForm.MatchString(token):
-		return "", errors.New("the reader's token must be the last line that `hushdex reader add` printed, which starts with " + tokenPrefix)
-	}
-	return "Bearer " + token, nil
-}
 
 // tokenIn returns the reader's token in an Authorization header, or "".
 func tokenIn(authorization string) string {

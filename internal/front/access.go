@@ -23,12 +23,13 @@ var (
 // The list of readers comes with the shard map, which may be old just after a start. So nodes refuse a lookup that an
 // outdated map has let in, and records wait until the server has been ready. A server turns nobody away for good before then.
 func (s *Server) letIn(r *web.Request) (_ *access.Account, ok bool) {
-	public := r.Method == http.MethodOptions || r.Method == http.MethodGet && r.Path == ohttp.GatewayPath
+	authorization := r.Header("authorization")
+	public := r.Method == http.MethodOptions || r.Method == http.MethodGet && r.Path == ohttp.GatewayPath && authorization == ""
 	if public || s.isCopy || r.Conn.Peer() {
 		return nil, true
 	}
 	s.place()
-	account, err := s.accounts.Identify(r.Header("authorization"))
+	account, err := s.accounts.Identify(authorization)
 	switch {
 	case err == nil:
 		if account.HasFloor() {

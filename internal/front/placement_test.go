@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
@@ -32,7 +33,7 @@ func TestARequestThatSawAnOlderMapDoesNotPutItBack(t *testing.T) {
 		}
 	}
 	r := &remapped{shards: ownedBy(1, "first"), afterRead: func() {}}
-	s := &Server{replica: r}
+	s := &Server{replica: r, accounts: access.NewAccounts()}
 	s.metrics = newMetrics(prometheus.NewRegistry(), s)
 	s.forwarder = newForwarder(s, nil, nil)
 	s.place()

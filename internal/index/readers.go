@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
@@ -16,6 +17,8 @@ const (
 	MaxReaderKeys = 256
 	// MaxRate bounds a floor or a cap, in lookups a second.
 	MaxRate = 1_000_000_000
+	// TokenPrefix starts every reader's token.
+	TokenPrefix = "hdxr_"
 	// Keyless is the name under which all readers without a key are counted.
 	Keyless = "keyless"
 )
@@ -76,6 +79,8 @@ func (k ReaderKey) Check() error {
 	switch {
 	case !readerName.MatchString(k.Name):
 		return errors.New("a reader's name has up to 63 letters, digits, dots, dashes and underscores, and starts with a letter or digit")
+	case strings.HasPrefix(k.Name, TokenPrefix):
+		return errors.New("that is a reader's token: give its name, which `hushdex reader list` shows")
 	case k.Name == Keyless:
 		return fmt.Errorf("%q stands for the readers without a key, which `hushdex reader keyless` changes", Keyless)
 	case max(k.Floor, k.Cap) > MaxRate:

@@ -15,11 +15,13 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/socket"
 )
 
-// A Dialer opens WebSockets. Its fields are as in an http.Transport.
+// A Dialer opens WebSockets. Its first fields are as in an http.Transport.
 type Dialer struct {
 	Dial  func(ctx context.Context, network, addr string) (net.Conn, error)
 	Proxy func(*http.Request) (*url.URL, error)
 	TLS   *tls.Config
+	// Authorization, if set, is that header of each handshake.
+	Authorization string
 }
 
 // DialerOf returns a dialer that connects as a transport does, or false if a stream would go round the transport's way, such as Tor.
@@ -82,7 +84,11 @@ func (d Dialer) open(ctx context.Context, url string, owner socket.Owner, readBu
 			return o.socket, nil
 		},
 	}
-	ws, response, err := dialer.DialContext(ctx, "ws"+url[len("http"):], http.Header{"User-Agent": {""}})
+	header := http.Header{"User-Agent": {""}}
+	if d.Authorization != "" {
+		header.Set("Authorization", d.Authorization)
+	}
+	ws, response, err := dialer.DialContext(ctx, "ws"+url[len("http"):], header)
 	if o.ws = ws; response != nil {
 		response.Body.Close()
 		o.status, o.header = response.StatusCode, response.Header

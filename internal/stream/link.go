@@ -53,6 +53,8 @@ type Config[Q comparable, K any] struct {
 	Dial  func(ctx context.Context, network, addr string) (net.Conn, error)
 	Proxy func(*http.Request) (*url.URL, error)
 	TLS   *tls.Config
+	// Authorization is as in a Dialer.
+	Authorization string
 	// Silence is how long a target may send nothing while it is awaited, before its connection is taken for dead.
 	Silence time.Duration
 	// Fallback is set if the User has another way for what is unsent. Requests then wait only for a stream that is likely to work.
@@ -257,7 +259,7 @@ func (l *link[Q, K]) dial() (*conn[Q, K], error) {
 	deadline := time.Now().Add(dialTimeout)
 	ctx, cancel := context.WithDeadline(l.pool.life, deadline)
 	defer cancel()
-	o, stop, err := Dialer{config.Dial, config.Proxy, config.TLS}.open(ctx, l.target.Addr+lookup.StreamPath, c, 1<<10)
+	o, stop, err := Dialer{config.Dial, config.Proxy, config.TLS, config.Authorization}.open(ctx, l.target.Addr+lookup.StreamPath, c, 1<<10)
 	c.socket, c.unready = o.socket, o.status == http.StatusServiceUnavailable
 	if err == nil {
 		o.ws.SetReadLimit(lookup.MaxFrameSize + 2*lookup.StreamOverhead)

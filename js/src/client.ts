@@ -20,13 +20,14 @@ import { Relays } from './relays.js'
 import { Retries, maxTries } from './retries.js'
 import { SlowStart } from './slow-start.js'
 import { Tally, identityIn, nameOf } from './tally.js'
+import { withToken } from './token.js'
 
 export interface Options {
   /** One or more find URLs of the index. With a relay they are not needed, and are never contacted. */
   index?: string | readonly string[]
   /** The URL of an Oblivious HTTP relay, which hides from the index who asks. Of several, each lookup takes one that is up. */
   relay?: string | readonly string[]
-  /** Allow a relay of plain HTTP that is not on loopback. Whoever sees both of its hops then knows who asked. */
+  /** Allow a relay of plain HTTP that is not on loopback. Whoever sees both of its hops then knows who asked. It also allows a `token` on such an `index`. */
   allowPlainHttp?: boolean
   /** The index's key and prefix length, as `hushdex status` prints them. Without it, the relay or the index chooses them. */
   pin?: string
@@ -36,6 +37,8 @@ export interface Options {
    * fail with `mixed-indexes` once any gives another.
    */
   expect?: string
+  /** A reader's key, from the index's operator. It goes only to the URLs in `index`, and never through a relay, since it would tell who asks. */
+  token?: string
   /** About how many stored hashes a lookup hides among, up to 4,096. The default is 16. */
   candidates?: number
   /** The longest prefix, whatever size the index claims. The default is 32, or with a `pin` no cap. */
@@ -132,7 +135,11 @@ export class Hushdex {
     }
     this.#exact = options.exact ?? false
     this.#allContexts = options.allContexts ?? false
-    const send: Fetch = options.fetch ?? ((url, init) => fetch(url, init))
+    let send: Fetch = options.fetch ?? ((url, init) => fetch(url, init))
+    const token = options.token?.trim() ?? ''
+    if (relays === undefined && token !== '') {
+      send = withToken(send, token, options.allowPlainHttp === true ? [] : this.#urls)
+    }
     this.#preference = new Preference(this.#urls.length, (place) => this.#timed((signal) => this.#probe(this.#urls[place] ?? '', signal)))
     const expect = expectedName(options.expect, this.#pin)
     if (relays !== undefined) {

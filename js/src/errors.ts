@@ -3,6 +3,7 @@
  *
  * - `overloaded`: refused because of load. Try again in a second.
  * - `unavailable`: no answer that the index could vouch for came in time.
+ * - `unauthorized`: the index needs a `token`, or does not know this one.
  * - `too-large`: the answer is past the protocol's limits.
  * - `denied`: the index's operator has taken the content down.
  * - `bad-answer`: the answer is malformed, or an entry for this hash does not open.
@@ -10,11 +11,12 @@
  * - `mixed-indexes`: the URLs have led to more than one index. It lasts: make a new client, with `expect`.
  * - `closed`: the client was closed.
  */
-export type ErrorCode = 'overloaded' | 'unavailable' | 'too-large' | 'denied' | 'bad-answer' | 'stale-pin' | 'mixed-indexes' | 'closed'
+export type ErrorCode = 'overloaded' | 'unavailable' | 'unauthorized' | 'too-large' | 'denied' | 'bad-answer' | 'stale-pin' | 'mixed-indexes' | 'closed'
 
 const meanings: Record<ErrorCode, string> = {
   overloaded: 'the index is overloaded',
   unavailable: 'the index is unavailable',
+  unauthorized: 'the index has turned this reader away: its token is missing, wrong or revoked',
   'too-large': "the answer is past the protocol's limits",
   denied: "the index's operator has denied this content",
   'bad-answer': 'the index gave a damaged or forged answer',
@@ -39,5 +41,6 @@ export function hasCode(error: unknown, ...codes: ErrorCode[]): boolean {
 /** Even a 404 is a failure: it comes from something that is not an index. */
 export function statusError(url: string, status: number): HushdexError {
   if (status === 429) return new HushdexError('overloaded')
+  if (status === 401) return new HushdexError('unauthorized', url)
   return new HushdexError('unavailable', `${url} answered ${status}${status < 500 ? ': check the URL' : ''}`)
 }

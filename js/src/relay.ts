@@ -33,9 +33,14 @@ function binaryRequest(lookup: Bytes): Bytes {
   return padded(concat([0], ...control, [0, lookup.length], lookup), paddedRequestSize)
 }
 
+/** Reports whether a URL is of plain HTTP beyond loopback. */
+export function isExposed(url: string): boolean {
+  return /^http:/i.test(url) && !/^(localhost|\[::1\]|127(\.\d+){3})$/.test(new URL(url).hostname)
+}
+
 /** Refuses plain HTTP beyond loopback. A relay passes sealed bytes on unchanged, so whoever sees them on both hops knows who asked. */
 export function checkHop(relay: string): void {
-  if (/^http:/i.test(relay) && !/^(localhost|\[::1\]|127(\.\d+){3})$/.test(new URL(relay).hostname)) {
+  if (isExposed(relay)) {
     throw new TypeError(`${relay}: plain HTTP would let an observer match sealed requests across the relay: use https, or set allowPlainHttp`)
   }
 }

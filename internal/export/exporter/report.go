@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/replication"
@@ -23,6 +24,7 @@ type reporter struct {
 
 	clusterVersion atomic.Uint64
 	deniedList     atomic.Pointer[[]index.ProviderNumber]
+	readers        atomic.Pointer[readerList]
 }
 
 func newReporter(e *Exporter) *reporter {
@@ -50,7 +52,7 @@ func (r *reporter) report(ctx context.Context) (replication.Notice, error) {
 	e, serial := r.exporter, r.serial
 	m := replication.FrontReport{State: replication.FrontCatchingUp, Report: replication.Report{
 		Node: e.cfg.Self, Incarnation: r.incarnation, Serial: serial, LeaseRequest: replication.RequestNotice, Trouble: e.troubles.Describe(),
-		ReportExtension: replication.ReportExtension{Program: version.Program},
+		ReportExtension: replication.ReportExtension{Program: version.Program, WantsReaders: true},
 	}}
 	if r.clusterVersion.Load() >= version.Seventh {
 		m.State, m.ExportLag = replication.FrontExporting, e.lag()
@@ -61,10 +63,12 @@ func (r *reporter) report(ctx context.Context) (replication.Notice, error) {
 			m.DiskBytes = uint64(base.RecordBytes + base.EntryBytes)
 		}
 	}
+	askedAt := time.Now()
 	notice, err := askCatalog(ctx, e.link, m, func(n replication.Notice) bool { return n.Incarnation == r.incarnation && n.Serial == serial })
 	if err == nil && notice.LeaseDecision != replication.Contradicted {
 		r.clusterVersion.Store(max(r.clusterVersion.Load(), notice.ClusterVersion))
 		r.deniedList.Store(&notice.Denied)
+		r.readers.Store(&readerList{notice.Readers, askedAt})
 	}
 	return notice, err
 }

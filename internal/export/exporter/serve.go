@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/export"
 	"github.com/hushdex/hushdex/internal/index"
@@ -70,14 +71,23 @@ func (e *Exporter) handle(h handler) http.Handler {
 		defer cancel()
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("Content-Type", "application/octet-stream")
-		body, err := []byte(nil), error(errBehind)
-		if s := e.current.Load(); s != nil {
+		var body []byte
+		private, err := e.reporter.letIn(r)
+		if s := e.current.Load(); err == nil && s == nil {
+			err = errBehind
+		} else if err == nil {
 			body, err = h(ctx, s, r, w.Header())
+		}
+		if private { // or a cache would give it to anyone
+			w.Header().Set("Cache-Control", "no-store")
 		}
 		if err != nil {
 			why, is := errors.AsType[refusal](err)
 			if !is {
 				why = errBehind
+			}
+			if why.code == http.StatusUnauthorized {
+				w.Header().Set("WWW-Authenticate", access.Challenge)
 			}
 			http.Error(w, why.text, why.code)
 			return

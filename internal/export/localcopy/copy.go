@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/export"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
@@ -46,6 +47,8 @@ const (
 type Options struct {
 	// From is an exporter's URL. Files, if set, is that of a cache or bucket which has the exporter's files.
 	From, Files string
+	// Token is a reader's key. Only From is sent it.
+	Token string
 	// Pins are the keys that the exporter may sign with. Without any, From is trusted as a find URL is.
 	Pins []string
 	Dir  string
@@ -96,6 +99,9 @@ func Open(ctx context.Context, o Options) (*Copy, error) {
 		if u, err := url.Parse(text); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || u.User != nil || strings.ContainsAny(text, "?#") {
 			return nil, errors.New("a copy's URLs are http://HOST[:PORT][/PATH] or https://HOST[:PORT][/PATH]")
 		}
+	}
+	if c.source.authorization, err = access.Authorization(o.Token, o.From); err != nil {
+		return nil, err
 	}
 	for _, text := range o.Pins {
 		pin, err := export.ParsePin(text)

@@ -44,7 +44,9 @@ var (
 
 // A source makes all the requests of a copy. It knows nothing of lookups, and is safe for concurrent use.
 type source struct {
-	from, files   string
+	from, files string
+	// authorization, if set, goes to from alone.
+	authorization string
 	pins          []export.Pin
 	client        *http.Client
 	now           func() time.Duration
@@ -82,7 +84,7 @@ func (s *source) head(ctx context.Context) (*head, error) {
 	defer cancel()
 	h, nonce := &head{askedAt: s.now()}, make([]byte, export.NonceSize)
 	rand.Read(nonce)
-	reply, err := s.request(ctx, s.from+export.HeadPath, nonce, false)
+	reply, err := s.request(ctx, s.from, export.HeadPath, nonce, false)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +124,7 @@ func (s *source) ownFile(ctx context.Context, signer export.Pin, name string, he
 }
 
 func (s *source) fileFrom(ctx context.Context, root string, uncached bool, signer export.Pin, name string, header any) (items [][]byte, size int, _ error) {
-	data, err := s.request(ctx, root+"/"+name, nil, uncached)
+	data, err := s.request(ctx, root, "/"+name, nil, uncached)
 	if err == nil {
 		items, err = export.Open(signer, name, data, header)
 	}
@@ -132,7 +134,7 @@ func (s *source) fileFrom(ctx context.Context, root string, uncached bool, signe
 // slots has the exporter read a part from the nodes.
 func (s *source) slots(ctx context.Context, signer export.Pin, request export.SlotsRequest, part *export.Part) (pages [][]byte, size int, _ error) {
 	body, _ := json.Marshal(request) // It holds only numbers and a string.
-	data, err := s.request(ctx, s.from+export.SlotsPath, body, false)
+	data, err := s.request(ctx, s.from, export.SlotsPath, body, false)
 	if err == nil {
 		pages, err = export.Open(signer, request.Name(), data, part)
 	}
@@ -140,9 +142,10 @@ func (s *source) slots(ctx context.Context, signer export.Pin, request export.Sl
 }
 
 // request makes a POST if it is given a body, and otherwise a GET.
-func (s *source) request(ctx context.Context, url string, body []byte, uncached bool) ([]byte, error) {
+func (s *source) request(ctx context.Context, root, path string, body []byte, uncached bool) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	url := root + path
 	method, target := http.MethodGet, url
 	if body != nil {
 		method = http.MethodPost
@@ -154,6 +157,9 @@ func (s *source) request(ctx context.Context, url string, body []byte, uncached 
 		return nil, err
 	}
 	request.Header.Set("User-Agent", "hushdex-copy")
+	if s.authorization != "" && root == s.from {
+		request.Header.Set("Authorization", s.authorization)
+	}
 	watched := &watchedReader{received: s.received, timer: time.AfterFunc(patience, func() { cancel(errStalled) })}
 	defer watched.timer.Stop()
 	response, err := s.client.Do(request)

@@ -53,6 +53,8 @@ type Config struct {
 	Archive archival.Location
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
+	// Accounts may be nil.
+	Accounts Accounts
 }
 
 // A Replica is a state machine on a loop.Env. Its methods run on the loop unless they say otherwise.

@@ -9,6 +9,12 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
+// Accounts count readers' lookups. They are reported to the leader, and hear from it what the whole cluster is asked.
+type Accounts interface {
+	Report() *replication.Use
+	Hear(*replication.Use)
+}
+
 // SetVitals gives what later reports say. Any goroutine may call it.
 func (r *Replica) SetVitals(v replication.Vitals) { r.vitals.Store(&v) }
 
@@ -84,6 +90,9 @@ func (r *Replica) report(request replication.LeaseRequest) {
 	if v := r.vitals.Load(); v != nil {
 		m.Vitals = *v
 	}
+	if r.cfg.Accounts != nil {
+		m.Use = r.cfg.Accounts.Report()
+	}
 	m.Vitals.Warming = r.Warm() != nil
 	if len(d.Manifest().Owned) == 0 {
 		r.prober.Probe(m.Cluster, r.addressed(d.Manifest().Map))
@@ -107,6 +116,9 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 	if len(m.Members) > 0 {
 		r.prober.Keys.Compare(r.disk.Manifest().Map, m.MapVersion, m.KeyIDs, m.Sent)
 		r.lookups.pacer.Degraded = m.Degraded
+		if r.cfg.Accounts != nil {
+			r.cfg.Accounts.Hear(m.Use)
+		}
 	}
 	if m.LeaseDecision == replication.Granted || m.LeaseDecision == replication.Enrolling {
 		r.admitted = true

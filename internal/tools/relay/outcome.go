@@ -37,6 +37,7 @@ var (
 
 	keyProblem  = outcome{status: http.StatusBadRequest}
 	overloaded  = outcome{status: http.StatusTooManyRequests, why: "the index is overloaded"}
+	turnedAway  = outcome{status: http.StatusBadGateway, why: "the index has turned the relay away: its HUSHDEX_TOKEN is missing, wrong or revoked", passing: true}
 	unavailable = outcome{status: http.StatusServiceUnavailable, why: "the index is unavailable", passing: true}
 )
 
@@ -47,6 +48,8 @@ func refusal(status int) outcome {
 		return overloaded
 	case http.StatusServiceUnavailable:
 		return unavailable
+	case http.StatusUnauthorized:
+		return turnedAway
 	}
 	return outcome{status: http.StatusBadGateway, why: fmt.Sprintf("the index answered %d without a sealed response", status), passing: true}
 }

@@ -24,10 +24,14 @@ const (
 )
 
 // A Transport is an http.Transport whose own way of dialing only paces handshakes, so streams may go round it.
-type Transport struct{ *http.Transport }
+type Transport struct {
+	*http.Transport
+	// Authorization carries the relay's own key, if it has one. No header of a reader's ever reaches the index.
+	Authorization string
+}
 
 func (t *Transport) dialer() stream.Dialer {
-	return stream.Dialer{Dial: t.DialContext, Proxy: t.Proxy, TLS: t.TLSClientConfig}
+	return stream.Dialer{Dial: t.DialContext, Proxy: t.Proxy, TLS: t.TLSClientConfig, Authorization: t.Authorization}
 }
 
 // NewTransport returns a pool of connections to an index, which all readers share. It
@@ -36,7 +40,7 @@ func NewTransport(config *tls.Config) *Transport {
 	plain := &dial.Dialer{Dialer: net.Dialer{Timeout: dialTimeout}}
 	through, _ := proxy.FromEnvironment() // which then fails every request
 	var turns sync.Map                    // a channel for each address
-	return &Transport{&http.Transport{
+	return &Transport{Transport: &http.Transport{
 		Proxy: through, TLSClientConfig: config, DialContext: plain.DialContext,
 		// A request that waits here takes any connection that comes free meanwhile.
 		DialTLSContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
