@@ -64,6 +64,7 @@ name, value, unit and wrong to standard output.`,
 	flags.Var((*fraction)(&o.Cached), "cached", "share of its data that a node caches, such as 1/30, or 1 for all (default 1/7 for lookup-cold and the events)")
 	flags.Var((*fraction)(&o.PageShare), "page-share", "the page cache's part of that, if nodes take --cache-mib, which gets the rest (default 1/50)")
 	addPostsFlag(flags, &o.Posts)
+	flags.IntVar(&o.Floor, "floor", 0, "give the gateways one reader's key, with a floor of so many lookups a second")
 	flags.StringVar(&o.Archive, "archive", "", "give the cluster an archive at this `URL`, which must be empty; restore and --copying use a folder otherwise")
 	flags.BoolVar(&o.Copying, "copying", false, "in the lookup benchmarks: have the nodes copy their entries to the archive throughout")
 	flags.BoolVar(&o.Even, "even", false, "make the hot hashes all as popular, without a Zipf head")

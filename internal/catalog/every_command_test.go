@@ -39,6 +39,7 @@ var (
 	allowPeer    = &operator.Command{Verb: operator.SetStanding, Peer: somePeer, Standing: operator.Allowed}
 	allowOther   = &operator.Command{Verb: operator.AllowPublisher, Peer: somePeer, Publisher: otherPeer}
 	addGroup     = operator.Command{Verb: operator.AddGroups, Count: 1}
+	addReader    = operator.Command{Verb: operator.AddReader, Name: "r", TokenHash: [32]byte{1}, Floor: new(uint32(5))}
 	beginImport  = operator.Command{Verb: operator.NoteImport, Import: operator.Import{Source: "other"}}
 	someTakedown = &wire.Takedown{Deny: true, Content: []wire.Content{{Name: "content"}}}
 )
@@ -78,6 +79,11 @@ var everyCommand = map[string]tabledCommand{
 	"key rotate":                {order: operator.Command{Verb: operator.RotateKey}},
 	"key retire":                {order: operator.Command{Verb: operator.RetireKeys}, first: []any{operator.Command{Verb: operator.RotateKey}}},
 	"key size":                  {order: operator.Command{Verb: operator.SizePin, PinBits: 9}},
+	"reader add":                {order: addReader, leaves: "floor 5"},
+	"reader set":                {order: operator.Command{Verb: operator.SetReader, Name: "r", Floor: new(uint32(7))}, first: []any{addReader}, leaves: "floor 7"},
+	"reader revoke":             {order: operator.Command{Verb: operator.RevokeReader, Name: "r"}, first: []any{addReader}, leaves: "floor 0"},
+	"reader keyless allow":      {order: operator.Command{Verb: operator.AllowKeyless, Cap: new(uint32(9))}, leaves: "keyless cap 9"},
+	"reader keyless refuse":     {order: operator.Command{Verb: operator.RefuseKeyless}, leaves: "keys only true"},
 	"ingest resume":             {order: operator.Command{Verb: operator.ResumeIngestion}},
 	"ingest forget":             {order: operator.Command{Verb: operator.ForgetWorker, Name: "w"}, subject: (*stage).loseWorker, leaves: "0 workers down"},
 	"front forget":              {order: operator.Command{Verb: operator.ForgetFront, Name: "f"}, subject: (*stage).loseFront, leaves: "0 fronts down"},
@@ -211,7 +217,8 @@ func (s *stage) describeEffects() string {
 		history, len(m.Groups), l.status().Moving, m.GroupOf("a"), len(m.OHTTP.Accepted()), m.OHTTP.PlannedBits, len(l.members()), l.state.Imports) +
 		fmt.Sprintf(", cursor %s, accepted %s, held %v, %d resends, %d workers down, %d fronts down, archived %v",
 			chain.Cursor, chain.Accepted.Ad, provider.Held, provider.Resends, len(l.status().WorkersDown), len(l.status().FrontsDown), l.archiveState.Attached()) +
-		fmt.Sprintf(", %d others down", len(l.status().ExportersDown)+len(l.status().SparesDown))
+		fmt.Sprintf(", %d others down", len(l.status().ExportersDown)+len(l.status().SparesDown)) +
+		fmt.Sprintf(", floor %d, keyless cap %d, keys only %v", l.status().Readers.Floors(), m.Readers.KeylessCap, m.Readers.KeysOnly)
 }
 
 func (s *stage) noted() bool {

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/ipfs/go-cid"
@@ -35,11 +36,17 @@ var requests = map[string]Command{
 	`{"retire_keys":true}`:                       {Verb: RetireKeys},
 	`{"add_groups":2,"share_zones":true}`:        {Verb: AddGroups, Count: 2, ShareZones: true},
 	`{"cancel_moves":true}`:                      {Verb: CancelMoves},
+	`{"set_reader":"r","cap":0}`:                 {Verb: SetReader, Name: "r", Cap: new(uint32(0))},
+	`{"revoke_reader":"r"}`:                      {Verb: RevokeReader, Name: "r"},
+	`{"allow_keyless":true,"cap":9}`:             {Verb: AllowKeyless, Cap: new(uint32(9))},
+	`{"refuse_keyless":true}`:                    {Verb: RefuseKeyless},
 	`{"mend_zones":true}`:                        {Verb: MendZones},
 	`{"balance":true}`:                           {Verb: Balance},
 	`{"drain_group":3}`:                          {Verb: DrainGroup, Group: 3},
 	`{"replace_node":"n"}`:                       {Verb: ReplaceNode, Name: "n"},
 	`{"replace_node":"n","share_zones":true}`:    {Verb: ReplaceNode, Name: "n", ShareZones: true},
+
+	`{"add_reader":"r","floor":5,"token_hash":[1` + strings.Repeat(",0", 31) + `]}`: {Verb: AddReader, Name: "r", Floor: new(uint32(5)), TokenHash: [32]byte{1}},
 }
 
 func TestRequestsKeepTheirBytes(t *testing.T) {

@@ -85,6 +85,7 @@ var All = []Benchmark{
 	{Name: "regions", Unit: "ms", About: "worst 10-second p99 in any connected region, with zones 80 to 150 ms apart, and then one cut off", nodes: 6, fronts: 3, apps: mixed, cold: true, cores: 2 * coldCores, run: regions},
 	{Name: "neighbours", Unit: "ms", About: "p99 beside ill-behaved readers and the largest records, at half the held rate", apps: mixed, cold: true, run: neighbours},
 	{Name: "overload", Unit: "share of the held rate", About: "timely answers at twice the held rate of the cold mix, three times that of gateways, and twice and three times that of apps", apps: mixed, cold: true, run: overload},
+	{Name: "guarantee", Unit: "ms", About: "p99 of a gateway whose key's floor is a fifth of the held rate, beside three times that rate from apps at 250 addresses", apps: mixed, cold: true, run: guarantee},
 	{Name: "pause", Unit: "lookups refused", About: "all readers stand still for a second and then send what was due, at half the held rate", apps: mixed, cold: true, run: pause},
 	{Name: "slow-disk", Unit: "ms", About: "worst one-second p99 while a node's disk gives a tenth of the reads that it needs; then all give half", apps: mixed, cold: true, run: slowDisk},
 	{Name: "crowded", Unit: "ms", About: "p99 of other lookups while a hash in 26,000 contexts is asked for, at half the held rate", apps: mixed, quick: window, cold: true, run: crowded},
@@ -145,6 +146,8 @@ type Options struct {
 	ToNodes bool
 	// Posts is the readers' option of that name.
 	Posts bool
+	// Floor, unless it is 0, gives all gateways one key with that floor.
+	Floor int
 	// Nginx is the path of deploy/nginx.conf, if readers are to come through that.
 	Nginx string
 	// Only names the parts to run, of a benchmark that has several.

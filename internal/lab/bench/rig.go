@@ -56,6 +56,7 @@ type rig struct {
 	// asked, if set, are the only servers that the readers may ask.
 	asked     []*local.Process
 	newReader func() (load.Reader, error) // if not the usual
+	token     string                      // of the gateways' key, if they have one
 	browsers  bool
 	redial    bool
 	relay     string           // for the next readers
@@ -207,7 +208,7 @@ func (r *rig) readerOptions(appShare float64) load.ReaderOptions {
 		Protocol: r.reads, Find: find, AppFind: r.index.find, Browsers: r.browsers, Redial: r.redial, Posts: r.Posts,
 		Providers: r.index.providers, Candidates: r.Candidates, OnlyGivenURLs: r.asked != nil,
 		Gateways: r.Gateways, Apps: r.Apps, AppShare: appShare, Relay: r.relay, RelayGateways: true, RecordsBytes: r.RecordsMiB << 20,
-		SharedRecords: r.SharedRecords, SeasonFor: r.seasonFor(),
+		SharedRecords: r.SharedRecords, SeasonFor: r.seasonFor(), Token: r.token,
 	}
 }
 
@@ -223,6 +224,11 @@ func (r *rig) seasonFor() time.Duration {
 func (r *rig) connect(ctx context.Context) (err error) {
 	if r.reader != nil {
 		return nil
+	}
+	if r.Floor > 0 && r.token == "" {
+		if r.token, err = r.addReader(ctx, r.Floor); err != nil {
+			return err
+		}
 	}
 	if r.newReader != nil {
 		r.reader, err = r.newReader()

@@ -50,6 +50,7 @@ type Apps struct {
 	redials    bool
 	key        ohttp.KeyConfig // set by Ready if relayed
 	candidates int
+	addresses  int
 	// keys is the index's estimate of its size. The apps share it, to spare the index 10,000 requests for its layout.
 	keys atomic.Uint64
 
@@ -86,7 +87,7 @@ func NewApps(o ReaderOptions) (*Apps, error) {
 	}
 	a := &Apps{
 		find: o.Find[0], browsers: o.Browsers, redials: o.Redial, relayed: o.Relay != "", candidates: cmp.Or(o.Candidates, client.DefaultCandidates), count: cmp.Or(o.Apps, StandardApps),
-		pool: appPool{jobs: make(chan appJob)}, dialing: make(chan struct{}, dialers), seasonFor: o.SeasonFor,
+		pool: appPool{jobs: make(chan appJob)}, dialing: make(chan struct{}, dialers), seasonFor: o.SeasonFor, addresses: o.AppAddresses,
 	}
 	if a.relayed {
 		o.Find = []string{o.Relay}
@@ -115,7 +116,9 @@ func (a *Apps) Ready(ctx context.Context) error {
 		a.key = pin.Key
 	}
 	for i := range a.count {
-		a.pool.running.Go(func() { a.pool.join(&app{Apps: a, turn: i, held: records.ProviderCopy{Intern: a.versions.intern}}) })
+		a.pool.running.Go(func() {
+			a.pool.join(&app{Apps: a, turn: i, from: a.addressOf(i), held: records.ProviderCopy{Intern: a.versions.intern}})
+		})
 	}
 	for a.connected.Load() < int64(a.count) {
 		select {
@@ -125,6 +128,15 @@ func (a *Apps) Ready(ctx context.Context) error {
 		}
 	}
 	return a.season(ctx)
+}
+
+// addressOf returns where an app connects from, or nil for the system's choice.
+func (a *Apps) addressOf(app int) net.Addr {
+	if a.addresses == 0 {
+		return nil
+	}
+	n := app / len(a.urls) % a.addresses // so that each server sees them all
+	return &net.TCPAddr{IP: net.IPv4(127, 2, byte(n/255), byte(n%255+1))}
 }
 
 // Find gives the lookup to the app that has been idle longest. If all are busy, it waits for one.
@@ -144,7 +156,8 @@ func (a *Apps) Close() {
 // An app is one connection, which one goroutine at a time uses.
 type app struct {
 	*Apps
-	turn   int // picks the URL
+	turn   int      // picks the URL
+	from   net.Addr // or nil
 	conn   net.Conn
 	poster poster
 	used   time.Time
@@ -197,7 +210,7 @@ func (p *app) connect() (err error) {
 	if p.relayed {
 		path, contentType = "", ohttp.RequestType
 	}
-	p.conn, err = dialer{http2: p.browsers}.dial(p.life, u)
+	p.conn, err = dialer{http2: p.browsers, from: p.from}.dial(p.life, u)
 	if err != nil {
 		return err
 	}

@@ -89,6 +89,10 @@ type ReaderOptions struct {
 	RelayGateways bool
 	// From, if set, is the address from which the gateways connect.
 	From net.IP
+	// AppAddresses, unless it is 0, spreads the apps over so many addresses of loopback, up to 65,000.
+	AppAddresses int
+	// Token is the gateways' key, if they have one.
+	Token string
 	// Posts makes the gateways send a request for each batch.
 	Posts bool
 	// OnlyGivenURLs is the client's option of that name.
@@ -116,7 +120,7 @@ func NewReader(o ReaderOptions) (Reader, error) {
 	case Prefix, Exact:
 		r := nativeReader{holding: o.RecordsBytes > 0}
 		for range cmp.Or(o.Gateways, StandardGateways) {
-			options := client.Options{Exact: o.Protocol == Exact, Candidates: o.Candidates, OnlyGivenURLs: o.OnlyGivenURLs, RecordsBytes: o.RecordsBytes}
+			options := client.Options{Exact: o.Protocol == Exact, Candidates: o.Candidates, OnlyGivenURLs: o.OnlyGivenURLs, RecordsBytes: o.RecordsBytes, Token: o.Token}
 			if o.Posts {
 				options.Transport = struct{ http.RoundTripper }{newPool(o.From)} // in which the client cannot look for a way to dial
 			} else if o.From != nil {

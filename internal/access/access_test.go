@@ -1,0 +1,138 @@
+package access
+
+import (
+	"errors"
+	"math"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/catalog/usage"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+func TestWhoIsLetIn(t *testing.T) {
+	token, other := NewToken(), NewToken()
+	for _, keysOnly := range []bool{false, true} {
+		list, accounts := index.Readers{Keys: []index.ReaderKey{{Name: "r", Hash: Hash(token)}}, KeysOnly: keysOnly}, NewAccounts()
+		accounts.Follow(list, true, time.Now())
+		var keyless error
+		if keysOnly {
+			keyless = ErrNoKey
+		}
+		for header, want := range map[string]error{
+			"Bearer " + token: nil, "bearer  " + token: nil, "Bearer " + other: ErrUnknownKey, "Bearer " + token + "A": ErrUnknownKey,
+			"": keyless, "Bearer a-proxy's": keyless, "Basic " + token: keyless, token: keyless,
+		} {
+			if _, err := accounts.Identify(header); !errors.Is(err, want) || !errors.Is(Check(&list, header), want) {
+				t.Errorf("with keys only %v, %q gives %v and %v, want %v", keysOnly, header, err, Check(&list, header), want)
+			}
+		}
+	}
+}
+
+func TestATokenIsNeitherQuotedNorSentInTheClear(t *testing.T) {
+	token := NewToken()
+	if got, err := Authorization(token+"\n", "https://find.example", "http://127.0.0.1:1"); got != "Bearer "+token || err != nil {
+		t.Errorf("got %q, %v", got, err)
+	}
+	for bad, url := range map[string]string{token: "http://find.example", token + "\r\nX: y": "https://find.example", token[:30]: "https://find.example"} {
+		if _, err := Authorization(bad, url); err == nil || strings.Contains(err.Error(), token[:20]) {
+			t.Errorf("%q to %s: %v", bad, url, err)
+		}
+	}
+}
+
+func TestAnOlderMapIsRefusedOnlyAfterItsGrace(t *testing.T) {
+	accounts, start := NewAccounts(), time.Now()
+	accounts.Follow(index.Readers{NarrowedAt: 3}, false, start)
+	accounts.Follow(index.Readers{NarrowedAt: 5}, true, start)
+	accounts.Follow(index.Readers{NarrowedAt: 6}, true, start.Add(Grace/2))
+	for after, oldest := range map[time.Duration]uint64{0: 3, Grace: 5, 2 * Grace: 6} {
+		if now := start.Add(after); !accounts.Outdated(oldest-1, now) || accounts.Outdated(oldest, now) {
+			t.Errorf("after %v, the oldest map that is taken is not %d", after, oldest)
+		}
+	}
+	if accounts.Follow(index.Readers{}, true, start); accounts.Outdated(1, start) {
+		t.Error("a restored cluster's first map is refused")
+	}
+}
+
+// offer has each server asked at its rate for 20 s, with reports to a leader, and returns the lookups a second of each grade in the last 10.
+func offer(t *testing.T, floor, ceiling uint32, rates []float64) (graded [OverCap + 1]float64) {
+	synctest.Test(t, func(*testing.T) {
+		token, began := NewToken(), time.Now()
+		list := index.Readers{Keys: []index.ReaderKey{{Name: "r", Hash: Hash(token), Floor: floor, Cap: ceiling}}}
+		servers, reports, due := make([]*Accounts, len(rates)), make([]*replication.Use, len(rates)), make([]float64, len(rates))
+		for i := range servers {
+			servers[i], reports[i] = NewAccounts(), new(replication.Use)
+			servers[i].Follow(list, true, began)
+		}
+		var leader usage.Total
+		for tick := range 2000 {
+			time.Sleep(10 * time.Millisecond)
+			for i, s := range servers {
+				account, _ := s.Identify("Bearer " + token)
+				for due[i] += rates[i] / 100; due[i] >= 1; due[i]-- {
+					if grade := account.Admit(1, true, nil, time.Now()); tick >= 1000 {
+						graded[grade] += 0.1
+					}
+				}
+				if (tick+7*i)%50 == 0 {
+					if report := s.Report(); report != nil {
+						reports[i] = report
+					}
+					s.Hear(leader.Reply(time.Since(began), list, func() []*replication.Use { return reports }))
+				}
+			}
+		}
+	})
+	return graded
+}
+
+func TestFloorsAndCapsHoldOverAllServers(t *testing.T) {
+	for name, shares := range map[string][]float64{
+		"at one server": {1, 0, 0}, "evenly": {0.25, 0.25, 0.25, 0.25}, "unevenly": {0.9, 0.07, 0.02, 0.01},
+		"at 50 servers": func() (all []float64) {
+			for range 50 {
+				all = append(all, 0.02)
+			}
+			return all
+		}(),
+	} {
+		for _, c := range []struct{ asked, assured, refused float64 }{{1000, 1000, 0}, {1900, 1125, 0}, {6000, 1125, 4000}} {
+			var rates []float64
+			for _, share := range shares {
+				rates = append(rates, share*c.asked)
+			}
+			got := offer(t, 1000, 2000, rates)
+			if math.Abs(got[Assured]-c.assured) > c.assured/30 || math.Abs(got[OverCap]-c.refused) > c.refused/30 {
+				t.Errorf("%s, of %v a second %.0f are assured and %.0f refused, want %v and %v", name, c.asked, got[Assured], got[OverCap], c.assured, c.refused)
+			}
+		}
+	}
+}
+
+func TestOneAddressCannotUseUpTheCapOfAllWithoutAKey(t *testing.T) {
+	accounts, now := NewAccounts(), time.Now()
+	accounts.Follow(index.Readers{KeylessCap: 1000}, true, now)
+	keyless, _ := accounts.Identify("")
+	flood, light, admitted := new(admission.Reader), new(admission.Reader), 0
+	for ms := range 10_000 {
+		now = now.Add(time.Millisecond)
+		for range 20 {
+			if keyless.Admit(1, true, flood, now) != OverCap {
+				admitted++
+			}
+		}
+		if ms%10 == 0 && keyless.Admit(1, true, light, now) == OverCap {
+			t.Fatalf("a reader of 100 a second is refused after %d ms", ms)
+		}
+	}
+	if admitted < 8500 || admitted > 10_000 {
+		t.Errorf("the flood had %d lookups in 10 s, and the other reader 1,000", admitted)
+	}
+}
