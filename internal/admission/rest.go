@@ -10,6 +10,8 @@ const (
 	// Work that lookups have earned has one part in 1<<earnedHalvings. At most maxEarned of all cores' time is kept for it,
 	// which at that pace outlasts a distant client's way from its handshake to its first lookup.
 	earnedHalvings, maxEarned = 1, 200 * time.Millisecond
+	// maxDebt of it can be owed for connections that have closed. That covers all that a flood has open at once, and is forgotten within debtLasts.
+	maxDebt, debtLasts = 50 * time.Millisecond, time.Second
 	// maxRest keeps one costly job from holding up all others for longer than they may wait.
 	maxRest = timelyIfLarge / 2
 )
@@ -23,7 +25,9 @@ type rest struct {
 	heardAt, changedAt time.Time
 	// The work so far is paid for at paidAt. From owedAt, it has had less than its least part.
 	paidAt, owedAt time.Time
-	earned         time.Duration
+	// earned is negative while it is owed, as of forfeitedAt.
+	earned      time.Duration
+	forfeitedAt time.Time
 }
 
 // waited counts a lookup's wait for a core.
@@ -49,7 +53,7 @@ func (r *rest) spend(cost time.Duration, now time.Time) {
 	after := func(at time.Time, d time.Duration) time.Time { // only a sweep may notice that a rest has ended
 		return now.Add(min(max(at.Sub(now), -SweepEvery)+d, maxRest))
 	}
-	earned := min(cost, r.earned)
+	earned := min(cost, max(r.earned, 0))
 	r.earned -= earned
 	stretched := func(halvings int) time.Duration {
 		return earned<<min(halvings, earnedHalvings) + (cost-earned)<<halvings
@@ -60,3 +64,11 @@ func (r *rest) spend(cost time.Duration, now time.Time) {
 // earn takes the time of all cores that a handshake cost, once it has led to a lookup. That pays for two more,
 // so readers that have to reconnect get in ever faster, while a flood that asks nothing earns nothing.
 func (r *rest) earn(cost time.Duration) { r.earned = min(r.earned+2*cost, maxEarned) }
+
+// forfeit undoes earn when that connection closes. So only a growing number of readers earns anything, and a flood that asks once and leaves does not.
+func (r *rest) forfeit(cost time.Duration, now time.Time) {
+	if r.earned < 0 {
+		r.earned = min(r.earned+min(now.Sub(r.forfeitedAt), debtLasts)/(debtLasts/maxDebt), 0)
+	}
+	r.earned, r.forfeitedAt = max(r.earned-2*cost, -maxDebt), now
+}

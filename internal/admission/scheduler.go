@@ -222,6 +222,13 @@ func (s *Scheduler) Charge(t Ticket, cost time.Duration) {
 	s.queue.Spent(CPU, &t, cost, time.Now())
 }
 
+// Left is State.Left.
+func (s *Scheduler) Left(handshake time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queue.Left(handshake, time.Now())
+}
+
 // A decision is a job that has left the queue.
 type decision struct {
 	*Job

@@ -66,6 +66,11 @@ func (s *State) welcome(j *Job) {
 	j.Handshake = 0
 }
 
+// Left takes the handshake of a connection that has made a lookup, and is now closed.
+func (s *State) Left(handshake time.Duration, now time.Time) {
+	s.rest.forfeit(handshake/time.Duration(max(s.Cores, 1)), now)
+}
+
 // Spent counts work beyond a job's cost.
 func (s *State) Spent(r Resource, t *Ticket, cost time.Duration, now time.Time) {
 	if s.Charge(s.Place(r, t, now), t.Reader, cost); r == CPU {

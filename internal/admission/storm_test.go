@@ -10,6 +10,11 @@ const handshake = 300 * time.Microsecond
 // storm has handshakes wait without end at a core that lookups from 20 addresses could fill alone. If asks is set, each
 // handshake's lookup comes from that network 100 ms later. It returns the shares of the core over some time.
 func storm(length time.Duration, asks func() *Network) (handshakes, lookups float64) {
+	return stormOf(length, asks, false)
+}
+
+// stormOf is storm, whose connections may close once their lookup has had its turn.
+func stormOf(length time.Duration, asks func() *Network, leave bool) (handshakes, lookups float64) {
 	s, now, newcomers := &State{Cores: 1}, opening, NewNetworks().New()
 	ticket := func(r *Reader) Ticket { return Ticket{Reader: r, Arrived: now, Deadline: now.Add(time.Hour)} }
 	lookup := func(r *Reader) {
@@ -37,6 +42,8 @@ func storm(length time.Duration, asks func() *Network) (handshakes, lookups floa
 		j, verdict, _ := s.Take(r, now)
 		if connected[j.Reader] {
 			lookup(j.Reader)
+		} else if leave && r == CPU {
+			s.Left(handshake, now)
 		}
 		if verdict != Start {
 			continue
@@ -66,5 +73,11 @@ func TestAFloodOfHandshakesLeavesTheCoreToLookups(t *testing.T) {
 	one := NewNetwork(1)
 	if handshakes, _ := storm(5*time.Second, func() *Network { return one }); handshakes > 3.0/21 {
 		t.Errorf("one address of 21, which asks once on each connection, had %.3f of the core", handshakes)
+	}
+}
+
+func TestHandshakesThatAskOnceAndLeaveEarnNothing(t *testing.T) {
+	if handshakes, _ := stormOf(5*time.Second, func() *Network { return NewNetwork(1) }, true); handshakes > 0.04 {
+		t.Errorf("from many addresses, they had %.3f of the core", handshakes)
 	}
 }

@@ -40,9 +40,9 @@ type Conn struct {
 	behind, queued bool
 	// inTLS is how long the stream's reads have taken while it was behind, since it last had to wait.
 	inTLS time.Duration
-	// shaking is set during the handshake, and shook is what that has cost, until the first job takes it over.
-	shaking bool
-	shook   time.Duration
+	// shaking is set during the handshake, and shook is what that has cost, until the first job takes it over as welcomed.
+	shaking         bool
+	shook, welcomed time.Duration
 	// guarantee is nil unless a reader with a floor has used the connection. Other goroutines ask guaranteed.
 	guarantee  Guarantee
 	guaranteed atomic.Bool

@@ -98,7 +98,9 @@ func (cs *connections) remove(c *Conn) {
 	c.socket.Close()
 	c.socket.Wait()
 	c.Release(0) // for its waiters
-	c.endGuarantee()
+	if c.endGuarantee(); c.welcomed > 0 {
+		c.server.config.Queue.Left(c.welcomed)
+	}
 	cs.mu.Lock()
 	delete(cs.open, c)
 	cs.mu.Unlock()

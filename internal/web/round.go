@@ -26,7 +26,7 @@ func (r *round) End(found time.Time, busy bool) (due bool) {
 // Submit gives the queue a job for the CPU, with the others of its round. Only a Handler or a Receiver may call it, for its own connection.
 func (c *Conn) Submit(job *admission.Job) {
 	c.queued = true
-	job.Handshake, c.shook = c.shook, 0
+	job.Handshake, c.shook, c.welcomed = c.shook, 0, c.welcomed+c.shook
 	if r, ok := c.socket.Round().(*round); ok {
 		r.jobs = append(r.jobs, job)
 	} else {
