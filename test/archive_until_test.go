@@ -56,6 +56,7 @@ func TestGoingBackUndoesRemovalsAndKeepsTakedowns(t *testing.T) {
 	c.order(0, "", "provider", "deny", banned.id.String())
 	c.order(0, "", "key", "rotate")
 	c.order(0, "", "key", "retire")
+	c.order(0, "", "reader", "add", "later", "--floor", "3")
 
 	listed := hushdex(t, "archive", "log", "--archive", c.url, "--credentials", c.Credentials())
 	mistake := regexp.MustCompile(`(\d+)  provider ` + p.id.String() + `: \d added or updated, [12] removed`).FindStringSubmatch(listed.stdout)
@@ -95,6 +96,7 @@ func TestGoingBackUndoesRemovalsAndKeepsTakedowns(t *testing.T) {
 	if got, want := past.status().Map.OHTTP.IDs(), c.status().Map.OHTTP.IDs(); got != want {
 		t.Errorf("the keys are %q, not %q", got, want)
 	}
+	past.order(0, "later +3 ", "reader", "list")
 	past.order(0, "a court", "catalog", "history")
 
 	t.Log("the original goes on, and each index can be restored from its own archive")

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
@@ -146,10 +147,11 @@ func (f *nodeFlags) run(ctx context.Context) error {
 		defer store.Close()
 		location.Archive = new(archive.New(store))
 	}
+	accounts := access.NewAccounts()
 	shards, err := replica.Open(p.Loop, replica.Config{
 		Node: index.Node{Name: p.Name, Zone: f.zone, Mesh: string(p.Mesh), URL: p.URL}, HostLocks: locks,
-		Archive: location,
-		Front:   f.isFront, Catalog: p.Catalog, FS: diskio.Disk, Dir: p.Dir, OpenStore: filestore.Options{CacheBytes: int64(cache) << 20}.Open, Log: p.Log, Metrics: p.Metrics,
+		Archive: location, Accounts: accounts,
+		Front: f.isFront, Catalog: p.Catalog, FS: diskio.Disk, Dir: p.Dir, OpenStore: filestore.Options{CacheBytes: int64(cache) << 20}.Open, Log: p.Log, Metrics: p.Metrics,
 	})
 	if err != nil {
 		return err
@@ -157,7 +159,7 @@ func (f *nodeFlags) run(ctx context.Context) error {
 	p.Queue.GiveWayTo(shards.Behind)
 	local := serve.New(serve.ReplicaOf(shards), p.Queue, p.Metrics)
 	server := front.New(front.Config{
-		Name: p.Name, URL: p.URL, OwnZone: f.ownZone(), Replica: shards, Local: local, Queue: p.Queue, OHTTPSecrets: ohttpSecrets,
+		Name: p.Name, URL: p.URL, OwnZone: f.ownZone(), Replica: shards, Local: local, Queue: p.Queue, OHTTPSecrets: ohttpSecrets, Accounts: accounts,
 		Dial: dial.Default.DialContext, TLS: p.Credential.LookupTLS(), Metrics: p.Metrics, Log: p.Log,
 		Report: func(v replication.Vitals) {
 			v.CertificateExpiry = p.CertificateExpiry()
