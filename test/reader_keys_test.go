@@ -246,8 +246,8 @@ func TestAServerThatMissedARevocationAnswersNobodyByItsOldList(t *testing.T) {
 	for _, p := range c.Role(auth.Catalog) {
 		p.Kill()
 	}
-	startAll(t, missed...)
 	for _, p := range missed {
+		check(p.Start())
 		awaitAnswer(t, p.URL+"/health", http.StatusOK)
 	}
 	for range 20 {
@@ -261,7 +261,6 @@ func TestAServerThatMissedARevocationAnswersNobodyByItsOldList(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 	}
 	startAll(t, c.Role(auth.Catalog)...)
-	check(c.WaitReady(t.Context()))
 	wantTurnedAway(t, c, token)
 }
 
@@ -279,7 +278,9 @@ func TestARestoreKeepsReadersKeysAndTheirRevocations(t *testing.T) {
 	restore := []string{"catalog", "restore", "--nodes-stopped", backup, "--dir", processes[0].Dir, "--keep", filepath.Join(c.Dir, "credentials", "admin", "orders")}
 	ends(t, 2, "--reindex", restore...)
 	succeed(t, append(restore, "--reindex")...)
-	startAll(t, processes...)
+	for _, p := range processes {
+		check(p.Start())
+	}
 	localtest.Eventually(t, func() error { return hushdex(t, "catalog", "open", "--dir", c.Dir).differs(0, "is open") })
 	if found := findPatiently(t, clientWith(t, c.URLs(auth.Node), client.Options{Token: kept}), hash); len(found) != 1 {
 		t.Errorf("the key from after the backup finds %v", found)

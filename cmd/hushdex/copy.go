@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/access"
+	"github.com/hushdex/hushdex/internal/access/bearer"
 	"github.com/hushdex/hushdex/internal/export/localcopy"
 	"github.com/hushdex/hushdex/internal/platform/cli"
 	"github.com/hushdex/hushdex/internal/platform/logqueue"
@@ -96,7 +96,7 @@ func openCopy(ctx context.Context, o localcopy.Options, cache cacheSize) (*local
 	}
 	process.UseHugePages()
 	o.CacheBytes, o.Log, o.Metrics = int64(size)<<20, logqueue.Stderr.Logger(slog.LevelInfo), prometheus.NewRegistry()
-	o.Token = access.TokenFromEnvironment()
+	o.Token = bearer.TokenFromEnvironment()
 	return localcopy.Open(ctx, o)
 }
 

@@ -18,7 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/client"
-	"github.com/hushdex/hushdex/internal/access"
+	"github.com/hushdex/hushdex/internal/access/bearer"
 	"github.com/hushdex/hushdex/internal/platform/cli"
 	"github.com/hushdex/hushdex/internal/tools/hashlist"
 )
@@ -91,12 +91,12 @@ func (f *indexFlags) add(cmd *cobra.Command, alternatives ...string) {
 	flags.DurationVar(&f.options.Timeout, "timeout", 0, "give up on a lookup after this long (default: 5s, and up to 1m while answers are arriving slowly)")
 	flags.StringSliceVar(&f.options.Relays, "relay", nil,
 		"`URL` of an Oblivious HTTP relay, which hides from the index who asks; give several to survive the loss of one; the index is then never contacted")
-	flags.BoolVar(&f.options.AllowPlainHTTP, "allow-plain-http", false, "allow a --relay of plain HTTP beyond loopback, although whoever sees both of its hops knows who asked; or "+access.TokenVariable+" on such an --index")
+	flags.BoolVar(&f.options.AllowPlainHTTP, "allow-plain-http", false, "allow a --relay of plain HTTP beyond loopback, although whoever sees both of its hops knows who asked; or "+bearer.TokenVariable+" on such an --index")
 	flags.StringVar(&f.options.Pin, "pin", "", "the index's key and prefix length, as 'hushdex status' prints them, so that neither can be chosen for this reader")
 	cmd.MarkFlagsOneRequired(append([]string{"index", "relay"}, alternatives...)...)
 	// An unset shell variable must not send lookups past the relay, or under a key that the relay chooses.
 	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
-		f.options.Token = access.TokenFromEnvironment()
+		f.options.Token = bearer.TokenFromEnvironment()
 		switch o := f.options; { // the client would take 0 for its default
 		case o.MaxPrefixBits == 0 && cmd.Flags().Changed("max-prefix-bits"):
 			return errors.New("--max-prefix-bits must be at least 1")

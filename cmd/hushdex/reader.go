@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/access"
+	"github.com/hushdex/hushdex/internal/access/bearer"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
@@ -39,7 +40,7 @@ func init() {
 		Long: `Give a reader a key, and print its token as the last line.
 
 The cluster keeps only a hash of the token, so it cannot be shown again. The reader
-sets ` + access.TokenVariable + ` to it, or sends it as "Authorization: Bearer TOKEN".`,
+sets ` + bearer.TokenVariable + ` to it, or sends it as "Authorization: Bearer TOKEN".`,
 		Example: "  hushdex reader add harborline-gateway --floor 5000 --cap 20000 --dir demo",
 		Args:    cobra.ExactArgs(1),
 	}, operator.AddReader)

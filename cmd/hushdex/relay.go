@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/client"
-	"github.com/hushdex/hushdex/internal/access"
+	"github.com/hushdex/hushdex/internal/access/bearer"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/cli"
 	"github.com/hushdex/hushdex/internal/platform/logqueue"
@@ -57,7 +57,7 @@ trust the relay not to put in its own key. It needs no credential or disk.`,
 		metrics := prometheus.NewRegistry()
 		transport := relay.NewTransport(nil)
 		var err error
-		if transport.Authorization, err = access.Authorization(access.TokenFromEnvironment()); err != nil { // Plain HTTP is refused below.
+		if transport.Authorization, err = bearer.Authorization(bearer.TokenFromEnvironment()); err != nil { // Plain HTTP is refused below.
 			return err
 		}
 		r, err := relay.New(*urls, *expect, transport, metrics)

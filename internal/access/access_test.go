@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/access/bearer"
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/catalog/usage"
 	"github.com/hushdex/hushdex/internal/index"
@@ -36,11 +37,11 @@ func TestWhoIsLetIn(t *testing.T) {
 
 func TestATokenIsNeitherQuotedNorSentInTheClear(t *testing.T) {
 	token := NewToken()
-	if got, err := Authorization(token+"\n", "https://find.example", "http://127.0.0.1:1"); got != "Bearer "+token || err != nil {
+	if got, err := bearer.Authorization(token+"\n", "https://find.example", "http://127.0.0.1:1"); got != "Bearer "+token || err != nil {
 		t.Errorf("got %q, %v", got, err)
 	}
 	for bad, url := range map[string]string{token: "http://find.example", token + "\r\nX: y": "https://find.example", token[:30]: "https://find.example"} {
-		if _, err := Authorization(bad, url); err == nil || strings.Contains(err.Error(), token[:20]) {
+		if _, err := bearer.Authorization(bad, url); err == nil || strings.Contains(err.Error(), token[:20]) {
 			t.Errorf("%q to %s: %v", bad, url, err)
 		}
 	}

@@ -10,19 +10,16 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
-// tokenPrefix tells a reader's token from one that is meant for a proxy or for /metrics.
-const tokenPrefix = index.TokenPrefix
-
 // NewToken returns a token with 256 random bits.
-func NewToken() string { return tokenPrefix + rand.Text()[:26] + rand.Text()[:26] }
+func NewToken() string { return index.TokenPrefix + rand.Text()[:26] + rand.Text()[:26] }
 
 // Hash returns what servers keep of a token.
 func Hash(token string) index.TokenHash { return sha256.Sum256([]byte(token)) }
 
-// tokenIn returns the reader's token in an Authorization header, or "".
+// tokenIn returns the reader's token in an Authorization header, or "". Any other kind may be meant for a proxy.
 func tokenIn(authorization string) string {
 	scheme, token, _ := strings.Cut(authorization, " ")
-	if token = strings.TrimSpace(token); !strings.EqualFold(scheme, "Bearer") || !strings.HasPrefix(token, tokenPrefix) {
+	if token = strings.TrimSpace(token); !strings.EqualFold(scheme, "Bearer") || !strings.HasPrefix(token, index.TokenPrefix) {
 		return ""
 	}
 	return token

@@ -22,7 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hushdex/hushdex/internal/access"
+	"github.com/hushdex/hushdex/internal/access/bearer"
 	"github.com/hushdex/hushdex/internal/export"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
@@ -100,7 +100,7 @@ func Open(ctx context.Context, o Options) (*Copy, error) {
 			return nil, errors.New("a copy's URLs are http://HOST[:PORT][/PATH] or https://HOST[:PORT][/PATH]")
 		}
 	}
-	if c.source.authorization, err = access.Authorization(o.Token, o.From); err != nil {
+	if c.source.authorization, err = bearer.Authorization(o.Token, o.From); err != nil {
 		return nil, err
 	}
 	for _, text := range o.Pins {

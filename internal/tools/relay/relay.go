@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/hushdex/hushdex/internal/access"
+	"github.com/hushdex/hushdex/internal/access/bearer"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/ohttp/streamserver"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
@@ -72,7 +72,7 @@ func New(urls []string, expect string, transport http.RoundTripper, metrics prom
 	if own, ok := transport.(*Transport); ok {
 		transport, dialer, dials = own.Transport, own.dialer(), true
 	}
-	r := &Relay{transport: access.Authorize(ohttp.NewPool(transport), dialer.Authorization), streams: streamserver.NewGroup()}
+	r := &Relay{transport: bearer.Authorize(ohttp.NewPool(transport), dialer.Authorization), streams: streamserver.NewGroup()}
 	var bases []string
 	for _, raw := range urls {
 		g, err := newGateway(raw)

@@ -1,4 +1,5 @@
-package access
+// Package bearer sends a reader's token. It has nothing of the servers, so the client can import it.
+package bearer
 
 import (
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ohttp"
 )
 
@@ -17,7 +19,7 @@ const TokenVariable = "HUSHDEX_TOKEN"
 // TokenFromEnvironment returns it, or "".
 func TokenFromEnvironment() string { return os.Getenv(TokenVariable) }
 
-var tokenForm = regexp.MustCompile(`^` + tokenPrefix + `[A-Z2-7]{52}$`)
+var tokenForm = regexp.MustCompile(`^` + index.TokenPrefix + `[A-Z2-7]{52}$`)
 
 // Authorization returns the value of the header that carries a token, or "" for none. It refuses
 // a token that would cross a network in the clear to one of some URLs. Its errors never quote the token.
@@ -26,7 +28,7 @@ func Authorization(token string, urls ...string) (string, error) {
 		return "", nil
 	}
 	if !tokenForm.MatchString(token) {
-		return "", errors.New("the reader's token must be the last line that `hushdex reader add` printed, which starts with " + tokenPrefix)
+		return "", errors.New("the reader's token must be the last line that `hushdex reader add` printed, which starts with " + index.TokenPrefix)
 	}
 	for _, url := range urls {
 		if ohttp.CheckHop(url) != nil {
