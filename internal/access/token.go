@@ -25,6 +25,9 @@ func tokenIn(authorization string) string {
 	return token
 }
 
+// HasToken reports whether an Authorization header has a reader's token.
+func HasToken(authorization string) bool { return tokenIn(authorization) != "" }
+
 // These say why a request is turned away. Their texts are for the reader.
 var (
 	ErrNoKey      = errors.New("this index answers only readers with a key, which its operator gives")

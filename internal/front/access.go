@@ -20,13 +20,19 @@ var (
 
 // letIn finds out whose request it is, or answers it and returns false. The account is nil for one that is not counted.
 //
-// The list of readers comes with the shard map, which may be old just after a start. So nodes refuse a lookup that an
-// outdated map has let in, and records wait until the server has been ready. A server turns nobody away for good before then.
+// The list of readers comes with the shard map, which may be old until the server has been ready, so it takes no request before then.
+// Only in a cluster that had no list does it pass lookups on, which nodes refuse if one has since taken access away.
 func (s *Server) letIn(r *web.Request) (_ *access.Account, ok bool) {
 	authorization := r.Header("authorization")
 	public := r.Method == http.MethodOptions || r.Method == http.MethodGet && r.Path == ohttp.GatewayPath && authorization == ""
 	if public || s.isCopy || r.Conn.Peer() {
 		return nil, true
+	}
+	if !s.knowsReaders() {
+		if p := s.place(); p != nil && !p.Readers.IsZero() || access.HasToken(authorization) {
+			reject(r, refusals[lookup.Unavailable])
+			return nil, false
+		}
 	}
 	s.place()
 	account, err := s.accounts.Identify(authorization)
@@ -36,8 +42,6 @@ func (s *Server) letIn(r *web.Request) (_ *access.Account, ok bool) {
 			r.Conn.Guarantee(account)
 		}
 		return account, true
-	case !s.knowsReaders():
-		reject(r, refusals[lookup.Unavailable])
 	case errors.Is(err, access.ErrNoKey):
 		reject(r, noKey)
 	default:
