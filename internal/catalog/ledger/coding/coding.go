@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -136,21 +137,45 @@ func Text[T ~string](c *Coder, v *T) {
 // List codes a slice, with item for each element.
 func List[T any](c *Coder, v *[]T, item func(*Coder, *T)) {
 	if c.in != nil {
-		var read *T // one for all, since it escapes
-		*v = codec.List(c.in, func(*codec.Reader) (zero T) {
-			if read == nil {
-				read = new(T)
-			}
-			*read = zero
-			item(c, read)
-			return *read
-		})
+		n := c.in.Count()
+		*v = slices.Grow([]T(nil), min(n, 1024)) // Memory follows the items that really decode, not the length claimed.
+		for i := 0; i < n && c.in.Err() == nil; i++ {
+			*v = append(*v, *new(T))
+			item(c, &(*v)[i])
+		}
 		return
 	}
 	c.out = codec.AppendCount(c.out, len(*v))
 	for i := range *v {
 		item(c, &(*v)[i])
 	}
+}
+
+// Numbers is List for unsigned integers, and several times as fast.
+func Numbers[T codec.Unsigned](c *Coder, v *[]T) {
+	if c.in == nil {
+		out := codec.AppendCount(c.out, len(*v))
+		for _, number := range *v {
+			out = binary.AppendUvarint(out, uint64(number))
+		}
+		c.out = out
+		return
+	}
+	*v = nil
+	n := c.in.Count()
+	ahead := *c.in
+	data, size := ahead.Rest(), 0
+	if n > 0 {
+		*v = make([]T, n, n+n/4) // so that a few more fit
+	}
+	for i := range n {
+		number, width := binary.Uvarint(data[size:])
+		if (*v)[i], size = T(number), size+width; width <= 0 || uint64(T(number)) != number {
+			c.in.Fail()
+			return
+		}
+	}
+	c.in.Fixed(size)
 }
 
 // Record adapts a type's code method to list.

@@ -29,7 +29,7 @@ type SharedKeys struct {
 
 func (s *SharedKeys) Code(c *coding.Coder) {
 	coding.Number(c, &s.Region)
-	coding.List(c, &s.Keys, coding.Number)
+	coding.Numbers(c, &s.Keys)
 }
 
 // recentKeys holds the leading bits of a provider's last few distinct keys, oldest
@@ -60,7 +60,7 @@ type CopyUsage struct {
 
 func (u *CopyUsage) Code(c *coding.Coder) {
 	coding.Number(c, &u.Samples)
-	coding.List(c, &u.Crowded, coding.Number)
+	coding.Numbers(c, &u.Crowded)
 }
 
 // ContextCrowding is what a context has added to its provider's measures of crowding.

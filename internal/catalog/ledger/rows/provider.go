@@ -241,7 +241,7 @@ func (p *Provider) Code(c *coding.Coder) {
 	coding.Number(c, &p.HiddenAt)
 	coding.Number(c, &p.Handover)
 	coding.List(c, (*[]Class)(&p.Classes), coding.Record)
-	coding.List(c, (*[]uint64)(&p.Recent), coding.Number)
+	coding.Numbers(c, (*[]uint64)(&p.Recent))
 	p.Sampled.Code(c)
 	p.Copies.Code(c)
 	p.Refetch.Code(c)
@@ -283,7 +283,7 @@ func (p *Provider) CodeUsage(c *coding.Coder) {
 	coding.Number(c, &p.Contexts)
 	coding.Number(c, &p.ExtendedBytes)
 	coding.Number(c, &p.Crowding)
-	coding.List(c, &p.Spread, coding.Number)
+	coding.Numbers(c, &p.Spread)
 	if c.Has(coding.Fourth) {
 		coding.Number(c, &p.Levelled)
 	}
