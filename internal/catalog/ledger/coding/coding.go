@@ -91,6 +91,13 @@ func EncodeAs(encoding byte, parts ...Coded) []byte {
 	return bytes.Clone(c.out)
 }
 
+// Append appends what Encode would return.
+func Append(dst []byte, parts ...Coded) []byte {
+	c := write(Newest, parts)
+	defer writers.Put(c)
+	return append(dst, c.out...)
+}
+
 // Size returns the length of what Encode would.
 func Size(parts ...Coded) int {
 	c := write(Newest, parts)

@@ -137,11 +137,13 @@ func ReadOrdered[T codec.Unsigned](rest string) T {
 	return T(binary.BigEndian.Uint64([]byte(rest[:OrderedSize])))
 }
 
-func contextName(number index.ProviderNumber, id []byte) string { return Ordered(number) + string(id) }
+func appendContextName(dst []byte, number index.ProviderNumber, id []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(dst, uint64(number)), id...)
+}
 
 // ContextKey returns the key of a context's row.
 func ContextKey(number index.ProviderNumber, id []byte) []byte {
-	return Key(ContextSpace, Ordered(number), string(id))
+	return appendContextName(append(make([]byte, 0, 2+OrderedSize+len(id)), table.LedgerSpace, ContextSpace), number, id)
 }
 
 // DeleteNumbered deletes the rows that are kept under a provider's number. No advertisement's row may have that number, unless it is in the queue.

@@ -88,7 +88,7 @@ func (s *State) Preview(p Pass, stages []Section, most uint64, section Section) 
 			stages[i].Visit = func(*Tx, string, []byte, *Allowance) Visited { return Unfinished }
 		}
 	}
-	(&Tx{State: s}).Continue(&p, stages, most)
+	(&Tx{State: s, writes: new(writes)}).Continue(&p, stages, most)
 }
 
 // A walk is one step of a pass.
@@ -167,9 +167,7 @@ func (r *run) add(rest string) {
 
 func (r *run) end(x *Tx, prefix []byte) {
 	if r.rows > fewRows {
-		first, end := append(slices.Clip(prefix), r.first...), append(slices.Clip(prefix), r.last...)
-		// It goes first, since the step may write new rows into that range.
-		x.writes = slices.Insert(x.writes, 0, func(t table.Writer) { t.DeleteRange(first, end) })
+		x.DeleteGone(append(slices.Clip(prefix), r.first...), append(slices.Clip(prefix), r.last...))
 	}
 	*r = run{}
 }

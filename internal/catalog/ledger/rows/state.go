@@ -6,7 +6,6 @@ package rows
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -32,7 +31,7 @@ type State struct {
 	policies  map[peer.ID]*wire.Policy
 	chains    map[peer.ID]*wire.Chain
 	providers map[peer.ID]*Provider
-	contexts  map[string]*Context
+	contexts  map[string]*openContext
 	// read counts the bytes of the keys that were scanned, and of the chains and providers that were loaded.
 	// Other rows are small, and members may hold them in different encodings.
 	read uint64
@@ -52,7 +51,7 @@ func Open(t table.Reader, inherited Inherited) *State {
 func stateOf(t table.Reader, inherited Inherited) *State {
 	s := &State{
 		Table: t, Inherited: inherited, policies: map[peer.ID]*wire.Policy{}, chains: map[peer.ID]*wire.Chain{},
-		providers: map[peer.ID]*Provider{}, contexts: map[string]*Context{},
+		providers: map[peer.ID]*Provider{}, contexts: map[string]*openContext{},
 	}
 	s.Live = s
 	return s
@@ -194,11 +193,26 @@ func (s *State) Provider(id peer.ID) *Provider { return cached(s, s.providers, P
 
 // Context returns the row of a context, which is the zero value if it does not exist.
 func (s *State) Context(number index.ProviderNumber, id []byte) *Context {
-	name := append(binary.BigEndian.AppendUint64(make([]byte, 0, 96), uint64(number)), id...)
-	if c := s.contexts[string(name)]; c != nil { // which allocates nothing
+	return &s.openContext(number, id).row
+}
+
+// An openContext is one that a state has read.
+type openContext struct {
+	row  Context
+	name string
+	// edited is set once a step has opened it for editing.
+	edited bool
+}
+
+func (s *State) openContext(number index.ProviderNumber, id []byte) *openContext {
+	if c := s.contexts[string(appendContextName(make([]byte, 0, 96), number, id))]; c != nil { // which allocates nothing
 		return c
 	}
-	return cached(s, s.contexts, ContextSpace, contextName(number, id))
+	k := ContextKey(number, id)
+	c := &openContext{name: string(k[2:])}
+	s.Load(k, &c.row)
+	s.contexts[c.name] = c
+	return c
 }
 
 // Contact returns what had been announced about a publisher before the step.

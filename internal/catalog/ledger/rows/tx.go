@@ -1,9 +1,7 @@
 package rows
 
 import (
-	"bytes"
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -38,10 +36,10 @@ type Tx struct {
 	// Change is what the step sends nodes.
 	Change index.Change
 
-	writes []func(table.Writer)
+	writes *writes
 	// These hold the rows that were opened for editing. The first two have them as they were before, which gives the step's net effect.
 	oldProviders map[peer.ID]*Provider
-	oldContexts  map[string]*EditedContext
+	oldContexts  []*EditedContext
 	editedChains map[peer.ID]bool
 }
 
@@ -52,47 +50,31 @@ func NewTx(s *State, sealer seal.Sealer, at index.Position, now time.Time, runs 
 	}
 	return &Tx{
 		State: s, Sealer: sealer, At: at, Now: now, Runs: runs, Global: s.Live.Globals(),
-		oldProviders: map[peer.ID]*Provider{}, oldContexts: map[string]*EditedContext{}, editedChains: map[peer.ID]bool{},
+		writes: spareWrites.Get().(*writes), oldProviders: map[peer.ID]*Provider{}, editedChains: map[peer.ID]bool{},
 	}
 }
 
 // Set stores v under k, or an empty value if there is no v.
-func (x *Tx) Set(k []byte, v ...coding.Coded) { x.SetRaw(k, coding.Encode(v...)) }
+func (x *Tx) Set(k []byte, v ...coding.Coded) {
+	w := x.writes
+	w.data = append(w.data, k...)
+	keyEnd := len(w.data)
+	w.data = coding.Append(w.data, v...)
+	w.all = append(w.all, write{setRow, keyEnd, len(w.data)})
+}
 
 // SetRaw stores a value that is already encoded.
-func (x *Tx) SetRaw(k, value []byte) {
-	x.writes = append(x.writes, func(t table.Writer) { t.Set(k, value) })
-}
+func (x *Tx) SetRaw(k, value []byte) { x.writes.add(setRow, k, value) }
 
 // Delete deletes a row.
-func (x *Tx) Delete(k []byte) {
-	x.writes = append(x.writes, func(t table.Writer) { t.Delete(k) })
-}
+func (x *Tx) Delete(k []byte) { x.writes.add(deleteRow, k, nil) }
 
 // DeleteAll deletes the rows whose keys have a prefix.
 func (x *Tx) DeleteAll(prefix []byte) { x.DeleteRange(prefix, table.PrefixEnd(prefix)) }
 
-// fewRows are deleted one by one. After each range deletion, Pebble goes through all that it has not flushed yet.
-const fewRows = 64
-
 // DeleteRange deletes the rows from first up to end.
 // It must not be given many ranges that overlap and differ: Pebble's work grows with the square of their number.
-func (x *Tx) DeleteRange(first, end []byte) {
-	x.writes = append(x.writes, func(t table.Writer) {
-		var keys [][]byte
-		t.Scan(first, end, func(k, _ []byte) bool {
-			keys = append(keys, bytes.Clone(k))
-			return len(keys) <= fewRows
-		})
-		if len(keys) > fewRows {
-			t.DeleteRange(first, end)
-			return
-		}
-		for _, k := range keys {
-			t.Delete(k)
-		}
-	})
-}
+func (x *Tx) DeleteRange(first, end []byte) { x.writes.add(deleteRows, first, end) }
 
 // EditChain returns a chain that Flush will write.
 func (x *Tx) EditChain(publisher peer.ID) *wire.Chain {
@@ -111,18 +93,17 @@ func (x *Tx) EditProvider(id peer.ID) *Provider {
 
 // EditContext returns a context that package content will write, and send to nodes if it has changed.
 func (x *Tx) EditContext(provider peer.ID, id []byte) *Context {
-	number := x.Provider(provider).Number
-	c, name := x.Context(number, id), contextName(number, id)
-	if _, ok := x.oldContexts[name]; !ok {
-		x.oldContexts[name] = &EditedContext{*c, provider, id, name, c}
+	c := x.openContext(x.Provider(provider).Number, id)
+	if !c.edited {
+		c.edited, x.oldContexts = true, append(x.oldContexts, &EditedContext{c.row, provider, id, c.name, &c.row})
 	}
-	return c
+	return &c.row
 }
 
 // SaveContext writes a context, after a change of which nodes need not hear.
 func (x *Tx) SaveContext(number index.ProviderNumber, id []byte) {
-	if name := contextName(number, id); x.oldContexts[name] == nil {
-		x.Set(Key(ContextSpace, name), x.Context(number, id))
+	if c := x.openContext(number, id); !c.edited {
+		x.Set(Key(ContextSpace, c.name), &c.row)
 	}
 }
 
@@ -144,9 +125,8 @@ func (x *Tx) EditedProviders() []peer.ID { return sortedKeys(x.oldProviders) }
 
 // EditedContexts lists the contexts that the step has edited, in the order of their keys.
 func (x *Tx) EditedContexts() []*EditedContext {
-	edited := slices.AppendSeq(make([]*EditedContext, 0, len(x.oldContexts)), maps.Values(x.oldContexts))
-	slices.SortFunc(edited, func(a, b *EditedContext) int { return cmp.Compare(a.Name, b.Name) })
-	return edited
+	slices.SortFunc(x.oldContexts, func(a, b *EditedContext) int { return cmp.Compare(a.Name, b.Name) })
+	return x.oldContexts
 }
 
 func sortedKeys[V any](m map[peer.ID]V) []peer.ID {
@@ -170,9 +150,10 @@ func (x *Tx) NewProviderNumber() index.ProviderNumber {
 	return x.Global.LastProvider
 }
 
-// DeleteGone writes a range deletion over rows that are deleted already, so that later scans need not step over each of them.
+// DeleteGone writes a range deletion over rows that the step deletes anyway, so that later scans need not step over each of them.
+// It comes before the step's other writes, which may put new rows in that range.
 func (x *Tx) DeleteGone(first, end []byte) {
-	x.writes = append(x.writes, func(t table.Writer) { t.DeleteRange(first, end) })
+	x.writes.gone = append(x.writes.gone, [2][]byte{first, end})
 }
 
 // Flush writes the step to the table, with the chains and providers that it has edited.
@@ -184,10 +165,8 @@ func (x *Tx) Flush() {
 		x.Set(Key(ProviderSpace, string(id)), x.Provider(id))
 	}
 	x.Set(Key(GlobalsSpace), &x.Global)
-	t := x.Table.(table.Writer)
-	for _, write := range x.writes {
-		write(t)
-	}
+	x.writes.flush(x.Table.(table.Writer))
+	x.writes = nil
 }
 
 // An EditedContext is a context as it was before a step edited it.
