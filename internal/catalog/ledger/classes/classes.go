@@ -109,7 +109,7 @@ func Classify(x *rows.Tx, p *rows.Provider, c *rows.Context) bool {
 			return true
 		}
 	}
-	limit, size := r.Classes, uint64(len(coding.Encode(&c.Description)))+recordOverhead
+	limit, size := r.Classes, uint64(coding.Size(&c.Description))+recordOverhead
 	varies := len(c.Extension.Providers) > 0 || p.Opaque && mayBeNoise(offeredProtocols(c.Metadata))
 	noisy := noisy(x, p, c)
 	spare := (varies || noisy) && p.UnclassedBytes+size <= r.UnclassedBytes

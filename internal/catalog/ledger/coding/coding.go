@@ -98,6 +98,14 @@ func Append(dst []byte, parts ...Coded) []byte {
 	return append(dst, c.out...)
 }
 
+// Equal reports whether two values have the same encoding.
+func Equal(a, b Coded) bool {
+	first, second := write(Newest, []Coded{a}), write(Newest, []Coded{b})
+	defer writers.Put(first)
+	defer writers.Put(second)
+	return bytes.Equal(first.out, second.out)
+}
+
 // Size returns the length of what Encode would.
 func Size(parts ...Coded) int {
 	c := write(Newest, parts)

@@ -1,7 +1,6 @@
 package content
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -42,7 +41,7 @@ func commitProvider(x *rows.Tx, id peer.ID) {
 	if x.Rebuild == nil { // A draft's contexts count from its swap on.
 		x.Global.Contexts += p.Contexts - old.Contexts
 	}
-	if sent := p.Sent(); p.Number != 0 && !p.Refetch.Unsent && (old.Refetch.Unsent || !bytes.Equal(coding.Encode(old.Sent()), coding.Encode(sent))) {
+	if sent := p.Sent(); p.Number != 0 && !p.Refetch.Unsent && (old.Refetch.Unsent || !coding.Equal(old.Sent(), sent)) {
 		sealed := x.Sealer.Provider(seal.Provider{ID: id, Addrs: p.Addrs, Extended: Without(p.Extended, p.Withheld)})
 		x.Change.Providers = append(x.Change.Providers, index.Provider{Number: p.Number, Hidden: sent.Hidden, Sealed: sealed})
 		if sent.Hidden && !p.Draft {

@@ -20,7 +20,7 @@ func countDistinct(d *rows.DistinctCount, run index.Run, sent uint64) (rose bool
 		d.Lowest = nil
 		return d.Count > before.Count
 	}
-	d.Lowest = slices.Clone(d.Lowest)
+	d.Lowest = append(make([]uint16, 0, min(len(d.Lowest)+run.Len(), sketchSize+1)), d.Lowest...)
 	for i := range run.Len() {
 		tail := binary.BigEndian.Uint16(run.Entry(i)[index.KeySize-2:])
 		if at, found := slices.BinarySearch(d.Lowest, tail); !found && at <= sketchSize {

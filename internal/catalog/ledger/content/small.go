@@ -1,8 +1,6 @@
 package content
 
 import (
-	"bytes"
-
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
@@ -42,7 +40,7 @@ func countEntries(x *rows.Tx, c *rows.Context, run index.Run) {
 func sendContext(x *rows.Tx, old *rows.EditedContext, c *rows.Context) (listed bool) {
 	born := old.Generation != c.Generation
 	c.MisleadsStock = MisleadsStock(x, old.ID, &c.Description)
-	changed := born || c.MisleadsStock != old.MisleadsStock || !bytes.Equal(coding.Encode(&old.Description), coding.Encode(&c.Description))
+	changed := born || c.MisleadsStock != old.MisleadsStock || !coding.Equal(&old.Description, &c.Description)
 	mayBeSmall, filled := c.WithinLimit && c.Extension.Empty(), additionsOf(x).filled[c.Generation]
 	if !changed && mayBeSmall == old.Small && (!old.Small || !filled) {
 		return false

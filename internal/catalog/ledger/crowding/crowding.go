@@ -14,7 +14,11 @@ import (
 // Entries that are fetched again were admitted before, so they are only counted.
 func Admit(x *rows.Tx, p *rows.Provider, c *rows.Context, op *wire.Op, run index.Run) *wire.Refusal {
 	r := x.Rules()
-	spread(&p.ProviderCrowding, run, c, r, samplerFor(x, rows.SampleSpace, &rows.Context{}, 0)) // All contexts share this secret.
+	found := rows.Local[findings](x.State)
+	if found.shared == (sampler{}) {
+		found.shared = samplerFor(x, rows.SampleSpace, &rows.Context{}, 0)
+	}
+	spread(&p.ProviderCrowding, run, c, r, found.shared)
 	if op.Action != wire.Refetch {
 		if crowdedBy(&p.ProviderCrowding, run, r) {
 			return wire.Refuse(wire.OverLimit, "its hashes were chosen to crowd a bucket: %d second hashes lie over %d times closer together than the rest", r.DenseKeys, r.DenseFactor)
@@ -48,6 +52,8 @@ func Recount(p *rows.Provider, c *rows.Context) {
 type findings struct {
 	// copySamples holds the places that it has added to CopySampleSpace.
 	copySamples rows.Map[index.ProviderNumber, []uint64]
+	// shared has the secret that all contexts share.
+	shared sampler
 	// checkedBucket is whether it has called bucketIsFull.
 	checkedBucket bool
 }

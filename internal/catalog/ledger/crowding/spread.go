@@ -26,18 +26,26 @@ func spread(u *rows.ProviderCrowding, run index.Run, c *rows.Context, r *wire.Ru
 	if len(u.Spread) != regions {
 		u.Spread = make([]uint32, regions)
 	}
-	var counts [regions]uint64
+	var counts [regions]uint32
 	for i, stride := 0, run.Stride(); i < len(run.Data); i += stride {
 		counts[run.Data[i]]++
 	}
+	var room [2 * peakKeys]byte
 	share := 2 * uint64(run.Len()) / regions
 	end, crowded := 0, r.SharedFrom+2*totalOf(u)/regions
-	for region, n := range counts {
+	if c.Peaks == nil && share == 0 { // Each of its regions is then a peak.
+		c.Peaks = slices.Grow(c.Peaks, run.Len())
+	}
+	for region := range counts {
+		n := uint64(counts[region])
+		if n == 0 {
+			continue
+		}
 		end += int(n)
-		isCrowded := n > 0 && r.SharedFrom > 0 && uint64(u.Spread[region]) >= crowded
+		isCrowded := r.SharedFrom > 0 && uint64(u.Spread[region]) >= crowded
 		var keys []byte
 		if isCrowded || n > share {
-			keys = secret.shortKeys(run, end-int(n), end)
+			keys = secret.appendShortKeys(room[:0], run, end-int(n), end)
 		}
 		var p *rows.Peak
 		if n > share {
@@ -70,8 +78,8 @@ func peakIn(r *rows.Context, region uint8) *rows.Peak {
 	return &r.Peaks[i]
 }
 
-// shortKeys returns the keys of some entries of a run, in the form of peak.Keys.
-func (s sampler) shortKeys(run index.Run, first, end int) (keys []byte) {
+// appendShortKeys appends the keys of some entries of a run, in the form of peak.Keys.
+func (s sampler) appendShortKeys(keys []byte, run index.Run, first, end int) []byte {
 	for i := first; i < end; i++ {
 		keys = binary.BigEndian.AppendUint16(keys, uint16(s.scramble(run.Entry(i))>>48))
 	}
@@ -80,6 +88,10 @@ func (s sampler) shortKeys(run index.Run, first, end int) (keys []byte) {
 
 // newKeys returns those of some short keys that the peak has not counted before, and remembers them.
 func newKeys(p *rows.Peak, keys []byte) []byte {
+	if p.Keys == "" {
+		p.Keys = string(keys[max(len(keys)-2*peakKeys, 0):])
+		return keys
+	}
 	known := []byte(p.Keys)
 	before := slices.Collect(slices.Chunk(known, 2))
 	for short := range slices.Chunk(keys, 2) {
@@ -105,7 +117,11 @@ func level(u *rows.ProviderCrowding, c *rows.Context) {
 }
 
 func measureCrowding(u *rows.ProviderCrowding) (total uint64) {
-	total, fullest := totalOf(u), uint64(slices.Max(u.Spread))
+	total = u.Levelled
+	var fullest uint64
+	for _, n := range u.Spread {
+		total, fullest = total+uint64(n), max(fullest, uint64(n))
+	}
 	u.Crowding = fullest - min(fullest, 2*total/regions)
 	return total
 }

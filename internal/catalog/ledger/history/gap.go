@@ -39,14 +39,14 @@ func NoteNewProvider(p *rows.Provider) { p.Lacking = rows.LackingContexts{Known:
 
 // noteLacking is for an op that has had its whole effect.
 func noteLacking(l *rows.LackingContexts, op *wire.Op) {
-	id := string(op.Ad.ContextID)
+	id := op.Ad.ContextID
 	switch {
 	case op.Ad.Remove:
-		l.IDs = slices.DeleteFunc(l.IDs, func(other string) bool { return other == id })
-	case op.Action != wire.Supersede && !op.Noticed || !l.Known || slices.Contains(l.IDs, id):
+		l.IDs = slices.DeleteFunc(l.IDs, func(other string) bool { return other == string(id) })
+	case op.Action != wire.Supersede && !op.Noticed || !l.Known || slices.Contains(l.IDs, string(id)):
 	case len(l.IDs) == mostLacking:
 		*l = rows.LackingContexts{}
 	default:
-		l.IDs = append(l.IDs, id)
+		l.IDs = append(l.IDs, string(id))
 	}
 }
