@@ -89,8 +89,11 @@ func SpendAcceptedHead(ch *wire.Chain) { ch.AcceptedHead = cid.Undef }
 
 // EndWalk drops what a chain has kept of its way to the head.
 func EndWalk(x *rows.Tx, publisher peer.ID) {
-	DropWaypoints(x, publisher)
-	x.Chain(publisher).Marked = 0
+	// Only a walk that has marked something has waypoints, and looking for them seeks in every level of the table.
+	if ch := x.Chain(publisher); ch.Marked > 0 {
+		DropWaypoints(x, publisher)
+		ch.Marked = 0
+	}
 }
 
 // ReachedHead is EndWalk for a live chain.

@@ -201,7 +201,7 @@ func NoteQueued(x *rows.Tx, a *wire.Advance) []cid.Cid {
 		queued = queued[:1]
 	}
 	ch.Marked += uint64(len(queued))
-	if a.Waypoint {
+	if a.Waypoint && !a.AtHead {
 		x.Set(rows.Key(rows.WaypointSpace, string(a.Publisher), rows.Ordered(x.At), queued[0].KeyString()))
 	}
 	return queued

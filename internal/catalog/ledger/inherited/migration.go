@@ -20,6 +20,7 @@ var migration = []rows.Section{
 		}
 		return dropped
 	})},
+	{Space: rows.WaypointSpace, Visit: rows.EachRow(dropSpentWaypoint)},
 	{Space: rows.SampleSpace, Visit: rows.EachRow(migrateSample(rows.SampleSpace))},
 	{Space: rows.CopySampleSpace, Visit: rows.EachRow(migrateSample(rows.CopySampleSpace))},
 }
@@ -102,6 +103,15 @@ func indexMark(x *rows.Tx, rest string, value []byte) {
 	var m history.Mark
 	rows.MustDecode(value, &m)
 	history.IndexMark(x, ad, &m)
+}
+
+// dropSpentWaypoint drops one whose chain has marked nothing, since today's rules would not look for it.
+func dropSpentWaypoint(x *rows.Tx, rest string, _ []byte) (dropped bool) {
+	publisher, _ := rows.CutPeer(rest)
+	if dropped = x.Chain(publisher).Marked == 0; dropped {
+		x.Delete(rows.Key(rows.WaypointSpace, rest))
+	}
+	return dropped
 }
 
 func migrateSample(space byte) func(*rows.Tx, string, []byte) bool {

@@ -41,13 +41,19 @@ func Forbids(s *rows.State, publisher peer.ID, ad *wire.Ad, open bool) string {
 
 // SpokenFor returns the providers that publisher may publish for, itself included.
 func SpokenFor(s *rows.State, publisher peer.ID) []peer.ID {
-	providers := []peer.ID{publisher}
-	s.Scan(rows.Key(rows.PermissionSpace, string(publisher)), "", func(id string, _ []byte) bool {
-		providers = append(providers, peer.ID(id))
-		return true
-	})
-	return providers
+	last := rows.Local[spokenFor](s)
+	if len(last.providers) == 0 || last.providers[0] != publisher {
+		last.providers = []peer.ID{publisher}
+		s.Scan(rows.Key(rows.PermissionSpace, string(publisher)), "", func(id string, _ []byte) bool {
+			last.providers = append(last.providers, peer.ID(id))
+			return true
+		})
+	}
+	return slices.Clone(last.providers)
 }
+
+// spokenFor is the last result of SpokenFor. One step or query asks up to six times, and each scan seeks in every level of the table.
+type spokenFor struct{ providers []peer.ID }
 
 // Speakers returns the publishers that may publish for provider, itself included.
 func Speakers(s *rows.State, provider peer.ID) []peer.ID {
