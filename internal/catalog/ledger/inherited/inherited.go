@@ -5,6 +5,7 @@ package inherited
 import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/recovery"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
@@ -26,9 +27,21 @@ func Reindexed(x *rows.Tx) {
 // Rise brings a table from rules 6 to today's. Every member runs it at the same place in the log, so it must depend on the table alone.
 func Rise(x *rows.Tx) {
 	planMigration(x)
+	noteBars(x)
 	if lineage.Refounded(x.Table) {
 		recovery.LoseOrder(x)
 		x.RestartRefresh()
 		x.Global.Refresh.Holding = true
 	}
+}
+
+// noteBars finds the chains whose workers have met a bar. Earlier rules kept only the words with which they wait.
+func noteBars(x *rows.Tx) {
+	x.Scan(rows.Key(rows.ChainSpace), "", func(name string, _ []byte) bool {
+		id := peer.ID(name)
+		if waiting := x.Chain(id).Waiting; waiting != "" && waiting == policy.Barred(x.State, id, false) {
+			x.EditChain(id).CatchUp.Bar = policy.ChainBar(x.State, id, false)
+		}
+		return true
+	})
 }

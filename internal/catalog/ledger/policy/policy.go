@@ -10,6 +10,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/seal"
 )
@@ -23,26 +24,41 @@ func Standing(s *rows.State, id peer.ID) operator.Standing {
 	return operator.Allowed
 }
 
-// Bars returns why a peer is not ingested, or "".
-func Bars(s *rows.State, id peer.ID, open bool) string {
+func barOf(s *rows.State, id peer.ID, open bool) wire.Bar {
 	switch standing := Standing(s, id); {
 	case standing == operator.Denied:
-		return fmt.Sprintf("%s is denied by the operator", id)
+		return wire.BarDenied
 	case standing == operator.Unlisted && !open:
+		return wire.BarUnlisted
+	}
+	return wire.NoBar
+}
+
+func explain(bar wire.Bar, id peer.ID) string {
+	switch bar {
+	case wire.BarDenied:
+		return fmt.Sprintf("%s is denied by the operator", id)
+	case wire.BarUnlisted:
 		return fmt.Sprintf("%s is not on this index's allow list", id)
 	}
 	return ""
 }
 
-// Barred returns why a publisher's chain is not followed, or "".
-func Barred(s *rows.State, publisher peer.ID, open bool) string {
-	reason := Bars(s, publisher, open)
-	if reason != "" && Standing(s, publisher) != operator.Denied {
-		if slices.ContainsFunc(SpokenFor(s, publisher), func(id peer.ID) bool { return Standing(s, id) == operator.Allowed }) {
-			return ""
-		}
+// Bars returns why a peer is not ingested, or "".
+func Bars(s *rows.State, id peer.ID, open bool) string { return explain(barOf(s, id, open), id) }
+
+// ChainBar returns what keeps a publisher's chain from being followed.
+func ChainBar(s *rows.State, publisher peer.ID, open bool) wire.Bar {
+	bar := barOf(s, publisher, open)
+	if bar == wire.BarUnlisted && slices.ContainsFunc(SpokenFor(s, publisher), func(id peer.ID) bool { return Standing(s, id) == operator.Allowed }) {
+		return wire.NoBar
 	}
-	return reason
+	return bar
+}
+
+// Barred returns that in words, or "".
+func Barred(s *rows.State, publisher peer.ID, open bool) string {
+	return explain(ChainBar(s, publisher, open), publisher)
 }
 
 // QuotaUnder returns a provider's quota, with the defaults of g for what its policy leaves unset.

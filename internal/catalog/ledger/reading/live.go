@@ -69,6 +69,7 @@ func (l *liveChain) beforeOps(x *rows.Tx, a *wire.Advance, forked bool) *wire.Re
 func (l *liveChain) afterOps(x *rows.Tx, a *wire.Advance, was *wire.Reading) {
 	ch := l.ownChain()
 	recovery.ChainMoved(x, l.publisher)
+	recovery.NoteBar(x, l.publisher, a.Open)
 	if ch.Blocked.Defined() {
 		history.MarkOpen(x, ch.Blocked, l.publisher, history.Mark{Kind: history.Queued, Distance: max(ch.Lag, 1) - 1})
 	}

@@ -169,12 +169,20 @@ func Reindexed(x *rows.Tx) {
 
 // Behind reports whether a chain has yet to be read to its head, and would be: its workers do not find it barred, and it is not hidden for silence.
 func Behind(s *rows.State, publisher peer.ID) bool {
-	ch, barred := s.Chain(publisher), policy.Barred(s, publisher, false)
+	ch, bar := s.Chain(publisher), policy.ChainBar(s, publisher, false)
 	// A restore by release 92966d8 leaves a chain nothing but the addresses that have served it.
 	unread := ch.CatchUp.IsBehind() || ch.CatchUp.Phase == wire.MayBeBehind && ch.Known() || ch.Restarting() ||
 		len(lists.AllOpened(s, publisher)) > 0 || len(ch.Addrs) > 0 && (ch.Drained == 0 || !ch.Known())
-	// Only the worker knows whether it is open to unlisted publishers. One that is barred repeats that reason, and a step has no other field for it.
-	return unread && ch.Presence != wire.Silent && (barred == "" || ch.Waiting != barred)
+	// Only the worker may know whether it is open to unlisted publishers, so the bar counts once the worker has met it.
+	return unread && ch.Presence != wire.Silent && (bar == wire.NoBar || ch.Waiting == "" || ch.CatchUp.Bar != bar)
+}
+
+// NoteBar is for a step of a live chain, whose worker is open or not.
+func NoteBar(x *rows.Tx, publisher peer.ID, open bool) {
+	ch := x.Chain(publisher)
+	if ch.CatchUp.Bar = wire.NoBar; ch.Waiting != "" {
+		ch.CatchUp.Bar = policy.ChainBar(x.State, publisher, open)
+	}
 }
 
 // ShowsAny reports whether a publisher speaks for a provider that is not denied.

@@ -41,6 +41,17 @@ func (f *Finding) code(c *coding.Coder) {
 	}
 }
 
+// A Bar is what in the operator's policy keeps a peer from being ingested.
+type Bar uint8
+
+// The bars.
+const (
+	NoBar Bar = iota
+	BarDenied
+	// BarUnlisted holds only for a worker that is not open to all.
+	BarUnlisted
+)
+
 // A CatchUp is what a restored chain must do before the index can be opened.
 type CatchUp struct {
 	Phase Phase
@@ -56,6 +67,8 @@ type CatchUp struct {
 	Told []uint64
 	// Accepted is the advertisement at which the operator has last accepted the chain as newer than its provider's others.
 	Accepted cid.Cid
+	// Bar is what barred the chain for its worker, when that last reported a wait.
+	Bar Bar
 	// Narrowed means that the policy for one of its providers has become stricter since the backup.
 	Narrowed bool
 	// Doubt holds the chain's providers out of answers.
@@ -83,6 +96,7 @@ func (u *CatchUp) Code(c *coding.Coder) {
 		coding.List(c, &u.Recalled, (*coding.Coder).CID)
 		coding.List(c, &u.Told, coding.Number)
 		c.CID(&u.Accepted)
+		coding.Number(c, &u.Bar)
 	} else if c.Has(coding.Sixth) {
 		u.codeSixth(c)
 	}
