@@ -225,7 +225,6 @@ func (l *leader) tick() {
 	l.rounds.Tick()
 	l.nodes.FindSlowDisks()
 	l.upkeep.NoteDisks(l.steps.AdditionsWait())
-	l.upkeep.NoteReaders(l.rounds.Serving())
 	l.upkeep.Tick()
 	l.steps.NoteSmallContexts(l.upkeep.SmallContexts())
 	l.steps.NoteMember(l.cfg.Self, l.shortage)

@@ -1,4 +1,4 @@
-// Package upkeep paces the steps that the ledger asks for by itself, such as sweeping old rows.
+// Package upkeep paces the steps that the ledger asks for by itself, such as deleting old rows.
 package upkeep
 
 import (
@@ -20,14 +20,11 @@ const (
 	settleTime = forward.RemovalMemory
 	// settleStep is how often a position starts on that time.
 	settleStep = 10 * time.Second
-	// Gap separates steps that are not urgent, which keeps a sweep under a hundredth of a core. After busyCommands
+	// Gap separates steps that are not urgent, which keeps them under a hundredth of a core. After busyCommands
 	// bytes of other commands, about 25 advertisements, busyGap is enough, so that upkeep keeps up with them.
 	Gap          = time.Second
 	busyGap      = 125 * time.Millisecond
 	busyCommands = 8 << 10
-	// While the cluster serves lookups, a sweep waits servingFactor times as long, or for that many times the commands. All members
-	// apply its step at the same moment, which delays lookups on their cores. From 800 advertisements a second, busyGap decides anyway.
-	servingFactor = 4
 )
 
 // Ask returns what the ledger wants next, given a position that has long been acknowledged. It runs off the loop.
@@ -58,8 +55,6 @@ type Scheduler struct {
 	ingesting bool
 	// diskFull is set while the last room is kept for removals, orders and shard maps.
 	diskFull bool
-	// serving is set while the cluster has readers.
-	serving bool
 	// Tombstones resume no sooner than crampedUntil, and some recent removal may lack one until lackingUntil. That is known once asked is set.
 	crampedUntil, lackingUntil time.Duration
 	asked                      bool
@@ -91,9 +86,6 @@ func (s *Scheduler) NoteBackup() { s.ingesting = false }
 // NoteDisks holds back the steps that are not urgent, while some group's disks are full or the log's budget is spent.
 func (s *Scheduler) NoteDisks(full bool) { s.diskFull = full }
 
-// NoteReaders spaces out the steps of a sweep, while the cluster serves lookups.
-func (s *Scheduler) NoteReaders(serving bool) { s.serving = serving }
-
 // NoteCommand counts the bytes of another step's command.
 func (s *Scheduler) NoteCommand(size int) { s.commandBytes += size }
 
@@ -104,11 +96,8 @@ func (s *Scheduler) LastAt() index.Position { return s.lastAt }
 func (s *Scheduler) SmallContexts() control.SmallContexts { return s.small }
 
 func (s *Scheduler) rested() bool {
-	rest, gap, commands := s.log.Now()-s.lastTime, Gap, busyCommands
-	if s.serving && !s.small.Converting {
-		gap, commands = servingFactor*gap, servingFactor*commands
-	}
-	return rest >= gap || rest >= busyGap && s.commandBytes >= commands
+	rest := s.log.Now() - s.lastTime
+	return rest >= Gap || rest >= busyGap && s.commandBytes >= busyCommands
 }
 
 func (s *Scheduler) settle() {

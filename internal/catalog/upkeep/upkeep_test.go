@@ -69,25 +69,22 @@ func TestAPositionSettlesSoonAfterItsTimeAndNotAfterABackup(t *testing.T) {
 	}
 }
 
-func TestSweepGivesWayToLookupsButKeepsUpWithCommands(t *testing.T) {
+func TestStepsKeepUpWithCommands(t *testing.T) {
 	for _, c := range []struct {
 		name         string
-		serving      bool
 		answer       Answer
 		commandBytes int // in each tick
 		want         int
 	}{
-		{"without readers", false, Answer{}, 0, 16},
-		{"with readers", true, Answer{}, 0, 4},
-		{"with readers and some ingestion", true, Answer{}, busyCommands, 32},
-		{"with readers and heavy ingestion", true, Answer{}, servingFactor * busyCommands, 128},
-		{"with readers and urgent steps", true, Answer{Urgent: true}, 0, 128},
+		{"without ingestion", Answer{}, 0, 16},
+		{"with some ingestion", Answer{}, busyCommands / 4, 32},
+		{"with heavy ingestion", Answer{}, busyCommands, 128},
+		{"with urgent steps", Answer{Urgent: true}, 0, 128},
 	} {
 		log, steps := logtest.New(1), 0
 		c.answer.Command = []byte{1}
 		s := NewScheduler(log.Leader, nil, atOnce, func(index.Position, bool) Answer { return c.answer })
 		s.NoteWorker()
-		s.NoteReaders(c.serving)
 		for range 128 {
 			log.Clock += busyGap
 			s.NoteCommand(c.commandBytes)
