@@ -38,7 +38,7 @@ It extends the fall of the lag since its recent peak. A rate of applied advertis
 ## The page
 
 - The CID warning cannot go by the codec. Content may be DAG-CBOR or DAG-JSON, and a peer ID that starts with `Qm` is also a valid CID. So only peer IDs that hold a key are sent at once. A link keeps its subject after the `#`, and gets the same warning.
-- Lookups are not proxied by the worker, since the ingest side must never see one. The page's policy names the find URLs or relays, and nothing else.
+- Lookups are not proxied by the worker, since the ingest side must never see one. The page's policy names the find URLs, and nothing else.
 - The policy requires trusted types and allows none, so the browser refuses `innerHTML` even if a later change uses it.
-- The bundle is committed, because `go install` runs no Node. It is 150 kB with its licences, and is loaded only at the first lookup. The lint step rebuilds it and compares.
+- The bundle is committed, because `go install` runs no Node, and the lint step rebuilds it and compares. The first one was the whole client, 150 kB with eight npm packages in it, and the page could use a relay. But the repository holds no fetched code. So the committed file now leaves out Oblivious HTTP, and the client decodes CIDs itself. A test compares that with multiformats, and the build fails if any package gets in. The package has the whole client as one file.
 - The test drives Chromium through its DevTools pipe in about 150 lines, which saved a dependency. `--dump-dom` cannot type, click, or list requests.

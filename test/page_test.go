@@ -263,17 +263,16 @@ func TestThePageWarnsBeforeItSendsACIDAndLooksContentUpPrivately(t *testing.T) {
 		}
 	}
 
-	relay, other := startRelay(t, c.URLs(auth.Node)...), c.Role(auth.Ingest)[1]
+	given, other := c.URLs(auth.Node)[0], c.Role(auth.Ingest)[1]
 	other.Stop()
-	other.SetFlags("--page-relay", relay)
+	other.SetFlags("--page-find-url", given)
 	check(errors.Join(other.Start(), other.WaitReady(t.Context())))
 	b.visit(other.URL, desktopWidth)
 	b.requests = nil
 	b.enter("#content", cid.NewCidV0(hashes[3]).String())
-	b.await("Found at 1 provider", "A relay hides your IP address")
-	b.screenshot("relayed")
-	if !b.hasSent(relay) || slices.ContainsFunc(c.URLs(auth.Node), b.hasSent) {
-		t.Errorf("with a relay, the page has asked %q", b.requests)
+	b.await("Found at 1 provider")
+	if !b.hasSent(given) || slices.ContainsFunc(c.URLs(auth.Node)[1:], b.hasSent) {
+		t.Errorf("with --page-find-url, the page has asked %q", b.requests)
 	}
 
 	// A failure must not look like content that nobody has.

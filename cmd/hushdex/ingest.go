@@ -64,7 +64,6 @@ restored catalog lacks.`,
 	flags.StringArrayVar(&o.gossipPeers, "gossip-peer", nil, "`multiaddr`, ending in /p2p/ID, of a peer to take gossipsub announces from (repeatable)")
 	flags.StringVar(&o.gossipTopic, "gossip-topic", fetch.DefaultTopic, "the gossipsub topic of announces")
 	flags.StringArrayVar(&o.lookups.Index, "page-find-url", nil, "find `URL` to which browsers send the public page's lookups (repeatable; default those of some fronts, or else nodes)")
-	flags.StringArrayVar(&o.lookups.Relay, "page-relay", nil, "`URL` of a relay to send them through instead (repeatable)")
 	o.takeover.addTo(flags)
 	addForgetCommand(cmd, "worker", operator.ForgetWorker)
 	cmd.AddCommand(resumeIngestionCommand())
@@ -76,7 +75,7 @@ func (o *ingestOptions) run(ctx context.Context) error {
 		return errors.New("--poll must be positive, --hide-after not negative, and --delete-after no less than --hide-after")
 	}
 	if err := o.lookups.Check(); err != nil {
-		return fmt.Errorf("--page-find-url or --page-relay: %w", err)
+		return fmt.Errorf("--page-find-url: %w", err)
 	}
 	if err := o.takeover.check(ctx); err != nil {
 		return err

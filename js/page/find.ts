@@ -12,13 +12,12 @@ let finding = new AbortController()
 /** Says why this page cannot make lookups, if it cannot. */
 function obstacle(): string | undefined {
   if (!isSecureContext) return 'Private lookups need Web Crypto, which browsers offer only to a page that is served over HTTPS.'
-  if (options.relay === undefined && options.index === undefined) return 'The index has no address for lookups just now. Load this page again later.'
+  if (options.index === undefined) return 'The index has no address for lookups just now. Load this page again later.'
   return undefined
 }
 
 export function describePrivacy(): void {
-  setText('privacy', obstacle() ?? 'The CID stays in your browser. The index gets only the first bits of a second hash of it, which other content shares. '
-    + (options.relay === undefined ? 'It does see your IP address.' : 'A relay hides your IP address from the index.'))
+  setText('privacy', obstacle() ?? 'The CID stays in your browser. The index gets only the first bits of a second hash of it, which other content shares. It does see your IP address.')
 }
 
 function show(tone: string, summary: string, ...parts: HTMLElement[]): void {

@@ -22,6 +22,10 @@ export function join(parts: ArrayLike<number>[]): Bytes {
   return joined
 }
 
+export function equals(a: Uint8Array, b: Uint8Array): boolean {
+  return a.length === b.length && a.every((byte, i) => byte === b[i])
+}
+
 /** Returns a copy with zeros after it, up to a size. */
 export function padded(bytes: Bytes, size: number): Bytes {
   return concat(bytes, new Uint8Array(size - bytes.length))

@@ -1,8 +1,5 @@
-import { bases } from 'multiformats/basics'
-import { fromHex } from 'multiformats/bytes'
-import { CID } from 'multiformats/cid'
-import * as Digest from 'multiformats/hashes/digest'
-import type { Bytes } from './codec.js'
+import { fromBase58, fromHex, fromMultibase } from './bases.js'
+import { type Bytes, Reader } from './codec.js'
 
 /** A CID, a multihash, or either as text. Text may also be an `ipfs://` URL, an `/ipfs/` path or a gateway's URL, whose root is looked up. */
 export type Content = string | Uint8Array | { bytes: Uint8Array } | { multihash: { bytes: Uint8Array } }
@@ -25,28 +22,41 @@ const hashFunctions = [
 const isPrivateCode = (code: number): boolean => code >= 0x300000 && code <= 0x3fffff
 const isHashFunction = (code: number): boolean => hashFunctions.some(([first, last]) => code >= first && code <= last)
 
+/** Reads a varint of the multiformats, which has up to 9 bytes and only one spelling. */
+function readNumber(reader: Reader, bytes: Bytes): number {
+  const start = reader.offset
+  const value = reader.uint()
+  const size = reader.offset - start
+  if (size > 9 || (size > 1 && bytes[reader.offset - 1] === 0)) throw new TypeError('a varint is malformed')
+  return value
+}
+
 /** Takes a CID of version 1 with any multihash, or a multihash by itself that is plausible. A CID of version 0 is such a one. */
-function decode(bytes: Uint8Array, isPlausible: (code: number, size: number) => boolean): Uint8Array {
-  if (bytes[0] === 1) return CID.decode(bytes).multihash.bytes
-  const { code, size } = Digest.decode(bytes)
-  if (!isPlausible(code, size)) throw new TypeError('it has the form of a multihash, but likely by chance')
-  return bytes
+function decode(bytes: Bytes, isPlausible: (code: number, size: number) => boolean): Bytes {
+  const reader = new Reader(bytes)
+  const isCID = bytes[0] === 1
+  if (isCID) {
+    reader.byte()
+    readNumber(reader, bytes) // its codec
+  }
+  const start = reader.offset
+  const code = readNumber(reader, bytes)
+  const size = readNumber(reader, bytes)
+  if (size !== reader.left) throw new TypeError('the digest has another length than it states')
+  if (!isCID && !isPlausible(code, size)) throw new TypeError('it has the form of a multihash, but likely by chance')
+  return bytes.slice(start)
 }
 
-function fromBinary(bytes: Uint8Array): Uint8Array {
-  return decode(bytes, (code) => isHashFunction(code) || isPrivateCode(code) || !checksumSizes.includes(bytes.length))
+function fromBinary(bytes: Uint8Array): Bytes {
+  return decode(new Uint8Array(bytes), (code) => isHashFunction(code) || isPrivateCode(code) || !checksumSizes.includes(bytes.length))
 }
 
-function fromText(content: string): Uint8Array {
+function fromText(content: string): Bytes {
   const text = rooted.exec(content.trim())?.slice(1).join('') ?? content.trim()
-  const readings = [
-    ...Object.values(bases).filter((base) => text.startsWith(base.prefix)).map((base) => () => base.decoder.decode(text)),
-    () => bases.base58btc.baseDecode(text),
-    ...(/^([0-9a-f]{2})+$/i.test(text) ? [() => fromHex(text)] : []),
-  ]
+  const readings = [fromMultibase, fromBase58, ...(/^([0-9a-f]{2})+$/i.test(text) ? [fromHex] : [])]
   for (const read of text.length <= maxTextSize ? readings : []) {
     try {
-      return decode(read(), (code, size) => isHashFunction(code) && size >= minDigestSize)
+      return decode(read(text), (code, size) => isHashFunction(code) && size >= minDigestSize)
     } catch {
       // The text may be in the next encoding.
     }
@@ -56,10 +66,10 @@ function fromText(content: string): Uint8Array {
 
 /** Returns a copy of the content's multihash. */
 export function multihashOf(content: Content): Bytes {
-  if (typeof content === 'string') return new Uint8Array(fromText(content))
+  if (typeof content === 'string') return fromText(content)
   try {
-    if (content instanceof Uint8Array) return new Uint8Array(fromBinary(content))
-    return new Uint8Array(fromBinary('multihash' in content ? content.multihash.bytes : content.bytes))
+    if (content instanceof Uint8Array) return fromBinary(content)
+    return fromBinary('multihash' in content ? content.multihash.bytes : content.bytes)
   } catch (cause) {
     throw new TypeError('the content is neither a CID nor a multihash', { cause })
   }

@@ -74,3 +74,8 @@ async function* chunksOf(response: Response): AsyncGenerator<Bytes> {
     await stream.cancel()
   }
 }
+
+/** Reports whether a URL is of plain HTTP beyond loopback. */
+export function isExposed(url: string): boolean {
+  return /^http:/i.test(url) && !/^(localhost|\[::1\]|127(\.\d+){3})$/.test(new URL(url).hostname)
+}

@@ -1,8 +1,7 @@
 // The only code that sees a content hash or a whole key. It sends nothing.
-import { base58btc } from 'multiformats/bases/base58'
-import { equals } from 'multiformats/bytes'
 import { Limiter, type Patience, throwIfAborted } from './async.js'
-import { type Bytes, Reader, ascii, concat, malformed, padded } from './codec.js'
+import { toBase58 } from './bases.js'
+import { type Bytes, Reader, ascii, concat, equals, malformed, padded } from './codec.js'
 import { HushdexError } from './errors.js'
 import { protocolsOf } from './metadata.js'
 import { type Bucket, type Entry, type Format, keyBits, markerOf } from './protocol.js'
@@ -83,7 +82,7 @@ async function contextSecret(format: Format, multihash: Bytes, nonce: Bytes, val
 function readPeer(reader: Reader): Peer {
   const id = reader.bytes()
   if (id.length > maxPeerIdSize) throw malformed()
-  return { id: base58btc.baseEncode(id), addrs: reader.list(() => reader.text()) }
+  return { id: toBase58(id), addrs: reader.list(() => reader.text()) }
 }
 
 function readExtended(reader: Reader): Extended[] {

@@ -1,4 +1,4 @@
-import { base64url } from 'multiformats/bases/base64'
+import { fromBase64URL } from './bases.js'
 import type { Bytes } from './codec.js'
 import { keyBits } from './protocol.js'
 
@@ -19,7 +19,7 @@ export function parseBits(text: string | null | undefined): number | undefined {
 export function parsePin(text: string): Pin {
   const [, bits, encoded, name] = /^hdx1\.(\d+)\.([\w-]{44})$/.exec(text.trim()) ?? /^hdx2\.(\d+)\.([\w-]{44})\.([\da-f]{16})$/.exec(text.trim()) ?? []
   const prefixBits = parseBits(bits)
-  const key = new Uint8Array(base64url.baseDecode(encoded ?? ''))
+  const key = fromBase64URL(encoded ?? '')
   if (prefixBits === undefined || key[0] === undefined) {
     throw new TypeError('a pin looks like hdx2.22.KEY.NAME or hdx1.22.KEY, with a key of 44 characters, as `hushdex status` prints it')
   }

@@ -7,7 +7,7 @@ import { KeyConfig, OHTTPClient } from 'ohttp-ts'
 import { type Cached, sleep } from './async.js'
 import { type Bytes, ascii, concat, padded } from './codec.js'
 import { HushdexError, hasCode, statusError } from './errors.js'
-import { type Fetch, type Reply, read, request } from './http.js'
+import { type Fetch, type Reply, isExposed, read, request } from './http.js'
 import { type Pin, parseBits } from './pin.js'
 import { lookupPath, maxResponseSize } from './protocol.js'
 import { type Identity, identityIn } from './tally.js'
@@ -31,11 +31,6 @@ function suite(): CipherSuite {
 function binaryRequest(lookup: Bytes): Bytes {
   const control = ['POST', 'https', 'hushdex.invalid', lookupPath].map((text) => concat([text.length], ascii(text)))
   return padded(concat([0], ...control, [0, lookup.length], lookup), paddedRequestSize)
-}
-
-/** Reports whether a URL is of plain HTTP beyond loopback. */
-export function isExposed(url: string): boolean {
-  return /^http:/i.test(url) && !/^(localhost|\[::1\]|127(\.\d+){3})$/.test(new URL(url).hostname)
 }
 
 /** Refuses plain HTTP beyond loopback. A relay passes sealed bytes on unchanged, so whoever sees them on both hops knows who asked. */

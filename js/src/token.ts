@@ -1,5 +1,5 @@
 import type { Fetch } from './http.js'
-import { isExposed } from './relay.js'
+import { isExposed } from './http.js'
 
 /** Returns a `fetch` that sends a reader's key with every request. It refuses `urls` that would expose it. Its errors never quote the token. */
 export function withToken(fetch: Fetch, token: string, urls: readonly string[]): Fetch {

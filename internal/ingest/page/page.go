@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -38,7 +37,6 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 // Lookups says where browsers send the page's lookups. It is given to the TypeScript client as its options.
 type Lookups struct {
 	Index []string `json:"index,omitempty"`
-	Relay []string `json:"relay,omitempty"`
 	// Expect is the index's name.
 	Expect string `json:"expect,omitempty"`
 }
@@ -58,7 +56,7 @@ func origin(text string) (string, error) {
 // origins returns the sources of all of l's URLs, each after a space.
 func (l Lookups) origins() (string, error) {
 	var all strings.Builder
-	for _, text := range slices.Concat(l.Index, l.Relay) {
+	for _, text := range l.Index {
 		source, err := origin(text)
 		if err != nil {
 			return "", err
@@ -81,7 +79,7 @@ func Handler(lookups Lookups, status func(done func(control.Status, error)), nex
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
 		s, _ := cluster.get(r.Context()) // Without one, the page says that it cannot make lookups.
 		l := lookups
-		if l.Expect = s.name; len(l.Index)+len(l.Relay) == 0 {
+		if l.Expect = s.name; len(l.Index) == 0 {
 			l.Index = s.findURLs
 		}
 		servePage(w, l)

@@ -152,11 +152,11 @@ var client;
 var finding = new AbortController();
 function obstacle() {
   if (!isSecureContext) return "Private lookups need Web Crypto, which browsers offer only to a page that is served over HTTPS.";
-  if (options.relay === void 0 && options.index === void 0) return "The index has no address for lookups just now. Load this page again later.";
+  if (options.index === void 0) return "The index has no address for lookups just now. Load this page again later.";
   return void 0;
 }
 function describePrivacy() {
-  setText("privacy", obstacle() ?? "The CID stays in your browser. The index gets only the first bits of a second hash of it, which other content shares. " + (options.relay === void 0 ? "It does see your IP address." : "A relay hides your IP address from the index."));
+  setText("privacy", obstacle() ?? "The CID stays in your browser. The index gets only the first bits of a second hash of it, which other content shares. It does see your IP address.");
 }
 function show2(tone, summary, ...parts) {
   Object.assign(element("found"), { className: `card ${tone}`, hidden: false });

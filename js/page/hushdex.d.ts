@@ -1,2 +1,0 @@
-// A worker serves the whole client as hushdex.js, beside the page's script.
-export * from '../src/index.js'
