@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [install, npm]
+  build-tags: [install, kube, npm]
 
 linters:
   default: standard
