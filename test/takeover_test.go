@@ -225,7 +225,7 @@ func TestAPolicyIsImportedAndAnIndexersListIsFollowedUnderIt(t *testing.T) {
 	host.await(unsigned, "rejected")
 	thief.await(thief.head, "rejected")
 	localtest.Eventually(t, func() error {
-		want := fmt.Sprintf("hushdex_ingest_followed_indexer_refused_publishers{indexer=%q} 1\n", indexer.URL)
+		want := `hushdex_ingest_followed_indexer_refused_publishers{indexer="1"} 1`
 		if metrics := must(get(ingest + "/metrics")).body; !bytes.Contains(metrics, []byte(want)) {
 			return fmt.Errorf("the metrics lack %s", want)
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/url"
-	"slices"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -52,9 +51,7 @@ func (f *takeoverFlags) check(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(f.sources, func(u *url.URL) bool { return u.Redacted() == source.Redacted() }) {
-			f.sources = append(f.sources, source)
-		}
+		f.sources = append(f.sources, source)
 	}
 	if _, err := carmirror.Open(ctx, f.mirrors, nil, nil); err != nil {
 		return fmt.Errorf("--car-mirror: %w", err)
@@ -64,10 +61,10 @@ func (f *takeoverFlags) check(ctx context.Context) error {
 
 // follow has a worker follow the indexers, in tasks of a group.
 func (f *takeoverFlags) follow(ctx context.Context, group *errgroup.Group, p *process.Process, w *worker.Worker) {
-	for _, source := range f.sources {
+	for i, source := range f.sources {
 		follower := importer.Follower{Source: source, Ledger: wire.Client{Catalog: wire.Blocking(w.Catalog)}, Announce: w.Announce, Log: p.Log}
 		group.Go(func() error {
-			follower.Run(ctx, f.every, p.Metrics)
+			follower.Run(ctx, f.every, p.Metrics, i+1)
 			return nil
 		})
 	}

@@ -3,7 +3,7 @@ import { counted, create, element, setText } from './dom.js'
 /** A chain's highest lag in each of some periods, oldest first. */
 export interface Series {
   Seconds: number
-  Lags: number[] | null
+  Lags: number[]
 }
 
 /** As in the chart's viewBox. */
@@ -21,7 +21,7 @@ function spanOf({ Seconds }: Series): string {
 export function drawHistory(history: readonly Series[]): void {
   shown = history
   const series = history[chosen]
-  element('history').hidden = series === undefined || !history.some(({ Lags }) => Lags?.some((lag) => lag > 0))
+  element('history').hidden = series === undefined || !history.some(({ Lags }) => Lags.some((lag) => lag > 0))
   if (series === undefined) return
   const spans = element('spans')
   if (spans.children.length !== history.length) {
@@ -35,7 +35,7 @@ export function drawHistory(history: readonly Series[]): void {
     }))
   }
   Array.from(spans.children).forEach((button, i) => { button.setAttribute('aria-pressed', String(i === chosen)) })
-  const lags = series.Lags ?? []
+  const lags = series.Lags
   const peak = Math.max(0, ...lags)
   const steps = lags.map((lag) => `V${height - (height * lag) / Math.max(peak, 1)}h1`).join('')
   element('area').setAttribute('d', `M${points - lags.length} ${height}${steps}V${height}Z`)

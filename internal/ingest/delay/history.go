@@ -41,7 +41,7 @@ func (h *history) note(now time.Time, ads uint64) {
 
 func (h *history) series() (all []Series) {
 	for i, period := range periods {
-		all = append(all, Series{int(period / time.Second), slices.Clone(h[i].lags)})
+		all = append(all, Series{int(period / time.Second), append([]uint32{}, h[i].lags...)})
 	}
 	return all
 }

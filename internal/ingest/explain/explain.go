@@ -76,7 +76,12 @@ func Peer(p wire.ProviderStatus, c Chain) Explanation {
 	if c.Rejections.Last.Defined() {
 		e.add("Last rejected", c.Rejections.Last.String()+": "+c.Rejections.Reason)
 	}
-	if e.State == wire.Acknowledged && p.PassedOver+p.Postponed+c.Skips+c.Rejections.Count > 0 {
+	switch shown := p.LastAd.Defined() && !p.Refetching && !p.Held; {
+	case e.State == wire.Hidden && c.Barred != "":
+		e.Next = causeAdvice[delay.Operator]
+	case e.State == wire.Waiting && shown && p.LastAd == c.Head:
+		e.Summary = "Indexed so far, but anything newer is stuck"
+	case e.State == wire.Acknowledged && p.PassedOver+p.Postponed+c.Skips+c.Rejections.Count > 0:
 		e.Summary, e.Next = "Indexed, with exceptions", "The index has caught up, but it rejected or skipped some of the chain. Check an advertisement's CID to see whether that one took effect."
 	}
 	e.addChain(c)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -31,10 +32,10 @@ type Follower struct {
 	refused map[peer.ID]bool
 }
 
-// Run reads the list once in a period, until ctx ends.
-func (f *Follower) Run(ctx context.Context, period time.Duration, metrics prometheus.Registerer) {
+// Run reads the list once in a period, until ctx ends. A worker's metrics are public, so they name the indexer only by a number.
+func (f *Follower) Run(ctx context.Context, period time.Duration, metrics prometheus.Registerer, number int) {
 	gauge := func(name, help string) prometheus.Gauge {
-		labels := prometheus.Labels{"indexer": f.Source.Redacted()}
+		labels := prometheus.Labels{"indexer": strconv.Itoa(number)}
 		return promauto.With(metrics).NewGauge(prometheus.GaugeOpts{Name: "hushdex_ingest_followed_indexer_" + name, Help: help, ConstLabels: labels})
 	}
 	up := gauge("up", "1 if the last attempt to read and announce the other indexer's list succeeded.")

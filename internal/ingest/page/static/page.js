@@ -49,7 +49,7 @@ function spanOf({ Seconds }) {
 function drawHistory(history2) {
   shown = history2;
   const series = history2[chosen];
-  element("history").hidden = series === void 0 || !history2.some(({ Lags }) => Lags?.some((lag) => lag > 0));
+  element("history").hidden = series === void 0 || !history2.some(({ Lags }) => Lags.some((lag) => lag > 0));
   if (series === void 0) return;
   const spans = element("spans");
   if (spans.children.length !== history2.length) {
@@ -65,7 +65,7 @@ function drawHistory(history2) {
   Array.from(spans.children).forEach((button, i) => {
     button.setAttribute("aria-pressed", String(i === chosen));
   });
-  const lags = series.Lags ?? [];
+  const lags = series.Lags;
   const peak = Math.max(0, ...lags);
   const steps = lags.map((lag) => `V${height - height * lag / Math.max(peak, 1)}h1`).join("");
   element("area").setAttribute("d", `M${points - lags.length} ${height}${steps}V${height}Z`);
