@@ -156,7 +156,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A node is much slower than the rest to write to its disk. hushdex status names it."}
       - alert: HushdexDiskFilling
-        expr: hushdex_disk_free_bytes / hushdex_disk_size_bytes < 0.2
+        expr: hushdex_disk_free_bytes / hushdex_disk_size_bytes < 0.2 or hushdex_node_disk_bytes / (hushdex_node_capacity_bytes > 0) > 0.8
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "The disk of {{ $labels.instance }} is over 80% full"}

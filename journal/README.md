@@ -221,6 +221,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [replacing-credentials](replacing-credentials.md) | Each connection uses the newest set that both ends trust, so two rolling restarts replace the credentials, and pins outlast them. | |
 | [rolling-upgrades](rolling-upgrades.md) | The cluster version is the version of the rules, and rises once every process reports the new program. Until then old workers follow all chains, and any process can go back. | |
 | [silent-name-servers](silent-name-servers.md) | A look-up outlives its dial, and its answer serves later ones. Longer limits would not have done. | |
+| [capacity](capacity.md) | Shares follow the disks' sizes, and a change that would not fit is refused. Twelve nodes gave way to three with no refusal. | |
 | [gate](gate.md) | `can-stop` asks what remains of each team. A stopped process stays expected, and a server learns from its health checks how long to fail `/ready`. | |
 | [settings](settings.md) | A file or a variable becomes a flag, with its text unchanged, and what must be the same everywhere is a row of the ledger. One start of a node in eight touched 768 MiB. | |
 

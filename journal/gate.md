@@ -17,6 +17,8 @@ Members' zones come from the probe that status already sent to each, so nothing 
 
 The log already listed fronts, workers and spares, and dropped each on SIGTERM. The fix deletes that. A new name still takes the place of a front or worker that is down, as it did, and now also of one that is stopping: a replacement that started within 2 s would otherwise have left a problem behind. Exporters were only in the leader's memory, and got a list.
 
+I first made every missing spare a problem. Three scripts that expect `Healthy` beside a dead one then failed, as operators' scripts would. So a spare that dies gets a notice, and one that was stopped is a problem. The log can record the difference only once the version has risen. Before that, an election turns the problem into a notice, and the rise still waits for the spare.
+
 A drained node becomes a spare, and the manual says to stop it. To keep that from being a problem, the node reports whether it has been in a group since it started. The leader could not know that after an election, and the list's format is frozen until the version rises. If such a node is killed and the leader then changes, it has to be forgotten by hand.
 
 ## How long to fail `/ready`
@@ -33,4 +35,4 @@ A balancer that has checked fewer than four times is not waited for. A reader wh
 
 In the script all three names led nowhere at once, so no change to the client could have helped. The layout could carry IP addresses, but that would bypass the operator's DNS and certificates. So the server connects to its own URL, and is a problem until that works. This is kept out of `/ready`, since Kubernetes may publish a name only once its pod is ready. With that, none of 640 lookups failed or took over 0.01 s.
 
-The server sees only its own resolver. A reader's cache can lag by one more TTL, which is not covered.
+I took that for the end of it, but with two fronts in place of three the slowest lookup still took 1.0 s. The second front stopped before the gateway had gone back to the first. So a server whose name was late waits as long again, and at least 4 s, which also allows for other resolvers. With two fronts the slowest of 740 lookups then took 0.01 s. A resolver that has cached the old address for longer still is not covered.

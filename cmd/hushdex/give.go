@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,6 +49,11 @@ func only(verb operator.Verb) func([]string) (operator.Command, error) {
 
 // give has a command carried out and listed in the history, prints its effect, and saves it if its verb calls for that.
 func give(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, client *control.Client, c operator.Command, out io.Writer) error {
+	if slices.Contains([]operator.Verb{operator.DrainGroups, operator.ForgetSpare, operator.ForgetExporter}, c.Verb) {
+		if err := needNewLeader(ctx, client); err != nil {
+			return err
+		}
+	}
 	saved := c.Verb.Survival() != operator.Unsaved
 	if saved {
 		guardChange(flags, client)
@@ -55,6 +61,15 @@ func give(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, cl
 	err := administer(ctx, client, listed(cmd, c), out)
 	if saved && err == nil {
 		noteChange(ctx, cmd, flags, client)
+	}
+	return err
+}
+
+// needNewLeader is for what release ab2859b0 does not know, and would refuse with a misleading reason.
+func needNewLeader(ctx context.Context, client *control.Client) error {
+	cluster, err := wire.Promise(client.Status)(ctx)
+	if err == nil && cluster.Upgrade == nil {
+		return errors.New("the catalog's leader runs an earlier release, which lacks this: upgrade the members first")
 	}
 	return err
 }

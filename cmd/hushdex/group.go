@@ -24,8 +24,18 @@ func init() {
 	group := newParent("group", "Grow, shrink or repair the groups of nodes while they serve")
 	flags := process.AddAdminFlags(group.PersistentFlags())
 	wait := group.PersistentFlags().Bool("wait", false, "return only once the data has moved")
+	dryRun := group.PersistentFlags().Bool("dry-run", false, "change nothing, and show the bytes to copy and how full each group would be")
+	asJSON := group.PersistentFlags().Bool("json", false, "with --dry-run, print JSON")
 	reshape := func(cmd *cobra.Command, command operator.Command) error {
+		if *asJSON && !*dryRun {
+			return errors.New("--json needs --dry-run")
+		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
+			if *dryRun {
+				return preview(ctx, client, command, cmd.OutOrStdout(), *asJSON)
+			} else if command.Verb == operator.MendZones {
+				return mendZones(ctx, cmd, client)
+			}
 			before, err := wire.Promise(client.Status)(ctx)
 			if err != nil {
 				return err
@@ -37,7 +47,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			if !fulfils(before.Map, after.Map, command) {
+			if !fulfils(before.Map, after, command) {
 				return errors.New("the move was cancelled; `hushdex status` shows each group's share")
 			}
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), "done")
@@ -48,8 +58,8 @@ func init() {
 	var shareZones bool
 	add := &cobra.Command{
 		Use:   "add",
-		Short: "Make groups of spare nodes, and give each an equal share of the shards",
-		Long:  "Make groups of spare nodes. Start three new nodes for each group first, in three zones if zones are set.",
+		Short: "Make groups of spare nodes, and give each a share of the shards by its capacity",
+		Long:  "Make groups of the largest spare nodes. Start three new nodes for each group first, in three zones if zones are set.",
 		Args:  cobra.NoArgs,
 	}
 	count := add.Flags().Int("count", 1, "how many groups to add")
@@ -62,7 +72,7 @@ func init() {
 
 	replace := &cobra.Command{
 		Use:   "replace NODE",
-		Short: "Give a node's place in its group to a spare",
+		Short: "Give a node's place in its group to a spare that has room",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return reshape(cmd, operator.Command{Verb: operator.ReplaceNode, Name: args[0], ShareZones: shareZones})
@@ -73,15 +83,22 @@ func init() {
 	}
 
 	group.AddCommand(add, replace, &cobra.Command{
-		Use:   "drain GROUP",
-		Short: "Move a group's shards to the others, after which its nodes are spares",
-		Args:  cobra.ExactArgs(1),
+		Use:   "drain GROUP...",
+		Short: "Move the shards of some groups to the others, after which their nodes are spares",
+		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			id, err := strconv.ParseUint(args[0], 10, 32)
-			if err != nil || id == 0 {
-				return fmt.Errorf("%q is not a group's number; `hushdex status` lists them", args[0])
+			var ids []index.GroupID
+			for _, arg := range args {
+				id, err := strconv.ParseUint(arg, 10, 32)
+				if err != nil || id == 0 {
+					return fmt.Errorf("%q is not a group's number; `hushdex status` lists them", arg)
+				}
+				ids = append(ids, index.GroupID(id))
 			}
-			return reshape(cmd, operator.Command{Verb: operator.DrainGroup, Group: index.GroupID(id)})
+			if len(ids) == 1 { // which a leader of release ab2859b0 takes too
+				return reshape(cmd, operator.Command{Verb: operator.DrainGroup, Group: ids[0]})
+			}
+			return reshape(cmd, operator.Command{Verb: operator.DrainGroups, Groups: ids})
 		},
 	}, &cobra.Command{
 		Use:   "mend",
@@ -90,10 +107,11 @@ func init() {
 Nodes without --zone are spread over their hosts, as far as that is possible.
 
 Each step changes one node of a group, which copies its shards while the other two
-serve. The command waits for each step. If it is stopped, run it again.`,
+serve. The command waits for each step. If it is stopped, run it again.
+--dry-run shows only the first step.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error { return mendZones(ctx, cmd, client) })
+			return reshape(cmd, operator.Command{Verb: operator.MendZones})
 		},
 	}, &cobra.Command{
 		Use:   "cancel",
@@ -104,7 +122,7 @@ serve. The command waits for each step. If it is stopped, run it again.`,
 		},
 	}, &cobra.Command{
 		Use:   "balance",
-		Short: "Give every group an equal share again, after a move was cancelled half way",
+		Short: "Give every group its share again, after a move was cancelled half way or capacities have changed",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return reshape(cmd, operator.Command{Verb: operator.Balance})
@@ -132,19 +150,19 @@ func mendZones(ctx context.Context, cmd *cobra.Command, client *control.Client) 
 }
 
 // fulfils reports whether a move that has ended did what was ordered.
-func fulfils(before, after *index.Map, command operator.Command) bool {
-	uneven, _ := placement.Balance(after) // fails only during a move
+func fulfils(before *index.Map, cluster control.Status, command operator.Command) bool {
+	after := cluster.Map
 	switch {
 	case before == nil:
 		return true
 	case command.Verb == operator.AddGroups:
-		return uneven == nil && len(after.Groups) >= len(before.Groups)+command.Count
-	case command.Verb == operator.DrainGroup:
-		return !after.Owns(command.Group)
+		return placement.Balanced(after, status.Capacities(cluster)) && len(after.Groups) >= len(before.Groups)+command.Count
+	case command.Verb == operator.DrainGroup, command.Verb == operator.DrainGroups:
+		return !after.Owns(command.Group) && !slices.ContainsFunc(command.Groups, after.Owns)
 	case command.Verb == operator.ReplaceNode:
 		return after.GroupOf(command.Name) != before.GroupOf(command.Name)
 	}
-	return uneven == nil || command.Verb != operator.Balance
+	return command.Verb != operator.Balance || placement.Balanced(after, status.Capacities(cluster))
 }
 
 // awaitedNodes reports whether a move that began at before, which may be nil, still waits for some node, and names those that are down or cannot write.

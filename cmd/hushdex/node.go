@@ -59,6 +59,8 @@ type nodeFlags struct {
 	// preferZone saves traffic between close zones. It is off by default, since each node then serves all of its group's slots.
 	// Turn it on where that traffic costs more than disk reads do. Distant zones are avoided anyway. See journal/nearness.md.
 	preferZone bool
+	// capacityMiB is 0 for the whole disk.
+	capacityMiB uint32
 	// stopDelay is 0 unless the operator has fixed it.
 	stopDelay time.Duration
 }
@@ -81,6 +83,7 @@ func addNodeCommand(command *cobra.Command, isFront bool) {
 	flags.DurationVar(&f.stopDelay, "stop-delay", 0, fmt.Sprintf(
 		"`time` for which /ready fails and lookups go on, once told to stop (default: three checks of whoever keeps asking for /ready, up to %v)", process.MaxStopDelay))
 	if !isFront {
+		flags.Uint32Var(&f.capacityMiB, "capacity-mib", 0, "`MiB` that the node may store; groups get shares by their smallest node's (default: the size of the disk of --dir)")
 		flags.StringVar(&f.archiveURL, "archive", "", "the `URL` of the catalog's archive, to copy entries to and restore them from: "+archiveURLs)
 	}
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -150,7 +153,7 @@ func (f *nodeFlags) run(ctx context.Context) error {
 	accounts := access.NewAccounts()
 	shards, err := replica.Open(p.Loop, replica.Config{
 		Node: index.Node{Name: p.Name, Zone: f.zone, Mesh: string(p.Mesh), URL: p.URL}, HostLocks: locks,
-		Archive: location, Accounts: accounts,
+		Archive: location, Accounts: accounts, Capacity: uint64(f.capacityMiB) << 20,
 		Front: f.isFront, Catalog: p.Catalog, FS: diskio.Disk, Dir: p.Dir, OpenStore: filestore.Options{CacheBytes: int64(cache) << 20}.Open, Log: p.Log, Metrics: p.Metrics,
 	})
 	if err != nil {

@@ -58,6 +58,10 @@ func (l *leader) carryOut(from caller, c operator.Command) {
 		l.forget(from, l.fronts.ExpectedExporters, "exporter", c.Name)
 	case operator.ForgetSpare:
 		l.forget(from, l.spares, "spare", c.Name)
+	case 0:
+		l.refuse(from, "its leader does not know this command: upgrade the members first")
+	case operator.Preview:
+		l.preview(from, c.Previewed)
 	default:
 		l.reshape(from, c)
 	}
@@ -103,6 +107,19 @@ func (l *leader) reshape(from caller, c operator.Command) {
 	default:
 		l.refuse(from, logstate.ErrNotProposed.Error())
 	}
+}
+
+// preview first lets every node report to a new leader.
+func (l *leader) preview(from caller, request []byte) {
+	c, err := operator.FromRequest(request)
+	if err != nil {
+		l.refuse(from, "the request is malformed")
+		return
+	}
+	l.once(from, func() bool { return l.log.Age() >= session.SilentAfter && l.planner.ChangedAt() <= l.state.Committed }, func() {
+		preview, err := l.planner.Preview(c, l.rounds.Proposed())
+		l.replyOrRefuse(from, preview, err)
+	})
 }
 
 // An expectedList is the processes of one role that ought to be running.

@@ -73,6 +73,7 @@ var everyCommand = map[string]tabledCommand{
 	"group add":                 {order: operator.Command{Verb: operator.AddGroups, Count: 1, ShareZones: true}, spares: true},
 	"group replace":             {order: operator.Command{Verb: operator.ReplaceNode, Name: "a"}, spares: true},
 	"group drain":               {order: operator.Command{Verb: operator.DrainGroup, Group: 1}},
+	"group drain of several":    {order: operator.Command{Verb: operator.DrainGroups, Groups: []index.GroupID{1, 2}}},
 	"group cancel":              {order: operator.Command{Verb: operator.CancelMoves}, first: []any{addGroup}, spares: true},
 	"group balance":             {order: operator.Command{Verb: operator.Balance}},
 	"group mend":                {order: operator.Command{Verb: operator.MendZones}},
@@ -94,7 +95,7 @@ var everyCommand = map[string]tabledCommand{
 }
 
 func TestTheTableHasEveryOrderOfTheCatalog(t *testing.T) {
-	covered := []operator.Verb{operator.NoteChange, operator.VerifyArchive, operator.SnapshotArchive} // which the history does not list
+	covered := []operator.Verb{operator.NoteChange, operator.VerifyArchive, operator.SnapshotArchive, operator.Preview} // which the history does not list
 	for _, row := range everyCommand {
 		if order, is := row.order.(operator.Command); is {
 			covered = append(covered, order.Verb)
@@ -166,8 +167,11 @@ func (s *stage) finish(c *command, refused bool) {
 func (row tabledCommand) stage(t *testing.T) *stage {
 	order, _ := row.order.(operator.Command)
 	nodes := []string{"a", "b", "c"}
-	if order.Verb == operator.DrainGroup {
+	switch order.Verb {
+	case operator.DrainGroup:
 		nodes = append(nodes, "d", "e", "f")
+	case operator.DrainGroups:
+		nodes = append(nodes, "d", "e", "f", "g", "h", "i")
 	}
 	s := newStageOf(t, nodes...)
 	if row.spares {

@@ -22,8 +22,8 @@ func TestAHungOrStoppedSpareIsMissedAfterAllMembersRestart(t *testing.T) {
 		m.Start()
 	}
 	_, l := s.leader()
-	if s.w.Run(5 * time.Second); !slices.Equal(l.spares.Silent(), []string{"hung", "stopped"}) {
-		t.Fatalf("the silent spares are %q", l.spares.Silent())
+	if s.w.Run(5 * time.Second); !slices.Equal(l.spares.Silent(), []string{"hung", "stopped"}) || !slices.Equal(l.spares.Stopped(), []string{"stopped"}) {
+		t.Fatalf("the silent spares are %q, of which %q were stopped", l.spares.Silent(), l.spares.Stopped())
 	}
 	thaw()
 	s.within(time.Second, "the hung spare is back", func() bool { return slices.Equal(l.spares.Down(), []string{"stopped"}) })

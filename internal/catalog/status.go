@@ -60,8 +60,9 @@ func (l *leader) rollCall(from caller, asked time.Duration) {
 		l.env.After(tickPeriod/2, func() { l.rollCall(from, asked) })
 	default:
 		l.fronts.Refresh()
+		l.spares.Tick()
 		status := l.status()
-		status.SparesSilent = l.spares.Silent()
+		status.SparesSilent, status.SparesStopped = l.spares.Silent(), l.spares.Stopped()
 		l.replyJSON(from, status)
 	}
 }

@@ -114,7 +114,7 @@ func TestADrainIsCancelledHalfWayAndEvenedOut(t *testing.T) {
 		mend()
 		c.give(operator.Command{Verb: operator.Balance})
 		c.awaitRecovery()
-		if next, err := placement.Balance(c.status.Map); next != nil || err != nil || len(c.status.Map.Groups) != 3 {
+		if next, err := placement.Balance(c.status.Map, nil); next != nil || err != nil || len(c.status.Map.Groups) != 3 {
 			t.Fatalf("the map is %+v", c.status.Map)
 		}
 	})

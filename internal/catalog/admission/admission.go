@@ -316,6 +316,7 @@ func (h *heldStep) waitsFor(overrun int64) bool {
 
 // reviewDisks finds a group that needs its full nodes. Each addition would be more for their reserves to take, on the way to the map that relieves them.
 // A group goes on with one complete node that has room to spare, except while the others are spending theirs on a move that they can follow.
+// A node that has reached its capacity still follows the log, so it stops its group by itself.
 func (q *Queue) reviewDisks() {
 	q.fullGroup, q.diskRoom = 0, 0
 	for _, g := range q.log.Groups() {
@@ -324,6 +325,9 @@ func (q *Queue) reviewDisks() {
 			s := q.nodes.Latest(node.Name)
 			if !q.nodes.Up(s) {
 				continue
+			}
+			if s.Space.Reached(s.DiskBytes) && q.log.Shards.Owns(g.ID) {
+				q.fullGroup = g.ID
 			}
 			if s.Full || s.LogFull {
 				full, spending = full+1, spending || s.Full && q.awaitsRelief(s, g.ID)

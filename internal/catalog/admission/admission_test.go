@@ -249,7 +249,7 @@ func TestAdditionsWaitForSpentReservesOnlyWhileAMoveCanRelieveThem(t *testing.T)
 	if spend(1); f.FullGroup() != 0 {
 		t.Error("additions wait though no shard moves, and one node has room")
 	}
-	draining, err := placement.Drain(f.Shards, 1)
+	draining, err := placement.Drain(f.Shards, nil, 1)
 	if err != nil {
 		t.Fatal(err)
 	}

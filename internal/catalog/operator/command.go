@@ -7,8 +7,10 @@ package operator
 
 import (
 	"cmp"
+	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -107,13 +109,13 @@ const (
 	SizePin
 	// RetireKeys drops every Oblivious HTTP key but the one offered.
 	RetireKeys
-	// AddGroups makes Count groups of spare nodes, and moves an equal share of the shards to each.
+	// AddGroups makes Count groups of spare nodes, and moves its share of the shards to each.
 	AddGroups
 	// CancelMoves leaves every shard with its present owner.
 	CancelMoves
 	// MendZones changes at most one node in each group, so that fewer share a zone. It is given until none does.
 	MendZones
-	// Balance moves shards until every group has an equal share.
+	// Balance moves shards until every group has the share that its capacity calls for.
 	Balance
 	// DrainGroup moves the shards of Group to the others. Its nodes then become spares.
 	DrainGroup
@@ -129,6 +131,10 @@ const (
 	AllowKeyless
 	// RefuseKeyless turns them away.
 	RefuseKeyless
+	// DrainGroups is DrainGroup for all of Groups. It has fields of its own, so that an earlier release refuses it.
+	DrainGroups
+	// Preview asks what the command in Previewed would do. It changes nothing.
+	Preview
 )
 
 // A Command is the operator's. Each Verb reads only the fields that it names.
@@ -157,7 +163,10 @@ type Command struct {
 	Name     string
 	Names    []string
 	Group    index.GroupID
+	Groups   []index.GroupID
 	Count    int
+	// Previewed is the request of another command. It is nested, so that an earlier release cannot take it for an order.
+	Previewed json.RawMessage
 	// ShareZones lets AddGroups or ReplaceNode put two nodes of a group in one zone, if the spares leave no other way.
 	ShareZones bool
 	PinBits    uint8
@@ -286,6 +295,10 @@ var table = map[Verb]row{
 		}},
 	DrainGroup: {words: "group drain",
 		request: func(c *Command) []field { return []field{required("drain_group", &c.Group)} }},
+	DrainGroups: {words: "group drain",
+		request: func(c *Command) []field { return []field{required("drain_groups", &c.Groups)} }},
+	Preview: {repeat: Freely, unstamped: true,
+		request: func(c *Command) []field { return []field{required("preview", &c.Previewed)} }},
 	CancelMoves: {words: "group cancel", request: flag("cancel_moves")},
 	MendZones:   {words: "group mend", repeat: Freely, request: flag("mend_zones")},
 	Balance:     {words: "group balance", request: flag("balance")},
@@ -320,6 +333,14 @@ func (v Verb) Survival() Survival { return table[v].survival }
 
 // Setting returns the same verb for all those that overwrite each other's effect.
 func (v Verb) Setting() Verb { return cmp.Or(table[v].overwrites, v) }
+
+// MovesData reports whether the verb changes which nodes hold which slots.
+func (v Verb) MovesData() bool { return strings.HasPrefix(v.Words(), "group ") }
+
+// PreviewOf returns the command that asks what c would do.
+func PreviewOf(c Command) Command {
+	return Command{Verb: Preview, Previewed: c.AppendRequest([]byte("{}"))}
+}
 
 // IsLeaders reports whether the catalog's leader carries the verb out, and not the ledger.
 func (v Verb) IsLeaders() bool { return table[v].request != nil }

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hushdex/hushdex/internal/index"
+
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 )
@@ -43,6 +45,8 @@ var requests = map[string]Command{
 	`{"mend_zones":true}`:                        {Verb: MendZones},
 	`{"balance":true}`:                           {Verb: Balance},
 	`{"drain_group":3}`:                          {Verb: DrainGroup, Group: 3},
+	`{"drain_groups":[3,4]}`:                     {Verb: DrainGroups, Groups: []index.GroupID{3, 4}},
+	`{"preview":{"balance":true}}`:               PreviewOf(Command{Verb: Balance}),
 	`{"replace_node":"n"}`:                       {Verb: ReplaceNode, Name: "n"},
 	`{"replace_node":"n","share_zones":true}`:    {Verb: ReplaceNode, Name: "n", ShareZones: true},
 

@@ -37,7 +37,7 @@ func fewestHosts(m *index.Map) int {
 
 func TestNodesWithoutZonesAreSpreadOverTheirHosts(t *testing.T) {
 	for hosts, want := range map[string]int{"xxxyyyzzz": 3, "xxyyzz": 3, "xxxyyy": 2, "xxxxyy": 2, "xxxxxx": 1} {
-		m, err := First(index.Compact, withoutZones(hosts), len(hosts)/GroupSize, ZonesApart)
+		m, err := First(index.Compact, withoutZones(hosts), len(hosts)/GroupSize, ZonesApart, nil)
 		if err != nil || fewestHosts(m) != want {
 			t.Errorf("%s: the map is %+v, %v", hosts, m, err)
 		}
@@ -60,7 +60,7 @@ func inOrder(nodes []index.Node, groups int) (*index.Map, []index.Node) {
 func mendFully(t rapid.TB, m *index.Map, nodes []index.Node) *index.Map {
 	for range 50 {
 		spares := slices.DeleteFunc(slices.Clone(nodes), func(n index.Node) bool { return m.GroupOf(n.Name) != 0 })
-		next, err := Mend(m, spares, func(index.Group) bool { return true })
+		next, err := Mend(m, spares, func(index.Group) bool { return true }, nil)
 		if err != nil {
 			t.Fatal(err)
 		} else if next == nil {
@@ -96,7 +96,7 @@ func TestHostsNeverMakeAGroupShareAZone(t *testing.T) {
 		if Capacity(nodes) == 0 {
 			return
 		}
-		m, err := First(index.Compact, nodes, Capacity(nodes), ZonesApart)
+		m, err := First(index.Compact, nodes, Capacity(nodes), ZonesApart, nil)
 		if err != nil || slices.ContainsFunc(m.Groups, sharesAZone) {
 			t.Fatalf("the map is %+v, %v", m, err)
 		}
@@ -107,7 +107,7 @@ func TestHostsNeverMakeAGroupShareAZone(t *testing.T) {
 func TestANewClusterWithoutZonesNeedsNoMending(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		nodes := withoutZones(rapid.StringMatching("w{0,7}x{0,7}y{0,7}z{3,9}").Draw(t, "hosts"))
-		m, _ := First(index.Compact, nodes, Capacity(nodes), ZonesApart)
+		m, _ := First(index.Compact, nodes, Capacity(nodes), ZonesApart, nil)
 		if mended := mendFully(t, m, nodes); mended != m {
 			t.Fatalf("%+v is mended to %+v", m.Groups, mended.Groups)
 		}

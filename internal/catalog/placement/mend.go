@@ -22,7 +22,7 @@ func SharedHost(m *index.Map, g index.Group, spares []index.Node) string {
 	if place < 0 {
 		return ""
 	}
-	step := newMending(slices.Clone(m.Groups), spares)
+	step := newMending(slices.Clone(m.Groups), spares, nil)
 	if step.improve(g, place); len(step.replacements) == 0 {
 		return ""
 	}
@@ -31,7 +31,7 @@ func SharedHost(m *index.Map, g index.Group, spares []index.Node) string {
 
 // Mend takes groups that share a zone or a host a step toward three. It changes at most one node of each group, and
 // only in groups that are whole, so that two replicas go on serving. It returns nil if the map is Mended.
-func Mend(m *index.Map, spares []index.Node, whole func(index.Group) bool) (*index.Map, error) {
+func Mend(m *index.Map, spares []index.Node, whole func(index.Group) bool, capacities Capacities) (*index.Map, error) {
 	if Mended(m, spares) {
 		return nil, nil
 	}
@@ -39,7 +39,7 @@ func Mend(m *index.Map, spares []index.Node, whole func(index.Group) bool) (*ind
 		return nil, ErrMoving
 	}
 	free := slices.DeleteFunc(slices.Clone(m.Groups), func(g index.Group) bool { return !whole(g) })
-	if replacements := newMending(free, spares).plan(); len(replacements) > 0 {
+	if replacements := newMending(free, spares, capacities).plan(); len(replacements) > 0 {
 		return Replace(m, replacements), nil
 	} else if len(free) < len(m.Groups) {
 		return nil, ErrNotWhole
@@ -60,8 +60,8 @@ type mending struct {
 	replacements map[string]index.Node
 }
 
-func newMending(free []index.Group, spares []index.Node) *mending {
-	return &mending{free, partition(spares, DomainOf), map[string]index.Node{}}
+func newMending(free []index.Group, spares []index.Node, capacities Capacities) *mending {
+	return &mending{free, partition(spares, DomainOf, capacities), map[string]index.Node{}}
 }
 
 func (m *mending) plan() map[string]index.Node {

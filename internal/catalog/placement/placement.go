@@ -17,15 +17,19 @@ const GroupSize = 3
 var ErrMoving = errors.New("shards are still moving; wait until `hushdex status` shows that they are done, or run `hushdex group cancel`")
 
 // First returns a cluster's first map, of count groups.
-func First(format index.Format, nodes []index.Node, count int, zoning Zoning) (*index.Map, error) {
-	groups, err := formGroups(nodes, count, 1, zoning)
+func First(format index.Format, nodes []index.Node, count int, zoning Zoning, capacities Capacities) (*index.Map, error) {
+	groups, err := formGroups(nodes, count, 1, zoning, capacities)
 	if err != nil {
 		return nil, err
 	}
-	m := &index.Map{Version: 1, Format: format, Groups: groups}
+	shares, err := capacities.shares(groups)
+	if err != nil {
+		return nil, err
+	}
+	m, first := &index.Map{Version: 1, Format: format, Groups: groups}, 0
 	for i, g := range groups {
-		span := index.Span{First: index.Slot(i * index.Slots / len(groups)), Last: index.Slot((i+1)*index.Slots/len(groups) - 1)}
-		m.Shards = append(m.Shards, index.Shard{Span: span, Owner: g.ID})
+		m.Shards = append(m.Shards, index.Shard{Span: index.Span{First: index.Slot(first), Last: index.Slot(first + shares[i] - 1)}, Owner: g.ID})
+		first += shares[i]
 	}
 	return m, nil
 }
@@ -48,53 +52,61 @@ func WithKeys(m *index.Map, keys index.OHTTPKeys) *index.Map {
 	return next
 }
 
-// Grow adds count groups of spares, and makes them the move targets of an equal share of the slots.
-func Grow(m *index.Map, spares []index.Node, count int, zoning Zoning) (*index.Map, error) {
+// Grow adds count groups of the largest spares, and makes them the move targets of their shares.
+func Grow(m *index.Map, spares []index.Node, count int, zoning Zoning, capacities Capacities) (*index.Map, error) {
 	if Moving(m) {
 		return nil, ErrMoving
 	}
-	added, err := formGroups(spares, count, m.Groups[len(m.Groups)-1].ID+1, zoning)
+	added, err := formGroups(spares, count, m.Groups[len(m.Groups)-1].ID+1, zoning, capacities)
 	if err != nil {
 		return nil, err
 	}
 	next := successor(m)
 	next.Groups = append(next.Groups, added...)
-	next.Shards = balance(m.Shards, next.Groups)
-	return next, nil
+	return rebalanced(next, next.Groups, capacities)
 }
 
-// Drain makes the other groups the move targets of a group's slots. A group that owns none just leaves.
-func Drain(m *index.Map, id index.GroupID) (*index.Map, error) {
-	staying := slices.DeleteFunc(slices.Clone(m.Groups), func(g index.Group) bool { return g.ID == id })
+// Drain makes the other groups the move targets of some groups' slots. If those own none, they just leave.
+func Drain(m *index.Map, capacities Capacities, ids ...index.GroupID) (*index.Map, error) {
+	for _, id := range ids {
+		if m.Group(id).ID == 0 {
+			return nil, fmt.Errorf("there is no group %d", id)
+		}
+	}
+	staying := slices.DeleteFunc(slices.Clone(m.Groups), func(g index.Group) bool { return slices.Contains(ids, g.ID) })
 	switch {
-	case len(staying) == len(m.Groups):
-		return nil, fmt.Errorf("there is no group %d", id)
 	case len(staying) == 0:
 		return nil, errors.New("the last group cannot be drained")
-	case !m.Owns(id):
+	case !slices.ContainsFunc(ids, m.Owns):
 		return reassign(m, func(s *index.Shard) {
-			if s.MoveTarget == id {
+			if slices.Contains(ids, s.MoveTarget) {
 				s.MoveTarget = 0
 			}
 		}), nil
 	case Moving(m):
 		return nil, ErrMoving
 	}
-	next := successor(m)
-	next.Shards = balance(m.Shards, staying)
-	return next, nil
+	return rebalanced(successor(m), staying, capacities)
 }
 
-// Balance evens out the shares that a cancelled move has left. It returns nil if they are even.
-func Balance(m *index.Map) (*index.Map, error) {
+// Balance gives every group its share again, as after a cancelled move or a change of capacity. It returns nil if the map is Balanced.
+func Balance(m *index.Map, capacities Capacities) (*index.Map, error) {
 	if Moving(m) {
 		return nil, ErrMoving
 	}
-	next := successor(m)
-	next.Shards = balance(m.Shards, m.Groups)
-	if !Moving(next) {
+	if Balanced(m, capacities) {
 		return nil, nil
 	}
+	return rebalanced(successor(m), m.Groups, capacities)
+}
+
+// rebalanced sets the move targets of a new map, so that the given groups end with their shares.
+func rebalanced(next *index.Map, groups []index.Group, capacities Capacities) (*index.Map, error) {
+	shares, err := capacities.shares(groups)
+	if err != nil {
+		return nil, err
+	}
+	next.Shards = balance(next.Shards, groups, shares)
 	return next, nil
 }
 
@@ -109,14 +121,14 @@ func Cancel(m *index.Map, goesBack func(index.Shard) bool) *index.Map {
 	})
 }
 
-// balance names move targets so that the given groups end with equal shares and any other with none. It moves no more than that takes.
-func balance(shards []index.Shard, groups []index.Group) []index.Shard {
+// balance names move targets so that the given groups end with so many slots each, and any other with none. It moves no more than that takes.
+func balance(shards []index.Shard, groups []index.Group, shares []int) []index.Shard {
 	excess := map[index.GroupID]int{}
 	for _, s := range shards {
 		excess[s.Owner] += s.Len()
 	}
 	for i, g := range groups {
-		excess[g.ID] -= (i+1)*index.Slots/len(groups) - i*index.Slots/len(groups)
+		excess[g.ID] -= shares[i]
 	}
 	var balanced []index.Shard
 	targets := groups

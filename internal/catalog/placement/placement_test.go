@@ -39,7 +39,7 @@ func checkEven(t failer, m *index.Map, groups int) {
 }
 
 func TestAThousandNodesFormEvenGroups(t *testing.T) {
-	m, err := First(index.Compact, nodesFrom(0, 1000), 333, ZonesApart)
+	m, err := First(index.Compact, nodesFrom(0, 1000), 333, ZonesApart, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -48,18 +48,18 @@ func TestAThousandNodesFormEvenGroups(t *testing.T) {
 
 func TestGrowingAndDrainingKeepSharesEvenAndMoveLittle(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m, _ := First(index.Compact, nodesFrom(0, 3), 1, ZonesApart)
+		m, _ := First(index.Compact, nodesFrom(0, 3), 1, ZonesApart, nil)
 		for step := 1; step <= 8; step++ {
 			groups := len(m.Groups)
 			var share int
 			var next *index.Map
 			var err error
 			if groups > 1 && rapid.Bool().Draw(t, "drain") {
-				next, err = Drain(m, rapid.SampledFrom(m.Groups).Draw(t, "group").ID)
+				next, err = Drain(m, nil, rapid.SampledFrom(m.Groups).Draw(t, "group").ID)
 				groups, share = groups-1, index.Slots/groups
 			} else {
 				count := rapid.IntRange(1, 4).Draw(t, "count")
-				next, err = Grow(m, nodesFrom(100*step, 3*count), count, ZonesApart)
+				next, err = Grow(m, nodesFrom(100*step, 3*count), count, ZonesApart, nil)
 				groups, share = groups+count, index.Slots*count/(groups+count)
 			}
 			if err != nil || !next.Valid() || next.Version != m.Version+1 {
@@ -77,7 +77,7 @@ func TestGrowingAndDrainingKeepSharesEvenAndMoveLittle(t *testing.T) {
 			if moving > share+2*groups {
 				t.Fatalf("%d slots move where %d would do", moving, share)
 			}
-			if _, err := Grow(next, nodesFrom(0, 3), 1, ZonesApart); !errors.Is(err, ErrMoving) {
+			if _, err := Grow(next, nodesFrom(0, 3), 1, ZonesApart, nil); !errors.Is(err, ErrMoving) {
 				t.Fatalf("a second move during the first gave %v", err)
 			}
 			for _, late := range []*index.Map{next, HandOver(next, func(index.Group) bool { return true })} {

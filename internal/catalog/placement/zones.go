@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -85,11 +86,13 @@ func DomainOf(n index.Node) string {
 	return zoneOf(n)
 }
 
-// partition sorts nodes into sets of the same key, in an order that follows from their zones and names. Each node whose key is "" is alone in one.
-func partition(nodes []index.Node, keyOf func(index.Node) string) (sets [][]index.Node) {
+// partition sorts nodes into sets of the same key, by zone, then the largest first, and then by name. Each node whose key is "" is alone in one.
+func partition(nodes []index.Node, keyOf func(index.Node) string, capacities Capacities) (sets [][]index.Node) {
 	places := map[string]int{}
 	for _, n := range slices.SortedFunc(slices.Values(nodes), func(a, b index.Node) int {
-		return cmp.Or(cmp.Compare(zoneOf(a), zoneOf(b)), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(
+			cmp.Compare(zoneOf(a), zoneOf(b)), cmp.Compare(capacities[b.Name], capacities[a.Name]), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name),
+		)
 	}) {
 		key := keyOf(n)
 		if _, known := places[key]; !known || key == "" {
@@ -101,8 +104,10 @@ func partition(nodes []index.Node, keyOf func(index.Node) string) (sets [][]inde
 }
 
 // Capacity returns how many groups the nodes make with their zones apart. Of n groups, a zone can serve n.
-func Capacity(nodes []index.Node) int {
-	zones := partition(nodes, zoneOf)
+func Capacity(nodes []index.Node) int { return groupsApart(nodes, zoneOf) }
+
+func groupsApart(nodes []index.Node, keyOf func(index.Node) string) int {
+	zones := partition(nodes, keyOf, nil)
 	for count := len(nodes) / GroupSize; ; count-- {
 		usable := 0
 		for _, zone := range zones {
@@ -132,7 +137,7 @@ func DescribeZones(nodes []index.Node) string {
 }
 
 // formGroups makes count groups. Each takes a node from each of the three zones or hosts that have most left, which leaves the most for the next.
-func formGroups(nodes []index.Node, count int, firstID index.GroupID, zoning Zoning) ([]index.Group, error) {
+func formGroups(nodes []index.Node, count int, firstID index.GroupID, zoning Zoning, capacities Capacities) ([]index.Group, error) {
 	if count < 1 || count > len(nodes)/GroupSize {
 		return nil, fmt.Errorf("each new group needs %d spare nodes, and %d are up", GroupSize, len(nodes))
 	}
@@ -140,9 +145,12 @@ func formGroups(nodes []index.Node, count int, firstID index.GroupID, zoning Zon
 		return nil, fmt.Errorf("a group needs %d zones, so the spares (%s) make %d groups and not %d: start nodes in other zones, "+
 			"or accept with --share-zones that the loss of one zone stops all acknowledgements", GroupSize, DescribeZones(nodes), capacity, count)
 	}
-	domains, groups := partition(nodes, DomainOf), make([]index.Group, count)
+	domains, groups := partition(largest(nodes, count, capacities), DomainOf, capacities), make([]index.Group, count)
 	for i := range groups {
-		slices.SortStableFunc(domains, func(a, b []index.Node) int { return len(b) - len(a) })
+		domains = slices.DeleteFunc(domains, func(d []index.Node) bool { return len(d) == 0 })
+		slices.SortStableFunc(domains, func(a, b []index.Node) int {
+			return cmp.Or(len(b)-len(a), cmp.Compare(capacities[b[0].Name], capacities[a[0].Name]))
+		})
 		g := index.Group{ID: firstID + index.GroupID(i)}
 		for range GroupSize {
 			best := bestDomain(g, domains)
@@ -151,6 +159,20 @@ func formGroups(nodes []index.Node, count int, firstID index.GroupID, zoning Zon
 		groups[i] = g
 	}
 	return groups, nil
+}
+
+// largest leaves out the smallest nodes, as far as the rest still make count groups with no zone or host shared.
+func largest(nodes []index.Node, count int, capacities Capacities) []index.Node {
+	var sizes []uint64
+	for _, n := range nodes {
+		sizes = append(sizes, capacities[n.Name])
+	}
+	slices.Sort(sizes)
+	from := func(i int) []index.Node {
+		return slices.DeleteFunc(slices.Clone(nodes), func(n index.Node) bool { return capacities[n.Name] < sizes[i] })
+	}
+	tooFew := sort.Search(len(sizes), func(i int) bool { return groupsApart(from(i), DomainOf) < count })
+	return from(max(tooFew-1, 0))
 }
 
 // bestDomain returns the index of the first zone or host that has a node left, and none in g. Failing that, a host gives a second node before a zone does.

@@ -39,9 +39,9 @@ func TestGroupsShareAZoneOnlyIfAskedAndOnlyIfTheyMust(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		nodes := inZones("n", rapid.StringMatching("[-a-d]{3,15}").Draw(t, "zones"))
 		count, zoning := rapid.IntRange(1, len(nodes)/GroupSize).Draw(t, "count"), Zoning(rapid.Bool().Draw(t, "share"))
-		old, _ := First(index.Compact, inZones("old", "abc"), 1, ZonesApart)
-		first, firstErr := First(index.Compact, nodes, count, zoning)
-		grown, grownErr := Grow(old, nodes, count, zoning)
+		old, _ := First(index.Compact, inZones("old", "abc"), 1, ZonesApart, nil)
+		first, firstErr := First(index.Compact, nodes, count, zoning, nil)
+		grown, grownErr := Grow(old, nodes, count, zoning, nil)
 		possible := count <= Capacity(nodes)
 		if formed := possible || zoning == ZonesMayShare; formed != (firstErr == nil) || formed != (grownErr == nil) {
 			t.Fatalf("the errors are %v and %v", firstErr, grownErr)
@@ -83,7 +83,7 @@ func TestMendingReachesThreeZonesWheneverTheNodesAllow(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		nodes := inZones("n", rapid.StringMatching("[a-d]{6,16}|[-a-c]{3,12}").Draw(t, "zones"))
 		count := max(len(nodes)/GroupSize-rapid.IntRange(0, 1).Draw(t, "fewer"), 1)
-		m, _ := First(index.Compact, nodes, count, ZonesMayShare)
+		m, _ := First(index.Compact, nodes, count, ZonesMayShare, nil)
 		for i := range m.Groups {
 			m.Groups[i].Nodes = nodes[i*GroupSize : (i+1)*GroupSize]
 		}
@@ -93,10 +93,10 @@ func TestMendingReachesThreeZonesWheneverTheNodesAllow(t *testing.T) {
 				t.Fatalf("a node has two places: %+v", m.Groups)
 			}
 			shared := slices.ContainsFunc(m.Groups, sharesAZone)
-			if next, err := Mend(m, spares, func(index.Group) bool { return false }); next != nil || shared != errors.Is(err, ErrNotWhole) {
+			if next, err := Mend(m, spares, func(index.Group) bool { return false }, nil); next != nil || shared != errors.Is(err, ErrNotWhole) {
 				t.Fatalf("with no group whole: %+v, %v", next, err)
 			}
-			next, err := Mend(m, spares, func(index.Group) bool { return true })
+			next, err := Mend(m, spares, func(index.Group) bool { return true }, nil)
 			if next == nil {
 				if shared != (err != nil) || shared != (Capacity(nodes) < count) {
 					t.Fatalf("it ended at %+v with %v", m.Groups, err)
@@ -117,7 +117,7 @@ func TestMendingReachesThreeZonesWheneverTheNodesAllow(t *testing.T) {
 func TestAZoneIsOneHoweverItIsSpelled(t *testing.T) {
 	for _, again := range []string{"A", " a", "a\r"} {
 		nodes := []index.Node{{Name: "x", Zone: "a"}, {Name: "y", Zone: "B"}, {Name: "z", Zone: again}}
-		if m, err := First(index.Compact, nodes, 1, ZonesApart); err == nil {
+		if m, err := First(index.Compact, nodes, 1, ZonesApart, nil); err == nil {
 			t.Errorf("%q: formed %v", again, m.Groups)
 		}
 		if zone := SharedZone(index.Group{Nodes: nodes}); zone != "a" {

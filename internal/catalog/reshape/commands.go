@@ -15,9 +15,11 @@ import (
 // ErrNoGroups means that a command needs a shard map, and there is none yet.
 var ErrNoGroups = errors.New("there are no groups yet")
 
-// Plan returns the map that fulfils a command, or none if it is already fulfilled.
-// proposed is the newest position whose publication is in the log, which a cancel cannot take back.
-func (p *Planner) Plan(c operator.Command, proposed index.Position) (next *index.Map, why string, err error) {
+// plan is Plan without the check for room.
+func (p *Planner) plan(c operator.Command, proposed index.Position) (next *index.Map, why string, err error) {
+	if err := p.checkAllHeard(); err != nil && c.Verb.MovesData() && c.Verb != operator.CancelMoves {
+		return nil, "", err
+	}
 	zoning := placement.Zoning(c.ShareZones)
 	switch {
 	case p.log.Shards == nil && c.Verb == operator.AddGroups:
@@ -39,28 +41,74 @@ func (p *Planner) Plan(c operator.Command, proposed index.Position) (next *index
 		keys, err := p.log.Shards.OHTTP.Retire()
 		return placement.WithKeys(p.log.Shards, keys), "retiring the older Oblivious HTTP keys", err
 	case c.Verb == operator.AddGroups:
-		next, err = placement.Grow(p.log.Shards, p.successors(), c.Count, zoning)
+		next, err = placement.Grow(p.log.Shards, p.successors(), c.Count, zoning, p.capacities())
 		if unfit := len(p.nodes.Spares()) - len(p.successors()); err != nil && unfit > 0 {
 			err = fmt.Errorf("%w; %d spares do not count, since they cannot write to their disks", err, unfit)
 		}
 		return next, fmt.Sprintf("growing to %d groups", len(p.log.Shards.Groups)+c.Count), err
 	case c.Verb == operator.CancelMoves:
-		return p.planCancel(p.log.MapFor(proposed))
+		return p.planFullCancel(p.log.MapFor(proposed))
 	case c.Verb == operator.MendZones:
 		return p.planMend()
 	case c.Verb == operator.Balance:
-		next, err = placement.Balance(p.log.Shards)
-		return next, "giving every group an equal share", err
+		next, err = placement.Balance(p.log.Shards, p.capacities())
+		return next, "giving every group its share", err
 	case c.Verb == operator.DrainGroup:
-		if next, err = placement.Drain(p.log.Shards, c.Group); next != nil {
-			err = p.checkEndedMoves(next)
-		}
+		next, err = p.planDrain(c.Group)
 		return next, fmt.Sprintf("draining group %d", c.Group), err
+	case c.Verb == operator.DrainGroups:
+		next, err = p.planDrain(c.Groups...)
+		return next, "draining groups " + strings.Trim(fmt.Sprint(c.Groups), "[]"), err
 	case p.log.Shards.GroupOf(c.Name) != 0:
 		return p.planReplacement(p.log.Shards.Group(p.log.Shards.GroupOf(c.Name)), c.Name, p.successors(), zoning)
 	default:
 		return nil, "", fmt.Errorf("no group has a node named %q", c.Name)
 	}
+}
+
+func (p *Planner) planDrain(ids ...index.GroupID) (next *index.Map, err error) {
+	if next, err = placement.Drain(p.log.Shards, p.capacities(), ids...); next != nil {
+		err = p.checkEndedMoves(next)
+	}
+	return next, err
+}
+
+// planFullCancel is planCancel, and also ends the replacements that have taken effect and are still being copied: each replaced
+// node that has kept its shards gets its place back. It fails if there are such replacements, and it can do nothing at all.
+func (p *Planner) planFullCancel(published *index.Map) (*index.Map, string, error) {
+	next, why, err := p.planCancel(published)
+	if err != nil {
+		return nil, "", err
+	}
+	base, returning := cmp.Or(next, p.log.Shards), map[string]index.Node{}
+	var done, left []string
+	if next != nil {
+		done = append(done, why)
+	}
+	for _, g := range base.Groups {
+		for _, leaver := range g.Leavers {
+			successor := g.Nodes[leaver.Place].Name
+			switch s := p.nodes.Latest(leaver.Name); {
+			case p.relieved(g, leaver):
+			case (p.nodes.Working(s) || p.nodes.Up(s) && s.NoRoom) && p.nodes.Holds(s, p.log.Shards, p.log.SlotsOf(g.ID)):
+				returning[successor], done = s.Node, append(done, describeReplacement(leaver.Name, successor, g.ID))
+			default:
+				left = append(left, fmt.Sprintf("%s cannot have its place back, since it is down or incomplete: start it, or run `hushdex group replace %s`",
+					leaver.Name, successor))
+			}
+		}
+	}
+	if len(returning) > 0 {
+		next = placement.Replace(base, returning)
+		next.Version = p.log.Shards.Version + 1
+	}
+	switch {
+	case next != nil:
+		return next, strings.Join(append(done, left...), "; "), nil
+	case len(left) > 0:
+		return nil, "", errors.New(left[0])
+	}
+	return nil, why, nil
 }
 
 // planCancel ends the moves, and takes back the hand-overs and replacements that are not in the published map, which may be nil.
@@ -130,7 +178,13 @@ func (p *Planner) planReplacement(g index.Group, name string, spares []index.Nod
 			keepers = append(keepers, s.Node)
 		}
 	}
-	spare, err := placement.Substitute(g, name, spares, zoning)
+	roomy, leftOut := p.byRoom(g, spares)
+	spare, err := placement.Substitute(g, name, roomy, zoning)
+	if err != nil && leftOut != nil {
+		if _, without := placement.Substitute(g, name, spares, zoning); without == nil {
+			err = fmt.Errorf("no spare in a zone that group %d lacks has room for its data: %w", g.ID, leftOut)
+		}
+	}
 	if err != nil && len(keepers) > 0 {
 		spare, err = placement.Substitute(g, name, keepers, zoning)
 	}
@@ -145,7 +199,7 @@ func (p *Planner) planReplacement(g index.Group, name string, spares []index.Nod
 func (p *Planner) planMend() (*index.Map, string, error) {
 	next, err := placement.Mend(p.log.Shards, p.successors(), func(g index.Group) bool {
 		return p.log.MapAt <= p.log.Published && len(p.nodes.Copies(g, p.log.SlotsOf(g.ID))) == len(g.Nodes)
-	})
+	}, p.capacities())
 	if next == nil {
 		return nil, "no group has two nodes in one zone, or on one host while another is free", err
 	}

@@ -102,7 +102,7 @@ func (p *Planner) planFirst(count int, zoning placement.Zoning) (*index.Map, err
 	if len(spares) < p.cfg.Nodes || p.firstGroupsWait() != "" {
 		return nil, errors.New(p.AwaitedNodes())
 	}
-	first, err := placement.First(p.log.Sealing.Format, spares, count, zoning)
+	first, err := placement.First(p.log.Sealing.Format, spares, count, zoning, p.capacities())
 	if err != nil {
 		return nil, err
 	}

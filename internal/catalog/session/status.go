@@ -40,6 +40,7 @@ func (t *Table) status(node index.Node, group index.GroupID, leased func(*Sessio
 		status.Up, status.Leased, status.Complete = t.Up(s), leased(s), t.Complete(s, t.log.Shards)
 		status.Position, status.Entries, status.DiskBytes, status.Trouble = s.Durable.Position, s.Entries, s.DiskBytes, s.DescribeTrouble()
 		status.WriteTime, status.Vitals, status.CannotWrite = s.WriteTime, s.Vitals, s.NoRoom || s.WritesFail
+		status.Space, status.DaysLeft = s.Space, s.Space.DaysLeft()
 		status.Refusing = status.Up && s.refusing(status.Leased)
 		status.Foreign = s.Contradicted && status.Silent < SilentAfter
 		if status.Trouble == "" && s.slowDisk {

@@ -14,36 +14,52 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/proto/replication"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // missedFor is how long a silent spare that has left its group may only be hung. Any other is missed until the operator forgets it.
 const missedFor = time.Hour
 
-// names is a record, which replaces the sorted list, and the row that keeps it.
-type names []string
+// A list is a record, which replaces the last, and the row that keeps it.
+type list struct {
+	// names has every spare, in order. stopped has those that were stopped in good order, but only from cluster version 7 on.
+	names, stopped []string
+}
 
 var key = []byte{table.CatalogSpace, 'x'}
 
-func readNames(r *codec.Reader) names { return codec.List(r, (*codec.Reader).Text) }
+func readList(r *codec.Reader) (l list) {
+	if l.names = codec.List(r, (*codec.Reader).Text); r.Len() > 0 {
+		l.stopped = codec.List(r, (*codec.Reader).Text)
+	}
+	return l
+}
 
-func (n names) Apply(t table.Writer) error {
-	t.Set(key, codec.AppendTexts(nil, n))
+func (l list) append(dst []byte) []byte {
+	if dst = codec.AppendTexts(dst, l.names); len(l.stopped) > 0 {
+		dst = codec.AppendTexts(dst, l.stopped)
+	}
+	return dst
+}
+
+func (l list) Apply(t table.Writer) error {
+	t.Set(key, l.append(nil))
 	return nil
 }
 
 // Readers decodes this package's record.
-var Readers = logstate.Readers{logstate.KindSpares: func(r *codec.Reader) logstate.RowRecord { return readNames(r) }}
+var Readers = logstate.Readers{logstate.KindSpares: func(r *codec.Reader) logstate.RowRecord { return readList(r) }}
 
 // State is what the log says of the spares. Every member keeps it.
-type State struct{ names names }
+type State struct{ list }
 
 // Load starts again from a table.
-func (s *State) Load(t table.Reader) error { return logstate.LoadRow(t, key, &s.names, readNames) }
+func (s *State) Load(t table.Reader) error { return logstate.LoadRow(t, key, &s.list, readList) }
 
 // Commit takes the next record of any kind.
 func (s *State) Commit(record any) {
-	if list, isList := record.(names); isList {
-		s.names = list
+	if l, isList := record.(list); isList {
+		s.list = l
 	}
 }
 
@@ -64,13 +80,15 @@ type spare struct {
 	heardAt time.Duration
 	// retired is set if it has been drained or replaced, after which the operator may well stop it for good.
 	retired bool
+	// stopped is set if it was stopped in good order, and so was meant to come back or to be forgotten.
+	stopped bool
 }
 
 // NewRoster takes over from earlier leaders.
 func NewRoster(log *logstate.Leader, nodes *session.Table, state *State) *Roster {
 	r := &Roster{log: log, nodes: nodes, state: state, known: map[string]spare{}}
 	for _, name := range state.names {
-		r.known[name] = spare{heardAt: log.Since}
+		r.known[name] = spare{heardAt: log.Since, stopped: slices.Contains(state.stopped, name)}
 	}
 	return r
 }
@@ -83,18 +101,34 @@ func (r *Roster) Tick() {
 	for _, node := range r.nodes.Spares() {
 		r.known[node.Name] = spare{heardAt: r.log.Now(), retired: r.nodes.Latest(node.Name).WasPlaced}
 	}
-	maps.DeleteFunc(r.known, func(name string, known spare) bool {
+	for name, known := range r.known {
 		s := r.nodes.Latest(name)
-		stopped := s != nil && s.LeaseRequest == replication.RequestRelease
-		return r.log.InMap(name) || known.retired && (stopped || r.log.Now()-known.heardAt > missedFor)
-	})
-	if next := slices.Sorted(maps.Keys(r.known)); r.changedAt <= r.log.Committed && !slices.Equal(next, r.state.names) {
+		known.stopped = known.stopped || s != nil && s.LeaseRequest == replication.RequestRelease
+		if r.known[name] = known; r.log.InMap(name) || known.retired && (known.stopped || r.log.Now()-known.heardAt > missedFor) {
+			delete(r.known, name)
+		}
+	}
+	next := r.listWithout("")
+	if r.changedAt <= r.log.Committed && (!slices.Equal(next.names, r.state.names) || !slices.Equal(next.stopped, r.state.stopped)) {
 		r.propose(next) // If that fails, the next tick tries again.
 	}
 }
 
-func (r *Roster) propose(next names) (ok bool) {
-	r.changedAt, ok = r.log.Propose(codec.AppendTexts(logstate.Header(logstate.KindSpares), next))
+// listWithout returns what the log should say, if it is to lack one name.
+func (r *Roster) listWithout(left string) (l list) {
+	for _, name := range slices.Sorted(maps.Keys(r.known)) {
+		if name == left {
+			continue
+		}
+		if l.names = append(l.names, name); r.known[name].stopped && r.log.Rules >= version.Seventh {
+			l.stopped = append(l.stopped, name)
+		}
+	}
+	return l
+}
+
+func (r *Roster) propose(next list) (ok bool) {
+	r.changedAt, ok = r.log.Propose(next.append(logstate.Header(logstate.KindSpares)))
 	return ok
 }
 
@@ -111,6 +145,11 @@ func (r *Roster) Down() []string {
 	return slices.DeleteFunc(r.Silent(), func(name string) bool { return r.known[name].retired })
 }
 
+// Stopped names those of Down that were stopped in good order.
+func (r *Roster) Stopped() []string {
+	return slices.DeleteFunc(r.Down(), func(name string) bool { return !r.known[name].stopped })
+}
+
 // ChangedAt returns the position of the last change to the list.
 func (r *Roster) ChangedAt() index.Position { return r.changedAt }
 
@@ -123,7 +162,7 @@ func (r *Roster) Forget(name string) error {
 		return fmt.Errorf("no spare named %q is expected", name)
 	case !slices.Contains(r.Silent(), name):
 		return fmt.Errorf("spare %q has been heard from in the last %v: stop it first", name, session.SilentAfter)
-	case !r.propose(slices.DeleteFunc(slices.Clone(r.state.names), func(n string) bool { return n == name })):
+	case !r.propose(r.listWithout(name)):
 		return logstate.ErrNotProposed
 	}
 	delete(r.known, name)

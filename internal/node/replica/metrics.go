@@ -10,8 +10,8 @@ import (
 )
 
 type metrics struct {
-	readIndexRequests, grantRequests                                                                           prometheus.Counter
-	leased, fromPanel, seated, group, position, behind, missing, entries, contexts, overrides, bytes, troubled prometheus.Gauge
+	readIndexRequests, grantRequests                                                                                     prometheus.Counter
+	leased, fromPanel, seated, group, position, behind, missing, entries, contexts, overrides, bytes, capacity, troubled prometheus.Gauge
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -36,6 +36,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		contexts:          gauge("contexts", "Live, large contexts."),
 		overrides:         gauge("overrides", "Records of small contexts that merges have yet to write beside their entries."),
 		bytes:             gauge("disk_bytes", "Size of the store."),
+		capacity:          gauge("capacity_bytes", "What the node may store: its --capacity-mib, or the size of its disk."),
 		troubled:          gauge("disk_failing", "1 if the last write to the disk failed, or a file is damaged or cannot be read."),
 	}
 }
@@ -53,6 +54,7 @@ func (m *metrics) observe(d *disk.Disk, holder *lease.Holder, seated bool, publi
 	m.contexts.Set(float64(stats.Contexts))
 	m.overrides.Set(float64(stats.Overrides))
 	m.bytes.Set(float64(stats.DiskBytes))
+	m.capacity.Set(float64(d.Capacity()))
 	m.troubled.Set(oneIf(d.Failing()))
 }
 

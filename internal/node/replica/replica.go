@@ -43,6 +43,8 @@ type Config struct {
 	HostLocks replication.HostLocks
 	// Front is set for a front, which follows every record and is never given a shard.
 	Front bool
+	// Capacity is the most bytes that a node may store, or 0 for all of its disk.
+	Capacity uint64
 	// Catalog lists some or all of the catalog's members.
 	Catalog   []loop.Addr
 	FS        vfs.FS
@@ -121,7 +123,7 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 	r.lookups.now, r.lookups.estimator = env.Now, disk.NewEstimator(uint64(r.lease.Incarnation()))
 	exportActivity(cfg.Metrics, &r.lookups)
 	r.diskConfig = disk.Config{
-		NewID: uint64(r.lease.Incarnation()), Name: cfg.Node.Name, FS: cfg.FS, Dir: cfg.Dir, OpenStore: cfg.OpenStore, Reserve: !cfg.Front,
+		NewID: uint64(r.lease.Incarnation()), Name: cfg.Node.Name, FS: cfg.FS, Dir: cfg.Dir, OpenStore: cfg.OpenStore, Reserve: !cfg.Front, Capacity: cfg.Capacity,
 		Env: env, Logger: cfg.Log, Metrics: disk.NewMetrics(cfg.Metrics), Catalog: r.catalog,
 		Sources: repair.Peers{Network: env, Self: cfg.Node.Name, Outside: r.catalog.OutsideCopies},
 		Archive: &archival.Reader{Env: env, Location: cfg.Archive, Catalog: r.catalog, Logger: cfg.Log, Name: cfg.Node.Name},

@@ -212,7 +212,8 @@ type Stats struct {
 	Entries int64 // an estimate, which counts removed entries until they are reclaimed
 	// Contexts counts the large ones. Overrides counts the records of small ones that merges have yet to write beside their entries.
 	Contexts, Overrides int64
-	DiskBytes           int64
+	// RecordBytes is the part of DiskBytes that does not depend on which slots the store holds.
+	DiskBytes, RecordBytes int64
 }
 
 // Activity describes a store's reads since it was opened, and its memory.

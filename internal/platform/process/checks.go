@@ -101,6 +101,6 @@ func (c *Checks) AwaitBalancers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, MaxStopDelay)
 	defer cancel()
 	for since := time.Now(); ctx.Err() == nil && c.unaware(since, time.Now()); {
-		time.Sleep(20 * time.Millisecond)
+		sleep(ctx, 20*time.Millisecond)
 	}
 }

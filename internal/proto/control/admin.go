@@ -59,6 +59,8 @@ type Status struct {
 	ExportersDown []index.Node `json:"exporters_down,omitempty"`
 	// SparesDown names the spares that are expected, and have not reported lately.
 	SparesDown []string `json:"spares_down,omitempty"`
+	// SparesStopped is only in the reply to a roll call. It names those of SparesDown that were stopped in good order.
+	SparesStopped []string `json:"spares_stopped,omitempty"`
 	// WorkersDown names the workers that are expected, and have not reported lately.
 	WorkersDown []string `json:"workers_down,omitempty"`
 	// SparesSilent is only in the reply to a roll call. It names the spares that have lately fallen silent.
@@ -164,6 +166,9 @@ type NodeStatus struct {
 	Entries   uint64         `json:"entries"`
 	DiskBytes uint64         `json:"disk_bytes"`
 	Trouble   string         `json:"trouble,omitempty"`
+	// Space is zero for a node of release ab2859b0. DaysLeft is nil unless it is known to grow.
+	Space    replication.Space `json:"space,omitzero"`
+	DaysLeft *float64          `json:"days_left,omitempty"`
 	// Refusing is set from when the catalog forbids it to answer, as during an import, until it has heard otherwise.
 	Refusing bool `json:"refusing,omitempty"`
 	// CannotWrite is set while its disk is full, or refuses writes.

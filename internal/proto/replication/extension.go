@@ -29,9 +29,22 @@ type Space struct {
 	// Capacity is how much the node may store in all, and Room how much more it can take now.
 	Capacity uint64 `json:"capacity_bytes"`
 	Room     uint64 `json:"room_bytes"`
+	// Records is the part of its store that every node has, whatever its slots.
+	Records uint64 `json:"record_bytes"`
 	// Growth is what its store has gained in the last GrowthTime, which is 0 until that has been measured.
 	Growth     uint64        `json:"growth_bytes"`
 	GrowthTime time.Duration `json:"growth_ns"`
+}
+
+// Reached reports whether a store of some size has used up the capacity.
+func (s Space) Reached(stored uint64) bool { return s.Capacity > 0 && stored >= s.Capacity }
+
+// DaysLeft returns the time until the room is gone at the measured growth, or nil if there is none.
+func (s Space) DaysLeft() *float64 {
+	if s.Capacity == 0 || s.Growth == 0 || s.GrowthTime <= 0 {
+		return nil
+	}
+	return new(float64(s.Room) / float64(s.Growth) * s.GrowthTime.Hours() / 24)
 }
 
 // A NoticeExtension is the same for a Notice.
@@ -55,7 +68,7 @@ func (e ReportExtension) extensionProto() *panelpb.ReportExtension {
 	}
 	return &panelpb.ReportExtension{
 		Program: e.Program, Cramped: e.Cramped, ExportLag: int64(e.ExportLag), WasPlaced: e.WasPlaced,
-		Capacity: e.Space.Capacity, Room: e.Space.Room, Growth: e.Space.Growth, GrowthTime: int64(e.Space.GrowthTime),
+		Capacity: e.Space.Capacity, Room: e.Space.Room, RecordBytes: e.Space.Records, Growth: e.Space.Growth, GrowthTime: int64(e.Space.GrowthTime),
 		Use: e.Use.proto(), WantsReaders: e.WantsReaders,
 	}
 }
@@ -64,7 +77,7 @@ func reportExtensionOf(carrier *panelpb.PanelReport) ReportExtension {
 	m := carrier.GetExtension()
 	return ReportExtension{
 		Program: m.GetProgram(), Cramped: m.GetCramped(), ExportLag: time.Duration(m.GetExportLag()), WasPlaced: m.GetWasPlaced(),
-		Space: Space{Capacity: m.GetCapacity(), Room: m.GetRoom(), Growth: m.GetGrowth(), GrowthTime: time.Duration(m.GetGrowthTime())},
+		Space: Space{Capacity: m.GetCapacity(), Room: m.GetRoom(), Records: m.GetRecordBytes(), Growth: m.GetGrowth(), GrowthTime: time.Duration(m.GetGrowthTime())},
 		Use:   useOf(m.GetUse()), WantsReaders: m.GetWantsReaders(),
 	}
 }

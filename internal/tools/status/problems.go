@@ -101,6 +101,7 @@ func problems(s control.Status) []string {
 			"move one with `hushdex catalog replace OLD NEW`", zone)
 	}
 	found.addNodes(s)
+	found.addFullNodes(s)
 	found.addSharedZones(s)
 	found.addFronts(s)
 	found.addExporters(s)
@@ -279,11 +280,20 @@ func (l *problemList) addNodes(s control.Status) {
 	}
 	l.addAlike(down, "nodes are down"+where)
 	l.addAlike(behind, "nodes are catching up")
-	var spares problemList
+	*l = append(*l, missingSpares(s, true)...)
+}
+
+// missingSpares names those that were stopped and have not come back, or else those that have died.
+// Only the former are a problem: nothing depends on a spare, but a restart that has failed must not pass for done.
+func missingSpares(s control.Status, stopped bool) (few problemList) {
+	var found problemList
 	for _, name := range s.SparesDown {
-		spares.add("spare %s is down: start it, or do without it with `hushdex node forget %[1]s`", name)
+		if slices.Contains(s.SparesStopped, name) == stopped {
+			found.add("spare %s is down: start it, or do without it with `hushdex node forget %[1]s`", name)
+		}
 	}
-	l.addAlike(spares, "spares are down")
+	few.addAlike(found, "spares are down")
+	return few
 }
 
 // crowding names the providers that some node has found crowding a bucket.

@@ -92,22 +92,23 @@ func (r Report) processTable() table {
 }
 
 func (r Report) nodeTable() table {
-	t := table{Name: "nodes", Title: "Nodes", Columns: []string{"Group", "Share", "Node", "Zone", "State", "Position", "Entries", "Disk", "URL", "Version"}}
+	t := table{Name: "nodes", Title: "Nodes", Columns: []string{"Group", "Share", "Node", "Zone", "State", "Position", "Entries", "Disk", "Free", "Days left", "URL", "Version"}}
 	for _, n := range r.Nodes {
 		group, share := "", ""
 		if n.Group != 0 {
 			group, share = fmt.Sprint(n.Group), r.share(n.Group)
 		}
 		if r.Leader == "" {
-			t.add(false, "unknown", group, share, n.Name, n.Zone, "unknown", "", "", "", n.URL, "")
+			t.add(false, "unknown", group, share, n.Name, n.Zone, "unknown", "", "", "", "", "", n.URL, "")
 			continue
 		}
 		state, detail := nodeState(n), slowDetail(n.Vitals)
 		if state == "down" {
 			detail = " for " + n.Silent.Round(time.Second).String()
 		}
+		free, left := spaceCells(n)
 		t.add(!n.Up || n.Trouble != "" || detail != "", state, group, share, n.Name, n.Zone, state+detail, n.Position, n.Entries,
-			fmt.Sprintf("%.1f MiB", float64(n.DiskBytes)/(1<<20)), n.URL, r.versionOf(control.NodeRole, n.Name))
+			control.FormatBytes(n.DiskBytes), free, left, n.URL, r.versionOf(control.NodeRole, n.Name))
 	}
 	return t
 }

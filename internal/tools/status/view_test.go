@@ -30,7 +30,7 @@ func largeReport(t *testing.T) Report {
 	for i := range nodes {
 		nodes[i] = index.Node{Name: fmt.Sprint("node-", i+1), Zone: fmt.Sprint("zone-", i%3), URL: fmt.Sprintf("http://node-%d.invalid:7400", i+1)}
 	}
-	shards, err := placement.First(index.Compact, nodes, len(nodes)/placement.GroupSize, placement.ZonesApart)
+	shards, err := placement.First(index.Compact, nodes, len(nodes)/placement.GroupSize, placement.ZonesApart, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

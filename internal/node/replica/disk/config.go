@@ -31,6 +31,8 @@ type Config struct {
 	OpenStore func(fs vfs.FS, dir string, log *slog.Logger) (store.Store, error)
 	// Reserve is set for a node that may be given shards, and so keeps a health.Reserve.
 	Reserve bool
+	// Capacity is the most bytes that the node may store, or 0 for all of its disk.
+	Capacity uint64
 
 	Env       loop.Env
 	Logger    *slog.Logger

@@ -36,6 +36,7 @@ type Disk struct {
 	damage    *health.Damage
 	readWatch health.ReadWatch
 	reserve   health.Reserve
+	growth    health.Growth
 	// newestMap is the newest version of the shard map that a member has told of.
 	newestMap uint64
 
@@ -58,6 +59,9 @@ func Load(cfg Config, how Replacement) (*Disk, error) {
 	d.follower = follow.NewFollower(f.log, follow.Config{
 		Env: cfg.Env, Catalog: cfg.Catalog, Logger: cfg.Logger, Job: d.jobs.on(logQueue), Dedup: d.jobs.withoutRepeats, Extended: d.onExtended,
 	})
+	if cfg.Reserve { // The first report must have the capacity, since the first groups may form from it.
+		_, _ = d.reserve.Measure(cfg.FS, cfg.Dir) // tendReserve tries again, and reports a failure.
+	}
 	var unopenedSlots index.Spans
 	if f.unopened != nil && cfg.Reserve { // A front has none.
 		unopenedSlots = readSlotList(cfg)

@@ -57,6 +57,12 @@ func (d *Disk) Failing() bool {
 // Stats describes the store.
 func (d *Disk) Stats() store.Stats { return d.store.Stats() }
 
+// Capacity returns how many bytes the node may store, or 0 if that is not known.
+func (d *Disk) Capacity() uint64 {
+	capacity, _ := d.reserve.Space(0, d.cfg.Capacity)
+	return capacity
+}
+
 // Activity describes the store's reads. Any goroutine may call it.
 func (d *Disk) Activity() store.Activity { return d.store.Activity() }
 
@@ -96,6 +102,13 @@ func (d *Disk) Describe(m *replication.Report) {
 	m.Spare, m.Overrides = d.reserve.Spare(m.DiskBytes), uint64(stats.Overrides)
 	m.Cramped = d.reserve.Near()
 	safe := d.writer.flushedOf(ahead.Whole()).Without(d.damage.Slots())
+	m.Space.Capacity, m.Space.Room = d.reserve.Space(m.DiskBytes, d.cfg.Capacity)
+	m.Space.Records = uint64(stats.RecordBytes)
+	slots := 0
+	if len(d.manifest.Missing()) == 0 {
+		slots = d.manifest.Held.Len()
+	}
+	m.Space.Growth, m.Space.GrowthTime = d.growth.Observe(m.DiskBytes, slots, d.cfg.Env.Now())
 	m.Whole, m.NoRoom = safe, d.reserve.Spent
 	m.StoreID, m.WritesFail = d.id, d.jobs.writeHangs()
 	for _, err := range [...]error{d.unopened, d.jobs.failed[logQueue], d.writer.saveErr, d.jobs.failed[importQueue]} {

@@ -35,13 +35,30 @@ type Reserve struct {
 	Spent bool
 	// bytes is the reserve's size on this disk, or 0 if that is not known.
 	bytes int
-	// free is the disk's free space at the last Adjust.
-	free uint64
+	// free and total are the disk's space when it was last measured. total is 0 if that is not known.
+	free, total uint64
 }
 
 // Spare returns how much work that can wait may add to a store of some size. It stops well before the reserve is needed.
 func (r Reserve) Spare(stored uint64) uint64 {
 	return r.free - min(r.free, reserveBelow*uint64(r.bytes)+stored/mergeShare)
+}
+
+// Space returns a node's capacity, and its room beside a store of some size and the reserve. limit is the operator's, or 0.
+func (r Reserve) Space(stored, limit uint64) (capacity, room uint64) {
+	capacity = min(cmp.Or(limit, r.total), cmp.Or(r.total, limit))
+	return capacity, min(capacity-min(capacity, stored), r.free-min(r.free, uint64(r.bytes)))
+}
+
+// Measure looks at the disk that has a folder. It waits for the disk.
+func (r *Reserve) Measure(files vfs.FS, dir string) (vfs.DiskUsage, error) {
+	usage, err := files.GetDiskUsage(dir)
+	if errors.Is(err, vfs.ErrUnsupported) {
+		r.free = math.MaxInt64
+	} else if err == nil {
+		r.bytes, r.free, r.total = int(reserveSize(usage)), usage.AvailBytes, usage.TotalBytes
+	}
+	return usage, err
 }
 
 // Near reports whether the disk is known to be so full that the reserve is due.
@@ -64,14 +81,12 @@ func (r Reserve) BacklogLimit() uint64 {
 // Adjust spends the reserve in a file if the disk is full and a new map needs it, or makes it if that is due. It waits for the disk.
 // reclaimed says that merges can free no more room, so that waiting for it would be in vain.
 func (r *Reserve) Adjust(files vfs.FS, name string, full, remapping, reclaimed bool) error {
-	usage, err := files.GetDiskUsage(files.PathDir(name))
+	usage, err := r.Measure(files, files.PathDir(name))
 	if errors.Is(err, vfs.ErrUnsupported) {
-		r.free = math.MaxInt64
 		return nil
 	} else if err != nil {
 		return err
 	}
-	r.bytes, r.free = int(reserveSize(usage)), usage.AvailBytes
 	r.Spent, err = adjustReserve(files, name, usage, full, remapping, reclaimed)
 	return err
 }

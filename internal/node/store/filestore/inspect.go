@@ -65,7 +65,7 @@ func inspect(fs vfs.FS, dir string, write func(inspection) error) error {
 	s.current = &view{snapshot: snapshotOf(l)}
 	stats := s.Stats()
 	found := inspection{
-		Format: uint64(m.version), Position: l.state.Position, Providers: l.providers.len, Contexts: stats.Contexts, Entries: stats.Entries, Bytes: stats.DiskBytes,
+		Format: m.version, Position: l.state.Position, Providers: l.providers.len, Contexts: stats.Contexts, Entries: stats.Entries, Bytes: stats.DiskBytes,
 	}
 	var damage []error
 	line := func(f *file, holds string, count int, dead float64, slots string, err error) {

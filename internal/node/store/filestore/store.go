@@ -194,6 +194,10 @@ func (s *fileStore) Stats() store.Stats {
 	}
 	for _, f := range v.disk.files() {
 		stats.DiskBytes += int64(f.size)
+		stats.RecordBytes += int64(f.size)
+	}
+	for _, p := range v.disk.fileSets[entryTree].parts {
+		stats.RecordBytes -= int64(p.size)
 	}
 	return stats
 }

@@ -818,6 +818,7 @@ type ReportExtension struct {
 	Room          uint64                 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`
 	Growth        uint64                 `protobuf:"varint,7,opt,name=growth,proto3" json:"growth,omitempty"`
 	GrowthTime    int64                  `protobuf:"varint,8,opt,name=growth_time,json=growthTime,proto3" json:"growth_time,omitempty"`
+	RecordBytes   uint64                 `protobuf:"varint,9,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
 	Use           *Use                   `protobuf:"bytes,10,opt,name=use,proto3" json:"use,omitempty"`
 	WantsReaders  bool                   `protobuf:"varint,11,opt,name=wants_readers,json=wantsReaders,proto3" json:"wants_readers,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -906,6 +907,13 @@ func (x *ReportExtension) GetGrowth() uint64 {
 func (x *ReportExtension) GetGrowthTime() int64 {
 	if x != nil {
 		return x.GrowthTime
+	}
+	return 0
+}
+
+func (x *ReportExtension) GetRecordBytes() uint64 {
+	if x != nil {
+		return x.RecordBytes
 	}
 	return 0
 }
@@ -1681,7 +1689,7 @@ const file_panel_proto_rawDesc = "" +
 	"\arenewed\x18\x05 \x03(\x06R\arenewed\x12\x14\n" +
 	"\x05raise\x18\x06 \x01(\bR\x05raise\x122\n" +
 	"\x06latest\x18\a \x01(\v2\x1a.hushdex.panel.LatestPanelR\x06latest\x12<\n" +
-	"\textension\x18\b \x01(\v2\x1e.hushdex.panel.NoticeExtensionR\textension\"\xb7\x02\n" +
+	"\textension\x18\b \x01(\v2\x1e.hushdex.panel.NoticeExtensionR\textension\"\xda\x02\n" +
 	"\x0fReportExtension\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x18\n" +
 	"\acramped\x18\x02 \x01(\bR\acramped\x12\x1d\n" +
@@ -1693,7 +1701,8 @@ const file_panel_proto_rawDesc = "" +
 	"\x04room\x18\x06 \x01(\x04R\x04room\x12\x16\n" +
 	"\x06growth\x18\a \x01(\x04R\x06growth\x12\x1f\n" +
 	"\vgrowth_time\x18\b \x01(\x03R\n" +
-	"growthTime\x12$\n" +
+	"growthTime\x12!\n" +
+	"\frecord_bytes\x18\t \x01(\x04R\vrecordBytes\x12$\n" +
 	"\x03use\x18\n" +
 	" \x01(\v2\x12.hushdex.panel.UseR\x03use\x12#\n" +
 	"\rwants_readers\x18\v \x01(\bR\fwantsReaders\"\xd7\x01\n" +
