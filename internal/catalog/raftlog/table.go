@@ -192,22 +192,36 @@ type tableWriter struct {
 	batch *pebble.Batch
 	// nextFilter is being filled, or is nil.
 	nextFilter *keyFilter
+	recent     *recentRows
+}
+
+func (w *tableWriter) Get(key []byte) ([]byte, bool) {
+	value, found := w.recent.get(key)
+	if !found {
+		if value, found = w.reader.Get(key); found {
+			w.recent.keep(key, value)
+		}
+	}
+	return bytes.Clone(value), found
 }
 
 func (w *tableWriter) Set(key, value []byte) {
 	w.filter.add(key)
 	w.nextFilter.add(key)
+	w.recent.set(key, value)
 	must(w.batch.Set(key, value, nil))
 }
 
 func (w *tableWriter) Delete(key []byte) {
 	if !w.filter.lacks(key) {
+		w.recent.drop(key)
 		must(w.batch.Delete(key, nil))
 	}
 }
 
 func (w *tableWriter) DeleteRange(first, end []byte) {
 	if bytes.Compare(first, end) < 0 {
+		w.recent.dropRange(first, end)
 		must(w.batch.DeleteRange(first, end, nil))
 	}
 }
@@ -227,12 +241,15 @@ func (g *tableDB) update(write func(*tableWriter)) error {
 	defer g.filters.writing.Unlock()
 	batch := g.db.NewIndexedBatch()
 	err := attempt(func() {
-		w := &tableWriter{reader{from: batch, filter: g.filters.inUse.Load()}, batch, g.filters.next}
+		w := &tableWriter{reader{from: batch, filter: g.filters.inUse.Load()}, batch, g.filters.next, &g.recent}
 		defer w.close()
 		write(w)
 	})
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
+	}
+	if err != nil {
+		g.recent = recentRows{}
 	}
 	return errors.Join(err, batch.Close())
 }

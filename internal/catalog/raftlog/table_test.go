@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -39,6 +40,45 @@ func TestGetSeesEveryEarlierWrite(t *testing.T) {
 		if rng.IntN(5) == 0 {
 			tables.flush()
 		}
+	}
+}
+
+// Values of up to 2 MiB fill each half of the recent rows many times over.
+func TestRecentRowsAgreeWithTheTableAndStayBounded(t *testing.T) {
+	tables, err := openTables(Config{FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler)})
+	must(err)
+	defer func() { must(tables.close()) }()
+	rng, g := rand.New(rand.NewPCG(1, 1)), tables.current.Load()
+	key := func() []byte { return []byte{0, byte(rng.IntN(3)), byte(rng.IntN(8))}[:1+min(rng.IntN(20), 2)] }
+	var filled bool
+	for range 100 {
+		_ = g.update(func(w *tableWriter) {
+			for range 20 {
+				switch k, n := key(), rng.IntN(100); {
+				case n < 30:
+					w.Set(k, append(make([]byte, rng.IntN(1<<rng.IntN(2)<<20)*rng.IntN(2)), byte(rng.Uint32())))
+				case n < 33:
+					w.Delete(k)
+				case n < 35:
+					w.DeleteRange(k, key())
+				case n < 36:
+					must(errClosed) // None of this batch is written.
+				default:
+					want, exists := w.reader.Get(k)
+					if got, found := w.Get(k); found != exists || !bytes.Equal(got, want) {
+						t.Fatalf("key %x has %d bytes (%t), want %d (%t)", k, len(got), found, len(want), exists)
+					} else if found {
+						got[len(got)-1]++ // It is the caller's.
+					}
+				}
+			}
+		})
+		if filled = filled || g.recent.old != nil; g.recent.size > recentBytes+3<<20 {
+			t.Fatalf("the young half has %d bytes", g.recent.size)
+		}
+	}
+	if !filled {
+		t.Fatal("the young half has never been full")
 	}
 }
 

@@ -42,6 +42,8 @@ type tableDB struct {
 	options *pebble.Options
 	damage  atomic.Pointer[error]
 	filters filters
+	// recent is covered by filters.writing.
+	recent recentRows
 	// snapshots holds the states that other members are copying. Only snapshotQueue uses it.
 	snapshots map[loop.Addr]*pebble.Snapshot
 }
