@@ -196,13 +196,14 @@ type tableWriter struct {
 }
 
 func (w *tableWriter) Get(key []byte) ([]byte, bool) {
-	value, found := w.recent.get(key)
-	if !found {
-		if value, found = w.reader.Get(key); found {
-			w.recent.keep(key, value)
-		}
+	if row := w.recent.get(key); row != nil {
+		return bytes.Clone(row.value), row.found
 	}
-	return bytes.Clone(value), found
+	value, found := w.reader.Get(key)
+	if found {
+		w.recent.keep(key, &recentRow{bytes.Clone(value), true})
+	}
+	return value, found
 }
 
 func (w *tableWriter) Set(key, value []byte) {
@@ -214,7 +215,7 @@ func (w *tableWriter) Set(key, value []byte) {
 
 func (w *tableWriter) Delete(key []byte) {
 	if !w.filter.lacks(key) {
-		w.recent.drop(key)
+		w.recent.keep(key, &recentRow{})
 		must(w.batch.Delete(key, nil))
 	}
 }

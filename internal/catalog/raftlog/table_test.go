@@ -43,26 +43,26 @@ func TestGetSeesEveryEarlierWrite(t *testing.T) {
 	}
 }
 
-// Values of up to 2 MiB fill each half of the recent rows many times over.
-func TestRecentRowsAgreeWithTheTableAndStayBounded(t *testing.T) {
+func TestRecentRowsAgreeWithTheTable(t *testing.T) {
 	tables, err := openTables(Config{FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler)})
 	must(err)
 	defer func() { must(tables.close()) }()
 	rng, g := rand.New(rand.NewPCG(1, 1)), tables.current.Load()
 	key := func() []byte { return []byte{0, byte(rng.IntN(3)), byte(rng.IntN(8))}[:1+min(rng.IntN(20), 2)] }
-	var filled bool
-	for range 100 {
+	for range 1000 {
 		_ = g.update(func(w *tableWriter) {
 			for range 20 {
 				switch k, n := key(), rng.IntN(100); {
 				case n < 30:
-					w.Set(k, append(make([]byte, rng.IntN(1<<rng.IntN(2)<<20)*rng.IntN(2)), byte(rng.Uint32())))
+					w.Set(k, append(make([]byte, rng.IntN(100)), byte(rng.Uint32())))
 				case n < 33:
 					w.Delete(k)
 				case n < 35:
 					w.DeleteRange(k, key())
 				case n < 36:
 					must(errClosed) // None of this batch is written.
+				case n < 39:
+					g.recent.size += recentBytes
 				default:
 					want, exists := w.reader.Get(k)
 					if got, found := w.Get(k); found != exists || !bytes.Equal(got, want) {
@@ -73,12 +73,18 @@ func TestRecentRowsAgreeWithTheTableAndStayBounded(t *testing.T) {
 				}
 			}
 		})
-		if filled = filled || g.recent.old != nil; g.recent.size > recentBytes+3<<20 {
-			t.Fatalf("the young half has %d bytes", g.recent.size)
-		}
 	}
-	if !filled {
-		t.Fatal("the young half has never been full")
+}
+
+func TestRecentRowsAreBoundedAndKeepWhatIsRead(t *testing.T) {
+	var r recentRows
+	value, hot := make([]byte, 1<<20), []byte("hot")
+	r.keep(hot, &recentRow{})
+	for n := range 1000 {
+		r.keep([]byte{0, 0, byte(n >> 8), byte(n)}, &recentRow{value, true})
+		if kept := len(r.young[rowKind{}]) + len(r.old[rowKind{}]); r.get(hot) == nil || kept*len(value) > 2*recentBytes+2*len(value) {
+			t.Fatalf("%d rows are kept, and the one in use is %v", kept, r.get(hot))
+		}
 	}
 }
 
