@@ -84,6 +84,8 @@ type run struct {
 	queue  queue
 	// missed holds announced ones that the publisher lacks. The catalog names the last few again and again.
 	missed recentSet
+	// lately are the last announces before this round, newest first.
+	lately []cid.Cid
 	// heads are the last that were sampled, oldest first.
 	heads []cid.Cid
 	// taken counts the calls of Take in this round. usedAt is the end of the last round that had several.
@@ -121,9 +123,20 @@ func (r *Reader) Begin(ends ...cid.Cid) {
 	for _, id := range r.ends {
 		r.passed.add(id)
 	}
+	r.lately, r.watch.settled = nil, false
 	r.queue.beginRound()
 	r.delay.begin()
 	r.schedule()
+}
+
+// Announced gives a round that has begun the last few announces, newest first. A walk that meets only those needs no other starting points.
+func (r *Reader) Announced(ads []cid.Cid) {
+	if r == nil || r.announces == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lately = ads
 }
 
 // Take returns an advertisement for a walk, and waits for it if it is on its way. If it reports false, the walk must fetch it.
@@ -134,8 +147,8 @@ func (r *Reader) Take(ctx context.Context, id cid.Cid) (Link, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	defer r.passed.add(id)
-	if r.taken++; r.taken == 2 {
-		r.startWatching()
+	if r.taken++; r.taken >= 2 {
+		r.lookAhead(id)
 	}
 	r.watch.samples.add(samplesPerAd)
 	r.queue.halted = r.queue.halted && r.taken == 1 // a walk that goes on shows that the publisher answers

@@ -23,6 +23,10 @@ const (
 	mostSamples = 128
 	// announcesPause is the least time between two questions to the catalog.
 	announcesPause = 250 * time.Millisecond
+	// A publisher whose last denseRun advertisements were all announced is taken to announce each, so samples would add nothing.
+	denseRun = 8
+	// A publisher that answers within nearby is walked as quickly one by one.
+	nearby = 10 * time.Millisecond
 	// headsKept is how many sampled heads are remembered as ends for batches.
 	headsKept = 4
 )
@@ -32,6 +36,8 @@ type watch struct {
 	// stop is nil unless it is running.
 	stop    context.CancelFunc
 	samples bucket
+	// settled is whether the present round has judged if the publisher announces each advertisement, and dense is the result.
+	settled, dense bool
 	// unchanged counts the samples since the last new head.
 	unchanged int
 	// bookmark is that of the announces.
@@ -46,15 +52,38 @@ func newWatch() watch {
 	return watch{samples: samples}
 }
 
-// startWatching and stopWatching need r.mu.
+// lookAhead is for a walk that has gone past its head, and come to id. Thousands of chains may each have a few
+// announced advertisements in a round. To watch them all would cost more than to ingest them.
+func (r *Reader) lookAhead(id cid.Cid) {
+	place := slices.Index(r.lately, id)
+	if place < 0 && !r.watch.settled {
+		r.watch.settled, r.watch.dense = true, r.taken > denseRun
+		r.startWatching()
+	} else if place >= 0 && r.taken == 2 && r.isFar() {
+		for _, older := range slices.Backward(r.lately[place+1:]) {
+			r.offer(older, announced)
+		}
+	}
+}
+
+func (r *Reader) isFar() bool {
+	return r.publisher.Pace().RoundTrip >= nearby && !r.publisher.SendsAdBatches()
+}
+
+// lookAhead, startWatching, stopWatching and the pauses need r.mu.
 func (r *Reader) startWatching() {
 	if r.announces == nil || r.watch.stop != nil {
 		return
 	}
 	ctx, stop := context.WithCancel(r.ctx)
 	r.watch.stop = stop
-	r.running.Go(func() { r.sampleHeads(ctx) })
-	r.running.Go(func() { r.collectAnnounces(ctx) })
+	first := r.firstPause()
+	r.running.Go(func() { r.sampleHeads(ctx, first) })
+	wait := first
+	if r.watch.dense && r.isFar() {
+		wait = 0
+	}
+	r.running.Go(func() { r.collectAnnounces(ctx, wait) })
 }
 
 func (r *Reader) stopWatching() {
@@ -67,7 +96,7 @@ func (r *Reader) stopWatching() {
 // pause returns the time between two samples of a head that keeps moving.
 func (r *Reader) pause() time.Duration {
 	walkPerSecond := max(busiestRate*r.publisher.Pace().RoundTrip.Seconds(), 1)
-	if r.publisher.SendsAdBatches() {
+	if r.publisher.SendsAdBatches() || r.watch.dense {
 		return longestPause
 	}
 	return min(max(time.Duration(float64(stretchTime)/walkPerSecond), shortestPause), longestPause)
@@ -85,8 +114,8 @@ func sleep(ctx context.Context, d time.Duration) bool {
 }
 
 // sampleHeads does not wait for one answer before it asks again: the pause may be shorter than a round trip.
-func (r *Reader) sampleHeads(ctx context.Context) {
-	for pause := r.firstPause(); sleep(ctx, pause); {
+func (r *Reader) sampleHeads(ctx context.Context, pause time.Duration) {
+	for sleep(ctx, pause) {
 		r.mu.Lock()
 		if r.watch.samples.take() {
 			r.running.Go(func() { r.sampleHead(ctx) })
@@ -121,9 +150,10 @@ func (w *watch) takeUnstored() (heads []cid.Cid) {
 	return heads
 }
 
-func (r *Reader) collectAnnounces(ctx context.Context) {
-	for pause := r.firstPause(); sleep(ctx, pause); pause = max(r.pause(), announcesPause) {
+func (r *Reader) collectAnnounces(ctx context.Context, pause time.Duration) {
+	for sleep(ctx, pause) {
 		r.mu.Lock()
+		pause = max(r.pause(), announcesPause)
 		bookmark, wanted := r.watch.bookmark, r.credit.level() >= 1 && r.unconfirmed < maxWaiting/4 && !r.publisher.SendsAdBatches()
 		sampled := r.watch.takeUnstored()
 		r.mu.Unlock()

@@ -119,6 +119,7 @@ func (r *Round) Run(reader Reader) error {
 		r.recoverBacklog()
 	}
 	r.Ahead.Begin(r.Backlog.Head(), r.Chain.Cursor)
+	r.Ahead.Announced(r.Chain.Contact.Announced)
 
 	err := r.Steps.Drain(reader.Read(r))
 	blocked, waits := errors.AsType[*round.BlockedError](err)
