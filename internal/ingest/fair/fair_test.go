@@ -63,12 +63,12 @@ func rounds(ctx context.Context, g *Gate, n int, rest, query time.Duration) *ato
 
 func TestRoundsWaitOnlyForTheCatalog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var g Gate
+		g := NewGate()
 		ctx, cancel := context.WithCancel(t.Context())
-		rounds(ctx, &g, 1, 0, time.Microsecond)
+		rounds(ctx, g, 1, 0, time.Microsecond)
 		time.Sleep(time.Second)
-		busy := rounds(ctx, &g, 5000, 0, time.Second)
-		quiet := rounds(ctx, &g, 1, time.Minute, time.Second)
+		busy := rounds(ctx, g, 5000, 0, time.Second)
+		quiet := rounds(ctx, g, 1, time.Minute, time.Second)
 		if busy.Load() != leastWindow || quiet.Load() != 0 {
 			t.Errorf("%d rounds began at a catalog that had answered none", busy.Load()+quiet.Load())
 		}
@@ -85,8 +85,8 @@ func TestRoundsWaitOnlyForTheCatalog(t *testing.T) {
 
 func TestAFarCatalogIsNoBusyOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var g Gate
-		begun := rounds(t.Context(), &g, 5000, 0, 150*time.Millisecond)
+		g := NewGate()
+		begun := rounds(t.Context(), g, 5000, time.Minute, 150*time.Millisecond)
 		if time.Sleep(3 * time.Second); begun.Load() != 5000 {
 			t.Errorf("%d of 5000 rounds began in 3 s", begun.Load())
 		}
@@ -95,7 +95,7 @@ func TestAFarCatalogIsNoBusyOne(t *testing.T) {
 
 func TestARoundThatAsksNothingGivesItsPlaceBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var g Gate
+		g := NewGate()
 		for range 2 * leastWindow {
 			_, leave, err := g.Enter(t.Context(), 0)
 			if err != nil {
@@ -106,6 +106,20 @@ func TestARoundThatAsksNothingGivesItsPlaceBack(t *testing.T) {
 		}
 		if g.Ask(t.Context()); g.asking != 0 {
 			t.Errorf("%d places are held", g.asking)
+		}
+	})
+}
+
+func TestOnlyBusyChainsWaitForOthersLongRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate()
+		busy, quiet := rounds(t.Context(), g, 1000, 0, 0), rounds(t.Context(), g, 1000, leastRest, 0)
+		if busy.Load() != mostBusy || quiet.Load() != 1000 {
+			t.Errorf("%d busy chains and %d quiet ones have begun", busy.Load(), quiet.Load())
+		}
+		time.Sleep(longRound)
+		if synctest.Wait(); busy.Load() != 2*mostBusy {
+			t.Errorf("%d busy chains have begun, while the first of them hang", busy.Load())
 		}
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -14,6 +16,10 @@ const (
 	farRate, mostWindow = 2000, 1024
 	// The quickest query of the last one or two of these tells how far it is.
 	distancePeriod = time.Minute
+	// Busy chains may have mostBusy rounds at once, since a long round makes few queries. One that takes longer than longRound,
+	// such as a backlog's or that of a publisher that hangs, no longer counts.
+	mostBusy  = 256
+	longRound = 5 * time.Second
 )
 
 // A Gate lets a worker's rounds begin only as fast as the catalog answers those that have begun.
@@ -22,8 +28,12 @@ const (
 // round takes all that it has gathered meanwhile. So the more load there is, the less each advertisement costs.
 //
 // The Gate counts queries, because they wait for all that can be short: the worker's cores, the leader's, and its applier.
-// A round that waits for its publisher holds nothing. The zero value is ready.
+// A chain that has rested waits for nothing else, so never for another's publisher.
 type Gate struct {
+	busy *semaphore.Weighted
+	// held counts the chains that wait for busy.
+	held atomic.Int64
+
 	mu      sync.Mutex
 	waiting Queue[chan struct{}]
 	// asking counts the rounds' queries that are under way, and the rounds that have begun and not yet sent their first.
@@ -33,6 +43,9 @@ type Gate struct {
 	periodBegan              time.Time
 }
 
+// NewGate returns a Gate that no round has entered.
+func NewGate() *Gate { return &Gate{busy: semaphore.NewWeighted(mostBusy)} }
+
 // A pass marks a round's context. It holds a place in the window until the round's first query takes that over.
 type pass struct{ holds atomic.Bool }
 
@@ -40,6 +53,25 @@ type passKey struct{}
 
 // Enter returns when a chain that has rested for some time may begin a round. That must use the context returned, and then call leave.
 func (g *Gate) Enter(ctx context.Context, rest time.Duration) (round context.Context, leave func(), err error) {
+	if rest >= leastRest {
+		return g.enterWindow(ctx, rest)
+	}
+	g.held.Add(1)
+	err = g.busy.Acquire(ctx, 1)
+	if g.held.Add(-1); err != nil {
+		return nil, nil, err
+	}
+	release := sync.OnceFunc(func() { g.busy.Release(1) })
+	round, leaveWindow, err := g.enterWindow(ctx, rest)
+	if err != nil {
+		release()
+		return nil, nil, err
+	}
+	long := time.AfterFunc(longRound, release)
+	return round, func() { long.Stop(); release(); leaveWindow() }, nil
+}
+
+func (g *Gate) enterWindow(ctx context.Context, rest time.Duration) (round context.Context, leave func(), err error) {
 	admitted := make(chan struct{})
 	g.mu.Lock()
 	place := g.waiting.Push(admitted, rest)
@@ -92,7 +124,7 @@ func (g *Gate) Ask(ctx context.Context) (end func(answered bool)) {
 func (g *Gate) Waiting() int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.waiting.Len()
+	return g.waiting.Len() + int(g.held.Load())
 }
 
 // The methods below need g.mu.

@@ -111,7 +111,7 @@ type Worker struct {
 
 // New returns a worker that is not yet running.
 func New(cfg Config) *Worker {
-	disk, gate := &disk{FS: cfg.FS}, &fair.Gate{}
+	disk, gate := &disk{FS: cfg.FS}, fair.NewGate()
 	cfg.FS = disk
 	w := &Worker{
 		Config:      cfg,
