@@ -68,9 +68,9 @@ func take(x *rows.Tx, announces ...*wire.Announce) *wire.Refusal {
 		x.Global.Contacts++
 		history.Revive(x, publisher)
 	}
-	// Announces that the chain has dealt with go now, while their marks are still in memory. So the row stays small too.
-	for n := len(contact.Announced); n > 0 && !isOpen(x.State, publisher, contact.Announced[n-1]); n-- {
-		contact.Announced = contact.Announced[:n-1]
+	// Announces that the chain has dealt with go now, unread. The sweep drops the marks of any that were not on the chain.
+	if areSpent(&contact, x.Chain(publisher)) {
+		contact.Announced = nil
 	}
 	var ads, dropped []cid.Cid
 	for _, a := range announces {
@@ -90,10 +90,9 @@ func take(x *rows.Tx, announces ...*wire.Announce) *wire.Refusal {
 	return nil
 }
 
-// isOpen reports whether a chain has marked an advertisement as announced or queued.
-func isOpen(s *rows.State, publisher peer.ID, ad cid.Cid) bool {
-	m, marked := history.MarkOf(s, ad, publisher)
-	return marked && m.Kind <= history.Queued
+// areSpent reports whether a chain has come to its head since the last of a contact's announces, with nothing amiss.
+func areSpent(contact *wire.Contact, ch *wire.Chain) bool {
+	return ch.Served >= contact.Position && !ch.Restarting() && ch.Unfollowed == "" && ch.Waiting == ""
 }
 
 // Wake makes the chain's worker start a round. After a restore or an upgrade, all do anyway.
@@ -138,7 +137,7 @@ func unspent(x *rows.Tx, publisher peer.ID, contact wire.Contact) wire.Contact {
 	if len(contact.Announced) == 0 || !x.Live.Load(rows.Key(rows.ChainSpace, string(publisher)), &ch) {
 		return contact
 	}
-	if ch.Served >= contact.Position && !ch.Restarting() && ch.Unfollowed == "" && ch.Waiting == "" && contact.Announced[0] != ch.Head {
+	if areSpent(&contact, &ch) && contact.Announced[0] != ch.Head {
 		history.UnmarkAnnounced(x, publisher, contact.Announced)
 		contact.Announced = nil
 	}
