@@ -23,8 +23,10 @@ const (
 	mostSamples = 128
 	// announcesPause is the least time between two questions to the catalog.
 	announcesPause = 250 * time.Millisecond
-	// A publisher whose last denseRun advertisements were all announced is taken to announce each, so samples would add nothing.
+	// A publisher that has announced denseRun of its last few advertisements is taken to announce each, so samples would add nothing.
 	denseRun = 8
+	// Up to lateAnnounces of its newest may have announces that are still on their way.
+	lateAnnounces = 6
 	// A publisher that answers within nearby is walked as quickly one by one.
 	nearby = 10 * time.Millisecond
 	// headsKept is how many sampled heads are remembered as ends for batches.
@@ -36,8 +38,9 @@ type watch struct {
 	// stop is nil unless it is running.
 	stop    context.CancelFunc
 	samples bucket
-	// settled is whether the present round has judged if the publisher announces each advertisement, and dense is the result.
-	settled, dense bool
+	// unannounced counts the present round's advertisements that are not among Reader.lately. dense is whether the publisher announces each.
+	unannounced int
+	dense       bool
 	// unchanged counts the samples since the last new head.
 	unchanged int
 	// bookmark is that of the announces.
@@ -55,13 +58,15 @@ func newWatch() watch {
 // lookAhead is for a walk that has gone past its head, and come to id. Thousands of chains may each have a few
 // announced advertisements in a round. To watch them all would cost more than to ingest them.
 func (r *Reader) lookAhead(id cid.Cid) {
-	place := slices.Index(r.lately, id)
-	if place < 0 && !r.watch.settled {
-		r.watch.settled, r.watch.dense = true, r.taken > denseRun
-		r.startWatching()
-	} else if place >= 0 && r.taken == 2 && r.isFar() {
-		for _, older := range slices.Backward(r.lately[place+1:]) {
-			r.offer(older, announced)
+	if r.taken == 2 && len(r.lately) > 2 && r.isFar() {
+		for _, ad := range slices.Backward(r.lately) {
+			r.offer(ad, announced)
+		}
+	}
+	if w := &r.watch; !slices.Contains(r.lately, id) {
+		if w.unannounced++; w.unannounced == min(max(len(r.lately), 1), lateAnnounces) {
+			w.dense = r.taken-w.unannounced >= denseRun
+			r.startWatching()
 		}
 	}
 }
