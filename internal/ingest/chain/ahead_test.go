@@ -267,6 +267,21 @@ func TestAFarBusyChainIsKeptUpWith(t *testing.T) {
 	}
 }
 
+func TestAFewAnnouncedAdvertisementsAreFetchedTogetherAndNeedNoSamples(t *testing.T) {
+	withBusySource(t, 13, 64, false, func(s *busySource, ads []cid.Cid) {
+		s.play(ads[:1], 1000, 1)
+		time.Sleep(time.Second)
+		s.kill()
+		s.play(ads[1:], 1000, 1)
+		s.heads.Store(0)
+		s.work(nil)
+		s.wantWithin(8*farTrip, ads)
+		if n := s.heads.Load(); n != 1 {
+			t.Errorf("the head was asked for %d times", n)
+		}
+	})
+}
+
 func TestABacklogIsReadInBatches(t *testing.T) {
 	withBusySource(t, 2000, 32, true, func(s *busySource, ads []cid.Cid) {
 		s.play(ads[len(ads)-1:], 1, 1)
