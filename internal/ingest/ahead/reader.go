@@ -123,7 +123,7 @@ func (r *Reader) Begin(ends ...cid.Cid) {
 	for _, id := range r.ends {
 		r.passed.add(id)
 	}
-	r.lately, r.watch.unannounced = nil, 0
+	r.lately, r.watch.unannounced, r.watch.inARow = nil, 0, 0
 	r.queue.beginRound()
 	r.delay.begin()
 	r.schedule()

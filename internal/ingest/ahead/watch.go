@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
 const (
@@ -23,8 +25,8 @@ const (
 	mostSamples = 128
 	// announcesPause is the least time between two questions to the catalog.
 	announcesPause = 250 * time.Millisecond
-	// A publisher that has announced denseRun of its last few advertisements is taken to announce each, so samples would add nothing.
-	denseRun = 8
+	// A publisher that has announced denseRun advertisements in a row is taken to announce each, so samples would add nothing.
+	denseRun = 2
 	// Up to lateAnnounces of its newest may have announces that are still on their way.
 	lateAnnounces = 6
 	// A publisher that answers within nearby is walked as quickly one by one.
@@ -38,9 +40,10 @@ type watch struct {
 	// stop is nil unless it is running.
 	stop    context.CancelFunc
 	samples bucket
-	// unannounced counts the present round's advertisements that are not among Reader.lately. dense is whether the publisher announces each.
-	unannounced int
-	dense       bool
+	// These count the present round's advertisements that are not among Reader.lately, and the last ones in a row that are.
+	unannounced, inARow int
+	// dense is whether the publisher is taken to announce each.
+	dense bool
 	// unchanged counts the samples since the last new head.
 	unchanged int
 	// bookmark is that of the announces.
@@ -58,15 +61,23 @@ func newWatch() watch {
 // lookAhead is for a walk that has gone past its head, and come to id. Thousands of chains may each have a few
 // announced advertisements in a round. To watch them all would cost more than to ingest them.
 func (r *Reader) lookAhead(id cid.Cid) {
-	if r.taken == 2 && len(r.lately) > 2 && r.isFar() {
+	w := &r.watch
+	if !slices.Contains(r.lately, id) {
+		w.inARow = 0
+		if w.unannounced++; w.unannounced == min(max(len(r.lately), 1), lateAnnounces) {
+			w.dense = w.dense && r.taken-w.unannounced > denseRun
+			r.startWatching()
+		}
+		return
+	}
+	if w.inARow++; w.inARow != denseRun {
+		return
+	}
+	if w.dense = true; len(r.lately) >= wire.MaxAnnounced { // The catalog has older ones too, and stretches must be made oldest first.
+		r.startWatching()
+	} else if r.isFar() {
 		for _, ad := range slices.Backward(r.lately) {
 			r.offer(ad, announced)
-		}
-	}
-	if w := &r.watch; !slices.Contains(r.lately, id) {
-		if w.unannounced++; w.unannounced == min(max(len(r.lately), 1), lateAnnounces) {
-			w.dense = r.taken-w.unannounced >= denseRun
-			r.startWatching()
 		}
 	}
 }

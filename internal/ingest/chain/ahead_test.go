@@ -274,6 +274,7 @@ func TestAFewAnnouncedAdvertisementsAreFetchedTogetherAndNeedNoSamples(t *testin
 		s.kill()
 		s.play(ads[1:], 1000, 1)
 		s.heads.Store(0)
+		<-s.wake
 		s.work(nil)
 		s.wantWithin(8*farTrip, ads)
 		if n := s.heads.Load(); n != 1 {

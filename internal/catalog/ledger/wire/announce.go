@@ -16,6 +16,8 @@ const (
 	MaxPublishers = 10_000
 	// MaxCandidates bounds the announced addresses kept for one publisher.
 	MaxCandidates = 32
+	// MaxAnnounced bounds the announced advertisements in its Contact.
+	MaxAnnounced = 16
 	// MaxNameSize bounds a CID or a peer ID that comes unsigned. They usually have under 40 bytes.
 	MaxNameSize = 256
 )

@@ -78,7 +78,7 @@ func NewestRules() RuleSet {
 	return RuleSet{
 		Version:    newestVersion,
 		Quota:      DefaultQuota,
-		Publishers: MaxPublishers, Candidates: MaxCandidates, Announced: 16, NameSize: MaxNameSize,
+		Publishers: MaxPublishers, Candidates: MaxCandidates, Announced: MaxAnnounced, NameSize: MaxNameSize,
 		History: 1024, ExtendedBytes: 4 << 20, SpreadWindow: 1 << 26,
 		Addrs: 4 << 10, ProviderExtension: 4 << 10, ContextExtension: 2 << 10, Classes: index.MaxClasses,
 		// Honest keys do this less than once in 10^21 tries.
