@@ -15,13 +15,16 @@ import (
 )
 
 const (
-	// tableAfter is how often a key is used before it gets a table, which costs about five checks to make.
-	tableAfter = 16
-	// mostKeys bounds the tables' memory to 27 MiB.
-	mostKeys = 128
+	// tableAfter is how often a key is used before it gets a table, which costs about two checks to make.
+	tableAfter = 4
+	// A key's table takes 7.5 KiB, so mostKeys bounds them all to 30 MiB. A worker may have thousands of busy publishers.
+	keyDigitBits, keyStride = 4, 8
+	mostKeys                = 4096
+	// The base point's takes 480 KiB.
+	baseDigitBits = 8
 )
 
-var baseTable = sync.OnceValue(func() *table { return newTable(edwards25519.NewGeneratorPoint()) })
+var baseTable = sync.OnceValue(func() *table { return newTable(edwards25519.NewGeneratorPoint(), baseDigitBits, 1) })
 
 // A Verifier remembers the keys that it has seen lately. It is safe for concurrent use, and its zero value is ready.
 type Verifier struct {
@@ -47,10 +50,10 @@ func (v *Verifier) Verify(key [ed25519.PublicKeySize]byte, message, signature []
 	}
 	digest := sha512.Sum512(slices.Concat(signature[:32], key[:], message))
 	k, _ := edwards25519.NewScalar().SetUniformBytes(digest[:]) // fails only for another length
-	r := edwards25519.NewIdentityPoint()
-	baseTable().addMultiple(r, s)
-	negated.addMultiple(r, k)
-	return bytes.Equal(signature[:32], r.Bytes())
+	r := identity()
+	negated.addMultiple(&r, k)
+	baseTable().addMultiple(&r, s)
+	return bytes.Equal(signature[:32], r.bytes())
 }
 
 // use returns the table of a key's negation, or nil if it has none.
@@ -85,7 +88,7 @@ func (v *Verifier) remember(key [ed25519.PublicKeySize]byte) *knownKey {
 		if err != nil {
 			return nil
 		}
-		return newTable(point.Negate(point))
+		return newTable(point.Negate(point), keyDigitBits, keyStride)
 	})}
 	return v.keys[key]
 }

@@ -28,7 +28,7 @@ func agree(t *testing.T, v *Verifier, key, message, signature []byte) bool {
 func TestOnlyAnUnchangedSignaturePasses(t *testing.T) {
 	var v Verifier
 	random := rand.NewChaCha8([32]byte{})
-	for i := range 2 * mostKeys {
+	for i := range 256 { // which changes each of the 1,024 bits once
 		message := make([]byte, 32)
 		_, _ = random.Read(message)
 		private := ed25519.NewKeyFromSeed(message)
@@ -42,6 +42,9 @@ func TestOnlyAnUnchangedSignaturePasses(t *testing.T) {
 				t.Fatalf("it passes with bit %d changed", bit)
 			}
 		}
+	}
+	for i := range 2 * mostKeys {
+		v.use([32]byte{byte(i), byte(i >> 8)})
 	}
 	if len(v.keys) > mostKeys {
 		t.Errorf("%d keys are kept", len(v.keys))
@@ -78,6 +81,33 @@ func TestOddPointsAreJudgedAsByTheStandardLibrary(t *testing.T) {
 	if zero := make([]byte, 32); !agree(t, &v, unreduced, nil, slices.Concat(identity, zero)) ||
 		agree(t, &v, identity, nil, slices.Concat(unreduced, zero)) || agree(t, &v, identity, nil, slices.Concat(identity, order)) {
 		t.Error("an encoding that is not canonical is misjudged")
+	}
+}
+
+func TestTablesMultiplyAsTheLibraryDoes(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{1})
+	draw := func() *edwards25519.Scalar {
+		var wide [64]byte
+		_, _ = random.Read(wide[:])
+		s, _ := edwards25519.NewScalar().SetUniformBytes(wide[:])
+		return s
+	}
+	scalars := []*edwards25519.Scalar{edwards25519.NewScalar()}
+	for _, pattern := range []byte{0x00, 0x77, 0x7f, 0x80, 0x88, 0xff} { // which give the extreme digits and the longest carries
+		s, _ := edwards25519.NewScalar().SetCanonicalBytes(slices.Concat([]byte{pattern | 1}, bytes.Repeat([]byte{pattern}, 30), []byte{pattern & 0x0f}))
+		scalars = append(scalars, s, edwards25519.NewScalar().Negate(s))
+	}
+	for range 100 {
+		scalars = append(scalars, draw())
+	}
+	p := new(edwards25519.Point).ScalarBaseMult(draw())
+	for _, table := range []*table{newTable(p, keyDigitBits, keyStride), newTable(p, baseDigitBits, 1)} {
+		for _, s := range scalars {
+			got := identity()
+			if table.addMultiple(&got, s); !bytes.Equal(got.bytes(), new(edwards25519.Point).ScalarMult(s, p).Bytes()) {
+				t.Fatalf("digits of %d bits give a wrong multiple for %x", table.digitBits, s.Bytes())
+			}
+		}
 	}
 }
 

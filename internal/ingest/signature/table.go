@@ -6,41 +6,57 @@ import (
 	"filippo.io/edwards25519"
 )
 
-const (
-	digitBits = 6
-	radix     = 1 << digitBits
-	// digits hold a scalar's 253 bits and a carry.
-	digits = 43
-)
+// scalarBits holds a scalar's 253 bits, and a carry that must leave its last digit positive.
+const scalarBits = 255
 
-// A table holds, at [i][j], a point times (j+1) × radix^i. Its time depends on the scalar, so it is only for public ones.
-type table [digits][radix / 2]edwards25519.Point
+// A table holds multiples of one point. A scalar is written in signed digits of digitBits each, and every stride of those share
+// a row of the table. So a longer stride makes it smaller, and costs doublings. Its time depends on the scalar, so it is only for public ones.
+type table struct {
+	digitBits, stride int
+	// rows has, in turn for each row i and each j from 1 to half the radix, the point times j × radix^(i × stride).
+	rows []addend
+}
 
-func newTable(point *edwards25519.Point) *table {
-	t, unit := new(table), new(edwards25519.Point).Set(point)
-	for i := range t {
-		row := &t[i]
+func newTable(p *edwards25519.Point, digitBits, stride int) *table {
+	t := &table{digitBits: digitBits, stride: stride}
+	half, unit := 1<<(digitBits-1), new(edwards25519.Point).Set(p)
+	multiples := make([]edwards25519.Point, (t.digits()+stride-1)/stride*half)
+	for row := multiples; len(row) > 0; row = row[half:] {
 		row[0].Set(unit)
-		for j := 1; j < len(row); j++ {
+		for j := 1; j < half; j++ {
 			row[j].Add(&row[j-1], unit)
 		}
-		unit.Add(&row[len(row)-1], &row[len(row)-1])
+		unit.Set(&row[half-1])
+		for range digitBits*(stride-1) + 1 {
+			unit.Add(unit, unit)
+		}
 	}
+	t.rows = prepare(multiples)
 	return t
 }
 
-// addMultiple adds the point times a scalar to sum. It writes the scalar in digits from -radix/2 to radix/2.
-func (t *table) addMultiple(sum *edwards25519.Point, scalar *edwards25519.Scalar) {
-	var padded [digits*digitBits/8 + 2]byte
+func (t *table) digits() int { return (scalarBits + t.digitBits - 1) / t.digitBits }
+
+// addMultiple adds the point times a scalar to sum. Unless the stride is 1, sum must be the identity.
+func (t *table) addMultiple(sum *point, scalar *edwards25519.Scalar) {
+	var padded [34]byte
 	copy(padded[:], scalar.Bytes())
-	carry := 0
-	for i := range t {
-		digit := carry + int(binary.LittleEndian.Uint16(padded[i*digitBits/8:])>>(i*digitBits%8))%radix
-		carry = (digit + radix/2) / radix
-		if digit -= carry * radix; digit > 0 {
-			sum.Add(sum, &t[i][digit-1])
-		} else if digit < 0 {
-			sum.Subtract(sum, &t[i][-digit-1])
+	var room [scalarBits]int8
+	digits, radix, carry := room[:t.digits()], 1<<t.digitBits, 0
+	for i := range digits {
+		at := i * t.digitBits
+		digit := carry + int(binary.LittleEndian.Uint16(padded[at/8:])>>(at%8))&(radix-1)
+		carry = (digit + radix/2) >> t.digitBits
+		digits[i] = int8(digit - carry*radix)
+	}
+	for place := t.stride - 1; place >= 0; place-- {
+		for i, row := place, t.rows; i < len(digits); i, row = i+t.stride, row[radix/2:] {
+			if digit := int(digits[i]); digit != 0 {
+				sum.add(&row[max(digit, -digit)-1], digit < 0)
+			}
+		}
+		for range min(place, 1) * t.digitBits {
+			sum.double()
 		}
 	}
 }
