@@ -156,7 +156,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [thousand-nodes](thousand-nodes.md) | Shared confirmations, and rounds spaced by the square root of the nodes, halve the leader's messages at 999. The simulated median acknowledgement rose from 0.28 to 0.46 s. | |
 | [mesh](mesh.md) | Framed messages over mutual TLS, with a connection for each lane. A dead one is noticed in 2 s, and an idle one costs nothing. | Partly: the writing of large messages, by [loading-limits](loading-limits.md). |
 | [rules-in-the-log](rules-in-the-log.md) | Rules and limits are in the log, and members compare a running hash of outcomes. Before, one odd follower lost 262 of 600 hashes. | Partly: how old steps are replayed, by [one-way-to-read-again](one-way-to-read-again.md). |
-| [forgetting](forgetting.md) | Dead rows are dropped, but for the first of each stretch: 0.8 bytes an advertisement against 219 to 337. An old head still cannot bring content back. | Partly: how long a removal is kept, by [forks](forks.md). |
+| [forgetting](forgetting.md) | Dead rows are dropped, but for the first of each stretch: 0.8 bytes an advertisement against 219 to 337. An old head still cannot bring content back. | Partly: how long a removal is kept, by [forks](forks.md), and the sweep, by [deletion-queue](deletion-queue.md). |
 | [forks](forks.md) | A context's rows stay until its removal is 10,000 advertisements old, so a fork either keeps the removal or is declined. | |
 | [classes-and-limits](classes-and-limits.md) | The ledger numbers a provider's offers from 1 to 16, so that a cut loses no protocol. It refuses 16 keys that lie 64 times too close. | Partly: classes, by [address-classes](address-classes.md); large buckets, by [bounded-buckets](bounded-buckets.md). |
 | [address-classes](address-classes.md) | Whole addresses count toward a class while under 4 are in use, and then their protocols, so that no filter loses a provider. | Yes: [whole addresses always count](bug-class-hides-protocol.md). |
@@ -285,6 +285,8 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [planted-faults](planted-faults.md) | 22 planted faults showed which tests could not fail. With every read refused, 18 of the simulation's 55 had passed. | |
 | [ledger-tapes](ledger-tapes.md) | Two builds of the ledger play the same recorded and generated inputs, and compare outcomes, writes and replies. Rules 6 are a frozen copy. | |
 | [ledger-split](ledger-split.md) | The ledger is 21 packages that depend in one direction, and each field of a row has one writer. No outcome changed, and the code grew by 9%. | |
+| [compact-rows](compact-rows.md) | A context takes 240 bytes on disk, against 354. An advertisement's key is a salted hash of 96 bits, and one background pass migrates old rows. | |
+| [deletion-queue](deletion-queue.md) | A context leads to its rows, and its removal queues them. The sweep no longer reads advertisements, samples or contexts. | |
 | [one-queue-check](one-queue-check.md) | The rebuilt read path under faults, cold: no wrong answer in over 4 million lookups. It found four faults. | Partly: the one that it left open, by [election-reserve](election-reserve.md). |
 | [fifth-check](fifth-check.md) | Takedowns under faults, power cuts on one machine, and upgrades under load: no wrong answer, loss or leak. One refusal had the wrong status. | |
 | [checking-restores-and-small-contexts](checking-restores-and-small-contexts.md) | Restores, degraded groups, small contexts and relays under faults: no wrong answer or loss. A flipped bit on a worker held up all changes. | |

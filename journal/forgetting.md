@@ -1,6 +1,6 @@
 # Dropping rows without letting an old head through
 
-**Partly superseded:** how long a removal is kept, by [forks](forks.md).
+**Partly superseded:** how long a removal is kept, by [forks](forks.md), and the sweep, by [a queue](deletion-queue.md).
 
 ## The problem
 
