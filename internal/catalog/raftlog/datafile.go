@@ -64,9 +64,11 @@ func (f *keyFilter) addStored(file *sstable.Reader, first, end []byte) (rows, si
 	if err != nil {
 		return 0, 0, err
 	}
+	batch := keyBatch{filter: f}
+	defer batch.flush()
 	for row := it.SeekGE(first, 0); row != nil && (end == nil || bytes.Compare(row.K.UserKey, end) < 0); row = it.Next() {
 		if size += int64(len(row.K.UserKey) + row.V.Len()); row.Kind() != pebble.InternalKeyKindDelete {
-			f.add(row.K.UserKey)
+			batch.add(row.K.UserKey)
 			rows++
 		}
 	}

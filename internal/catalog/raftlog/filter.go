@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/hushdex/hushdex/internal/platform/offheap"
+	"github.com/hushdex/hushdex/internal/platform/prefetch"
 )
 
 const (
@@ -104,6 +105,37 @@ func (f *keyFilter) addHashed(kind rowKind, hash uint64) {
 	default:
 		f.news = binary.LittleEndian.AppendUint64(append(f.news, kind[:]...), hash)
 	}
+}
+
+// A keyBatch adds many keys to a filter that keeps no news. A large filter's words each miss the processor's caches, so it asks for many at once.
+type keyBatch struct {
+	filter *keyFilter
+	n      int
+	words  [64]struct {
+		at   int
+		bits uint64
+	}
+}
+
+func (b *keyBatch) add(key []byte) {
+	f, word := b.filter, &b.words[b.n]
+	f.set(bitOf(kindOf(key)))
+	word.at, word.bits = f.bitsOf(f.hash(key))
+	prefetch.Value(&f.bits[word.at])
+	if b.n++; b.n == len(b.words) {
+		b.flush()
+	}
+}
+
+func (b *keyBatch) flush() {
+	added := int64(0)
+	for _, word := range b.words[:b.n] {
+		if b.filter.set(word.at, word.bits) {
+			added++
+		}
+	}
+	b.filter.keys.Add(added)
+	b.n = 0
 }
 
 // addNews adds the keys that another filter with the same seed has listed.
