@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -28,6 +29,7 @@ const (
 	fileFilter = bloom.FilterPolicy(10)
 
 	memTables, memTableSize = 4, 32 << 20
+	maxCompactions          = 4
 	// maxOpenFiles suits a table of a terabyte. Keys are random, so every file is in use.
 	maxOpenFiles = 1 << 17
 )
@@ -211,8 +213,10 @@ func (t *tables) open(number uint64, readOnly bool) (g *tableDB, err error) {
 		CacheSize: t.cfg.CacheSize - t.cfg.filterSize() + memTables*memTableSize, MemTableSize: memTableSize, MemTableStopWritesThreshold: memTables,
 		// Keys are random, so each compaction out of level 0 rewrites all of the next. It waits for eight flushes, and not two.
 		L0CompactionThreshold: 16, L0StopWritesThreshold: 36, LBaseMaxBytes: 512 << 20,
-		MaxOpenFiles: int(min(files.Cur/2, maxOpenFiles)),
-		Logger:       libraryLog{t.cfg.Log},
+		// One compaction takes about 14,000 uploads a second at the largest size. Pebble starts more only while it is behind.
+		CompactionConcurrencyRange: func() (least, most int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactions) },
+		MaxOpenFiles:               int(min(files.Cur/2, maxOpenFiles)),
+		Logger:                     libraryLog{t.cfg.Log},
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = g.check(info.Details) },
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { t.pace.hurried.Store(true) },
