@@ -183,7 +183,7 @@ func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	member, err := raftlog.Open(env, raftlog.Config{
 		Self: cfg.Self, Peers: cfg.Members, Gone: cfg.Gone, FS: cfg.FS, Dir: cfg.Dir, Log: cfg.Log,
 		SegmentSize: min(cfg.Retention/8, 32<<20), Slack: cfg.Retention, CacheSize: cfg.CacheSize,
-		MayCopyFiles: func() bool { return c.state.Rules >= version.Seventh },
+		MayCopyFiles: func() bool { return c.state.Rules >= version.Seventh }, Reads: machine{c}.reads,
 	}, machine{c})
 	if err != nil {
 		return nil, fmt.Errorf("open the catalog's data: %w", err)

@@ -124,6 +124,15 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 	}
 }
 
+// reads implements raftlog.Config.Reads.
+func (m machine) reads(t table.Reader, e raftlog.Entry) [][]byte {
+	record, _ := decodeRecord(e.Data) // Commit stops the process if it cannot be read.
+	if step, is := record.(logstate.Step); is {
+		return m.cfg.Ledger.Reads(t, step.Command)
+	}
+	return nil
+}
+
 func (m machine) Lead(leading bool) {
 	if m.lead != nil {
 		m.lead.resign()

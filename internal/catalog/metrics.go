@@ -18,7 +18,11 @@ type metrics struct {
 	awaited, groupsDown, frontsDown, nodesSlow                                           prometheus.Gauge
 	outlast, seats, quorum, panelWait                                                    prometheus.Gauge
 	acknowledged, degraded, unserved, logRoom                                            prometheus.Gauge
-	roundTime, acknowledgeTime                                                           prometheus.Histogram
+	filtered                                                                             prometheus.Gauge
+	applying                                                                             prometheus.Counter
+	// applyTime is what applying has counted.
+	applyTime                  time.Duration
+	roundTime, acknowledgeTime prometheus.Histogram
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -63,6 +67,8 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		seats:           gauge("panel_seats", "Panel nodes that are up. Leader only."),
 		quorum:          gauge("panel_quorum", "Panel nodes that lookups need while the catalog is unavailable, or 0 if there is no panel. Leader only."),
 		panelWait:       gauge("panel_wait_seconds", "About how long changes will still wait for a panel that has lost most of its nodes. Leader only."),
+		filtered:        gauge("table_filtered", "1 while this member has the filter of its table. Without it, ingestion is slower."),
+		applying:        counter("apply_seconds_total", "Time that this member has spent applying the log. It can spend at most a second in each second."),
 		roundTime:       seconds("round_seconds", "From naming a round's target until the nodes have it."),
 		acknowledgeTime: seconds("acknowledge_seconds", "From a step's arrival until it is visible, which acknowledges it if every group is served."),
 	}
@@ -76,6 +82,13 @@ func (m *metrics) observe(c *Catalog) {
 	} else {
 		m.mismatch.Set(0)
 	}
+	if c.member.Filtered() {
+		m.filtered.Set(1)
+	} else {
+		m.filtered.Set(0)
+	}
+	m.applying.Add((c.member.ApplyTime() - m.applyTime).Seconds())
+	m.applyTime = c.member.ApplyTime()
 	m.oldest.Set(float64(c.state.Oldest))
 	m.logBytes.Set(float64(c.member.BytesSince(uint64(c.state.Oldest))))
 	var leading, unpublished, held, down, groupsDown, slow, serving, frontsDown, roundAge, awaited float64

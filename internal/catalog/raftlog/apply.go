@@ -41,12 +41,13 @@ type applier struct {
 	replaying, applying, flushing bool
 	busyUntil                     time.Duration
 	since                         time.Duration // when the batch being applied began
+	busy                          time.Duration // how long all batches have taken
 }
 
 // load starts the machine afresh from the table.
 func (m *Member) load() {
 	a := &m.applier
-	*a = applier{loads: a.loads + 1, leadTerm: a.leadTerm, ledSince: a.ledSince}
+	*a = applier{loads: a.loads + 1, leadTerm: a.leadTerm, ledSince: a.ledSince, busy: a.busy}
 	err := m.tables.view(func(r *reader) {
 		if a.applied = r.applied(); a.applied.index > 0 {
 			m.identity = m.identity.or(identity{r.lineage(), m.machine.Founding(r)})
@@ -127,8 +128,8 @@ func (m *Member) apply() {
 	if a.applying || len(a.waiting) == 0 || m.installing() || m.tables.damage() != nil {
 		return
 	}
-	n, bytes := 0, int64(0)
-	for ; n < len(a.waiting) && bytes < applyBytes; n++ {
+	n, bytes, ahead := 0, int64(0), m.readsAhead()
+	for ; n < len(a.waiting) && bytes < applyBytes && (!ahead || n < aheadEntries); n++ {
 		bytes += a.waiting[n].cost()
 	}
 	entries, term := a.waiting[:n:n], a.applied.term
@@ -137,6 +138,9 @@ func (m *Member) apply() {
 	a.waiting, a.applying, a.since = a.waiting[n:], true, m.env.Now()
 	m.env.Work(applyQueue, func() {
 		err = m.tables.update(func(w *tableWriter) {
+			if ahead {
+				defer m.readAhead(m.tables.current.Load(), entries)()
+			}
 			for _, s := range entries {
 				if s.term != term {
 					writeTermStart(w, s.entryID)
@@ -152,7 +156,7 @@ func (m *Member) apply() {
 			w.Set(appliedKey, entries[n-1].append([]byte{tableVersion}))
 		})
 	}, func() {
-		a.applying, a.backlog = false, a.backlog-bytes
+		a.applying, a.backlog, a.busy = false, a.backlog-bytes, a.busy+m.env.Now()-a.since
 		if err == nil {
 			a.applied = entries[n-1].entryID
 			for _, done := range dones {

@@ -84,6 +84,7 @@ func (t *tables) tendFilter() (pause time.Duration) {
 		f.tried = false
 		return filterRest
 	}
+	t.uncached.Store(g.db.Metrics().Total().TablesSize > t.cfg.CacheSize-t.cfg.filterSize())
 	var err error
 	size, more := t.saveFilter(g)
 	if !more {

@@ -85,6 +85,8 @@ type Config struct {
 	CacheSize int64
 	// MayCopyFiles reports whether every member can take a copy of the table as files. It runs on the loop. If it is nil, none can.
 	MayCopyFiles func() bool
+	// Reads lists keys that the machine's Apply will probably get for an entry. It runs beside Apply, on an earlier state of the table. It may be nil.
+	Reads func(t table.Reader, e Entry) [][]byte
 }
 
 // A Member is one replica of the log and the table. Its methods are for use on
@@ -301,6 +303,12 @@ func (m *Member) Read(from, to uint64, maxBytes int) ([]Entry, error) {
 func (m *Member) View(read func(t table.Reader, applied uint64)) error {
 	return m.tables.view(func(r *reader) { read(r, r.applied().index) })
 }
+
+// Filtered reports whether the table has its filter. Without it, each new row costs reads of the disk.
+func (m *Member) Filtered() bool { return m.tables.current.Load().filters.inUse.Load() != nil }
+
+// ApplyTime returns how long this process has spent applying entries.
+func (m *Member) ApplyTime() time.Duration { return m.applier.busy }
 
 // Status is a member's view of itself and of the others.
 type Status struct {

@@ -82,6 +82,8 @@ type tables struct {
 	incoming *tableDB
 	// folder takes its place while the next table comes as files.
 	folder atomic.Pointer[incomingFolder]
+	// uncached is set while the table is larger than its cache.
+	uncached atomic.Bool
 
 	mu      sync.RWMutex // held to replace or close current, and shared to use it
 	current atomic.Pointer[tableDB]
