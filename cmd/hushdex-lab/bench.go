@@ -36,6 +36,7 @@ name, value, unit and wrong to standard output.`,
 	flags.BoolVar(&o.RealRecords, "real-records", false, "give records the sizes that they have in lookup-real")
 	flags.Var((*uploadCount)(&o.Ads), "ads", "advertisements in the chain of replay (default 100,000; with --quick, 20,000), far-chain (5,000; 1,000) or far-backlog (a million; 20,000)")
 	flags.Var((*uploadCount)(&o.Uploads), "uploads", "how many uploads contexts and uploads load (default 20 million; with --quick, 40,000), and privacy (one for every 32 hashes)")
+	flags.Uint64Var(&o.Seeded, "seeded", 0, "how many contexts big-catalog adds to the table (default 200 million, which takes about 100 GB; with --quick, 2 million)")
 	flags.BoolVar(&o.KillWorkers, "kill-workers", false, "kill and restart the workers half way through far-uploads, far-backlog or providers; in many-chains, one every 8 s")
 	flags.BoolVar(&o.KillLeaders, "kill-leaders", false, "in many-chains: kill and restart the catalog's leader every 8 s")
 	flags.IntVar(&o.Chains, "chains", 0, "busy chains in many-chains (default 5,000; with --quick, 1,000)")

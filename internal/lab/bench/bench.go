@@ -69,6 +69,7 @@ var All = []Benchmark{
 	{Name: "contexts", Unit: "share of the rate held without the uploads", About: "lookup-cold's readers on 12 nodes, after 20 million uploads; and what a context takes in each role", nodes: 12, fronts: 1, apps: mixed, cold: true, run: contexts},
 	{Name: "uploads", Unit: "µs of all servers' CPU for each", About: "loading 20 million uploads from 64 chains, and then more from one", run: uploads},
 	{Name: "many-chains", Unit: "p99 seconds", About: "announce to acknowledgement when 5,000 chains announce each upload: 2,000 a second on 8 cores, 10,000 on 20, and three times that", apps: mixed, cores: usualChainCores, run: manyChains},
+	{Name: "big-catalog", Unit: "p99 seconds", About: "many-chains at 2,000 a second on a seeded table of 200 million contexts; then all members restart, and one is replaced", apps: mixed, cores: usualChainCores, run: bigTable},
 	{Name: "far-uploads", Unit: "p99 seconds", About: "announce to acknowledgement of 300 uploads a second from 80 ms away, beside 1,700 from near, at half the held rate", apps: mixed, cold: true, cores: serverCores, run: farUploads},
 	{Name: "far-backlog", Unit: "advertisements a second", About: "a million advertisements at once from 80 ms away, at half the held rate", apps: mixed, cold: true, cores: serverCores, run: farBacklog},
 	{Name: "providers", Unit: "p99 seconds", About: "announce to acknowledgement when 4,000 providers 100 ms away announce at once and 1,000 hang, at half the held rate", apps: mixed, cold: true, cores: serverCores, run: providers},
@@ -160,6 +161,8 @@ type Options struct {
 	// Chains is how many are busy in many-chains, and AdRate the advertisements a second that they offer.
 	Chains int
 	AdRate float64
+	// Seeded is how many contexts big-catalog adds to the table.
+	Seeded uint64
 	// Archive is the URL of an empty place for the cluster's. Copying has the nodes copy their entries there while a rate is sought.
 	Archive string
 	Copying bool

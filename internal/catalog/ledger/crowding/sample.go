@@ -39,13 +39,17 @@ func (s sampler) scramble(entry []byte) uint64 {
 
 func (s sampler) picks(entry []byte) bool { return s.bits > 0 && s.scramble(entry)>>(64-s.bits) == 0 }
 
+// Sample returns the key and row of an entry whose key starts with head.
+func Sample(space byte, number index.ProviderNumber, generation index.Generation, contextID []byte, head uint64) ([]byte, coding.Coded) {
+	return rows.Key(space, rows.Ordered(number), rows.Ordered(head>>tailBits), rows.Ordered(generation)), &sampleRow{contextID, uint16(head)}
+}
+
 // keepSample writes one, and reports whether it is new.
 func keepSample(x *rows.Tx, space byte, p *rows.Provider, c *rows.Context, contextID, entry []byte) bool {
-	head := binary.BigEndian.Uint64(entry)
-	k := rows.Key(space, rows.Ordered(p.Number), rows.Ordered(head>>tailBits), rows.Ordered(c.Generation))
+	k, row := Sample(space, p.Number, c.Generation, contextID, binary.BigEndian.Uint64(entry))
 	_, repeat := x.Table.Get(k)
 	if !repeat {
-		x.Set(k, &sampleRow{contextID, uint16(head)})
+		x.Set(k, row)
 		x.Set(IndexKey(space, string(k[2:])))
 	}
 	return !repeat
