@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/platform/loop"
 )
@@ -152,15 +153,15 @@ func (f *filters) drop() {
 	f.saving.stop()
 }
 
-// fillFilter reads the keys up to the next place where a file ends. So it reads at most one file of each level.
+// fillFilter reads the keys up to the next place where a file ends, or a few such places while the table has no filter.
 // It goes by keys, and not by files, since compactions keep moving keys from file to file.
 func (t *tables) fillFilter(g *tableDB) (size int64, err error) {
 	f, fill := &g.filters, &g.filters.filling
-	live, err := t.liveFiles(g)
+	files, err := t.liveFiles(g)
 	if err != nil {
 		return 0, err
 	}
-	files := slices.DeleteFunc(slices.Clone(live), func(file dataFile) bool {
+	files = slices.DeleteFunc(files, func(file dataFile) bool {
 		return bytes.Compare(file.Largest.UserKey, fill.from) < 0 || len(fill.covered) > 0 && fill.covered[f.prints.of(t.cfg.FS, file)]
 	})
 	if len(files) == 0 {
@@ -170,28 +171,40 @@ func (t *tables) fillFilter(g *tableDB) (size int64, err error) {
 		f.next, f.filling = nil, filling{rows: fill.rows}
 		return 0, nil
 	}
-	last := slices.MinFunc(files, func(a, b dataFile) int { return bytes.Compare(a.Largest.UserKey, b.Largest.UserKey) }).Largest.UserKey
-	end, rows := append(bytes.Clone(last), 0), int64(0)
+	threads := 1
+	if f.inUse.Load() == nil {
+		threads = backgroundThreads()
+	}
+	slices.SortFunc(files, func(a, b dataFile) int { return bytes.Compare(a.Largest.UserKey, b.Largest.UserKey) })
+	end := append(bytes.Clone(files[min(2*threads-1, len(files))-1].Largest.UserKey), 0)
+	var rows, read atomic.Int64
+	var replaced atomic.Bool
+	var reading errgroup.Group
+	reading.SetLimit(threads)
 	for _, file := range files {
 		if bytes.Compare(file.Smallest.UserKey, end) >= 0 {
 			continue
 		}
-		_, err := t.readData(g.options, file.path, func(r *sstable.Reader) error {
-			n, read, err := f.next.addStored(r, fill.from, end)
-			rows, size = rows+n, size+read
+		reading.Go(func() error {
+			_, err := t.readData(g.options, file.path, func(r *sstable.Reader) error {
+				n, size, err := f.next.addStored(r, fill.from, end)
+				rows.Add(n)
+				read.Add(size)
+				return err
+			})
+			if errors.Is(err, fs.ErrNotExist) {
+				if now, listErr := t.liveFiles(g); !slices.ContainsFunc(now, func(other dataFile) bool { return other.path == file.path }) {
+					replaced.Store(true) // by a compaction, so the next call reads this range again
+					return listErr
+				}
+			}
 			return err
 		})
-		if errors.Is(err, fs.ErrNotExist) {
-			if now, listErr := t.liveFiles(g); !slices.ContainsFunc(now, func(other dataFile) bool { return other.path == file.path }) {
-				return size, listErr // A compaction has replaced it, so the next call reads this range again.
-			}
-		}
-		if err != nil {
-			return size, err
-		}
 	}
-	fill.from, fill.rows = end, fill.rows+rows
-	return size, nil
+	if err = reading.Wait(); err == nil && !replaced.Load() {
+		fill.from, fill.rows = end, fill.rows+rows.Load()
+	}
+	return read.Load(), err
 }
 
 // snapshot returns the table's present state, and a filter that has all of its keys.

@@ -210,3 +210,28 @@ func TestNewsTellOfANewKindWhoseKeyChangesNoBit(t *testing.T) {
 		t.Error("the kind is lost")
 	}
 }
+
+func TestAFileThatIsCompactedAwayDuringTheFillingLosesNoKey(t *testing.T) {
+	var tables *tables
+	var armed atomic.Bool
+	disk := vfs.NewMem()
+	must(wal.MakeDir(disk, "catalog"))
+	tables = newTables(Config{Dir: "catalog", Log: slog.New(slog.DiscardHandler), CacheSize: 16 << 10, FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, dataSuffix) && armed.CompareAndSwap(true, false) {
+			must(tables.current.Load().db.Compact(t.Context(), []byte{0}, []byte{255}, false))
+			return syscall.ENOENT // Pebble deletes it a little later.
+		}
+		return nil
+	}))})
+	must(tables.load(logExtent{last: 1}, func() {}))
+	defer tables.close()
+	for seed := range uint64(2) {
+		writeSome(tables, rand.New(rand.NewPCG(seed, 0)), 200)
+		tables.flush()
+	}
+	must(tables.view(func(r *reader) { keysOf(r, nil, nil) })) // so that Pebble has opened all files itself
+	armed.Store(true)
+	if checkFilter(t, tables); armed.Load() {
+		t.Error("no file was read")
+	}
+}

@@ -29,10 +29,12 @@ const (
 	fileFilter = bloom.FilterPolicy(10)
 
 	memTables, memTableSize = 4, 32 << 20
-	maxCompactions          = 4
 	// maxOpenFiles suits a table of a terabyte. Keys are random, so every file is in use.
 	maxOpenFiles = 1 << 17
 )
+
+// backgroundThreads is how many cores the table's compactions may use, or the filling of its first filter.
+func backgroundThreads() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), 4) }
 
 var errClosed = errors.New("the table is closed")
 
@@ -216,7 +218,7 @@ func (t *tables) open(number uint64, readOnly bool) (g *tableDB, err error) {
 		// Keys are random, so each compaction out of level 0 rewrites all of the next. It waits for eight flushes, and not two.
 		L0CompactionThreshold: 16, L0StopWritesThreshold: 36, LBaseMaxBytes: 512 << 20,
 		// One compaction takes about 14,000 uploads a second at the largest size. Pebble starts more only while it is behind.
-		CompactionConcurrencyRange: func() (least, most int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactions) },
+		CompactionConcurrencyRange: func() (least, most int) { return 1, backgroundThreads() },
 		MaxOpenFiles:               int(min(files.Cur/2, maxOpenFiles)),
 		Logger:                     libraryLog{t.cfg.Log},
 		EventListener: &pebble.EventListener{
