@@ -128,6 +128,10 @@ func shortOfAnyProvider(d rebuild.Draft, publisher peer.ID) bool {
 	})
 }
 
+func (Data) RestoresErased(s *rows.State, r *rows.Rebuild) bool {
+	return slices.ContainsFunc(r.Providers, func(id peer.ID) bool { return s.Provider(id).Erased || len(s.Provider(id).Guessed) > 0 })
+}
+
 // Swapped is for a provider that has been rebuilt. No row that counts names those removals any more.
 func (Data) Swapped(x *rows.Tx, id peer.ID) {
 	x.ScanFrom(rows.Key(rows.RemovalSpace, string(id)), rows.Ordered(keptContexts(x.Global.InheritedProviders)), func(generation string, _ []byte) bool {

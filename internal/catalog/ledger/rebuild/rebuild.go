@@ -60,10 +60,6 @@ func saveRebuild(x *rows.Tx, r *rows.Rebuild) {
 	x.Set(rows.Key(rows.RebuildSpace, rows.Ordered(r.ID)), r)
 }
 
-func restoresErased(s *rows.State, r *rows.Rebuild) bool {
-	return slices.ContainsFunc(r.Providers, func(id peer.ID) bool { return s.Provider(id).Erased || len(s.Provider(id).Guessed) > 0 })
-}
-
 func cancelRebuild(x *rows.Tx, r *rows.Rebuild) {
 	countForgets(x, r, -1)
 	discardRebuild(x, r)
@@ -82,7 +78,7 @@ func countForgets(x *rows.Tx, r *rows.Rebuild, n int) {
 
 // interruptRebuild is for a provider whose entries are dropped. Its rebuild ends, unless nothing else would bring a provider back.
 func interruptRebuild(x *rows.Tx, r *rows.Rebuild) {
-	if r.Converted || restoresErased(x.State, r) {
+	if r.Converted || x.Inherited.RestoresErased(x.State, r) {
 		restartRebuild(x, r)
 	} else {
 		discardRebuild(x, r)
@@ -214,7 +210,7 @@ func Cancel(x *rows.Tx, id peer.ID) *wire.Refusal {
 	switch r := Of(x.State, id); {
 	case r == nil:
 		return wire.Refuse(wire.Invalid, "provider %s is not being rebuilt", id)
-	case restoresErased(x.State, r):
+	case x.Inherited.RestoresErased(x.State, r):
 		return wire.Refuse(wire.Invalid, "an earlier release dropped or had yet to read content of a provider of this rebuild, and only the rebuild brings it back")
 	default:
 		cancelRebuild(x, r)

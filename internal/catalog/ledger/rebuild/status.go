@@ -12,7 +12,7 @@ import (
 )
 
 func adviseCancel(s *rows.State, r *rows.Rebuild) string {
-	if restoresErased(s, r) {
+	if s.Inherited.RestoresErased(s, r) {
 		return ""
 	}
 	return ", and `hushdex provider reset --cancel` keeps what lookups show"

@@ -53,6 +53,8 @@ type inheritedRebuilds interface {
 	CheckOrder(draft *State, ad cid.Cid, p *Part, id peer.ID)
 	// FallsShort reports whether a draft has yet to come to an advertisement that lookups show.
 	FallsShort(draft *State) bool
+	// RestoresErased reports whether only a rebuild can bring back content of one of its providers, so that it must finish.
+	RestoresErased(s *State, r *Rebuild) bool
 	// Swapped drops what was kept of a provider's erasure.
 	Swapped(x *Tx, id peer.ID)
 }
