@@ -72,6 +72,9 @@ func TestANodeAtItsCapacityStopsAdditionsUntilAGroupIsAdded(t *testing.T) {
 	p.add("first", "m", first)
 	p.publish()
 	awaitStatus(t, c, 1, "node node-1 has reached its capacity of 1.0 MiB")
+	if n := reportOf(t, c).Nodes[0]; n.Space.Room != 0 || n.Space.Records == 0 || n.Space.Records > n.DiskBytes/100 {
+		t.Errorf("with one context, %d bytes are stored in %+v", n.DiskBytes, n.Space)
+	}
 	p.add("second", "m", second)
 	p.announce()
 	awaitStatus(t, c, 1, "nothing is being acknowledged: the disks of group 1 are full")

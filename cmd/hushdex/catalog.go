@@ -115,6 +115,7 @@ func runCatalog(ctx context.Context, common *process.Flags, cfg catalog.Config) 
 	err = p.Serve(ctx, process.Service{Ready: member.Ready, Drain: func(ctx context.Context) {
 		ctx, handedOver := context.WithCancel(ctx)
 		defer handedOver()
+		p.Loop.Post(member.AnnounceStop)
 		p.Loop.Post(func() { member.HandOver(handedOver) })
 		<-ctx.Done()
 	}})

@@ -98,6 +98,9 @@ type Config struct {
 
 // A Catalog is one member: a state machine on a loop.Env. Its methods run on the loop unless they say otherwise.
 type Catalog struct {
+	// stopping is set by AnnounceStop.
+	stopping bool
+
 	env       loop.Env
 	cfg       Config
 	metrics   *metrics

@@ -21,6 +21,9 @@ const (
 // HandOver asks another member to lead, if this one does, and calls done once one has or the time is up.
 func (c *Catalog) HandOver(done func()) { c.handOver(c.member.HandOver, done) }
 
+// AnnounceStop tells whoever probes the member from now on that it is stopping, so that nobody counts on it.
+func (c *Catalog) AnnounceStop() { c.stopping = true }
+
 // handOver first lets the nodes' doubt about the open round end, since the next leader would inherit that.
 func (c *Catalog) handOver(ask func() bool, done func()) {
 	l := c.lead

@@ -38,3 +38,12 @@ func TestASpareThatHasLeftAGroupMayBeStoppedForGood(t *testing.T) {
 		t.Errorf("%q are down, and %q silent", l.spares.Down(), l.spares.Silent())
 	}
 }
+
+func TestAMemberThatIsStoppingSaysSo(t *testing.T) {
+	s := newStage(t)
+	_, l := s.leader()
+	before := l.probe().Trouble
+	if l.AnnounceStop(); before != "" || l.probe().Trouble == "" {
+		t.Errorf("its trouble is %q, and then %q", before, l.probe().Trouble)
+	}
+}

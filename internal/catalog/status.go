@@ -46,7 +46,11 @@ func (c *Catalog) localStatus() control.Status {
 }
 
 func (c *Catalog) probe() control.Probe {
-	return control.Probe{Status: c.localStatus(), Leads: c.leading(), Followed: c.followedSettings(), URL: c.cfg.URL, Member: c.cfg.Name, Zone: c.cfg.Zone, Trouble: c.unready(c.member.Status())}
+	trouble := c.unready(c.member.Status())
+	if c.stopping {
+		trouble = "it is stopping"
+	}
+	return control.Probe{Status: c.localStatus(), Leads: c.leading(), Followed: c.followedSettings(), URL: c.cfg.URL, Member: c.cfg.Name, Zone: c.cfg.Zone, Trouble: trouble}
 }
 
 // rollCall sends the status once every process has either reported since the
