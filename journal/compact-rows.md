@@ -62,6 +62,8 @@ Table writes differ now, so the [tapes](ledger-tapes.md) were compared on outcom
 | Neither build deletes anything | None |
 | Each deletes all that it can in every step of upkeep | Five tapes at first. Four had a queued mark that outlived its advertisement's row, and those marks are now indexed too. In the fifth, merging a draft takes one more step, as it has more rows. |
 
+Another 379 tapes of the second kind gave seven differences, and each was traced. Four were that extra step, and went once both builds merged a draft at once. In two, a chain that may not speak for the provider had marked the advertisement as queued, and that mark now stays after the row. Anyone could make it again. In one, a rebuild had voided a row while it waited in the queue, so it is deleted later than before, which only stops replays for longer.
+
 CI checks that no status or verdict changes between the steps of a migration, on the 129 tapes of ab2859b0.
 
 Two new key spaces first took letters that were in use. The tapes found one, by a row that would not decode. A test now compares all the letters.

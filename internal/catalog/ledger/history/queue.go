@@ -89,7 +89,7 @@ func QueueRetired(x *rows.Tx, number string, value []byte, left *rows.Allowance)
 		var c rows.Context
 		if x.Decode(rows.ContextSpace, value, &c); c.FirstAd != (rows.AdKey{}) {
 			enqueue(x, at, c.FirstAd, c.Life())
-			x.Global.Queued++ // which lets the next step take more, as these are read in order
+			x.NoteQueued(1) // which lets the next step take more, as these are read in order
 		}
 	})
 	if contexts == rows.Unfinished {
