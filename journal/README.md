@@ -224,6 +224,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [capacity](capacity.md) | Shares follow the disks' sizes, and a change that would not fit is refused. Twelve nodes gave way to three with no refusal. | |
 | [gate](gate.md) | `can-stop` asks what remains of each team. A stopped process stays expected, and a server learns from its health checks how long to fail `/ready`. | |
 | [settings](settings.md) | A file or a variable becomes a flag, with its text unchanged, and what must be the same everywhere is a row of the ledger. One start of a node in eight touched 768 MiB. | |
+| [helm-chart](helm-chart.md) | One StatefulSet for each role, whose pods read their zone and wait out DNS before they are ready. A test plays the kubelet under a real control plane. | |
 
 ## Lab and measurements
 

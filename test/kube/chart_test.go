@@ -28,7 +28,7 @@ const (
 const values = `
 image: hushdex
 storageClass: local
-dnsCacheSeconds: 6
+dnsCacheSeconds: 5
 archive: {url: %q, secret: archive}
 prometheus: {enabled: true, from: [` + hostAddress + `]}
 catalog: {replicas: 3, settings: {cache-mib: 64}}
@@ -101,8 +101,8 @@ func TestTheChartRollsAndSurvivesEvictionsUnderLoad(t *testing.T) {
 	paused, _ := r.pod("index-node-0")
 	check(paused.process.Signal(syscall.SIGSTOP))
 	r.expectRefusal("pre-upgrade", "--set", "image=hushdex:third")
-	if _, starts := r.pod("index-node-5"); starts != 1 {
-		t.Error("an upgrade has stopped a node while another was down")
+	if strings.Contains(must(run("kubectl", "get", "statefulsets", "--output", "yaml")), "hushdex:third") {
+		t.Error("an upgrade has begun while a node was down")
 	}
 }
 

@@ -161,8 +161,8 @@ spec:
       readinessProbe:
         httpGet: {path: /ready, port: http, scheme: {{ $scheme }}}
         {{- if $own.storage }}
-        {{- /* Others reach this pod by its name, which may lead to its last address for so long. The next pod must not stop before then. */}}
-        initialDelaySeconds: {{ int $values.dnsCacheSeconds }}
+        {{- /* Others reach this pod by its name, which may lead to its last address for so long, once DNS has heard of it. The next pod must not stop before then. */}}
+        initialDelaySeconds: {{ add $values.dnsCacheSeconds 3 }}
         {{- end }}
         periodSeconds: 2
         timeoutSeconds: 10
