@@ -33,7 +33,7 @@ A `preStop` hook that runs `can-stop` was rejected. It would put the admin crede
 
 ## Testing it
 
-The choice was between rendering the templates and starting their commands from a script, or playing the kubelet under a real control plane. The second takes about 600 lines more, and lets the real scheduler, StatefulSet controller, eviction API and Helm decide what stops when. That is where a chart's mistakes are.
+The choice was between rendering the templates and starting their commands from a script, or playing the kubelet under a real control plane. The second takes about 800 lines, and lets the real scheduler, StatefulSet controller, eviction API and Helm decide what stops when. That is where a chart's mistakes are.
 
 One run on four cores, with three readers at 100 lookups a second each, beside ingestion:
 

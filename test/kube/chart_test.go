@@ -236,7 +236,8 @@ func (r *release) expectMonitoring() {
 	}
 	for _, name := range servers {
 		p, _ := r.pod(name)
-		response := must(http.Get(fmt.Sprintf("http://%s:%d/metrics", p.address, p.Spec.Containers[0].Ports[0].ContainerPort)))
+		response, err := http.Get(fmt.Sprintf("http://%s:%d/metrics", p.address, p.Spec.Containers[0].Ports[0].ContainerPort))
+		check(err)
 		if response.Body.Close(); response.StatusCode != http.StatusOK {
 			r.t.Errorf("%s gives Prometheus %s", name, response.Status)
 		}

@@ -163,10 +163,10 @@ func (k *kubelet) run(alive context.Context, p *runningPod, number int) {
 
 func (k *kubelet) stop(runs context.Context, p *runningPod, cmd *exec.Cmd) {
 	if k.t.Context().Err() == nil {
-		grace, cancel := context.WithTimeout(runs, p.Spec.TerminationGracePeriodSeconds*time.Second)
+		grace, cancel := context.WithTimeout(runs, p.Spec.TerminationGracePeriodSeconds.duration())
 		defer cancel()
 		k.beforeStop(p)
-		pause(grace, p.Spec.Containers[0].Lifecycle.PreStop.Sleep.Seconds*time.Second)
+		pause(grace, p.Spec.Containers[0].Lifecycle.PreStop.Sleep.Seconds.duration())
 		_ = cmd.Process.Signal(syscall.SIGTERM) // It may have ended.
 		if <-grace.Done(); runs.Err() == nil || !cmd.ProcessState.Success() {
 			k.t.Errorf("%s did not stop in good order", p.Metadata.Name)
@@ -180,15 +180,15 @@ func (k *kubelet) stop(runs context.Context, p *runningPod, cmd *exec.Cmd) {
 func (k *kubelet) probe(runs context.Context, p *runningPod, c container) {
 	started := time.Now()
 	for !c.passes(c.StartupProbe, p.address) {
-		if !pause(runs, c.StartupProbe.PeriodSeconds*time.Second) {
+		if !pause(runs, c.StartupProbe.PeriodSeconds.duration()) {
 			return
 		}
 	}
 	if !c.passes(c.LivenessProbe, p.address) && k.t.Context().Err() == nil {
 		k.t.Errorf("%s has started, and fails its liveness probe", p.Metadata.Name)
 	}
-	ready, failures, wait := false, 0, c.ReadinessProbe.InitialDelaySeconds*time.Second-time.Since(started)
-	for ; pause(runs, wait); wait = c.ReadinessProbe.PeriodSeconds * time.Second {
+	ready, failures, wait := false, 0, c.ReadinessProbe.InitialDelaySeconds.duration()-time.Since(started)
+	for ; pause(runs, wait); wait = c.ReadinessProbe.PeriodSeconds.duration() {
 		if failures++; c.passes(c.ReadinessProbe, p.address) {
 			failures = 0
 		}

@@ -17,6 +17,10 @@ import (
 
 // This file turns a pod, as the API server has it, into folders and sandboxes. It knows only the fields that the chart uses.
 
+type seconds int
+
+func (s seconds) duration() time.Duration { return time.Duration(s) * time.Second }
+
 type pod struct {
 	Metadata struct {
 		Name, UID, DeletionTimestamp string
@@ -24,7 +28,7 @@ type pod struct {
 	}
 	Spec struct {
 		NodeName, RestartPolicy, ServiceAccountName string
-		TerminationGracePeriodSeconds               time.Duration
+		TerminationGracePeriodSeconds               seconds
 		SecurityContext                             struct{ RunAsUser, RunAsGroup, FSGroup int }
 		InitContainers, Containers                  []container
 		Volumes                                     []volume
@@ -54,14 +58,14 @@ type container struct {
 	StartupProbe, LivenessProbe, ReadinessProbe *probe
 	Lifecycle                                   struct {
 		PreStop struct {
-			Sleep struct{ Seconds time.Duration }
+			Sleep struct{ Seconds seconds }
 		}
 	}
 }
 
 type probe struct {
 	HTTPGet                                            struct{ Path, Port, Scheme string }
-	InitialDelaySeconds, PeriodSeconds, TimeoutSeconds time.Duration
+	InitialDelaySeconds, PeriodSeconds, TimeoutSeconds seconds
 	FailureThreshold                                   int
 }
 
@@ -170,7 +174,7 @@ func (c container) passes(p *probe, address string) bool {
 			url = fmt.Sprintf("%s://%s:%d%s", strings.ToLower(p.HTTPGet.Scheme), address, port.ContainerPort, p.HTTPGet.Path)
 		}
 	}
-	client := http.Client{Timeout: p.TimeoutSeconds * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+	client := http.Client{Timeout: p.TimeoutSeconds.duration(), Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 	response, err := client.Get(url)
 	if err != nil {
 		return false
