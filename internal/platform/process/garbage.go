@@ -23,10 +23,11 @@ const (
 // heap is mostly records and buffers, which cost a collection nothing. It leaves an operator's GOGC alone.
 // offHeap is the memory that the process may use beside its heap.
 func LimitGarbage(ctx context.Context, offHeap uint64) error {
-	KeepWithinMemory(offHeap)
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}
+	KeepWithinMemory(offHeap)
+	limit := debug.SetMemoryLimit(-1) // which only reads it
 	room := uint64(math.MaxUint64)
 	if memory, err := Memory(); err == nil {
 		room = memory - min(offHeap, memory)
@@ -39,11 +40,23 @@ func LimitGarbage(ctx context.Context, offHeap uint64) error {
 		case <-ticks:
 		}
 		metrics.Read(live)
+		if next := limitBeside(live[0].Value.Uint64(), limit); next != debug.SetMemoryLimit(-1) && os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(next)
+		}
 		if next := gcPercent(live[0].Value.Uint64(), room); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
 	}
+}
+
+// limitBeside lifts the heap's limit while what is live leaves it under leastPercent for garbage. The collector would otherwise
+// run without pause, although the cache may be far from full, and the memory free.
+func limitBeside(live uint64, limit int64) int64 {
+	if live+live/100*leastPercent > uint64(limit) {
+		return math.MaxInt64
+	}
+	return limit
 }
 
 // gcPercent takes the room that the heap has in all. It goes in steps of ten, since each change stops the world.
