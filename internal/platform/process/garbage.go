@@ -23,14 +23,13 @@ const (
 // heap is mostly records and buffers, which cost a collection nothing. It leaves an operator's GOGC alone.
 // offHeap is the memory that the process may use beside its heap.
 func LimitGarbage(ctx context.Context, offHeap uint64) error {
+	KeepWithinMemory(offHeap)
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}
-	KeepWithinMemory(offHeap)
-	limit := debug.SetMemoryLimit(-1) // which only reads it
-	room := uint64(math.MaxUint64)
+	room, limit, borrows := uint64(math.MaxUint64), uint64(math.MaxUint64), false
 	if memory, err := Memory(); err == nil {
-		room = memory - min(offHeap, memory)
+		room, limit = memory-min(offHeap, memory), heapLimit(memory, offHeap)
 	}
 	live, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, 100
 	for ticks := time.Tick(250 * time.Millisecond); ; {
@@ -40,23 +39,15 @@ func LimitGarbage(ctx context.Context, offHeap uint64) error {
 		case <-ticks:
 		}
 		metrics.Read(live)
-		if next := limitBeside(live[0].Value.Uint64(), limit); next != debug.SetMemoryLimit(-1) && os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(next)
+		// A large heap may borrow what the cache has not filled. It would otherwise be collected without pause, while memory is free.
+		if borrows = borrows || live[0].Value.Uint64()/100*(100+leastPercent) > limit; borrows {
+			KeepWithinMemory(min(offHeap, residentOffHeap()))
 		}
 		if next := gcPercent(live[0].Value.Uint64(), room); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
 	}
-}
-
-// limitBeside lifts the heap's limit while what is live leaves it under leastPercent for garbage. The collector would otherwise
-// run without pause, although the cache may be far from full, and the memory free.
-func limitBeside(live uint64, limit int64) int64 {
-	if live+live/100*leastPercent > uint64(limit) {
-		return math.MaxInt64
-	}
-	return limit
 }
 
 // gcPercent takes the room that the heap has in all. It goes in steps of ten, since each change stops the world.

@@ -21,13 +21,3 @@ func TestGarbageFitsASmallContainer(t *testing.T) {
 		t.Errorf("a heap that is past its room may grow by %d%%", got)
 	}
 }
-
-func TestAHeapThatOutgrowsItsLimitIsNotCollectedWithoutPause(t *testing.T) {
-	limit := int64(heapLimit(16<<30, 12<<30))
-	if got := limitBeside(2<<30, limit); got != limit {
-		t.Errorf("a heap that fits has a limit of %d, want %d", got, limit)
-	}
-	if got := limitBeside(3<<30, limit); got < 4<<30 {
-		t.Errorf("3 GiB that are live have a limit of %d", got)
-	}
-}

@@ -1,16 +1,18 @@
 package process
 
 import (
+	"math"
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
+	"sync"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/prometheus/procfs"
 )
 
-// Memory returns the container's limit, or else the machine's memory.
-func Memory() (uint64, error) {
-	return memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-}
+// Memory returns the container's limit, or else the machine's memory, as it was when first asked for.
+var Memory = sync.OnceValues(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem))
 
 // KeepWithinMemory makes the collector run as often as it must to keep the process within Memory, so that garbage
 // never gets it killed. offHeap is what the process may use beside its heap. An operator's GOMEMLIMIT is left alone.
@@ -18,6 +20,22 @@ func KeepWithinMemory(offHeap uint64) {
 	if memory, err := Memory(); err == nil && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(heapLimit(memory, offHeap)))
 	}
+}
+
+// residentOffHeap returns about how much memory the process holds that Go does not manage. If it cannot tell, that is all there is.
+func residentOffHeap() uint64 {
+	var stat procfs.ProcStat
+	self, err := procfs.Self()
+	if err == nil {
+		stat, err = self.Stat()
+	}
+	if err != nil {
+		return math.MaxUint64
+	}
+	managed := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(managed)
+	resident := uint64(stat.ResidentMemory())
+	return resident - min(managed[0].Value.Uint64()-managed[1].Value.Uint64(), resident)
 }
 
 // heapLimit leaves a fifth of what is not offHeap to the program's code, the kernel's buffers and files that are being written.
