@@ -45,13 +45,22 @@ Two wrong turns:
 
 ## Staying within a cgroup
 
-The caches already followed the cgroup's limit, and Go follows its CPU quota, so the guess was that little was missing. Each process was put in a cgroup of its own, and `hushdex-lab run --hashes 16000000` loaded them on four cores. These are single runs, and the peaks are of anonymous memory.
+The caches already followed the cgroup's limit, and Go follows its CPU quota, so the guess was that little was missing. Each process was put in a cgroup of its own, and `hushdex-lab run --hashes 16000000` loaded them on four cores. The peaks are of anonymous memory.
 
 | MiB for a member, a worker and a node | Before | After |
 |---|---|---|
-| 384, 256, 384 | Three runs: a node was killed at its start, and twice a worker within 2 s. | The worker peaked at 185 to 208 MiB. A node was killed after 4 to 7 s. |
-| 512, 512, 512 | A node was killed at its start. | The load finished, with peaks of 319, 359 and 429 MiB. |
+| 384, 256, 384 | Three runs: a node was killed at its start, and twice a worker within 2 s. | Three runs: the worker peaked at 185 to 208 MiB. A node was killed after 4 to 7 s. |
+| 512, 512, 512 | One run: a node was killed at its start. | Four runs finished, with peaks of up to 320, 371 and 481 MiB. |
+| 768, 768, 768 | One run finished, with peaks of 536, 595 and 684 MiB. | Three runs finished, with up to 468, 563 and 645 MiB. They had the second variant below. |
 
 There were two causes. Nothing told the collector of the limit, except in nodes. And a node reserves 768 MiB of heap to ask for huge pages, which was believed to take no memory: in 5 of 40 starts, Go cleared it, and the process reached 723 to 809 MiB. A server with under 1.5 GiB now asks for none.
+
+A fixed limit has a cost: a large heap beside a large cache that is not full would be collected without pause, although memory is free. That follows from Go's rules, and was not measured. Three cures were tried at 512 MiB:
+
+| Variant | Runs in which a node was killed |
+|---|---|
+| Lift the limit once live data comes near it (COMMIT1) | 2 of 2 |
+| From then on, lend the heap all that the cache has not filled (COMMIT2) | 1 of 3. The cache fills faster than the heap shrinks. |
+| **Always lend it that, but for 1 to 2 GiB** | A cache this small lends nothing, so this is the fixed limit of the table above. |
 
 A node's live memory during a bulk load is still not scaled to its limit, which is why 384 MiB fails.

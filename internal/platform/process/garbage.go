@@ -17,6 +17,9 @@ const (
 	mostPercent = 400
 	// Garbage gets one part in garbageShare of the memory that is left. The rest is for the program, the kernel and a heap that grows.
 	garbageShare = 3
+	// The heap may borrow what a cache has not filled, but for one or two cacheSteps, since a cache fills faster than a heap shrinks.
+	// Without that, a large heap beside a large, empty cache would be collected without pause.
+	cacheStep = 1 << 30
 )
 
 // LimitGarbage keeps a large heap from doubling between collections, and lets a small one grow more, until ctx ends. It suits a process whose
@@ -27,9 +30,9 @@ func LimitGarbage(ctx context.Context, offHeap uint64) error {
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}
-	room, limit, borrows := uint64(math.MaxUint64), uint64(math.MaxUint64), false
+	room, kept := uint64(math.MaxUint64), offHeap
 	if memory, err := Memory(); err == nil {
-		room, limit = memory-min(offHeap, memory), heapLimit(memory, offHeap)
+		room = memory - min(offHeap, memory)
 	}
 	live, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, 100
 	for ticks := time.Tick(250 * time.Millisecond); ; {
@@ -39,9 +42,9 @@ func LimitGarbage(ctx context.Context, offHeap uint64) error {
 		case <-ticks:
 		}
 		metrics.Read(live)
-		// A large heap may borrow what the cache has not filled. It would otherwise be collected without pause, while memory is free.
-		if borrows = borrows || live[0].Value.Uint64()/100*(100+leastPercent) > limit; borrows {
-			KeepWithinMemory(min(offHeap, residentOffHeap()))
+		if next := min(offHeap, (residentOffHeap()/cacheStep+2)*cacheStep); next != kept {
+			kept = next
+			KeepWithinMemory(kept)
 		}
 		if next := gcPercent(live[0].Value.Uint64(), room); next != percent {
 			percent = next

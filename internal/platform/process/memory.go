@@ -30,7 +30,7 @@ func residentOffHeap() uint64 {
 		stat, err = self.Stat()
 	}
 	if err != nil {
-		return math.MaxUint64
+		return math.MaxInt64
 	}
 	managed := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
 	metrics.Read(managed)
