@@ -12,7 +12,9 @@ const (
 	// A pause lasts for up to pauseTurns turns, since the work under way takes one or two to end. Half as long passes before the next.
 	pauseTurns = 6
 	maxPause   = 5 * Timely
-	pausePoll  = time.Millisecond
+	// Assured lookups pause too, and turns are short while there are any.
+	maxHurriedPause = Timely / 4
+	pausePoll       = time.Millisecond
 	// An overload lasts for overloadedFor after a refusal, since refusals may stop for Patience in the middle of one.
 	overloadedFor = 2 * Patience
 )
@@ -32,7 +34,11 @@ func (s *Scheduler) GiveWayTo(behind func() bool) { s.pauses.behind.Store(&behin
 // noteTurn takes how long a goroutine has just waited for a core. If that was short, a pause would not help: the log waits for something else.
 func (s *Scheduler) noteTurn(waited time.Duration, now time.Time) {
 	if waited > pressing && now.UnixNano()-s.refusedAt.Load() < int64(overloadedFor) {
-		s.pauses.begin(now, min(pauseTurns*waited, maxPause))
+		longest := maxPause
+		if s.Hurries(now) {
+			longest = maxHurriedPause
+		}
+		s.pauses.begin(now, min(pauseTurns*waited, longest))
 	}
 }
 

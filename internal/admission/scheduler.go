@@ -40,6 +40,7 @@ type Scheduler struct {
 	// requests and refusedAt, in Unix nanoseconds, can be read without mu.
 	requests, refusedAt atomic.Int64
 	pauses              pauses
+	hurry               hurry
 
 	mu       sync.Mutex
 	queue    State
@@ -102,7 +103,7 @@ func (s *Scheduler) SubmitRound(p *Pass, found time.Time, jobs []*Job) {
 		return
 	}
 	s.pauses.wait(p.Now)
-	if jobs = s.runPassing(p, found, jobs); len(jobs) > 0 && s.addAll(jobs) && s.stint(p, yield.LoopStint(s.queue.Cores)) {
+	if jobs = s.runPassing(p, found, jobs); len(jobs) > 0 && s.addAll(jobs) && s.stint(p, s.loopStint(p.Now)) {
 		s.wake <- struct{}{} // a worker takes the slot over
 	}
 }
@@ -116,7 +117,7 @@ func (s *Scheduler) runPassing(p *Pass, found time.Time, jobs []*Job) (rest []*J
 		passed++
 	}
 	s.mu.Unlock()
-	for began := p.Now; passed > 0 && p.Now.Sub(began) < yield.LoopStint(s.queue.Cores); passed-- {
+	for began := p.Now; passed > 0 && p.Now.Sub(began) < s.loopStint(p.Now); passed-- {
 		ticket := jobs[0].Ticket // the job may be reused once it has run
 		if extra := jobs[0].Task.Run(p); ticket.Spare {
 			s.Charge(ticket, extra)
@@ -176,6 +177,7 @@ func (s *Scheduler) passes(t *Ticket, cost time.Duration, now time.Time) bool {
 	idle := !s.closed && s.queue.Passes(t, cost, now)
 	if s.publishRoom(); idle {
 		s.metrics.waits[CPU].observe(now.Sub(t.Arrived))
+		s.hurry.note(t.Reader, 0, now)
 	}
 	return idle
 }
@@ -242,6 +244,7 @@ func (s *Scheduler) carryOut(r Resource, d decision, p *Pass) (extra time.Durati
 	}
 	if r <= Disk {
 		s.refusedAt.Store(p.Now.UnixNano())
+		s.hurry.note(d.Reader, p.Now.Sub(d.Arrived), p.Now)
 	}
 	s.metrics.refusals[r][d.Verdict].Inc()
 	d.Task.Refuse(p, r, d.Verdict)
@@ -254,6 +257,9 @@ func (s *Scheduler) next(r Resource, now time.Time) decision {
 	if first {
 		s.metrics.waits[r].observe(now.Sub(j.Arrived))
 		s.publishRoom()
+	}
+	if j != nil && r <= Disk {
+		s.hurry.note(j.Reader, now.Sub(j.Arrived), now)
 	}
 	return decision{j, verdict}
 }
@@ -281,7 +287,7 @@ func (s *Scheduler) work() {
 			waiting, _, _ := s.use(CPU)
 			p := rounds.Begin(time.Now(), waiting >= fewJobs)
 			s.noteTurn(p.Now.Sub(yielded), p.Now)
-			awake = s.stint(p, min(max(p.Now.Sub(yielded), Stint), maxStint))
+			awake = s.stint(p, s.stintUpTo(min(max(p.Now.Sub(yielded), Stint), maxStint), p.Now))
 			p.End()
 		}
 	}

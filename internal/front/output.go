@@ -45,7 +45,9 @@ type output struct {
 	positions bool
 	// due is set while a pass is to finish the output, and lingering while the timer is.
 	due, lingering bool
-	timer          *time.Timer
+	// hurries is set while the reader's assured lookups meet a backlog. They then wait neither for each other nor for room.
+	hurries bool
+	timer   *time.Timer
 	// A POST's status must say whether all its lookups get the same refusal. So until mixed is set, they all got first, and nothing is sent.
 	first          lookup.Status
 	settled, mixed bool
@@ -147,10 +149,11 @@ func (o *output) refuse(p *admission.Pass, x *exchange, r result) {
 }
 
 // Finish implements admission.Finisher. A stream's answers linger only while the process is short of CPU.
-func (o *output) Finish(*admission.Pass) {
+func (o *output) Finish(p *admission.Pass) {
 	o.mu.Lock()
 	o.due = false
-	waits := o.underWay > 0 && o.size() < fullFrame && (o.protocol != lookup.Protocol3 || o.server.queue.Room() < admission.MaxRoom)
+	o.hurries = o.conn.ReadsFirst() && o.server.queue.Hurries(p.Now)
+	waits := !o.hurries && o.underWay > 0 && o.size() < fullFrame && (o.protocol != lookup.Protocol3 || o.server.queue.Room() < admission.MaxRoom)
 	if waits && !o.lingering {
 		if o.lingering = true; o.timer == nil {
 			o.timer = time.AfterFunc(linger, o.flush)
@@ -221,7 +224,7 @@ func (o *output) send() {
 		frame = p.builder.AppendFrame(frame, header)
 	} else {
 		if o.protocol == lookup.Protocol3 {
-			frame = lookup.Grant{Room: s.room(), Behind: o.behind}.Append(frame)
+			frame = lookup.Grant{Room: s.room(o.hurries), Behind: o.behind}.Append(frame)
 		}
 		start := len(frame)
 		if o.positions {

@@ -260,11 +260,15 @@ func (p *placement) joining() bool {
 // frontRoom is how many times a node's room a front grants. Its replies take a round trip to a node longer.
 const frontRoom = 4
 
-func (s *Server) room() uint8 {
-	if p := s.placement.Load(); p != nil && !p.grouped {
-		return uint8(frontRoom * s.queue.Room())
+func (s *Server) room(hurries bool) uint8 {
+	room := s.queue.Room()
+	if hurries {
+		room = admission.MaxRoom
 	}
-	return uint8(s.queue.Room())
+	if p := s.placement.Load(); p != nil && !p.grouped {
+		room *= frontRoom
+	}
+	return uint8(room)
 }
 
 // published returns a position for a frame, which covers its answers, be they this node's own or another's.

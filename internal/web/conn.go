@@ -46,7 +46,7 @@ type Conn struct {
 	// guarantee is nil unless a reader with a floor has used the connection. Other goroutines ask guaranteed.
 	guarantee  Guarantee
 	guaranteed atomic.Bool
-	readFirst  bool
+	readFirst  atomic.Bool
 	// timed is what TLS runs over. It is here so that it is no object of its own for the collector.
 	timed timedSocket
 

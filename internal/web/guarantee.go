@@ -31,11 +31,14 @@ func (c *Conn) Guarantee(g Guarantee) {
 
 // ReadFirst has the connection read before others that have waited longer. It has the same callers as Guarantee.
 func (c *Conn) ReadFirst() {
-	if !c.readFirst {
-		c.readFirst = true
+	if !c.readFirst.Load() {
+		c.readFirst.Store(true)
 		c.socket.Favour()
 	}
 }
+
+// ReadsFirst reports whether ReadFirst has been called. Any goroutine may ask.
+func (c *Conn) ReadsFirst() bool { return c.readFirst.Load() }
 
 // endGuarantee follows the connection's last request.
 func (c *Conn) endGuarantee() {

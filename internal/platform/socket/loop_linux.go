@@ -11,6 +11,9 @@ import (
 // maxTaken is how many connections a loop takes at once. That many requests take half a millisecond to read.
 const maxTaken = 64
 
+// A loop that is behind, and has had a favoured connection within hurryLasts, ends a round after each hurriedStint.
+const hurriedStint, hurryLasts = 500 * time.Microsecond, 250 * time.Millisecond
+
 // A loop serves rounds of connections. When a handler keeps its goroutine, the loop goes on in a new one.
 type loop struct {
 	*Poller
@@ -24,6 +27,8 @@ type loop struct {
 	taken, served int
 	// The round's events were taken at began. The last rest was due to end at rested, and the loop has not waited since working.
 	began, rested, working time.Time
+	// favouredAt is when it last took a favoured connection out of turn.
+	favouredAt time.Time
 	// due is what the last round's End returned.
 	resting, due bool
 }
@@ -36,7 +41,7 @@ func (l *loop) run() {
 			if l.served++; s != nil && s.notify(events) && !s.run(l) {
 				return
 			}
-			if time.Since(l.working) > l.stint {
+			if l.stintIsOver() {
 				l.end()
 			}
 		}
@@ -51,11 +56,16 @@ func (l *loop) run() {
 }
 
 func (l *loop) end() {
-	if l.due = l.round.End(l.began, l.resting); time.Since(l.working) > l.stint {
+	if l.due = l.round.End(l.began, l.resting); l.stintIsOver() {
 		l.wakeAnother()
 		yield.ToNetwork()
 		l.working = time.Now()
 	}
+}
+
+func (l *loop) stintIsOver() bool {
+	worked := time.Since(l.working)
+	return worked > l.stint || worked > hurriedStint && l.began.Sub(l.favouredAt) < hurryLasts
 }
 
 func (p *Poller) wakeAnother() { offer(p.wake) }
@@ -71,7 +81,9 @@ func offer(to chan<- struct{}) {
 func (l *loop) next() {
 	waited := false
 	if l.taken == maxTaken {
-		l.taken = l.epoll.takeFavoured(l.events[:maxTaken/2])
+		if l.taken = l.epoll.takeFavoured(l.events[:maxTaken/2]); l.taken > 0 {
+			l.favouredAt = l.began
+		}
 		l.taken += l.epoll.take(l.events[l.taken:])
 	} else {
 		l.taken, waited = l.await()
