@@ -34,6 +34,9 @@ func (h *hurry) note(reader *Reader, waited time.Duration, now time.Time) {
 // Hurries reports whether assured work has lately shared the process with a backlog. Nothing should then hold it back to save CPU.
 func (s *Scheduler) Hurries(now time.Time) bool {
 	h := &s.hurry
+	if tryShortTurns && s.Shedding(now) {
+		return true
+	}
 	return now.UnixNano()-h.assuredAt.Load() < int64(hurryLasts) && now.UnixNano()-h.lateAt.Load() < int64(calm)
 }
 

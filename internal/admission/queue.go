@@ -112,7 +112,7 @@ type share struct {
 	// start is the virtual time at which it is next served. It grows by cost over weight.
 	start time.Duration
 	// order breaks ties, and place is one more than its index among its parent's waiting.
-	order uint64
+	order int64
 	place int
 	// clock is the start of the child that was served last.
 	clock   time.Duration
@@ -143,7 +143,7 @@ type Queue struct {
 	root, assured Reader
 	// othersTurn alternates between them, for the resources whose jobs can be long.
 	othersTurn [Resources]bool
-	order      uint64
+	order      int64
 	lens       [Resources]int
 	// refusable is the cost of the jobs for the CPU that are not patient.
 	refusable    time.Duration
@@ -194,6 +194,9 @@ func (q *Queue) Add(r Resource, j *Job) {
 		own, above := &reader.shares[r], &q.parent(reader).shares[r]
 		q.order++
 		own.start, own.order, above.waiting.resource = max(own.start, above.clock), q.order, r
+		if tryNewestFirst && r <= Disk && j.Arrived.Before(above.sheddingUntil) {
+			own.order = -own.order
+		}
 		heap.Push(&above.waiting, reader)
 	}
 }
@@ -307,7 +310,8 @@ func (q *Queue) judge(r Resource, j *Job, now time.Time) (_ Verdict, late bool) 
 		shedding := now.Before(s.sheddingUntil)
 		// A backlog comes out of the sockets in parts. The last of each are refused too, but do not prolong the overload.
 		relieves := reader == j.Reader || len(s.waiting.readers) >= fewReaders && (r != CPU || q.refusable >= worthRefusing)
-		if relieves && (shedding || !s.lateSince.IsZero() && now.Sub(s.lateSince) > Patience) {
+		resumes := tryMemory && now.Sub(s.sheddingUntil) < calm-2*Timely
+		if relieves && (shedding || resumes || !s.lateSince.IsZero() && now.Sub(s.lateSince) > Patience) {
 			s.sheddingUntil, shedding = now.Add(calm), true
 		}
 		if shedding && reader != j.Reader && r == CPU {
