@@ -34,15 +34,12 @@ func (h *hurry) note(reader *Reader, waited time.Duration, now time.Time) {
 // Hurries reports whether assured work has lately shared the process with a backlog. Nothing should then hold it back to save CPU.
 func (s *Scheduler) Hurries(now time.Time) bool {
 	h := &s.hurry
-	if tryShortTurns && s.Shedding(now) {
-		return true
-	}
 	return now.UnixNano()-h.assuredAt.Load() < int64(hurryLasts) && now.UnixNano()-h.lateAt.Load() < int64(calm)
 }
 
 // stintUpTo returns how long a goroutine may work before it lets the others have a turn.
 func (s *Scheduler) stintUpTo(longest time.Duration, now time.Time) time.Duration {
-	if s.Hurries(now) {
+	if s.Hurries(now) || tryShortTurns && s.Shedding(now) {
 		return Stint
 	}
 	return longest

@@ -117,6 +117,9 @@ type share struct {
 	// clock is the start of the child that was served last.
 	clock   time.Duration
 	waiting readerHeap
+	// While children are being refused together, the newest of equals goes first. In order of arrival, all
+	// that are served would have waited until they were nearly late. overtaken has them oldest first.
+	overtaken []overtaken
 
 	oldest, newest *Job
 	// lateSince is zero unless a leaf's oldest job is late, or most leaves below are late without a backlog of their own.
@@ -125,6 +128,27 @@ type share struct {
 	lateLeaves    int
 	lateAt        time.Time
 	sheddingUntil time.Time
+}
+
+// An overtaken is a reader that began to wait at some time, with some order.
+type overtaken struct {
+	reader *Reader
+	order  int64
+	since  time.Time
+}
+
+// next returns the child whose turn it is. One that newer equals have passed has it once it is late, and so is refused at once.
+func (s *share) next(r Resource, now time.Time) *Reader {
+	for len(s.overtaken) > 0 && now.Sub(s.overtaken[0].since) > Timely {
+		o := s.overtaken[0]
+		s.overtaken[0], s.overtaken = overtaken{}, s.overtaken[1:]
+		if own := &o.reader.shares[r]; own.place > 0 && own.order == o.order {
+			return o.reader
+		}
+	}
+	first := s.waiting.readers[0]
+	s.clock = first.shares[r].start
+	return first
 }
 
 func (s *share) idle() bool { return s.oldest == nil && len(s.waiting.readers) == 0 }
@@ -194,8 +218,9 @@ func (q *Queue) Add(r Resource, j *Job) {
 		own, above := &reader.shares[r], &q.parent(reader).shares[r]
 		q.order++
 		own.start, own.order, above.waiting.resource = max(own.start, above.clock), q.order, r
-		if tryNewestFirst && r <= Disk && j.Arrived.Before(above.sheddingUntil) {
+		if tryNewestFirst && r <= Disk && own.start == above.clock && j.Arrived.Before(above.sheddingUntil) {
 			own.order = -own.order
+			above.overtaken = append(above.overtaken, overtaken{reader, own.order, j.Arrived})
 		}
 		heap.Push(&above.waiting, reader)
 	}
@@ -230,9 +255,8 @@ func (q *Queue) Next(r Resource, now time.Time) (*Job, Verdict) {
 	reader := q.top(r)
 	shedding := now.Before(reader.shares[r].sheddingUntil)
 	for reader.shares[r].oldest == nil {
-		above := &reader.shares[r]
-		reader = above.waiting.readers[0]
-		above.clock, shedding = reader.shares[r].start, shedding || now.Before(reader.shares[r].sheddingUntil)
+		reader = reader.shares[r].next(r, now)
+		shedding = shedding || now.Before(reader.shares[r].sheddingUntil)
 	}
 	s := &reader.shares[r]
 	j := s.oldest
@@ -310,8 +334,7 @@ func (q *Queue) judge(r Resource, j *Job, now time.Time) (_ Verdict, late bool) 
 		shedding := now.Before(s.sheddingUntil)
 		// A backlog comes out of the sockets in parts. The last of each are refused too, but do not prolong the overload.
 		relieves := reader == j.Reader || len(s.waiting.readers) >= fewReaders && (r != CPU || q.refusable >= worthRefusing)
-		resumes := tryMemory && now.Sub(s.sheddingUntil) < calm-2*Timely
-		if relieves && (shedding || resumes || !s.lateSince.IsZero() && now.Sub(s.lateSince) > Patience) {
+		if relieves && (shedding || !s.lateSince.IsZero() && now.Sub(s.lateSince) > Patience) {
 			s.sheddingUntil, shedding = now.Add(calm), true
 		}
 		if shedding && reader != j.Reader && r == CPU {

@@ -9,5 +9,4 @@ import (
 var (
 	tryShortTurns  = strings.Contains(os.Getenv("TRY"), "s")
 	tryNewestFirst = strings.Contains(os.Getenv("TRY"), "n")
-	tryMemory      = strings.Contains(os.Getenv("TRY"), "m")
 )
