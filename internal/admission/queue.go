@@ -137,6 +137,13 @@ type overtaken struct {
 	since  time.Time
 }
 
+// overtakeAll is for the children that wait when an overload begins.
+func (s *share) overtakeAll(r Resource, now time.Time) {
+	for _, child := range s.waiting.readers {
+		s.overtaken = append(s.overtaken, overtaken{child, child.shares[r].order, now})
+	}
+}
+
 // next returns the child whose turn it is. One that newer equals have passed has it once it is late, and so is refused at once.
 func (s *share) next(r Resource, now time.Time) *Reader {
 	for len(s.overtaken) > 0 && now.Sub(s.overtaken[0].since) > Timely {
@@ -335,6 +342,9 @@ func (q *Queue) judge(r Resource, j *Job, now time.Time) (_ Verdict, late bool) 
 		// A backlog comes out of the sockets in parts. The last of each are refused too, but do not prolong the overload.
 		relieves := reader == j.Reader || len(s.waiting.readers) >= fewReaders && (r != CPU || q.refusable >= worthRefusing)
 		if relieves && (shedding || !s.lateSince.IsZero() && now.Sub(s.lateSince) > Patience) {
+			if !shedding && tryNewestFirst && r <= Disk {
+				s.overtakeAll(r, now)
+			}
 			s.sheddingUntil, shedding = now.Add(calm), true
 		}
 		if shedding && reader != j.Reader && r == CPU {
