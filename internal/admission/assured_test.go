@@ -47,3 +47,20 @@ func TestAssuredWorkGoesFirstAndIsNotRefusedWithTheRest(t *testing.T) {
 		t.Error("a key's bulk work keeps all others' waiting")
 	}
 }
+
+func TestTurnsAreShortOnlyWhileAssuredWorkMeetsABacklog(t *testing.T) {
+	s, now, assured := &Scheduler{queue: State{Cores: 1}}, time.Unix(100, 0), &NewAssuredNetwork().Others
+	want := func(short bool, when string) {
+		t.Helper()
+		if got := s.loopStint(now); (got == Stint) != short {
+			t.Errorf("%s, a stint is %v", when, got)
+		}
+	}
+	s.hurry.note(new(Reader), 2*Timely, now)
+	want(false, "with only a backlog")
+	s.hurry.note(assured, 0, now)
+	want(true, "with both")
+	now = now.Add(2 * calm)
+	s.hurry.note(assured, 0, now)
+	want(false, "once the backlog has gone")
+}

@@ -39,7 +39,7 @@ func (s *Scheduler) Hurries(now time.Time) bool {
 
 // stintUpTo returns how long a goroutine may work before it lets the others have a turn.
 func (s *Scheduler) stintUpTo(longest time.Duration, now time.Time) time.Duration {
-	if s.Hurries(now) || tryShortTurns && s.Shedding(now) {
+	if s.Hurries(now) {
 		return Stint
 	}
 	return longest

@@ -225,7 +225,7 @@ func (q *Queue) Add(r Resource, j *Job) {
 		own, above := &reader.shares[r], &q.parent(reader).shares[r]
 		q.order++
 		own.start, own.order, above.waiting.resource = max(own.start, above.clock), q.order, r
-		if tryNewestFirst && r <= Disk && own.start == above.clock && j.Arrived.Before(above.sheddingUntil) {
+		if r <= Disk && own.start == above.clock && j.Arrived.Before(above.sheddingUntil) {
 			own.order = -own.order
 			above.overtaken = append(above.overtaken, overtaken{reader, own.order, j.Arrived})
 		}
@@ -342,7 +342,7 @@ func (q *Queue) judge(r Resource, j *Job, now time.Time) (_ Verdict, late bool) 
 		// A backlog comes out of the sockets in parts. The last of each are refused too, but do not prolong the overload.
 		relieves := reader == j.Reader || len(s.waiting.readers) >= fewReaders && (r != CPU || q.refusable >= worthRefusing)
 		if relieves && (shedding || !s.lateSince.IsZero() && now.Sub(s.lateSince) > Patience) {
-			if !shedding && tryNewestFirst && r <= Disk {
+			if !shedding && r <= Disk {
 				s.overtakeAll(r, now)
 			}
 			s.sheddingUntil, shedding = now.Add(calm), true

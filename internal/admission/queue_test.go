@@ -406,3 +406,19 @@ func TestAFloodGetsNobodyRefusedWhoIsLateForAnotherReason(t *testing.T) {
 		}
 	}
 }
+
+// In order of arrival, each would be served just before it is late, which leaves no time for the disk or the way back.
+func TestThoseOfACrowdThatAreServedInAnOverloadHaveHardlyWaited(t *testing.T) {
+	d := newDesk()
+	arrive := func(int) {
+		d.add(&NewNetwork(1).Others, ms)
+		d.add(&NewNetwork(1).Others, ms)
+	}
+	d.run(2*time.Second, arrive)
+	for range 100 {
+		arrive(0)
+		if j := d.serve(); d.now.Sub(j.Arrived) > 2*ms || d.Len(CPU) > 50 {
+			t.Fatalf("one is served after %v, and %d wait", d.now.Sub(j.Arrived), d.Len(CPU))
+		}
+	}
+}
