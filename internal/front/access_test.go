@@ -1,0 +1,92 @@
+package front
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/access"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+)
+
+// setReaders gives some nodes the next shard map.
+func setReaders(nodes []*testNode, readers index.Readers) {
+	next := *nodes[0].Map()
+	next.Version, next.Readers = next.Version+1, readers
+	for _, n := range nodes {
+		n.oldMap.Store(&next)
+		n.place()
+	}
+}
+
+// answers reports whether every query is answered to a reader with a token, or with none if that is empty.
+func (n *testNode) answers(token string, queries ...lookup.Query) bool {
+	request, _ := http.NewRequest(http.MethodPost, n.url+lookup.LookupPath, bytes.NewReader(lookup.AppendRequest(nil, queries)))
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := n.cluster.client.Do(request)
+	if err != nil {
+		n.cluster.Fatal(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return false
+	}
+	all := true
+	for _, a := range n.cluster.allAnswers(len(queries), nil, response.Body) {
+		all = all && a.Status == lookup.OK
+	}
+	return all
+}
+
+func TestAFloorHoldsAtTheDisksBehindAFront(t *testing.T) {
+	for _, floor := range []uint32{400, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			front, token, queries := slowLowerGroup(t, 2*time.Millisecond, true), access.NewToken(), distinct(3000, 16)
+			setReaders(front.cluster.nodes, index.Readers{Keys: []index.ReaderKey{{Name: "r", Hash: access.Hash(token), Floor: floor}}})
+			var flood sync.WaitGroup
+			var refused atomic.Int64
+			end := time.Now().Add(4 * time.Second)
+			for i := range 250 {
+				flood.Go(func() {
+					for ; time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+						if front.lookUpAs(fmt.Sprint("192.0.2.", i), queries[8+8*i:][:8]...) != lookup.OK {
+							refused.Add(1)
+						}
+					}
+				})
+			}
+			late, asked := 0, 0
+			for time.Sleep(2 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+				began := time.Now()
+				if asked++; !front.answers(token, queries[:8]...) || time.Since(began) > 40*time.Millisecond {
+					late++
+				}
+			}
+			if flood.Wait(); refused.Load() == 0 || (late == 0) != (floor > 0) {
+				t.Errorf("with a floor of %d, %d of %d requests were late or refused, and %d of the flood's were refused", floor, late, asked, refused.Load())
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestNodesRefuseAFrontThatHasMissedARevocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, query := newTestCluster(t, index.Compact), distinct(1, 16)
+		owners, stale := c.nodes[:3], c.nodes[3]
+		time.Sleep(time.Second)
+		if setReaders(owners, index.Readers{KeysOnly: true, NarrowedAt: 2}); owners[0].answers("", query...) || !stale.answers("", query...) {
+			t.Error("at first, only the nodes' own readers are to be turned away")
+		}
+		if time.Sleep(access.Grace); stale.answers("", query...) {
+			t.Error("the front still gets answers by its old list")
+		}
+		time.Sleep(time.Minute)
+	})
+}
