@@ -83,6 +83,9 @@ type Publishers struct {
 	turns      <-chan time.Time
 	extraTurns chan struct{}
 
+	// conns has a token for each connection that the index has open.
+	conns chan struct{}
+
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
@@ -152,13 +155,14 @@ func Start(w *World, o Options) (*Publishers, error) {
 		client:     &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 64}},
 		turns:      time.Tick(pollTurn),
 		extraTurns: make(chan struct{}, w.Config.Many),
+		conns:      make(chan struct{}, mostConns),
 		changed:    make(chan struct{}),
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{provider}/ipni/v1/ad/{block}", s.serveBlock)
 	mux.HandleFunc("POST "+exchangePath, s.serveExchange)
 	mux.HandleFunc("POST "+cuePath, s.serveCue)
-	s.server = &http.Server{Handler: mux, ConnContext: trackUse, ReadHeaderTimeout: requestTimeout}
+	s.server = &http.Server{Handler: mux, ConnContext: trackUse, ConnState: s.countConn, ReadHeaderTimeout: requestTimeout}
 	listeners := []net.Listener{listener}
 	for _, p := range w.Providers {
 		if !o.Part.has(p) {
@@ -255,11 +259,25 @@ func (s *Publishers) head(p *publisher) *Ad {
 	return nil
 }
 
+// These leave the lab enough of its 20,000 files. Beyond mostKeptConns a connection is closed after its answer, and beyond mostConns none is accepted.
+const mostKeptConns, mostConns = 7000, 9000
+
+func (s *Publishers) countConn(_ net.Conn, state http.ConnState) {
+	if state == http.StateNew {
+		s.conns <- struct{}{}
+	} else if state == http.StateClosed {
+		<-s.conns
+	}
+}
+
 func (s *Publishers) serveBlock(w http.ResponseWriter, r *http.Request) {
 	n, err := strconv.ParseUint(r.PathValue("provider"), 10, 31)
 	if err != nil || int(n) >= len(s.publishers) || s.publishers[n] == nil {
 		http.NotFound(w, r)
 		return
+	}
+	if len(s.conns) > mostKeptConns {
+		w.Header().Set("Connection", "close")
 	}
 	p := s.publishers[n]
 	if !p.travel(w, r) {

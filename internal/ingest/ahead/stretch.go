@@ -151,7 +151,7 @@ func (r *Reader) schedule() {
 	if r.queue.isEmpty() || r.queue.halted || r.ctx.Err() != nil {
 		return
 	}
-	most := r.publisher.Pace().Allowed * 3 / 4
+	most := min(r.publisher.Pace().Allowed*3/4, r.memory.shared.fetchesEach())
 	if r.publisher.SendsAdBatches() {
 		most = min(most, batchesAtOnce)
 	}
@@ -178,7 +178,9 @@ func (r *Reader) start(s *stretch) {
 	}
 	s.fetching = make(chan struct{})
 	r.queue.remove(s)
-	r.queue.running++
+	if r.queue.running++; r.queue.running == 1 {
+		r.memory.shared.fetching.Add(1)
+	}
 	r.running.Go(func() {
 		links, err := r.publisher.PeekLinks(r.ctx, from, until, limit)
 		r.mu.Lock()
@@ -197,7 +199,9 @@ func (r *Reader) receive(s *stretch, links []Link, err error) {
 	if s.fetching, s.awaited = nil, false; r.isOpen(s) {
 		r.queue.put(s)
 	}
-	r.queue.running--
+	if r.queue.running--; r.queue.running == 0 {
+		r.memory.shared.fetching.Add(-1)
+	}
 	r.schedule()
 }
 

@@ -31,6 +31,8 @@ const (
 	lateAnnounces = 6
 	// A publisher that answers within nearby is walked as quickly one by one.
 	nearby = 10 * time.Millisecond
+	// Announces are not asked for while so many chains prefetch that each may have fewer than worthListing fetches.
+	worthListing = 16
 	// headsKept is how many sampled heads are remembered as ends for batches.
 	headsKept = 4
 )
@@ -171,6 +173,7 @@ func (r *Reader) collectAnnounces(ctx context.Context, pause time.Duration) {
 		r.mu.Lock()
 		pause = max(r.pause(), announcesPause)
 		bookmark, wanted := r.watch.bookmark, r.credit.level() >= 1 && r.unconfirmed < maxWaiting/4 && !r.publisher.SendsAdBatches()
+		wanted = wanted && r.memory.shared.fetchesEach() >= worthListing
 		sampled := r.watch.takeUnstored()
 		r.mu.Unlock()
 		if !wanted {

@@ -158,7 +158,7 @@ func (in *Intake) send() {
 			in.batches.Release(1)
 			return
 		}
-		answered := make(chan struct{})
+		sent, answered := time.Now(), make(chan struct{})
 		go func() {
 			defer in.batches.Release(1)
 			defer close(answered)
@@ -166,8 +166,19 @@ func (in *Intake) send() {
 		}()
 		select {
 		case <-answered:
+			if len(batch) == wire.MaxAnnounces { // A flood leaves the catalog as long again for the chains' steps.
+				in.gatherUntil(sent.Add(min(2*time.Since(sent), overlapAfter)))
+			}
 		case <-time.After(overlapAfter):
 		}
+	}
+}
+
+func (in *Intake) gatherUntil(t time.Time) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if t.After(in.gathered) {
+		in.gathered = t
 	}
 }
 

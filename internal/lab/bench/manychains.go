@@ -181,6 +181,7 @@ func (r *rig) playAnnouncers(ctx context.Context, rate float64, length time.Dura
 	r.note("p99_seconds", p.p99)
 	r.note("quiet_p50_seconds", quiet.Delay(0.5).Seconds())
 	r.note("quiet_longest_seconds", quiet.Delay(1).Seconds())
+	r.Log.Info("played", "offered", rate, "acknowledged", round(p.perSecond), "p50", delays.Delay(0.5), "p99", delays.Delay(0.99), "quiet_longest", quiet.Delay(1))
 	return p, errors.Join(ctx.Err(), r.describe(t))
 }
 

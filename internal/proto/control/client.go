@@ -19,8 +19,9 @@ const (
 	MaxHold = 5 * time.Second
 	// MaxHeld bounds the bytes of all the steps that wait so.
 	MaxHeld = 128 << 20
-	// AnnounceSource is the Source of all announces. Their steps never queue behind bulk data, up to MaxAnnouncesSize each.
-	AnnounceSource   = "announces"
+	// AnnounceSource is the Source of all announces.
+	AnnounceSource = "announces"
+	// MaxAnnouncesSize is the size up to which their steps never queue behind bulk data.
 	MaxAnnouncesSize = 128 << 10
 	// MaxAwait is how long the leader holds an AwaitPublication.
 	MaxAwait = 200 * time.Millisecond

@@ -48,9 +48,12 @@ func isAhead(s *rows.State, publisher peer.ID, ad cid.Cid) bool {
 // keepOverflow takes the announces that a step has dropped from a contact, and those that it has brought, which have no mark yet.
 // One that the chain has yet to come to goes into the ring and keeps its mark, so it stays queued however far the chain lags.
 func keepOverflow(x *rows.Tx, publisher peer.ID, contact *wire.Contact, dropped, brought []cid.Cid) {
+	// A chain that is at none of the announces most likely lags behind them all. Reading each mark would then add to an overload.
+	ch := x.Chain(publisher)
+	lags := !slices.Contains(contact.Announced, ch.Cursor) && !slices.Contains(dropped, ch.Cursor)
 	for _, ad := range dropped {
 		fresh := slices.Contains(brought, ad)
-		if x.Chain(publisher).Presence == wire.Unheard || !fresh && !isAhead(x.State, publisher, ad) {
+		if ch.Presence == wire.Unheard || !fresh && !lags && !isAhead(x.State, publisher, ad) {
 			history.UnmarkAnnounced(x, publisher, []cid.Cid{ad})
 			continue
 		}
