@@ -43,9 +43,13 @@ A download is kept open between an advertisement's chunks, or an advertisement o
 
 A publisher's 404 can postpone entries, or mark a chain as pruned. If the mirror is down, that 404 becomes a plain failure, and the chain waits. A damaged file counts as absent instead, since asking again would not mend it.
 
+At first a 403 counted as absent too, because a public bucket that cannot be listed gives it for a missing file. But a server whose access rules had changed then made every chain give up its mirrored entries, and an empty mount point did the same. Neither says anything of the file, so both now make the chain wait. The price is that behind such a bucket a chain also waits at entries that are really gone. A wrong URL that answers 404 to everything still cannot be told from an empty mirror.
+
 ## Entries without their advertisement
 
 For postponed entries and refetches the catalog keeps only the link to the entries. Adding the advertisement's CID would grow a row that exists once for each context, to serve a passing need. So the worker searches the chain once the publisher has failed, and keeps a bounded map.
+
+The first search stopped at the newest advertisement with those entries. A provider that had advertised them again, after the mirror was last written, was then stuck in a reindex. So the search now goes on while the mirror lacks the file, and of several advertisements it keeps one that the mirror has. Entries that nobody has therefore cost one walk of the whole chain.
 
 ## The policy
 

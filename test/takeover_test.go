@@ -162,6 +162,17 @@ func TestContentThatOnlyACARMirrorHasArrives(t *testing.T) {
 	folder.put(ad, p.carOf(ad))
 	p.await(ad, "acknowledged")
 	r.expect(postponed, p.record("postponed", "m"))
+
+	// The mirror has these entries only under an older advertisement.
+	repeated := p.hashes(100)
+	entries := p.entries(repeated)
+	ad = p.extend(p.draft("mirrored", "m", entries, false))
+	folder.put(ad, p.carOf(ad))
+	p.lose(p.blocksOf(ad)[1:]...)
+	p.extend(p.draft("unmirrored", "m", entries, false))
+	p.announce()
+	p.await(p.head, "acknowledged")
+	r.expect(repeated, p.record("mirrored", "m"), p.record("unmirrored", "m"))
 }
 
 func TestABucketsCARMirrorIsReadInPlaceOfASlowPublisher(t *testing.T) {

@@ -134,6 +134,7 @@ func TestOnlyAMirrorThatHasRepliedLacksABlock(t *testing.T) {
 		"no CAR file":      {func(w http.ResponseWriter, _ *http.Request) { must(io.WriteString(w, "<html>")) }, ErrAbsent},
 		"a file cut short": {func(w http.ResponseWriter, _ *http.Request) { must(w.Write(compressed(s.file)[:15_000])) }, ErrAbsent},
 		"an error":         {func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInternalServerError) }, ErrUnreadable},
+		"a refusal":        {func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }, ErrUnreadable},
 		"a redirect":       {func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, "/elsewhere", http.StatusFound) }, ErrUnreadable},
 		"a lost connection": {func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Content-Length", "100000")
@@ -157,6 +158,45 @@ func TestOnlyAMirrorThatHasRepliedLacksABlock(t *testing.T) {
 	must(0, os.Remove(dir))
 	if err := s.read(t.Context(), all, 2); !errors.Is(err, ErrUnreadable) {
 		t.Errorf("a folder that has gone gives %v", err)
+	}
+}
+
+func TestAFolderThatHoldsNoMirrorLacksNothing(t *testing.T) {
+	s := newSample(t, 3, 10)
+	for file, want := range map[string]error{
+		"lost+found/other":            ErrUnreadable, // a mount point
+		"baguqeeraxx/yy/other.car.gz": ErrUnreadable, // a copy without the layout file
+		"other.car.gz":                ErrAbsent,
+		layoutFile:                    ErrAbsent,
+	} {
+		dir := t.TempDir()
+		must(0, os.MkdirAll(filepath.Dir(filepath.Join(dir, file)), 0o700))
+		must(0, os.WriteFile(filepath.Join(dir, file), []byte(`{"Version":"v1"}`), 0o600))
+		if err := s.read(t.Context(), open(t, dir), 2); !errors.Is(err, want) {
+			t.Errorf("a folder with only %s gives %v", file, err)
+		}
+	}
+}
+
+// A public bucket that may not be listed answers 403 for any file that it lacks, and many servers do for a name with a leading dot.
+func TestAServerThatRefusesSomeFilesGivesTheOthers(t *testing.T) {
+	s, other := newSample(t, 3, 10), newSample(t, 3, 20)
+	for _, missing := range []int{http.StatusForbidden, http.StatusNotFound} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch r.URL.Path[1:] {
+			case s.links[0].String() + ".car":
+				must(w.Write(s.file))
+			case layoutFile:
+				w.WriteHeader(http.StatusForbidden)
+			default:
+				w.WriteHeader(missing)
+			}
+		}))
+		all := open(t, server.URL)
+		if served, lacked := s.read(t.Context(), all, 2), other.read(t.Context(), all, 2); served != nil || !errors.Is(lacked, ErrUnreadable) {
+			t.Errorf("with %d, a file that it has gives %v, and another %v", missing, served, lacked)
+		}
+		server.Close()
 	}
 }
 

@@ -1,6 +1,7 @@
 package carmirror
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -36,6 +37,8 @@ type layout struct {
 	// PathSplit has the lengths of the parts of a CID that name its subfolders.
 	PathSplit []int
 	read      time.Time
+	// refusal is set if the mirror has refused to give its layout. A file that is not at the top may then be in a subfolder.
+	refusal error
 }
 
 func (m *mirror) currentLayout(ctx context.Context) (*layout, error) {
@@ -50,7 +53,9 @@ func (m *mirror) currentLayout(ctx context.Context) (*layout, error) {
 			err = fmt.Errorf("its version is %.20q, and only v1 is known", l.Version)
 		}
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrPermission) {
+		l.refusal = err
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s: %w", layoutFile, err)
 	}
 	m.layout.Store(l)
@@ -75,12 +80,17 @@ func (m *mirror) open(ctx context.Context, ad cid.Cid) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	suffixes, usual := map[bool]string{false: ".car.gz", true: ".car"}, m.plain.Load()
-	file, err := m.source(ctx, l.pathOf(ad)+suffixes[usual])
-	if errors.Is(err, fs.ErrNotExist) {
-		if file, err = m.source(ctx, l.pathOf(ad)+suffixes[!usual]); err == nil {
-			m.plain.Store(!usual)
+	suffixes, usual, refusal := map[bool]string{false: ".car.gz", true: ".car"}, m.plain.Load(), l.refusal
+	for _, plain := range []bool{usual, !usual} {
+		switch file, err := m.source(ctx, l.pathOf(ad)+suffixes[plain]); {
+		case err == nil:
+			m.plain.Store(plain)
+			return file, nil
+		case errors.Is(err, fs.ErrPermission):
+			refusal = err
+		case !errors.Is(err, fs.ErrNotExist):
+			return nil, err
 		}
 	}
-	return file, err
+	return nil, cmp.Or(refusal, fs.ErrNotExist)
 }

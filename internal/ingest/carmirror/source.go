@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"gocloud.dev/gcerrors"
@@ -18,7 +19,8 @@ import (
 	"github.com/hushdex/hushdex/internal/outside"
 )
 
-// A source opens a mirror's file by its path. It returns fs.ErrNotExist only if the mirror has said that it has none.
+// A source opens a mirror's file by its path. It returns fs.ErrNotExist only if the mirror has said that it has none,
+// and fs.ErrPermission for a refusal, which may or may not mean the same.
 // The end of ctx also ends the reading, except in a folder.
 type source func(ctx context.Context, path string) (io.ReadCloser, error)
 
@@ -54,11 +56,34 @@ func openFolder(dir string) (source, error) {
 		if err == nil {
 			return file, nil
 		}
-		if _, gone := os.Stat(dir); gone != nil {
-			return nil, errors.New(gone.Error()) // A folder that has gone says nothing of its files.
+		if wrong := checkFolder(dir); wrong != nil {
+			return nil, errors.New(wrong.Error()) // This is never fs.ErrNotExist, since such a folder says nothing of the mirror's files.
 		}
 		return nil, err
 	}, nil
+}
+
+// checkFolder returns an error unless a folder holds a mirror. It may have gone, be an empty mount point, or be a copy without the layout file.
+func checkFolder(dir string) error {
+	if _, err := os.Stat(filepath.Join(dir, layoutFile)); err == nil {
+		return nil
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	isCAR := func(name string) bool { return strings.HasSuffix(strings.TrimSuffix(name, ".gz"), ".car") }
+	for {
+		names, err := folder.Readdirnames(64)
+		if slices.ContainsFunc(names, isCAR) {
+			return nil
+		} else if errors.Is(err, io.EOF) {
+			return fmt.Errorf("%s has neither %s nor a CAR file: mount the mirror, or copy all of it", dir, layoutFile)
+		} else if err != nil {
+			return err
+		}
+	}
 }
 
 func openBucket(ctx context.Context, u *url.URL) (source, error) {
@@ -97,8 +122,10 @@ func openServer(base *url.URL) source {
 		defer response.Body.Close()
 		_, _ = io.CopyN(io.Discard, response.Body, 4096) // so that the connection can be used again
 		switch response.StatusCode {
-		case http.StatusNotFound, http.StatusGone, http.StatusForbidden: // A public bucket that cannot be listed gives the last.
+		case http.StatusNotFound, http.StatusGone:
 			return nil, fs.ErrNotExist
+		case http.StatusForbidden:
+			return nil, fmt.Errorf("status 403 for %s: %w", path, fs.ErrPermission)
 		}
 		return nil, fmt.Errorf("status %d for %s", response.StatusCode, path)
 	}

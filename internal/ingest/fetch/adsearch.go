@@ -40,9 +40,21 @@ type adSearch struct {
 	wholeAt time.Time
 }
 
-// searchForAd returns the newest advertisement that has some entries, or carmirror.ErrAbsent.
-func (c *Client) searchForAd(ctx context.Context, root cid.Cid) (cid.Cid, error) {
-	s, known, deadline := &c.search, c.network.adsOfEntries, time.Now().Add(searchSlice)
+// searchMirrors reads a block of some entries from the file of any advertisement that has them. r.ad, if set, has been tried.
+func (c *Client) searchMirrors(ctx context.Context, r request, root cid.Cid) (block body, err error) {
+	for deadline := time.Now().Add(searchSlice); ; {
+		if r.ad, err = c.searchForAd(ctx, root, r.ad, deadline); err != nil {
+			return body{}, err
+		}
+		if block, err = c.fromMirror(ctx, r); !errors.Is(err, carmirror.ErrAbsent) {
+			return block, err
+		}
+	}
+}
+
+// searchForAd returns an advertisement, other than tried, that has some entries, or carmirror.ErrAbsent.
+func (c *Client) searchForAd(ctx context.Context, root, tried cid.Cid, deadline time.Time) (cid.Cid, error) {
+	s := &c.search
 	select {
 	case s.turn <- struct{}{}:
 		defer func() { <-s.turn }()
@@ -50,17 +62,19 @@ func (c *Client) searchForAd(ctx context.Context, root cid.Cid) (cid.Cid, error)
 		return cid.Undef, ctx.Err()
 	}
 	for {
-		if ad, found := known.Get(entriesOf{c.id, root}); found {
+		if ad, found := c.network.adsOfEntries.Get(entriesOf{c.id, root}); found && ad != tried {
 			return ad, nil
-		} else if !s.next.Defined() && !s.restart(c.newestHead()) {
+		} else if !s.next.Defined() && !s.restart(c.newestHead(), !found) {
 			return cid.Undef, carmirror.ErrAbsent
 		} else if time.Now().After(deadline) {
 			return cid.Undef, errSearching
 		}
 		ad, err := c.advertisement(ctx, s.next)
+		if err == nil {
+			err = c.noteEntries(ctx, ad)
+		}
 		switch {
 		case err == nil:
-			known.ContainsOrAdd(entriesOf{c.id, ad.Entries}, ad.CID)
 			s.next = ad.Previous
 		case errors.Is(err, ErrMissing), errors.Is(err, ErrMalformed), errors.Is(err, ErrLimit):
 			s.next = cid.Undef
@@ -75,9 +89,26 @@ func (c *Client) searchForAd(ctx context.Context, root cid.Cid) (cid.Cid, error)
 	}
 }
 
-// restart begins another search, if that could find anything.
-func (s *adSearch) restart(head cid.Cid) bool {
-	if s.until = s.head; time.Since(s.wholeAt) >= searchPause {
+// noteEntries remembers which entries an advertisement has. Of several with the same, one that a mirror has is kept.
+func (c *Client) noteEntries(ctx context.Context, ad *Advertisement) error {
+	known, key := c.network.adsOfEntries, entriesOf{c.id, ad.Entries}
+	if !ad.Entries.Defined() {
+		return nil
+	} else if other, found, _ := known.PeekOrAdd(key, ad.CID); !found || other == ad.CID {
+		return nil
+	}
+	block, err := c.fromMirror(ctx, request{link: ad.Entries, ad: ad.CID, limit: MaxChunkSize})
+	if block.release(); err == nil {
+		known.Add(key, ad.CID)
+	} else if errors.Is(err, carmirror.ErrAbsent) {
+		return nil
+	}
+	return err
+}
+
+// restart begins another search, if that could find anything. It goes over old ground only for entries that may have been forgotten.
+func (s *adSearch) restart(head cid.Cid, forgotten bool) bool {
+	if s.until = s.head; forgotten && time.Since(s.wholeAt) >= searchPause {
 		s.until = cid.Undef
 	}
 	if !head.Defined() || head == s.until {

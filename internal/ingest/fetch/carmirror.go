@@ -131,18 +131,18 @@ func (r *EntryReader) chunk(ctx context.Context, link cid.Cid) (body, error) {
 		return c.block(ctx, asked)
 	}
 	// Entries that are fetched again go by their own link, since the catalog keeps no other.
-	if asked.ad, _ = ctx.Value(adKey{}).(cid.Cid); asked.ad == r.root || !asked.ad.Defined() {
+	asked.ad, _ = ctx.Value(adKey{}).(cid.Cid)
+	again := asked.ad == r.root || !asked.ad.Defined()
+	if again {
 		asked.ad, _ = c.network.adsOfEntries.Get(entriesOf{c.id, r.root})
 	}
 	block, err := c.block(ctx, asked)
-	if asked.ad.Defined() || !Unfetched(err) {
+	if !again || !Unfetched(err) {
 		return block, err
 	}
-	var failed error
-	if asked.ad, failed = c.searchForAd(ctx, r.root); failed == nil {
-		if block, failed = c.fromMirror(ctx, asked); failed == nil {
-			return block, nil
-		}
+	block, failed := c.searchMirrors(ctx, asked, r.root)
+	if failed != nil {
+		return body{}, bothFailed(err, failed)
 	}
-	return body{}, bothFailed(err, failed)
+	return block, nil
 }
