@@ -216,6 +216,9 @@ func TestAPolicyIsImportedAndAnIndexersListIsFollowedUnderIt(t *testing.T) {
 	ends(t, 0, "Would allow "+host.id.String()+" to publish for "+hosted.id.String()+", but not to sign.*blanket permission: Publish lets any peer", append(imports, "--dry-run")...)
 	ends(t, 0, "Allowing "+signer.id.String()+" to publish for "+signedFor.id.String()+", and to sign", imports...)
 	ends(t, 0, "There is nothing to change", imports...)
+	succeed(t, "settings", "set", "open", "true", "--dir", c.Dir)
+	ends(t, 0, "Check this index: .* open to all", imports...)
+	succeed(t, "settings", "set", "open", "false", "--dir", c.Dir)
 
 	// None of them announces here.
 	hashes, stolen := own.hashes(20), own.hashes(5)

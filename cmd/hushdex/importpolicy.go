@@ -8,7 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
+	"github.com/hushdex/hushdex/internal/catalog/settings"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -45,8 +47,15 @@ Decisions that have been made here stay, so the command can be run again.`,
 			if err != nil {
 				return err
 			}
+			status, err := wire.Promise(catalog.Status)(ctx)
+			if err != nil {
+				return err
+			}
 			plan := importer.PlanPolicy(config, rules)
 			printPolicyPlan(cmd.OutOrStdout(), plan, *dryRun)
+			if !config.AllowsAnyone() && admitsAnyone(status) {
+				fmt.Fprintln(cmd.OutOrStdout(), "Check this index: the file allows only the peers that it names, and this index is open to all; `hushdex settings set open false` ends that")
+			}
 			if len(plan.Allow)+len(plan.Deny)+len(plan.Grants) == 0 {
 				fmt.Fprintln(cmd.OutOrStdout(), "There is nothing to change.")
 				return nil
@@ -69,6 +78,15 @@ Decisions that have been made here stay, so the command can be run again.`,
 		})
 	}
 	return cmd
+}
+
+// admitsAnyone reports whether the log, or else some worker's flag, opens the index to all providers.
+func admitsAnyone(status control.Status) bool {
+	byFlag := false
+	for _, followed := range status.WorkerSettings {
+		byFlag = byFlag || followed.Bool(settings.Open, false)
+	}
+	return status.Settings.Bool(settings.Open, byFlag)
 }
 
 func printPolicyPlan(out io.Writer, plan *importer.PolicyPlan, dryRun bool) {

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/libp2p/go-libp2p/core/peer"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/hushdex/hushdex/internal/outside"
 )
@@ -26,13 +28,16 @@ type Config struct {
 	signersFor map[peer.ID][]peer.ID
 }
 
-// A peerSet is all peers or none, with exceptions.
+// A peerSet is all peers or none, with exceptions, which are sorted.
 type peerSet struct {
 	all    bool
 	except []peer.ID
 }
 
-func (s peerSet) has(id peer.ID) bool { return s.all != slices.Contains(s.except, id) }
+func (s peerSet) has(id peer.ID) bool {
+	_, excepted := slices.BinarySearch(s.except, id)
+	return s.all != excepted
+}
 
 // A listedPeer is a peer ID in the file.
 type listedPeer peer.ID
@@ -70,7 +75,8 @@ func ReadConfig(r io.Reader) (*Config, error) {
 			}
 		}
 	}
-	if err := json.NewDecoder(io.LimitReader(r, maxConfigSize)).Decode(&file); err != nil {
+	text := transform.NewReader(io.LimitReader(r, maxConfigSize), unicode.BOMOverride(transform.Nop))
+	if err := json.NewDecoder(text).Decode(&file); err != nil {
 		return nil, fmt.Errorf("not a config file of storetheindex: %w", err)
 	}
 	p := file.Discovery.Policy
@@ -107,6 +113,9 @@ func ReadConfig(r io.Reader) (*Config, error) {
 	}
 	return c, nil
 }
+
+// AllowsAnyone reports whether storetheindex takes peers that the file does not name.
+func (c *Config) AllowsAnyone() bool { return c.allowed.all }
 
 // mayServe reports whether storetheindex takes a provider's advertisements from another peer's chain.
 func (c *Config) mayServe(publisher, provider peer.ID) bool {

@@ -58,14 +58,26 @@ func (f *Follower) Run(ctx context.Context, period time.Duration, metrics promet
 }
 
 func (f *Follower) pass(ctx context.Context) error {
-	list, err := fetchList(ctx, listURL(f.Source))
-	if err != nil && !errors.Is(err, errEmptyList) {
+	// One provider's entry must not keep all others from being followed.
+	list, flaw := fetchList(ctx, listURL(f.Source))
+	if errors.Is(flaw, errEmptyList) {
+		flaw = nil
+	} else if flaw != nil && !errors.Is(flaw, errBadEntry) {
+		return flaw
+	}
+	// The index forgets a publisher that is down for its first day, and a restore may too. That one is announced again.
+	publishers, err := f.Ledger.Publishers(ctx)
+	if err != nil {
 		return err
+	}
+	known := map[peer.ID]bool{}
+	for _, p := range publishers {
+		known[p.ID] = true
 	}
 	sent, refused := map[peer.ID]fetch.Announce{}, map[peer.ID]bool{}
 	var changed []fetch.Announce
 	for _, a := range newestOf(list) {
-		if last := f.sent[a.Publisher]; last.Head == a.Head && slices.EqualFunc(last.Addrs, a.Addrs, multiaddr.Multiaddr.Equal) {
+		if last := f.sent[a.Publisher]; known[a.Publisher] && last.Head == a.Head && slices.EqualFunc(last.Addrs, a.Addrs, multiaddr.Multiaddr.Equal) {
 			sent[a.Publisher] = last
 		} else {
 			changed = append(changed, a)
@@ -98,7 +110,7 @@ func (f *Follower) pass(ctx context.Context) error {
 		}
 	}
 	f.refused = refused
-	return nil
+	return flaw
 }
 
 // newestOf returns an announce for each publisher of an active provider, with the advertisement that the indexer took last.

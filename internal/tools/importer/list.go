@@ -28,6 +28,8 @@ const (
 	// maxListSize allows 10,000 providers of 25 kB each.
 	maxListSize = 256 << 20
 	listTimeout = 5 * time.Minute
+	// maxListed and maxEntrySize bound the memory for a list, which a worker reads too. An entry may have 4 MiB of extended providers.
+	maxListed, maxEntrySize = 100_000, 16 << 20
 	// maxChecks bounds the requests for single providers that are under way, and checkAttempts the tries of each.
 	maxChecks, checkAttempts = 8, 3
 )
@@ -74,7 +76,7 @@ func listURL(base *url.URL) *url.URL {
 	return base.JoinPath("providers")
 }
 
-// fetchList is List without what the list itself does not show.
+// fetchList is List without what the list itself does not show. With errBadEntry, it returns the other entries.
 func fetchList(ctx context.Context, u *url.URL) ([]Provider, error) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
@@ -88,9 +90,9 @@ func fetchList(ctx context.Context, u *url.URL) ([]Provider, error) {
 	}
 	providers, err := decodeList(http.MaxBytesReader(nil, response.Body, maxListSize))
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", u.Redacted(), err)
+		err = fmt.Errorf("%s: %w", u.Redacted(), err)
 	}
-	return providers, nil
+	return providers, err
 }
 
 // List fetches the providers of the indexer at base.
@@ -171,25 +173,42 @@ func isBlocked(ctx context.Context, u *url.URL, id peer.ID) (bool, error) {
 	return false, nil
 }
 
-var errEmptyList = errors.New("the indexer lists no providers")
+var (
+	errEmptyList = errors.New("the indexer lists no providers")
+	errBadEntry  = errors.New("an entry cannot be used")
+)
 
-func decodeList(r io.Reader) ([]Provider, error) {
-	var infos []providerInfo
-	if err := json.NewDecoder(r).Decode(&infos); err != nil {
-		return nil, fmt.Errorf("not an IPNI list of providers of at most %d MiB: %w", maxListSize>>20, err)
+// decodeList holds the text of only one entry at a time.
+func decodeList(r io.Reader) (providers []Provider, bad error) {
+	source := &io.LimitedReader{R: r, N: maxEntrySize}
+	decoder := json.NewDecoder(source)
+	noList := func(err error) error {
+		return fmt.Errorf("not an IPNI list of at most %d providers, of %d MiB each and %d MiB in all: %w", maxListed, maxEntrySize>>20, maxListSize>>20, err)
 	}
-	if len(infos) == 0 {
+	if start, err := decoder.Token(); err == nil && start == nil {
 		return nil, errEmptyList
+	} else if start != json.Delim('[') {
+		return nil, noList(cmp.Or(err, errors.New("it is no JSON array")))
 	}
-	providers := make([]Provider, len(infos))
-	for i, info := range infos {
-		var err error
-		providers[i], err = info.provider()
-		if err != nil {
-			return nil, fmt.Errorf("provider %d of the list: %w", i+1, err)
+	for n := 1; decoder.More(); n++ {
+		var info providerInfo
+		if source.N = maxEntrySize; n > maxListed {
+			return nil, noList(errors.New("it has more"))
+		} else if err := decoder.Decode(&info); err != nil {
+			return nil, noList(err)
+		}
+		if p, err := info.provider(); err == nil {
+			providers = append(providers, p)
+		} else if bad == nil {
+			bad = fmt.Errorf("%w: provider %d of the list: %w", errBadEntry, n, err)
 		}
 	}
-	return providers, nil
+	if _, err := decoder.Token(); err != nil {
+		return nil, noList(err)
+	} else if len(providers) == 0 && bad == nil {
+		return nil, errEmptyList
+	}
+	return providers, bad
 }
 
 func (info providerInfo) provider() (p Provider, err error) {

@@ -41,12 +41,17 @@ func PlanPolicy(c *Config, rules []wire.Rule) *PolicyPlan {
 			p.blanket("PublishExcept lets %s serve the advertisements of any provider that has no entry of its own", id)
 		}
 	}
-	providers := slices.AppendSeq(slices.Collect(maps.Keys(c.publishersFor)), maps.Keys(c.signersFor))
-	slices.Sort(providers)
-	for _, provider := range slices.Compact(providers) {
+	for _, provider := range p.withRuled(slices.AppendSeq(slices.Collect(maps.Keys(c.publishersFor)), maps.Keys(c.signersFor))) {
 		p.planPublishers(provider)
 	}
 	return p
+}
+
+// withRuled returns some peers and all that have a rule here, in order. The file may have lost an entry since it was last imported.
+func (p *PolicyPlan) withRuled(ids []peer.ID) []peer.ID {
+	all := slices.AppendSeq(slices.Clone(ids), maps.Keys(p.policies))
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 func (p *PolicyPlan) blanket(format string, args ...any) {
@@ -62,15 +67,15 @@ func (p *PolicyPlan) planStandings() {
 	if allowed.all {
 		p.blanket("Allow admits any peer that is not blocked; `hushdex settings set open true` does that here")
 	}
-	for _, id := range allowed.except {
-		switch standing := p.policies[id].Standing; {
-		case standing == operator.Unlisted && allowed.all:
+	for _, id := range p.withRuled(allowed.except) {
+		switch standing, there := p.policies[id].Standing, allowed.has(id); {
+		case standing == operator.Unlisted && allowed.all && !there:
 			p.Deny = append(p.Deny, id)
-		case standing == operator.Unlisted:
+		case standing == operator.Unlisted && !allowed.all && there:
 			p.Allow = append(p.Allow, id)
-		case standing == operator.Allowed && allowed.all:
-			p.doubt(id, "the file blocks it, and it stays allowed here; `hushdex provider deny` ends that")
-		case standing == operator.Denied && !allowed.all:
+		case standing == operator.Allowed && !there:
+			p.doubt(id, "the file does not allow it, and it stays allowed here; `hushdex provider deny` ends that")
+		case standing == operator.Denied && there:
 			p.doubt(id, "the file allows it, and it stays denied here; `hushdex provider allow` ends that")
 		}
 	}
@@ -79,10 +84,12 @@ func (p *PolicyPlan) planStandings() {
 func (p *PolicyPlan) planPublishers(provider peer.ID) {
 	c, here := p.config, p.policies[provider]
 	if !c.allowed.has(provider) {
-		p.doubt(provider, "the file names publishers or signers for it, but does not allow it")
+		if _, own := c.publishersFor[provider]; own || len(c.signersFor[provider]) > 0 {
+			p.doubt(provider, "the file names publishers or signers for it, but does not allow it")
+		}
 		return
 	}
-	named := slices.Clone(c.signersFor[provider])
+	named := slices.Concat(c.signersFor[provider], here.Publishers)
 	if publishers := c.publishersFor[provider]; publishers.all {
 		p.blanket("PublishersForProvider lets any peer serve the advertisements of %s", provider)
 	} else {
@@ -93,7 +100,10 @@ func (p *PolicyPlan) planPublishers(provider peer.ID) {
 		signs := slices.Contains(c.signersFor[provider], id)
 		allow := fmt.Sprintf("`hushdex provider allow-publisher %s %s`", provider, id)
 		switch permitted, signsHere := slices.Contains(here.Publishers, id), !slices.Contains(here.ServeOnly, id); {
-		case id == provider, permitted && signs == signsHere:
+		case id == provider:
+		case permitted && !c.mayServe(id, provider):
+			p.doubt(provider, "the file does not let %s publish for it, and here it still may; `hushdex provider revoke-publisher %s %[1]s` ends that", id, provider)
+		case permitted && (signs == signsHere || c.signersFor == nil):
 		case permitted && signs:
 			p.doubt(provider, "the file lets %s sign for it, and here it may still only serve; %s changes that", id, allow)
 		case permitted:

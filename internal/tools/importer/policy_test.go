@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/libp2p/go-libp2p/core/peer"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
@@ -54,6 +55,14 @@ func TestOnlyNamedPermissionsAreImported(t *testing.T) {
 		{signs, wire.Policy{Revoked: []peer.ID{x}}, "blanket blanket check"},
 		{signs, wire.Policy{Publishers: []peer.ID{x}, ServeOnly: []peer.ID{x}}, "blanket blanket check"},
 		{signs, wire.Policy{Publishers: []peer.ID{x}}, "blanket blanket"},
+		// The file has lost an entry since it was imported.
+		{`"Allow":false,"Publish":false`, wire.Policy{Standing: operator.Allowed}, "check"},
+		{`"Publish":false`, wire.Policy{Standing: operator.Denied}, "blanket check"},
+		{closed + noSigns, wire.Policy{Publishers: []peer.ID{x}, ServeOnly: []peer.ID{x}}, "allow:P allow:X check"},
+		{closed + signs, wire.Policy{Publishers: []peer.ID{x}}, "allow:P allow:X check"},
+		{noSigns, wire.Policy{Publishers: []peer.ID{x}}, "blanket blanket check"},
+		// An older release lets every publisher sign.
+		{closed + serves + `"Other":1`, wire.Policy{Publishers: []peer.ID{x}}, "allow:P allow:X"},
 	} {
 		config, err := ReadConfig(strings.NewReader(configWith(test.policy)))
 		if err != nil {
@@ -71,6 +80,16 @@ func TestOnlyNamedPermissionsAreImported(t *testing.T) {
 		}
 		if slices.Sort(got); strings.Join(got, " ") != test.want {
 			t.Errorf("{%s} with %+v gives %q, want %q", test.policy, test.here, got, test.want)
+		}
+	}
+}
+
+func TestAConfigMayStartWithAByteOrderMark(t *testing.T) {
+	file := configWith(`"Allow":false`)
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(file)
+	for _, saved := range []string{"\ufeff" + file, wide} {
+		if config, err := ReadConfig(strings.NewReader(saved)); err != nil || config.AllowsAnyone() {
+			t.Errorf("%.8q gives %+v, %v", saved, config, err)
 		}
 	}
 }
