@@ -275,6 +275,20 @@ func TestThePageWarnsBeforeItSendsACIDAndLooksContentUpPrivately(t *testing.T) {
 		t.Errorf("with --page-find-url, the page has asked %q", b.requests)
 	}
 
+	// A private index does not even say where its lookups go.
+	succeed(t, "reader", "keyless", "refuse", "--dir", c.Dir)
+	localtest.Eventually(t, func() error {
+		if page := string(must(get(ingest)).body); strings.Contains(page, "http://") {
+			return fmt.Errorf("the page has a URL: %s", page)
+		}
+		return nil
+	})
+	private := openTab(t)
+	private.visit(ingest+"/#"+p.id.String(), phoneWidth)
+	private.enter("#content", cid.NewCidV0(hashes[3]).String())
+	private.await("rejected", "Nothing was looked up", "This index is private")
+	private.screenshot("private")
+
 	// A failure must not look like content that nobody has.
 	for _, node := range c.Role(auth.Node) {
 		node.Kill()

@@ -2,7 +2,7 @@
 import { counted, create, element, fill, input, messageOf, setText } from './dom.js'
 import type { Hushdex, Options, ProviderRecord } from './hushdex.js'
 
-const options = JSON.parse(document.body.dataset.lookups ?? '{}') as Options
+const options = JSON.parse(document.body.dataset.lookups ?? '{}') as Options & { private?: boolean }
 /** Keeps a popular CID from filling a phone's screen without end. */
 const maxShown = 100
 
@@ -11,6 +11,7 @@ let finding = new AbortController()
 
 /** Says why this page cannot make lookups, if it cannot. */
 function obstacle(): string | undefined {
+  if (options.private === true) return 'This index is private, so this page cannot look content up. Ask its operator for a key, and use that with hushdex find.'
   if (!isSecureContext) return 'Private lookups need Web Crypto, which browsers offer only to a page that is served over HTTPS.'
   if (options.index === undefined) return 'The index has no address for lookups just now. Load this page again later.'
   return undefined
@@ -44,10 +45,13 @@ export async function find(): Promise<void> {
   finding.abort()
   const { signal } = (finding = new AbortController())
   const content = input('content').value
+  const why = obstacle()
+  if (why !== undefined) {
+    show('warn', 'Nothing was looked up', create('p', why))
+    return
+  }
   show('', 'Looking…')
   try {
-    const why = obstacle()
-    if (why !== undefined) throw new Error(why)
     const { Hushdex } = await import('./hushdex.js')
     client ??= new Hushdex(options)
     const records = await client.find(content, { signal })

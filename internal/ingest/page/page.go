@@ -39,6 +39,8 @@ type Lookups struct {
 	Index []string `json:"index,omitempty"`
 	// Expect is the index's name.
 	Expect string `json:"expect,omitempty"`
+	// Private is set, and nothing else, if the index turns away readers without a key. The page has none.
+	Private bool `json:"private,omitempty"`
 }
 
 // plainHost matches what a content security policy can name. That has no syntax for an IPv6 address.
@@ -79,7 +81,9 @@ func Handler(lookups Lookups, status func(done func(control.Status, error)), nex
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
 		s, _ := cluster.get(r.Context()) // Without one, the page says that it cannot make lookups.
 		l := lookups
-		if l.Expect = s.name; len(l.Index) == 0 {
+		if l.Expect = s.name; s.keysOnly {
+			l = Lookups{Private: true}
+		} else if len(l.Index) == 0 {
 			l.Index = s.findURLs
 		}
 		servePage(w, l)

@@ -28,13 +28,15 @@ var errUncounted = errors.New("some group has no node that could count its entri
 type summary struct {
 	name     string
 	findURLs []string
+	// keysOnly is set for a private index.
+	keysOnly bool
 	// entries is valid if counted is set.
 	entries int64
 	counted bool
 }
 
 func summarize(status control.Status) summary {
-	s := summary{name: status.Name, counted: status.Map != nil}
+	s := summary{name: status.Name, keysOnly: status.Readers.KeysOnly, counted: status.Map != nil}
 	var fronts, nodes []string
 	add := func(to *[]string, url string) {
 		if _, err := origin(url); err == nil {

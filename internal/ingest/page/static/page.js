@@ -151,6 +151,7 @@ var maxShown = 100;
 var client;
 var finding = new AbortController();
 function obstacle() {
+  if (options.private === true) return "This index is private, so this page cannot look content up. Ask its operator for a key, and use that with hushdex find.";
   if (!isSecureContext) return "Private lookups need Web Crypto, which browsers offer only to a page that is served over HTTPS.";
   if (options.index === void 0) return "The index has no address for lookups just now. Load this page again later.";
   return void 0;
@@ -179,10 +180,13 @@ async function find() {
   finding.abort();
   const { signal } = finding = new AbortController();
   const content = input("content").value;
+  const why = obstacle();
+  if (why !== void 0) {
+    show2("warn", "Nothing was looked up", create("p", why));
+    return;
+  }
   show2("", "Looking\u2026");
   try {
-    const why = obstacle();
-    if (why !== void 0) throw new Error(why);
     const { Hushdex } = await import("./hushdex.js");
     client ??= new Hushdex(options);
     const records = await client.find(content, { signal });
