@@ -17,7 +17,7 @@ import (
 )
 
 // privateZones are the domains that are reserved for one machine or network.
-var privateZones = []string{".localhost", ".localdomain", ".local", ".internal", ".home.arpa"}
+var privateZones = []string{".localhost", ".localdomain", ".local", ".internal", ".home.arpa", ".test"}
 
 var publicMemo memo[string, bool]
 
@@ -25,8 +25,21 @@ var publicMemo memo[string, bool]
 func isPublic(advertised string) bool {
 	return *publicMemo.get(advertised, func(text string) bool {
 		parts, err := outside.Address(text)
-		return err == nil && len(parts) > 0 && !slices.ContainsFunc(parts, isPrivatePart)
+		return err == nil && len(parts) > 0 && !lacksHost(parts) && !slices.ContainsFunc(parts, isPrivatePart)
 	})
+}
+
+// lacksHost reports whether an address has a port with no host before it. A URL such as http://:80 leads to the reader's own machine.
+func lacksHost(parts multiaddr.Multiaddr) bool {
+	for _, c := range parts {
+		switch c.Code() {
+		case multiaddr.P_IP4, multiaddr.P_IP6, multiaddr.P_DNS, multiaddr.P_DNS4, multiaddr.P_DNS6, multiaddr.P_DNSADDR:
+			return false
+		case multiaddr.P_TCP, multiaddr.P_UDP:
+			return true
+		}
+	}
+	return false
 }
 
 func isPrivatePart(c multiaddr.Component) bool {
@@ -39,7 +52,7 @@ func isPrivatePart(c multiaddr.Component) bool {
 			return !outside.IsPublic(ip)
 		}
 		name, err := urlHosts.ToASCII(c.Value())
-		name = strings.TrimSuffix(name, ".")
+		name = strings.TrimRight(name, ".")
 		inZone := func(zone string) bool { return strings.HasSuffix("."+name, zone) }
 		return err != nil || !fitsURL(name) || endsInNumber.MatchString(name) || !strings.Contains(name, ".") || slices.ContainsFunc(privateZones, inZone)
 	}

@@ -21,6 +21,7 @@ func TestOnlyPublicAddressesPass(t *testing.T) {
 			"/dns4/localhost/tcp/1", "/dns/A.LocalHost./tcp/1", "/dns/a.ｌｏｃａｌｈｏｓｔ/tcp/1", "/dns/printer.local/tcp/1", "/dns/db/tcp/1", "/dns/a.internal/tcp/1",
 			"/dns4/127.0.0.1/tcp/1", "/dns4/0x7f.1/tcp/1", "/dns4/127.0.0.1./tcp/1", "/dns6/::1/tcp/1", "/ip4/8.8.8.8/tcp/443/tls/sni/localhost/http",
 			"/ip4/8.8.8.8/tcp/1/p2p-circuit/ip4/10.0.0.1/tcp/1", "nonsense", "",
+			"/dns/localhost../tcp/1", "/dns/a.test/tcp/1", "/tcp/80/http",
 		},
 	} {
 		for _, addr := range addrs {
