@@ -34,6 +34,12 @@ func (c meteredCatalog) Query(ctx context.Context, query []byte) (control.Answer
 	return c.Catalog.Query(ctx, query)
 }
 
+func (w *Worker) owns(c *followed) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return c.ranking.owns(w.Self.Name)
+}
+
 // noteEnd tells a chain's meter how a round or a probe has ended.
 func noteEnd(m *delay.Meter, err error) {
 	switch refusal, refused := errors.AsType[*wire.Refusal](err); {

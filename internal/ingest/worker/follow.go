@@ -131,6 +131,8 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 	// busyAt is the end of the last round that was more than a poll which found nothing.
 	busyAt, polls := time.Now().Add(-terms.timing.Poll), false
 	for pace := rate.NewLimiter(roundsPerSecond, 4); pace.Wait(ctx) == nil; {
+		// A wait at the gate is part of the attempt, and counts as the index's time.
+		meter.Begin(time.Now(), w.owns(c))
 		turn, interrupt, entered := w.enter(delay.With(ctx, meter), c, time.Since(busyAt))
 		if !entered {
 			return
