@@ -59,6 +59,8 @@ An imported policy must permit nothing that the file forbids. storetheindex can 
 
 The list becomes announces in the worker, and not commands with the admin credential. So it can grant nothing. An advertisement is announced only if this index does not know it, or waits at it. The other indexer is often behind, and an announce of an old head tells the index that the publisher has gone back.
 
+The follower remembers what it has announced, so a publisher that the index forgot, after a day without a head, was at first never announced again. Repeating each announce hourly would mend that, but would also keep marking a chain as `unfollowed` while the list names an abandoned branch. So each pass asks which publishers the index knows, and repeats only the others.
+
 ## The gateway
 
 Several fallbacks are asked in order, not at once, since each sees the CID. That needs the gateway to tell an empty answer from a full one, which it does from the first 512 bytes. Private addresses are dropped from fallbacks' answers too, a token at a time, so a stream stays a stream.
