@@ -27,6 +27,8 @@ The first draft used pod anti-affinity between the two sides, which needs no lab
 | The wait for DNS before a pod is ready (`dnsCacheSeconds: 0`) | `can-stop` said no to 5 stops. Each time, the pod before was ready while its name still led to its old address, or the catalog had not yet seen it. With a cache of only 5 s no lookup failed, and CoreDNS usually caches for 30. |
 | The hook that runs `hushdex status` before an upgrade | The StatefulSet restarted its last node while the first was paused. |
 
+The test later failed when `can-stop` began to give a late name twice its time. The chart's wait for nodes and fronts was doubled to match.
+
 The wait is the readiness probe's initial delay and not `minReadySeconds`, because a disruption budget looks only at readiness. `OrderedReady` would make the hook needless, but a new cluster could not start under it: no member is ready before most are running.
 
 A `preStop` hook that runs `can-stop` was rejected. It would put the admin credential on the read side, and a pod that is being deleted cannot refuse.

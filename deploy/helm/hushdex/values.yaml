@@ -24,7 +24,7 @@ prometheus:
   enabled: false
   labels: {}
 
-# How long the cluster's DNS may give a pod's old address. A new pod counts as ready only after that.
+# How long the cluster's DNS may give a pod's old address. A new pod counts as ready only after that, or twice that for a node or front.
 dnsCacheSeconds: 30
 
 # Lets all pods share machines and zones, as on a laptop. One failure can then lose

@@ -162,7 +162,8 @@ spec:
         httpGet: {path: /ready, port: http, scheme: {{ $scheme }}}
         {{- if $own.storage }}
         {{- /* Others reach this pod by its name, which may lead to its last address for so long, once DNS has heard of it. The next pod must not stop before then. */}}
-        initialDelaySeconds: {{ add $values.dnsCacheSeconds 3 }}
+        {{- /* `hushdex can-stop` gives the name of a node or front twice that time, for readers' resolvers. */}}
+        initialDelaySeconds: {{ mul (add $values.dnsCacheSeconds 3) (ternary 2 1 (has .role (list "node" "front"))) }}
         {{- end }}
         periodSeconds: 2
         timeoutSeconds: 10
