@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"gocloud.dev/gcerrors"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/outside"
@@ -21,7 +22,7 @@ import (
 
 // A source opens a mirror's file by its path. It returns fs.ErrNotExist only if the mirror has said that it has none,
 // and fs.ErrPermission for a refusal, which may or may not mean the same.
-// The end of ctx also ends the reading, except in a folder.
+// The end of ctx also ends the reading.
 type source func(ctx context.Context, path string) (io.ReadCloser, error)
 
 // openSource takes a folder, or a file, s3, http or https URL.
@@ -51,16 +52,42 @@ func openFolder(dir string) (source, error) {
 	} else if !info.IsDir() {
 		return nil, fmt.Errorf("%s is not a folder", dir)
 	}
-	return func(_ context.Context, path string) (io.ReadCloser, error) {
-		file, err := os.Open(filepath.Join(dir, path))
-		if err == nil {
-			return file, nil
+	// A network mount may hang in a call that nothing can end. So each file has a goroutine that can be left behind, and places bounds those.
+	places := semaphore.NewWeighted(maxInUse + maxParked)
+	return func(ctx context.Context, path string) (io.ReadCloser, error) {
+		if err := places.Acquire(ctx, 1); err != nil {
+			return nil, err
 		}
-		if wrong := checkFolder(dir); wrong != nil {
-			return nil, errors.New(wrong.Error()) // This is never fs.ErrNotExist, since such a folder says nothing of the mirror's files.
+		from, to := io.Pipe()
+		context.AfterFunc(ctx, func() { to.CloseWithError(ctx.Err()) })
+		opened := make(chan error, 1)
+		go func() {
+			defer places.Release(1)
+			file, err := openInFolder(dir, path)
+			if opened <- err; err == nil {
+				defer file.Close()
+				_, err = io.Copy(to, file)
+				to.CloseWithError(err)
+			}
+		}()
+		select {
+		case err := <-opened:
+			return from, err
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
-		return nil, err
 	}, nil
+}
+
+func openInFolder(dir, path string) (*os.File, error) {
+	file, err := os.Open(filepath.Join(dir, path))
+	if err == nil {
+		return file, nil
+	}
+	if wrong := checkFolder(dir); wrong != nil {
+		return nil, errors.New(wrong.Error()) // This is never fs.ErrNotExist, since such a folder says nothing of the mirror's files.
+	}
+	return nil, err
 }
 
 // checkFolder returns an error unless a folder holds a mirror. It may have gone, be an empty mount point, or be a copy without the layout file.
