@@ -22,6 +22,10 @@ Those had three contexts. My first version divided the whole store, and called t
 
 *A margin of an eighth for merges* lost. It would refuse to replace a dead node of a full group by an equal spare, and to add one group to ten full ones, and both leave the cluster better off. The preview shows how full each group ends up.
 
+Room is checked by a node's last report, even if it is down, and includes what it has yet to copy. At first neither was so, and a drain passed beside a small node that was restarting.
+
+`group add --wait` first judged the result by the capacities at its end. After an election with a group's smallest node down, it called a finished move cancelled. It now compares the result with the move's own targets.
+
 ## Which spare
 
 *The one with most room* would spend the only large spare on a small group. So it is the smallest that does not lower the group's capacity, and failing that the largest that has room.

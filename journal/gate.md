@@ -13,6 +13,18 @@ It asks only whether enough remains of each team that the stop touches. These lo
 
 Members' zones come from the probe that status already sent to each, so nothing new is logged or sent between members.
 
+### Where the first version said yes wrongly
+
+| What was left | What followed the stop | Now |
+|---|---|---|
+| A follower that lacked 500,000 hashes, on a link of 0.5 MB/s. It was neither copying the table nor slowing the leader, so it had no trouble to report. | Nothing was acknowledged in 15 s. | It must reach the position of the roll call within 2 s. |
+| Two followers whose archive was not mounted. They try it only while changes wait. | Nothing was acknowledged in 20 s. | They try it when asked. |
+| A worker of the new release, while the nodes were still old | Nothing was acknowledged in 10 s. | The last old worker goes last. |
+
+`operator/can-stop-counts-unfit-member` shows the first two. *Trying the archive all the time* would let status name such a member too, but costs requests to the store for ever. The 2 s are spent only if the stop takes a member and one is in doubt.
+
+A leader of ab2859b0 cannot tell the workers' versions. Under it, a new worker is recognised only once it leaves a chain to another.
+
 ## Who is expected
 
 The log already listed fronts, workers and spares, and dropped each on SIGTERM. The fix deletes that. A new name still takes the place of a front or worker that is down, as it did, and now also of one that is stopping: a replacement that started within 2 s would otherwise have left a problem behind. Exporters were only in the leader's memory, and got a list.

@@ -88,6 +88,7 @@ func TestAnotherIndexersProvidersAreImported(t *testing.T) {
 	}
 	imports(2, "status 404", indexer.URL+"/elsewhere")
 	imports(0, "Would allow "+served.id.String()+", published by "+publisher.id.String(), indexer.URL, "--dry-run")
+	imports(0, `{"action":"allow","provider":"`+served.id.String()+`","publisher":"`+publisher.id.String()+`","addrs":\["/`, indexer.URL, "--dry-run", "--json")
 	if known := succeed(t, "provider", "list", "--dir", c.Dir); strings.Contains(known, own.id.String()) {
 		t.Fatalf("a dry run changed the policy:\n%s", known)
 	}

@@ -214,6 +214,7 @@ func TestAPolicyIsImportedAndAnIndexersListIsFollowedUnderIt(t *testing.T) {
 		"SignersForProvider": [{"Provider": %[4]q, "Signers": [%[5]q]}]}}}`, own.id, hosted.id, host.id, signedFor.id, signer.id, thief.id), 0o600))
 	imports := []string{"provider", "import-policy", config, "--dir", c.Dir}
 	ends(t, 0, "Would allow "+host.id.String()+" to publish for "+hosted.id.String()+", but not to sign.*blanket permission: Publish lets any peer", append(imports, "--dry-run")...)
+	ends(t, 0, `"provider":"`+hosted.id.String()+`","publisher":"`+host.id.String()+`","serve_only":true}`, append(imports, "--dry-run", "--json")...)
 	ends(t, 0, "Allowing "+signer.id.String()+" to publish for "+signedFor.id.String()+", and to sign", imports...)
 	ends(t, 0, "There is nothing to change", imports...)
 	succeed(t, "settings", "set", "open", "true", "--dir", c.Dir)

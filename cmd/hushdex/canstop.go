@@ -59,14 +59,7 @@ Exits with 0 for yes, with 1 for no, and with 2 if the catalog does not answer o
 func awaitSafe(ctx context.Context, catalog *control.Client, stop status.Stop, wait time.Duration, progress io.Writer) (status.Verdict, error) {
 	var told []string
 	for deadline := time.Now().Add(wait); ; {
-		cluster, _, err := status.RollCall(ctx, catalog)
-		if err == nil && cluster.Leader == "" {
-			err = fmt.Errorf("%w: it has no leader", control.ErrUnavailable)
-		}
-		verdict := stop.Judge(cluster)
-		if err != nil {
-			verdict = status.Unknown(err)
-		}
+		verdict, err := stop.Ask(ctx, catalog)
 		if verdict.Safe || ctx.Err() != nil || !time.Now().Before(deadline) {
 			return verdict, err
 		}

@@ -25,10 +25,10 @@ func init() {
 	flags := process.AddAdminFlags(group.PersistentFlags())
 	wait := group.PersistentFlags().Bool("wait", false, "return only once the data has moved")
 	dryRun := group.PersistentFlags().Bool("dry-run", false, "change nothing, and show the bytes to copy and how full each group would be")
-	asJSON := group.PersistentFlags().Bool("json", false, "with --dry-run, print JSON")
+	asJSON := group.PersistentFlags().Bool("json", false, dryRunJSONUsage)
 	reshape := func(cmd *cobra.Command, command operator.Command) error {
 		if *asJSON && !*dryRun {
-			return errors.New("--json needs --dry-run")
+			return errJSONNeedsDryRun
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
 			if *dryRun {
@@ -43,11 +43,12 @@ func init() {
 			if err := give(ctx, cmd, flags, client, command, cmd.OutOrStdout()); err != nil || !*wait {
 				return err
 			}
+			begun, _ := wire.Promise(client.Status)(ctx) // Without it, the shares are judged by the capacities alone.
 			after, err := awaitMove(ctx, client, before.Map, cmd.ErrOrStderr())
 			if err != nil {
 				return err
 			}
-			if !fulfils(before.Map, after, command) {
+			if !fulfils(before.Map, begun.Map, after, command) {
 				return errors.New("the move was cancelled; `hushdex status` shows each group's share")
 			}
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), "done")
@@ -149,20 +150,24 @@ func mendZones(ctx context.Context, cmd *cobra.Command, client *control.Client) 
 	}
 }
 
-// fulfils reports whether a move that has ended did what was ordered.
-func fulfils(before *index.Map, cluster control.Status, command operator.Command) bool {
+// fulfils reports whether a move that has ended did what was ordered. begun is the map just after the order, or nil.
+// The capacities that are known by now may give other shares than those of the order, as after an election with a node down.
+func fulfils(before, begun *index.Map, cluster control.Status, command operator.Command) bool {
 	after := cluster.Map
+	shared := func() bool {
+		return placement.Arrived(begun, after) || placement.Balanced(after, status.Capacities(cluster))
+	}
 	switch {
 	case before == nil:
 		return true
 	case command.Verb == operator.AddGroups:
-		return placement.Balanced(after, status.Capacities(cluster)) && len(after.Groups) >= len(before.Groups)+command.Count
+		return shared() && len(after.Groups) >= len(before.Groups)+command.Count
 	case command.Verb == operator.DrainGroup, command.Verb == operator.DrainGroups:
 		return !after.Owns(command.Group) && !slices.ContainsFunc(command.Groups, after.Owns)
 	case command.Verb == operator.ReplaceNode:
 		return after.GroupOf(command.Name) != before.GroupOf(command.Name)
 	}
-	return command.Verb != operator.Balance || placement.Balanced(after, status.Capacities(cluster))
+	return command.Verb != operator.Balance || shared()
 }
 
 // awaitedNodes reports whether a move that began at before, which may be nil, still waits for some node, and names those that are down or cannot write.

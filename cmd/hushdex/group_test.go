@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -25,6 +26,22 @@ func TestAMoveWaitsForTheNodeThatItSeated(t *testing.T) {
 	} {
 		if waiting, down := awaitedNodes(before, []control.NodeStatus{test.node}); waiting != test.waiting || len(down) != test.down {
 			t.Errorf("%s: waiting is %v, for %q", name, waiting, down)
+		}
+	}
+}
+
+func TestAMoveIsJudgedByItsOwnPlan(t *testing.T) {
+	groups := []index.Group{{ID: 1, Nodes: []index.Node{{Name: "a"}}}, {ID: 2, Nodes: []index.Node{{Name: "b"}}}}
+	split := func(at index.Slot, owner, target index.GroupID) *index.Map {
+		return &index.Map{Groups: groups, Shards: []index.Shard{
+			{Span: index.Span{Last: at}, Owner: owner, MoveTarget: target}, {Span: index.Span{First: at + 1, Last: index.Slots - 1}, Owner: 1},
+		}}
+	}
+	before, add := &index.Map{Groups: groups[:1]}, operator.Command{Verb: operator.AddGroups, Count: 1}
+	// No capacity is known any longer, so equal shares would count as balanced.
+	for moved, want := range map[index.Slot]bool{50000: true, 9: false} {
+		if got := fulfils(before, split(50000, 1, 2), control.Status{Map: split(moved, 2, 0)}, add); got != want {
+			t.Errorf("with slots up to %d moved, it is fulfilled: %v", moved, got)
 		}
 	}
 }

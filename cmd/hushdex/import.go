@@ -32,6 +32,7 @@ type importFlags struct {
 	cluster          *process.AdminFlags
 	earlier          []string
 	dryRun, inactive bool
+	asJSON           bool
 	allowPrivate     bool
 	enough           float64
 	stuckAfter       time.Duration
@@ -66,6 +67,9 @@ Ingestion goes on if the command is stopped, and it can be run again at any time
 			if f.enough <= 0 || f.enough > 100 {
 				return errors.New("--enough is a percentage above 0")
 			}
+			if f.asJSON && !f.dryRun {
+				return errJSONNeedsDryRun
+			}
 			f.source = source.Host + strings.TrimSuffix(strings.TrimSuffix(source.EscapedPath(), "/"), "/providers")
 			return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *control.Client) error {
 				list, err := importer.List(ctx, source)
@@ -78,6 +82,7 @@ Ingestion goes on if the command is stopped, and it can be run again at any time
 	}
 	flags := cmd.Flags()
 	flags.BoolVar(&f.dryRun, "dry-run", false, "only print who would be allowed")
+	flags.BoolVar(&f.asJSON, "json", false, dryRunJSONUsage)
 	flags.BoolVar(&f.inactive, "inactive", false, "also take the providers that the other indexer leaves out of its answers")
 	flags.BoolVar(&f.allowPrivate, "allow-private", false, "also read listed chains at private addresses other than the URL's own")
 	flags.StringArrayVar(&f.earlier, "earlier", nil, "`PROVIDER=PUBLISHER` that once published or signed for it, as a peer ID or a multiaddr that ends in one; repeat it, oldest first, or give \"none\"")
@@ -101,6 +106,12 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 		return err
 	}
 	plan.Examine(ctx, f.allowPrivate)
+	if f.asJSON {
+		if err := writeJSONLines(out, importLines(plan)); err != nil {
+			return err
+		}
+		out = io.Discard
+	}
 	printNotes("Left out", plan.LeftOut)
 	printNotes("Check", plan.Doubts)
 	for _, id := range plan.Denials {

@@ -30,8 +30,12 @@ Decisions that have been made here stay, so the command can be run again.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	dryRun := cmd.Flags().Bool("dry-run", false, "only print what would change")
+	asJSON := addJSONFlag(cmd, dryRunJSONUsage)
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *asJSON && !*dryRun {
+			return errJSONNeedsDryRun
+		}
 		file, err := os.Open(args[0])
 		if err != nil {
 			return err
@@ -52,6 +56,9 @@ Decisions that have been made here stay, so the command can be run again.`,
 				return err
 			}
 			plan := importer.PlanPolicy(config, rules)
+			if *asJSON {
+				return writeJSONLines(cmd.OutOrStdout(), policyLines(plan))
+			}
 			printPolicyPlan(cmd.OutOrStdout(), plan, *dryRun)
 			if !config.AllowsAnyone() && admitsAnyone(status) {
 				fmt.Fprintln(cmd.OutOrStdout(), "Check this index: the file allows only the peers that it names, and this index is open to all; `hushdex settings set open false` ends that")

@@ -61,7 +61,11 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 	var ticket control.TicketRequest
 	switch {
 	case request.Kind == control.ProbeMember:
-		c.replyJSON(from, c.probe())
+		probe := c.probe()
+		if len(request.Body) > 0 && m.Role == auth.Admin {
+			probe.Access = c.archiveState.Examine(c.env.Now())
+		}
+		c.replyJSON(from, probe)
 	case request.Kind == control.BulkPing:
 		c.reply(from, control.Done, nil)
 	case request.Kind == control.LocalQuery:

@@ -8,9 +8,11 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/publish"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // While changes wait, every member tries the archive, so that a leader which alone cannot use it hands over.
+// A member also tries it when an operator asks whether it could stand in for the leader.
 
 const (
 	probeQueue  loop.Queue = "probe the archive"
@@ -29,6 +31,9 @@ type probe struct {
 	nextAt time.Duration
 	// Every probe has succeeded from worksSince to workedAt. Both are 0 after a failure.
 	worksSince, workedAt time.Duration
+	// failure is that of the last probe, and wantedUntil is for how long an operator wants more of them.
+	failure     error
+	wantedUntil time.Duration
 }
 
 func (p *probe) works(now time.Duration) bool {
@@ -42,7 +47,8 @@ func (m *Member) Tick(env loop.Env, log *logstate.View) {
 	if log.Published != p.published || log.Head <= log.Published {
 		p.published, p.waitingSince = log.Published, now
 	}
-	if p.busy || now < p.nextAt || now-p.waitingSince < publish.StallAfter || !m.Attached() || m.Superseded() || !m.Located() {
+	due := now-p.waitingSince >= publish.StallAfter || now < p.wantedUntil
+	if p.busy || now < p.nextAt || !due || !m.Attached() || m.Superseded() || !m.Located() {
 		return
 	}
 	var err error
@@ -51,7 +57,7 @@ func (m *Member) Tick(env loop.Env, log *logstate.View) {
 	p.busy = true
 	env.Work(probeQueue, func() { err = opened.Probe(location.Context, at) }, func() {
 		now := env.Now()
-		switch p.busy, p.nextAt = false, now+probePeriod; {
+		switch p.busy, p.nextAt, p.failure = false, now+probePeriod, err; {
 		case err != nil:
 			p.worksSince, p.workedAt = 0, 0
 		case p.works(now):
@@ -60,6 +66,22 @@ func (m *Member) Tick(env loop.Env, log *logstate.View) {
 			p.worksSince, p.workedAt = now, now
 		}
 	})
+}
+
+// Examine returns what is known of this member's access to the archive, and has Tick try it for a while.
+func (m *Member) Examine(now time.Duration) control.ArchiveAccess {
+	p := &m.probe
+	switch p.wantedUntil = now + handOverAfter; {
+	case !m.Attached(), p.works(now):
+		return control.ArchiveAccess{}
+	case !m.Located():
+		return control.ArchiveAccess{Failure: "it was started without --archive"}
+	case m.Superseded():
+		return control.ArchiveAccess{Failure: "another catalog has taken the archive over"}
+	case p.failure != nil:
+		return control.ArchiveAccess{Failure: p.failure.Error()}
+	}
+	return control.ArchiveAccess{Pending: true}
 }
 
 // An Access is what a member tells the leader about the archive.

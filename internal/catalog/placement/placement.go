@@ -3,6 +3,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,6 +38,13 @@ func First(format index.Format, nodes []index.Node, count int, zoning Zoning, ca
 // Moving reports whether any shard has a move target or a former owner.
 func Moving(m *index.Map) bool {
 	return slices.ContainsFunc(m.Shards, func(s index.Shard) bool { return s.MoveTarget != 0 || s.FormerOwner != 0 })
+}
+
+// Arrived reports whether m, which may be nil, has moves, and a later map has each slot where they were to leave it.
+func Arrived(m, later *index.Map) bool {
+	return m != nil && Moving(m) && !slices.ContainsFunc(m.Shards, func(s index.Shard) bool {
+		return slices.ContainsFunc(later.Overlapping(s.Span), func(now index.Shard) bool { return now.Owner != cmp.Or(s.MoveTarget, s.Owner) })
+	})
 }
 
 func successor(m *index.Map) *index.Map {

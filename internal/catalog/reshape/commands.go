@@ -43,7 +43,7 @@ func (p *Planner) plan(c operator.Command, proposed index.Position) (next *index
 	case c.Verb == operator.AddGroups:
 		next, err = placement.Grow(p.log.Shards, p.successors(), c.Count, zoning, p.capacities())
 		if unfit := len(p.nodes.Spares()) - len(p.successors()); err != nil && unfit > 0 {
-			err = fmt.Errorf("%w; %d spares do not count, since they cannot write to their disks", err, unfit)
+			err = fmt.Errorf("%w; %d spares do not count, since they cannot write to their disks or are stopping", err, unfit)
 		}
 		return next, fmt.Sprintf("growing to %d groups", len(p.log.Shards.Groups)+c.Count), err
 	case c.Verb == operator.CancelMoves:
@@ -165,7 +165,7 @@ func (p *Planner) majorityHas(id index.GroupID, span index.Span) bool {
 // A complete node may leave only if the other two are complete, and any other only if one is.
 func (p *Planner) planReplacement(g index.Group, name string, spares []index.Node, zoning placement.Zoning) (*index.Map, string, error) {
 	slots := p.log.SlotsOf(g.ID)
-	copies, needed := p.nodes.Copies(g, slots), 1
+	copies, needed := p.lastingCopies(g), 1
 	if slices.Contains(copies, name) {
 		needed = len(g.Nodes)
 	}
@@ -198,7 +198,7 @@ func (p *Planner) planReplacement(g index.Group, name string, spares []index.Nod
 // group's shards as a spare would, so the step waits until the last has been published and every node has said what it holds by it.
 func (p *Planner) planMend() (*index.Map, string, error) {
 	next, err := placement.Mend(p.log.Shards, p.successors(), func(g index.Group) bool {
-		return p.log.MapAt <= p.log.Published && len(p.nodes.Copies(g, p.log.SlotsOf(g.ID))) == len(g.Nodes)
+		return p.log.MapAt <= p.log.Published && len(p.lastingCopies(g)) == len(g.Nodes)
 	}, p.capacities())
 	if next == nil {
 		return nil, "no group has two nodes in one zone, or on one host while another is free", err

@@ -232,12 +232,17 @@ func (p *Planner) replaceSilent() {
 	}
 }
 
-// successors returns the spares that may be given a place: those that can write.
+// successors returns the spares that may be given a place: those that can write, and are not stopping.
 func (p *Planner) successors() []index.Node {
 	return slices.DeleteFunc(p.nodes.Spares(), func(n index.Node) bool {
 		s := p.nodes.Latest(n.Name)
-		return s.WritesFail || s.NoRoom
+		return s.WritesFail || s.NoRoom || s.Stopping
 	})
+}
+
+// lastingCopies returns the sound copies of g's slots that are not about to stop.
+func (p *Planner) lastingCopies(g index.Group) []string {
+	return slices.DeleteFunc(p.nodes.Copies(g, p.log.SlotsOf(g.ID)), func(name string) bool { return p.nodes.Latest(name).Stopping })
 }
 
 // relieved reports whether a node that is leaving g may delete its shards.

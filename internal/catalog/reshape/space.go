@@ -43,21 +43,22 @@ func (p *Planner) checkAllHeard() error {
 
 // entryBytes returns about what one copy of a group's slots takes. That of a sound copy with the least garbage is nearest to a new copy's.
 func (p *Planner) entryBytes(g index.Group) (bytes uint64) {
-	of := func(s *session.Session) uint64 { return s.DiskBytes - min(s.DiskBytes, s.Space.Records) }
 	var sizes []uint64
 	for _, name := range p.nodes.Copies(g, p.log.SlotsOf(g.ID)) {
-		sizes = append(sizes, of(p.nodes.Latest(name)))
+		sizes = append(sizes, entryBytesOf(p.nodes.Latest(name)))
 	}
 	if len(sizes) > 0 {
 		return slices.Min(sizes)
 	}
 	for _, node := range g.Nodes {
 		if s := p.nodes.Latest(node.Name); s != nil {
-			bytes = max(bytes, of(s))
+			bytes = max(bytes, entryBytesOf(s))
 		}
 	}
 	return bytes
 }
+
+func entryBytesOf(s *session.Session) uint64 { return s.DiskBytes - min(s.DiskBytes, s.Space.Records) }
 
 // A sizer estimates the bytes of some slots from what their present owners store.
 type sizer struct {
@@ -96,21 +97,27 @@ func (s sizer) bytesOf(slots index.Spans) uint64 {
 }
 
 // toCopy returns the bytes that a node lacks of some slots and, if it is a spare, of the records.
+// One that gets more slots while it is still copying its present ones needs room for the rest of those too.
 func (s sizer) toCopy(name string, slots index.Spans) uint64 {
 	if s.log.Shards == nil {
 		return 0
 	}
 	_, held := s.log.Shards.DutiesOf(name)
 	bytes := s.bytesOf(slots.Without(held))
-	if report := s.nodes.Latest(name); report != nil && len(held) == 0 {
+	switch report := s.nodes.Latest(name); {
+	case report == nil:
+	case len(held) == 0:
 		bytes += s.records - min(s.records, report.Space.Records)
+	case bytes > 0 && !s.nodes.Holds(report, s.log.Shards, held):
+		due := s.bytesOf(held.Within(slots))
+		bytes += due - min(due, entryBytesOf(report))
 	}
 	return bytes
 }
 
-// checkRoom fails for a node that is known to lack room for so many bytes.
+// checkRoom fails for a node that lacks room for so many bytes, by its last report. One that is down may be back in a moment.
 func (p *Planner) checkRoom(name string, bytes uint64) error {
-	if s := p.nodes.Latest(name); p.nodes.Up(s) && s.Space.Capacity > 0 && bytes > s.Space.Room {
+	if s := p.nodes.Latest(name); s != nil && s.Space.Capacity > 0 && bytes > s.Space.Room {
 		return fmt.Errorf("node %s would get about %s, and has room for %s", name, control.FormatBytes(bytes), control.FormatBytes(s.Space.Room))
 	}
 	return nil

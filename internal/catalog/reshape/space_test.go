@@ -131,3 +131,32 @@ func TestRecordsAreCountedOnceOnEveryNode(t *testing.T) {
 		t.Errorf("a drain gives %+v, %v", p, err)
 	}
 }
+
+func TestAReplacementCountsOnNoNodeThatIsStopping(t *testing.T) {
+	for _, name := range []string{"a9", "b1"} {
+		f := newFixture(1)
+		f.run(time.Second, "a1", "b1", "c1", "a9")
+		f.hear(name, func(r *replication.Report) { r.Stopping = true })
+		if _, why, err := f.Plan(operator.Command{Verb: operator.ReplaceNode, Name: "a1"}, f.Published); err == nil {
+			t.Errorf("while %s is stopping, %s", name, why)
+		}
+	}
+}
+
+func TestADrainMustAlsoFitANodeThatIsCopyingOrRestarting(t *testing.T) {
+	for name, change := range map[string]func(*replication.Report){
+		"copying": func(r *replication.Report) {
+			r.HoldsOwned, r.DiskBytes, r.Space = false, gib, replication.Space{Capacity: 100 * gib, Room: 99 * gib}
+		},
+		"restarting": func(r *replication.Report) {
+			r.LeaseRequest, r.DiskBytes, r.Space = replication.RequestRelease, 60*gib, replication.Space{Capacity: 100 * gib, Room: 40 * gib}
+		},
+	} {
+		f := newFixture(2)
+		f.hearSized(500, 60, "a1", "b1", "c1", "b2", "c2")
+		f.hear("a2", change)
+		if _, _, err := f.Plan(operator.Command{Verb: operator.DrainGroup, Group: 1}, f.Published); err == nil || !strings.Contains(err.Error(), "node a2 would get") {
+			t.Errorf("120 GiB go to a node of 100 that is %s: %v", name, err)
+		}
+	}
+}

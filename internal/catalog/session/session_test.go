@@ -60,3 +60,14 @@ func TestADiskIsSlowOnlyBesideFasterOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusNamesTheDegradedGroupThatASpareHasSlotsOf(t *testing.T) {
+	log := logtest.New(2)
+	nodes, report := NewTable(log.Leader), log.Report("a9", log.Head)
+	report.Whole = log.SlotsOf(2)
+	nodes.Record("a9", report)
+	log.Append(logstate.Degraded{{ID: 1}, {ID: 2}}.Encode())
+	if spare := nodes.Statuses(nodes.Up)[6]; len(spare.Backs) != 1 || spare.Backs[0] != 2 {
+		t.Errorf("got %+v", spare)
+	}
+}

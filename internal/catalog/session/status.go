@@ -41,6 +41,11 @@ func (t *Table) status(node index.Node, group index.GroupID, leased func(*Sessio
 		status.Position, status.Entries, status.DiskBytes, status.Trouble = s.Durable.Position, s.Entries, s.DiskBytes, s.DescribeTrouble()
 		status.WriteTime, status.Vitals, status.CannotWrite = s.WriteTime, s.Vitals, s.NoRoom || s.WritesFail
 		status.Space, status.DaysLeft = s.Space, s.Space.DaysLeft()
+		for _, g := range t.log.Degraded {
+			if g.ID != group && len(s.Whole.Within(t.log.SlotsOf(g.ID))) > 0 {
+				status.Backs = append(status.Backs, g.ID)
+			}
+		}
 		status.Refusing = status.Up && s.refusing(status.Leased)
 		status.Foreign = s.Contradicted && status.Silent < SilentAfter
 		if status.Trouble == "" && s.slowDisk {

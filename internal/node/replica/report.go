@@ -83,7 +83,7 @@ func (r *Replica) report(request replication.LeaseRequest) {
 	}
 	m.Program, m.WasPlaced, m.Trouble = version.Program, r.wasPlaced, cmp.Or(m.Trouble, r.unreachable)
 	if r.stopping && r.front == nil {
-		m.Trouble = "it is stopping"
+		m.Stopping, m.Trouble = true, "it is stopping"
 	}
 	m.Cluster, m.Published = r.catalog.Cluster(), max(r.catalog.Published(), d.Manifest().Position())
 	m.Lookups, m.SlowLookups = r.lookups.pacer.TakeCounts()

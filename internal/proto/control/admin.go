@@ -133,6 +133,8 @@ type MemberStatus struct {
 	Zone    string `json:"zone,omitempty"`
 	URL     string `json:"url,omitempty"`
 	Trouble string `json:"trouble,omitempty"`
+	// Access comes from Client.Examine.
+	Access ArchiveAccess `json:"archive_access,omitzero"`
 }
 
 // A Probe is what one member says of itself.
@@ -148,6 +150,15 @@ type Probe struct {
 	Zone   string `json:",omitempty"`
 	// Trouble says why the member is not ready, or is empty.
 	Trouble string
+	// Access is only in the reply to Client.Examine.
+	Access ArchiveAccess `json:",omitzero"`
+}
+
+// ArchiveAccess says whether a member could write to the archive if it led. It is zero if so, or if no archive is attached.
+type ArchiveAccess struct {
+	// Pending is set while its try has not ended.
+	Pending bool   `json:"pending,omitempty"`
+	Failure string `json:"failure,omitempty"`
 }
 
 // NodeStatus describes one node.
@@ -157,6 +168,8 @@ type NodeStatus struct {
 	Group index.GroupID `json:"group"`
 	// Leaving is the group whose shards a replaced node keeps until its successor has them. Its Group is 0.
 	Leaving index.GroupID `json:"leaving,omitempty"`
+	// Backs lists the degraded groups, besides its own, of whose slots it has some. It may have their last copy.
+	Backs []index.GroupID `json:"backs,omitempty"`
 	// Up is set if the node has reported lately. If not, the fields below are from its last report, if any.
 	Up        bool           `json:"up"`
 	Silent    time.Duration  `json:"silent_ns"`

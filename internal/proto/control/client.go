@@ -142,6 +142,12 @@ func (c *Client) Probe(member loop.Addr, done func(Probe, error)) {
 	c.start(&call{Frame: Frame{Kind: ProbeMember}, to: member, done: asJSON(done)}, probeTimeout)
 }
 
+// Examine is Probe, and also has the member try the archive for a while. So the first replies may say that it does not know yet.
+// A member of release ab2859b0 takes it for a Probe.
+func (c *Client) Examine(member loop.Addr, done func(Probe, error)) {
+	c.start(&call{Frame: Frame{Kind: ProbeMember, Body: []byte{1}}, to: member, done: asJSON(done)}, probeTimeout)
+}
+
 // Members gives the addresses at which the client looks for members.
 func (c *Client) Members(done func([]loop.Addr, error)) {
 	c.env.Post(func() { done(slices.Clone(c.members), nil) })

@@ -17,7 +17,9 @@ type ReportExtension struct {
 	ExportLag time.Duration
 	// WasPlaced is set once the process has been in a group. If it is a spare now, it has been drained or replaced.
 	WasPlaced bool
-	Space     Space
+	// Stopping is set once a node has been told to stop. It may go on serving for some time.
+	Stopping bool
+	Space    Space
 	// Use is nil in a server that has had no lookup.
 	Use *Use
 	// WantsReaders asks for NoticeExtension.Readers.
@@ -69,7 +71,7 @@ func (e ReportExtension) extensionProto() *panelpb.ReportExtension {
 	return &panelpb.ReportExtension{
 		Program: e.Program, Cramped: e.Cramped, ExportLag: int64(e.ExportLag), WasPlaced: e.WasPlaced,
 		Capacity: e.Space.Capacity, Room: e.Space.Room, RecordBytes: e.Space.Records, Growth: e.Space.Growth, GrowthTime: int64(e.Space.GrowthTime),
-		Use: e.Use.proto(), WantsReaders: e.WantsReaders,
+		Use: e.Use.proto(), WantsReaders: e.WantsReaders, Stopping: e.Stopping,
 	}
 }
 
@@ -78,7 +80,7 @@ func reportExtensionOf(carrier *panelpb.PanelReport) ReportExtension {
 	return ReportExtension{
 		Program: m.GetProgram(), Cramped: m.GetCramped(), ExportLag: time.Duration(m.GetExportLag()), WasPlaced: m.GetWasPlaced(),
 		Space: Space{Capacity: m.GetCapacity(), Room: m.GetRoom(), Records: m.GetRecordBytes(), Growth: m.GetGrowth(), GrowthTime: time.Duration(m.GetGrowthTime())},
-		Use:   useOf(m.GetUse()), WantsReaders: m.GetWantsReaders(),
+		Use:   useOf(m.GetUse()), WantsReaders: m.GetWantsReaders(), Stopping: m.GetStopping(),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/hushdex/hushdex/internal/catalog/placement"
+	"github.com/hushdex/hushdex/internal/catalog/upgrade"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -26,6 +27,8 @@ type Verdict struct {
 	// Obstacles is empty only if it is safe.
 	Obstacles []string `json:"obstacles"`
 }
+
+var errNoLeader = fmt.Errorf("%w: it has no leader", control.ErrUnavailable)
 
 // Unknown is the verdict when the cluster's state cannot be had.
 func Unknown(why error) Verdict {
@@ -54,12 +57,23 @@ type team struct {
 // It does not matter whether those to be stopped work now: one that seems down may only have yet to find a new leader.
 func (stop Stop) Judge(s control.Status) Verdict {
 	if s.Leader == "" {
-		return Unknown(fmt.Errorf("%w: it has no leader", control.ErrUnavailable))
+		return Unknown(errNoLeader)
 	}
 	v, teams := Verdict{Processes: []string{}}, teamsOf(s)
+	for _, t := range teams {
+		for _, p := range t.processes {
+			if name := p.role + " " + p.name; stop.includes(p) && !slices.Contains(v.Processes, name) {
+				v.Processes = append(v.Processes, name)
+			}
+		}
+	}
 	obstacles := stop.unmatched(teams)
+	teams = append(teams, archiveTeam(s), followingTeam(s, v.Processes))
 	if len(s.Clashes) > 0 {
 		obstacles.add("a name may mean two processes: %s", s.Clashes[0])
+	}
+	if stop.restartsFirstCopy(s) {
+		obstacles.add("the catalog's leader is giving the archive its first copy of the table, which an election would start again")
 	}
 	var short problemList
 	for _, t := range teams {
@@ -67,7 +81,7 @@ func (stop Stop) Judge(s control.Status) Verdict {
 		for _, p := range t.processes {
 			switch {
 			case stop.includes(p):
-				touched, v.Processes = true, append(v.Processes, p.role+" "+p.name)
+				touched = true
 				if !stop.names(p) && placement.ZoneName(p.zone) == "" && p.unfit == "" {
 					reasons = append(reasons, p.name+" has no --zone, so it may be among them")
 				}
@@ -133,9 +147,56 @@ func unless(sound bool, reason string) string {
 func memberTeam(s control.Status) team {
 	t := team{name: "the catalog", needed: majorityOf(len(s.Members)), loss: "nothing is acknowledged"}
 	for _, m := range s.Members {
-		unfit := cmp.Or(unless(m.Up, isDown), m.Trouble, unless(!m.Slow, "it is far behind"))
-		t.processes = append(t.processes, candidate{role: "catalog", name: string(m.Addr), alias: m.Name, zone: m.Zone, unfit: unfit})
+		t.processes = append(t.processes, memberCandidate(m))
 	}
+	return t
+}
+
+func memberCandidate(m control.MemberStatus) candidate {
+	unfit := cmp.Or(unless(m.Up, isDown), m.Trouble, unless(!m.Slow, "it is far behind"))
+	return candidate{role: "catalog", name: string(m.Addr), alias: m.Name, zone: m.Zone, unfit: unfit}
+}
+
+// archiveTeam leaves out the members that cannot write to the archive, so that those may be restarted to mend that.
+func archiveTeam(s control.Status) team {
+	t := team{name: "the set of members that can write to the archive", needed: 1, loss: "nothing is acknowledged"}
+	for _, m := range s.Members {
+		if m.Access.Failure != "" {
+			t.loss += fmt.Sprintf("; %s: %s", m.Addr, m.Access.Failure)
+		} else if s.Archive.State == control.ArchiveAttached && m.Up {
+			p := memberCandidate(m)
+			p.unfit = cmp.Or(p.unfit, unless(!m.Access.Pending, "it has had no answer from the archive yet"))
+			t.processes = append(t.processes, p)
+		}
+	}
+	return t
+}
+
+// restartsFirstCopy reports whether the stop takes a leader that is attaching an archive, and can write to it.
+func (stop Stop) restartsFirstCopy(s control.Status) bool {
+	return s.Archive.TableCopied.IsZero() &&
+		slices.ContainsFunc(archiveTeam(s).processes, func(p candidate) bool { return p.name == string(s.Leader) && stop.includes(p) })
+}
+
+// followingTeam has the workers of the earlier release, since the others follow no chain until an upgrade ends.
+// It is empty if the upgrade waits for no process besides the stopped ones, whose restart then ends it.
+func followingTeam(s control.Status, stopped []string) team {
+	if s.Upgrade == nil {
+		return team{}
+	}
+	awaited := slices.DeleteFunc(slices.Clone(s.Upgrade.Awaited), func(p control.ProcessVersion) bool {
+		return slices.Contains(stopped, string(p.Role)+" "+p.Name)
+	})
+	if len(awaited) == 0 {
+		return team{}
+	}
+	t := workerTeam(s)
+	t.name, t.loss = "the set of workers on the earlier release", "nothing is ingested until "+upgrade.DescribeWait(s.Upgrade.Target, awaited)
+	t.processes = slices.DeleteFunc(t.processes, func(p candidate) bool {
+		return !slices.ContainsFunc(s.Upgrade.Awaited, func(old control.ProcessVersion) bool {
+			return old.Role == control.WorkerRole && old.Name == p.name && old.Version != 0
+		})
+	})
 	return t
 }
 
@@ -143,7 +204,7 @@ func workerTeam(s control.Status) team {
 	t := team{name: "the set of workers", needed: 1, loss: "nothing is ingested"}
 	troubled := slices.Concat(s.WorkersStuck, s.WorkersHung, s.WorkersUnwritable, s.WorkerURLsHung)
 	for _, w := range s.Workers {
-		sound := !slices.Contains(troubled, w.Name) && (s.Unfetched[w.Name] == 0 || ledByEarlierRelease(s))
+		sound := !slices.Contains(troubled, w.Name) && s.Unfetched[w.Name] == 0
 		unfit := cmp.Or(unless(!slices.Contains(s.WorkersStopping, w.Name), "it is stopping"), unless(sound, "it has a problem, which `hushdex status` names"))
 		t.processes = append(t.processes, candidate{role: "ingest", name: w.Name, zone: w.Zone, unfit: unfit})
 	}
@@ -185,6 +246,11 @@ func nodeTeams(s control.Status) (teams []team) {
 	for _, n := range s.Nodes {
 		group := cmp.Or(n.Group, n.Leaving)
 		processes[group] = append(processes[group], candidate{role: "node", name: n.Name, zone: n.Zone, unfit: unfitNode(s, n)})
+		for _, other := range n.Backs {
+			if other != group {
+				processes[other] = append(processes[other], candidate{role: "node", name: n.Name, zone: n.Zone, unfit: "it has some of the group's data, but no place in it"})
+			}
+		}
 	}
 	for _, name := range s.SparesDown {
 		processes[0] = append(processes[0], candidate{role: "node", name: name, unfit: isDown})

@@ -5,10 +5,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // threeZones has a member, a worker, a front and a node of each of two groups in each zone, and a spare. Nodes are named like "a1".
@@ -34,6 +36,24 @@ func threeZones() control.Status {
 func TestTheGateSaysYesOnlyIfEnoughIsKnownToRemain(t *testing.T) {
 	type cluster = *control.Status
 	const b1 = 2
+	archived := func(access ...control.ArchiveAccess) func(cluster) {
+		return func(s cluster) {
+			s.Archive = control.ArchiveStatus{State: control.ArchiveAttached, TableCopied: time.Unix(1, 0)}
+			for i, a := range access {
+				s.Members[i].Access = a
+			}
+		}
+	}
+	works, pending, fails := control.ArchiveAccess{}, control.ArchiveAccess{Pending: true}, control.ArchiveAccess{Failure: "not mounted"}
+	// upgrading leaves one worker, and perhaps some nodes, on the earlier release.
+	upgrading := func(worker string, nodes ...string) func(cluster) {
+		return func(s cluster) {
+			s.Upgrade = &control.UpgradeStatus{Target: 7, Awaited: []control.ProcessVersion{{Process: control.Process{Role: control.WorkerRole, Name: worker}, Version: 6}}}
+			for _, name := range nodes {
+				s.Upgrade.Awaited = append(s.Upgrade.Awaited, control.ProcessVersion{Process: control.Process{Role: control.NodeRole, Name: name}, Version: 6})
+			}
+		}
+	}
 	for _, test := range []struct {
 		names, zones string
 		change       func(cluster)
@@ -66,6 +86,19 @@ func TestTheGateSaysYesOnlyIfEnoughIsKnownToRemain(t *testing.T) {
 		{zones: "a", change: func(s cluster) { s.Members[1].Zone = "" }, want: "b:1 has no --zone"},
 		{names: "wa wb", change: func(s cluster) { s.WorkersStopping = []string{"wc"} }, want: "wc: it is stopping"},
 		{names: "fa fb", change: func(s cluster) { s.Fronts[2].State = "stopping" }, want: "fc: it is stopping"},
+		{names: "ma", change: archived(works, works, fails)},
+		{names: "ma", change: archived(works, fails, fails), want: "write to the archive.*b:1: not mounted"},
+		{names: "ma", change: archived(pending, pending, fails), want: "b:1: it has had no answer"},
+		{names: "ma", change: archived(fails, fails, fails)},
+		{names: "mb", change: archived(works, fails, fails)},
+		{names: "ma", change: func(s cluster) { s.Archive.State = control.ArchiveAttached }, want: "first copy"},
+		{names: "mb", change: func(s cluster) { s.Archive.State = control.ArchiveAttached }},
+		{names: "wa", change: upgrading("wa", "b1"), want: `earlier release.*node "b1"`},
+		{names: "wb", change: upgrading("wa", "b1")},
+		{names: "wa", change: upgrading("wa")},
+		{zones: "a", change: upgrading("wa", "a1")},
+		{names: "wa wb", change: func(s cluster) { s.Rules, s.Unfetched = version.Sixth, map[string]int{"wc": 1} }, want: "wc: it has a problem"},
+		{names: "spare", change: func(s cluster) { s.Nodes[6].Backs, s.Nodes[0].Up, s.Nodes[b1].Up = []index.GroupID{1}, false, false }, want: "group 1"},
 		{names: "x", change: func(s cluster) {
 			s.Exporters = []control.ExporterStatus{{Node: index.Node{Name: "x"}, Up: true, BaseBytes: 1}, {Node: index.Node{Name: "y"}, Up: true}}
 		}, want: "y: it is behind"},

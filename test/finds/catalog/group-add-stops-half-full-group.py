@@ -25,8 +25,10 @@ def scenario(c: Cluster) -> tuple[bool, str]:
     c.plan(nodes=6, member_flags=["--format", "ipni", "--log-retention", "16"])
     small = c.nodes[3:5]
     for p in c.nodes:
-        c.small_disk(p, MIB if p in small else 4 * MIB)
+        c.small_disk(p, 4 * MIB)
     c.start()
+    for p in small:  # Only now, so that the groups have equal shares, and the other stays far from full.
+        subprocess.run(["mount", "-o", "remount,size=%dm" % MIB, p.dir], check=True)
     if not {n["name"] for n in c.status()["map"]["groups"][1]["nodes"]} > {p.name for p in small}:
         raise SetupFailed("the small disks are not in one group")
     for _ in range(5):

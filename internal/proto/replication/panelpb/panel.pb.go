@@ -821,6 +821,7 @@ type ReportExtension struct {
 	RecordBytes   uint64                 `protobuf:"varint,9,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
 	Use           *Use                   `protobuf:"bytes,10,opt,name=use,proto3" json:"use,omitempty"`
 	WantsReaders  bool                   `protobuf:"varint,11,opt,name=wants_readers,json=wantsReaders,proto3" json:"wants_readers,omitempty"`
+	Stopping      bool                   `protobuf:"varint,12,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -928,6 +929,13 @@ func (x *ReportExtension) GetUse() *Use {
 func (x *ReportExtension) GetWantsReaders() bool {
 	if x != nil {
 		return x.WantsReaders
+	}
+	return false
+}
+
+func (x *ReportExtension) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
 	}
 	return false
 }
@@ -1689,7 +1697,7 @@ const file_panel_proto_rawDesc = "" +
 	"\arenewed\x18\x05 \x03(\x06R\arenewed\x12\x14\n" +
 	"\x05raise\x18\x06 \x01(\bR\x05raise\x122\n" +
 	"\x06latest\x18\a \x01(\v2\x1a.hushdex.panel.LatestPanelR\x06latest\x12<\n" +
-	"\textension\x18\b \x01(\v2\x1e.hushdex.panel.NoticeExtensionR\textension\"\xda\x02\n" +
+	"\textension\x18\b \x01(\v2\x1e.hushdex.panel.NoticeExtensionR\textension\"\xf6\x02\n" +
 	"\x0fReportExtension\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x18\n" +
 	"\acramped\x18\x02 \x01(\bR\acramped\x12\x1d\n" +
@@ -1705,7 +1713,8 @@ const file_panel_proto_rawDesc = "" +
 	"\frecord_bytes\x18\t \x01(\x04R\vrecordBytes\x12$\n" +
 	"\x03use\x18\n" +
 	" \x01(\v2\x12.hushdex.panel.UseR\x03use\x12#\n" +
-	"\rwants_readers\x18\v \x01(\bR\fwantsReaders\"\xd7\x01\n" +
+	"\rwants_readers\x18\v \x01(\bR\fwantsReaders\x12\x1a\n" +
+	"\bstopping\x18\f \x01(\bR\bstopping\"\xd7\x01\n" +
 	"\x0fNoticeExtension\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\x04R\x0eclusterVersion\x12\x1c\n" +
 	"\timporting\x18\x02 \x01(\bR\timporting\x12%\n" +

@@ -1,0 +1,55 @@
+package status
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+// A member has examineTime to reach the leader's position and to try the archive. It is asked again after each examinePause.
+const examineTime, examinePause = 2 * time.Second, 50 * time.Millisecond
+
+// Ask gives the verdict on a running cluster. The error says why its state is unknown.
+func (stop Stop) Ask(ctx context.Context, catalog *control.Client) (Verdict, error) {
+	cluster, _, err := RollCall(ctx, catalog)
+	if err == nil && cluster.Leader == "" {
+		err = errNoLeader
+	}
+	if err != nil {
+		return Unknown(err), err
+	}
+	if slices.ContainsFunc(memberTeam(cluster).processes, stop.includes) {
+		var examining sync.WaitGroup
+		for i := range cluster.Members {
+			if m := &cluster.Members[i]; m.Up {
+				examining.Go(func() { examine(ctx, catalog, m, cluster.Committed) })
+			}
+		}
+		examining.Wait()
+	}
+	return stop.Judge(cluster), nil
+}
+
+// examine finds out what matters only once another member stops. Until then, nothing waits for one that lags or cannot use the archive.
+func examine(ctx context.Context, catalog *control.Client, m *control.MemberStatus, committed index.Position) {
+	for deadline := time.Now().Add(examineTime); ; time.Sleep(examinePause) {
+		probe, err := wire.Promise(func(done func(control.Probe, error)) { catalog.Examine(m.Addr, done) })(ctx)
+		if err != nil {
+			m.Up = false
+			return
+		}
+		caughtUp := probe.Committed >= committed
+		if caughtUp && probe.Access == (control.ArchiveAccess{}) || time.Now().After(deadline) {
+			behind := unless(caughtUp, fmt.Sprintf("it is over %v behind the leader", examineTime))
+			m.Trouble, m.Access = cmp.Or(m.Trouble, probe.Trouble, behind), probe.Access
+			return
+		}
+	}
+}
