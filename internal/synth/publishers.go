@@ -263,9 +263,10 @@ func (s *Publishers) head(p *publisher) *Ad {
 const mostKeptConns, mostConns = 7000, 9000
 
 func (s *Publishers) countConn(_ net.Conn, state http.ConnState) {
-	if state == http.StateNew {
+	switch state { //nolint:exhaustive // the others change no count
+	case http.StateNew:
 		s.conns <- struct{}{}
-	} else if state == http.StateClosed {
+	case http.StateClosed:
 		<-s.conns
 	}
 }
