@@ -62,6 +62,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [lookup-cpu](lookup-cpu.md) | Where a cold lookup's CPU and time go. Caching the smallest buckets saves a seventh of the reads. A node is still at three times the floor, and more prefetching only moves its waits. | |
 | [lookup-priority](lookup-priority.md) | A node raises its priority while its cores have idle time. `lookup-cold` held 17,000 a core at the standard size, 1.27 times f9691e9, and missed 1.5. | Partly: how soon the priority falls, by [priority-in-bursts](priority-in-bursts.md). |
 | [priority-in-bursts](priority-in-bursts.md) | A node keeps nice −10 for up to 5 s on full cores, since bursts of ingestion had ended its priority just when it was needed. | Undone, and then by [lookups-go-first](lookups-go-first.md). |
+| [readers-keys](readers-keys.md) | Readers' keys are in the shard map, and a lookup within a floor goes first. In an overload the newest reader goes first, and a closed connection's handshake earns nothing. | |
 | [lookups-go-first](lookups-go-first.md) | A backlog waits only in the queue, a fast disk gets its slots at once, and a handshake is paid for by its first lookup. A node on 16 cores no longer stalls after a lull. `lookup-cold` gained nothing. | |
 | [full-cores](full-cores.md) | The priority comes with the first lookups. Longer rounds on full cores save a twentieth of the CPU and hold no higher rate, so they were not kept. | |
 | [longer-rounds](longer-rounds.md) | Rounds stay at 1 ms. Rounds of 4 to 8 ms saved up to a fifth of a node's CPU, and made the tail worse. | |

@@ -6,7 +6,9 @@ Beside a flood of apps, 7 to 43% of a gateway's lookups were refused. The queue 
 
 **Kept: the list of keys is part of the shard map. The first server grades each lookup, and one within its floor goes before all others.** [The manual](../docs/read-path.md#floors-and-caps) has the mechanism.
 
-RESULT
+**With a key, none of the gateway's lookups was refused in any run. Its p99 missed 40 ms on one core of a busy machine, and `guarantee` has no run on a quiet one.**
+
+In a profile of `lookup-cold --quick --rate 25000 --floor 100000`, the functions that keys add had 2 of the nodes' 489 samples, or 0.4%. Three pairs of such runs in turn gave the nodes 31.5, 33.6 and 32.2 µs a lookup without a key, and 29.5, 34.0 and 34.3 with one. Those differ by more than the 2% that is allowed, in both directions, so only the profile speaks for it.
 
 ## Where the list lives
 
@@ -43,7 +45,7 @@ A cold lookup passes three or four goroutines. At each it waited for a stint of 
 
 ## Overload
 
-With all processes on one core of a busy machine, `overload --quick --only mix --rate 36000` offered 72,000 a second for 6 s. The commit "Try short turns, the newest first among equals, and a longer memory in an overload" has the switches. Each figure is one run.
+With all processes on one core of a busy machine, `overload --quick --only mix --rate 36000` offered 72,000 a second for 6 s. Commit 171e6c97 has the switches. Each figure is one run.
 
 | Variant | Timely, as a share of 36,000 | Of the rest, percent refused within 100 ms |
 |---|---|---|
@@ -56,7 +58,7 @@ With all processes on one core of a busy machine, `overload --quick --only mix -
 
 Apps have one job each, so they were served in order of arrival, and a refusing queue sits just at the limit. Every app that was served had used up its 20 ms. Only that change is kept, since the others gained less than runs differ.
 
-OVERLOAD
+**The targets of 0.9 and 99% are not met.** These runs are too few and too noisy to size the gain, and an overload by gateways alone was not run.
 
 What stands in the way:
 
