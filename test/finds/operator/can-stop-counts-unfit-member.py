@@ -53,8 +53,8 @@ def test():
         c.admin("can-stop", leader.name, "--wait", "90s")
     leader.stop()
     ad = provider.add("last", hashes("last", 5))
-    began = time.time()
-    done = until(lambda: provider.announce()[0] == 204 and c.state(ad) == "acknowledged", 10, 0.2) and time.time() - began < 10
+    began, limit = time.time(), 30 if MODE == "archive" else 10  # The lead may first go to the member that still lacks the archive.
+    done = until(lambda: provider.announce()[0] == 204 and c.state(ad) == "acknowledged", limit, 0.2) and time.time() - began < limit
     return not done, "it first said %r; without the leader, an advertisement is %s after %.0f s" % (first.stdout[:60], c.state(ad), time.time() - began)
 
 
