@@ -16,6 +16,8 @@ The ledger found the rows that it could drop by a sweep, which read a context fo
 
 A step takes 256 rows, and twice as many more as were queued since the last, up to 4,096. So deletion keeps up however seldom steps come. `TestDeletionKeepsUpAndReadsOnlyWhatItHasForetold` gives it one step for 1,100 advertisements, and a fixed share of 16. Without the extra rows, 2,228 of 2,400 stay in the queue. It reads under two rows for each that it deletes, and no context. `Ledger.Reads` names them beforehand, so that members can read them ahead.
 
+That first failed for contexts with many advertisements. A removal counted three rows for all the later ones, and each takes two visits. With 25 to a context the pass never got through the removed contexts, and so never came to the queue of any chain: 6,000 of 6,000 rows stayed. A later advertisement now counts its two visits when it is linked (`TestDeletionKeepsUpWithContextsOfManyAdvertisements`).
+
 Scans must step over deleted rows until a compaction, and a queue is deleted from its front. So a run of more than 64 also gets a range deletion.
 
 The leader no longer slows upkeep while lookups are served. That was for the sweep's reads.

@@ -75,3 +75,32 @@ func TestDeletionKeepsUpAndReadsOnlyWhatItHasForetold(t *testing.T) {
 		}
 	})
 }
+
+// Each of a context's later advertisements takes two visits: one to queue its row, and one to delete it.
+func TestDeletionKeepsUpWithContextsOfManyAdvertisements(t *testing.T) {
+	const inContext, inStep, rounds = 25, 100, 60
+	c, rules := ledgertest.New(t, streamSealing.Format), wire.NewestRules()
+	rules.RecentAds, rules.SweepRows = inStep, 16
+	c.Adopt(rules)
+	for round := range rounds {
+		var ops []wire.Op
+		for n := round * inStep; len(ops) < inStep; n++ {
+			op := ledgertest.Add(n, "context")
+			if n%inContext == inContext-1 {
+				op = ledgertest.Remove(n, "context")
+			}
+			op.Ad.Previous = ledgertest.Name(n - 1)
+			ops = append(ops, op)
+		}
+		if err := ledgertest.Send(c, auth.Ingest, ledgertest.Advance(uint64(round), ops...)); err != nil {
+			t.Fatal(err)
+		}
+		c.Refresh()
+		c.KeepUp()
+	}
+	c.Edit(func(all table.Writer) {
+		if left := countRows(all, rows.AppliedSpace); left > rounds*inStep/4 {
+			t.Errorf("%d of %d advertisements still have rows, and all their content is removed", left, rounds*inStep)
+		}
+	})
+}

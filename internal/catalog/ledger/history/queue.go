@@ -51,6 +51,7 @@ func track(x *rows.Tx, key rows.AdKey, row *Row) {
 	default:
 		c.LaterAds = true
 		x.Set(laterAdKey(row.Number, row.Generation, key))
+		x.NoteQueued(2) // A removal will queue this link and its row, and cannot tell how many there are.
 	}
 	x.SaveContext(row.Number, row.ContextID)
 }
@@ -67,7 +68,7 @@ func NoteRemoved(x *rows.Tx, publisher peer.ID, p *rows.Provider, c *rows.Contex
 	enqueue(x, at, c.FirstAd, c.Life())
 	if x.NoteQueued(1); c.LaterAds {
 		x.Set(rows.Key(rows.RemovedSpace, rows.Ordered(p.Number), rows.Ordered(c.Life())), &at)
-		x.NoteQueued(3) // at least that row, one of LaterAdSpace, and its entry
+		x.NoteQueued(1)
 	}
 }
 

@@ -19,7 +19,7 @@ type Globals struct {
 	Refresh        Refresh
 	// Deletion goes through the queues of rows to delete, and Sweep through the few rows that have no queue.
 	Deletion, Sweep Pass
-	// Queued counts the rows that have joined those queues since the last step of Deletion.
+	// Queued counts the rows that have joined those queues since the last step of Deletion, or will with their context's removal.
 	Queued uint64
 	// SweptLast is whether Sweep had the last step of any pass.
 	SweptLast bool
