@@ -290,6 +290,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [ledger-split](ledger-split.md) | The ledger is 21 packages that depend in one direction, and each field of a row has one writer. No outcome changed, and the code grew by 9%. | |
 | [compact-rows](compact-rows.md) | A context takes 240 bytes on disk, against 354. An advertisement's key is a salted hash of 96 bits, and one background pass migrates old rows. | |
 | [deletion-queue](deletion-queue.md) | A context leads to its rows, and its removal queues them. The sweep no longer reads advertisements, samples or contexts. | |
+| [applier-cost](applier-cost.md) | An upload costs the applier mostly in its table. It now allocates less and keeps recent rows in memory, but a gain in time is not shown. | |
 | [one-queue-check](one-queue-check.md) | The rebuilt read path under faults, cold: no wrong answer in over 4 million lookups. It found four faults. | Partly: the one that it left open, by [election-reserve](election-reserve.md). |
 | [fifth-check](fifth-check.md) | Takedowns under faults, power cuts on one machine, and upgrades under load: no wrong answer, loss or leak. One refusal had the wrong status. | |
 | [checking-restores-and-small-contexts](checking-restores-and-small-contexts.md) | Restores, degraded groups, small contexts and relays under faults: no wrong answer or loss. A flipped bit on a worker held up all changes. | |

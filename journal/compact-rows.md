@@ -66,4 +66,6 @@ Another 379 tapes of the second kind gave seven differences, and each was traced
 
 CI checks that no status or verdict changes between the steps of a migration, on the 129 tapes of ab2859b0.
 
+A real cluster that ab2859b0 had loaded with 34,395 advertisements was also migrated, idle, at about 250 rows a second. All three members were killed after a third of it, and all processes stopped again later. In the end each member had the same number of rows in every space, and passed [the audit](deletion-queue.md#how-leaks-are-caught). Its ledger's keys and values went from 15.1 MB to 9.6. No larger table has been migrated.
+
 Two new key spaces first took letters that were in use. The tapes found one, by a row that would not decode. A test now compares all the letters.
