@@ -109,19 +109,24 @@ func makeBucket(ctx context.Context, endpoint string) error {
 	client := clientOf(endpoint)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	for {
-		_, err := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: aws.String(bucketName)})
-		if err == nil {
-			break
-		} else if ctx.Err() != nil {
-			return err
-		}
-		time.Sleep(100 * time.Millisecond)
+	put := func(name string) error {
+		_, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: aws.String(bucketName), Key: &name, Body: strings.NewReader(name)})
+		return err
 	}
-	// In its first 15 s, SeaweedFS holds every write but the first.
-	for _, name := range []string{"first", "second"} {
-		if _, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: aws.String(bucketName), Key: &name, Body: strings.NewReader(name)}); err != nil {
+	// SeaweedFS makes buckets before its master can take a write. And in its first 15 s, it holds every write but the first.
+	for _, step := range []func() error{
+		func() error {
+			_, err := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: aws.String(bucketName)})
 			return err
+		},
+		func() error { return put("first") },
+		func() error { return put("second") },
+	} {
+		for err := step(); err != nil; err = step() {
+			if ctx.Err() != nil {
+				return err
+			}
+			time.Sleep(100 * time.Millisecond)
 		}
 	}
 	return nil
