@@ -59,6 +59,21 @@ These are single runs with 5,000 chains, 10,000 lookups a second, and 1 or 2 mil
 | e3c3864c | 2,000 on 8 | 1,950 | 0.24, 0.68 | 0.7 |
 | e3c3864c | 10,000 on 20 | 6,430 | 6.4, 15.5 | 1.0 |
 
+The applier was most likely the limit at 10,000. **No run of the peak or the overload has figures since then,** although the ledger and the workers have both become cheaper. Two runs of the overload ended when the lab ran out of files. The second one's profile, at about e6ecdda8, had the applier 85% busy, and announces taking 40% of that. 569802f9 answers both, and is not measured.
+
+With `--quick --chains 1000 --ad-rate 500 --duration 30s --kill-workers --kill-leaders` on 3 cores, no answer was wrong, all chains caught up, and p99 was 0.75 s.
+
+## Uploads
+
+`uploads --quick --uploads 120000` on 3 cores of a busy machine, in turn. The new program, at 4feac261, has the compact rows too.
+
+| | ab2859b0 | Now |
+|---|---|---|
+| µs for each, from 64 chains | 387 and 415 | 358 and 273 |
+| A second from one chain, over only 30,000 | 1,150 and 4,380 | 5,910 and 3,580 |
+
+So half is not reached, and 5,000 from one chain is not shown. Catalog and workers each take about 45%. A worker's largest part is the two requests for each upload, of which nearly half is in system calls. Their code was not changed.
+
 ## A reset beside the chains
 
 `--only usual,reset --quick --hashes 4194304 --contexts 100000 --chains 500 --ad-rate 500`, on 3 cores, once. The reset fetched 9,600 chunks of a provider with 9,900 contexts in 12 s. The other chains' p99 went from 0.20 s to 0.86 s, and the longest wait of a quiet one from 0.24 s to 0.88 s. So a reset stays well within the 3 s, but it is felt: its repeats are published in the same rounds. Nothing was changed for it, and no run had cold nodes.
