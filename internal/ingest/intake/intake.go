@@ -29,6 +29,8 @@ const (
 	// The next batch gathers for gatherEach for each announce of the last one but the first, and for gatherMost at most.
 	// So a lone announce never waits, and thousands a second take 50 steps.
 	gatherEach, gatherMost = 2 * time.Millisecond, 20 * time.Millisecond
+	// Announces of over usualSize bytes may take largeRoom together, in the queue and under way. The others so never wait behind many batches of them.
+	usualSize, largeRoom = 512, control.MaxAnnouncesSize
 	// remembered is how long a publisher counts as accepted after its last announce.
 	remembered = time.Minute
 )
@@ -47,8 +49,8 @@ type Config struct {
 // An Intake takes announces from any goroutine. Its callers bound how many wait.
 type Intake struct {
 	Config
-	rules           wire.RuleSet
-	checks, batches *semaphore.Weighted
+	rules                  wire.RuleSet
+	checks, batches, large *semaphore.Weighted
 
 	mu    sync.Mutex
 	queue fair.Queue[*request]
@@ -71,7 +73,7 @@ type request struct {
 func New(cfg Config) *Intake {
 	return &Intake{
 		Config: cfg, rules: wire.NewestRules(), accepted: map[peer.ID]time.Time{},
-		checks: semaphore.NewWeighted(maxChecks), batches: semaphore.NewWeighted(maxBatches),
+		checks: semaphore.NewWeighted(maxChecks), batches: semaphore.NewWeighted(maxBatches), large: semaphore.NewWeighted(largeRoom),
 	}
 }
 
@@ -82,6 +84,12 @@ func (in *Intake) Announce(ctx context.Context, a wire.Announce) error {
 	}
 	queued, cancel := context.WithTimeoutCause(ctx, MaxWait, errOverdue)
 	defer cancel()
+	if size := int64(min(a.Size(), largeRoom)); size > usualSize {
+		if in.large.Acquire(queued, size) != nil {
+			return context.Cause(queued)
+		}
+		defer in.large.Release(size)
+	}
 	rest, accepted := in.rest(a.Publisher)
 	if !accepted {
 		if err := in.check(ctx, queued, &a); err != nil {

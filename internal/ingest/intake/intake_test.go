@@ -136,3 +136,24 @@ func TestAQuietPublisherPassesAFlood(t *testing.T) {
 		flood.Wait()
 	})
 }
+
+// One sender may make 500 announces of 4 KiB a second, which is more than the batches take to a far catalog.
+func TestLargeAnnouncesDoNotHoldUpUsualOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, long := newRig(t, 150*time.Millisecond), strings.Repeat("x", 990)
+		if err := r.announce(0, 0); err != nil {
+			t.Fatal(err)
+		}
+		var flood sync.WaitGroup
+		for n := range 2000 {
+			large := wire.Announce{Publisher: publisher(1), Ad: ledgertest.Name(fmt.Sprint(n)), Addrs: []string{long + "a", long + "b", long + "c", long + "d"}, Open: true}
+			flood.Go(func() { _ = r.Announce(t.Context(), large) })
+		}
+		synctest.Wait()
+		began := time.Now()
+		if err := r.announce(0, 1); err != nil || time.Since(began) > time.Second {
+			t.Errorf("it got %v after %v", err, time.Since(began))
+		}
+		flood.Wait()
+	})
+}
