@@ -280,3 +280,45 @@ func TestNoBackupCoversTheNoteOfAnotherRestore(t *testing.T) {
 		}
 	}
 }
+
+// A crash may leave any part of an appended line. The note before it then counts, and later ones are not lost behind it.
+func TestATornNoteLosesNoOther(t *testing.T) {
+	fs, third := vfs.NewMem(), cid.MustParse("bafkqaald")
+	remove := func(c chainNotes, head cid.Cid) []byte {
+		err := c.Require(wire.Progress{Head: head, Addrs: []string{"/address"}}, true)
+		file, unread := c.w.readFile(c.w.ingestedFile(1))
+		if err := errors.Join(err, unread); err != nil {
+			t.Fatal(err)
+		}
+		return file
+	}
+	c := startNotes(t, fs, founded)
+	before, after := remove(c, oldHead), remove(c, newHead)
+	if len(after) == len(before) || !bytes.HasPrefix(after, before) {
+		t.Fatalf("%q became %q", before, after)
+	}
+	for length := len(before); length <= len(after); length++ {
+		want := oldHead
+		if length == len(after) {
+			want = newHead
+		}
+		for _, zeros := range []int{0, len(after) - length} {
+			if err := c.w.replaceFile(c.w.ingestedFile(1), append(after[:length:length], make([]byte, zeros)...)); err != nil {
+				t.Fatal(err)
+			}
+			c := startNotes(t, fs, founded)
+			c.wantRecalled(t, []index.Position{1}, want)
+			remove(c, third)
+			startNotes(t, fs, founded).wantRecalled(t, []index.Position{1}, third)
+		}
+	}
+}
+
+// Release ab2859b0 reads every line as it reads those before the empty one. It may get the folder, to restore a backup from before an upgrade.
+func TestAnAppendedNoteIsAUsualLineToo(t *testing.T) {
+	note := chainNote{head: newHead, at: undated, lineage: []uint64{1}, addrs: []string{"/address"}}
+	notes := map[string]publisherNotes{"publisher": {1: note}}
+	if got := decodeChainNotes(encodeLaterNotes(notes)); !bytes.Equal(encodeChainNotes(got), encodeChainNotes(notes)) {
+		t.Errorf("it reads as %+v", got)
+	}
+}

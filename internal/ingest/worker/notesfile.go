@@ -25,15 +25,18 @@ func encodeChainNotes(notes map[string]publisherNotes) (file []byte) {
 // endOfNotes is the empty line after those. Only the lines of encodeLaterNotes may follow it.
 const endOfNotes = "\n"
 
-// encodeLaterNotes returns lines to append, which take the place of earlier notes. A crash can tear them, so each begins with a checksum.
+// encodeLaterNotes returns lines to append, which take the place of earlier notes. A crash can tear them, so each ends in a checksum.
 func encodeLaterNotes(notes map[string]publisherNotes) (lines []byte) {
 	for line := range strings.Lines(string(encodeChainNotes(notes))) {
-		lines = append(append(lines, checksumOf(line)...), line...)
+		lines = append(lines, withChecksum(strings.TrimSuffix(line, "\n"))...)
 	}
 	return lines
 }
 
-func checksumOf(line string) string { return fmt.Sprintf("%08x ", crc32.ChecksumIEEE([]byte(line))) }
+// withChecksum ends a line with a field that decodeChainNote passes over.
+func withChecksum(fields string) string {
+	return fmt.Sprintf("%s\t#%08x\n", fields, crc32.ChecksumIEEE([]byte(fields)))
+}
 
 func (n chainNote) appendLine(file []byte, name string, by uint64) []byte {
 	file = append(file, name...)
@@ -54,11 +57,8 @@ func decodeChainNotes(file []byte) map[string]publisherNotes {
 	notes := map[string]publisherNotes{}
 	later := false
 	for line := range strings.Lines(string(file)) {
-		if later {
-			sum, rest, _ := strings.Cut(line, " ")
-			if line = rest; sum+" " != checksumOf(line) {
-				continue
-			}
+		if later && line != withChecksum(line[:max(strings.LastIndexByte(line, '\t'), 0)]) {
+			continue
 		}
 		later = later || line == endOfNotes
 		if fields := strings.Split(strings.TrimSpace(line), "\t"); fields[0] != "" {
