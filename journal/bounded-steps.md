@@ -81,6 +81,8 @@ So half is not reached, and 5,000 from one chain is not shown. Catalog and worke
 ## Wrong guesses
 
 - **The window of queries was to be enough.** A long round makes few queries, so in an overload all chains were walking at once and few were finishing. With the lab's own core full, 4,500 a second from 1,500 chains gave 740 acknowledged, and a quiet chain waited 7.6 s. Busy chains now share 256 rounds (ad9e603c), and a publisher that announces each advertisement has its head left alone (0fd7d7ab). Together with dff407aa, that gave 2,350 and 3.0 s.
+- **Publishers that hang were to cost a busy chain 5 s at most.** The places are given in order of arrival, so it waited 5 s for every 256 of them. With 2,000 at one worker, a healthy chain of four advertisements a second waited 15.8 s, where the release took 0.3 s (`ingest/silent-publishers-hold-the-gate`). A chain that is stuck now takes no place, which brought that to under 0.3 s. Publishers that are slow and not stuck could do the same, so a chain's wait is also bounded by the length of its own last round. Letting every chain in after a second would have undone the bound in an overload.
+- **Counting large announces at the door was to be enough.** One address may send 2 MB of them a second, and batches take 0.64 MB to a catalog that is 100 ms away. In a test, another publisher's announce then got 503 after 10 s. Large ones now wait for each other first.
 - **The prefetcher was to be idle for near publishers.** It judges by the quickest answer so far, and a chain that has only been seen under load seems far. At three times the peak, it used up the lab's 20,000 files twice. Chains now share 1,024 such fetches.
 - **Offering the last 16 announces to the prefetcher** put them ahead of older ones from the ring, and a successor never caught up with a long absence. They are offered only if they are all that the catalog has.
 - **Reading marks to drop spent announces early** (747875cc) was 9% of the applier. Comparing two positions does the same (dff407aa).
@@ -91,5 +93,5 @@ So half is not reached, and 5,000 from one chain is not shown. Catalog and worke
 
 - An announce that follows a batch waits up to 20 ms, and up to 100 ms in a flood.
 - A publisher that has just been denied can put one more batch into the log.
-- While 256 busy chains hang, other busy chains of that worker begin a round only every 5 s. Chains that have rested for a second do not wait.
+- While 256 busy chains are slow, another busy chain of that worker waits for up to 16 times the length of its last round, or a second. Chains that have rested for a second do not wait.
 - A stranger's announces leave marks for the sweep, and up to 4,112 for each publisher that still count.

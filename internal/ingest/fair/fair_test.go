@@ -36,6 +36,10 @@ func TestTheLongestRestGoesAheadAndStarvesNobody(t *testing.T) {
 
 // rounds starts so many, each of which makes one query and then waits for its publisher for an hour. It returns how many have begun.
 func rounds(ctx context.Context, g *Gate, n int, rest, query time.Duration) *atomic.Int64 {
+	return roundsAfter(ctx, g, n, Past{Rest: rest, LastRound: longRound}, query)
+}
+
+func roundsAfter(ctx context.Context, g *Gate, n int, past Past, query time.Duration) *atomic.Int64 {
 	var begun atomic.Int64
 	pause := func(d time.Duration) {
 		select {
@@ -45,7 +49,7 @@ func rounds(ctx context.Context, g *Gate, n int, rest, query time.Duration) *ato
 	}
 	for range n {
 		go func() {
-			round, leave, err := g.Enter(ctx, rest)
+			round, leave, err := g.Enter(ctx, past)
 			if err != nil {
 				return
 			}
@@ -97,7 +101,7 @@ func TestARoundThatAsksNothingGivesItsPlaceBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := NewGate()
 		for range 2 * leastWindow {
-			_, leave, err := g.Enter(t.Context(), 0)
+			_, leave, err := g.Enter(t.Context(), Past{})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -120,6 +124,27 @@ func TestOnlyBusyChainsWaitForOthersLongRounds(t *testing.T) {
 		time.Sleep(longRound)
 		if synctest.Wait(); busy.Load() != 2*mostBusy {
 			t.Errorf("%d busy chains have begun, while the first of them hang", busy.Load())
+		}
+	})
+}
+
+func TestPublishersThatAreStuckHoldNoPlaceOfABusyChain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate()
+		roundsAfter(t.Context(), g, 2000, Past{LastRound: time.Minute, Stuck: true}, 0)
+		if busy := rounds(t.Context(), g, mostBusy, 0, 0); busy.Load() != mostBusy {
+			t.Errorf("%d busy chains have begun", busy.Load())
+		}
+	})
+}
+
+func TestSlowPublishersHoldUpAQuickOneOnlyUntilItHasRested(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate()
+		slow, quick := rounds(t.Context(), g, 2000, 0, 0), roundsAfter(t.Context(), g, 1, Past{LastRound: 20 * time.Millisecond}, 0)
+		time.Sleep(leastRest)
+		if synctest.Wait(); slow.Load() != mostBusy || quick.Load() != 1 {
+			t.Errorf("%d slow chains and %d quick ones have begun", slow.Load(), quick.Load())
 		}
 	})
 }

@@ -20,6 +20,9 @@ const (
 	// such as a backlog's or that of a publisher that hangs, no longer counts.
 	mostBusy  = 256
 	longRound = 5 * time.Second
+	// A chain waits for one of those places for patience times as long as its last round took, or until it has rested, if that is longer.
+	// So slow publishers cannot hold up a quick one, and at most one chain in about so many has a round without a place.
+	patience = 16
 )
 
 // A Gate lets a worker's rounds begin only as fast as the catalog answers those that have begun.
@@ -51,15 +54,19 @@ type pass struct{ holds atomic.Bool }
 
 type passKey struct{}
 
-// Enter returns when a chain that has rested for some time may begin a round. That must use the context returned, and then call leave.
-func (g *Gate) Enter(ctx context.Context, rest time.Duration) (round context.Context, leave func(), err error) {
-	if rest >= leastRest {
+// A Past is what the Gate needs to know of a chain.
+type Past struct {
+	// Rest is how long it has had nothing to do, and LastRound how long its last round took.
+	Rest, LastRound time.Duration
+	// Stuck is whether that was only a probe, or ended in a wait for the publisher or the operator. The next will probably give the catalog no work either.
+	Stuck bool
+}
+
+// Enter returns when a chain may begin a round. That must use the context returned, and then call leave.
+func (g *Gate) Enter(ctx context.Context, past Past) (round context.Context, leave func(), err error) {
+	rest := past.Rest
+	if rest >= leastRest || past.Stuck || !g.takeBusyPlace(ctx, max(leastRest-rest, patience*past.LastRound)) {
 		return g.enterWindow(ctx, rest)
-	}
-	g.held.Add(1)
-	err = g.busy.Acquire(ctx, 1)
-	if g.held.Add(-1); err != nil {
-		return nil, nil, err
 	}
 	release := sync.OnceFunc(func() { g.busy.Release(1) })
 	round, leaveWindow, err := g.enterWindow(ctx, rest)
@@ -71,7 +78,22 @@ func (g *Gate) Enter(ctx context.Context, rest time.Duration) (round context.Con
 	return round, func() { long.Stop(); release(); leaveWindow() }, nil
 }
 
+// takeBusyPlace reports whether it has got one within some time.
+func (g *Gate) takeBusyPlace(ctx context.Context, within time.Duration) bool {
+	if g.busy.TryAcquire(1) {
+		return true
+	}
+	g.held.Add(1)
+	defer g.held.Add(-1)
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	return g.busy.Acquire(ctx, 1) == nil
+}
+
 func (g *Gate) enterWindow(ctx context.Context, rest time.Duration) (round context.Context, leave func(), err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, nil, err
+	}
 	admitted := make(chan struct{})
 	g.mu.Lock()
 	place := g.waiting.Push(admitted, rest)

@@ -18,6 +18,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/chain/remote"
 	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/ingest/delay"
+	"github.com/hushdex/hushdex/internal/ingest/fair"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/seal"
 )
@@ -130,13 +131,16 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 	courtesy := 0
 	// busyAt is the end of the last round that was more than a poll which found nothing.
 	busyAt, polls := time.Now().Add(-terms.timing.Poll), false
+	var past fair.Past
 	for pace := rate.NewLimiter(roundsPerSecond, 4); pace.Wait(ctx) == nil; {
 		// A wait at the gate is part of the attempt, and counts as the index's time.
 		meter.Begin(time.Now(), w.owns(c))
-		turn, interrupt, entered := w.enter(delay.With(ctx, meter), c, time.Since(busyAt))
+		past.Rest = time.Since(busyAt)
+		turn, interrupt, entered := w.enter(delay.With(ctx, meter), c, past)
 		if !entered {
 			return
 		}
+		began := time.Now()
 		w.mu.Lock()
 		ranked, reach, headBefore := c.ranking, c.reach, f.Progress().Head
 		c.interrupt = interrupt
@@ -179,6 +183,7 @@ func (w *Worker) follow(ctx context.Context, of *control.Roster, id peer.ID, c *
 		again = min(again, w.noteStandIn(c, &served, succeeded))
 		interrupted := turn.Err() != nil
 		interrupt()
+		past.LastRound, past.Stuck = time.Since(began), !ingests || round.IsBlocked(err)
 		if !interrupted {
 			noteEnd(meter, err)
 		}

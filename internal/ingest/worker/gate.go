@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/fair"
@@ -22,9 +21,9 @@ func (c gatedCatalog) Query(ctx context.Context, query []byte) (control.Answer, 
 	return answer, err
 }
 
-// enter waits until a chain that has rested for some time may begin a round, or ctx ends. The round's context must be cancelled.
-func (w *Worker) enter(ctx context.Context, c *followed, rest time.Duration) (_ context.Context, _ context.CancelFunc, entered bool) {
-	ctx, leave, err := w.gate.Enter(ctx, rest)
+// enter waits until a chain may begin a round, or ctx ends. The round's context must be cancelled.
+func (w *Worker) enter(ctx context.Context, c *followed, past fair.Past) (_ context.Context, _ context.CancelFunc, entered bool) {
+	ctx, leave, err := w.gate.Enter(ctx, past)
 	if err != nil {
 		return nil, nil, false
 	}
