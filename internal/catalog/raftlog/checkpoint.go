@@ -23,9 +23,11 @@ const (
 	copyThreads = 4
 	// pagesFor is how long a member serves pages after it could not make a checkpoint.
 	pagesFor = time.Minute
+	// checkpointRoom is the free space that a checkpoint needs. It has a copy of the manifest, which Pebble lets grow to half of that.
+	checkpointRoom = 256 << 20
 )
 
-// A checkpoint is one state of the table, as a folder of links to its files. Only reads changes once it is made.
+// A checkpoint is one state of the table, as a folder of links to its files. Only reads and measuring change once it is made.
 type checkpoint struct {
 	id    uint64
 	table *tableDB
@@ -34,8 +36,9 @@ type checkpoint struct {
 	// chunks and size are those of all files.
 	chunks          uint64
 	size, chunkSize int64
-	// reads counts the chunks that are being read. Only the loop uses it.
-	reads int
+	// reads counts the chunks that are being read, and measuring is set while replacedBytes runs. Only the loop uses them.
+	reads     int
+	measuring bool
 }
 
 type checkpointFile struct {
@@ -43,6 +46,8 @@ type checkpointFile struct {
 	size       int64
 	firstChunk uint64
 }
+
+func (f checkpointFile) isData() bool { return strings.HasSuffix(f.name, dataSuffix) }
 
 // servesFiles decides how a new copy goes.
 func (m *Member) servesFiles() bool {
@@ -80,6 +85,10 @@ func (m *Member) beginCheckpoint(p *peer, copyID uint64) {
 }
 
 func (t *tables) makeCheckpoint(c *checkpoint) (err error) {
+	// On a full disk Pebble would wait for space, and delete no file meanwhile.
+	if usage, err := t.cfg.FS.GetDiskUsage(t.cfg.Dir); err == nil && usage.AvailBytes < checkpointRoom {
+		return fmt.Errorf("the disk has only %d MiB free", usage.AvailBytes>>20)
+	}
 	damage := t.use(func(g *tableDB) error {
 		c.table, c.dir = g, t.cfg.FS.PathJoin(t.path(g.number), fmt.Sprintf("%s%x", checkpointPrefix, c.id))
 		// Where links fail, Pebble would copy the whole table.
@@ -112,6 +121,37 @@ func (t *tables) makeCheckpoint(c *checkpoint) (err error) {
 	return err
 }
 
+// spareFullDisk ends a copy whose checkpoint takes space that this member needs. The copy starts again by pages, which keep only replaced rows.
+func (m *Member) spareFullDisk(client loop.Addr, l *snapshotSession) {
+	c := l.checkpoint
+	if c == nil || c.measuring || m.writer.err == nil && !m.tables.disk.full() {
+		return
+	}
+	var kept int64
+	c.measuring = true
+	m.env.Work(snapshotQueue, func() { kept = m.tables.replacedBytes(c) }, func() {
+		if c.measuring = false; kept >= m.cfg.SegmentSize && m.snapshotSessions[client] == l {
+			m.cfg.Log.Warn("the disk takes no writes, so a checkpoint of the table is removed, and the other member copies it row by row", "member", client, "freed_mib", kept>>20)
+			m.pagesUntil = m.env.Now() + maxCopyTimeout + pagesFor // The other member may wait that long before it starts again.
+			m.endSession(client)
+		}
+	})
+}
+
+// replacedBytes returns the size of the data files that a checkpoint has, and its table no longer.
+func (t *tables) replacedBytes(c *checkpoint) (size int64) {
+	live := map[string]bool{}
+	for _, path := range t.dataFiles(c.table) {
+		live[t.cfg.FS.PathBase(path)] = true
+	}
+	for _, file := range c.files {
+		if file.isData() && !live[file.name] {
+			size += file.size
+		}
+	}
+	return size
+}
+
 func (t *tables) removeCheckpoint(c *checkpoint) {
 	if c.dir == "" {
 		return
@@ -137,7 +177,7 @@ func (m *Member) serveChunks(p *peer, r *filespb.Request) {
 		return
 	}
 	c := l.checkpoint
-	if slices.ContainsFunc(c.files, func(f checkpointFile) bool { return f.name == r.GetDamaged() }) {
+	if slices.ContainsFunc(c.files, func(f checkpointFile) bool { return f.isData() && f.name == r.GetDamaged() }) {
 		m.env.Work(snapshotQueue, func() {
 			_, err := m.tables.verifyData(c.table, m.cfg.FS.PathJoin(c.dir, r.GetDamaged()))
 			c.blame(err)

@@ -113,6 +113,7 @@ func (m *Member) tickCopy() {
 	case !c.writing && !c.files.busy() && (copyExpired(c.began, c.moved, now) || m.leader == m.id):
 		m.abandonCopy()
 	case now-c.asked <= fetchRetry:
+	case now-c.moved > maxCopyTimeout: // This disk hangs or is full. While it asks, the source keeps its checkpoint and all later log.
 	case c.files != nil:
 		m.repeatRequest(c)
 	case !c.writing:

@@ -91,6 +91,8 @@ func (m *Member) advanceFiles(c *tableCopy, err error) {
 	case err != nil:
 		c.writing = true
 		m.endCopy(c, err)
+	case m.copyIsUseless(): // The log may have overtaken it while its last files were checked.
+		m.abandonCopy()
 	case f.written == f.chunks && f.checking == 0:
 		c.writing, c.installing = true, true
 		m.env.Work(applyQueue, func() { err = m.tables.installFolder(f.folder, c.index) }, func() { m.endCopy(c, err) })

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/hushdex/hushdex/internal/catalog/raftlog/filespb"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
@@ -166,4 +168,87 @@ func TestSeedReplaysWithCopiesByFiles(t *testing.T) {
 		c.byFiles = true
 		disturb(c)
 	}))
+}
+
+func TestACopyThatTheLogHasOvertakenIsNotInstalled(t *testing.T) {
+	c := runningCluster(t, 3)
+	c.byFiles, c.idle = true, true
+	c.w.Run(time.Second)
+	leader, followers := c.roles()
+	m := machineOf(followers[0])
+	m.startCopy(m.peer(leader.Addr), 0)
+	slow := c.awaitChunks(followers[0], 0)
+	slow.files.checking++ // as if the last file took long to check
+	c.awaitChunks(followers[0], slow.files.chunks)
+	c.idle = false
+	c.awaitProgress(c.processes...)
+	slow.files.checking--
+	m.advanceFiles(slow, nil)
+	if c.awaitProgress(c.processes...); c.copies != 0 {
+		t.Error("the member went back to an older table")
+	}
+	c.expectNoLeftovers()
+}
+
+func TestAMemberWhoseDiskHangsLetsGoOfItsSource(t *testing.T) {
+	c, source, empty := emptiedCluster(t)
+	hung := c.awaitChunks(empty, 1)
+	empty.Slowness = 10_000 * time.Hour
+	c.w.Run(2 * copyTimeout)
+	if len(foldersOf(source)) == 1 {
+		t.Fatal("a short stall has ended the copy")
+	}
+	hung.moved -= maxCopyTimeout
+	c.await("the source to drop its checkpoint and trim its log", func() bool {
+		return len(foldersOf(source)) == 1 && machineOf(source).First() > hung.index+1
+	})
+}
+
+func TestOnlyADataFileCanBeReportedAsDamaged(t *testing.T) {
+	c, source, empty := emptiedCluster(t)
+	running, m := c.awaitChunks(empty, 1), machineOf(source)
+	for _, file := range m.snapshotSessions[empty.Addr].checkpoint.files {
+		machineOf(empty).sendRequest(running, &filespb.Request{Damaged: file.name})
+	}
+	if c.w.RunUntil(time.Second, func() bool { return m.tables.damage() != nil }) {
+		t.Errorf("a sound table was given up: %v", m.tables.damage())
+	}
+}
+
+// A checkpoint keeps the files that compactions have replaced.
+func TestAFullSourceGivesUpACheckpointOnlyIfThatFreesSpace(t *testing.T) {
+	c, source, empty := emptiedCluster(t)
+	m := machineOf(source)
+	c.awaitChunks(empty, 1).files.checking++ // so that the copy lasts
+	session := m.snapshotSessions[empty.Addr]
+	source.Disk.Full = true
+	c.await("a refusal", func() bool { return m.writer.err != nil })
+	if c.w.Run(2 * time.Second); m.snapshotSessions[empty.Addr] != session {
+		t.Fatal("the copy was ended for nothing")
+	}
+	must(m.tables.current.Load().db.Compact(t.Context(), []byte{0}, []byte{255}, false))
+	if c.w.Run(2 * time.Second); len(foldersOf(source)) > 1 || m.servesFiles() {
+		t.Errorf("the source has %v, or would make another checkpoint", foldersOf(source))
+	}
+}
+
+// crampedFS has so many bytes free.
+type crampedFS struct {
+	vfs.FS
+	free uint64
+}
+
+func (fs crampedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: fs.free}, nil
+}
+
+// Pebble would wait for space, and delete no file meanwhile.
+func TestNoCheckpointIsBegunOnADiskThatIsNearlyFull(t *testing.T) {
+	for free, fits := range map[uint64]bool{1 << 20: false, 1 << 30: true} {
+		tables := openSaving(crampedFS{vfs.NewMem(), free}, 0)
+		if err := tables.makeCheckpoint(&checkpoint{chunkSize: 1 << 20}); (err == nil) != fits {
+			t.Errorf("with %d bytes free: %v", free, err)
+		}
+		must(tables.close())
+	}
 }

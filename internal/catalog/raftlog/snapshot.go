@@ -133,8 +133,12 @@ func (t *tables) releaseSnapshot(to loop.Addr) {
 
 func (m *Member) expireSnapshots() {
 	for _, client := range slices.Sorted(maps.Keys(m.snapshotSessions)) {
-		if l := m.snapshotSessions[client]; !l.reading && copyExpired(l.began, l.used, m.env.Now()) {
+		switch l := m.snapshotSessions[client]; {
+		case l.reading:
+		case copyExpired(l.began, l.used, m.env.Now()):
 			m.endSession(client)
+		default:
+			m.spareFullDisk(client, l)
 		}
 	}
 }
