@@ -169,6 +169,9 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [pebble-on-a-failing-disk](pebble-on-a-failing-disk.md) | After a lack of space in any call, all unsynced bytes are written again. About 1,300 power cuts without Pebble's log found one missing sync of a folder. | |
 | [order-of-restores](order-of-restores.md) | Each takeover of the archive records its ancestors, and one function says which writer gives way. | |
 | [archive-deletions](archive-deletions.md) | Every deletion from the archive, and its proof. Only a listing shows that an object is absent. | |
+| [saved-filter](saved-filter.md) | The saved filter names the files whose keys it has, so a stale one costs only time. A restart takes seconds. | |
+| [copy-by-files](copy-by-files.md) | A member copies a checkpoint's files, 12 times as fast as rows. That was 45% of the disk's speed, on three shared cores. | |
+| [reading-ahead-of-the-applier](reading-ahead-of-the-applier.md) | Reading a batch's old rows at once saves the applier two fifths of its time on a slow disk. One applier stays short of 10,000 a second. | |
 | [leads-about-members](leads-about-members.md) | Leads about the catalog's members that ended without a fix. | |
 | [witnesses-after-a-power-cut](witnesses-after-a-power-cut.md) | No worker vouches for the log. A small cluster that loses a node in a power cut waits for `catalog trust`, unless it has an archive. | |
 
@@ -248,6 +251,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [void-steps](void-steps.md) | A step that the generator or the host spoiled is void, and a failure must repeat to end a search. With a stall in a tenth of the steps, 5 modelled searches of 2,000 lose a fifth, where 204 did. | |
 | [generator-cost](generator-cost.md) | The generator takes 25 µs for a lookup of the mix, and held 500,000 a second on 14 cores, with no room to spare. | |
 | [real-records](real-records.md) | With records of real sizes an app's lookup takes 14.7 kB, where the usual workload shows 7.5. | |
+| [big-catalog](big-catalog.md) | Real uploads among seeded copies of their rows. Tables of up to 80 million contexts have figures. | |
 | [uploads-in-the-lab](uploads-in-the-lab.md) | An upload follows from its place in its chain, so the lab makes 20 million in under 1 GiB. | |
 | [failure-benchmarks](failure-benchmarks.md) | Proxies set zones apart, and lookups time the changes beside a weak group. | |
 | [cold-benchmarks](cold-benchmarks.md) | Old and new builds get the same cache, a seventh of their data. 1f2b03a held 2,970 cold lookups a second per core in a quick run, at 1.28 reads each. | |

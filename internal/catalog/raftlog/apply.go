@@ -18,6 +18,8 @@ const (
 	// That bounds what a restart applies again. Keys are random, so even a small flush makes Pebble rewrite a whole level.
 	flushSeconds     = 5
 	slowFlushSeconds = 60
+	// LongestUnflushed is how long after an entry is applied the next flush begins, at most.
+	LongestUnflushed = slowFlushSeconds * time.Second
 	// busyFor is how long after the last such flush compactions go at full speed.
 	busyFor = 3 * flushSeconds * time.Second
 )

@@ -16,6 +16,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog"
+	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/lab/seed"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -107,7 +108,9 @@ func (b *bigCatalog) seed(ctx context.Context, loaded int) (err error) {
 	if err := b.loadUploads(ctx, b.world.Uploaders, loaded); err != nil {
 		return err
 	}
-	if err := b.settle(ctx, 3); err != nil {
+	// A step that members had not flushed would be applied again to the seeded table, and could have another
+	// outcome there: the limit of small contexts follows the number of contexts.
+	if err := sleep(ctx, raftlog.LongestUnflushed+5*time.Second); err != nil {
 		return err
 	}
 	each(b.members, (*local.Process).Stop)
@@ -140,7 +143,7 @@ func (b *bigCatalog) seed(ctx context.Context, loaded int) (err error) {
 	for _, m := range b.members {
 		m.SetFlags("--cache-mib", strconv.FormatInt(cache, 10), "--log-retention", strconv.Itoa(catalog.DefaultRetention>>20))
 	}
-	return b.section("first_start", func() error { return b.start(ctx, b.members...) })
+	return b.section("first_start", func() error { return cmp.Or(b.start(ctx, b.members...), b.agree(ctx)) })
 }
 
 // start starts members with nothing in the page cache, and reports how soon they serve, and have their filters.
