@@ -62,11 +62,30 @@ func TestAnOlderMapIsRefusedOnlyAfterItsGrace(t *testing.T) {
 	}
 }
 
-// offer has each server asked at its rate for 20 s, with reports to a leader, and returns the lookups a second of each grade in the last 10.
-func offer(t *testing.T, floor, ceiling uint32, rates []float64) (graded [OverCap + 1]float64) {
+// A grade is how a lookup is treated.
+type grade int
+
+const (
+	ordinary grade = iota
+	assured
+	overCap
+)
+
+func admitOne(a *Account, network *admission.Reader, now time.Time) grade {
+	switch over, first := a.Admit(1, true, network, now); {
+	case over > 0:
+		return overCap
+	case first:
+		return assured
+	}
+	return ordinary
+}
+
+// offer has each server asked at its rate for 20 s, with reports to a leader, and returns the lookups a second of each grade in the last 10,
+// in all and at the last server.
+func offer(t *testing.T, list index.Readers, token string, rates []float64) (graded, atLast [overCap + 1]float64) {
 	synctest.Test(t, func(*testing.T) {
-		token, began := NewToken(), time.Now()
-		list := index.Readers{Keys: []index.ReaderKey{{Name: "r", Hash: Hash(token), Floor: floor, Cap: ceiling}}}
+		began := time.Now()
 		servers, reports, due := make([]*Accounts, len(rates)), make([]*replication.Use, len(rates)), make([]float64, len(rates))
 		for i := range servers {
 			servers[i], reports[i] = NewAccounts(), new(replication.Use)
@@ -78,8 +97,10 @@ func offer(t *testing.T, floor, ceiling uint32, rates []float64) (graded [OverCa
 			for i, s := range servers {
 				account, _ := s.Identify("Bearer " + token)
 				for due[i] += rates[i] / 100; due[i] >= 1; due[i]-- {
-					if grade := account.Admit(1, true, nil, time.Now()); tick >= 1000 {
-						graded[grade] += 0.1
+					if grade := admitOne(account, nil, time.Now()); tick >= 1000 {
+						if graded[grade] += 0.1; i == len(servers)-1 {
+							atLast[grade] += 0.1
+						}
 					}
 				}
 				if (tick+7*i)%50 == 0 {
@@ -91,10 +112,12 @@ func offer(t *testing.T, floor, ceiling uint32, rates []float64) (graded [OverCa
 			}
 		}
 	})
-	return graded
+	return graded, atLast
 }
 
 func TestFloorsAndCapsHoldOverAllServers(t *testing.T) {
+	token := NewToken()
+	list := index.Readers{Keys: []index.ReaderKey{{Name: "r", Hash: Hash(token), Floor: 1000, Cap: 2000}}}
 	for name, shares := range map[string][]float64{
 		"at one server": {1, 0, 0}, "evenly": {0.25, 0.25, 0.25, 0.25}, "unevenly": {0.9, 0.07, 0.02, 0.01},
 		"at 50 servers": func() (all []float64) {
@@ -109,9 +132,9 @@ func TestFloorsAndCapsHoldOverAllServers(t *testing.T) {
 			for _, share := range shares {
 				rates = append(rates, share*c.asked)
 			}
-			got := offer(t, 1000, 2000, rates)
-			if math.Abs(got[Assured]-c.assured) > c.assured/30 || math.Abs(got[OverCap]-c.refused) > c.refused/30 {
-				t.Errorf("%s, of %v a second %.0f are assured and %.0f refused, want %v and %v", name, c.asked, got[Assured], got[OverCap], c.assured, c.refused)
+			got, _ := offer(t, list, token, rates)
+			if math.Abs(got[assured]-c.assured) > c.assured/30 || math.Abs(got[overCap]-c.refused) > c.refused/30 {
+				t.Errorf("%s, of %v a second %.0f are assured and %.0f refused, want %v and %v", name, c.asked, got[assured], got[overCap], c.assured, c.refused)
 			}
 		}
 	}
@@ -125,15 +148,37 @@ func TestOneAddressCannotUseUpTheCapOfAllWithoutAKey(t *testing.T) {
 	for ms := range 10_000 {
 		now = now.Add(time.Millisecond)
 		for range 20 {
-			if keyless.Admit(1, true, flood, now) != OverCap {
+			if admitOne(keyless, flood, now) != overCap {
 				admitted++
 			}
 		}
-		if ms%10 == 0 && keyless.Admit(1, true, light, now) == OverCap {
+		if ms%10 == 0 && admitOne(keyless, light, now) == overCap {
 			t.Fatalf("a reader of 100 a second is refused after %d ms", ms)
 		}
 	}
 	if admitted < 8500 || admitted > 10_000 {
 		t.Errorf("the flood had %d lookups in 10 s, and the other reader 1,000", admitted)
+	}
+}
+
+func TestAFloodAtOneServerLeavesTheOthersTheirPartOfTheCap(t *testing.T) {
+	for _, rates := range [][]float64{{20_000, 50}, {5000, 5000, 0, 50}} {
+		all, quiet := offer(t, index.Readers{KeylessCap: 1000}, "", rates)
+		if quiet[overCap] > 0 || math.Abs(all[ordinary]-1000) > 50 {
+			t.Errorf("of %v a second, %.0f are admitted, and %.0f refused at the quiet server", rates, all[ordinary], quiet[overCap])
+		}
+	}
+}
+
+func TestALargeRequestLeavesNoDebtOnASharedCap(t *testing.T) {
+	accounts, now := NewAccounts(), time.Now()
+	accounts.Follow(index.Readers{KeylessCap: 100}, true, now)
+	keyless, _ := accounts.Identify("")
+	flood, light := new(admission.Reader), new(admission.Reader)
+	for ms := range 5000 {
+		now = now.Add(time.Millisecond)
+		if keyless.Admit(1024, true, flood, now); ms%200 == 0 && admitOne(keyless, light, now) == overCap {
+			t.Fatalf("a reader of 5 a second is refused after %d ms", ms)
+		}
 	}
 }

@@ -19,18 +19,6 @@ const (
 	upkeepAtLeast, upkeepPerLookup = 10 * time.Millisecond, 10 * time.Microsecond
 )
 
-// A Grade is how some lookups are treated.
-type Grade uint8
-
-const (
-	// Ordinary lookups take their turn in their address's fair share.
-	Ordinary Grade = iota
-	// Assured ones are within their key's floor, and go first.
-	Assured
-	// OverCap ones are refused.
-	OverCap
-)
-
 // An Account is one key in one server, or all readers without one. It is safe for concurrent use.
 type Account struct {
 	id   index.ReaderID
@@ -49,6 +37,8 @@ type Account struct {
 	// rate is how many lookups this server is asked a second, as of when it had counted so many. others is the same for all other servers.
 	rate, others float64
 	counted      uint64
+	// evenPart is replication.Use.KeylessPart in the account of the readers without a key.
+	evenPart float64
 	// drawn has what each address has had of a cap that many share, since drawnSince.
 	drawn      map[*admission.Reader]float64
 	drawnSince time.Time
@@ -67,45 +57,56 @@ func (a *Account) HasFloor() bool { return a.floor.Load() > 0 }
 // Reader returns whose share its assured lookups come out of.
 func (a *Account) Reader() *admission.Reader { return &a.share.Others }
 
-// Admit counts and grades some lookups from a network. Only those of the usual size can be assured.
-func (a *Account) Admit(lookups int, usualSize bool, network *admission.Reader, now time.Time) Grade {
+// Admit counts some lookups from a network. It returns how many of them are past the cap, and must be refused,
+// and whether the others are within the floor, and go first. Only those of the usual size can be.
+func (a *Account) Admit(lookups int, usualSize bool, network *admission.Reader, now time.Time) (overCap int, assured bool) {
 	a.lookups.Add(uint64(lookups))
 	n, floor, ceiling := float64(lookups), float64(a.floor.Load()), float64(a.ceiling.Load())
 	if floor == 0 && ceiling == 0 {
-		return Ordinary
+		return 0, false
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	switch {
-	case ceiling > 0 && !a.withinCap(n, part(ceiling, a.rate, a.others), network, now):
-		a.overCap.Add(uint64(lookups))
-		return OverCap
-	case usualSize && a.floorTokens.take(n, part(floor*floorMargin, a.rate, a.others), now):
-		return Assured
+	if ceiling > 0 {
+		n = a.withinCap(n, ceiling, network, now)
 	}
-	return Ordinary
+	return lookups - int(n), n > 0 && usualSize && a.floorTokens.take(n, part(floor*floorMargin, a.rate, a.others), now)
 }
 
-// withinCap needs mu. Strangers share the cap of the readers without a key, so an address must leave
-// half as many tokens as it has taken in this second. One that floods then leaves some for all that ask less.
-func (a *Account) withinCap(n, rate float64, network *admission.Reader, now time.Time) bool {
+// withinCap takes tokens for as many of n lookups as it can, and needs mu. It leaves no debt, which would shut out those who ask next.
+//
+// Strangers share the cap of the readers without a key, so an address must leave half as many tokens as it has
+// taken in this second. One that floods then leaves some for all that ask less, as a busy server does for quiet ones.
+func (a *Account) withinCap(n, ceiling float64, network *admission.Reader, now time.Time) float64 {
 	if a.id != 0 {
-		return a.capTokens.take(n, rate, now)
+		return a.capTokens.spend(n, a.capTokens.level(part(ceiling, a.rate, a.others), now))
 	}
 	if now.Sub(a.drawnSince) > time.Second {
 		clear(a.drawn)
 		a.drawnSince = now
 	}
-	if a.capTokens.level(rate, now) <= a.drawn[network]/2 {
-		return false
+	level := a.capTokens.level(max(ceiling-a.others, min(a.evenPart, ceiling)), now)
+	if n = a.capTokens.spend(n, (2*level-a.drawn[network])/3); n > 0 {
+		a.drawn[network] += n
 	}
-	a.capTokens.tokens -= n
-	a.drawn[network] += n
-	return true
+	return n
 }
 
-// Refused counts an admitted lookup that got no answer.
-func (a *Account) Refused() { a.refused.Add(1) }
+// Surcharge takes more of the floor for an assured lookup that has cost as much as several.
+func (a *Account) Surcharge(lookups int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.floorTokens.tokens -= float64(lookups)
+}
+
+// Refused counts a lookup that got no answer, for its cap or for another reason.
+func (a *Account) Refused(overCap bool) {
+	if overCap {
+		a.overCap.Add(1)
+	} else {
+		a.refused.Add(1)
+	}
+}
 
 // Join implements web.Guarantee.
 func (a *Account) Join() bool {
@@ -148,8 +149,8 @@ func (a *Account) use() replication.ReaderUse {
 }
 
 // hear takes the whole cluster's rate, which has this server's as it was reported.
-func (a *Account) hear(total, reported uint64) {
+func (a *Account) hear(total, reported uint64, evenPart float64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.others = max(float64(total)-float64(reported), 0)
+	a.others, a.evenPart = max(float64(total)-float64(reported), 0), evenPart
 }

@@ -158,14 +158,14 @@ func (as *Accounts) measure(all []*Account, now time.Time) {
 func (as *Accounts) Hear(total *replication.Use) {
 	as.mu.Lock()
 	defer as.mu.Unlock()
-	rates := map[index.ReaderID]uint64{}
+	rates, evenPart := map[index.ReaderID]uint64{}, 0.0
 	if total != nil {
-		as.peak = max(as.peak, total.Peak)
+		as.peak, evenPart = max(as.peak, total.Peak), total.KeylessPart
 		for _, r := range total.Readers {
 			rates[r.ID] = r.Rate
 		}
 	}
 	for _, a := range as.table.Load().all {
-		a.hear(rates[a.id], max(as.reported[0][a.id], as.reported[1][a.id]))
+		a.hear(rates[a.id], max(as.reported[0][a.id], as.reported[1][a.id]), evenPart)
 	}
 }

@@ -1,9 +1,11 @@
 package access
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// A bucket is a token bucket that holds a second's worth. Whoever finds any token may take all that it needs, and leaves a debt,
-// so that a request's lookups are never split. The zero value starts full.
+// A bucket is a token bucket that holds a second's worth. The zero value starts full.
 type bucket struct {
 	tokens   float64
 	filledAt time.Time
@@ -19,7 +21,14 @@ func (b *bucket) level(rate float64, now time.Time) float64 {
 	return b.tokens
 }
 
-// take reports whether there was any token, and takes n if so.
+// spend takes up to n whole tokens, and returns how many. A fraction that is available counts as one, or a low rate would never give any.
+func (b *bucket) spend(n, available float64) float64 {
+	n = min(n, math.Ceil(max(available, 0)))
+	b.tokens -= n
+	return n
+}
+
+// take reports whether there was any token. If so it takes n, and may leave a debt, since a request's lookups wait in one share.
 func (b *bucket) take(n, rate float64, now time.Time) bool {
 	if b.level(rate, now) <= 0 {
 		return false

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/web"
@@ -42,6 +43,8 @@ func (s *Server) letIn(r *web.Request) (_ *access.Account, ok bool) {
 			r.Conn.Guarantee(account)
 		}
 		return account, true
+	case s.replica.Ready() != nil: // Its list may be old.
+		reject(r, refusals[lookup.Unavailable])
 	case errors.Is(err, access.ErrNoKey):
 		reject(r, noKey)
 	default:
@@ -59,18 +62,28 @@ func (s *Server) knowsReaders() bool {
 }
 
 // grade counts some lookups toward their account, which may be nil, and moves them to its share if they are within its floor.
-func grade(account *access.Account, t *admission.Ticket, lookups int, usualSize bool) (overCap bool) {
+// It returns how many are past its cap.
+func grade(account *access.Account, t *admission.Ticket, lookups int, usualSize bool) int {
 	if account == nil {
-		return false
+		return 0
 	}
-	switch account.Admit(lookups, usualSize, t.Reader.Parent, t.Arrived) {
-	case access.Assured:
+	overCap, assured := account.Admit(lookups, usualSize, t.Reader.Parent, t.Arrived)
+	if assured {
 		t.Reader, t.Spare, t.Patient = account.Reader(), false, t.Patient && !t.Spare
-	case access.OverCap:
-		return true
-	case access.Ordinary:
 	}
-	return false
+	return overCap
+}
+
+// entriesPerLookup is what one lookup of a floor pays for: twice the most keys that a default prefix is meant for.
+const entriesPerLookup = 64
+
+// surcharge makes a large answer take more of its reader's floor, which would otherwise put up to 60 times its worth of work before all others.
+// Past serve.LargeAt, the work no longer goes first.
+func (x *exchange) surcharge(r *result) {
+	entries := max(int(min(x.Queries[r.ID].ExpectedKeys(x.server.keys()), serve.LargeAt)), min(r.Bucket.LeastEntries(), serve.LargeAt))
+	if extra := entries/entriesPerLookup - 1; extra > 0 {
+		x.account.Surcharge(extra)
+	}
 }
 
 // outdated reports whether the exchange was let in by a shard map from before somebody lost access.

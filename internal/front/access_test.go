@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
@@ -89,4 +91,54 @@ func TestNodesRefuseAFrontThatHasMissedARevocation(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 	})
+}
+
+// keyed gives a cluster one key, and returns its token and its account at the first node.
+func keyed(c *testCluster, floor, ceiling uint32) (string, *access.Account) {
+	token := access.NewToken()
+	time.Sleep(time.Second)
+	setReaders(c.nodes, index.Readers{Keys: []index.ReaderKey{{Name: "r", Hash: access.Hash(token), Floor: floor, Cap: ceiling}}})
+	account, _ := c.nodes[0].accounts.Identify("Bearer " + token)
+	return token, account
+}
+
+func TestOnlyTheLookupsPastACapAreRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		token, _ := keyed(c, 0, 100)
+		if c.nodes[0].answers(token, distinct(1000, 16)...) {
+			t.Error("1,000 lookups at once pass a cap of 100")
+		}
+		if use := c.nodes[0].accounts.Report().Readers[0]; use.Lookups != 1000 || use.OverCap != 900 || use.Refused != 0 {
+			t.Errorf("the counts are %+v", use)
+		}
+		if time.Sleep(time.Second); !c.nodes[0].answers(token, distinct(100, 16)...) {
+			t.Error("a second later, the reader is refused within its cap")
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestLargeAnswersTakeMoreOfAFloor(t *testing.T) {
+	for name, q := range map[string]lookup.Query{
+		"usual": {Key: index.Key{1}, Bits: 10}, "short prefix": {Key: index.Key{1}, Bits: 7}, "crowded": {Key: index.Key{2}, Bits: index.KeyBits},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t, index.Compact)
+			c.fill(30_000)
+			var crowd []store.Match
+			for i := range 1500 {
+				crowd = append(crowd, match(index.Key{2}, index.ProviderNumber(i), index.Generation(i)))
+			}
+			c.add(crowd...)
+			token, account := keyed(c, 100, 0)
+			if !c.nodes[0].answers(token, slices.Repeat([]lookup.Query{q}, 50)...) {
+				t.Fatalf("%s: no answer", name)
+			}
+			if _, assured := account.Admit(1, true, nil, time.Now()); assured != (name == "usual") {
+				t.Errorf("%s: after 50 lookups, the next is within a floor of 100: %v", name, assured)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
 }

@@ -40,9 +40,9 @@ type exchange struct {
 	firstID int
 	// mapVersion is that of an asker inside the cluster.
 	mapVersion uint64
-	// account is the reader's, or nil if the lookups are not counted here. overCap is set if they are to be refused for it.
+	// account is the reader's, or nil if the lookups are not counted here. The last overCap of them are to be refused for its cap.
 	account *access.Account
-	overCap bool
+	overCap int
 	// choosesReplica is set if the asker has a router of its own.
 	choosesReplica bool
 	// sealed is set inside Oblivious HTTP.
@@ -157,14 +157,14 @@ func (x *exchange) Run(p *admission.Pass) (cost time.Duration) {
 		return 0
 	}
 	switch {
-	case x.overCap:
+	case left <= x.overCap:
 		x.refuseRest(p, refused(lookup.Overloaded, overCap))
 		return 0
 	case x.outdated(p.Now):
 		x.refuseRest(p, refused(lookup.Unavailable, outdatedReaders))
 		return 0
 	}
-	n := x.conn.Reserve(x.each, min(left, serve.Stride), x)
+	n := x.conn.Reserve(x.each, min(left-x.overCap, serve.Stride), x)
 	if n == 0 {
 		return 0
 	}
@@ -200,16 +200,15 @@ func (x *exchange) Resume() {
 
 // Refuse implements admission.Task.
 func (x *exchange) Refuse(p *admission.Pass, _ admission.Resource, _ admission.Verdict) {
-	why := cpuShort
-	if x.overCap {
-		why = overCap
-	}
-	x.refuseRest(p, refused(lookup.Overloaded, why))
+	x.refuseRest(p, refused(lookup.Overloaded, cpuShort))
 }
 
 func (x *exchange) refuseRest(p *admission.Pass, r result) {
 	x.out.begin(p, len(x.Queries)-x.started, x.behind(p))
 	for r.ID = x.started; r.ID < len(x.Queries); r.ID++ {
+		if r.ID >= len(x.Queries)-x.overCap {
+			r.Status, r.cause = lookup.Overloaded, overCap
+		}
 		x.settle(p, nil, &r)
 	}
 	if len(x.Queries) == 0 {
@@ -293,6 +292,9 @@ func (x *exchange) settle(p *admission.Pass, sc *serve.Scratch, r *result) {
 	if r.Status == lookup.OK {
 		err := x.out.add(p, sc, x, *r)
 		if err == nil {
+			if x.account != nil && x.Reader.Assured {
+				x.surcharge(r)
+			}
 			x.count(p)
 			return
 		}

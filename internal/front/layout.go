@@ -30,8 +30,8 @@ func (s *Server) layout() response {
 			return response{newHead(http.StatusServiceUnavailable, web.TextType, mark...), []byte("This copy has no index yet.\n")}
 		}
 	}
-	// A front that is not ready may have an old list of fronts, or only itself.
-	if p == nil || s.replica.IsFront() && s.replica.Ready() != nil {
+	// A front that is not ready may have an old list of fronts, or only itself. Any server may have missed a revocation.
+	if p == nil || (s.replica.IsFront() || p.Readers.KeysOnly) && s.replica.Ready() != nil {
 		return refusals[lookup.Unavailable]
 	}
 	layout := lookup.NewLayout(p.Map, s.keys())

@@ -67,7 +67,7 @@ func (d *download) respond() response {
 	if d.conn.Closed() || !d.conn.HasMemory() || !d.server.queue.Wait(patient(d.job.Ticket), web.RequestCost) {
 		return refusals[lookup.Overloaded]
 	}
-	if !d.server.knowsReaders() {
+	if d.server.replica.Ready() != nil { // It may have missed a revocation.
 		return refusals[lookup.Unavailable]
 	}
 	own := d.server.replica.Records()

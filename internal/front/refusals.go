@@ -78,9 +78,9 @@ func (x *exchange) countRefusal(r *result) {
 	x.server.noteRefusal(x.account, why)
 }
 
-// noteRefusal counts one. The account may be nil, and has counted those over its cap already.
+// noteRefusal counts one. The account may be nil.
 func (s *Server) noteRefusal(account *access.Account, why cause) {
-	if s.metrics.refusals[why].Inc(); account != nil && why != overCap {
-		account.Refused()
+	if s.metrics.refusals[why].Inc(); account != nil {
+		account.Refused(why == overCap)
 	}
 }

@@ -2,6 +2,7 @@
 package usage
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -31,6 +32,7 @@ func (t *Total) Reply(now time.Duration, readers index.Readers, reports func() [
 
 func (t *Total) sum(readers index.Readers, reports []*replication.Use) {
 	var next replication.Use
+	var keyless []uint64
 	if t.byID = map[index.ReaderID]replication.ReaderUse{}; t.reply != nil {
 		next.Peak = t.reply.Peak
 	}
@@ -39,7 +41,9 @@ func (t *Total) sum(readers index.Readers, reports []*replication.Use) {
 		for _, r := range report.Readers {
 			sum := t.byID[r.ID]
 			sum.Rate, sum.Lookups, sum.OverCap, sum.Refused = sum.Rate+r.Rate, sum.Lookups+r.Lookups, sum.OverCap+r.OverCap, sum.Refused+r.Refused
-			t.byID[r.ID] = sum
+			if t.byID[r.ID] = sum; r.ID == 0 {
+				keyless = append(keyless, r.Rate)
+			}
 		}
 	}
 	tell := func(id index.ReaderID, limited bool) {
@@ -48,6 +52,7 @@ func (t *Total) sum(readers index.Readers, reports []*replication.Use) {
 		}
 	}
 	tell(0, readers.KeylessCap > 0)
+	next.KeylessPart = evenPart(float64(readers.KeylessCap), keyless)
 	for _, key := range readers.Keys {
 		tell(key.Hash.ID(), key.Floor > 0 || key.Cap > 0)
 	}
@@ -56,6 +61,18 @@ func (t *Total) sum(readers index.Readers, reports []*replication.Use) {
 	} else {
 		t.reply = nil
 	}
+}
+
+// evenPart divides a limit by max-min fairness. It returns what the busiest servers get, once those that are asked less have all that they want.
+func evenPart(limit float64, rates []uint64) (part float64) {
+	slices.Sort(rates)
+	for i, rate := range rates {
+		if part = limit / float64(len(rates)-i); float64(rate) > part {
+			break
+		}
+		limit -= float64(rate)
+	}
+	return part
 }
 
 // Status describes the readers for the operator.

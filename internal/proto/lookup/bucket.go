@@ -171,6 +171,17 @@ func (w *BucketWriter) End() []byte {
 // AppendEntries appends all the entries. They alias b.
 func (b Bucket) AppendEntries(dst []Entry) ([]Entry, error) { return b.decode(dst, nil) }
 
+// LeastEntries guesses how many entries b has from its size, without decoding them. It errs on the low side.
+func (b Bucket) LeastEntries() int {
+	const entrySize, flatEntrySize = 4 * NamedEntrySize, 512
+	if b.IsFlat() {
+		return len(b) / flatEntrySize
+	}
+	r := codec.NewReader(b)
+	r.Bytes() // the records
+	return r.Len() / entrySize
+}
+
 // AppendEntriesOf appends the entries of one key, and does not decode the others. They alias b.
 func (b Bucket) AppendEntriesOf(dst []Entry, key index.Key) ([]Entry, error) {
 	return b.decode(dst, &key)

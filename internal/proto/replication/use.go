@@ -13,6 +13,8 @@ type Use struct {
 	// Answering is how many lookups a second are answered now. Peak is the most that the whole cluster has been seen to answer.
 	// Servers repeat it, so that it outlives a leader.
 	Answering, Peak uint64
+	// KeylessPart is set only in a reply. It is the rate that every server may grant of the cap for readers without a key.
+	KeylessPart float64
 }
 
 // A ReaderUse counts one key's lookups.
@@ -31,7 +33,7 @@ func (u *Use) proto() *panelpb.Use {
 	if u == nil {
 		return nil
 	}
-	return &panelpb.Use{Answering: u.Answering, Peak: u.Peak, Readers: each(u.Readers, func(r ReaderUse) *panelpb.ReaderUse {
+	return &panelpb.Use{Answering: u.Answering, Peak: u.Peak, KeylessPart: u.KeylessPart, Readers: each(u.Readers, func(r ReaderUse) *panelpb.ReaderUse {
 		return &panelpb.ReaderUse{Id: uint64(r.ID), Rate: r.Rate, Lookups: r.Lookups, OverCap: r.OverCap, Refused: r.Refused}
 	})}
 }
@@ -40,7 +42,7 @@ func useOf(m *panelpb.Use) *Use {
 	if m == nil {
 		return nil
 	}
-	return &Use{Answering: m.Answering, Peak: m.Peak, Readers: each(m.Readers, func(r *panelpb.ReaderUse) ReaderUse {
+	return &Use{Answering: m.Answering, Peak: m.Peak, KeylessPart: m.KeylessPart, Readers: each(m.Readers, func(r *panelpb.ReaderUse) ReaderUse {
 		return ReaderUse{index.ReaderID(r.GetId()), r.GetRate(), r.GetLookups(), r.GetOverCap(), r.GetRefused()}
 	})}
 }

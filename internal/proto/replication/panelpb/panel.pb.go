@@ -1029,6 +1029,7 @@ type Use struct {
 	Readers       []*ReaderUse           `protobuf:"bytes,1,rep,name=readers,proto3" json:"readers,omitempty"`
 	Answering     uint64                 `protobuf:"varint,2,opt,name=answering,proto3" json:"answering,omitempty"`
 	Peak          uint64                 `protobuf:"varint,3,opt,name=peak,proto3" json:"peak,omitempty"`
+	KeylessPart   float64                `protobuf:"fixed64,4,opt,name=keyless_part,json=keylessPart,proto3" json:"keyless_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1080,6 +1081,13 @@ func (x *Use) GetAnswering() uint64 {
 func (x *Use) GetPeak() uint64 {
 	if x != nil {
 		return x.Peak
+	}
+	return 0
+}
+
+func (x *Use) GetKeylessPart() float64 {
+	if x != nil {
+		return x.KeylessPart
 	}
 	return 0
 }
@@ -1722,11 +1730,12 @@ const file_panel_proto_rawDesc = "" +
 	"\x06denied\x18\x04 \x03(\rR\x06denied\x12$\n" +
 	"\x03use\x18\n" +
 	" \x01(\v2\x12.hushdex.panel.UseR\x03use\x12\x18\n" +
-	"\areaders\x18\v \x01(\fR\areaders\"k\n" +
+	"\areaders\x18\v \x01(\fR\areaders\"\x8e\x01\n" +
 	"\x03Use\x122\n" +
 	"\areaders\x18\x01 \x03(\v2\x18.hushdex.panel.ReaderUseR\areaders\x12\x1c\n" +
 	"\tanswering\x18\x02 \x01(\x04R\tanswering\x12\x12\n" +
-	"\x04peak\x18\x03 \x01(\x04R\x04peak\"~\n" +
+	"\x04peak\x18\x03 \x01(\x04R\x04peak\x12!\n" +
+	"\fkeyless_part\x18\x04 \x01(\x01R\vkeylessPart\"~\n" +
 	"\tReaderUse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x04R\x04rate\x12\x18\n" +
