@@ -29,6 +29,20 @@ An equal part for each server fails a reader that uses one front, or has one hot
 
 One bucket for all readers without a key would let one address take it all. An address must therefore leave half as many tokens as it has taken in that second.
 
+## What a second look found
+
+All but the last were seen on real processes.
+
+| Fault | Cause | Cure |
+|---|---|---|
+| A node, spare or front that was cut off gave its records to a revoked key. | Having been ready once counted as knowing the list. Only lookups reach a node that could object. | Records, a private index's layout and a 401 need a server that is ready now. |
+| Under a keyless cap of 100, one address had 60 of another's 60 lookups refused. | A request of 1,024 lookups was admitted whole, and left a debt of 10 s. | A cap admits a part of a request, and leaves no debt. |
+| The same, 59 of 60, from another node | Shares by demand gave the quiet node next to nothing. | The leader divides that cap by max-min fairness. |
+| When its front died, a reader at 85% of its cap had 37% refused for 2 s. Without the catalog, refusals lasted. | The dead server's rate still counted, and a bucket held only a second of its own share. | A bucket holds 1.5 s of the whole limit, and fills at the whole limit while the sum is within it. That reserve ends after 3.5 s over the limit: kept for good, it let 50 servers grant three times the cap for over 20 s. |
+| A floor put up to 60 times its worth of work first, also for strangers behind a relay. | Any lookup of up to 2,048 entries took one token, and a sealed one's prefix was never looked at. | An answer takes a token for each 64 keys. A wide sealed lookup leaves the floor once it is opened. |
+
+A lookup that was over its cap when its reader left was also counted as two refusals, which could wrap the count of answers, and so the peak that status compares floors with.
+
 ## Going first
 
 A large weight in the fair queue would not do, since a newcomer still waits for one round of all its equals. So assured work has a tree of its own.

@@ -37,7 +37,9 @@ func init() {
 It downloads the sealed index from an exporter, resumes after any interruption,
 and then follows its changes. --listen is a find URL for "hushdex find", the
 gateway and both clients. The copy refuses lookups until it is whole, and
-whenever it may be 60 s behind. /ready says when it answers.`,
+whenever it may be 60 s behind. /ready says when it answers.
+
+A reader's key is taken from HUSHDEX_TOKEN, and sent only to --from.`,
 		Example: `  hushdex copy --from https://export.example --dir index-copy
   hushdex find --index http://127.0.0.1:7380 $CID`,
 		Args: cobra.NoArgs,

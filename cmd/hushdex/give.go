@@ -49,7 +49,7 @@ func only(verb operator.Verb) func([]string) (operator.Command, error) {
 
 // give has a command carried out and listed in the history, prints its effect, and saves it if its verb calls for that.
 func give(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, client *control.Client, c operator.Command, out io.Writer) error {
-	if slices.Contains([]operator.Verb{operator.DrainGroups, operator.ForgetSpare, operator.ForgetExporter}, c.Verb) {
+	if slices.Contains([]operator.Verb{operator.DrainGroups, operator.ForgetSpare, operator.ForgetExporter}, c.Verb) || c.Verb.Setting() == operator.AddReader {
 		if err := needNewLeader(ctx, client); err != nil {
 			return err
 		}

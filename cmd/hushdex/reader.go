@@ -68,6 +68,9 @@ The counts are those of the nodes and fronts that are up, each since it started.
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
+				if err := needNewLeader(ctx, catalog); err != nil {
+					return err
+				}
 				cluster, err := wire.Promise(catalog.RollCall)(ctx)
 				if err != nil {
 					return err

@@ -30,7 +30,9 @@ func init() {
 The relay sees readers' addresses and cannot read their lookups. The index reads
 the lookups and sees only the relay. That protects readers only if the relay is
 run by someone other than the index's operator. Readers without a pin must also
-trust the relay not to put in its own key. It needs no credential or disk.`,
+trust the relay not to put in its own key. It needs no credential or disk.
+
+A key for the relay, which all its readers share, is taken from HUSHDEX_TOKEN.`,
 		Example: `  hushdex relay --index https://find.example --listen :443 --tls-cert cert.pem --tls-key key.pem
   hushdex find --relay https://relay.example --pin PIN CID`,
 		Args: cobra.NoArgs,

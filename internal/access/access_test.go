@@ -182,3 +182,32 @@ func TestALargeRequestLeavesNoDebtOnASharedCap(t *testing.T) {
 		}
 	}
 }
+
+func TestAReaderWithinItsLimitsMayTurnToAnotherServer(t *testing.T) {
+	token := NewToken()
+	list := index.Readers{Keys: []index.ReaderKey{{Name: "r", Hash: Hash(token), Floor: 900, Cap: 1000}}}
+	for _, hearsLeader := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			server := NewAccounts()
+			server.Follow(list, true, time.Now())
+			account, _ := server.Identify("Bearer " + token)
+			report := func(dead uint64) {
+				server.Report()
+				server.Hear(&replication.Use{Readers: []replication.ReaderUse{{ID: account.id, Rate: dead + account.use().Rate}}})
+			}
+			report(900)
+			for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(10 * time.Millisecond) {
+				if over, assured := account.Admit(9, true, nil, time.Now()); over > 0 || !assured {
+					t.Fatalf("with a leader %v, after %v, %d are refused, and assured is %v", hearsLeader, time.Since(began), over, assured)
+				}
+				switch since := time.Since(began); {
+				case !hearsLeader || since%replication.RenewPeriod != 0:
+				case since <= replication.Lease:
+					report(900)
+				default:
+					report(0)
+				}
+			}
+		})
+	}
+}

@@ -34,9 +34,10 @@ type Account struct {
 
 	mu                             sync.Mutex
 	floorTokens, capTokens, upkeep bucket
-	// rate is how many lookups this server is asked a second, as of when it had counted so many. others is the same for all other servers.
-	rate, others float64
-	counted      uint64
+	// rate is how many lookups this server is asked a second, as of when it had counted so many.
+	// total is the same for the whole cluster, as last heard, and others its part at other servers.
+	rate, total, others float64
+	counted             uint64
 	// evenPart is replication.Use.KeylessPart in the account of the readers without a key.
 	evenPart float64
 	// drawn has what each address has had of a cap that many share, since drawnSince.
@@ -70,23 +71,41 @@ func (a *Account) Admit(lookups int, usualSize bool, network *admission.Reader, 
 	if ceiling > 0 {
 		n = a.withinCap(n, ceiling, network, now)
 	}
-	return lookups - int(n), n > 0 && usualSize && a.floorTokens.take(n, part(floor*floorMargin, a.rate, a.others), now)
+	if floor *= floorMargin; floor > 0 && n > 0 && usualSize {
+		a.floorTokens.fillPart(a.part(floor), floor, now)
+		assured = a.floorTokens.take(n)
+	}
+	return lookups - int(n), assured
+}
+
+// part returns how much of a limit for the whole cluster this server may use, and needs mu. That is all of it while the
+// reader keeps within it, so that it may turn to any server, also without the catalog. Past it, servers share it by their demand.
+func (a *Account) part(limit float64) float64 {
+	switch {
+	case a.total <= limit || a.others == 0:
+		return limit
+	case a.id == 0: // or a flood at one server would leave nothing for those who ask another
+		return min(a.evenPart, limit)
+	}
+	return max(limit-a.others, limit*a.rate/(a.rate+a.others))
 }
 
 // withinCap takes tokens for as many of n lookups as it can, and needs mu. It leaves no debt, which would shut out those who ask next.
 //
 // Strangers share the cap of the readers without a key, so an address must leave half as many tokens as it has
-// taken in this second. One that floods then leaves some for all that ask less, as a busy server does for quiet ones.
+// taken in this second. One that floods then leaves some for all that ask less.
 func (a *Account) withinCap(n, ceiling float64, network *admission.Reader, now time.Time) float64 {
+	part := a.part(ceiling)
 	if a.id != 0 {
-		return a.capTokens.spend(n, a.capTokens.level(part(ceiling, a.rate, a.others), now))
+		a.capTokens.fillPart(part, ceiling, now)
+		return a.capTokens.spend(n, a.capTokens.tokens)
 	}
+	a.capTokens.fill(part, part, now)
 	if now.Sub(a.drawnSince) > time.Second {
 		clear(a.drawn)
 		a.drawnSince = now
 	}
-	level := a.capTokens.level(max(ceiling-a.others, min(a.evenPart, ceiling)), now)
-	if n = a.capTokens.spend(n, (2*level-a.drawn[network])/3); n > 0 {
+	if n = a.capTokens.spend(n, (2*a.capTokens.tokens-a.drawn[network])/3); n > 0 {
 		a.drawn[network] += n
 	}
 	return n
@@ -126,7 +145,7 @@ func (a *Account) Draw(cost time.Duration, now time.Time) *admission.Reader {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	rate := float64(upkeepAtLeast) + float64(upkeepPerLookup)*min(a.rate, float64(floor))
-	if floor == 0 || !a.upkeep.take(float64(cost), rate, now) {
+	if a.upkeep.fill(rate, rate, now); floor == 0 || !a.upkeep.take(float64(cost)) {
 		return nil
 	}
 	return &a.share.Handshakes
@@ -152,5 +171,5 @@ func (a *Account) use() replication.ReaderUse {
 func (a *Account) hear(total, reported uint64, evenPart float64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.others, a.evenPart = max(float64(total)-float64(reported), 0), evenPart
+	a.total, a.others, a.evenPart = float64(total), max(float64(total)-float64(reported), 0), evenPart
 }

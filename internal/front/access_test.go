@@ -109,7 +109,7 @@ func TestOnlyTheLookupsPastACapAreRefused(t *testing.T) {
 		if c.nodes[0].answers(token, distinct(1000, 16)...) {
 			t.Error("1,000 lookups at once pass a cap of 100")
 		}
-		if use := c.nodes[0].accounts.Report().Readers[0]; use.Lookups != 1000 || use.OverCap != 900 || use.Refused != 0 {
+		if use := c.nodes[0].accounts.Report().Readers[0]; use.Lookups != 1000 || use.OverCap != 850 || use.Refused != 0 {
 			t.Errorf("the counts are %+v", use)
 		}
 		if time.Sleep(time.Second); !c.nodes[0].answers(token, distinct(100, 16)...) {
@@ -131,12 +131,12 @@ func TestLargeAnswersTakeMoreOfAFloor(t *testing.T) {
 				crowd = append(crowd, match(index.Key{2}, index.ProviderNumber(i), index.Generation(i)))
 			}
 			c.add(crowd...)
-			token, account := keyed(c, 100, 0)
+			token, account := keyed(c, 60, 0)
 			if !c.nodes[0].answers(token, slices.Repeat([]lookup.Query{q}, 50)...) {
 				t.Fatalf("%s: no answer", name)
 			}
 			if _, assured := account.Admit(1, true, nil, time.Now()); assured != (name == "usual") {
-				t.Errorf("%s: after 50 lookups, the next is within a floor of 100: %v", name, assured)
+				t.Errorf("%s: after 50 lookups, the next is within a floor of 60: %v", name, assured)
 			}
 			time.Sleep(time.Minute)
 		})
