@@ -25,14 +25,16 @@ const (
 	allWindows = control.MaxHeld * 3 / 4
 )
 
-// An Outbox passes steps on to the catalog, from each source in order and from the sources in turn.
+// An Outbox passes steps on to the catalog, from each source in order, and about as many bytes from each.
 type Outbox struct {
 	wire.Callbacks
 	workers func() int
 
 	mu sync.Mutex
-	// turns are the sources that have steps waiting. The first goes next.
-	turns    []*source
+	// turns are the sources that have steps waiting, by their due. The first goes next.
+	turns []*source
+	// served is what a source that always waited would have sent, if all that wait had equal shares.
+	served   int64
 	underWay int
 	// pace is the bytes that had been committed at paceAt, each fading with its age.
 	pace   float64
@@ -42,6 +44,8 @@ type Outbox struct {
 type source struct {
 	name  string
 	steps []waiting
+	// due is the size of its next step, plus Outbox.served when that became the next. So a small step passes large ones, but not for ever.
+	due int64
 }
 
 type waiting struct {
@@ -71,7 +75,7 @@ func (o *Outbox) Commit(step control.Step, done func(control.Receipt, error)) {
 	case w.charge == 0:
 		o.Callbacks.Commit(step, done)
 	default:
-		o.turns = append(o.turns, &source{step.Source, []waiting{w}})
+		o.line(&source{name: step.Source, steps: []waiting{w}})
 		o.sendWhatFits()
 	}
 }
@@ -92,12 +96,21 @@ func (o *Outbox) ended(from string, charge int, failed bool) {
 
 // The methods below need o.mu.
 
+func (o *Outbox) line(s *source) {
+	s.due = o.served + int64(s.steps[0].charge)
+	i := len(o.turns)
+	for i > 0 && o.turns[i-1].due > s.due {
+		i--
+	}
+	o.turns = slices.Insert(o.turns, i, s)
+}
+
 func (o *Outbox) sendWhatFits() {
 	window := min(leastWindow+int(o.paceNow(time.Now())), allWindows/max(o.workers(), 1))
 	for len(o.turns) > 0 && (o.underWay == 0 || o.underWay+o.turns[0].steps[0].charge <= window) {
 		s := o.turns[0]
 		name, w := s.name, s.steps[0]
-		o.underWay += w.charge
+		o.underWay, o.served = o.underWay+w.charge, o.served+int64(w.charge/len(o.turns))
 		done, charge := w.done, w.charge // so that the step's entries are not kept
 		o.Callbacks.Commit(w.step, func(receipt control.Receipt, err error) {
 			done(receipt, err)
@@ -107,7 +120,7 @@ func (o *Outbox) sendWhatFits() {
 			o.Callbacks.Commit(s.steps[0].step, s.steps[0].done)
 		}
 		if o.turns = slices.Delete(o.turns, 0, 1); len(s.steps) > 0 {
-			o.turns = append(o.turns, s)
+			o.line(s)
 		}
 	}
 }

@@ -123,3 +123,44 @@ func TestEveryChainSoonLearnsThatTheCatalogTakesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAdvertisementOfSomeThousandHashesDoesNotWaitForAStepOfEveryBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := wire.Blocking(New(&leader{pace: 2 * stepSize}, func() int { return 1 }))
+		var waits []func(context.Context) (control.Receipt, error)
+		for i := range 48 {
+			waits = append(waits, catalog.Commit(control.Step{Source: fmt.Sprint(i % 12), Runs: entries}))
+		}
+		time.Sleep(6 * time.Second)
+		began := time.Now()
+		_, err := catalog.Commit(control.Step{Source: "quiet", Runs: []index.Run{{Data: make([]byte, 4*lightStep)}}})(t.Context())
+		if err != nil || time.Since(began) > 2*time.Second {
+			t.Errorf("it got %v after %v", err, time.Since(began))
+		}
+		for _, wait := range waits {
+			if _, err := wait(t.Context()); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
+
+func TestSmallStepsCannotStarveALargeOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog, small := wire.Blocking(New(&leader{pace: 2 * stepSize}, func() int { return 1 })), []index.Run{{Data: make([]byte, 16*lightStep)}}
+		var chains sync.WaitGroup
+		end := time.Now().Add(time.Minute)
+		for chain := range 20 {
+			chains.Go(func() {
+				for time.Now().Before(end) {
+					_, _ = catalog.Commit(control.Step{Source: fmt.Sprint(chain), Runs: small})(t.Context()) // Only the large step's fate counts.
+				}
+			})
+		}
+		time.Sleep(5 * time.Second)
+		if _, err := catalog.Commit(control.Step{Source: "large", Runs: entries})(t.Context()); err != nil || time.Until(end) < 40*time.Second {
+			t.Errorf("it got %v, with %v of the others' minute left", err, time.Until(end))
+		}
+		chains.Wait()
+	})
+}
