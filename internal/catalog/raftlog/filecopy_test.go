@@ -1,13 +1,17 @@
 package raftlog
 
 import (
+	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/hushdex/hushdex/internal/catalog/raftlog/filespb"
 	"github.com/hushdex/hushdex/internal/sim/world"
@@ -250,5 +254,71 @@ func TestNoCheckpointIsBegunOnADiskThatIsNearlyFull(t *testing.T) {
 			t.Errorf("with %d bytes free: %v", free, err)
 		}
 		must(tables.close())
+	}
+}
+
+func TestTwoMembersCopyFilesAtOnce(t *testing.T) {
+	c, source, first := emptiedCluster(t)
+	_, followers := c.roles()
+	c.awaitChunks(first, 1).files.checking++
+	restartWith(followers[1], world.Image{})
+	c.awaitChunks(followers[1], 1)
+	if folders := foldersOf(source); len(folders) != 3 {
+		t.Errorf("the source has %v", folders)
+	}
+	machineOf(first).copying.files.checking--
+	machineOf(first).advanceFiles(machineOf(first).copying, nil)
+	c.awaitProgress(c.processes...)
+	c.expectNoLeftovers()
+}
+
+// The simulated disk never tears Pebble's folders, and cuts the power only between jobs.
+func TestAPowerCutAtAnyCallLeavesTheOldTableOrTheCopy(t *testing.T) {
+	random, disk := rand.New(rand.NewPCG(1, 0)), vfs.NewCrashableMem()
+	var recording atomic.Bool
+	var mu sync.Mutex
+	var images []*vfs.MemFS
+	source := openSaving(vfs.NewMem(), 0)
+	receiver := openSaving(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if recording.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			mu.Lock()
+			defer mu.Unlock()
+			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}))
+		}
+		return nil
+	})), 8<<10)
+	contents := func(t *tables) (keys string) {
+		must(t.view(func(r *reader) { keys = keysOf(r, nil, nil) }))
+		return keys
+	}
+	for _, tables := range []*tables{source, receiver} {
+		defer tables.close()
+		writeSome(tables, random, 200)
+		tables.flush()
+	}
+	wanted, c := []string{contents(receiver), contents(source)}, &checkpoint{chunkSize: maxChunkSize}
+	must(source.makeCheckpoint(c))
+	recording.Store(true)
+	folder := &incomingFolder{size: c.size}
+	for _, file := range c.files {
+		data := readAll(source.cfg.FS, path.Join(c.dir, file.name))
+		check, err := receiver.takeChunk(folder, chunk{&filespb.Chunk{Number: file.firstChunk, File: file.name, EndsFile: true}, data})
+		must(err)
+		must(check())
+	}
+	must(receiver.installFolder(folder, 0))
+	tendUntilRest(receiver)
+	recording.Store(false)
+	mu.Lock()
+	defer mu.Unlock()
+	for i, image := range images {
+		restarted := openSaving(image, 8<<10)
+		if err := restarted.damage(); err != nil {
+			t.Fatalf("after call %d: %v", i, err)
+		}
+		if checkFilter(t, restarted); !slices.Contains(wanted, contents(restarted)) || i == len(images)-1 && contents(restarted) != wanted[1] {
+			t.Errorf("after call %d, the table has other rows", i)
+		}
+		must(restarted.close())
 	}
 }
