@@ -1,12 +1,16 @@
 package raftlog
 
 import (
+	"log/slog"
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
 // Pebble does not export the name that it gives a compaction's files.
@@ -33,4 +37,30 @@ func TestOnlyUnhurriedCompactionsArePaced(t *testing.T) {
 			must(db.Close())
 		})
 	}
+}
+
+// unmergedFS keeps Pebble from compacting.
+type unmergedFS struct{ vfs.FS }
+
+func (unmergedFS) Tune(options *pebble.Options) { options.DisableAutomaticCompactions = true }
+
+// Pebble begins a compaction that is due as it opens, and waits for it.
+func TestAStartDoesNotWaitForAPacedCompaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, random := vfs.NewMem(), rand.New(rand.NewPCG(1, 0))
+		must(wal.MakeDir(disk, "catalog"))
+		for _, fs := range []vfs.FS{unmergedFS{disk}, disk} {
+			tables, began := newTables(Config{FS: fs, Dir: "catalog", Log: slog.New(slog.DiscardHandler)}), time.Now()
+			tables.pace.limiter.AllowN(began, compactionBurst)
+			must(tables.load(logExtent{last: 1}, func() {}))
+			if took := time.Since(began); took > 0 {
+				t.Errorf("the start waited %v", took)
+			}
+			for range 16 {
+				writeSome(tables, random, 100)
+				tables.flush()
+			}
+			must(tables.close())
+		}
+	})
 }

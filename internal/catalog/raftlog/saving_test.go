@@ -25,7 +25,6 @@ const savedFilterPath = "catalog/table-1/" + filterFile
 func openSaving(fs vfs.FS, memory int64) *tables {
 	must(wal.MakeDir(fs, "catalog"))
 	t := newTables(Config{FS: smallFS{fs}, Dir: "catalog", Log: slog.New(slog.DiscardHandler), CacheSize: 2 * memory})
-	t.pace.hurried.Store(true)
 	must(t.load(logExtent{last: 1}, func() {}))
 	return t
 }

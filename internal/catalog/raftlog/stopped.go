@@ -29,7 +29,6 @@ func OpenStopped(dir string) (*StoppedTable, error) {
 		return nil, err
 	}
 	s := &StoppedTable{tables: newTables(Config{FS: vfs.Default, Dir: dir, Log: slog.Default()}), lock: lock}
-	s.tables.pace.hurried.Store(true)
 	if err = s.tables.load(logExtent{}, func() {}); err == nil {
 		err = s.tables.view(func(r *reader) { s.Applied = r.applied().index })
 	}

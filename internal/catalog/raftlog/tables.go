@@ -242,6 +242,7 @@ func (t *tables) open(number uint64, readOnly bool) (g *tableDB, err error) {
 	}
 	g.options = options.Clone()
 	g.options.EnsureDefaults()
+	t.pace.hurried.Store(true) // Pebble waits for any compaction that is due. The member paces the later ones.
 	g.db, err = pebble.Open(t.path(number), options)
 	return g, err
 }
