@@ -94,8 +94,8 @@ func TestEveryDigitInEveryPlace(t *testing.T) {
 				break
 			}
 			for _, table := range tables {
-				got := identity()
-				if table.addMultiple(&got, s); !bytes.Equal(got.bytes(), want.Bytes()) {
+				got := edwards25519.NewIdentityPoint()
+				if table.addMultiple(got, s); !bytes.Equal(got.Bytes(), want.Bytes()) {
 					t.Fatalf("digits of %d bits give a wrong multiple for %x", table.digitBits, encoded)
 				}
 			}
@@ -126,9 +126,6 @@ func TestVerdictsHoldWhileKeysAreForgotten(t *testing.T) {
 }
 
 func TestTablesStayWithinTheirMemory(t *testing.T) {
-	if testing.Short() {
-		t.Skip("makes thousands of tables")
-	}
 	heap := func() int64 {
 		var stats runtime.MemStats
 		runtime.GC()
@@ -143,7 +140,7 @@ func TestTablesStayWithinTheirMemory(t *testing.T) {
 			v.use(encoded)
 		}
 	}
-	if mib := float64(heap()-before) / (1 << 20); len(v.keys) != mostKeys || mib < 30 || mib > 34 {
+	if mib := float64(heap()-before) / (1 << 20); len(v.keys) != mostKeys || mib < 40 || mib > 42 {
 		t.Errorf("%d keys take %.1f MiB", len(v.keys), mib)
 	} else {
 		t.Logf("%.1f MiB", mib)

@@ -15,12 +15,12 @@ import (
 )
 
 const (
-	// tableAfter is how often a key is used before it gets a table, which costs about two checks to make.
+	// tableAfter is how often a key is used before it gets a table, which costs about one check to make.
 	tableAfter = 4
-	// A key's table takes 7.5 KiB, so mostKeys bounds them all to 30 MiB. A worker may have thousands of busy publishers.
+	// A key's table takes 10 KiB, so mostKeys bounds them all to about 40 MiB. A worker may have thousands of busy publishers.
 	keyDigitBits, keyStride = 4, 8
 	mostKeys                = 4096
-	// The base point's takes 480 KiB.
+	// The base point's takes 640 KiB.
 	baseDigitBits = 8
 )
 
@@ -50,10 +50,10 @@ func (v *Verifier) Verify(key [ed25519.PublicKeySize]byte, message, signature []
 	}
 	digest := sha512.Sum512(slices.Concat(signature[:32], key[:], message))
 	k, _ := edwards25519.NewScalar().SetUniformBytes(digest[:]) // fails only for another length
-	r := identity()
-	negated.addMultiple(&r, k)
-	baseTable().addMultiple(&r, s)
-	return bytes.Equal(signature[:32], r.bytes())
+	r := edwards25519.NewIdentityPoint()
+	negated.addMultiple(r, k)
+	baseTable().addMultiple(r, s)
+	return bytes.Equal(signature[:32], r.Bytes())
 }
 
 // use returns the table of a key's negation, or nil if it has none.

@@ -3,7 +3,6 @@ package signature
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/sha512"
 	"encoding/hex"
 	"math/rand/v2"
 	"slices"
@@ -54,21 +53,15 @@ func TestOnlyAnUnchangedSignaturePasses(t *testing.T) {
 // Libraries differ on keys and signatures with a part of small order, and on encodings that are not canonical.
 func TestOddPointsAreJudgedAsByTheStandardLibrary(t *testing.T) {
 	var v Verifier
-	encoded, _ := hex.DecodeString("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05")
-	order8, _ := new(edwards25519.Point).SetBytes(encoded)
-	hashed := func(parts ...[]byte) *edwards25519.Scalar {
-		digest := sha512.Sum512(slices.Concat(parts...))
-		s, _ := edwards25519.NewScalar().SetUniformBytes(digest[:])
-		return s
-	}
-	secret, nonce, passed := hashed(), hashed(encoded), 0
+	order8 := &smallOrder[1]
+	secret, nonce, passed := scalarOf(), scalarOf(order8.Bytes()), 0
 	key, r := new(edwards25519.Point).ScalarBaseMult(secret), new(edwards25519.Point).ScalarBaseMult(nonce)
 	for i := range 256 {
 		if key.Add(key, order8); i%8 == 0 {
 			r.Add(r, order8)
 		}
 		message := []byte{byte(i)}
-		s := edwards25519.NewScalar().MultiplyAdd(hashed(r.Bytes(), key.Bytes(), message), secret, nonce)
+		s := edwards25519.NewScalar().MultiplyAdd(scalarOf(r.Bytes(), key.Bytes(), message), secret, nonce)
 		if agree(t, &v, key.Bytes(), message, slices.Concat(r.Bytes(), s.Bytes())) {
 			passed++
 		}
@@ -103,8 +96,8 @@ func TestTablesMultiplyAsTheLibraryDoes(t *testing.T) {
 	p := new(edwards25519.Point).ScalarBaseMult(draw())
 	for _, table := range []*table{newTable(p, keyDigitBits, keyStride), newTable(p, baseDigitBits, 1)} {
 		for _, s := range scalars {
-			got := identity()
-			if table.addMultiple(&got, s); !bytes.Equal(got.bytes(), new(edwards25519.Point).ScalarMult(s, p).Bytes()) {
+			got := edwards25519.NewIdentityPoint()
+			if table.addMultiple(got, s); !bytes.Equal(got.Bytes(), new(edwards25519.Point).ScalarMult(s, p).Bytes()) {
 				t.Fatalf("digits of %d bits give a wrong multiple for %x", table.digitBits, s.Bytes())
 			}
 		}
@@ -118,6 +111,11 @@ func BenchmarkVerify(b *testing.B) {
 	b.Run("standard", func(b *testing.B) {
 		for b.Loop() {
 			ed25519.Verify([]byte(private[32:]), message, signature)
+		}
+	})
+	b.Run("making a table", func(b *testing.B) {
+		for b.Loop() {
+			newTable(edwards25519.NewGeneratorPoint(), keyDigitBits, keyStride)
 		}
 	})
 	b.Run("table", func(b *testing.B) {

@@ -14,31 +14,30 @@ const scalarBits = 255
 type table struct {
 	digitBits, stride int
 	// rows has, in turn for each row i and each j from 1 to half the radix, the point times j × radix^(i × stride).
-	rows []addend
+	rows []edwards25519.Point
 }
 
 func newTable(p *edwards25519.Point, digitBits, stride int) *table {
 	t := &table{digitBits: digitBits, stride: stride}
 	half, unit := 1<<(digitBits-1), new(edwards25519.Point).Set(p)
-	multiples := make([]edwards25519.Point, (t.digits()+stride-1)/stride*half)
-	for row := multiples; len(row) > 0; row = row[half:] {
+	t.rows = make([]edwards25519.Point, (t.digits()+stride-1)/stride*half)
+	for row := t.rows; len(row) > 0; row = row[half:] {
 		row[0].Set(unit)
 		for j := 1; j < half; j++ {
 			row[j].Add(&row[j-1], unit)
 		}
 		unit.Set(&row[half-1])
 		for range digitBits*(stride-1) + 1 {
-			unit.Add(unit, unit)
+			unit.Double(unit)
 		}
 	}
-	t.rows = prepare(multiples)
 	return t
 }
 
 func (t *table) digits() int { return (scalarBits + t.digitBits - 1) / t.digitBits }
 
 // addMultiple adds the point times a scalar to sum. Unless the stride is 1, sum must be the identity.
-func (t *table) addMultiple(sum *point, scalar *edwards25519.Scalar) {
+func (t *table) addMultiple(sum *edwards25519.Point, scalar *edwards25519.Scalar) {
 	var padded [34]byte
 	copy(padded[:], scalar.Bytes())
 	var room [scalarBits]int8
@@ -51,12 +50,14 @@ func (t *table) addMultiple(sum *point, scalar *edwards25519.Scalar) {
 	}
 	for place := t.stride - 1; place >= 0; place-- {
 		for i, row := place, t.rows; i < len(digits); i, row = i+t.stride, row[radix/2:] {
-			if digit := int(digits[i]); digit != 0 {
-				sum.add(&row[max(digit, -digit)-1], digit < 0)
+			if digit := int(digits[i]); digit > 0 {
+				sum.Add(sum, &row[digit-1])
+			} else if digit < 0 {
+				sum.Subtract(sum, &row[-digit-1])
 			}
 		}
 		for range min(place, 1) * t.digitBits {
-			sum.double()
+			sum.Double(sum)
 		}
 	}
 }
