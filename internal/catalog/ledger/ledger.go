@@ -112,6 +112,10 @@ func applyCommand(x *rows.Tx, command wire.Command, scope wire.Scope) *wire.Refu
 		}
 		return refusal
 	case *wire.Announces:
+		for i := range *c {
+			a := &(*c)[i]
+			a.Open = policy.IsOpen(x.State, a.Open)
+		}
 		publishers, refusal := contacts.AnnounceAll(x, *c)
 		for _, id := range publishers {
 			recovery.Announced(x, id)

@@ -113,3 +113,13 @@ func tableAfter(t *testing.T, orders ...*operator.Command) table.Reader {
 	}
 	return restored
 }
+
+func TestARestoreKeepsAnUnsetThatMayHaveClosedTheIndex(t *testing.T) {
+	for before, kept := range map[string]bool{"true": true, "false": false, "": false} {
+		unset := &LaterCommand{Logged: wire.Logged{Command: &operator.Command{Verb: operator.Configure, Name: "open"}}}
+		markRestrictions([]*LaterCommand{unset}, tableAfter(t, &operator.Command{Verb: operator.Configure, Name: "open", Value: before}))
+		if unset.Kept() != kept {
+			t.Errorf("where open was %q, kept is %v", before, !kept)
+		}
+	}
+}

@@ -16,7 +16,7 @@ func Restricting(s *rows.State, o, defaults *operator.Command) wire.Command {
 	switch {
 	case o.Verb == operator.SetStanding && (o.Standing == operator.Denied || o.Standing == operator.Unlisted && s.Policy(o.Peer).Standing != operator.Denied),
 		o.Verb == operator.AllowServing && o.Publisher != o.Peer && SignsFor(s, o.Publisher, o.Peer),
-		o.Verb == operator.Configure && o.Name == settings.Open && !settings.Values{o.Name: o.Value}.Bool(o.Name, true),
+		o.Verb == operator.Configure && o.Name == settings.Open && mayClose(s, o.Value),
 		o.Verb == operator.RevokePublisher, o.Verb == operator.SetOnMissing && o.OnMissing == operator.MissingWaits:
 		return o
 	case o.Verb == operator.SetQuota || o.Verb == operator.AmendQuota:

@@ -54,3 +54,11 @@ func Configure(x *rows.Tx, name, value string) *wire.Refusal {
 	x.Set(rows.Key(rows.SettingSpace, name), &settingRow{all[name]})
 	return nil
 }
+
+// mayClose reports whether a new value of open admits nobody new. Unsetting it leaves that to the workers' flags, so it counts only in an index that the log has opened.
+func mayClose(s *rows.State, value string) bool {
+	if value == "" {
+		return IsOpen(s, false)
+	}
+	return !settings.Values{settings.Open: value}.Bool(settings.Open, true)
+}

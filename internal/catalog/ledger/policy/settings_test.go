@@ -20,8 +20,12 @@ func refusedAs(err error, cause wire.Cause) bool {
 	return is && refusal.Cause == cause
 }
 
+func announcement(open bool) *wire.Announce {
+	return &wire.Announce{Publisher: ledgertest.Provider, Ad: ledgertest.Name(1), Addrs: []string{"/dns4/example.org/https"}, Open: open}
+}
+
 func announce(c *ledgertest.Catalog, open bool) error {
-	return ledgertest.Send(c, auth.Ingest, &wire.Announce{Publisher: ledgertest.Provider, Ad: ledgertest.Name(1), Addrs: []string{"/dns4/example.org/https"}, Open: open})
+	return ledgertest.Send(c, auth.Ingest, announcement(open))
 }
 
 func TestTheLogOverrulesAWorkerThatHasNotHeardWhoMayPublish(t *testing.T) {
@@ -31,6 +35,9 @@ func TestTheLogOverrulesAWorkerThatHasNotHeardWhoMayPublish(t *testing.T) {
 	}
 	if err := announce(c, true); !refusedAs(err, wire.Forbidden) {
 		t.Errorf("an open worker's announce to a closed index: %v", err)
+	}
+	if err := ledgertest.Send(c, auth.Ingest, &wire.Announces{*announcement(true)}); !refusedAs(err, wire.Forbidden) {
+		t.Errorf("an open worker's batch of announces to a closed index: %v", err)
 	}
 	if err := ledgertest.Send(c, auth.Ingest, ledgertest.Advance(0, ledgertest.Add(1, "c"))); !refusedAs(err, wire.Outdated) {
 		t.Errorf("an open worker's step in a closed index: %v", err)
