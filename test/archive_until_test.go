@@ -122,3 +122,31 @@ func TestGoingBackUndoesRemovalsAndKeepsTakedowns(t *testing.T) {
 	past.r.expect(logged)
 	past.r.expect(late, p.record("late", "m"))
 }
+
+func TestGoingBackInAClosedIndexKeepsTrackOfProvidersAllowedLater(t *testing.T) {
+	t.Parallel()
+	options := local.Options{Nodes: 3}
+	c := startArchived(t, options)
+	past := c.emptyBeside(options)
+	c.publish("before")()
+	c.order(0, "", "settings", "set", "open", "false")
+	c.order(0, "whole new copy", "archive", "snapshot")
+	point := fmt.Sprint(c.status().Published)
+
+	newcomer := newProvider(t, "newcomer", c.p.ingest)
+	hashes := newcomer.hashes(10)
+	c.order(0, "", "provider", "allow", newcomer.id.String())
+	newcomer.add("c", "m", hashes)
+	newcomer.publish()
+	c.offline(0, "is followed there once ingestion resumes", "catalog", "restore", "--dir", past.members[0].Dir, "--until", point, "--into", past.url)
+
+	startAll(t, past.Processes...)
+	awaitStatus(t, past.Cluster, 1, "ingestion is paused")
+	past.order(0, "ingestion goes on", "ingest", "resume")
+	newcomer.ingest = past.URLs(auth.Ingest)[0]
+	newcomer.await(newcomer.head, "waiting") // although the workers have --open
+	past.r.expect(hashes)
+	past.order(0, "", "provider", "allow", newcomer.id.String())
+	newcomer.await(newcomer.head, "acknowledged") // with no new announce
+	past.r.expect(hashes, newcomer.record("c", "m"))
+}

@@ -105,7 +105,9 @@ func applyCommand(x *rows.Tx, command wire.Command, scope wire.Scope) *wire.Refu
 		if c.Followed {
 			return recovery.Recall(x, c)
 		}
-		c.Open = policy.IsOpen(x.State, c.Open)
+		if !c.Restored {
+			c.Open = policy.IsOpen(x.State, c.Open)
+		}
 		refusal := contacts.Announce(x, c)
 		if refusal == nil {
 			recovery.Announced(x, c.Publisher)

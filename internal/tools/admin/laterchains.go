@@ -59,7 +59,9 @@ func (l laterChains) take(logged wire.Logged) {
 		delete(l.last, step.Publisher)
 	case step.Progress.Head.Defined() && len(step.Progress.Addrs) > 0:
 		// It is open, so that a chain which the original allowed later waits until this index allows it too.
-		l.last[step.Publisher] = wire.Announce{Publisher: step.Publisher, Ad: step.Progress.Head, Addrs: step.Progress.Addrs, Open: true, Forked: step.Progress.Forked}
+		l.last[step.Publisher] = wire.Announce{
+			Publisher: step.Publisher, Ad: step.Progress.Head, Addrs: step.Progress.Addrs, Open: true, Restored: true, Forked: step.Progress.Forked,
+		}
 		first, read := l.firstAddrs[step.Publisher]
 		if !read && len(step.Ops) > 0 {
 			l.firstAddrs[step.Publisher] = step.Progress.Addrs

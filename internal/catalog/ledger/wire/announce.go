@@ -51,6 +51,8 @@ type Announce struct {
 	Addrs     []string
 	// Open admits publishers that are not on the allow list.
 	Open bool
+	// Restored is set by a restore to an earlier point, for a chain that the original read later. Open then counts whatever the log's setting is.
+	Restored bool
 	// Followed is a worker's word that the chain had been followed to Ad before the index was restored.
 	Followed bool
 	// Forked goes with it, and is the chain's Progress.Forked of that time.
@@ -63,7 +65,11 @@ func (a *Announce) Code(c *coding.Coder) {
 	coding.Text(c, &a.Publisher)
 	c.CID(&a.Ad)
 	coding.List(c, &a.Addrs, coding.Text)
-	c.Flag(&a.Open)
+	if c.Has(coding.Seventh) {
+		c.Flags(&a.Open, &a.Restored)
+	} else {
+		c.Flag(&a.Open)
+	}
 	if c.Has(coding.Sixth) {
 		c.Flag(&a.Followed)
 		if a.Followed {
