@@ -261,6 +261,11 @@ func expectOtherValuesToBeValid(t *testing.T) {
 }
 
 func TestTheChartRefusesValuesThatCannotWork(t *testing.T) {
+	for _, name := range []string{"1st", "a.b"} {
+		if _, err := run("helm", "template", name, chart, "--set", "image=hushdex"); !strings.Contains(fmt.Sprint(err), "must begin with a letter") {
+			t.Errorf("a release named %s: %v", name, err)
+		}
+	}
 	for set, want := range map[string]string{
 		"image=":                  "deploy/Dockerfile",
 		"nodes.replicas=6":        "nodes",
@@ -272,6 +277,12 @@ func TestTheChartRefusesValuesThatCannotWork(t *testing.T) {
 		"node.settings.zone=a":    "the chart sets that itself",
 		"relay.replicas=1":        "relay.settings.index",
 		"prometheus.enabled=true": "prometheus.from",
+		"node.storage=null":       "storage",
+		"node.storage=":           "/node/storage",
+		"node.memory=16":          "/node/memory",
+		"node.memory=512m":        "/node/memory",
+		"ingest.replicas=null":    "replicas",
+		"archive.secret=a":        "archive.url",
 	} {
 		_, err := run("helm", "template", "index", chart, "--set", "image=hushdex", "--set", set)
 		if _, message, _ := strings.Cut(fmt.Sprint(err), "Error:"); !strings.Contains(message, want) {

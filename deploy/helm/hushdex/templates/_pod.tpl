@@ -55,7 +55,7 @@ tolerations: {{ .tolerations | default list | toJson }}
     "dir" "/data/hushdex" "credentials" "/credentials" "catalog" (include "hushdex.members" .root)) }}
   {{- if not $values.trial }}{{ $_ := set $flags "config" "/zone/zone.yaml" }}{{ end }}
 {{- end }}
-{{- range $name := list "name" "dir" "listen" "mesh" "credentials" "catalog" "config" "zone" }}
+{{- range $name := list "name" "dir" "listen" "mesh" "credentials" "catalog" "config" "zone" "check" }}
   {{- if hasKey $given $name }}{{ fail (printf "%s.settings.%s: the chart sets that itself." $.role $name) }}{{ end }}
 {{- end }}
 {{- if and $values.archive.url (has .role (list "catalog" "node")) }}{{ $_ := set $flags "archive" $values.archive.url }}{{ end }}

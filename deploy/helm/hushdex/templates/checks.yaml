@@ -2,6 +2,8 @@
 {{- $roles := include "hushdex.roles" . | splitList " " | compact }}
 {{- if not $roles }}{{ fail "With node.replicas 0 the chart installs only a relay or a gateway, and neither has replicas." }}{{ end }}
 {{- if gt (len .Release.Name) 44 }}{{ fail "The release's name may have at most 44 characters." }}{{ end }}
+{{- if not (regexMatch "^[a-z][-a-z0-9]*$" .Release.Name) }}{{ fail "The release's name must begin with a letter and have no dot, since Services are named after it." }}{{ end }}
+{{- if and .Values.archive.secret (not .Values.archive.url) }}{{ fail "archive.secret is set and archive.url is not, so nothing would be archived." }}{{ end }}
 {{- if and .Values.prometheus.enabled (not .Values.prometheus.from) }}
   {{- fail "Set prometheus.from to the addresses that Prometheus may have, or the pods would refuse it." }}
 {{- end }}

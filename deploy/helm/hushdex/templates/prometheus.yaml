@@ -27,7 +27,7 @@ spec:
 apiVersion: monitoring.coreos.com/v1
 kind: PrometheusRule
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ quote .Release.Name }}
   labels: {{ toJson .Values.prometheus.labels }}
 spec: {{- .Files.Get "alerts.yml" | nindent 2 }}
 {{- end }}
