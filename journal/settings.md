@@ -38,10 +38,12 @@ Disagreement is a problem only for `--open`. For the others it is a notice, beca
 
 `--allow-private` stays a flag, since it guards one machine's network. `--log-retention` sizes one member's files.
 
-Two wrong turns:
+Wrong turns:
 
 - A worker that had not yet had a heartbeat answered 503 in place of 403. Two existing tests refused that. The ledger now admits the announce by its own setting, so the worker's knowledge does not matter.
 - The ledger then replaced `open` in every query. But `catalog open` asks with `open` set to find all publishers that a restore lacks, and would have overlooked some in a closed index. A query is now only widened.
+- It also replaced `open` in the announces by which `restore --until` keeps track of later chains. In a closed index, a provider that was allowed after the point then had to announce again. Those announces are now marked.
+- Announces in a batch kept their worker's value, and `--until` undid a later `settings unset open`, which reopened an index whose workers' flags had closed it.
 
 ## Staying within a cgroup
 
@@ -63,4 +65,6 @@ A fixed limit has a cost: a large heap beside a large cache that is not full wou
 | From then on, lend the heap all that the cache has not filled (202e2dba) | 1 of 3. The cache fills faster than the heap shrinks. |
 | **Always lend it that, but for 1 to 2 GiB** | A cache this small lends nothing, so this is the fixed limit of the table above. |
 
-A node's live memory during a bulk load is still not scaled to its limit, which is why 384 MiB fails.
+A node's live memory during a bulk load is still not scaled to its limit, which is why 384 MiB fails. So a node refuses to start with under 512 MiB.
+
+The limit at first took a member's whole cache to be outside the heap. Without cgo, as in the image, Pebble's half of it is on the heap, and so counted twice. By arithmetic, a full cache of over 62% of the memory would have kept the collector running without pause.

@@ -6,10 +6,12 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/procfs"
 
+	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/platform/race"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
@@ -28,6 +30,18 @@ func newCgroup(t *testing.T, controller, limit string, value int) string {
 	t.Cleanup(func() { os.Remove(dir) })
 	check(os.WriteFile(filepath.Join(dir, limit), fmt.Append(nil, value), 0))
 	return filepath.Join(dir, "cgroup.procs")
+}
+
+func TestANodeRefusesACgroupInWhichALoadWouldKillIt(t *testing.T) {
+	if race.Enabled || runtime.GOOS != "linux" {
+		t.Skip("this needs Linux, and the race detector's own memory has no bound")
+	}
+	t.Parallel()
+	files, _ := settingsFiles(t)
+	join := fmt.Sprintf(`echo $$ >%s; exec "$@"`, newCgroup(t, "memory", "memory.limit_in_bytes", 384<<20))
+	if o := run(t, "sh", "-ec", join, "sh", localtest.Binary(t), "node", "--config", files["node"], "--check"); o.code != 2 || !strings.Contains(o.stderr, "at least 512 MiB") {
+		t.Errorf("%+v", o)
+	}
 }
 
 func TestServersSizeThemselvesToTheirCgroup(t *testing.T) {
@@ -53,7 +67,11 @@ func TestServersSizeThemselvesToTheirCgroup(t *testing.T) {
 					return err
 				}
 				heap, threads := metric(url, "go_gc_gomemlimit_bytes"), metric(url, "go_sched_gomaxprocs_threads")
-				if want := float64((memory - cacheMiB<<20) / 5 * 4); heap != want || threads > cores {
+				offHeap := int64(cacheMiB) << 20
+				if server == "catalog" {
+					offHeap = raftlog.OffHeap(offHeap)
+				}
+				if want := float64((memory - offHeap) / 5 * 4); heap != want || threads > cores {
 					return fmt.Errorf("a heap of %v bytes, want %v, and %v threads", heap, want, threads)
 				}
 				return nil

@@ -57,6 +57,8 @@ func TestEveryServerChecksItsSettingsWithoutStarting(t *testing.T) {
 	}
 	for _, bad := range [][2]string{
 		{"node", "PREFER_OWN_ZONE=true"}, {"node", "LISTEN=0.0.0.0:7400"}, {"node", "MESH=7401"}, {"front", "CREDENTIALS=/missing"}, {"catalog", "NODES=2"},
+		{"catalog", "ADVERTISE=127.0.0.1:4"}, {"catalog", "ARCHIVE=s3://b?regoin=a"}, {"node", "ARCHIVE=s3://b?regoin=a"}, {"node", "ADVERTISE=a:74001"},
+		{"node", "DIR=" + filepath.Dir(data)}, {"ingest", "DIR=" + files["ingest"]}, {"copy", "DIR=" + files["copy"]}, {"up", "DIR=" + files["up"]},
 		{"ingest", "POLL=0s"}, {"relay", "LISTEN=0.0.0.0:7380"}, {"gateway", "RELAY="}, {"copy", "PIN=x"}, {"up", "ARCHIVE=x"}, {"export", "LOG_FORMAT=xml"},
 	} {
 		if o := run(t, "env", "HUSHDEX_"+bad[1], localtest.Binary(t), bad[0], "--config", files[bad[0]], "--check"); o.code != 2 || o.stdout != "" {

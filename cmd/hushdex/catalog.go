@@ -14,6 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/catalog/placement"
+	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -75,7 +76,7 @@ func init() {
 			return err
 		}
 		cfg.CacheSize = int64(cache) << 20
-		process.KeepWithinMemory(uint64(cfg.CacheSize))
+		process.KeepWithinMemory(uint64(raftlog.OffHeap(cfg.CacheSize)))
 		for _, addr := range *gone {
 			cfg.Gone = append(cfg.Gone, loop.Addr(addr))
 		}
@@ -85,6 +86,14 @@ func init() {
 }
 
 func runCatalog(ctx context.Context, common *process.Flags, cfg catalog.Config) error {
+	if cfg.Archive.URL != "" {
+		store, err := objects.Open(ctx, cfg.Archive.URL)
+		if err != nil {
+			return fmt.Errorf("--archive: %w", err)
+		}
+		defer store.Close()
+		cfg.Archive.Archive = archive.New(store)
+	}
 	p, err := common.Start(ctx)
 	if err != nil {
 		return err
@@ -92,12 +101,7 @@ func runCatalog(ctx context.Context, common *process.Flags, cfg catalog.Config) 
 	defer p.Close()
 	cfg.Self, cfg.URL, cfg.Members, cfg.Dir, cfg.Log, cfg.Metrics = p.Mesh, p.URL, p.Catalog, p.Dir, p.Log, p.Metrics
 	if cfg.Archive.URL != "" {
-		store, err := objects.Open(ctx, cfg.Archive.URL)
-		if err != nil {
-			return fmt.Errorf("--archive: %w", err)
-		}
-		defer store.Close()
-		cfg.Archive.Archive, cfg.Archive.Context = archive.New(store), p.Loop.Context()
+		cfg.Archive.Context = p.Loop.Context()
 		keys, err := admin.ArchiveKeys(p.Credential)
 		if err != nil {
 			return err

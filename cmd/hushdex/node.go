@@ -37,6 +37,9 @@ import (
 // it is not ready and forwards every lookup, so that load balancers and clients can turn away.
 const resignGrace = 200 * time.Millisecond
 
+// leastNodeMemory is the least in which a node was seen to last through a bulk load. See journal/settings.md.
+const leastNodeMemory = 512 << 20
+
 func init() {
 	command := &cobra.Command{
 		Use:   "node",
@@ -127,7 +130,19 @@ func (f *nodeFlags) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if memory, err := process.Memory(); err == nil && !f.isFront && memory < leastNodeMemory {
+		return fmt.Errorf("this machine or container has %d MiB of memory, and a node needs at least %d MiB, or a bulk load would get it killed", memory>>20, leastNodeMemory>>20)
+	}
 	process.UseHugePages()
+	var location archival.Location
+	if f.archiveURL != "" {
+		store, err := objects.Open(ctx, f.archiveURL)
+		if err != nil {
+			return fmt.Errorf("--archive: %w", err)
+		}
+		defer store.Close()
+		location.Archive = new(archive.New(store))
+	}
 	p, err := f.common.Start(ctx)
 	if err != nil {
 		return err
@@ -141,15 +156,7 @@ func (f *nodeFlags) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	location := archival.Location{Context: p.Loop.Context()}
-	if f.archiveURL != "" {
-		store, err := objects.Open(ctx, f.archiveURL)
-		if err != nil {
-			return fmt.Errorf("--archive: %w", err)
-		}
-		defer store.Close()
-		location.Archive = new(archive.New(store))
-	}
+	location.Context = p.Loop.Context()
 	accounts := access.NewAccounts()
 	shards, err := replica.Open(p.Loop, replica.Config{
 		Node: index.Node{Name: p.Name, Zone: f.zone, Mesh: string(p.Mesh), URL: p.URL}, HostLocks: locks,

@@ -95,7 +95,7 @@ func up(cmd *cobra.Command, o local.Options, cache cacheSize, demo bool) (err er
 	if _, err := objects.Parse(o.Archive); err != nil && cmd.Flags().Changed("archive") {
 		return fmt.Errorf("--archive: %w", err)
 	}
-	if err := process.EndCheck(ctx); err != nil {
+	if err := process.EndCheckAt(ctx, o.Dir); err != nil {
 		return err
 	}
 	if cmd.Flags().Changed("archive") {

@@ -3,7 +3,10 @@ package process
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"net"
+	"os"
 )
 
 // ErrChecked is what a server ends with under OnlyChecking, if it has found nothing wrong.
@@ -22,6 +25,18 @@ func EndCheck(ctx context.Context) error {
 		return ErrChecked
 	}
 	return nil
+}
+
+// EndCheckAt is EndCheck for a server that would next make or open its folder. A check fails if dir cannot be one.
+func EndCheckAt(ctx context.Context, dir string) error {
+	checked := EndCheck(ctx)
+	if checked == nil {
+		return nil
+	}
+	if _, err := os.ReadDir(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("--dir: %w", err)
+	}
+	return checked
 }
 
 // CheckAddress returns an error if addr could not be listened on anywhere. It asks no name server.

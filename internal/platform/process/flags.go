@@ -78,7 +78,28 @@ func (f *Flags) check() error {
 		checkListener("mesh", f.mesh, f.advertise != ""),
 		checkListener("listen", f.listen, f.advertise != "" || f.url != ""),
 		checkListener("pprof", cmp.Or(f.pprof, ":0"), true),
+		f.checkAdvertised(),
 	)
+}
+
+// checkAdvertised checks the mesh address that the process will give to others, unless the system is to choose its port.
+func (f *Flags) checkAdvertised() error {
+	addr := f.advertise
+	if _, _, err := net.SplitHostPort(addr); err != nil { // no port
+		host, service, _ := net.SplitHostPort(f.mesh) // checkListener reports a mistake in it
+		port, _ := net.LookupPort("tcp", service)
+		if port == 0 {
+			return nil
+		}
+		addr = net.JoinHostPort(cmp.Or(strings.Trim(f.advertise, "[]"), host), strconv.Itoa(port))
+	}
+	if err := CheckAddress(addr); err != nil {
+		return fmt.Errorf("--advertise: %w", err)
+	}
+	if f.role == auth.Catalog && !slices.Contains(f.catalog, addr) {
+		return fmt.Errorf("this member's address %s is not among the members %v: check --catalog, --advertise and --mesh", addr, f.catalog)
+	}
+	return nil
 }
 
 // checkListener takes whether others know how to reach the listener without its own address.

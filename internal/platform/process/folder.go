@@ -63,32 +63,43 @@ func claimFolder(dir string, role auth.Role) error {
 	return err
 }
 
-// markFolder makes dir that of a role, unless it holds files that are not that role's: every role deletes files in its folder.
+// markFolder makes dir that of a role, unless inspectFolder objects.
 func markFolder(dir string, role auth.Role) error {
-	files := os.DirFS(dir)
-	marks, err := fs.Glob(files, markPrefix+"*")
-	if err != nil {
+	if marked, err := inspectFolder(dir, role); marked || err != nil {
 		return err
-	}
-	for _, mark := range marks {
-		if needed := markedVersion(mark, role); needed > version.Program {
-			return fmt.Errorf("--dir %s is of a cluster at version %d, and this program knows versions up to %d: run the release that the catalog's members run", dir, needed, version.Program)
-		} else if needed == 0 && mark != markPrefix+string(role) {
-			return fmt.Errorf("--dir %s belongs to a process of role %q: give this one a folder of its own", dir, strings.TrimPrefix(mark, markPrefix))
-		}
-	}
-	if len(marks) > 0 {
-		return nil
-	}
-	if name, err := layouts[role].foreignFile(files); err != nil {
-		return fmt.Errorf("--dir %s: %w", dir, err)
-	} else if name != "" {
-		return fmt.Errorf("--dir %s holds %q, which is not this role's: give it an empty folder, since it deletes files there", dir, name)
 	}
 	if err := createMark(dir, markPrefix+string(role)); diskio.Classify(err) != diskio.NoRoom {
 		return err
 	}
 	return nil // a process must start on a full disk, and the next start marks it
+}
+
+// inspectFolder returns an error if dir holds files that are not a role's: every role deletes files in its folder. It changes nothing.
+func inspectFolder(dir string, role auth.Role) (marked bool, _ error) {
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	files := os.DirFS(dir)
+	marks, err := fs.Glob(files, markPrefix+"*")
+	if err != nil {
+		return false, err
+	}
+	for _, mark := range marks {
+		if needed := markedVersion(mark, role); needed > version.Program {
+			return false, fmt.Errorf("--dir %s is of a cluster at version %d, and this program knows versions up to %d: run the release that the catalog's members run", dir, needed, version.Program)
+		} else if needed == 0 && mark != markPrefix+string(role) {
+			return false, fmt.Errorf("--dir %s belongs to a process of role %q: give this one a folder of its own", dir, strings.TrimPrefix(mark, markPrefix))
+		}
+	}
+	if len(marks) > 0 {
+		return true, nil
+	}
+	if name, err := layouts[role].foreignFile(files); err != nil {
+		return false, fmt.Errorf("--dir %s: %w", dir, err)
+	} else if name != "" {
+		return false, fmt.Errorf("--dir %s holds %q, which is not this role's: give it an empty folder, since it deletes files there", dir, name)
+	}
+	return false, nil
 }
 
 func createMark(dir, name string) error {

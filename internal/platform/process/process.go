@@ -3,8 +3,10 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -148,6 +150,10 @@ func (f *Flags) Start(ctx context.Context) (*Process, error) {
 		}
 	}
 	p.lock, err = Lock(ctx, f.dir)
+	if errors.Is(err, ErrChecked) {
+		_, unfit := inspectFolder(f.dir, f.role)
+		return nil, cmp.Or(unfit, err)
+	}
 	if err != nil {
 		return nil, err
 	}

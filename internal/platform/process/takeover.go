@@ -51,7 +51,7 @@ func Listen(ctx context.Context, addr string) (listener net.Listener, err error)
 func Lock(ctx context.Context, dir string) (*os.File, error) { return lockOn(ctx, vfs.Default, dir) }
 
 func lockOn(ctx context.Context, disk vfs.FS, dir string) (*os.File, error) {
-	if err := EndCheck(ctx); err != nil {
+	if err := EndCheckAt(ctx, dir); err != nil {
 		return nil, err
 	}
 	if err := wal.MakeDir(disk, dir); err != nil {
