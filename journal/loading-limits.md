@@ -85,7 +85,7 @@ We loaded 2^28 hashes, or 570 million entries in 125,000 contexts, into 72 one-c
 
 **More workers made it slower.** Each sent the steps of 16 chains, and the leader holds 128 MiB. With eight it turned away 116 steps a second, and took 62. A chain then fetched and sealed everything again, so the leader received 329 MB/s to log 45. Each worker now has an outbox (`ingest/outbox`), whose window is what it committed in the last second, and at most its share of the leader's room. Nothing was turned away after that. A least window of 4 MiB failed in the unit test, with eight workers at 10 MiB/s, so it is 2. At first the chains took plain turns, so a new advertisement of a few thousand hashes waited for a step of every backlog: 7.5 s in a test with 12 of them at 4 MiB/s. They now get equal bytes, which makes that under 2 s.
 
-**With two, the leader's link was full.** It sent 273 MB/s, and so did a bare program between the same machines. Two copies went to the other members, and a third of three copies to the nodes. Nodes now leave the leader when their feeds are large, and its link carried 206 MB/s for an eighth more entries. This was not run apart from the outbox, but without it the link would have allowed 3.3 million.
+**With two, the leader's link was full.** It sent 273 MB/s, and so did a bare program between the same machines. Two copies went to the other members, and a third of three copies to the nodes. Nodes now leave the leader when their feeds are large, and its link carried 206 MB/s for an eighth more entries. This was not run apart from the outbox, but without it the link would have allowed 3.3 million. A node leaves at most once in 30 s, since one that only the leader can feed would otherwise wait for a timeout after every feed.
 
 **A long chain waited for its publisher 60% of the time, with 5 to 8 requests under way of the 32 allowed.** Chunks link to each other, so an advertisement of a million hashes takes 61 round trips. Meanwhile the 31 after it were complete, and filled the window. They no longer count, within the same memory.
 

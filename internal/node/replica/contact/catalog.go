@@ -26,6 +26,8 @@ const (
 	slowFetches = 8
 	// A feed of bulkFeed bytes is slow from any member. Only a bulk load has one in every round.
 	bulkFeed = 512 << 10
+	// A node leaves the leader at most once in leavePeriod. If it is back so soon, the others cannot feed it, and each try costs a timeout.
+	leavePeriod = 30 * time.Second
 )
 
 // A Catalog is what one node knows of the catalog. Its methods run on the loop.
@@ -40,6 +42,8 @@ type Catalog struct {
 	feeder int
 	// slowFetches counts its replies since its last quick one.
 	slowFetches int
+	// leaveAt is when the node may next turn from the leader for being busy.
+	leaveAt time.Duration
 	// reportAt is when to ask for a notice next. awaiting is set from asking until a reply.
 	reportAt    time.Duration
 	awaiting    bool
@@ -262,7 +266,8 @@ func (c *Catalog) NoteFetch(took time.Duration, size int) {
 		if c.slowFetches++; c.slowFetches >= slowFetches {
 			c.NextFeeder()
 		}
-	case n > 1 && c.members[c.feeder%n] == c.leader:
+	case n > 1 && c.members[c.feeder%n] == c.leader && c.env.Now() >= c.leaveAt:
+		c.leaveAt = c.env.Now() + leavePeriod
 		c.feeder, c.slowFetches = c.feeder+1+c.env.Rand().IntN(n-1), 0
 	}
 }

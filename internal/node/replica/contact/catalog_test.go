@@ -2,6 +2,7 @@ package contact
 
 import (
 	"testing"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica/internal/scripted"
@@ -117,6 +118,7 @@ func TestInABulkLoadNodesLeaveTheLeaderForTheOtherMembers(t *testing.T) {
 	env, c := ledByM2(t)
 	fed := map[loop.Addr]int{}
 	for range 40 {
+		env.Run(leavePeriod)
 		c.UseFeeder("m2")
 		for range 2 * slowFetches {
 			c.NoteFetch(2*nearFetch, bulkFeed)
@@ -126,5 +128,22 @@ func TestInABulkLoadNodesLeaveTheLeaderForTheOtherMembers(t *testing.T) {
 	}
 	if fed["m2"] > 0 || min(fed["m1"], fed["m3"]) < 20*slowFetches {
 		t.Errorf("the fetches went to %v", fed)
+	}
+}
+
+// Each try of another member costs such a node a timeout.
+func TestANodeThatOnlyTheLeaderCanFeedSeldomTriesTheOthers(t *testing.T) {
+	env, c := ledByM2(t)
+	tries := 0
+	for range 60 {
+		c.UseFeeder("m2")
+		c.NoteFetch(2*nearFetch, bulkFeed)
+		if c.SendToFeeder(replication.Fetch{}); scripted.Take[replication.Fetch](env)[0].To != "m2" {
+			tries++
+		}
+		env.Run(time.Second)
+	}
+	if tries != 2 {
+		t.Errorf("it left the leader %d times in a minute", tries)
 	}
 }
