@@ -30,18 +30,25 @@ func RaisePriority(ctx context.Context, busy func() bool, log *slog.Logger) {
 		return
 	}
 	p := priority{idleTime: idleTime, setNice: setNice}
-	for ticks := time.Tick(priorityPeriod); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			_ = p.adjust(false) // the process is ending anyway
 			return
-		case <-ticks:
+		case <-time.After(untilNextPeriod(time.Now())):
 		}
 		if err := p.adjust(busy()); err != nil {
 			log.Info("lookups have no priority over other processes; if they share cores, allow it with LimitNICE=-20 or ulimit -e 40", "error", err)
 			return
 		}
 	}
+}
+
+// untilNextPeriod goes by the wall clock, so that all processes of a machine see the same idle time, and change their
+// priority together. One that was a step below another on its core would get a twentieth of that core meanwhile.
+func untilNextPeriod(now time.Time) time.Duration {
+	// A period that began late, or met a change of the clock, is not followed by one too short to see idle time in.
+	return now.Add(priorityPeriod * 3 / 2).Truncate(priorityPeriod).Sub(now.Round(0))
 }
 
 // A priority follows the idle time of a process's cores.

@@ -99,3 +99,13 @@ func TestLookupsThatComeAndGoKeepNoPriorityOnFullCores(t *testing.T) {
 		}
 	}
 }
+
+func TestProcessesEndTheirPeriodsTogether(t *testing.T) {
+	for started := time.Duration(0); started < time.Second; started += 37 * time.Millisecond {
+		now := time.Unix(1_800_000_000, 0).Add(started)
+		wait := untilNextPeriod(now)
+		if (started+wait)%priorityPeriod != 0 || wait < priorityPeriod/2 || wait > priorityPeriod*3/2 {
+			t.Errorf("a process that is %v into a second waits %v", started, wait)
+		}
+	}
+}
