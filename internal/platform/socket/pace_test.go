@@ -46,3 +46,46 @@ func TestAPatientPollerRestsForAFewBusyClients(t *testing.T) {
 		}
 	}
 }
+
+func TestRoundsGetLongerOnlyWhileOneCoreIsShortOfTime(t *testing.T) {
+	// run plays a second in which each round takes some time whatever it holds, and 20 µs for each request.
+	run := func(p *pace, now time.Time, perSecond int, askers []uint32, eachRound time.Duration) time.Time {
+		asker := 0
+		for end, took := now.Add(time.Second), restLength; now.Before(end); now = now.Add(took) {
+			p.rests(now)
+			requests := int(took.Seconds() * float64(perSecond))
+			for range requests {
+				p.count(&askers[asker%len(askers)])
+				asker++
+			}
+			work := eachRound + time.Duration(requests)*20*time.Microsecond
+			took = max(work, p.length())
+			p.asleep += took - work
+		}
+		return now
+	}
+	for _, c := range []struct {
+		name              string
+		pace              pace
+		perSecond, askers int
+		want              time.Duration
+	}{
+		{"with time to spare", pace{oneCore: true}, 10_000, 5000, time.Millisecond},
+		{"busy", pace{oneCore: true}, 22_000, 5000, 2 * time.Millisecond},
+		{"busier", pace{oneCore: true}, 30_000, 5000, 4 * time.Millisecond},
+		{"overloaded", pace{oneCore: true}, 49_000, 5000, 4 * time.Millisecond},
+		{"callers that await each answer, whom the longest would hold back", pace{oneCore: true}, 30_000, 300, 2 * time.Millisecond},
+		{"several cores", pace{}, 30_000, 5000, time.Millisecond},
+		{"patient", pace{Rests: Rests{Patient: true}, oneCore: true}, 30_000, 5000, time.Millisecond},
+	} {
+		const eachRound = 300 * time.Microsecond
+		askers := make([]uint32, c.askers)
+		now := run(&c.pace, time.Now(), c.perSecond, askers, eachRound)
+		if got := c.pace.length(); got != c.want {
+			t.Errorf("%s: rounds are %v apart, want %v", c.name, got, c.want)
+		}
+		if run(&c.pace, now, 4000, askers, eachRound); c.pace.length() != restLength {
+			t.Errorf("%s: rounds are still %v apart after the load has fallen", c.name, c.pace.length())
+		}
+	}
+}
