@@ -55,6 +55,7 @@ func (u *upkeep) maintain() {
 	// An idle store is merged four times as often. So a stream's gaps do not count, and the end of a load does only without lookups.
 	noLookups := u.cfg.Pacer.Idle(start)
 	idle := w.quiet(start) && (start-w.grewAt >= idleAfter || noLookups && u.loadingAt > w.grewAt)
+	restedBefore := u.store.Activity().MergesRested
 	spent := w.reserve.Spent // its room is for following the log
 	u.jobs.run(maintainQueue, func(store.View) (err error) {
 		if spent {
@@ -70,7 +71,8 @@ func (u *upkeep) maintain() {
 		if spent && !more && err == nil {
 			u.reclaimedAt = start
 		}
-		rest, took := maintainPoll, env.Now()-start
+		rested := u.store.Activity().MergesRested - restedBefore
+		rest, took := maintainPoll, env.Now()-start-rested
 		switch {
 		case err != nil:
 		case pressure.Wait:
@@ -81,7 +83,7 @@ func (u *upkeep) maintain() {
 		case idle || pressure.Merge:
 			rest = max(u.cfg.Pacer.MergeRest(took), took)
 		default:
-			rest = pace.MaxRestFactor * took
+			rest = max(pace.MaxRestFactor*took-rested, 0)
 		}
 		env.After(rest, u.maintain)
 	})
