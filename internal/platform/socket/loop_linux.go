@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"github.com/hushdex/hushdex/internal/platform/knob"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -121,6 +122,7 @@ func (l *loop) await() (taken int, waited bool) {
 		l.working = time.Now()
 		l.end()
 	}
+	knob.Count(4, 100)
 	waited = l.sleepUntil(end)
 	return l.epoll.take(l.events[:]), waited
 }

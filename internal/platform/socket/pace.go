@@ -1,6 +1,9 @@
 package socket
 
-import "time"
+import (
+	"github.com/hushdex/hushdex/internal/platform/knob"
+	"time"
+)
 
 const (
 	// restLength is how far apart the rounds of a loop that rests begin, unless it is short of CPU.
@@ -64,8 +67,11 @@ func (p *pace) rests(now time.Time) bool {
 
 // nextDoublings takes the events in a restLength, and the share of the period for which the loop slept.
 func (p *pace) nextDoublings(gathered int, asleep float64) int {
+	if knob.On('c') {
+		return 0
+	}
 	doublings := p.doublings
-	if asleep < leastAsleep {
+	if asleep < leastAsleep || knob.On('r') {
 		doublings = min(doublings+1, mostDoublings)
 	} else if asleep > mostAsleep {
 		doublings = max(doublings-1, 0)
