@@ -1,7 +1,6 @@
 package front
 
 import (
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"sync"
 	"time"
 
@@ -122,7 +121,7 @@ func (o *output) add(p *admission.Pass, sc *serve.Scratch, x *exchange, r result
 		return scan.ErrTooLarge
 	}
 	// A POST that is complete has nothing to share. Sent now, it leaves its buffers to the next while they are in the processor's cache.
-	if o.count(&r); o.open == 0 && o.protocol != lookup.Protocol3 && !knob.On('b') {
+	if o.count(&r); o.open == 0 && o.protocol != lookup.Protocol3 {
 		o.send()
 	}
 	return nil

@@ -2,7 +2,6 @@ package front
 
 import (
 	"fmt"
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"net/http"
 	"slices"
 	"time"
@@ -32,10 +31,7 @@ type readerStream struct {
 	inner  forward.Request
 }
 
-func (st *readerStream) carry(frame []byte, _, _ bool, _ lookup.Status) {
-	knob.Count(1, 1)
-	st.socket.Send(frame)
-}
+func (st *readerStream) carry(frame []byte, _, _ bool, _ lookup.Status) { st.socket.Send(frame) }
 
 // turnsAway reports whether a connection may have no stream. A balancer does not move one, so one that only refuses would keep its reader for good.
 // A node that is copying its first shards gets no lookups yet, and takes the streams of those who connect ahead.
@@ -81,7 +77,6 @@ func (st *readerStream) receive(message []byte, arrived time.Time) (open bool) {
 	if !s.keepsStream(conn, st.identity, st.account) {
 		return false
 	}
-	knob.Count(0, 1)
 	firstID, request, err := lookup.CutStreamRequest(message)
 	if err == nil && conn.Peer() {
 		err = inner.Parse(request)

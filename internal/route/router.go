@@ -7,7 +7,6 @@ package route
 import (
 	"errors"
 	"fmt"
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"slices"
 	"sync"
 	"time"
@@ -304,14 +303,10 @@ func (r *Router[Q]) hedge(c *Call[Q], at *Target[Q], waited time.Duration, free 
 	if c.tries[c.tried-1].target != at || !free && (c.postponed || r.hedgeDebt >= r.maxHedgeDebt) {
 		return false
 	}
-	if !free && knob.On('h') {
-		return false
-	}
 	to := r.choose(c, now)
 	if to == nil || to.expected(now) > waited/2 || to.lagging(waited, now) {
 		return false
 	}
-	knob.Count(2, 1)
 	if !free {
 		r.hedgeDebt += hedgeShare
 	}

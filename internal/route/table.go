@@ -2,7 +2,6 @@ package route
 
 import (
 	"errors"
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"slices"
 	"sort"
 	"time"
@@ -54,7 +53,7 @@ func (t *Table[Q]) Joining() []*Target[Q] {
 // clearlyBetter reports whether a slot's lookups should leave a target for another, which costs cache. The margin
 // depends on the slot, so that a slow machine loses load by degrees, and all askers move the same slots.
 func clearlyBetter(other, preferred time.Duration, slot index.Slot) bool {
-	return preferred > 2*other+knob.Micros('m', time.Millisecond)+time.Duration(slot%64)*60*time.Microsecond
+	return preferred > 2*other+time.Millisecond+time.Duration(slot%64)*60*time.Microsecond
 }
 
 // choose returns the target for c's next try, or nil. It needs mu.
@@ -112,9 +111,6 @@ func (r *Router[Q]) chooseKept(c *Call[Q], now time.Duration) (best *Target[Q]) 
 		if r.table.inZone != nil {
 			penalty = max(penalty, otherZoneDelay)
 		}
-	}
-	if c.Own == nil && c.tried == 0 && best != replicas[lookup.Preferred(c.Slot, len(replicas), len(r.table.Groups))] {
-		knob.Count(3, 1)
 	}
 	for _, t := range replicas { // No gain in cache is worth a trip to another region, so no slot prefers one.
 		if t.wellBeyond(nearest, now) {

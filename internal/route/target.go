@@ -1,7 +1,6 @@
 package route
 
 import (
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"slices"
 	"time"
 )
@@ -145,7 +144,7 @@ func (t *Target[Q]) enqueue(c *Call[Q], now time.Duration) {
 	c.tried++
 	c.open++
 	if len(t.waiting) == 0 {
-		t.waitingSince, t.waitingWatch, t.gap = now, watch{}, max(hotGap, knob.Micros('g', 0), knob.Micros('f', 0))
+		t.waitingSince, t.waitingWatch, t.gap = now, watch{}, hotGap
 	}
 	t.gap = min(t.gap, t.gapFor(c, now))
 	t.waitingWatch.include(c.Deadline.Sub(t.router.epoch))
@@ -167,9 +166,7 @@ func (t *Target[Q]) gapFor(c *Call[Q], now time.Duration) time.Duration {
 		t.router.hot.keep(c.Query, now)
 		return hotGap
 	case c.Gathers:
-		return knob.Micros('f', gatherFor)
-	case knob.On('g') && !t.own && t.router.config.Room == nil:
-		return knob.Micros('g', 0)
+		return gatherFor
 	}
 	return 0
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"io"
 	"os"
 	"path/filepath"
@@ -260,9 +259,6 @@ func (r *rig) startLoaded(ctx context.Context, c synth.Config) error {
 		return err
 	}
 	if len(r.chains.Released(r.world.Base)) == len(r.world.Base) {
-		if knob.Probing && r.Cached < 1 {
-			return nil
-		}
 		return r.settle(ctx, 2)
 	}
 	return r.onAllCores(func() error {

@@ -2,13 +2,11 @@ package diskio
 
 import (
 	"encoding/binary"
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -144,10 +142,7 @@ func (r *ring) release(slot uint64) *Read {
 
 func (r *ring) start(blocks []*iocb, mayBlock bool) {
 	for len(blocks) > 0 {
-		began := time.Now()
 		n, _, errno := r.ioSubmit(blocks, mayBlock)
-		knob.Count(9, int(min(time.Since(began), time.Duration(100+15*len(blocks))*time.Microsecond)))
-		knob.Count(10, len(blocks))
 		if errno != 0 { // which is about the first alone
 			if errno == unix.EOPNOTSUPP {
 				r.mayBlock.Store(true)

@@ -3,7 +3,6 @@ package process
 import (
 	"context"
 	"errors"
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"log/slog"
 	"os"
 	"time"
@@ -48,9 +47,6 @@ func RaisePriority(ctx context.Context, busy func() bool, log *slog.Logger) {
 // untilNextPeriod goes by the wall clock, so that all processes of a machine see the same idle time, and change their
 // priority together. One that was a step below another on its core would get a twentieth of that core meanwhile.
 func untilNextPeriod(now time.Time) time.Duration {
-	if knob.On('a') {
-		now = now.Add(time.Duration(os.Getpid()*7919%250) * time.Millisecond)
-	}
 	// A period that began late, or met a change of the clock, is not followed by one too short to see idle time in.
 	return now.Add(priorityPeriod * 3 / 2).Truncate(priorityPeriod).Sub(now.Round(0))
 }
@@ -83,16 +79,10 @@ func (p *priority) adjust(busy bool) (err error) {
 	}
 	switch {
 	case p.idle == 0:
-	case knob.On('p'):
-		nice = -int(knob.Get('p'))
 	case p.full < burstLasts: // a burst of ingestion fills the cores, and is just what the priority is for
 		nice = highestPriority
 	case p.full < raisedLasts:
 		nice = middlePriority
-	}
-	if busy {
-		knob.Count(5, -nice)
-		knob.Count(6, 1)
 	}
 	if nice != p.nice {
 		p.nice, err = nice, errors.Join(err, p.setNice(nice))

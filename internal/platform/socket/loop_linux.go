@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -122,7 +121,6 @@ func (l *loop) await() (taken int, waited bool) {
 		l.working = time.Now()
 		l.end()
 	}
-	knob.Count(4, 100)
 	waited = l.sleepUntil(end)
 	return l.epoll.take(l.events[:]), waited
 }

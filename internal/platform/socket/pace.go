@@ -1,9 +1,6 @@
 package socket
 
-import (
-	"github.com/hushdex/hushdex/internal/platform/knob"
-	"time"
-)
+import "time"
 
 const (
 	// restLength is how far apart the rounds of a loop that rests begin, unless it is short of CPU.
@@ -67,11 +64,8 @@ func (p *pace) rests(now time.Time) bool {
 
 // nextDoublings takes the events in a restLength, and the share of the period for which the loop slept.
 func (p *pace) nextDoublings(gathered int, asleep float64) int {
-	if knob.On('c') {
-		return 0
-	}
 	doublings := p.doublings
-	if asleep < leastAsleep || knob.On('r') {
+	if asleep < leastAsleep {
 		doublings = min(doublings+1, mostDoublings)
 	} else if asleep > mostAsleep {
 		doublings = max(doublings-1, 0)

@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"net"
 	"net/netip"
 	"os"
@@ -141,9 +140,7 @@ func (s *polled) write(p []byte) (int, error) {
 	if s.closed {
 		return 0, net.ErrClosed
 	}
-	began := time.Now()
 	n, err := transmit(uintptr(s.fd), p)
-	knob.Count(8, int(min(time.Since(began), 200*time.Microsecond)))
 	s.writable = n > 0
 	return n, err
 }

@@ -2,7 +2,6 @@ package filestore
 
 import (
 	"errors"
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -232,7 +231,6 @@ func countReads(reads []*diskio.Read) {
 			}
 			bytes, took = bytes+p.File.Transfer(p.Offset, p.Size), took+now.Sub(p.fetch.call.began)
 		}
-		knob.Count(7, int(took/time.Microsecond))
 		first.file.waiting.Add(int64(-n))
 		first.file.meterFor(first.purpose).add(n, bytes, took)
 		reads = reads[n:]

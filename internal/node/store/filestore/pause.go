@@ -1,7 +1,6 @@
 package filestore
 
 import (
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/platform/yield"
@@ -22,11 +21,10 @@ func (s *fileStore) mergePause(rules policy) func() {
 	}
 	resumed := time.Now()
 	return func() {
-		if now := time.Now(); !knob.On('s') && s.HasLookups() && !s.Pressure().Merge {
+		if now := time.Now(); s.HasLookups() && !s.Pressure().Merge {
 			time.Sleep(min(chunkRests*now.Sub(resumed), maxChunkRest))
 			s.rested.Add(int64(time.Since(now)))
 		}
-		knob.Count(11, 1000)
 		resumed = time.Now()
 		yield.ToNetwork()
 	}
