@@ -161,8 +161,7 @@ func (f *nodeFlags) run(ctx context.Context) error {
 	shards, err := replica.Open(p.Loop, replica.Config{
 		Node: index.Node{Name: p.Name, Zone: f.zone, Mesh: string(p.Mesh), URL: p.URL}, HostLocks: locks,
 		Archive: location, Accounts: accounts, Capacity: uint64(f.capacityMiB) << 20,
-		Front: f.isFront, Catalog: p.Catalog, FS: diskio.Disk, Dir: p.Dir, OpenStore: filestore.Options{CacheBytes: int64(cache) << 20, HasLookups: p.Queue.HasLookups}.Open,
-		Log: p.Log, Metrics: p.Metrics,
+		Front: f.isFront, Catalog: p.Catalog, FS: diskio.Disk, Dir: p.Dir, OpenStore: filestore.Options{CacheBytes: int64(cache) << 20}.Open, Log: p.Log, Metrics: p.Metrics,
 	})
 	if err != nil {
 		return err

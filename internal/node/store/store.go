@@ -227,8 +227,6 @@ type Activity struct {
 	// Budget bounds the bytes of the files' directories, of whole files, and of blocks of the others.
 	// Directories alone can exceed it.
 	Budget, Directories, Files, Blocks int64
-	// MergesRested is how long calls of Maintain have slept, to leave the core to lookups.
-	MergesRested time.Duration
 }
 
 // DiskReads counts reads, and adds up their sizes and how long each took.

@@ -55,7 +55,6 @@ func (u *upkeep) maintain() {
 	// An idle store is merged four times as often. So a stream's gaps do not count, and the end of a load does only without lookups.
 	noLookups := u.cfg.Pacer.Idle(start)
 	idle := w.quiet(start) && (start-w.grewAt >= idleAfter || noLookups && u.loadingAt > w.grewAt)
-	restedBefore := u.store.Activity().MergesRested
 	spent := w.reserve.Spent // its room is for following the log
 	u.jobs.run(maintainQueue, func(store.View) (err error) {
 		if spent {
@@ -71,8 +70,7 @@ func (u *upkeep) maintain() {
 		if spent && !more && err == nil {
 			u.reclaimedAt = start
 		}
-		rested := u.store.Activity().MergesRested - restedBefore
-		rest, took := maintainPoll, env.Now()-start-rested
+		rest, took := maintainPoll, env.Now()-start
 		switch {
 		case err != nil:
 		case pressure.Wait:
@@ -83,7 +81,7 @@ func (u *upkeep) maintain() {
 		case idle || pressure.Merge:
 			rest = max(u.cfg.Pacer.MergeRest(took), took)
 		default:
-			rest = max(pace.MaxRestFactor*took-rested, 0)
+			rest = pace.MaxRestFactor * took
 		}
 		env.After(rest, u.maintain)
 	})

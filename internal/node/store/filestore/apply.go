@@ -170,7 +170,7 @@ func (s *fileStore) saveTree(from *snapshot, l *layout, i int) (err error) {
 		span := index.Span{First: whole.First + index.Slot(j*whole.Len()/n), Last: whole.First + index.Slot((j+1)*whole.Len()/n-1)}
 		var written []part
 		expected := forecast{rangeOf(span), float64(t.mem.count(span) * entrySize), l.fileSets[i].depth(span) > 0, true, origin{overridesSeen: from.overridesPut}}
-		written, err = s.writeEntries(t, s.rewriterFor(from, i), expected, yields.ToNetwork)
+		written, err = s.writeEntries(t, s.rewriterFor(from, i), expected, &yields)
 		parts = append(parts, written...)
 	}
 	l.fileSets[i] = newFileSet(parts)
@@ -185,12 +185,12 @@ func (s *fileStore) rewriterFor(at *snapshot, tree int) rewriteFunc {
 	return (&rewriter{view: &view{snapshot: *at, store: s}}).rewrite
 }
 
-// writeEntries writes what rewrite makes of t's entries to one part, or none. It calls pause before each chunk.
-func (s *fileStore) writeEntries(t *tree, rewrite rewriteFunc, expected forecast, pause func()) ([]part, error) {
+// writeEntries writes what rewrite makes of t's entries to one part, or none.
+func (s *fileStore) writeEntries(t *tree, rewrite rewriteFunc, expected forecast, yields *yield.Budget) ([]part, error) {
 	w := s.createEntries(expected)
 	var b batch
 	err := t.walk(&b, allOf(expected.keys), min(chunkBytes, s.piece), func() (bool, error) {
-		pause()
+		yields.ToNetwork()
 		return true, rewrite(&b, w.write)
 	})
 	if err == nil && w.entries == 0 {

@@ -120,7 +120,7 @@ func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 		if len(written) > 0 {
 			expected.run = written[0].number
 		}
-		parts, err := s.writeEntries(&tree{fileSet: inputs}, rewrite, expected, s.mergePause(survey.policy))
+		parts, err := s.writeEntries(&tree{fileSet: inputs}, rewrite, expected, nil)
 		if err != nil {
 			s.discard(written.files()...)
 			return err

@@ -23,15 +23,13 @@ type policy struct {
 	segmentRatio int
 	// keepsOutdated leaves alone what a rewrite would not shrink: files of earlier formats, entries that need an override, and the liveness log.
 	keepsOutdated bool
-	// unhurried lets a merge rest as it goes.
-	unhurried bool
 }
 
 var (
 	// loading suits tens of thousands of entries a second, when writing is the cost that matters.
 	loading = policy{ratio: 1.1, waste: 1. / 8, superseded: 1. / 8, smallFiles: 4, segmentRatio: 1}
 	// serving keeps all but the heaviest file of a slot light enough to stay cached.
-	serving = policy{ratio: 16, waste: 1. / 16, superseded: 1. / 16, smallFiles: 4, segmentRatio: 8, unhurried: true}
+	serving = policy{ratio: 16, waste: 1. / 16, superseded: 1. / 16, smallFiles: 4, segmentRatio: 8}
 	resting = policy{ratio: 64, waste: 1. / 64, superseded: 1. / 64, smallFiles: 2}
 	// cramped starts no sweep that frees nothing: one keeps its inputs until it has passed their last slots.
 	cramped = policy{waste: 1. / 64, superseded: 1. / 64, smallFiles: math.MaxInt, segmentRatio: 8, keepsOutdated: true}

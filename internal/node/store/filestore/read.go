@@ -115,6 +115,5 @@ func (s *fileStore) Activity() store.Activity {
 	return store.Activity{
 		Lookups: s.lookups.total(), Background: s.background.total(), Waiting: s.waiting.Load(), Hits: s.hits.Load(),
 		Budget: s.memory.budget, Directories: s.memory.directories.Load(), Files: s.memory.resident.Load(), Blocks: s.memory.blocks.Size(),
-		MergesRested: time.Duration(s.rested.Load()),
 	}
 }

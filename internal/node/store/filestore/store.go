@@ -75,8 +75,6 @@ type fileStore struct {
 	lightRoom atomic.Int64
 	// reclaiming is set while the space of a large removal, or of many overrides, is still to be won back.
 	reclaiming atomic.Bool
-	// rested is Activity.MergesRested.
-	rested atomic.Int64
 
 	mu      sync.Mutex // never held across a call to the disk
 	current *view
@@ -100,8 +98,6 @@ type Options struct {
 	CacheBytes int64
 	// LargestResident, unless it is 0, keeps larger files from being held whole. It makes a tiny store behave as a large one does.
 	LargestResident int
-	// HasLookups, if set, reports whether the process is serving any. Ordinary merges then rest as they go.
-	HasLookups func() bool
 }
 
 // Open is the function of that name, with these options.
