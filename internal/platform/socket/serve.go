@@ -17,7 +17,7 @@ type Handler interface {
 // A Round is what the connections share that one of a Poller's loops serves together. One goroutine at a time uses it.
 type Round interface {
 	// End follows the last of them, which were found at some time. It must not block. busy says that the loop
-	// comes round every millisecond. It does so in any case while End returns true, if need be with no connections.
+	// comes round every few milliseconds. While End returns true it is called about every millisecond, if need be with no connections.
 	End(found time.Time, busy bool) (due bool)
 }
 
