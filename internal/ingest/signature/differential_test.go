@@ -79,11 +79,10 @@ func TestSMustBeReduced(t *testing.T) {
 	}
 }
 
-// Every value of every byte reaches every entry of both tables that a scalar can reach, with both signs.
-func TestEveryDigitInEveryPlace(t *testing.T) {
+func TestEveryByteInEveryPlace(t *testing.T) {
 	p := new(edwards25519.Point).ScalarBaseMult(scalarOf())
 	p.Add(p, &smallOrder[1])
-	tables := []*table{newTable(p, keyDigitBits, keyStride), newTable(p, baseDigitBits, 1)}
+	tables := []*table{newTable(p, keyWidth), newTable(p, baseWidth)}
 	unit := new(edwards25519.Point).Set(p)
 	for place := range 32 {
 		want, encoded := edwards25519.NewIdentityPoint(), make([]byte, 32)
@@ -94,14 +93,35 @@ func TestEveryDigitInEveryPlace(t *testing.T) {
 				break
 			}
 			for _, table := range tables {
-				got := edwards25519.NewIdentityPoint()
-				if table.addMultiple(got, s); !bytes.Equal(got.Bytes(), want.Bytes()) {
-					t.Fatalf("digits of %d bits give a wrong multiple for %x", table.digitBits, encoded)
+				got := setSum(new(edwards25519.Point), table.times(s))
+				if !bytes.Equal(got.Bytes(), want.Bytes()) {
+					t.Fatalf("a width of %d gives a wrong multiple for %x", table.width, encoded)
 				}
 			}
 			want.Add(want, unit)
 		}
 		unit = want
+	}
+}
+
+// Each scalar has one choice of signs in a column whose teeth are all below the group's order.
+func TestEverySumOfBothTables(t *testing.T) {
+	p := new(edwards25519.Point).ScalarBaseMult(scalarOf())
+	p.Add(p, &smallOrder[1])
+	tables := []*table{newTable(p, keyWidth), newTable(p, baseWidth)}
+	for signs := range 1 << teeth {
+		encoded, column := [32]byte{byte(signs % 3 % 2)}, signs%9
+		for tooth := range teeth {
+			bit := tooth*spacing + column + 1
+			encoded[bit/8] |= byte(signs>>tooth&1) << (bit % 8)
+		}
+		s, _ := edwards25519.NewScalar().SetCanonicalBytes(encoded[:])
+		want := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(s, p, edwards25519.NewScalar())
+		for _, table := range tables {
+			if m := table.times(s); int(m.columns[column]) != signs || setSum(new(edwards25519.Point), m).Equal(want) != 1 {
+				t.Fatalf("a width of %d gives a wrong multiple for %x", table.width, encoded)
+			}
+		}
 	}
 }
 

@@ -18,13 +18,13 @@ const (
 	// tableAfter is how often a key is used before it gets a table, which costs about one check to make.
 	tableAfter = 4
 	// A key's table takes 10 KiB, so mostKeys bounds them all to about 40 MiB. A worker may have thousands of busy publishers.
-	keyDigitBits, keyStride = 4, 8
-	mostKeys                = 4096
-	// The base point's takes 640 KiB.
-	baseDigitBits = 8
+	keyWidth = 6
+	mostKeys = 4096
+	// The base point's takes 320 KiB.
+	baseWidth = 12
 )
 
-var baseTable = sync.OnceValue(func() *table { return newTable(edwards25519.NewGeneratorPoint(), baseDigitBits, 1) })
+var baseTable = sync.OnceValue(func() *table { return newTable(edwards25519.NewGeneratorPoint(), baseWidth) })
 
 // A Verifier remembers the keys that it has seen lately. It is safe for concurrent use, and its zero value is ready.
 type Verifier struct {
@@ -50,9 +50,7 @@ func (v *Verifier) Verify(key [ed25519.PublicKeySize]byte, message, signature []
 	}
 	digest := sha512.Sum512(slices.Concat(signature[:32], key[:], message))
 	k, _ := edwards25519.NewScalar().SetUniformBytes(digest[:]) // fails only for another length
-	r := edwards25519.NewIdentityPoint()
-	negated.addMultiple(r, k)
-	baseTable().addMultiple(r, s)
+	r := setSum(new(edwards25519.Point), negated.times(k), baseTable().times(s))
 	return bytes.Equal(signature[:32], r.Bytes())
 }
 
@@ -88,7 +86,7 @@ func (v *Verifier) remember(key [ed25519.PublicKeySize]byte) *knownKey {
 		if err != nil {
 			return nil
 		}
-		return newTable(point.Negate(point), keyDigitBits, keyStride)
+		return newTable(point.Negate(point), keyWidth)
 	})}
 	return v.keys[key]
 }

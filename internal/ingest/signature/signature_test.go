@@ -86,7 +86,7 @@ func TestTablesMultiplyAsTheLibraryDoes(t *testing.T) {
 		return s
 	}
 	scalars := []*edwards25519.Scalar{edwards25519.NewScalar()}
-	for _, pattern := range []byte{0x00, 0x77, 0x7f, 0x80, 0x88, 0xff} { // which give the extreme digits and the longest carries
+	for _, pattern := range []byte{0x00, 0x77, 0x7f, 0x80, 0x88, 0xff} { // which give long runs of one sign
 		s, _ := edwards25519.NewScalar().SetCanonicalBytes(slices.Concat([]byte{pattern | 1}, bytes.Repeat([]byte{pattern}, 30), []byte{pattern & 0x0f}))
 		scalars = append(scalars, s, edwards25519.NewScalar().Negate(s))
 	}
@@ -94,11 +94,11 @@ func TestTablesMultiplyAsTheLibraryDoes(t *testing.T) {
 		scalars = append(scalars, draw())
 	}
 	p := new(edwards25519.Point).ScalarBaseMult(draw())
-	for _, table := range []*table{newTable(p, keyDigitBits, keyStride), newTable(p, baseDigitBits, 1)} {
+	for _, table := range []*table{newTable(p, keyWidth), newTable(p, baseWidth)} {
 		for _, s := range scalars {
-			got := edwards25519.NewIdentityPoint()
-			if table.addMultiple(got, s); !bytes.Equal(got.Bytes(), new(edwards25519.Point).ScalarMult(s, p).Bytes()) {
-				t.Fatalf("digits of %d bits give a wrong multiple for %x", table.digitBits, s.Bytes())
+			got := setSum(new(edwards25519.Point), table.times(s))
+			if !bytes.Equal(got.Bytes(), new(edwards25519.Point).ScalarMult(s, p).Bytes()) {
+				t.Fatalf("a width of %d gives a wrong multiple for %x", table.width, s.Bytes())
 			}
 		}
 	}
@@ -115,7 +115,7 @@ func BenchmarkVerify(b *testing.B) {
 	})
 	b.Run("making a table", func(b *testing.B) {
 		for b.Loop() {
-			newTable(edwards25519.NewGeneratorPoint(), keyDigitBits, keyStride)
+			newTable(edwards25519.NewGeneratorPoint(), keyWidth)
 		}
 	})
 	b.Run("table", func(b *testing.B) {

@@ -1,63 +1,93 @@
 package signature
 
-import (
-	"encoding/binary"
+import "filippo.io/edwards25519"
 
-	"filippo.io/edwards25519"
-)
+// This is the comb of Lim and Lee, with signs in place of bits. An odd number below 2^264 is the sum of ±2^i
+// for each i from 0 to 263. Those 264 signs are read in columns of 12 teeth, which are 22 places apart.
+const teeth, spacing = 12, 22
 
-// scalarBits holds a scalar's 253 bits, and a carry that must leave its last digit positive.
-const scalarBits = 255
-
-// A table holds multiples of one point. A scalar is written in signed digits of digitBits each, and every stride of those share
-// a row of the table. So a longer stride makes it smaller, and costs doublings. Its time depends on the scalar, so it is only for public ones.
+// A table holds multiples of one point. Its time depends on the scalar, so it is only for public ones.
 type table struct {
-	digitBits, stride int
-	// rows has, in turn for each row i and each j from 1 to half the radix, the point times j × radix^(i × stride).
-	rows []edwards25519.Point
+	point edwards25519.Point
+	// width is how many teeth are looked up at once, and divides teeth. Each more doubles a group's size.
+	width int
+	// Each group of teeth has 2^(width-1) sums in turn. Sum j adds the group's last tooth, and adds
+	// or subtracts its tooth i as bit i of j is 1 or 0. The other choices of signs are their negations.
+	sums []edwards25519.Point
 }
 
-func newTable(p *edwards25519.Point, digitBits, stride int) *table {
-	t := &table{digitBits: digitBits, stride: stride}
-	half, unit := 1<<(digitBits-1), new(edwards25519.Point).Set(p)
-	t.rows = make([]edwards25519.Point, (t.digits()+stride-1)/stride*half)
-	for row := t.rows; len(row) > 0; row = row[half:] {
-		row[0].Set(unit)
-		for j := 1; j < half; j++ {
-			row[j].Add(&row[j-1], unit)
+func newTable(p *edwards25519.Point, width int) *table {
+	var powers [teeth]edwards25519.Point // p times 2^(i × spacing)
+	powers[0].Set(p)
+	for i := 1; i < teeth; i++ {
+		powers[i].Set(&powers[i-1])
+		for range spacing {
+			powers[i].Double(&powers[i])
 		}
-		unit.Set(&row[half-1])
-		for range digitBits*(stride-1) + 1 {
-			unit.Double(unit)
+	}
+	size := 1 << (width - 1)
+	t := &table{width: width, sums: make([]edwards25519.Point, teeth/width*size)}
+	t.point.Set(p)
+	for group := range teeth / width {
+		sums, powers := t.sums[group*size:], powers[group*width:]
+		sums[0].Set(&powers[width-1])
+		for i := range width - 1 {
+			sums[0].Subtract(&sums[0], &powers[i])
+		}
+		for i := range width - 1 {
+			twice := new(edwards25519.Point).Double(&powers[i])
+			for j := range 1 << i {
+				sums[1<<i+j].Add(&sums[j], twice)
+			}
 		}
 	}
 	return t
 }
 
-func (t *table) digits() int { return (scalarBits + t.digitBits - 1) / t.digitBits }
+// A multiple is a table's point times a scalar.
+type multiple struct {
+	table *table
+	// columns has the signs of the scalar, or of the next number if it is even. Bit i is 1 if tooth i is added.
+	columns [spacing]uint16
+	even    bool
+}
 
-// addMultiple adds the point times a scalar to sum. Unless the stride is 1, sum must be the identity.
-func (t *table) addMultiple(sum *edwards25519.Point, scalar *edwards25519.Scalar) {
-	var padded [34]byte
-	copy(padded[:], scalar.Bytes())
-	var room [scalarBits]int8
-	digits, radix, carry := room[:t.digits()], 1<<t.digitBits, 0
-	for i := range digits {
-		at := i * t.digitBits
-		digit := carry + int(binary.LittleEndian.Uint16(padded[at/8:])>>(at%8))&(radix-1)
-		carry = (digit + radix/2) >> t.digitBits
-		digits[i] = int8(digit - carry*radix)
+// times never reduces by the group's order to make a scalar odd, which would be wrong for a point with a part of small order.
+func (t *table) times(scalar *edwards25519.Scalar) multiple {
+	bits := scalar.Bytes()
+	m := multiple{table: t, even: bits[0]&1 == 0}
+	// The sign of place i is bit i+1 of the scalar, and the last sign is a plus.
+	for place := range uint(8*len(bits) - 1) {
+		m.columns[place%spacing] |= uint16(bits[(place+1)/8]>>((place+1)%8)&1) << (place / spacing)
 	}
-	for place := t.stride - 1; place >= 0; place-- {
-		for i, row := place, t.rows; i < len(digits); i, row = i+t.stride, row[radix/2:] {
-			if digit := int(digits[i]); digit > 0 {
-				sum.Add(sum, &row[digit-1])
-			} else if digit < 0 {
-				sum.Subtract(sum, &row[-digit-1])
-			}
+	m.columns[spacing-1] |= 1 << (teeth - 1)
+	return m
+}
+
+// setSum sets sum to that of the multiples, which share their doublings, and returns it.
+func setSum(sum *edwards25519.Point, multiples ...multiple) *edwards25519.Point {
+	sum.Set(edwards25519.NewIdentityPoint())
+	for column := spacing - 1; column >= 0; column-- {
+		sum.Double(sum)
+		for _, m := range multiples {
+			m.table.addColumn(sum, int(m.columns[column]))
 		}
-		for range min(place, 1) * t.digitBits {
-			sum.Double(sum)
+	}
+	for _, m := range multiples {
+		if m.even {
+			sum.Subtract(sum, &m.table.point)
+		}
+	}
+	return sum
+}
+
+func (t *table) addColumn(sum *edwards25519.Point, signs int) {
+	size := 1 << (t.width - 1)
+	for sums := t.sums; len(sums) > 0; sums, signs = sums[size:], signs>>t.width {
+		if signs&size != 0 {
+			sum.Add(sum, &sums[signs&(size-1)])
+		} else {
+			sum.Subtract(sum, &sums[^signs&(size-1)])
 		}
 	}
 }
