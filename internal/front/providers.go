@@ -53,9 +53,10 @@ func (s *Server) speaksProtocol6() bool {
 	return !s.isCopy && s.replica.ClusterVersion() >= version.Seventh
 }
 
-// providerRecords gives a copy only if it is up to date, since its reader goes by its age alone.
+// providerRecords gives a copy only if it is up to date, since its reader goes by its age alone. The download checks that the server is ready.
+// It does not wait for the terms, which come up to termsTicks after a balancer has begun to send readers.
 func (s *Server) providerRecords(r *web.Request) {
-	if !s.speaksProtocol6() || s.apps.terms.Load() == nil {
+	if !s.speaksProtocol6() || s.gateways.behind.Load() {
 		reject(r, refusals[lookup.Unavailable])
 		return
 	}

@@ -54,6 +54,18 @@ func TestProvidersAreGivenOutOnlyOnceNoOlderFrontCanAnswer(t *testing.T) {
 	}
 }
 
+// A balancer sends readers to a server once it is ready, and its layout then tells them to ask for the providers.
+func TestProvidersAreGivenOutAsSoonAsAServerIsReady(t *testing.T) {
+	t.Parallel()
+	c, _, front := newRealCluster(t)
+	c.eventually("the replica is ready", func() bool { return front.real.Ready() == nil })
+	fresh := c.start(&testNode{real: front.real}, false)
+	defer fresh.stop()
+	if status := c.do(http.MethodPost, fresh.url+records.ProvidersPath, "", records.ProvidersRequest(1<<20)).StatusCode; status != http.StatusOK {
+		t.Errorf("a server that has just become ready answers %d", status)
+	}
+}
+
 func TestAFrontThatHasLostItsRecordsStillAnswersAppsThatHoldTheProviders(t *testing.T) {
 	t.Parallel()
 	c, _, front := newRealCluster(t)
