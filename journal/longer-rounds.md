@@ -1,5 +1,7 @@
 # Longer rounds save CPU, and lose the tail
 
+**Superseded** by [rounds-by-load](rounds-by-load.md).
+
 ## The problem
 
 Three nodes share two cores in `lookup-cold`, and the kernel leaves two of them on one core for seconds. So each must get by on half a core, which at 45,000 a second is 33 µs a lookup. Messages and submissions are over half of a node's cost, and longer rounds let lookups share them. [Rounds of 2 and 3 ms](lookup-priority.md#what-failed) had been inconclusive. We guessed that longer ones would also leave the idle time on which the priority depends.

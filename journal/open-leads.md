@@ -120,7 +120,7 @@ Seen, and not fixed:
 - In the read path's simulation, a gateway at 200 lookups a second, beside a flood on nodes with a CPU quota, has up to 107 of 1,800 lookups fail. d7baff1d does the same. The test uses 100 a second, and passes.
 - `chains/random-chains SEED=11 SECS=50` fails its world 11003 in about half of its runs, as on d7baff1d. `reset --forget` asks for `--accept` after a handover, which the generator does not expect. We do not know which of the two is wrong.
 - The lab's `flip-node` and `smear-node` can damage a node that has no store file yet, and then fail.
-- A step of `lookup-cold` that falls behind stays behind for seconds. Hedges to replicas with cold caches may feed that.
+- A step of `lookup-cold` that falls behind stays behind for seconds. [The causes are known](rounds-by-load.md#why-a-step-stays-behind), and one of three is removed.
 - Apps that hold the providers cost the nodes behind a front about a tenth more, although their work is the same.
 - One relayed reader that fetches 16 MiB takes the others' p99 from 8 ms to as much as 36.
 
