@@ -16,7 +16,7 @@ An advertisement of the workload changes an upload from half way back in its cha
 
 The copies have the loaded contexts' values, later advertisements and samples, and pass the ledger's audit. They go into three levels, each a tenth of the next. In one level, reads would be cheaper, and compactions would have nothing to do.
 
-It does not show nodes with that many contexts, or one provider with half of them. No row of the copies is ever deleted, and the stream is too short for the deletion queue to come due.
+No copy is ever looked up, and a replaced member's copies are checked only by its table's size and its blocks' checksums. It does not show nodes with that many contexts, or one provider with half of them. No row of the copies is ever deleted, and the stream is too short for the deletion queue to come due.
 
 ## The runs
 
@@ -35,4 +35,4 @@ A context took 239 to 241 bytes at every size. Seeding 80 million took 66 s, and
 ## What failed
 
 - **200 million, with 5,000 chains at 2,000 a second.** The table was seeded, and members started on it and saved filters of 1.6 GB. We had allowed the run 430 s, which was too little, and it ended without a report. So the target's own size has no figures. Allow 15 minutes.
-- **110 million, for the copy.** All members reported that outcomes differed, as they first started on the seeded table. A member flushes a quiet table once a minute, so it applied the load's last steps again. The limit of small contexts follows the number of contexts, which seeding had raised, so those steps could end otherwise. The smaller runs had not shown it. We did not reproduce it: this is from the time of the error and the code. The lab now waits for the flush, and checks that the members agree before it plays.
+- **110 million, for the copy.** All members reported that outcomes differed, as they first started on the seeded table. A member flushes a quiet table once a minute, so it applied the load's last steps again. The limit of small contexts follows the number of contexts, which seeding had raised, so those steps could end otherwise. The smaller runs had not shown it. A small cluster then confirmed the cause. With 20 unflushed contexts of 50 hashes, all members differed once seeding had passed the limit's step at 2 million contexts, and none did at 1.9 million, without seeding, or with a flushed table. The lab now waits for the flush, and checks that the members agree before it plays.

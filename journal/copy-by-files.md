@@ -23,6 +23,14 @@ The source flushes, makes a Pebble checkpoint of hard links, and serves its file
 - Seeds of the simulation no longer replayed, because a manifest has times from the real clock. The trace now has only the length of such a message.
 - We expected the disk to be the limit. In the first profile, three fifths of the receiver's CPU went to cache misses in the filter. 01a84231 asks for its words ahead.
 
+A second engineer found these, none of which gave a wrong answer:
+
+- A receiver whose disk hung kept asking, so the source kept the checkpoint and all later log for ever. It now falls silent after ten minutes.
+- A source with a full disk kept the files that compactions had replaced. It now removes a checkpoint that holds a log segment's worth of those, and serves pages. It begins none with under 256 MiB free, since Pebble would wait for space and delete no file meanwhile.
+- The log could overtake a copy while its last files were checked, and the member then went back to the older table.
+- A report that named the manifest as damaged made a sound source give up its table.
+- A source that was killed during a copy took 33 s to start, with a table of 500 MiB. The copy was not the cause. Pebble begins a compaction that is due as it opens, and waits for it, and we paced that at 8 MiB/s. It now runs at full speed, but a start still waits for it.
+
 ## Results
 
 One run each of `hushdex-lab bench big-catalog --quick`, from the empty member's start until it was ready. All processes shared three cores of a busy machine, and one disk.

@@ -76,8 +76,11 @@ func (t *tables) takeChunk(d *incomingFolder, k chunk) (check func() error, err 
 		}
 		d.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeBehind})
 	}
-	if _, err := d.file.Write(k.data); err != nil || !k.GetEndsFile() {
-		return nil, err
+	if _, err := d.file.Write(k.data); err != nil {
+		return nil, fmt.Errorf("file %s: %w", k.GetFile(), err) // Unwrapped, it would print its stack in the log.
+	}
+	if !k.GetEndsFile() {
+		return nil, nil
 	}
 	file := d.file
 	d.file = nil
