@@ -128,6 +128,14 @@ class Provider:
         self.ends(self.c.forget(self.id, *more))
 
 
+def describe(c):
+    """Prints the state of a cluster, which tells one fault of the whole cluster from many of the cases."""
+    print("`hushdex up`", "runs" if c.up.poll() is None else "ended with %d" % c.up.returncode)
+    for name, p in c.procs.items():
+        with open(p["log"], errors="replace") as log:
+            print(name, "runs" if c.alive(name) else "has ended", "and its log ends:\n" + "".join(log.readlines()[-10:]), flush=True)
+
+
 def run_cases(cases, make_cluster=Cluster, alone=()):
     """Each case takes the cluster. Those in `alone` run afterwards, one at a time. CASES picks some by name, with commas between."""
     picked = lambda some: [case for case in some if "CASES" not in os.environ or case.__name__ in os.environ["CASES"].split(",")]
@@ -148,6 +156,8 @@ def run_cases(cases, make_cluster=Cluster, alone=()):
             list(pool.map(attempt, picked(cases)))
         for case in picked(alone):
             attempt(case)
+        if failed:
+            describe(c)
         return failed, "%d of %d cases fail %s" % (len(failed), len(picked([*cases, *alone])), " ".join(failed))
 
     main(test)

@@ -17,17 +17,22 @@ OLD, NEW = "/dns4/old.example/tcp/4001", "/dns4/new.example/tcp/4001"
 
 def test() -> tuple[bool, str]:
     c = Cluster()
+    command = ["publish", "--ingest", c.info["ingest"][0], "--dir", c.tmp + "/chain", "--listen", "127.0.0.1:%d" % (PORT + 40)]
 
     def publish(*args: str, check: bool = True) -> subprocess.CompletedProcess:
-        return c.run("publish", "--ingest", c.info["ingest"][0], "--dir", c.tmp + "/chain", "--listen", "127.0.0.1:%d" % (PORT + 40), *args, check=check)
+        return c.run(*command, *args, check=check)
 
     c.admin("provider", "quota", "--hashes", "20")
     if MODE != "first":
         publish("--context", "site", "--addr", OLD, cid("site/0"))
     r = publish("--context", "video", "--addr", NEW, "--timeout", "4s", *[cid("video/%d" % i) for i in range(50)], check=False)
     need(lambda: "The advertisement is saved" in r.stderr, 0, "the quota to stop the run")
-    c.admin("provider", "skip", r.stderr.split("Provider ")[1].split(",")[0])
-    say(publish(check=False).stderr)
+    # The chain waits at the advertisement only while a run serves it. Otherwise it soon waits for the head.
+    provider, finishing = r.stderr.split("Provider ")[1].split(",")[0], spawn([HUSHDEX, *command], c.tmp + "/finishing.log")
+    c.commands.append(finishing)
+    need(lambda: c.admin("provider", "skip", provider, check=False).returncode == 0, 30, "the skip")
+    need(lambda: finishing.poll() is not None, 60, "the run to learn of the skip")
+    say(open(c.tmp + "/finishing.log").read())
     publish("--context", "video", *(["--replace", cid("video/0")] if CONTROL else ["--remove"]))
     publish("--context", "site", cid("site/1"))
     said = publish()
