@@ -38,5 +38,5 @@ func (l *leader) describeSpentBudget() string {
 		what = "additions and removals"
 	}
 	return fmt.Sprintf("%s wait, since the log that is kept for the degraded groups %v has used its budget: "+
-		"start or replace their nodes, or restart the members with a higher --log-budget", what, status.Groups)
+		"start or replace their nodes, or raise --log-budget with `hushdex settings set log-budget MIB`", what, status.Groups)
 }
