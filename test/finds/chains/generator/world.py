@@ -344,8 +344,9 @@ class World:
             if not self.rebuild and not orders and self.is_idle(chains, providers):
                 self.refilling.clear()
                 return
-            # A real fork from far back may look like a replay.
-            if "--forget" in own.get("Reason", "") and self.forked and self.swept and not self.rebuild:
+            # A real fork from far back may look like a replay. A wait for the order names that command too, but has just been accepted.
+            reason = own.get("Reason", "")
+            if "--forget" in reason and "their order is not known" not in reason and self.forked and self.swept and not self.rebuild:
                 self.must_swap = True
                 self.model.decline_fork()
                 self.begin_rebuild(self.stored())
