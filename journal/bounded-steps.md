@@ -59,7 +59,7 @@ These are single runs with 5,000 chains, 10,000 lookups a second, and 1 or 2 mil
 | e3c3864c | 2,000 on 8 | 1,950 | 0.24, 0.68 | 0.7 |
 | e3c3864c | 10,000 on 20 | 6,430 | 6.4, 15.5 | 1.0 |
 
-The applier was most likely the limit at 10,000. **No run of the peak or the overload has figures since then,** although the ledger and the workers have both become cheaper. Two runs of the overload ended when the lab ran out of files. The second one's profile, at about e6ecdda8, had the applier 85% busy, and announces taking 40% of that. 569802f9 answers both, and is not measured.
+The applier was most likely the limit at 10,000. **No full run of the peak or the overload has figures since then,** although the ledger and the workers have both become cheaper. Two runs of the overload ended when the lab ran out of files. The second one's profile, at about e6ecdda8, had the applier 85% busy, and announces taking 40% of that. 569802f9 answers both, and is not measured.
 
 With `--quick --chains 1000 --ad-rate 500 --duration 30s --kill-workers --kill-leaders` on 3 cores, no answer was wrong, all chains caught up, and p99 was 0.75 s.
 
@@ -81,7 +81,7 @@ So half is not reached, and 5,000 from one chain is not shown. Catalog and worke
 ## Wrong guesses
 
 - **The window of queries was to be enough.** A long round makes few queries, so in an overload all chains were walking at once and few were finishing. With the lab's own core full, 4,500 a second from 1,500 chains gave 740 acknowledged, and a quiet chain waited 7.6 s. Busy chains now share 256 rounds (ad9e603c), and a publisher that announces each advertisement has its head left alone (0fd7d7ab). Together with dff407aa, that gave 2,350 and 3.0 s.
-- **Publishers that hang were to cost a busy chain 5 s at most.** The places are given in order of arrival, so it waited 5 s for every 256 of them. With 2,000 at one worker, a healthy chain of four advertisements a second waited 15.8 s, where the release took 0.3 s (`ingest/silent-publishers-hold-the-gate`). A chain that is stuck now takes no place, which brought that to under 0.3 s. Publishers that are slow and not stuck could do the same, so a chain's wait is also bounded by the length of its own last round. Letting every chain in after a second would have undone the bound in an overload.
+- **Publishers that hang were to cost a busy chain 5 s at most.** The places are given in order of arrival, so it waited 5 s for every 256 of them. With 2,000 at one worker, a healthy chain of four advertisements a second waited 15.8 s, where the release took 0.3 s (`ingest/silent-publishers-hold-the-gate`). A chain that is stuck now takes no place, which brought that to under 0.3 s. Publishers that are slow and not stuck could do the same, so a chain's wait is also bounded by the length of its own last round. Letting every chain in after a second would have undone the bound in an overload. Even this costs 5% there. On a quiet 32-core machine, `--quick --only overload --chains 5000 --ad-rate 5000 --duration 18s --hashes 262144 --apps 200 --cores 12` offers 15,000 a second. In turn, 235ec544 acknowledged 9,750, 9,750 and 10,180, and a83d8cc3 9,270, 9,220 and 8,780. Both had a p99 of 12.5 to 13.9 s, and no quiet chain waited a second.
 - **Counting large announces at the door was to be enough.** One address may send 2 MB of them a second, and batches take 0.64 MB to a catalog that is 100 ms away. In a test, another publisher's announce then got 503 after 10 s. Large ones now wait for each other first.
 - **The prefetcher was to be idle for near publishers.** It judges by the quickest answer so far, and a chain that has only been seen under load seems far. At three times the peak, it used up the lab's 20,000 files twice. Chains now share 1,024 such fetches.
 - **Offering the last 16 announces to the prefetcher** put them ahead of older ones from the ring, and a successor never caught up with a long absence. They are offered only if they are all that the catalog has.
