@@ -104,6 +104,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | Entry | Decision and outcome | Superseded |
 |---|---|---|
 | [bounded-steps](bounded-steps.md) | Announces go in batches, and rounds begin only as fast as the catalog answers queries. On 3 cores, p99 at 2,500 a second fell from 10 s to about 3. | |
+| [signature-tables](signature-tables.md) | A comb on the library's points replaces our own curve arithmetic, at the same speed. An upload costs about what it did at ab2859b0. | |
 | [cause-of-delay](cause-of-delay.md) | A chain's worker samples what it waits for, and others ask it over the mesh. Nothing goes in the log. A sample of 5,000 chains takes 0.28 ms. | |
 | [takeover](takeover.md) | A block comes from the publisher or storetheindex's CAR mirror, whichever gave the last. A backlog from 80 ms away took 0.2 s, from 9.1. No blanket permission is imported. | |
 | [ingest-state](ingest-state.md) | All of ingestion's state is in the ledger, fenced by a random token, so any worker gives the true status. That costs a write and a delete for each advertisement. | Partly: expiry is off by default, see [silence](silence.md). |

@@ -48,7 +48,7 @@ The lab called the last two runs void, since its own core was full. Only the fir
 - **Notes.** Each removal encoded and synced the notes of all the worker's chains, which was 9% of a worker at 700 advertisements a second. Now it appends one line.
 - **Verdicts and marks.** A round of up to 16 announced advertisements takes two queries and one step, in place of three or more and two. A test pins that.
 - **Heads.** Decoding one took about 3% of a worker, and growing the tasks' stacks 4%.
-- **Signatures.** A key's table took 215 KiB, so only 128 keys had one, and with 2,500 chains nearly every check took the standard library's 52 to 62 µs. Prepared points and a stride of eight digits give 22 µs from 7.5 KiB, against 23 µs from the large table. A chain that had a table gains nothing.
+- **Signatures.** A key's table took 215 KiB, so only 128 keys had one, and with 2,500 chains nearly every check took the standard library's 52 to 62 µs. Prepared points and a stride of eight digits give 22 µs from 7.5 KiB, against 23 µs from the large table. A chain that had a table gains nothing. [The library's points have since replaced those](signature-tables.md).
 
 ## On a quiet 32-core machine
 
@@ -72,7 +72,7 @@ With `--quick --chains 1000 --ad-rate 500 --duration 30s --kill-workers --kill-l
 | µs for each, from 64 chains | 387 and 415 | 358 and 273 |
 | A second from one chain, over only 30,000 | 1,150 and 4,380 | 5,910 and 3,580 |
 
-So half is not reached, and 5,000 from one chain is not shown. Catalog and workers each take about 45%. A worker's largest part is the two requests for each upload, of which nearly half is in system calls. Their code was not changed.
+So half is not reached, and 5,000 from one chain is not shown. Catalog and workers each take about 45%. A worker's largest part is the two requests for each upload, of which nearly half is in system calls. Their code was not changed. [Later runs](signature-tables.md) show a gain of only about 4%.
 
 ## A reset beside the chains
 
