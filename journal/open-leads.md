@@ -131,3 +131,22 @@ Thinly tested:
 - The relay's shared copy has not been through a restore that loses changes.
 - `recovery.Behind` in the ledger still compares the text of a message.
 - Only `TestALocalCopyDropsWhatARollbackOfTheWholeClusterHasUndone` shows that a copy states its own position after a rollback, and only when the new log is still the shorter.
+
+## Since keys, settings and compact rows
+
+Seen, and not fixed:
+
+- In a rolling restart, stopping the second zone of nodes 10 s after the first was back [refused some lookups](upgrade-on-machines.md#the-upgrade). `can-stop` knows nothing of cold caches.
+- Status says `Healthy` beside a follower that lags, or whose archive is not mounted. Only `can-stop` notices.
+- A preview of a move misses the entries that nodes have not flushed, for some seconds after a burst.
+- A password in `--url` is logged. `--check` passes a `--mesh` that equals `--listen`.
+- `chains/random-chains SEED=72 ROUNDS=14 F=all SECS=150` failed six of seven runs, mostly on a build with immediate upkeep. The generator does not expect a rebuild to ask for `--accept`. One refusal by `catalog open` was not traced.
+- A reader that alternates pauses and bursts gets up to 1.5 s of its cap at every server each time. From reading, IPNI's `/metadata` retries past a cap.
+- Announces of several KiB can starve each other at a far catalog.
+- An empty member that is still copying votes, though only for a log as new as those that it has surveyed. ab2859b0 does the same.
+
+Thinly tested:
+
+- Floors across several servers have run only in the simulation.
+- A draft that is half merged when the version rises has run only on tapes.
+- No pod has failed during a roll of the Helm chart.
