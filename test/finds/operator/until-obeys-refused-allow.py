@@ -17,6 +17,7 @@ def test() -> tuple[bool, str]:
     for process in c.members + c.nodes:
         process.flags += ["--archive", first]
     p, q, a, b = Publisher(c.start().healthy(), "p"), Publisher(c, "q"), hashes("a", 5), hashes("b", 5)
+    c.admin("archive", "snapshot")  # so that the archive begins before the point
     p.publish("a", a)
     q.publish("b", b)
     point = c.status()["acknowledged"]
@@ -30,13 +31,17 @@ def test() -> tuple[bool, str]:
         if c.admin(*order, must=False).returncode == 0:
             raise SetupFailed("the command should be refused")
     c.start().healthy()
+    # Status has saved a position that the archive may lack so far, and the restore would refuse. An acknowledgement waits for the archive.
+    Publisher(c, "last").publish("c", hashes("c", 1))
     original = c.count(a, p), c.count(b, q)
     c.stop(c.procs)
     for process in c.procs:
         process.wipe()
         process.flags = [second if flag == first else flag for flag in process.flags]
     branch = ["--archive", first, "--until", str(point), "--into", second]
-    c.plain("catalog", "restore", *branch, "--dir", c.members[0].dir, "--credentials", c.credentials).check_returncode()
+    restored = c.plain("catalog", "restore", *branch, "--dir", c.members[0].dir, "--credentials", c.credentials)
+    if restored.returncode:
+        raise SetupFailed("the restore: " + restored.stdout + restored.stderr)
     c.start()
     wait("the nodes", lambda: all(node.ready()[0] == 200 for node in c.nodes))
     got = c.count(a, p), c.count(b, q)
