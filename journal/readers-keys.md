@@ -6,7 +6,7 @@ Beside a flood of apps, 7 to 43% of a gateway's lookups were refused. The queue 
 
 **Kept: the list of keys is part of the shard map. The first server grades each lookup, and one within its floor goes before all others.** [The manual](../docs/read-path.md#floors-and-caps) has the mechanism.
 
-**With a key, none of the gateway's lookups was refused in any run. Its p99 missed 40 ms on one core of a busy machine, and `guarantee` has no run on a quiet one.**
+**With a key, none of the gateway's lookups was refused in any run. Its p99 missed 40 ms on one core of a busy machine, and `guarantee` has [no finished run on a quiet one](#on-a-quiet-machine).**
 
 In a profile of `lookup-cold --quick --rate 25000 --floor 100000`, the functions that keys add had 2 of the nodes' 489 samples, or 0.4%. Three pairs of such runs in turn gave the nodes 31.5, 33.6 and 32.2 µs a lookup without a key, and 29.5, 34.0 and 34.3 with one. Those differ by more than the 2% that is allowed, in both directions, so only the profile speaks for it.
 
@@ -72,13 +72,34 @@ With all processes on one core of a busy machine, `overload --quick --only mix -
 
 Apps have one job each, so they were served in order of arrival, and a refusing queue sits just at the limit. Every app that was served had used up its 20 ms. Only that change is kept, since the others gained less than runs differ.
 
-**The targets of 0.9 and 99% are not met.** These runs are too few and too noisy to size the gain, and an overload by gateways alone was not run.
+**The targets of 0.9 and 99% are not met.** [A quiet machine](#on-a-quiet-machine) missed them too. These runs are too few and too noisy to size the gain, and an overload by gateways alone has no figure.
 
 What stands in the way:
 
 - **The held rate is now close to all that the cores can do.** One core held 50,000 a second while 98% busy, and at twice that gave 0.38.
 - **Fair shares serve the dearest lookups first.** An app asks little, so it goes before a gateway, but its lookup costs several of a gateway's. Refusing apps to raise the count would let heavy readers push out light ones.
 - **A job may not be refused before it has waited 20 ms,** which the simulation holds. We think that most answers which are still late are gateways' that waited nearly so long, and then for the disk. We did not trace them.
+
+## On a quiet machine
+
+Commit f959a5a9 ran `bench overload --quick` and `bench guarantee --quick` in turn, three times each, on a quiet 32-core AMD EPYC. The index had 2^21 hashes, cold, on 2 server cores. Each run searched for its held rate in steps of up to 3 s.
+
+**Only one run of the six finished.** We stopped each at 105 s, which was too soon: loading and the search took most of that. For the other five we have only the last lines of the log.
+
+| Run | Benchmark and `--only` | Held, lookups a second | Result |
+|---|---|---|---|
+| 1 | `overload`, `mix,gateways` | 71,254 | 20.86% of twice that rate were timely, which is a share of about 0.42. Stopped in the gateways' search. |
+| 2 | `guarantee`, `key,no-key` | 77,192 | Stopped after the warm-up |
+| 3 | `overload`, `mix` | 53,498 | Stopped after the warm-up |
+| 4 | `guarantee`, `key` | 65,340 | Stopped after the warm-up |
+| 5 | `overload`, `mix` | 59,917 | **A share of 0.70. Of the rest, 71% were refused within 100 ms,** not counting the first 2 s. |
+| 6 | `guarantee`, `key` | 73,180 | Stopped after the warm-up |
+
+Run 5 offered 599,170 lookups in 5 s: 35% were timely, 48% were refused, and the other 17% were late. No answer was wrong, none of the search's 15 steps was void, and the generator kept up. The other runs left no such counts.
+
+The two floods are far apart, and the higher held rate had the lower share. So 0.70 may flatter: four of the other five searches found a higher rate than its own.
+
+The runs of `guarantee` did not end within 4 s of SIGTERM, and were killed. We did not check whether their servers lived on beside the later runs. Next time, allow each run several minutes, or skip the search with `--rate`.
 
 ## Handshakes that ask once
 
