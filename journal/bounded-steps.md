@@ -35,13 +35,13 @@ At ab2859b0, 5,000 chains that announce each upload cost the catalog two steps a
 |---|---|---|---|---|
 | The release | ab2859b0 | 1,600 | 2.9, 10.2 | 3.4 |
 | Before this work | c9798fc5 | 1,340 | 4.8, 11.9 | 3.3 |
-| Announces in batches | 324c9c13 | 2,130 | 1.8, 7.6 | 2.4 |
-| The window of queries | 8b40315f | 2,400 | 1.7, 3.6 | 0.7 |
-| A removal's note is appended | 4416dbd7 | 2,620 | 1.4, 3.3 | 0.6 |
-| A walk's verdicts are used again | 14991bbe | 2,350 | 0.8, 1.7 | 0.6 |
-| No step to mark what was announced | 747875cc | 2,260 | 1.1, 3.1 | 0.8 |
-| Heads are scanned, and goroutines reused | cc3540f8 | 1,800 | 1.9, 5.8 | 1.6 |
-| All up to the small tables of keys | e6ecdda8 | 2,490 | 2.1, 4.8 | 1.4 |
+| Announces in batches | c56c8f92 | 2,130 | 1.8, 7.6 | 2.4 |
+| The window of queries | 0ad29eee | 2,400 | 1.7, 3.6 | 0.7 |
+| A removal's note is appended | 60b6a6a8 | 2,620 | 1.4, 3.3 | 0.6 |
+| A walk's verdicts are used again | 73a93522 | 2,350 | 0.8, 1.7 | 0.6 |
+| No step to mark what was announced | 4903df5e | 2,260 | 1.1, 3.1 | 0.8 |
+| Heads are scanned, and goroutines reused | 9b491851 | 1,800 | 1.9, 5.8 | 1.6 |
+| All up to the small tables of keys | 1190fcfb | 2,490 | 2.1, 4.8 | 1.4 |
 
 The lab called the last two runs void, since its own core was full. Only the first two changes stand out from the noise. For the others there are counts and profiles:
 
@@ -56,16 +56,16 @@ These are single runs with 5,000 chains, 10,000 lookups a second, and 1 or 2 mil
 
 | Commit | Offered a second, and cores | Acknowledged a second | p50, p99 in s | Longest for a quiet chain |
 |---|---|---|---|---|
-| e3c3864c | 2,000 on 8 | 1,950 | 0.24, 0.68 | 0.7 |
-| e3c3864c | 10,000 on 20 | 6,430 | 6.4, 15.5 | 1.0 |
+| 411d2c6b | 2,000 on 8 | 1,950 | 0.24, 0.68 | 0.7 |
+| 411d2c6b | 10,000 on 20 | 6,430 | 6.4, 15.5 | 1.0 |
 
-The applier was most likely the limit at 10,000. **No full run of the peak or the overload has figures since then,** although the ledger and the workers have both become cheaper. Two runs of the overload ended when the lab ran out of files. The second one's profile, at about e6ecdda8, had the applier 85% busy, and announces taking 40% of that. 569802f9 answers both, and is not measured.
+The applier was most likely the limit at 10,000. **No full run of the peak or the overload has figures since then,** although the ledger and the workers have both become cheaper. Two runs of the overload ended when the lab ran out of files. The second one's profile, at about 1190fcfb, had the applier 85% busy, and announces taking 40% of that. 26942e25 answers both, and is not measured.
 
 With `--quick --chains 1000 --ad-rate 500 --duration 30s --kill-workers --kill-leaders` on 3 cores, no answer was wrong, all chains caught up, and p99 was 0.75 s.
 
 ## Uploads
 
-`uploads --quick --uploads 120000` on 3 cores of a busy machine, in turn. The new program, at 4feac261, has the compact rows too.
+`uploads --quick --uploads 120000` on 3 cores of a busy machine, in turn. The new program, at e06f2de7, has the compact rows too.
 
 | | ab2859b0 | Now |
 |---|---|---|
@@ -80,14 +80,14 @@ So half is not reached, and 5,000 from one chain is not shown. Catalog and worke
 
 ## Wrong guesses
 
-- **The window of queries was to be enough.** A long round makes few queries, so in an overload all chains were walking at once and few were finishing. With the lab's own core full, 4,500 a second from 1,500 chains gave 740 acknowledged, and a quiet chain waited 7.6 s. Busy chains now share 256 rounds (ad9e603c), and a publisher that announces each advertisement has its head left alone (0fd7d7ab). Together with dff407aa, that gave 2,350 and 3.0 s.
-- **Publishers that hang were to cost a busy chain 5 s at most.** The places are given in order of arrival, so it waited 5 s for every 256 of them. With 2,000 at one worker, a healthy chain of four advertisements a second waited 15.8 s, where the release took 0.3 s (`ingest/silent-publishers-hold-the-gate`). A chain that is stuck now takes no place, which brought that to under 0.3 s. Publishers that are slow and not stuck could do the same, so a chain's wait is also bounded by the length of its own last round. Letting every chain in after a second would have undone the bound in an overload. Even this costs 5% there. On a quiet 32-core machine, `--quick --only overload --chains 5000 --ad-rate 5000 --duration 18s --hashes 262144 --apps 200 --cores 12` offers 15,000 a second. In turn, 235ec544 acknowledged 9,750, 9,750 and 10,180, and a83d8cc3 9,270, 9,220 and 8,780. Both had a p99 of 12.5 to 13.9 s, and no quiet chain waited a second.
+- **The window of queries was to be enough.** A long round makes few queries, so in an overload all chains were walking at once and few were finishing. With the lab's own core full, 4,500 a second from 1,500 chains gave 740 acknowledged, and a quiet chain waited 7.6 s. Busy chains now share 256 rounds (ea917507), and a publisher that announces each advertisement has its head left alone (06827a32). Together with 751d7da9, that gave 2,350 and 3.0 s.
+- **Publishers that hang were to cost a busy chain 5 s at most.** The places are given in order of arrival, so it waited 5 s for every 256 of them. With 2,000 at one worker, a healthy chain of four advertisements a second waited 15.8 s, where the release took 0.3 s (`ingest/silent-publishers-hold-the-gate`). A chain that is stuck now takes no place, which brought that to under 0.3 s. Publishers that are slow and not stuck could do the same, so a chain's wait is also bounded by the length of its own last round. Letting every chain in after a second would have undone the bound in an overload. Even this costs 5% there. On a quiet 32-core machine, `--quick --only overload --chains 5000 --ad-rate 5000 --duration 18s --hashes 262144 --apps 200 --cores 12` offers 15,000 a second. In turn, 16005fb9 acknowledged 9,750, 9,750 and 10,180, and d7d24bbe 9,270, 9,220 and 8,780. Both had a p99 of 12.5 to 13.9 s, and no quiet chain waited a second.
 - **Counting large announces at the door was to be enough.** One address may send 2 MB of them a second, and batches take 0.64 MB to a catalog that is 100 ms away. In a test, another publisher's announce then got 503 after 10 s. Large ones now wait for each other first.
 - **The prefetcher was to be idle for near publishers.** It judges by the quickest answer so far, and a chain that has only been seen under load seems far. At three times the peak, it used up the lab's 20,000 files twice. Chains now share 1,024 such fetches.
 - **Offering the last 16 announces to the prefetcher** put them ahead of older ones from the ring, and a successor never caught up with a long absence. They are offered only if they are all that the catalog has.
-- **Reading marks to drop spent announces early** (747875cc) was 9% of the applier. Comparing two positions does the same (dff407aa).
-- **Sending a batch again without the announce that was refused** (324c9c13) would let a stranger make every batch take 256 steps of full size. Each is now checked first, and a batch that is refused all the same goes one by one.
-- **An announce could not be lost from sight.** It could: the seventeenth took its mark away, and a chain that waits for its round gathers more. Those in the ring now keep their marks (0ac626ae).
+- **Reading marks to drop spent announces early** (4903df5e) was 9% of the applier. Comparing two positions does the same (751d7da9).
+- **Sending a batch again without the announce that was refused** (c56c8f92) would let a stranger make every batch take 256 steps of full size. Each is now checked first, and a batch that is refused all the same goes one by one.
+- **An announce could not be lost from sight.** It could: the seventeenth took its mark away, and a chain that waits for its round gathers more. Those in the ring now keep their marks (38c45aa4).
 
 ## What it costs
 

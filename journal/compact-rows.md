@@ -8,7 +8,7 @@ A live context took 399 bytes of a member's table, measured on 6 million uploads
 
 `BenchmarkTableOnDisk` applies 600,000 advertisements like the lab's uploads, lets upkeep finish, and compacts the table. That gives the old rows 354 bytes and not 399, because the sweep has caught up, and four chains' peer IDs compress better than many. Each figure is from one run, which is deterministic.
 
-| Bytes on disk for each live context | 292cd116 | 16e2fe6f |
+| Bytes on disk for each live context | 292cd116 | 22744b01 |
 |---|---|---|
 | Advertisements | 128.2 | 40.4 |
 | Contexts | 223.0 | 195.0 |

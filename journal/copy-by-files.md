@@ -21,7 +21,7 @@ The source flushes, makes a Pebble checkpoint of hard links, and serves its file
 - A checkpoint has empty `.log` files, although Pebble's log is off. The receiver refused their names.
 - A checkpoint reads the live manifest. Our file system wrapper would have taken that for a start, rewritten parts of the file beside its writer, and replaced the digest that the scrub checks.
 - Seeds of the simulation no longer replayed, because a manifest has times from the real clock. The trace now has only the length of such a message.
-- We expected the disk to be the limit. In the first profile, three fifths of the receiver's CPU went to cache misses in the filter. 01a84231 asks for its words ahead.
+- We expected the disk to be the limit. In the first profile, three fifths of the receiver's CPU went to cache misses in the filter. 58fa7487 asks for its words ahead.
 
 A second engineer found these, none of which gave a wrong answer:
 
@@ -38,7 +38,7 @@ One run each of `hushdex-lab bench big-catalog --quick`, from the empty member's
 | | Table | Advertisements a second | Seconds | MiB/s | Share of `cp` and `sync` |
 |---|---|---|---|---|---|
 | By rows | 2.2 GiB | 200 | 63, and 11 more for the filter | 36 | 4% |
-| By files, before 01a84231 | 6.7 GiB | 800 | 24 | 281 | 25% |
+| By files, before 58fa7487 | 6.7 GiB | 800 | 24 | 281 | 25% |
 | By files | 2.2 GiB | 200 | 5.1 | 449 | 45% |
 
 **The target of 60% is not shown.** This disk gives `cp` 1 GiB/s, and the three cores were full in the second run. The run on more cores [failed](big-catalog.md#what-failed). The p99 of acknowledgements was 0.31 s during the last copy, and 1.1 s during the second.

@@ -61,7 +61,7 @@ The tapes found no mistake. Reading the change, before they were first played on
 
 ## What is left
 
-- `recovery.Behind` compared a chain's `Waiting` with the reason that it is barred, since only the worker knows whether it is open. We thought that a step needed a new field. But it already says that, so the ledger now records the bar itself (91c470b4).
+- `recovery.Behind` compared a chain's `Waiting` with the reason that it is barred, since only the worker knows whether it is open. We thought that a step needed a new field. But it already says that, so the ledger now records the bar itself (e5ab182e).
 - **Three facts are stored only as text:** that a mark was overtaken, whose an old rejection is, and that a restore undid a rebuild. They are parsed where a row is decoded, and the rules see typed fields. The importer still parses the first two from a reply. Bits for them would not end that, since a worker also says "overtaken" in words.
 - **The live rules still read three flags of old data:** `Converted`, `Erased` and `OldRejections`. Each is one operand of a live condition, and a method for each would only hide it. The migration of rows cannot clear them either: only a provider that serves its chain again can, and that may be never. Decoders also keep their branches for earlier encodings.
 - **Messages keep the old words,** such as "order", because replies were to stay as they were.

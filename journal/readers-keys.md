@@ -59,7 +59,7 @@ A cold lookup passes three or four goroutines. At each it waited for a stint of 
 
 ## Overload
 
-With all processes on one core of a busy machine, `overload --quick --only mix --rate 36000` offered 72,000 a second for 6 s. Commit 171e6c97 has the switches. Each figure is one run.
+With all processes on one core of a busy machine, `overload --quick --only mix --rate 36000` offered 72,000 a second for 6 s. Commit d8b195a0 has the switches. Each figure is one run.
 
 | Variant | Timely, as a share of 36,000 | Of the rest, percent refused within 100 ms |
 |---|---|---|
@@ -82,7 +82,7 @@ What stands in the way:
 
 ## On a quiet machine
 
-Commit f959a5a9 ran `bench overload --quick` and `bench guarantee --quick` in turn, three times each, on a quiet 32-core AMD EPYC. The index had 2^21 hashes, cold, on 2 server cores. Each run searched for its held rate in steps of up to 3 s.
+Commit 2c005c3f ran `bench overload --quick` and `bench guarantee --quick` in turn, three times each, on a quiet 32-core AMD EPYC. The index had 2^21 hashes, cold, on 2 server cores. Each run searched for its held rate in steps of up to 3 s.
 
 **Only one run of the six finished.** We stopped each at 105 s, which was too soon: loading and the search took most of that. For the other five we have only the last lines of the log.
 

@@ -4,7 +4,7 @@
 
 `lookup-cold` held 1.26 times the release's rate, at no less CPU for a lookup, and a step that fell behind stayed behind for seconds. We looked for changes of structure, since [small trims were used up](lookup-cpu.md).
 
-**Kept: a machine's nodes change their priority at the same moments (b110f54a), and a one-core process that is short of time makes its rounds 2 or 4 ms long (8483bcb5).** Together they took 7 to 11% off the nodes' CPU at a fixed rate in two runs, and under 2% in a third that the host spoiled. They add 2 to 4 ms to the median. **A higher held rate is not shown, and nothing that we found closes the gap to 1.6 times.** We ran no search.
+**Kept: a machine's nodes change their priority at the same moments (6b0df5be), and a one-core process that is short of time makes its rounds 2 or 4 ms long (ebc009a0).** Together they took 7 to 11% off the nodes' CPU at a fixed rate in two runs, and under 2% in a third that the host spoiled. They add 2 to 4 ms to the median. **A higher held rate is not shown, and nothing that we found closes the gap to 1.6 times.** We ran no search.
 
 ## Where the time goes
 
@@ -57,7 +57,7 @@ Hedges are not the main cause: without them, steps fell behind too.
 
 ## What was tried
 
-All this is at the standard size on the quiet machine. A throwaway build changed variants between steps of 4 s, in a shuffled order. Commit b54c1e52 has the last such build. No answer was wrong. Cells are the nodes' median µs a lookup, and then each step's p99 in ms, where 999 stands for any more.
+All this is at the standard size on the quiet machine. A throwaway build changed variants between steps of 4 s, in a shuffled order. Commit d257bce6 has the last such build. No answer was wrong. Cells are the nodes' median µs a lookup, and then each step's p99 in ms, where 999 stands for any more.
 
 | At 65,000 a second | Run 1 | Run 2 | Run 3, while the host took much |
 |---|---|---|---|
@@ -72,7 +72,7 @@ At 36,000 a second the first row took 42.6, 41.1 and 47.9 µs, and the second 37
 
 - **Longer rounds** save 3 to 9% by themselves in the first two runs, and **their tail is no better**, [as before](full-cores.md#longer-rounds-on-full-cores). We kept them this time for the CPU, which they leave to whatever shares the cores. A loop goes by how much it sleeps, so it needs no permission and no view of the machine. It collects its reads every millisecond meanwhile.
 - **Changing the priority together** was not measured alone. Every row but the first has it.
-- **Merges that rest as they go** (6b18f5ec) spread a burst of a third of a core over five times as long. That made no difference that we could see, and was taken out. It may matter in a large store, whose merges last seconds.
+- **Merges that rest as they go** (69ec627d) spread a burst of a third of a core over five times as long. That made no difference that we could see, and was taken out. It may matter in a large store, whose merges last seconds.
 - **Sending at the end of the pass** took 0.3 to 1.1 µs off the sends in all six comparisons, probably because fewer of them wake a reader. The total did not follow, so it was not kept.
 
 Two earlier sets of runs had these. Their steps were mostly past the limit.

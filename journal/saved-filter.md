@@ -43,7 +43,7 @@ From `hushdex-lab bench big-catalog`, with the page cache emptied and all three 
 
 The filter has also left the Go heap, where it let the collector keep as much garbage again.
 
-We guessed that filling would be bound by the disk. It was bound by memory: each key missed the processor's caches, for about 300 ns. It now asks for 64 words ahead (01a84231). On one thread, the first filling went at 200 MiB/s before that and 240 after, on tables of different sizes. Four threads (d020a421) gave only 340 for each of three members, which read the same files from one disk.
+We guessed that filling would be bound by the disk. It was bound by memory: each key missed the processor's caches, for about 300 ns. It now asks for 64 words ahead (58fa7487). On one thread, the first filling went at 200 MiB/s before that and 240 after, on tables of different sizes. Four threads (04f2814c) gave only 340 for each of three members, which read the same files from one disk.
 
 ## What is left
 

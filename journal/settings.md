@@ -61,8 +61,8 @@ A fixed limit has a cost: a large heap beside a large cache that is not full wou
 
 | Variant | Runs in which a node was killed |
 |---|---|
-| Lift the limit once live data comes near it (886045d3) | 2 of 2 |
-| From then on, lend the heap all that the cache has not filled (202e2dba) | 1 of 3. The cache fills faster than the heap shrinks. |
+| Lift the limit once live data comes near it (2f63aacc) | 2 of 2 |
+| From then on, lend the heap all that the cache has not filled (7a1427b4) | 1 of 3. The cache fills faster than the heap shrinks. |
 | **Always lend it that, but for 1 to 2 GiB** | A cache this small lends nothing, so this is the fixed limit of the table above. |
 
 A node's live memory during a bulk load is still not scaled to its limit, which is why 384 MiB fails. So a node refuses to start with under 512 MiB.

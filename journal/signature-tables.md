@@ -2,11 +2,11 @@
 
 ## The problem
 
-[Small tables for every busy key](bounded-steps.md) came with 97 lines of our own point arithmetic (e6ecdda8). That code decided whose content may change. So was it right, and what did it gain over the points of filippo.io/edwards25519?
+[Small tables for every busy key](bounded-steps.md) came with 97 lines of our own point arithmetic (1190fcfb). That code decided whose content may change. So was it right, and what did it gain over the points of filippo.io/edwards25519?
 
 ## Was it right?
 
-Yes, as far as a review and these tests can show (dc5853c7). Each compares a verdict with that of crypto/ed25519, or a multiple with the library's.
+Yes, as far as a review and these tests can show (6cefd02a). Each compares a verdict with that of crypto/ed25519, or a multiple with the library's.
 
 - Every pair of 48 odd encodings as key and R. They are the points of small order and every y that is not reduced, with both signs.
 - Keys and R with every part of small order, and S plus multiples of the group's order.
@@ -24,9 +24,9 @@ The times are from `BenchmarkVerify`, three times in turn on one core of a busy 
 
 | | Commit | Additions, doublings | A key's table | µs for a check | In a worker |
 |---|---|---|---|---|---|
-| Signed digits, our own points | e6ecdda8 | 92, 28 | 7.5 KiB | 39, 38, 34 | 0.63, 0.60, 0.53 |
-| Signed digits, the library's | fbde21dc | 92, 28 | 10 KiB | 48, 45, 31 | 0.72, 0.70, 0.72 |
-| **A signed comb, the library's** | a40470a4 | 67, 22 | 10 KiB | 37, 34, 29 | 0.59, 0.57, 0.57 |
+| Signed digits, our own points | 1190fcfb | 92, 28 | 7.5 KiB | 39, 38, 34 | 0.63, 0.60, 0.53 |
+| Signed digits, the library's | 9c22d9b0 | 92, 28 | 10 KiB | 48, 45, 31 | 0.72, 0.70, 0.72 |
+| **A signed comb, the library's** | 17c480d2 | 67, 22 | 10 KiB | 37, 34, 29 | 0.59, 0.57, 0.57 |
 
 By CPU time, with 64 and 2,048 keys in turn, our own points saved 6 to 12 µs a check in six runs, and mostly 7. That is about 3% of an upload, which is too little for such code. The comb wins it back by doing less: the key and the base point share their doublings.
 
@@ -41,13 +41,13 @@ It costs 42 MiB at the bound of 4,096 keys. The base point's table shrank from 4
 | | µs for each upload | Divided by the time in requests |
 |---|---|---|
 | ab2859b0 | 387, 464, 289 | 6.0, 6.2, 6.0 |
-| 996e86c3 | 414, 447, 409 | 5.9, 5.8, 5.7 |
-| fbde21dc | 349, 411, 351 | 6.1, 5.9, 6.1 |
-| a40470a4 | 527, 271, 410 | 5.9, 5.9, 5.7 |
+| 4f868a42 | 414, 447, 409 | 5.9, 5.8, 5.7 |
+| 9c22d9b0 | 349, 411, 351 | 6.1, 5.9, 6.1 |
+| 17c480d2 | 527, 271, 410 | 5.9, 5.9, 5.7 |
 
 The same program varies by a factor of two with the machine's load. The last column suggests a gain of about 4%. So the larger gain of the two runs in [bounded-steps](bounded-steps.md) was most likely noise.
 
-The profile is flat. These are µs of the 384 that were sampled in one run at fbde21dc:
+The profile is flat. These are µs of the 384 that were sampled in one run at 9c22d9b0:
 
 | Part | µs | Why it stays |
 |---|---|---|

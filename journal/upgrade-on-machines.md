@@ -11,7 +11,7 @@ One machine cannot answer these, since its processes share cores, a disk and a p
 
 ## The set-up
 
-ab2859b0 loaded 2^29 hashes and 2 million uploads into 24 nodes, which cached a seventh of their 4.1 GiB. There were 3 members and 15 fronts with four cores each, 2 workers, 32 gateways and 32 machines of apps, all virtual and on shared hosts. The new program was 930686c4. The standard stream ran throughout, and the bare program beside it at 5,000 lookups a second. Every figure is from one run.
+ab2859b0 loaded 2^29 hashes and 2 million uploads into 24 nodes, which cached a seventh of their 4.1 GiB. There were 3 members and 15 fronts with four cores each, 2 workers, 32 gateways and 32 machines of apps, all virtual and on shared hosts. The new program was 49faba1f. The standard stream ran throughout, and the bare program beside it at 5,000 lookups a second. Every figure is from one run.
 
 ## Lookups
 
