@@ -143,7 +143,7 @@ Seen, and not fixed:
 - `chains/random-chains SEED=72 ROUNDS=14 F=all SECS=150` failed six of seven runs, mostly on a build with immediate upkeep. The generator does not expect a rebuild to ask for `--accept`. One refusal by `catalog open` was not traced.
 - A reader that alternates pauses and bursts gets up to 1.5 s of its cap at every server each time. From reading, IPNI's `/metadata` retries past a cap.
 - Announces of several KiB can starve each other at a far catalog.
-- On a busy machine `operator/until-obeys-refused-allow` fails its set-up in two runs of five, as on 292cd116. It stops the cluster before the archive has caught up, and the restore then refuses.
+- `chains/deletion-cases` once failed all 23 cases on an overloaded machine, as if its whole cluster had ended. It held in four further runs, and the cause is unknown.
 - An empty member that is still copying votes, though only for a log as new as those that it has surveyed. ab2859b0 does the same.
 
 Thinly tested:
