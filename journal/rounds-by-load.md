@@ -4,7 +4,7 @@
 
 `lookup-cold` held 1.26 times the release's rate, at no less CPU for a lookup, and a step that fell behind stayed behind for seconds. We looked for changes of structure, since [small trims were used up](lookup-cpu.md).
 
-**Kept: a machine's nodes change their priority at the same moments (6b0df5be), and a one-core process that is short of time makes its rounds 2 or 4 ms long (ebc009a0).** Together they took 7 to 11% off the nodes' CPU at a fixed rate in two runs, and under 2% in a third that the host spoiled. They add 2 to 4 ms to the median. **A higher held rate is not shown, and nothing that we found closes the gap to 1.6 times.** We ran no search.
+**Kept: a machine's nodes change their priority at the same moments (6b0df5be), and a one-core process that is short of time makes its rounds 2 or 4 ms long (ebc009a0).** Together they took 7 to 11% off the nodes' CPU at a fixed rate in two runs, and under 2% in a third that the host spoiled. They add 2 to 4 ms to the median. **A higher held rate is not shown, and nothing that we found closes the gap to 1.6 times.**
 
 ## Where the time goes
 
@@ -92,3 +92,16 @@ Two earlier sets of runs had these. Their steps were mostly past the limit.
 - A reused folder grew dearer from run to run: 0.56, 0.59 and 0.67 reads at 36,000 a second. Light files grow, and take memory from the cache. A restart also forgets the store's inflow, and so may start a sweep of merges just as the cache is filling.
 - After a restart, light files lack the bits that let a lookup skip them, until they are merged.
 - `lookup-relayed` and `node-cold` were not run. Neither change touches the rounds of a process with several cores.
+
+## The search afterwards
+
+Standard `lookup-cold --duration 10s --near 56000` ran in turn on a quiet 32-core machine, with the same lab. No answer was wrong.
+
+| | Held a second per core | µs a lookup at 32,000 a second |
+|---|---|---|
+| ab2859b0 | 23,510; 29,680; 23,510 | 57.5, 55.5, 59.5 |
+| 957a68f1 | 28,000; 23,510; 28,000 | 49.7, 49.0, 47.3 |
+
+A lookup is 15% cheaper, but the held rate is within the release's range. The third new run had four stalls, which we did not trace.
+
+**This may be a step back.** On another such machine, with `--near 48000`, 399d7f06 had held 30,300, 36,100 and 32,100, against the release's 27,000, 22,600 and 25,400. The two commits have not run in turn. The longer rounds are the first suspect, since they spend milliseconds of the 40, so the next search should be without them.
