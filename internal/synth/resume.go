@@ -14,15 +14,21 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// listTimeout is for one request, since an index that is slow to list its providers would miss each of several shorter ones.
-const listTimeout = 6 * requestTimeout
+// resumeTries lets an index that has only just started, on a busy machine, miss a few timeouts.
+const resumeTries = 6
 
 // Resume releases what the index has acknowledged of these chains in an earlier run.
 // Call it before anything is played.
 func (s *Publishers) Resume(ctx context.Context) error {
 	var listed []model.ProviderInfo
-	patient := &http.Client{Timeout: listTimeout, Transport: s.client.Transport}
-	if err := s.ask(ctx, patient, s.options.Providers, new(int), http.MethodGet, "/providers", nil, &listed); err != nil {
+	var err error
+	for range resumeTries {
+		err = s.ask(ctx, s.client, s.options.Providers, new(int), http.MethodGet, "/providers", nil, &listed)
+		if !os.IsTimeout(err) || ctx.Err() != nil {
+			break
+		}
+	}
+	if err != nil {
 		return err
 	}
 	lasts := map[string]cid.Cid{}
