@@ -1,6 +1,6 @@
 # Addresses in classes
 
-**Superseded** by [the fix of hidden hosts](bug-class-hides-protocol.md): whole addresses always count.
+**Superseded** by [the fix of hidden hosts](bugs/class-hides-protocol.md): whole addresses always count.
 
 An answer keeps a provider's newest contexts, and the newest of each class. Classes left out addresses. So if only an old context gave an extended provider a QUIC address, `filter-addrs=quic-v1` dropped that provider, with a 200.
 

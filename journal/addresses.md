@@ -10,7 +10,7 @@ IPNI signs heads and advertisements, but neither announces nor errors, and a hea
 - *Let a provisional branch take things back after an hour and a new head.* A stranger may hold two heads, and `publish` is down between runs.
 - *Follow no unvouched fork at all.* That is simpler, but stops every stock HTTP provider that loses its machine.
 
-**What cannot be told apart.** A provider that starts a new chain at a new HTTP address looks exactly like a stranger who replays an earlier chain. So while the old address answers, it is followed only if the key vouches for the new one. Once the old has been silent for 30 s it is followed anyway, or no such provider could move. A stranger who holds a never-applied head has the same chance in any longer outage, and IPNI has no request that only the key's holder could answer. So that branch is [provisional](bug-fork-in-long-outage.md): it can add, and takes nothing back. No fix is left for the additions: `chains/long-outage-lets-stranger-fork` with `MODE=add` sends what `chains/late-announce-blocks-new-chain` sends, and wants the opposite.
+**What cannot be told apart.** A provider that starts a new chain at a new HTTP address looks exactly like a stranger who replays an earlier chain. So while the old address answers, it is followed only if the key vouches for the new one. Once the old has been silent for 30 s it is followed anyway, or no such provider could move. A stranger who holds a never-applied head has the same chance in any longer outage, and IPNI has no request that only the key's holder could answer. So that branch is [provisional](bugs/fork-in-long-outage.md): it can add, and takes nothing back. No fix is left for the additions: `chains/long-outage-lets-stranger-fork` with `MODE=add` sends what `chains/late-announce-blocks-new-chain` sends, and wants the opposite.
 
 Three more cases are of that kind. In each, two scripts send the same and want opposite answers, so we chose the one that loses nothing.
 

@@ -32,4 +32,4 @@ The same code mends a damaged segment. Its name is taken, so the replacement get
 
 The mark is the folder `log/`. Every archive has it, so older ones need no migration. Each call opens the archive's folder once, checks the mark through that handle, and works through the same handle. An unmount in between cannot redirect it. Only the first segment and a branch's first copy are written without the mark.
 
-The catalog's log says whether the first segment has been written, so [no later leader writes another](bug-second-log-in-bare-mount.md).
+The catalog's log says whether the first segment has been written, so [no later leader writes another](bugs/second-log-in-bare-mount.md).

@@ -72,6 +72,6 @@ Ingestion now stops a provider at about 80,000 entries in a bucket, three times 
 
 ## What is left
 
-- A provider that changes a long bucket in every round has it read again in every round in which it is asked for. Lookups that miss together [share that](bug-long-bucket-read-by-each.md).
+- A provider that changes a long bucket in every round has it read again in every round in which it is asked for. Lookups that miss together [share that](bugs/long-bucket-read-by-each.md).
 - The store reads one key at once, at about 150 bytes an entry.
 - Thirteen providers at the limit, or three with what 1f2b03a admitted, can put over a million keys in a bucket and fail it. One marker for all of them would read as "nobody has it" in released clients.

@@ -42,4 +42,4 @@ The test's reference is an index of plain maps that shares none of this reasonin
 
 ## Left out
 
-An entry that shows and then vanishes while its own advertisement is half applied went unseen, since catching it takes memory for each key. [It is caught now](bug-checker-blind-spots.md).
+An entry that shows and then vanishes while its own advertisement is half applied went unseen, since catching it takes memory for each key. [It is caught now](bugs/checker-blind-spots.md).

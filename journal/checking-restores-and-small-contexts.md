@@ -49,7 +49,7 @@ The rig's last runs had 36,313 advertisements and 276 recorded commands, and aud
 | Users are isolated; overload is refused | Held | The lab's `crowded-hash`, `hanging-publishers`, `churn` and `overload` |
 | Latency, scale, the cost of repeats and removals, what a relay hides | Not checked | |
 
-**Without the catalog, most lookups can be refused.** Six outages in one run refused none. Another refused 80% until the restored catalog made its next change visible, and two earlier ones refused about 45%. We took that for a round in doubt, and [later found why that was so frequent](bug-outage-leaves-a-round-in-doubt.md). The rig has eight providers and two contexts that fill most buckets, and both kinds of record had just changed. [Promises](../docs/promises.md) had said a quarter, and now says that it can be more.
+**Without the catalog, most lookups can be refused.** Six outages in one run refused none. Another refused 80% until the restored catalog made its next change visible, and two earlier ones refused about 45%. We took that for a round in doubt, and [later found why that was so frequent](bugs/outage-leaves-a-round-in-doubt.md). The rig has eight providers and two contexts that fill most buckets, and both kinds of record had just changed. [Promises](../docs/promises.md) had said a quarter, and now says that it can be more.
 
 ## What failed on overloaded cores
 
@@ -69,7 +69,7 @@ The slow rebuild may be a real weakness. By reading, it gets 2 s after each roun
 
 | | Finding |
 |---|---|
-| A worker's `last-panel` | **One flipped bit made all changes wait for 16 minutes,** with `--outlast 15m`. The file now has [a checksum](bug-rollback-goes-unnoticed.md). |
+| A worker's `last-panel` | **One flipped bit made all changes wait for 16 minutes,** with `--outlast 15m`. The file now has [a checksum](bugs/rollback-goes-unnoticed.md). |
 | `admission/futility.go` | Nothing, in 400 random schedules. It served at most one late job in 64 for the first 30 s, and never over half. |
 | `route/heat.go` | It counts repeats across keys, so many keys that are each asked twice look hot. That costs a lookup 12 ms at most, and was left. |
 

@@ -59,7 +59,7 @@ It is forgiven when no slot has 1% to merge, so it cannot block a node for good.
   The report lapses 3 s after the last merge that worked, so a broken disk still cannot stop ingestion.
 - **Resting between merges** while fetching waited for them. At a 32nd that took in about 70,000 repeats a second. A node now rests only while it keeps up.
 
-**[Since mended](bug-repeats-hold-up-others.md):** a flood's first round is opened before any node is paced, so it can be the whole 64 MiB. Acknowledgements were slow for the first 30 to 45 s of both runs.
+**[Since mended](bugs/repeats-hold-up-others.md):** a flood's first round is opened before any node is paced, so it can be the whole 64 MiB. Acknowledgements were slow for the first 30 to 45 s of both runs.
 
 ## Slower repeats are merged sooner
 

@@ -23,6 +23,6 @@ So the limit stands, and the manual states it. An index with an allow list needs
 
 ## What an attempt on real processes showed
 
-In an index of 128 hashes, [one provider was enough](bug-small-index-bucket-filled.md), since prefixes stayed short. With that mended, a million keys make prefixes at least 8 bits long.
+In an index of 128 hashes, [one provider was enough](bugs/small-index-bucket-filled.md), since prefixes stayed short. With that mended, a million keys make prefixes at least 8 bits long.
 
 The ledger refuses keys that lie 64 times closer than the rest of their step. So large steps need so many other keys that the prefix grows past the bucket. That leaves steps with at most 15 such keys in 64: some 70,000 advertisements, whose other keys are then removed, after a search of at least 270 million hashes. At 60 billion hashes the search is 4 × 10^15. This is reasoning, and no script does it within a minute. `TestThirteenProvidersAreExpectedToFailABucket` puts the keys into a node directly, and shows the error.

@@ -31,7 +31,7 @@ A new leader with no leased node took the word of any one group's majority. A gr
 | Ask every group | After a power cut, one dead group would stop all lookups. |
 | **Publish with most groups, and verify with half** | Chosen. Both follow from the shard map, and whoever can publish can verify. |
 
-With one or two groups, most groups are all groups. There the first group of two, alone after a power cut, cannot tell whether the other died just now, or whether it was itself down while the other went on and every member was then rolled back. Something has to give: takedowns while a group is weak, lookups after a power cut that leaves a group down, or noticing that rollback before a node with the newer data reports. We gave up the last, which needs a majority of the members to lose data and every node that has it to be silent. That was a wrong answer which f9691e9 did not give, and [we later chose otherwise](bug-rollback-goes-unnoticed.md).
+With one or two groups, most groups are all groups. There the first group of two, alone after a power cut, cannot tell whether the other died just now, or whether it was itself down while the other went on and every member was then rolled back. Something has to give: takedowns while a group is weak, lookups after a power cut that leaves a group down, or noticing that rollback before a node with the newer data reports. We gave up the last, which needs a majority of the members to lose data and every node that has it to be silent. That was a wrong answer which f9691e9 did not give, and [we later chose otherwise](bugs/rollback-goes-unnoticed.md).
 
 The doubt about what an earlier leader may have published has no such exception. It now asks whether the nodes that can have prepared for more would have been enough to publish.
 

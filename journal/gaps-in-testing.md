@@ -8,7 +8,7 @@ The first three are those that the journal listed as untested. The other two cam
 
 | Fix | Test |
 |---|---|
-| [A gateway aborts a reader that it has given up before the last part](bug-gateway-cut-looks-whole.md). | `TestAStalledReaderThatWakesAsItIsGivenUpGetsAnError` |
+| [A gateway aborts a reader that it has given up before the last part](bugs/gateway-cut-looks-whole.md). | `TestAStalledReaderThatWakesAsItIsGivenUpGetsAnError` |
 | [Two requests leave the routers on the newer map](read-path-check.md). | `TestARequestThatSawAnOlderMapDoesNotPutItBack` |
 | [`archive attach` waits for both copies](a-second-walk.md). | `TestAnAttachOutlastsTheErrorsFromBeforeARepair` |
 | `archive snapshot` waits through an election. | `TestASnapshotOutlastsAnElection` |

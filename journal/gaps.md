@@ -4,7 +4,7 @@ Leaving out an addition whose context is removed later is harmless, until the co
 
 | Option | Verdict |
 |---|---|
-| Apply the removal in the ledger, and let nodes keep the context until the gap is closed | Built first. It [broke chain order](bug-removal-held-behind-addition.md), and had bounds past which the gap was back. |
+| Apply the removal in the ledger, and let nodes keep the context until the gap is closed | Built first. It [broke chain order](bugs/removal-held-behind-addition.md), and had bounds past which the gap was back. |
 | Also hide the additions meanwhile, under a hidden provider | Entries that join a live context cannot be hidden. Not built. |
 | Wait at the removal | The superseded advertisement is then never tried again, so a short outage would stop a chain for good. |
 | **Commit the gap as one step, and wait before it if that cannot be done** | Chosen. The ledger keeps one number for it. |

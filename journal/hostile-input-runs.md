@@ -15,7 +15,7 @@ The others were the six remaining scripts of `guards/`, `ingest/long-link-unchec
 
 ## Fuzzing
 
-Each parser of outside input has a target that defers `fuzzing.Bound`. An input may allocate 16 MiB and 1,000 bytes for each of its own, and take a second of processor time and 20 µs a byte. A panic that the server contains fails the target too, or [containing them](bug-panic-ends-process.md) would have blinded the fuzzer. Before, only the fetcher's five targets bounded allocation, and none time. The bounded decoders, advertised addresses, an indexer's list, gossip, pins and sealed requests had no target.
+Each parser of outside input has a target that defers `fuzzing.Bound`. An input may allocate 16 MiB and 1,000 bytes for each of its own, and take a second of processor time and 20 µs a byte. A panic that the server contains fails the target too, or [containing them](bugs/panic-ends-process.md) would have blinded the fuzzer. Before, only the fetcher's five targets bounded allocation, and none time. The bounded decoders, advertised addresses, an indexer's list, gossip, pins and sealed requests had no target.
 
 Each ran for a minute on one shared core, and none found anything. The numbers are inputs tried.
 

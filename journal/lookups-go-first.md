@@ -28,7 +28,7 @@ Commit 5dd1bba3 has the switches, and a trace of each node's waits twice a secon
 
 | Cause | Change |
 |---|---|
-| After a lull the disk had 256 slots, and gained a quarter every 100 ms. That cap [keeps a flood from filling a slow disk](bug-flood-fills-the-disk-ahead-of-others.md). | Slow start: each quick read adds a slot. A disk that takes 2 ms gains five, and a fast one has all within milliseconds. |
+| After a lull the disk had 256 slots, and gained a quarter every 100 ms. That cap [keeps a flood from filling a slow disk](bugs/flood-fills-the-disk-ahead-of-others.md). | Slow start: each quick read adds a slot. A disk that takes 2 ms gains five, and a fast one has all within milliseconds. |
 | Reads that found the shared AIO ring full each took a thread, and then the queue's lock. One goroutine finished all the others. | They wait for room in the ring, and full batches go to other goroutines. |
 | Each job took the lock twice, and each job and read updated a Prometheus histogram under it. | A worker takes a handful of apps' lookups, and pays for them at its next visit. The histograms are plain counts. |
 

@@ -46,6 +46,6 @@ At 100 Mbit/s, with f9691e9 and the new code run in turn three times on a busy m
 
 A test with one dripping server among three found two faults in the TypeScript client. Its comparison of the URLs grew with that server's own lag, and held up the first lookups for 43 s. That wait is fixed again. And an answer whose first piece had under four bytes was never judged too slow, so its lookup failed with two sound servers at hand, as at f9691e9.
 
-Through a relay, steps 1 to 4 let the index [link a reader's lookups](bug-retries-link-lookups.md), and were changed.
+Through a relay, steps 1 to 4 let the index [link a reader's lookups](bugs/retries-link-lookups.md), and were changed.
 
 After that, Node found 5 or 6 of 20 at 128 kbit/s in four runs of five. A lookup that waited for its turn could send only for 7.25 s, unless another that had waited was answered by then. The first four lookups' answers did not count. They do now, still only once the relay's own test has shown a narrow link. All 20 were then found in eight runs of eight, in 26 to 30 s.

@@ -65,7 +65,7 @@ These are suspicions that no test shows yet, and ideas for speed. Those that cou
 
 ### Ingestion
 
-- A plain `provider reset` of many small contexts still [delays other providers' acknowledgements](bug-after-the-conversion.md#pacing-a-reset) by 3 to 4 s on busy cores, since nodes read the disk for each context in turn.
+- A plain `provider reset` of many small contexts still [delays other providers' acknowledgements](bugs/after-the-conversion.md#pacing-a-reset) by 3 to 4 s on busy cores, since nodes read the disk for each context in turn.
 - Lists of rejected advertisements (`fetchListed`) use no batches.
 - What is published while no worker is up (or in the 2 s before a takeover) is one serial stretch: 24 s of walk for each second at 300/s and 80 ms. So `far-uploads --kill-workers` probably cannot meet 10 s.
 - Looking for a repeat still reads all of its key's entries in a file without inline records.
@@ -93,7 +93,7 @@ Seen, and not traced:
 - After a move, two nodes with 7 MiB free had failing merges for 100 s, which repeats. A change to the store's plan cured it, but was left out, since `catalog/full-group-outruns-reserve` then failed once in three runs.
 - The generator's world 1942012 once left a rebuild waiting, and 1941002 a provider held behind a mirror's empty chain. Neither has repeated.
 - `catalog/kept-log-outlasts-its-group` twice failed its set-up on a busy machine.
-- At 72aa0441, on a shared machine, [two of the lab's scenarios failed once](bug-moves-outlast-fault-scenarios.md), with no wrong answer. Each passed one run by itself. In `flap-move` (seed 42), a node still said "overloaded" 60 s after the faults had ended, and may have hung. In `reset-move` (seed 40), the rebuilds of the two longest chains took over 60 s.
+- At 72aa0441, on a shared machine, [two of the lab's scenarios failed once](bugs/moves-outlast-fault-scenarios.md), with no wrong answer. Each passed one run by itself. In `flap-move` (seed 42), a node still said "overloaded" 60 s after the faults had ended, and may have hung. In `reset-move` (seed 40), the rebuilds of the two longest chains took over 60 s.
 - In an overload, `overload-stalls-ingestion` measures about 102,000 hashes a second, not 120,000, from the announce to the last acknowledgement. Credit in `Throttle.wait` for blocked time gave only 105,000, in one run.
 - Two relayed lookups were once refused just after `catalog replace`, while a node or worker was harmed too.
 

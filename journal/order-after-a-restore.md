@@ -19,7 +19,7 @@ Release ab2859b0 applied both chains, and then tried to tell whether that had do
 
 | Option | Outcome |
 |---|---|
-| Mend each guess | Each of the last three mends was followed by a new script. Passing over only removals [lost more](bug-late-chain-after-forced-open.md). |
+| Mend each guess | Each of the last three mends was followed by a new script. Passing over only removals [lost more](bugs/late-chain-after-forced-open.md). |
 | Hide the provider until all its chains are read | Not built. Nothing shows that a chain is read, as the first script proves. |
 | Merge so that order does not matter | Not built. No result is right both for "add, then remove" and for "remove, then add". |
 | Let the first chain that speaks after the restore go on | Not built. It saves one command when only the other publisher has spoken since the backup. But after a second restore, that chain may be one that was waiting. |

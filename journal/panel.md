@@ -17,7 +17,7 @@ With most members down, every lookup stopped after 35 s, though every node was w
 
 **The members time the term, and not the leader.** Lookups must go on without limit while most members run with no leader, so those renew the term. Before, members reported each renewal, and the leader kept count. Now the leader asks how long each running member has known that a panel is closed. That needs no memory of renewals, and no state across elections. A member that comes back with an older disk has known for no time at all.
 
-**A panel names its members.** Only they renew its term, and only they can say that it has ended. That closes [the bug of former members](bug-former-members-renew-terms.md) with no exchange with the nodes. A change of members still waits to hear enough seats, but only so that it does not leave a silent panel with too few members to end it.
+**A panel names its members.** Only they renew its term, and only they can say that it has ended. That closes [the bug of former members](bugs/former-members-renew-terms.md) with no exchange with the nodes. A change of members still waits to hear enough seats, but only so that it does not leave a silent panel with too few members to end it.
 
 **A promise lasts 1 s in a small cluster.** The plan was 4 s, which keeps a seat to about 500 requests a second at 1,000 nodes. But changes wait that long after every outage, and after any restart of two nodes in three.
 
@@ -43,7 +43,7 @@ With most members down, every lookup stopped after 35 s, though every node was w
 
 ## What is left
 
-- A rollback or an old backup could forget a panel, [until nodes and workers stored it](bug-rollback-goes-unnoticed.md).
+- A rollback or an old backup could forget a panel, [until nodes and workers stored it](bugs/rollback-goes-unnoticed.md).
 - Nodes of 1f2b03a and 202b94c have no term. The first round after such an upgrade waits for a majority of every group, which misses only a group that was replaced whole while it was cut off.
 - A copy of a running machine with its memory has the same seat.
 

@@ -10,7 +10,7 @@ A pack must say how far it was confirmed, and a plain copy that is made during a
 
 `tar` and `rsync` take a file's size before they read it, so their copy can still end before its mark. A pack's size is therefore always a multiple of 1,021. A short pack of such a size is taken for a copy, and is opened with a warning. Any other is refused.
 
-A pack is closed by an empty record. Then come the next pack, the closed one's index, and a second empty record in the closed one. Only then does the new pack take a change. So either the index or that second record [proves that a later pack existed](bug-lost-newest-pack-goes-unnoticed.md).
+A pack is closed by an empty record. Then come the next pack, the closed one's index, and a second empty record in the closed one. Only then does the new pack take a change. So either the index or that second record [proves that a later pack existed](bugs/lost-newest-pack-goes-unnoticed.md).
 
 ## After a failed sync
 

@@ -60,7 +60,7 @@ Its first form drew events with `rapid`, and found nothing in 700 cases, since t
 | 673004 | A rebuild waited for a dropped mirror, whose chain its publisher contained. | Nothing had shown that it did, so the publisher waited for its turn. Others are now read first, and the rebuild starts again if the silent one returns and is needed. |
 | 746001 | A head at a new address was not followed, and status did not say why. | Probably a swap had put the cursor at an advertisement that only the mirror had skipped, which counted as forgotten. A test shows that wait. |
 | 792001 | An abandoned advertisement showed until a swap. | The generator. The index had declined the fork, so it still listed that advertisement when its permission came. |
-| 816001 | A chain waited at a removal, since its head did "not lead that far". | [A mirror of one of its two providers shared a gap with it](bug-gaps-with-a-partial-mirror.md). |
+| 816001 | A chain waited at a removal, since its head did "not lead that far". | [A mirror of one of its two providers shared a gap with it](bugs/gaps-with-a-partial-mirror.md). |
 
 At ef37cd9c, seeds 771 to 800 were clean but for that last one.
 

@@ -18,6 +18,6 @@ We had guessed that `Rewound`, `Rereading` and void rows could go. They stay, fo
 - A reset after a fork. Its documented use is to drop what only the abandoned branch had, and the links do not say which branch they came from.
 - Deletion for silence, which should free the catalog's rows too.
 
-The present policy judges those readings. After `--forget` and after a deletion that is no bug: the operator has ordered the content gone, and what returns is ingested anew, with each rejection in its status. A plain reset promises more, so it [refills instead](bug-reset-after-fork-rejudges.md) after a skip, or if a right was ever taken.
+The present policy judges those readings. After `--forget` and after a deletion that is no bug: the operator has ordered the content gone, and what returns is ingested anew, with each rejection in its status. A plain reset promises more, so it [refills instead](bugs/reset-after-fork-rejudges.md) after a skip, or if a right was ever taken.
 
 To check that old logs keep their outcomes, we recorded 102,409 steps from the tests of the two last releases, and replayed them. None differed. Two such recordings are in `internal/ingest/chain/testdata`.

@@ -4,7 +4,7 @@ Partly superseded by [tombstones](tombstones.md).
 
 ## The suspicion
 
-In format `ipni`, `/metadata` [answers for a removed context for 10 s](bug-stock-reader-partial.md). On 999 nodes under churn, a checker that judged each request by itself found one such answer in about 25,000 lookups, after another reader had seen later advertisements.
+In format `ipni`, `/metadata` [answers for a removed context for 10 s](bugs/stock-reader-partial.md). On 999 nodes under churn, a checker that judged each request by itself found one such answer in about 25,000 lookups, after another reader had seen later advertisements.
 
 ## What the stock reader does
 

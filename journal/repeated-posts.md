@@ -16,7 +16,7 @@ Found by a model that did not write the code.
 
 **Cost.**
 
-- A frozen relay holds its lookups for about 3 s, where it took one. They fail if [the link is also full](bug-slow-answers-keep-frozen-relay.md).
+- A frozen relay holds its lookups for about 3 s, where it took one. They fail if [the link is also full](bugs/slow-answers-keep-frozen-relay.md).
 - A lookup fails if its connection goes silent for good after the relay has had it.
 - A POST now fails where a stream's lookup did: if the relay's only front, or its whole way to the index, is lost after it has forwarded the request, or if the connection closes within a minute of an eviction.
 - A relay takes 16 MiB more, and a lookup that is late costs it an `OPTIONS` and up to three small requests.

@@ -4,9 +4,9 @@ Each was suspected from the code, and each does happen. In each, everything that
 
 ## Orders are undone, and every worker's folder is lost
 
-A second machine gave an order after the file of `--keep` was saved. The members' and the workers' folders were the only other places that knew. With those gone, the restore sees just what it would had no such order been given. The same goes for [a raise of `--outlast`](bug-rollback-goes-unnoticed.md), if the new members lack the flag.
+A second machine gave an order after the file of `--keep` was saved. The members' and the workers' folders were the only other places that knew. With those gone, the restore sees just what it would had no such order been given. The same goes for [a raise of `--outlast`](bugs/rollback-goes-unnoticed.md), if the new members lack the flag.
 
-We considered making `open` refuse unless a worker brings its folder. That tells the operator nothing about any order. It would ask again for the word that `--keep` has given, in every restore after a total loss. If one such folder turns up later, [lookups stop](bug-restore-undoes-orders.md).
+We considered making `open` refuse unless a worker brings its folder. That tells the operator nothing about any order. It would ask again for the word that `--keep` has given, in every restore after a total loss. If one such folder turns up later, [lookups stop](bugs/restore-undoes-orders.md).
 
 ## A drill replaces `admin/orders`
 
@@ -27,6 +27,6 @@ Another model tried to refute these, and the two in [the archive's manual](../do
 | Mistake | Outcome |
 |---|---|
 | The wrong `--dir` | Refuted in part, and fixed: [a new index waits for a worker](../docs/catalog.md#a-start-on-empty-folders), whose folder stops it. |
-| Lost commands, or an archive's lost end, with every witness gone | It stands. No byte that is left depends on them. If a worker is left, [its note of the shard map](bug-replaced-nodes-vouch.md) now shows a lost change of groups too. |
+| Lost commands, or an archive's lost end, with every witness gone | It stands. No byte that is left depends on them. If a worker is left, [its note of the shard map](bugs/replaced-nodes-vouch.md) now shows a lost change of groups too. |
 | A drill on copies while the real catalog is down | It stands. That is how a cluster moves. |
 | An old catalog that runs on, cut off from the store | It could be stopped by a lease from the store, which a restore would wait out. But every outage of the store would then stop all lookups, to guard against a step that was left out. Not built. |

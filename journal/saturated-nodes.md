@@ -1,6 +1,6 @@
 # A saturated node falls behind the log
 
-**[Fixed later](bug-overload-stalls-ingestion.md). The cure below was tried and dropped.**
+**[Fixed later](bugs/overload-stalls-ingestion.md). The cure below was tried and dropped.**
 
 ## The problem
 

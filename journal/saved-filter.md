@@ -14,7 +14,7 @@ Only the last was built. The others failed on paper.
 |---|---|
 | Fill faster | 480 GB at 1 GB/s is still 8 minutes. |
 | Save at a clean stop | A kill or a power cut is when it matters. |
-| Save it with the applied index, and keep a journal of keys | The journal must be durable before each of Pebble's own flushes. And an index does not name a state: two logs that have [parted](bug-parted-logs-mix.md) have the same indexes and terms. |
+| Save it with the applied index, and keep a journal of keys | The journal must be durable before each of Pebble's own flushes. And an index does not name a state: two logs that have [parted](bugs/parted-logs-mix.md) have the same indexes and terms. |
 | Save it with Pebble's sequence number, and read the files with later ones | A compaction into the last level sets sequence numbers to zero. |
 | Keep the new keys' hashes as rows of the table | They would be in backups and copies, and nothing new may be stored before the version rises. |
 | **Save it with the list of files whose keys it has** | Chosen |

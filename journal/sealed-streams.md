@@ -31,7 +31,7 @@ A gateway never goes back to whole answers, so each way in which its copy can mi
 
 At first a gateway dropped a copy that had grown past seven eighths of its memory, and asked for whole answers again. But the index tells gateways' updates apart, and a gateway cannot tell padding from sealed records. One padded update thus moved one chosen gateway to protocol 1 for good, as `TestOverfillingAGatewaysCopyChangesNothingThatItSends` showed. It now keeps its oldest records, asks as before, and fails the lookups that need the others. The price is a restart once the records have honestly grown by a third or more.
 
-The first download could still be stalled or padded, [until we took the second of these options](bug-stalled-download-marks-a-gateway.md):
+The first download could still be stalled or padded, [until we took the second of these options](bugs/stalled-download-marks-a-gateway.md):
 
 | Option | Why not |
 |---|---|
@@ -40,7 +40,7 @@ The first download could still be stalled or padded, [until we took the second o
 
 ## Retries
 
-The clients had put off retries by the lag of their link, less the index's time as the relay reported it ([bug-retries-link-lookups](bug-retries-link-lookups.md), last in f3a290d). The index could forge that report through another relay, and could still cause a real lag.
+The clients had put off retries by the lag of their link, less the index's time as the relay reported it ([bug-retries-link-lookups](bugs/retries-link-lookups.md), last in f3a290d). The index could forge that report through another relay, and could still cause a real lag.
 
 | Option | Why not, or why |
 |---|---|

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A gateway behind a relay kept no copy by default, so each lookup took 18 kB in place of 2.3. The index could tell one gateway's updates from another's. If the gateway fell back to whole answers, the index could [mark it by stalling or padding its download](bug-stalled-download-marks-a-gateway.md). If it did not, [its lookups failed](bug-copy-of-records-fails-lookups.md) during every download.
+A gateway behind a relay kept no copy by default, so each lookup took 18 kB in place of 2.3. The index could tell one gateway's updates from another's. If the gateway fell back to whole answers, the index could [mark it by stalling or padding its download](bugs/stalled-download-marks-a-gateway.md). If it did not, [its lookups failed](bugs/copy-of-records-fails-lookups.md) during every download.
 
 ## The design
 

@@ -10,4 +10,4 @@ At 949f21bb, `go test ./internal/sim -run TestOneFaultAtATimeLeavesEveryShardAns
 
 In all six, the group's three nodes were ready and held a lease. Each fault had caught a round between its prepare and the nodes' storing it, and that round put every key of the group in doubt: the simulation has only 24 keys. So each lookup was in doubt, and had to ask the leader. The test does not count such answers. No answer was wrong.
 
-We took that to be within the promises, by which an answer that is changing waits for the catalog. Later commits shift the seeds: at one of them, 27, 94 and 159 failed in the same state. [Most of that wait proved needless](bug-doubt-outlasts-one-fault.md).
+We took that to be within the promises, by which an answer that is changing waits for the catalog. Later commits shift the seeds: at one of them, 27, 94 and 159 failed in the same state. [Most of that wait proved needless](bugs/doubt-outlasts-one-fault.md).

@@ -12,6 +12,6 @@ An addition during a replacement goes to the temporary context too, and so outla
 
 We first meant to remove any `replacing-…` context that a restored folder does not know. But the lost branch may have emptied the target, and no count of hashes tells the first stage from the second. So the temporary ID has tags of the target and of its last advertisement. A folder that has that advertisement sends the old content again, and then removes the stray. Any other leaves it, and names it, until the target is replaced or removed.
 
-That guess was [later deleted](bug-stray-takes-acknowledged-addition.md), since it lost additions.
+That guess was [later deleted](bugs/stray-takes-acknowledged-addition.md), since it lost additions.
 
 It costs two more waits for an acknowledgement. Content that fits a quota once but not twice cannot be replaced without `--remove`, and a replacement that is cut short needs another run, even beside `--serve`.

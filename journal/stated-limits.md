@@ -4,7 +4,7 @@
 
 ## A machine that is paused with its clocks
 
-A node that wakes with its clock where it stopped believes its lease. That lasts until [the catalog's next notice](bug-woken-node-ignores-the-catalog.md), or 2.5 s at most.
+A node that wakes with its clock where it stopped believes its lease. That lasts until [the catalog's next notice](bugs/woken-node-ignores-the-catalog.md), or 2.5 s at most.
 
 **No rule at the node can mend it.** Its memory, disk and clocks are the same after a pause of an hour as after none, and so is the lookup that arrives. It must hear from another machine between the lookup's arrival and its answer.
 
@@ -41,4 +41,4 @@ A suspension that the kernel knows of is counted, and so is a process that is st
 | An operator can forge a record | Providers sign advertisements, and a reader of one entry cannot check that signature without the chain. The promises are for honest processes. |
 | An answer leaves out older contexts | It says so, keeps every provider, and gives them all on request. |
 | A fork undoes nothing | The abandoned branch was acknowledged, and the provider has not removed it. `provider reset --forget` drops it. |
-| Helia and go-libipni's reader hide some errors | Only their code can mend that: see the bugs of [the journal's index](README.md#bugs). |
+| Helia and go-libipni's reader hide some errors | Only their code can mend that: see the bugs of [the journal's index](bugs/README.md). |

@@ -12,6 +12,6 @@ The generator had been loosened after failures. Each excuse is now gone, or need
 
 It still accepts a rebuild without which a chain cannot go on, as the manual says to. It also still excuses a doubt about order in a world with both a mirror and a second chain.
 
-Seeds 903 to 912 ran before this, and were clean. Seeds 913 to 932 ran after it, for 70 s each with all features. They found [one bug](bug-mirror-puts-order-in-doubt.md), in three forms, which the first two excuses had hidden.
+Seeds 903 to 912 ran before this, and were clean. Seeds 913 to 932 ran after it, for 70 s each with all features. They found [one bug](bugs/mirror-puts-order-in-doubt.md), in three forms, which the first two excuses had hidden.
 
 `publish/rerun-reports-success` sometimes gave no verdict because it gave `provider skip` 5 s after a run began, which on a busy machine was before the chain had reached its quota. It now waits for that.

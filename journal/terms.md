@@ -27,7 +27,7 @@ The term is 35 s and the wait 40 s, so that recovery stays within a minute. Two 
 - A majority of the members that has no leader renews terms. That covers members that are cut apart, or one lost and one restarted. They tell any leader that was there all along.
 - A process that holds its predecessor's folder lock or mesh port, in the same boot, has shown that the predecessor has ended.
 
-A third came from a tester. Nodes that were moved in turn left processes with running terms, so the third's death stopped acknowledgements: see [that bug](bug-rolling-moves-stall.md).
+A third came from a tester. Nodes that were moved in turn left processes with running terms, so the third's death stopped acknowledgements: see [that bug](bugs/rolling-moves-stall.md).
 
 One rule then replaced three guesses by address: when a pair has ended, when a paired name may move, and when automatic replacement must hold back. Two waits that needed an operator now end by themselves.
 
@@ -36,10 +36,10 @@ One rule then replaced three guesses by address: when a pair has ended, when a p
 - With a majority of the members down or out of reach, lookups stop after 35 s. They had no limit.
 - After a whole group or pair is rebooted or moved at once, acknowledgements wait 40 s. Lookups do not. The same goes for a restore whose nodes have moved.
 - So they do if a group's three machines are rebooted or lost in turn within 40 s, for what is left of that time.
-- [Every restore takes 40 s](bug-restore-misses-latecomers.md).
-- A member with an empty folder [renews no term](bug-empty-member-ends-terms.md).
+- [Every restore takes 40 s](bugs/restore-misses-latecomers.md).
+- A member with an empty folder [renews no term](bugs/empty-member-ends-terms.md).
 - After all leases have run out, a new leader waits up to 2.75 s for a node that is down before any answers.
-- [Former members](bug-former-members-renew-terms.md) renew none either.
+- [Former members](bugs/former-members-renew-terms.md) renew none either.
 
 ## What is left
 
@@ -50,6 +50,6 @@ One rule then replaced three guesses by address: when a pair has ended, when a p
 
 `internal/sim/models/terms.pml` has 6.1 million states and no error, and each of its eight shortcuts fails. Its first two forms, with a full second process and peer leases of two ticks, did not finish in the minutes that we gave them.
 
-The model has no members, so only the simulation checks [empty ones](bug-empty-member-ends-terms.md) and [the count of a silent process's term across elections](bug-elections-restart-wait.md).
+The model has no members, so only the simulation checks [empty ones](bugs/empty-member-ends-terms.md) and [the count of a silent process's term across elections](bugs/elections-restart-wait.md).
 
 A pair that has ended by time cannot just be dropped. A term renewed before the log drops the pair would revive it, so its processes are asked to leave as well. That is the model's `REVIVE`.

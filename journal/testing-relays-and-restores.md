@@ -33,7 +33,7 @@ A model that wrote none of the code tried to break four new mechanisms, and some
 | Two empty, or three with an archive | 1.4 s |
 | One dead and two empty, with an archive | 12 to 30 s |
 | Two dead, with spares | 13 s |
-| Two dead without spares, or three empty without an archive | `catalog trust`, [as designed](bug-rollback-goes-unnoticed.md) |
+| Two dead without spares, or three empty without an archive | `catalog trust`, [as designed](bugs/rollback-goes-unnoticed.md) |
 
 A cluster of f9691e9 that was killed whole opened under the new program in both formats, and took a takedown within 4 s.
 

@@ -25,7 +25,7 @@ With real processes, the script now has none of 39,000 lookups refused.
 
 ## The node that went on refusing after a move
 
-[`flap-move` once ran out of time](bug-moves-outlast-fault-scenarios.md), with 100,907 of 165,468 lookups refused. We had suspected the two nodes that were frozen, or reads that never ended. But one group of three cannot refuse 61%, and all nodes shared one busy disk.
+[`flap-move` once ran out of time](bugs/moves-outlast-fault-scenarios.md), with 100,907 of 165,468 lookups refused. We had suspected the two nodes that were frozen, or reads that never ended. But one group of three cannot refuse 61%, and all nodes shared one busy disk.
 
 Six plain runs of ab2859b0 showed nothing. We then gave the whole cluster the script's disk, and made its direct reads uneven from the last fault on. One run each, with seed 42:
 

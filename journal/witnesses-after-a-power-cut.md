@@ -4,7 +4,7 @@
 
 Two nodes of a group are replaced while they are down. Later everything stops, the members come back with disks from before, and the two old nodes return. They agree with that log, and gave stale answers.
 
-[The first fix](bug-replaced-nodes-vouch.md) had workers note the latest shard map, and let any worker that had no later one end the wait. That is a guess. The worker may have lost its folder, been down during the replacement, or been rolled back with the members, whose machines it shares in the manual's own example. If all workers had stopped in good order, nothing was awaited at all.
+[The first fix](bugs/replaced-nodes-vouch.md) had workers note the latest shard map, and let any worker that had no later one end the wait. That is a guess. The worker may have lost its folder, been down during the replacement, or been rolled back with the members, whose machines it shares in the manual's own example. If all workers had stopped in good order, nothing was awaited at all.
 
 Every disk that the catalog can read is then as it is after a plain power cut in which the third node died. So no rule can answer in one case and refuse in the other.
 
