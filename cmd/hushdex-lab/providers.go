@@ -12,7 +12,10 @@ import (
 	"github.com/hushdex/hushdex/internal/synth"
 )
 
-const uploadsUsage = "uploads in the base load, each a context of its own"
+const (
+	uploadsUsage      = "uploads in the base load, each a context of its own"
+	laterUploadsUsage = "with --uploads: so many more, for the script uploads"
+)
 
 func init() {
 	cmd := &cobra.Command{
@@ -28,6 +31,7 @@ follow through the URL that is logged at the start.`,
 	cmd.Flags().Uint64Var(&flags.config.Huge, "huge", 0, "hashes in the one context of the scripts huge and huge-removal")
 	cmd.Flags().IntVar(&flags.config.Replay, "replay", 0, "ten-hash advertisements in the script replay")
 	cmd.Flags().Var((*uploadCount)(&flags.config.Uploads), "uploads", uploadsUsage)
+	cmd.Flags().Var((*uploadCount)(&flags.config.LaterUploads), "later-uploads", laterUploadsUsage)
 	bookmarks := cmd.Flags().String("bookmarks", "", "`file` that keeps how far the chains have come, which spares a later run signing them again")
 	stay := cmd.Flags().Bool("stay", false, "after the result, serve readers and 'hushdex-lab play' until interrupted")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -75,7 +79,7 @@ func loadBase(ctx context.Context, publishers *synth.Publishers, bookmarks strin
 	loads, ctx := errgroup.WithContext(ctx)
 	loads.Go(func() error { return publishers.Load(ctx, world.Base) })
 	if len(world.Uploaders) > 0 {
-		loads.Go(func() error { return publishers.LoadUploads(ctx, world.Uploaders, world.Uploaders[0].Len()) })
+		loads.Go(func() error { return publishers.LoadUploads(ctx, world.Uploaders, world.BaseUploads()) })
 	}
 	go func() { done <- loads.Wait() }()
 	for tick := time.Tick(5 * time.Second); ; {

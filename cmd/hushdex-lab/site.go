@@ -100,6 +100,7 @@ restarts those whose program or flags differ, and leaves the rest alone.`,
 	flags.Uint64Var(&u.Workload.Hashes, "hashes", 1<<26, "distinct hashes in the base load")
 	flags.IntVar(&u.Workload.Contexts, "contexts", synth.StandardContexts, "contexts that hold them")
 	flags.Var((*uploadCount)(&u.Workload.Uploads), "uploads", uploadsUsage)
+	flags.Var((*uploadCount)(&u.Workload.LaterUploads), "later-uploads", laterUploadsUsage)
 	flags.Uint64Var(&u.Workload.Stream, "stream", 600_000_000, "hashes in the whole stream, which each reading continues")
 	flags.Uint64Var(&u.Workload.Huge, "huge", 0, "hashes in the one context of the scripts huge and huge-removal")
 	flags.IntVar(&u.Workload.Replay, "replay", 0, "ten-hash advertisements in the script replay")

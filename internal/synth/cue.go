@@ -34,12 +34,14 @@ type Ingestion struct {
 // Measure returns a function that says what has been ingested since.
 func (s *Publishers) Measure() func() Ingestion {
 	began, before := time.Now(), s.Stats()
-	return func() Ingestion {
-		since, seconds := s.Stats().Since(before), time.Since(began).Seconds()
-		return Ingestion{
-			began.Unix(), seconds, since.Offered, since.Acknowledged, uint64(float64(since.Acknowledged) / seconds),
-			since.Delay(0.5).Milliseconds(), since.Delay(0.99).Milliseconds(), since.Delay(1).Milliseconds(), 0,
-		}
+	return func() Ingestion { return ingestion(began, s.Stats().Since(before)) }
+}
+
+func ingestion(began time.Time, since Stats) Ingestion {
+	seconds := time.Since(began).Seconds()
+	return Ingestion{
+		began.Unix(), seconds, since.Offered, since.Acknowledged, uint64(float64(since.Acknowledged) / seconds),
+		since.Delay(0.5).Milliseconds(), since.Delay(0.99).Milliseconds(), since.Delay(1).Milliseconds(), 0,
 	}
 }
 
@@ -60,11 +62,41 @@ func (s *Publishers) PlayStream(ctx context.Context, rate float64, duration time
 	return result, s.Wait(settling, s.Released(stream))
 }
 
+// playLaterUploads has the uploaders of all parts share a rate of advertisements for a time. It returns once this part's are
+// acknowledged. The delays are of those alone, but the hashes count whatever else was played meanwhile.
+func (s *Publishers) playLaterUploads(ctx context.Context, rate float64, duration time.Duration) (Ingestion, error) {
+	w := s.progress.world
+	if len(w.Uploaders) == 0 || !(rate > 0) {
+		return Ingestion{}, errors.New("the script uploads needs a rate, and providers with --uploads and --later-uploads")
+	}
+	began, before := time.Now(), s.Stats()
+	playing, stop := context.WithTimeout(ctx, duration)
+	defer stop()
+	var group errgroup.Group
+	for _, p := range w.Uploaders {
+		if !s.options.Part.has(p) {
+			continue
+		}
+		group.Go(func() error {
+			if _, err := s.PlayUploads(playing, p, rate/float64(len(w.Uploaders))); err == nil {
+				return errors.New("the uploads ran out: give a larger --later-uploads")
+			}
+			settling, stop := context.WithTimeout(ctx, settleTimeout)
+			defer stop()
+			return s.Wait(settling, Script{p.Ad(max(s.releasedOf(p)-1, 0))})
+		})
+	}
+	err := group.Wait()
+	since := s.Stats().Since(before)
+	since.Acks = since.Of(w.Uploaders...).Acks
+	return ingestion(began, since), err
+}
+
 // A Cue has publishers in other processes play a script.
 type Cue struct {
-	// Script is stream, huge, huge-removal or replay.
+	// Script is stream, uploads, huge, huge-removal or replay.
 	Script string `json:"script"`
-	// Rate and Duration are for the stream. The other scripts are announced at once.
+	// Rate and Duration are for the stream, in hashes, and for uploads, in advertisements. The other scripts are announced at once.
 	Rate     float64       `json:"rate"`
 	Duration time.Duration `json:"duration"`
 	// Until is the share of another script that must be acknowledged for the cue to end.
@@ -99,13 +131,16 @@ func (s *Publishers) serveCue(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Publishers) obey(ctx context.Context, cue Cue) (Ingestion, error) {
-	if cue.Script == "stream" {
+	switch cue.Script {
+	case "stream":
 		return s.PlayStream(ctx, cue.Rate, cue.Duration)
+	case "uploads":
+		return s.playLaterUploads(ctx, cue.Rate, cue.Duration)
 	}
 	w := s.progress.world
 	script := map[string]Script{"huge": w.Huge, "huge-removal": w.HugeRemoval, "replay": w.Replay}[cue.Script]
 	if len(script) == 0 {
-		return Ingestion{}, fmt.Errorf("no script %s: there is stream, with --huge also huge and huge-removal, and with --replay also replay", cue.Script)
+		return Ingestion{}, fmt.Errorf("no script %s: there is stream, with --later-uploads also uploads, with --huge also huge and huge-removal, and with --replay also replay", cue.Script)
 	}
 	if cue.Until <= 0 || cue.Until > 1 {
 		return Ingestion{}, errors.New("the share to wait for must be above 0 and at most 1")

@@ -38,3 +38,18 @@ func TestCuesReachEveryPart(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterUploadsFollowTheBase(t *testing.T) {
+	config := Config{Hashes: 100, Providers: 2, Uploads: 40, LaterUploads: 100_000, Uploaders: 2}
+	w, s := start(t, config, Options{Ingest: []string{startIndex(t)}})
+	ok(t, s.LoadUploads(t.Context(), w.Uploaders, w.BaseUploads()))
+	if got := s.Progress().Contexts(); got != 38 {
+		t.Fatalf("the base has %d live uploads, want 40 less two removals", got)
+	}
+	must(Cue{Script: "uploads", Rate: 100, Duration: time.Second}.Send(t.Context(), []string{s.URL()}))
+	for _, p := range w.Uploaders {
+		if released := s.releasedOf(p); released <= w.BaseUploads() || released > w.BaseUploads()+51 || s.Acknowledged(p) != released {
+			t.Errorf("%d advertisements are released and %d acknowledged, after a base of %d and 50 more at most", released, s.Acknowledged(p), w.BaseUploads())
+		}
+	}
+}

@@ -45,7 +45,7 @@ func (w *World) planUploads() {
 	c := w.Config
 	if c.Uploads > 0 {
 		for i := range c.Uploaders {
-			p := w.addUploader((c.Uploads + c.Uploaders - 1) / c.Uploaders)
+			p := w.addUploader((c.Uploads + c.LaterUploads + c.Uploaders - 1) / c.Uploaders)
 			p.announcer, p.timed = c.Announce, c.Announce && i%timedOneIn == 0
 			w.Uploaders = append(w.Uploaders, p)
 		}
@@ -59,6 +59,12 @@ func (w *World) planUploads() {
 		w.LoneUploader = w.addUploader(c.LoneUploads)
 		w.LoneUploader.manner = manner{roundTrip: c.LoneRoundTrip, batches: c.LoneBatches}
 	}
+}
+
+// BaseUploads returns how many advertisements of each of the Uploaders come before Config.LaterUploads.
+func (w *World) BaseUploads() int {
+	perRound := w.Config.Uploaders * roundUploads
+	return (w.Config.Uploads + perRound - 1) / perRound * roundAds
 }
 
 func (w *World) addUploader(uploads int) *Provider {

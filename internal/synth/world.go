@@ -72,6 +72,8 @@ type Config struct {
 	Uploaders     int           `json:"uploaders,omitempty"`
 	LoneUploads   int           `json:"lone_uploads,omitempty"`
 	LoneRoundTrip time.Duration `json:"lone_round_trip,omitempty"`
+	// LaterUploads make the Uploaders' chains longer, beyond what is loaded.
+	LaterUploads int `json:"later_uploads,omitempty"`
 	// LoneBatches makes LoneUploader offer batches. All others serve only the requests of IPNI.
 	LoneBatches bool `json:"lone_batches,omitempty"`
 	// Announce makes the Uploaders announcers, which announce each advertisement on its own. Quiet is how many more announcers there are, with 20 uploads each.

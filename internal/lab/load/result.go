@@ -242,13 +242,17 @@ func (r *Result) MarshalJSON() ([]byte, error) {
 			unanswered[s] = n
 		}
 	}
+	byWindow := make([]float64, len(r.Windows))
+	for w := range r.Windows {
+		byWindow[w] = Milliseconds(r.Windows[w].Percentile(99))
+	}
 	t := &r.Total
 	return json.Marshal(map[string]any{
 		"rate": math.Round(r.Rate), "seconds": r.Elapsed.Seconds(),
 		"offered": t.Offered, "timely": t.Timely, "slow": t.Slow, "refused": t.Refused,
 		"failed": t.Failed, "wrong": t.Wrong, "unsent": t.Unsent, "late": t.Late, "lagging": t.Lagging,
 		"p50_ms": Milliseconds(t.Percentile(50)), "p99_ms": Milliseconds(t.Percentile(99)),
-		"worst_window_p99_ms": Milliseconds(WorstP99(r.Windows)), "p99_ms_by_second": bySecond,
+		"worst_window_p99_ms": Milliseconds(WorstP99(r.Windows)), "p99_ms_by_window": byWindow, "p99_ms_by_second": bySecond,
 		"slow_by_second": slow, "unanswered_by_second": unanswered,
 	})
 }

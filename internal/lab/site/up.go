@@ -136,8 +136,8 @@ func (s *Site) plan(ctx context.Context, r role, u Setup, dir string) (launch, e
 	case providers:
 		binary = lab
 		args = append(args, strings.Fields(fmt.Sprintf(
-			"--part %d/%d --seed %d --hashes %d --contexts %d --uploads %d --stream %d --huge %d --replay %d --ingest-rate 0 --duration 1ms --stay --advertise %s --ingest %s --bookmarks",
-			place, len(s.Providers), w.Seed, w.Hashes, w.Contexts, w.Uploads, w.Stream, w.Huge, w.Replay, s.Host, strings.Join(s.urls(worker), ",")))...)
+			"--part %d/%d --seed %d --hashes %d --contexts %d --uploads %d --later-uploads %d --stream %d --huge %d --replay %d --ingest-rate 0 --duration 1ms --stay --advertise %s --ingest %s --bookmarks",
+			place, len(s.Providers), w.Seed, w.Hashes, w.Contexts, w.Uploads, w.LaterUploads, w.Stream, w.Huge, w.Replay, s.Host, strings.Join(s.urls(worker), ",")))...)
 		args = append(args, filepath.Join(dir, "chains.json"))
 	}
 	if binary, err = exec.LookPath(binary); err != nil {
