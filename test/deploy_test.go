@@ -38,7 +38,7 @@ func TestMonitoringNamesOnlyExportedMetrics(t *testing.T) {
 
 	// A series is a name and, if the file picks one, a label's value. Prometheus itself adds the label job.
 	series := regexp.MustCompile(`\b((?:hushdex|process|go)_\w+)(?:\{(\w+="\w+")\})?`)
-	for _, path := range []string{"deploy/alerts.yml", "deploy/dashboard.json", "docs/operations.md"} {
+	for _, path := range []string{"deploy/alerts.yml", "deploy/dashboard.json", "docs/operations.md", "docs/runbook.md"} {
 		named := series.FindAllStringSubmatch(readFile(path), -1)
 		if len(named) == 0 {
 			t.Errorf("%s names no metric", path)
@@ -57,14 +57,14 @@ func TestMonitoringNamesOnlyExportedMetrics(t *testing.T) {
 func TestEveryAlertSaysWhatToDo(t *testing.T) {
 	t.Parallel()
 	alerts := regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readFile("deploy/alerts.yml"), -1)
-	operations := readFile("docs/operations.md")
+	runbook := readFile("docs/runbook.md")
 	for _, alert := range alerts {
-		if !strings.Contains(operations, "| `"+alert[1]+"` |") {
-			t.Errorf("docs/operations.md has no row for %s", alert[1])
+		if !strings.Contains(runbook, "| `"+alert[1]+"` |") {
+			t.Errorf("docs/runbook.md has no row for %s", alert[1])
 		}
 	}
-	if rows := strings.Count(operations, "| `Hushdex"); rows != len(alerts) || rows == 0 {
-		t.Errorf("docs/operations.md has %d rows for %d alerts", rows, len(alerts))
+	if rows := strings.Count(runbook, "| `Hushdex"); rows != len(alerts) || rows == 0 {
+		t.Errorf("docs/runbook.md has %d rows for %d alerts", rows, len(alerts))
 	}
 }
 
