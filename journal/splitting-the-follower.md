@@ -8,7 +8,7 @@ In `ingest/chain`, `applier` embedded `round`, which embedded `Follower`. Their 
 
 | | Before | After (d2285bf8) |
 |---|---|---|
-| Packages | 1 | 19, [in one direction](../docs/architecture.md#a-followers-parts) |
+| Packages | 1 | 19, [in one direction](../internal/README.md#a-followers-parts) |
 | Methods and fields of the largest type | 181 and 91, with what it embeds | 41 and 11 (`steps.Sender`); 38 and 22 (`apply.builder`) |
 | `Follower` | 44 fields | 10 |
 | Lines, without tests | 5,969 | 7,568 |

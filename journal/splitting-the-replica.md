@@ -6,7 +6,7 @@
 
 ## What was built
 
-Eleven packages, listed in [the architecture](../docs/architecture.md#a-nodes-parts). They are split by lifetime. What belongs to the process (`contact`, `lease`, `readindex`, `probe`) outlives the data. What belongs to one copy of the data (`follow`, `repair`, `health`) is dropped with it, under `disk`.
+Eleven packages, listed in [the architecture](../internal/README.md#a-nodes-parts). They are split by lifetime. What belongs to the process (`contact`, `lease`, `readindex`, `probe`) outlives the data. What belongs to one copy of the data (`follow`, `repair`, `health`) is dropped with it, under `disk`.
 
 | | Before | After |
 |---|---|---|
