@@ -1,6 +1,6 @@
 // Package filestore keeps a node's entries in immutable sorted files that are
 // made for uniform keys, and its records in files beside them. docs/storage.md
-// describes the formats.
+// explains the design, and FORMAT.md specifies the files.
 //
 // A layout is the durable state, and a snapshot adds what was applied since, in
 // memory. Flush folds the snapshot into a new layout. Merges go from one layout to
