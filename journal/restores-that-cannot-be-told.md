@@ -26,7 +26,7 @@ Another model tried to refute these, and the two in [the archive's manual](../do
 
 | Mistake | Outcome |
 |---|---|
-| The wrong `--dir` | Refuted in part, and fixed: [a new index waits for a worker](../docs/catalog.md#a-start-on-empty-folders), whose folder stops it. |
+| The wrong `--dir` | Refuted in part, and fixed: [a new index waits for a worker](../docs/runbook.md#wrong-folders-rollbacks-and-restores), whose folder stops it. |
 | Lost commands, or an archive's lost end, with every witness gone | It stands. No byte that is left depends on them. If a worker is left, [its note of the shard map](bugs/replaced-nodes-vouch.md) now shows a lost change of groups too. |
 | A drill on copies while the real catalog is down | It stands. That is how a cluster moves. |
 | An old catalog that runs on, cut off from the store | It could be stopped by a lease from the store, which a restore would wait out. But every outage of the store would then stop all lookups, to guard against a step that was left out. Not built. |

@@ -1,4 +1,4 @@
-// Package archive keeps a cluster's log, and copies of its state, in an object store. docs/archive.md has the formats.
+// Package archive keeps a cluster's log, and copies of its state, in an object store. FORMAT.md has the formats.
 //
 // The log is a chain of numbered segments, each created only if its name is free. A copy is a folder of parts, and
 // counts once it has a manifest. Restoring takes a copy and the log since. No object ever changes.
