@@ -219,7 +219,7 @@ func TestKnownIssueOtherRelaySoftwareShowsTheIndexARepeatFromAFullLink(t *testin
 		defer transport.CloseIdleConnections()
 		g.wantTruth(g.client(0, Options{Relay: g.network.Serve(g), Pin: g.pin(3, 8).String(), Transport: postsOnly{transport}}), 1)
 		if len(g.take()) == 1 {
-			t.Error("the bug is gone: take it out of the README's known issues and of docs/privacy.md")
+			t.Error("the bug is gone: take it out of docs/known-issues.md and of docs/privacy.md")
 		}
 	})
 }

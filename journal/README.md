@@ -278,6 +278,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [design-details-from-the-manual](design-details-from-the-manual.md) | The constants and corner cases of rounds, routing, the queue and the store, and the cost of each fault, which left the design pages when those were rewritten. | |
 | [operators-details-from-the-manual](operators-details-from-the-manual.md) | The corner cases of stops, restores and the archive, which left the operators' pages when those gained a runbook. | |
 | [earlier-releases](earlier-releases.md) | Every release's full notes, which left the changelog when it was cut to the steps that an upgrade still needs. | |
+| [finer-rules-of-the-guides](finer-rules-of-the-guides.md) | The corner cases of readers, relays, `publish` and chains, which left the guides when those were halved. | |
 | [a-newcomers-walk](a-newcomers-walk.md) | A model that knew nothing else followed the manual, and was stopped or misled in ten places. Ten pages were rewritten in plain words, a quarter longer. Identifiers keep their names. | |
 | [a-second-walk](a-second-walk.md) | The rewritten manual was followed again, through every kind of restore. All of it worked. Eleven messages misled, and were mended. | |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Since 949f21bb, a relayed gateway's default rate has fallen by a third. Cold lookups and uploads vary too much to show a cost. | |

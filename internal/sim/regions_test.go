@@ -146,7 +146,7 @@ func TestKnownIssueLosingTheLeadersRegionRefusesAnswersThatWereChanging(t *testi
 				return
 			}
 		}
-		t.Fatal("the bug is gone: take it off the README's known issues, and have this test expect no refusal")
+		t.Fatal("the bug is gone: take it off docs/known-issues.md, and have this test expect no refusal")
 	})
 }
 
