@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,15 +72,23 @@ func (r *rig) besideFlood(ctx context.Context, held float64, keyed bool) (_ floa
 	length := r.lasting(3*window, window)
 	defer r.profile(ctx, length)()
 	var own *load.Result
-	flood, err := r.run(ctx, load.Plan{Rate: floodMultiple * held, Duration: length + time.Second}, synth.MixOptions{}, func(ctx context.Context) error {
-		own = r.lookUp(context.WithoutCancel(ctx), gateway, load.Plan{Rate: floor, Duration: length}, synth.MixOptions{})
+	// An app awaits one answer at a time, so the servers' own speed bounds the flood. A backlog in the lab would only delay the gateway.
+	floodPlan := load.Plan{Rate: floodMultiple * held, Duration: length + 2*time.Second, InFlight: cmp.Or(r.Apps, load.StandardApps)}
+	ownPlan := load.Plan{Rate: floor, Duration: length}
+	flood, err := r.run(ctx, floodPlan, synth.MixOptions{}, func(context.Context) error {
+		own = r.lookUp(ctx, gateway, ownPlan, synth.MixOptions{})
 		return own.FirstWrong
 	})
 	if err != nil {
 		return 0, err
 	}
 	p99 := load.Milliseconds(load.WorstP99(own.Windows))
-	r.report["gateway"], r.report["flood"], r.report["generator_kept_up"] = own, flood.summary(), own.KeptUp() == nil && flood.KeptUp() == nil
+	flood.conditions.Lagging = max(flood.conditions.Lagging, round(own.LaggingShare(ownPlan)))
+	r.report["gateway"], r.report["flood"], r.report["conditions"] = own, flood.Result, flood.conditions
+	if _, why := flood.conditions.void(); why != "" {
+		r.report["void"] = why
+	}
+	r.note("flood_sent_share", 1-float64(flood.Total.Unsent)/float64(flood.Total.Offered))
 	r.note("p99_ms", p99)
 	r.note("refused_percent", 100*float64(own.Total.Unanswered())/float64(own.Total.Offered))
 	return p99, nil

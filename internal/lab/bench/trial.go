@@ -23,6 +23,8 @@ type trial struct {
 	used             reading
 	slow             []slowSecond
 	conditions       conditions
+	// ofOther is set for another index, which in its favour is judged by its lookups alone.
+	ofOther bool
 }
 
 // voidBy returns who spoiled the trial, if anyone did.
@@ -33,6 +35,9 @@ func (t *trial) voidBy() load.Party {
 
 // held returns nil if the trial's rate was held.
 func (t *trial) held() error {
+	if t.ofOther {
+		return t.Held(1)
+	}
 	return t.Held(max(1-float64(t.overdue)/(synth.StandardRate*t.Elapsed.Seconds()), 0))
 }
 
@@ -47,7 +52,7 @@ func (r *rig) run(ctx context.Context, plan load.Plan, mix synth.MixOptions, eve
 		return nil, err
 	}
 	defer resume()
-	t, before := new(trial), r.chains.Released(r.world.Stream).Hashes()
+	t, before := &trial{ofOther: r.index.cluster == nil}, r.chains.Released(r.world.Stream).Hashes()
 	t.used, err = r.measure(func() error {
 		running, stop := context.WithCancel(ctx)
 		var group errgroup.Group
@@ -88,6 +93,11 @@ func (r *rig) getReady(ctx context.Context, rate float64, length time.Duration) 
 	}
 	if err := r.connect(ctx); err != nil {
 		return nil, err
+	}
+	if r.index.cluster == nil && r.overdue() > 0 { // another index may be slower than the stream, and would never catch up
+		if err := r.endStream(ctx); err != nil {
+			return nil, err
+		}
 	}
 	r.playStream()
 	if err := r.catchUp(ctx); err != nil {

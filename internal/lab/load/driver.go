@@ -6,6 +6,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -57,6 +58,8 @@ func (l *Lane) endRound() {
 type Plan struct {
 	Rate     float64 // lookups a second
 	Duration time.Duration
+	// InFlight, unless it is 0, is how many lookups the readers can await at once. One that is due beyond that is not sent.
+	InFlight int
 	// GiveUp ends the run as soon as a window has had too many slow lookups to hold.
 	GiveUp bool
 	// Excuse, if set, picks failures that are not to count as lookups at all.
@@ -92,7 +95,7 @@ func Run(ctx context.Context, plan Plan, source Source) *Result {
 	for i := range lanes {
 		lanes[i] = &pacer{Lane: Lane{Number: i, Count: len(lanes), Rate: plan.Rate}, excuse: plan.Excuse, seconds: make([]tally, (plan.Duration+time.Second-1)/time.Second)}
 		lanes[i].lookup = source(&lanes[i].Lane)
-		lanes[i].room.Store(int64(maxInFlight / len(lanes)))
+		lanes[i].room.Store(int64(cmp.Or(plan.InFlight, maxInFlight) / len(lanes)))
 	}
 	start := time.Now()
 	var running sync.WaitGroup
