@@ -1,6 +1,6 @@
 # Finer rules of the guides
 
-The README and the guides for readers and providers had grown to 28,000 words, and read as a list of exceptions. They were rewritten in half of that. The guides kept what a user must do or decide. The corner cases below need no action, or the program explains them when they happen, so they left the manual.
+The README and the guides for readers and providers had grown to 28,000 words, and read as a list of exceptions. They were rewritten in half of that. The guides kept what a user must do or decide. The corner cases below left the manual.
 
 They stand as they were at commit 299ca18c, each under a link to the entry that has its reasons. Nothing here is kept up to date.
 
