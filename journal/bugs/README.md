@@ -57,6 +57,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [conversion-misses-crowded-bucket](conversion-misses-crowded-bucket.md) | A conversion to small contexts could grow a crowded bucket to 80 MB. |
 | [copy-lacks-parts](copy-lacks-parts.md) | A copy that lacked parts replaced the only sound one. |
 | [copy-of-records-fails-lookups](copy-of-records-fails-lookups.md) | A gateway's copy of the records failed where having none worked. |
+| [copy-offers-http2](copy-offers-http2.md) | A local copy could not follow an exporter or cache over HTTPS. |
 | [crash-loses-note-of-removal](crash-loses-note-of-removal.md) | A worker's crash lost the note of an acknowledged removal. |
 | [crowding-counts-removed](crowding-counts-removed.md) | The crowding quota counted removed entries, and stopped honest providers. |
 | [crowding-counts-repeats](crowding-counts-repeats.md) | Repeats used up the crowding quota. |

@@ -3,7 +3,9 @@ package localcopy
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
 	"encoding/binary"
+	"encoding/pem"
 	"errors"
 	"flag"
 	"fmt"
@@ -12,6 +14,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"sync"
@@ -164,6 +168,25 @@ func (m *mockExport) expectAll(t testing.TB, c *Copy, step int) {
 			t.Fatalf("key %d has %d entries", i, len(buf.Matches))
 		}
 	}
+}
+
+// No other test here may verify a certificate, since a process reads SSL_CERT_FILE once.
+func TestACopyFollowsAServerThatOffersHTTP2(t *testing.T) {
+	m := newMockExport(64, 1, 8<<10, "")
+	server := httptest.NewUnstartedServer(m)
+	server.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	roots := filepath.Join(t.TempDir(), "roots.pem")
+	must(0, os.WriteFile(roots, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	t.Setenv("SSL_CERT_FILE", roots)
+
+	c, _ := start(t, Options{From: server.URL, Dir: t.TempDir()})
+	if _, err := c.source.head(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	m.expectAll(t, c, 1)
 }
 
 func TestACacheCannotMixTwoWritingsOfABase(t *testing.T) {

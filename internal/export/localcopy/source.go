@@ -67,6 +67,7 @@ func newClient() (_ *http.Client, err error) {
 	// Downloads are faster on several connections, and one that dies then takes only its own request along.
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetHTTP1(true)
+	transport.TLSClientConfig = nil // The cloned one offers HTTP/2, whatever Protocols says.
 	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}, nil
 }
 
