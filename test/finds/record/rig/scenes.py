@@ -2,20 +2,13 @@
 """Scripted faults under recorded load. Usage: scenes.py SCENE [SEED]. Exits 1 if the checker finds a fault."""
 
 import http.server
-import random
 import types
-from rig import *
 
-seed = int(sys.argv[2]) if len(sys.argv) > 2 else 1
-rng = random.Random(seed)
-
-
-def settle(c, load, what):
-    load.note("  mended")
-    if late := [(p, get(p.url + "/ready")[1]) for p in c.servers() if p.running() and not p.ready(60)]:
-        load.note(what, late, c.cli("status")[1].split("PROVIDER")[0], fault="not-ready(C11)")
-        raise StopIteration
-    time.sleep(1.5)
+import scenes_catalog
+import scenes_copies
+import scenes_keys
+import scenes_stops
+from steps import *
 
 
 def fronts(c, load):
@@ -250,56 +243,6 @@ def rolling(c, load):
             p.start()
             p.ready(60)
         time.sleep(3)
-
-
-def changing(c, load, contexts=150, bulk=100000):
-    """Adds many small contexts. From then on it converts them, resets providers, takes content down and adds enough to trim the log."""
-
-    def reset():
-        p, kind = rng.randrange(6), rng.choice(["plain", "forget", "cancel"])
-        if kind == "cancel":
-            c.cli("provider", "reset", "--forget", "--wait=50ms", load.providers[p])
-            c.cli("provider", "reset", "--cancel", load.providers[p])
-        else:
-            load.order("provider reset", p, *["--forget"] * (kind == "forget"))
-
-    def burst():
-        load.do("steps", P=rng.randrange(8), N=40)
-        if load.do("lag")[6] < 10:
-            load.do("remove", P=6, C=(context := rng.choice([20, 21])))
-            load.do("add", P=6, C=context, N=bulk)
-
-    for p in range(8):
-        load.do("contexts", P=p, N=contexts)
-    load.do("quiet", N=0)
-    load.repeat(load.takedown, (0.2, 2))
-    load.repeat(burst, (1, 4))
-    if seed % 4 != 1:  # Both write records afresh, which would hide an outdated one.
-        load.repeat(reset, (1, 5))
-        load.repeat(lambda: c.cli("catalog", "small-contexts", rng.choice(["0", "4", "128", "1024", "auto"])), (2, 8))
-
-
-def restart(some, wipe=False, pause=0):
-    for p in some:
-        p.kill()
-    time.sleep(pause)
-    for p in some:
-        if wipe:
-            p.disk()
-        p.start()
-
-
-def command(c, load, *words, timeout=120):
-    """Runs a command that must succeed."""
-    code, text = c.cli(*words, timeout=timeout)
-    load.note("   ", *words, text * bool(code), fault="command-failed" * bool(code))
-
-
-def restore_catalog(c, *flags):
-    for p in c.members:
-        p.kill()
-        p.disk()
-    sh(f"{HUSHDEX} catalog restore --archive {c.archive} --dir {rng.choice(c.members).dir} --credentials {c.dir}/credentials {' '.join(flags)}")
 
 
 def small(c, load):
@@ -644,7 +587,6 @@ def growth(c, load):
                 return
 
 
-SECONDS = int(os.environ.get("SECONDS_OF_FAULTS", 80))
 # With an odd seed each node reads its own store, so that the audit and the sweep reach every replica.
 VARIED = dict(cache=2, node_flags=["--prefer-own-zone"] * (seed % 2), catalog_flags=["--log-retention", "1", "--format", "ipni" if seed % 3 == 0 else "compact"])
 SCENES = {
@@ -668,10 +610,32 @@ SCENES = {
     "members": (members, dict(nodes=3, members=[5, 3][seed % 2], catalog_flags=["--log-retention", "1"])),
     "no-catalog": (no_catalog, dict(nodes=6)),
     "removal": (removal, dict(nodes=3, cache=1, catalog_flags=["--log-retention", "32"])),
+    "copies": (scenes_copies.copies, VARIED | dict(nodes=3, spares=3, fronts=1, archive=True)),
+    "copy-cut-off": (scenes_copies.cut_off, VARIED | dict(nodes=3, fronts=1)),
+    "keys": (scenes_keys.keys, VARIED | dict(nodes=3, archive=True)),
+    "can-stop": (scenes_stops.can_stop, VARIED | dict(nodes=6, members=[5, 3][seed % 2], archive=seed % 4 > 1)),
+    "unequal": (scenes_stops.unequal, VARIED | dict(nodes=3, fronts=1)),
+    "upgrade": (scenes_catalog.upgrade, VARIED | dict(nodes=6, archive=seed % 4 > 1, program=scenes_catalog.OLD)),
+    "rough-upgrade": (scenes_catalog.rough_upgrade, VARIED | dict(nodes=3, spares=3, archive=seed % 4 > 1, program=scenes_catalog.OLD)),
+    "migration": (scenes_catalog.migration, VARIED | dict(nodes=3, fronts=1, archive=seed % 2 == 0, program=scenes_catalog.OLD)),
+    "queues": (scenes_catalog.queues, VARIED | dict(nodes=3, fronts=1, worker_flags=["--poll", "24h"])),
+}
+DRIVER_FLAGS = {"queues": ["-providers", 48, "-ads", 1]}
+# A run in which one of these counts of the checker is 0 has not reached what its scene is for.
+MUST_COUNT = {
+    "copies": ["answers-of-copies", "withheld-content", "withheld-provider"],
+    "copy-cut-off": ["answers-of-copies"],
+    "keys": ["asked-while-barred", "unauthorized", "answers-of-copies"],
+    "can-stop": ["asked-in-calm"],
+    "upgrade": ["asked-in-calm"],
+    "rough-upgrade": ["answers-of-copies"],
+    "migration": ["forgotten"],
+    "queues": ["forgotten"],
 }
 scene, settings = SCENES[sys.argv[1]]
+assert settings.get("program") != "", "set OLD_BIN_AB2859B to the folder of that release's program"
 with Cluster(**settings) as c:
-    load = Load(c, seed=seed)
+    load = Load(c, *DRIVER_FLAGS.get(sys.argv[1], []), seed=seed)
     load.every_reader()
     load.relayed_readers()
     load.do("quiet", N=0)
@@ -689,5 +653,7 @@ with Cluster(**settings) as c:
     result = load.judge("-timeline")
     if scene is catalog_back:
         result["faults"] = {kind: n for kind, n in result["faults"].items() if "(I" not in kind}
+missed = [name for name in MUST_COUNT.get(sys.argv[1], []) if not result["counts"].get(name)]
+assert result["faults"] or not missed, f"the record has no {missed}"
 print("FAULTS" if result["faults"] else "held", result["faults"] or result["counts"]["lookups"])
 sys.exit(bool(result["faults"]))

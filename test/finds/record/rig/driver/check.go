@@ -24,6 +24,11 @@ const never = math.MaxInt32
 
 type stay struct{ c, from, to int } // a block is in context c at advertisements from to to-1
 
+type rise struct {
+	at    int64
+	place int
+}
+
 type chain struct {
 	ads     []*Event
 	stays   map[int64][]*stay
@@ -31,6 +36,7 @@ type chain struct {
 	metas   map[int][]int
 	exts    map[int][]*Event // by context, 0 for the provider. A removal is there too.
 	floor   int
+	rises   []rise // of the floor
 	because *Event
 	acked   int
 	last    *Event // the newest status
@@ -84,6 +90,20 @@ func (c *chain) add(e *Event) {
 	}
 }
 
+// mayForget says whether the advertisement that e asks about is 10,000 old, and in no context that has stayed since.
+func (c *chain) mayForget(e *Event) bool {
+	ad := c.ads[e.Seq-1]
+	if e.Seq+10_000 > len(c.ads) || c.ads[e.Seq+10_000-1].T0 > e.T1 {
+		return false
+	}
+	for _, s := range c.open[ad.C] {
+		if s.from <= ad.Seq {
+			return false
+		}
+	}
+	return true
+}
+
 func (c *chain) extAt(context, k int) *Event {
 	list := c.exts[context]
 	if i := sort.Search(len(list), func(i int) bool { return list[i].Seq > k }); i > 0 && list[i-1].Ext != nil && list[i-1].Ext.Who >= 0 {
@@ -120,12 +140,22 @@ func (c *chain) records(p int, block int64, k, kr int) (list []Rec) {
 	return list
 }
 
+type entryID struct {
+	copy string
+	p    int
+	hash int64
+}
+
 type judge struct {
 	chains  map[int]*chain
 	denied  map[int64][]window
 	having  map[int64][]int
 	sizes   map[int64]int64
-	shownAt map[[2]int64]int // provider and hash, to the advertisement whose entry has shown
+	shownAt map[entryID]int // the advertisement whose entry has shown
+	copies  map[string]*localCopy
+	barred  map[string][]window // by key
+	calms   []*Event
+	lastAck int64
 	faults  map[string]int
 	counts  map[string]int
 	seed    int64
@@ -157,7 +187,7 @@ func (j *judge) raise(c *chain, place int, e *Event) {
 	if place > c.floor {
 		heap.Push(&j.later, effect{e.T1, func() {
 			if place > c.floor {
-				c.floor, c.because = place, e
+				c.floor, c.because, c.rises = place, e, append(c.rises, rise{e.T1, place})
 			}
 		}})
 	}
@@ -204,6 +234,10 @@ func (j *judge) lookup(e *Event) {
 	if e.T1-e.T0 > 6500_000 {
 		j.fault("past-timeout(R4)", e, "")
 	}
+	if j.served(e); e.Copy != "" {
+		e = j.backdated(e)
+	}
+	j.admitted(e)
 	allowed, denied := inForce(j.denied[e.H], e)
 	switch e.Err {
 	case "":
@@ -212,7 +246,7 @@ func (j *judge) lookup(e *Event) {
 			j.fault("denied-without-order(O13,O15)", e, "")
 		}
 		return
-	case "overloaded", "unavailable", "no-gateway":
+	case "overloaded", "unavailable", "no-gateway", "unauthorized":
 		j.counts[e.Err]++
 		return
 	default:
@@ -221,6 +255,9 @@ func (j *judge) lookup(e *Event) {
 	}
 	if !allowed {
 		j.fault("takedown-served(O13,O15)", e, "")
+	}
+	if e.Copy != "" {
+		j.counts["answers-of-copies"]++
 	}
 	block := e.H >> blockShift
 	by, more := map[int]map[Rec]int{}, map[int]bool{}
@@ -236,7 +273,7 @@ func (j *judge) lookup(e *Event) {
 		by[r.P][r]++
 	}
 	for p, got := range by {
-		c := j.chains[p]
+		c, id := j.chains[p], entryID{e.Copy, p, e.H}
 		shown, hidden := inForce(c.hidden, e)
 		if hidden && len(got) == 0 {
 			continue
@@ -269,13 +306,14 @@ func (j *judge) lookup(e *Event) {
 			}
 			// The first piece brings the metadata and the addresses. An entry that has shown must stay.
 			for v := range 2 {
-				if (v == 1 || !strict || j.shownAt[[2]int64{int64(p), e.H}] != k+1) && j.same(got, records(p, block, k+v, k+1), e, cut) {
+				if (v == 1 || !strict || j.shownAt[id] != k+1) && j.same(got, records(p, block, k+v, k+1), e, cut) {
 					return true, v == 1
 				}
 			}
 			return false, false
 		}
-		place, ok, entry := c.floor, false, false
+		floor := j.floorFor(c, e)
+		place, ok, entry := floor, false, false
 		for r := range got {
 			if !e.Stock || 2*r.Meta > top {
 				place = max(place, 2*max(r.Meta, r.Addr)-1)
@@ -289,13 +327,16 @@ func (j *judge) lookup(e *Event) {
 		if ok && e.Stock && e.Text != "" { // a hidden error may have made it look newer
 			continue
 		} else if ok {
+			if e.Copy != "" {
+				j.raiseCopy(c, place, e)
+			}
 			if j.raise(c, place, e); entry {
-				heap.Push(&j.later, effect{e.T1, func() { id := [2]int64{int64(p), e.H}; j.shownAt[id] = max(j.shownAt[id], place/2+1) }})
+				heap.Push(&j.later, effect{e.T1, func() { j.shownAt[id] = max(j.shownAt[id], place/2+1) }})
 			}
 			continue
 		}
-		kind, past := "no-such-state(C7,C8)", min(c.floor, top)
-		for ; past >= max(0, c.floor-4000) && !ok; past-- {
+		kind, past := "no-such-state(C7,C8)", min(floor, top)
+		for ; past >= max(0, floor-4000) && !ok; past-- {
 			if ok, _ = fits(past, false); ok {
 				kind = map[bool]string{true: "stale-after-ack(C1,C2,C6)", false: "went-back(C5,C8)"}[past < 2*c.acked]
 			}
@@ -303,9 +344,12 @@ func (j *judge) lookup(e *Event) {
 		if e.Stock {
 			kind = fmt.Sprint("stock-", kind, e.Text, map[bool]string{true: "-while-hiding"}[hidden])
 		}
+		if e.Copy != "" {
+			kind = "copy-" + kind
+		}
 		because, _ := json.Marshal(c.because)
-		k := min(c.floor/2, len(c.ads))
-		j.fault(kind, e, "provider %d: acknowledged %d, floor %.1f, published %d, fits %.1f; want %.300v; floor from %.300s", p, c.acked, float64(c.floor)/2, top/2, float64(past+1)/2, fmt.Sprint(c.records(p, block, k, k)), because)
+		k := min(floor/2, len(c.ads))
+		j.fault(kind, e, "provider %d: acknowledged %d, floor %.1f, published %d, fits %.1f; want %.300v; floor from %.300s", p, c.acked, float64(floor)/2, top/2, float64(past+1)/2, fmt.Sprint(c.records(p, block, k, k)), because)
 	}
 }
 
@@ -322,7 +366,9 @@ func (j *judge) status(e *Event) {
 			j.fault("state(I6)", e, "")
 		}
 		if !e.All {
-			if steady && e.Seq <= c.acked && e.Text != "superseded" {
+			if e.Text == "unknown" && c.mayForget(e) {
+				j.counts["forgotten"]++
+			} else if steady && e.Seq <= c.acked && e.Text != "superseded" {
 				j.fault("acknowledged-no-more(I5,I6)", e, "acknowledged %d", c.acked)
 			}
 			return
@@ -390,7 +436,8 @@ func check(args []string) {
 	show, timeline := flags.Int("show", 3, "faults to print of each kind"), flags.Bool("timeline", false, "print refusals and pauses between notes")
 	_ = flags.Parse(args) // exits on an error
 	j := &judge{chains: map[int]*chain{}, denied: map[int64][]window{}, having: map[int64][]int{}, sizes: map[int64]int64{},
-		shownAt: map[[2]int64]int{}, faults: map[string]int{}, counts: map[string]int{}, show: *show}
+		shownAt: map[entryID]int{}, copies: map[string]*localCopy{}, barred: map[string][]window{},
+		faults: map[string]int{}, counts: map[string]int{}, show: *show}
 	var events []*Event
 	in := bufio.NewScanner(must(os.Open(flags.Arg(0))))
 	for in.Buffer(nil, 1<<28); in.Scan(); {
@@ -416,12 +463,16 @@ func check(args []string) {
 			}
 		case "order":
 			j.counts["orders"]++
-			switch w := (window{e.T0, e.T1, strings.HasSuffix(e.Text, "deny")}); e.Text {
+			switch w := (window{e.T0, e.T1, !strings.HasSuffix(e.Text, "allow")}); e.Text {
 			case "content deny", "content allow":
 				j.denied[e.H] = append(j.denied[e.H], w)
 			case "provider deny", "provider allow":
 				c.hidden = append(c.hidden, w)
+			case "reader revoke", "reader keyless refuse", "reader keyless allow":
+				j.barred[e.Key] = append(j.barred[e.Key], w)
 			}
+		case "calm":
+			j.calms = append(j.calms, e)
 		default:
 			if e.Text == "superseded" && !strings.Contains(e.Err, "again") {
 				s := stay{c.ads[e.Seq-1].C, e.Seq, e.Seq}
@@ -443,8 +494,14 @@ func check(args []string) {
 		case "get":
 			j.lookup(e)
 			span.lookup(e)
+		case "probe":
+			j.counts["probes"]++
+			j.admitted(e)
+		case "base":
+			j.base(e)
 		case "status", "state":
 			if (e.K == "status" || e.All) && e.Seq > j.chains[e.P].acked {
+				j.progress(e)
 				span.gap, span.ack = max(span.gap, e.T1-span.ack), max(span.ack, e.T1)
 				if c := j.chains[e.P]; c.hidden == nil {
 					span.slowest = max(span.slowest, e.T1-c.ads[c.acked].T0)
@@ -460,6 +517,8 @@ func check(args []string) {
 		case "note":
 			if e.Err != "" {
 				j.fault(e.Err, e, "")
+			} else if e.Text == "end" {
+				j.progress(e)
 			}
 			if *timeline {
 				span.print(j.began, e.T0)

@@ -57,9 +57,10 @@ var (
 	}
 )
 
-// A reader is a Go client, a new Go client for each lookup, a gateway, or `hushdex find`.
+// A reader is a Go client, a new Go client for each lookup, a gateway, `hushdex find`, or a probe.
 type reader struct {
 	Name, Kind string
+	Copy, Key  string // as in an Event
 	URLs, Argv []string
 	Options    client.Options
 	Weight     int
@@ -138,6 +139,9 @@ func decode(id string, addrs []string, context, meta []byte, more bool) Rec {
 }
 
 func errorKind(err error) string {
+	if errors.Is(err, client.ErrUnauthorized) { // It matches ErrUnavailable too.
+		return "unauthorized"
+	}
 	for name, kind := range map[string]error{"overloaded": client.ErrOverloaded, "unavailable": client.ErrUnavailable, "denied": client.ErrDenied,
 		"too-large": client.ErrTooLarge, "bad-answer": client.ErrBadAnswer, "mixed": client.ErrMixedIndexes, "stale-pin": client.ErrStalePin, "closed": client.ErrClosed} {
 		if errors.Is(err, kind) {
@@ -160,12 +164,14 @@ func ask(r *reader, h int64) {
 		defer underWay.Done()
 		defer r.pending.Add(-1)
 		mh := multihashOf(*seed, h)
-		e := Event{K: "get", Via: r.Name, H: h, All: r.Options.AllContexts, T0: now()}
+		e := Event{K: "get", Via: r.Name, Copy: r.Copy, Key: r.Key, H: h, All: r.Options.AllContexts, T0: now()}
 		switch r.Kind {
 		case "gateway":
 			r.viaGateway(&e, mh)
 		case "stock":
 			r.viaStock(&e, mh)
+		case "probe":
+			r.viaProbe(&e, mh)
 		case "find":
 			r.viaCommand(&e, mh)
 		default:
@@ -265,8 +271,8 @@ func (r *reader) viaCommand(e *Event, mh []byte) {
 }
 
 // sweep looks up one hash of every block that was ever advertised. Unlike the audit, it opens the records.
-func sweep(url string) {
-	r := &reader{Name: "only-sweep-" + url, Most: 64, client: must(client.New([]string{url}, client.Options{OnlyGivenURLs: true, Exact: true}))}
+func sweep(url, copy string) {
+	r := &reader{Name: "only-sweep-" + url, Copy: copy, Most: 64, client: must(client.New([]string{url}, client.Options{OnlyGivenURLs: true, Exact: true}))}
 	defer r.client.Close()
 	await := func(most int64) {
 		for r.pending.Load() > most {
@@ -376,10 +382,11 @@ func load() {
 	must(0, reply.Encode(map[string]any{"providers": ids, "denied": denied}))
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
 		var c struct {
-			Do      string
+			Do, Dir string
 			N, P, C int
 			Reader  *reader
 			URLs    []string
+			Copies  map[string]string // by URL
 			Event   Event
 		}
 		must(0, json.Unmarshal(in.Bytes(), &c))
@@ -394,6 +401,8 @@ func load() {
 			shared.Lock()
 			shared.readers = append(slices.DeleteFunc(shared.readers, func(o *reader) bool { return o.Name == r.Name }), slices.Repeat([]*reader{r}, r.Weight)...)
 			shared.Unlock()
+		case "bases":
+			go watchBases(c.Dir)
 		case "mirror-id":
 			result = must(peer.IDFromPrivateKey(p.mirrorKey()))
 		case "mirror":
@@ -415,7 +424,7 @@ func load() {
 		case "sweep":
 			var all sync.WaitGroup
 			for _, url := range c.URLs {
-				all.Go(func() { sweep(url) })
+				all.Go(func() { sweep(url, c.Copies[url]) })
 			}
 			all.Wait()
 		case "announce":
@@ -430,7 +439,7 @@ func load() {
 				p.mu.Unlock()
 			}
 			result = lag
-		case "add", "again", "remove", "crowd", "touch", "move", "contexts", "renew":
+		case "add", "again", "remove", "crowd", "touch", "move", "contexts", "renew", "drop", "revive":
 			p.edit.Lock()
 			switch c.Do {
 			case "add":
@@ -446,6 +455,16 @@ func load() {
 			case "renew": // new metadata for every context that mostly stays
 				for context := 100; context < p.next; context++ {
 					p.publish(Event{C: context, Meta: true})
+				}
+			case "drop": // removes N of those
+				for _, context := range p.rng.Perm(p.next - 100)[:c.N] {
+					p.publish(Event{C: 100 + context, Rm: true})
+				}
+			case "revive": // uses up to N of the removed ones again, with other hashes
+				for _, context := range p.rng.Perm(p.next - 100)[:c.N] {
+					if p.live[100+context] == nil {
+						p.publish(Event{C: 100 + context, Blocks: [][2]int64{fresh(2)}})
+					}
 				}
 			case "contexts":
 				for range c.N {
@@ -469,10 +488,10 @@ func load() {
 				all.Go(func() { audit(url, c.N) })
 			}
 			all.Wait()
-		case "superseded":
+		case "statuses":
 			var all sync.WaitGroup
 			for _, p := range providers {
-				all.Go(p.findSuperseded)
+				all.Go(p.askEveryStatus)
 			}
 			all.Wait()
 		case "write":

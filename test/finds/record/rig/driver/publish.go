@@ -317,20 +317,22 @@ func (p *provider) watch() {
 	}
 }
 
-// findSuperseded records which advertisements the index gave up, since the checker must allow for those.
-func (p *provider) findSuperseded() {
+// askEveryStatus also shows which advertisements the index gave up. The checker must allow for those.
+func (p *provider) askEveryStatus() {
 	p.mu.Lock()
 	cids := p.cids
 	p.mu.Unlock()
 	for i, c := range cids {
-		var info struct{ State, Reason string }
+		var info struct {
+			Indexed       bool
+			State, Reason string
+		}
 		e := Event{K: "state", P: p.n, Seq: i + 1, T0: now()}
 		if getJSON(workers[0]+"/sync/status/ad/"+c.String(), &info) != 200 {
 			return
-		} else if info.State == "superseded" {
-			e.T1, e.Text, e.Err = now(), info.State, info.Reason
-			write(e)
 		}
+		e.T1, e.Text, e.All, e.Err = now(), info.State, info.Indexed, info.Reason
+		write(e)
 	}
 }
 

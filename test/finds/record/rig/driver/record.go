@@ -56,7 +56,7 @@ type Rec struct {
 
 // An Event is one line of the record. Times are microseconds of CLOCK_MONOTONIC.
 type Event struct {
-	K      string // seed, ad, status, state, due, get, audit, order, note, mirror
+	K      string // seed, ad, status, state, due, get, audit, order, note, mirror, probe, base, calm
 	T0, T1 int64
 	P      int        `json:",omitempty"`
 	Seq    int        `json:",omitempty"`
@@ -68,7 +68,10 @@ type Event struct {
 	Ext    *Ext       `json:",omitempty"`
 	Stock  bool       `json:",omitempty"` // go-libipni's reader. Text then names any refusal that it hid.
 	Via    string     `json:",omitempty"`
+	Copy   string     `json:",omitempty"` // the local copy that was asked
+	Key    string     `json:",omitempty"` // the name of the reader's key, or of its relay's or copy's
 	H      int64      `json:",omitempty"`
+	Hashes []int64    `json:",omitempty"` // of a base
 	All    bool       `json:",omitempty"`
 	Err    string     `json:",omitempty"`
 	Text   string     `json:",omitempty"`
