@@ -203,7 +203,7 @@ func TestKnownIssueAReaderOfAnIndexAndItsSameIndexCopyGivesAnswersOfEach(t *test
 }
 
 // An index that could stop a reader's requests, or add to them, would learn which they are.
-func TestTheNameInASealedAnswerChangesNothingThatTheIndexSees(t *testing.T) {
+func TestTheNameInAnEncapsulatedAnswerChangesNothingThatTheIndexSees(t *testing.T) {
 	for _, expect := range []string{"", "a"} {
 		synctest.Test(t, func(t *testing.T) {
 			m := newManyURLs(t, "a")

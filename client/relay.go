@@ -27,7 +27,7 @@ const (
 	downFor   = 3 * time.Second
 )
 
-// relays take the router's place. Each lookup is sealed by itself, since a batch would tell the index
+// relays take the router's place. Each lookup is encapsulated by itself, since a batch would tell the index
 // that its lookups are one reader's. Nothing in an answer reaches another lookup's request.
 type relays struct {
 	// shuffle is rand.Shuffle, unless a test sets the order.
@@ -46,7 +46,7 @@ type relay struct {
 	url    string
 	pool   *ohttp.Pool
 	// Lookups and updates of the records have a stream each, so that neither waits behind the other. Both are nil if the transport allows none.
-	streams, updates *stream.SealedPool
+	streams, updates *stream.EncapsulatedPool
 	// shared is nil unless the reader may keep this relay's copy of the records.
 	shared *shared.Follower
 	// bound is closed by the first stream that is shown to end at it.
@@ -82,10 +82,10 @@ func newRelays(c *Client, urls []string) (*relays, error) {
 			r.handshakes = newHandshakes()
 		}
 		if dials {
-			config := stream.SealedConfig{Dialer: dialer, URL: u.String(), Streams: 1, Spacing: relaySpacing, Admit: r.admitStream}
-			r.streams = stream.NewSealedPool(config)
+			config := stream.EncapsulatedConfig{Dialer: dialer, URL: u.String(), Streams: 1, Spacing: relaySpacing, Admit: r.admitStream}
+			r.streams = stream.NewEncapsulatedPool(config)
 			config.SlowBodies = true
-			r.updates = stream.NewSealedPool(config)
+			r.updates = stream.NewEncapsulatedPool(config)
 		}
 		rs.all = append(rs.all, r)
 	}

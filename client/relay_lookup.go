@@ -47,7 +47,7 @@ func (l *call) viaRelay() {
 		return err
 	}
 	err := c.relays.withPin(ctx, func(pin ohttp.Pin) error {
-		body := lookup.AppendSealedRequest(nil, protocol, l.query(c.prefixBitsFor(pinnedKeys(pin))))
+		body := lookup.AppendEncapsulatedRequest(nil, protocol, l.query(c.prefixBitsFor(pinnedKeys(pin))))
 		t := tries{
 			relays: c.relays, key: pin.Key, request: ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: body},
 			last: l.begun.Add(c.options.Timeout), end: l.begun.Add(c.maxTimeout), take: take,

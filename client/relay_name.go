@@ -11,7 +11,7 @@ import (
 // anyRelay stands for all the relays in the tally of a reader with a pin. Its key rules out most other indexes, so one relay is enough.
 const anyRelay = "a relay"
 
-// admit returns nil if a sealed answer that came through r is of the reader's index.
+// admit returns nil if an encapsulated answer that came through r is of the reader's index.
 //
 // The index chooses the name in each answer, and could know a reader by what that does to its requests. So admit comes after
 // the lookup's last try, and sends nothing that the index can see. A reader that it stops still sends its lookups.

@@ -252,12 +252,12 @@ func TestACopyThatAPlainRelayPassedOnFailsNoLookup(t *testing.T) {
 			if r.Method == http.MethodOptions {
 				return
 			}
-			sealed, _ := io.ReadAll(r.Body)
-			if _, again := had.LoadOrStore(string(sealed), true); again {
+			encapsulated, _ := io.ReadAll(r.Body)
+			if _, again := had.LoadOrStore(string(encapsulated), true); again {
 				w.WriteHeader(http.StatusBadGateway)
 				return
 			}
-			r.Body = io.NopCloser(bytes.NewReader(sealed))
+			r.Body = io.NopCloser(bytes.NewReader(encapsulated))
 			g.ServeHTTP(w, r)
 		})
 		relay := g.serveRelay(web.Config{MaxBody: ohttp.MaxRequestSize, Handler: func(r *web.Request) {

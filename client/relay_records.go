@@ -35,7 +35,7 @@ func (rs *relays) followSharedRecords(bytes int) {
 }
 
 // admitStream reports whether a stream ends at the relay.
-func (r *relay) admitStream(s *stream.Sealed) bool {
+func (r *relay) admitStream(s *stream.Encapsulated) bool {
 	bound := s.Bound()
 	if bound {
 		r.binding.Do(func() { close(r.bound) })
@@ -85,8 +85,8 @@ func (rs *relays) sharedRecordsHeld() (bytes int, used bool) {
 	return bytes, used
 }
 
-// sealFor seals the request in the protocol that a relay asks of all its followers at this instant, and waits while that is not known.
-func (t *tries) sealFor(ctx context.Context, r *relay) ([]byte, ohttp.Exchange, error) {
+// encapsulateFor encapsulates the request in the protocol that a relay asks of all its followers at this instant, and waits while that is not known.
+func (t *tries) encapsulateFor(ctx context.Context, r *relay) ([]byte, ohttp.Exchange, error) {
 	use, known := r.shared.Use()
 	if !known {
 		wait := time.Until(t.last)
@@ -103,7 +103,7 @@ func (t *tries) sealFor(ctx context.Context, r *relay) ([]byte, ohttp.Exchange, 
 	if use {
 		request.Body = append([]byte{byte(lookup.Protocol5)}, request.Body[1:]...)
 	}
-	return t.key.Seal(request)
+	return t.key.Encapsulate(request)
 }
 
 // recentOfEach returns the versions that all the reader's copies keep now.

@@ -14,7 +14,7 @@ import (
 )
 
 // start sends a try, on a stream if it can.
-func (t *tries) start(ctx context.Context, q sealing) {
+func (t *tries) start(ctx context.Context, q encapsulation) {
 	t.next.Stop()
 	r, streams := q.relay, q.relay.streams
 	if t.request.Path == records.Path {
@@ -39,7 +39,7 @@ func (t *tries) start(ctx context.Context, q sealing) {
 		}
 		if len(t.all) > 1 && time.Since(began) >= ohttp.HedgeAfter/2 {
 			if s, _, _ = streams.Get(); s == nil { // the next relay may be quicker than a POST to this one
-				t.results <- tried{sealing: q, err: errNoStream}
+				t.results <- tried{encapsulation: q, err: errNoStream}
 				return
 			}
 		}
@@ -50,7 +50,7 @@ func (t *tries) start(ctx context.Context, q sealing) {
 // A streamTry is a stream.Sink.
 type streamTry struct {
 	*tries
-	sealing
+	encapsulation
 	asked  time.Time
 	status int
 	body   []byte
@@ -58,10 +58,10 @@ type streamTry struct {
 	downloading atomic.Bool
 }
 
-func (t *tries) send(s *stream.Sealed, q sealing) {
-	added := s.Add(q.bytes, &streamTry{tries: t, sealing: q, asked: time.Now()})
+func (t *tries) send(s *stream.Encapsulated, q encapsulation) {
+	added := s.Add(q.bytes, &streamTry{tries: t, encapsulation: q, asked: time.Now()})
 	if s.Flush(); !added {
-		t.results <- tried{sealing: q, err: errNoStream}
+		t.results <- tried{encapsulation: q, err: errNoStream}
 	}
 }
 
@@ -71,7 +71,7 @@ func (s *streamTry) Take(response ohttp.StreamResponse, body io.Reader) stream.F
 	if _, err := io.ReadFull(watchedBody{io.NopCloser(body), func(int) { s.putOffNextUpdate(); s.arriving(s.relay, s.asked) }}, s.body); err != nil {
 		s.Ended()
 	} else {
-		s.results <- tried{sealing: s.sealing, streamed: s, retried: true}
+		s.results <- tried{encapsulation: s.encapsulation, streamed: s, retried: true}
 	}
 	return nil
 }
@@ -89,7 +89,7 @@ func (s *streamTry) Silent() {
 	}
 }
 
-func (s *streamTry) Ended() { s.results <- tried{sealing: s.sealing, err: errStreamEnded} }
+func (s *streamTry) Ended() { s.results <- tried{encapsulation: s.encapsulation, err: errStreamEnded} }
 
 func (s *streamTry) open() (ohttp.Response, error) {
 	switch s.status {
@@ -110,7 +110,7 @@ func (t *tries) arriving(r *relay, asked time.Time) {
 	r.client.lag.Note(asked, time.Now())
 }
 
-func (t *tries) post(ctx context.Context, q sealing) {
+func (t *tries) post(ctx context.Context, q encapsulation) {
 	if t.posts == nil {
 		select {
 		case t.posting <- struct{}{}:
@@ -120,14 +120,14 @@ func (t *tries) post(ctx context.Context, q sealing) {
 		}
 	}
 	if t.posts == nil {
-		t.results <- tried{sealing: q, err: fmt.Errorf("%w: %d lookups are waiting for the relay", ErrClientBusy, maxPosting)}
+		t.results <- tried{encapsulation: q, err: fmt.Errorf("%w: %d lookups are waiting for the relay", ErrClientBusy, maxPosting)}
 		return
 	}
 	t.next.Reset(ohttp.HedgeAfter)
 	t.client.streams.Go(func() {
 		try := &postTry{relay: q.relay, next: t.next, arriving: t.arriving}
 		response, err := q.exchange.RoundTrip(t.posts, try, try.url, q.bytes)
-		t.results <- tried{sealing: q, retried: try.retried, response: response, err: err}
+		t.results <- tried{encapsulation: q, retried: try.retried, response: response, err: err}
 	})
 }
 

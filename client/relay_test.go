@@ -115,8 +115,8 @@ func (g *fakeGateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		g.signRecords(w, r)
 		return
 	}
-	sealed, _ := io.ReadAll(r.Body)
-	message, exchange, err := g.keys.Open(sealed)
+	encapsulated, _ := io.ReadAll(r.Body)
+	message, exchange, err := g.keys.Open(encapsulated)
 	if err != nil {
 		http.Error(w, ohttp.KeyProblem, http.StatusBadRequest)
 		return
@@ -134,11 +134,11 @@ func (g *fakeGateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		r.Header.Del(name)
 	}
 	g.openedMu.Lock()
-	g.opened = append(g.opened, fmt.Sprintf("%v %x %d %q", r.Header, sealed[:7], len(sealed), message))
+	g.opened = append(g.opened, fmt.Sprintf("%v %x %d %q", r.Header, encapsulated[:7], len(encapsulated), message))
 	g.openedMu.Unlock()
 	g.change(func() { g.layout.Keys, g.layout.MapVersion = 1<<(n%40), uint64(n) })
 	answer := httptest.NewRecorder()
-	if protocol, q, _ := lookup.ParseSealedRequest(inner.Body); protocol == lookup.Protocol5 {
+	if protocol, q, _ := lookup.ParseEncapsulatedRequest(inner.Body); protocol == lookup.Protocol5 {
 		answer.Body.Write(g.span.Load().Append(nil))
 		inner.Body = (&lookup.Request{Protocol: lookup.Protocol2, Held: fakeRecords{}.Held(), Queries: []lookup.Query{q}}).Append(nil)
 	}

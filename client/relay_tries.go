@@ -32,7 +32,7 @@ var (
 //
 // The index sees when each try comes. If it could move one lookup's tries by how it answers another, it would learn that both
 // are one reader's. So the relay repeats what the index has failed, and a request that is late goes to the same relay
-// as the same bytes, which that passes on once. It is sealed anew only if the relay is lost, has not passed it on, or is plain.
+// as the same bytes, which that passes on once. It is encapsulated anew only if the relay is lost, has not passed it on, or is plain.
 type tries struct {
 	*relays
 	key     ohttp.KeyConfig
@@ -44,10 +44,10 @@ type tries struct {
 	// arrived, if set, is called for each part of a response.
 	arrived func()
 
-	// order has the relays in turn, and newest is the last of some sealings.
-	order    []*relay
-	newest   sealing
-	sealings int
+	// order has the relays in turn, and newest is the last of some encapsulations.
+	order          []*relay
+	newest         encapsulation
+	encapsulations int
 	// copied is set once any has been sent twice.
 	copied bool
 	// left counts the tries that may still begin, and pending those that have not ended.
@@ -64,8 +64,8 @@ type tries struct {
 	endPosts context.CancelFunc
 }
 
-// A sealing is the request as it goes to one relay. No front answers the same one twice.
-type sealing struct {
+// An encapsulation is the request as it goes to one relay. No front answers the same one twice.
+type encapsulation struct {
 	relay    *relay
 	bytes    []byte
 	exchange ohttp.Exchange
@@ -75,7 +75,7 @@ type sealing struct {
 
 // tried is the end of one try. On a stream, the response is still to be opened.
 type tried struct {
-	sealing
+	encapsulation
 	streamed *streamTry
 	// retried is set for a response of a relay that has made the retries.
 	retried  bool
@@ -89,7 +89,7 @@ func (t *tries) run(ctx context.Context) (err error) {
 	t.left = relayTries + max(len(t.order)-2, 0)
 	t.results, t.next = make(chan tried, t.left), time.NewTimer(ohttp.HedgeAfter)
 	defer t.stop(ctx)
-	for t.sealAnew(ctx); t.pending > 0; {
+	for t.encapsulateAnew(ctx); t.pending > 0; {
 		select {
 		case got := <-t.results:
 			if t.pending--; got.streamed != nil {
@@ -100,7 +100,7 @@ func (t *tries) run(ctx context.Context) (err error) {
 			}
 			var again bool
 			if again, err = t.judge(ctx, got); again && ctx.Err() == nil {
-				t.sealAnew(ctx)
+				t.encapsulateAnew(ctx)
 			} else if got.retried || got.err == nil {
 				return err
 			}
@@ -109,7 +109,7 @@ func (t *tries) run(ctx context.Context) (err error) {
 		case found := <-t.examined:
 			t.examined = nil
 			if c := found.Val.(condition); c.gone || c.frozen && len(t.order) > 1 {
-				t.sealAnew(ctx)
+				t.encapsulateAnew(ctx)
 			}
 		case <-ctx.Done():
 			return late(t.order[0])
@@ -118,17 +118,17 @@ func (t *tries) run(ctx context.Context) (err error) {
 	return cmp.Or(err, late(t.order[0]))
 }
 
-// sealAnew starts a try at the next relay, if there may be one.
-func (t *tries) sealAnew(ctx context.Context) {
+// encapsulateAnew starts a try at the next relay, if there may be one.
+func (t *tries) encapsulateAnew(ctx context.Context) {
 	if !t.admitTry(0) {
 		return
 	}
-	r := t.order[t.sealings%len(t.order)]
-	sealed, exchange, err := t.sealFor(ctx, r)
-	t.newest, t.examined = sealing{relay: r, bytes: sealed, exchange: exchange}, t.others[r]
+	r := t.order[t.encapsulations%len(t.order)]
+	encapsulated, exchange, err := t.encapsulateFor(ctx, r)
+	t.newest, t.examined = encapsulation{relay: r, bytes: encapsulated, exchange: exchange}, t.others[r]
 	delete(t.others, r)
-	if t.sealings++; err != nil {
-		t.results <- tried{sealing: t.newest, err: err}
+	if t.encapsulations++; err != nil {
+		t.results <- tried{encapsulation: t.newest, err: err}
 	} else {
 		t.start(ctx, t.newest)
 	}
@@ -141,13 +141,13 @@ func (t *tries) afterSilence(ctx context.Context) {
 	}
 	if t.others == nil {
 		t.others = map[*relay]<-chan singleflight.Result{}
-		for i := t.sealings; i < len(t.order)-1; i++ { // none comes after the last
+		for i := t.encapsulations; i < len(t.order)-1; i++ { // none comes after the last
 			t.others[t.order[i]] = t.order[i].examine()
 		}
 	}
 	if again.relay.plain.Load() || t.request.Path == records.Path { // the index knows which updates are one reader's anyway
-		t.sealAnew(ctx)
-	} else if again.isCopy = true; t.admitTry(max(len(t.order)-t.sealings, 0)) {
+		t.encapsulateAnew(ctx)
+	} else if again.isCopy = true; t.admitTry(max(len(t.order)-t.encapsulations, 0)) {
 		t.copied = true
 		t.start(ctx, again)
 	}
@@ -184,7 +184,7 @@ func (t *tries) stop(ctx context.Context) {
 	t.endPosts()
 }
 
-// judge returns a try's error, and whether that is a reason to seal the request anew.
+// judge returns a try's error, and whether that is a reason to encapsulate the request anew.
 func (t *tries) judge(ctx context.Context, got tried) (again bool, err error) {
 	status, refused := errors.AsType[ohttp.StatusError](got.err)
 	switch {

@@ -167,7 +167,7 @@ func TestPublishedCases(t *testing.T) {
 		frame := lookup.Reply{Bucket: bucket.End()}.Append(lookup.BeginFrame(nil, header))
 		lookup.EndFrame(frame)
 		span := lookup.Span{Cluster: 1, First: 3, Ends: []lookup.EpochEnd{{Epoch: 1, Last: 4}, {Epoch: 2, Last: 9}}}
-		b.line("request", lookup.AppendSealedRequest(nil, lookup.Protocol5, query(hello, 22)))
+		b.line("request", lookup.AppendEncapsulatedRequest(nil, lookup.Protocol5, query(hello, 22)))
 		b.line("response", append(span.Append(nil), frame...))
 		b.results(t, hello, plain)
 	}

@@ -53,20 +53,20 @@ func TestAFindURLKeepsItsMetricsFromReadersBehindABalancer(t *testing.T) {
 	}
 }
 
-func TestEachProcessAnswersASealedRequestOnce(t *testing.T) {
+func TestEachProcessAnswersAnEncapsulatedRequestOnce(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Fronts: 1})
 	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
 	p.add("c", "m", p.hashes(10))
 	p.publish()
 	key := must(ohttp.ParsePin(pinOf(t, c))).Key
-	sealed, _, err := key.Seal(ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendRequest(nil, []lookup.Query{{}})})
+	encapsulated, _, err := key.Encapsulate(ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendRequest(nil, []lookup.Query{{}})})
 	check(err)
 	expect := func(want int) {
 		t.Helper()
 		for _, findURL := range []string{c.URLs(auth.Node)[0], c.URLs(local.Front)[0]} {
 			localtest.Eventually(t, func() error { // overload is refused before a request is opened
-				response, err := ohttp.Post(t.Context(), http.DefaultTransport, findURL+ohttp.GatewayPath, sealed)
+				response, err := ohttp.Post(t.Context(), http.DefaultTransport, findURL+ohttp.GatewayPath, encapsulated)
 				check(err)
 				response.Body.Close()
 				if response.StatusCode == http.StatusTooManyRequests {

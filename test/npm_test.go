@@ -261,23 +261,23 @@ func (c *capture) before(t *testing.T, server string) string {
 	return "http://" + listener.Addr().String()
 }
 
-// openRequests returns the sealed requests in a capture as the cluster's operator reads them.
+// openRequests returns the encapsulated requests in a capture as the cluster's operator reads them.
 func (c *capture) openRequests(cluster *local.Cluster) (opened [][]byte) {
 	keys := must(cluster.Keyring(context.Background()))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	open := func(sealed []byte) {
-		message, _, err := keys.Open(sealed)
+	open := func(encapsulated []byte) {
+		message, _, err := keys.Open(encapsulated)
 		opened = append(opened, must(message, err))
 	}
 	for _, stream := range c.streams {
 		for _, request := range must(ohttp.ParseStreamRequests(unmasked(stream))) {
-			open(request.Sealed)
+			open(request.Encapsulated)
 		}
 		requests := bufio.NewReader(bytes.NewReader(stream))
 		for r, err := http.ReadRequest(requests); err == nil; r, err = http.ReadRequest(requests) {
-			if sealed := must(io.ReadAll(r.Body)); r.Method == http.MethodPost {
-				open(sealed)
+			if encapsulated := must(io.ReadAll(r.Body)); r.Method == http.MethodPost {
+				open(encapsulated)
 			}
 		}
 	}

@@ -35,14 +35,14 @@ func (p place) Ended()                                              { <-p }
 // floodRelay keeps 4,000 copies of a request under way, from another address.
 func floodRelay(ctx context.Context, relay string, key ohttp.KeyConfig, request ohttp.Request) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
-	pool := stream.NewSealedPool(stream.SealedConfig{Dialer: stream.Dialer{Dial: dialer.DialContext}, URL: relay, Streams: 1})
+	pool := stream.NewEncapsulatedPool(stream.EncapsulatedConfig{Dialer: stream.Dialer{Dial: dialer.DialContext}, URL: relay, Streams: 1})
 	defer pool.Close()
 	for places := make(place, 4000); ctx.Err() == nil; time.Sleep(time.Millisecond) {
 		s, _, _ := pool.Get()
 		for burst := 0; s != nil && burst < 4 && len(places) < cap(places); burst++ {
-			sealed, _, err := key.Seal(request)
+			encapsulated, _, err := key.Encapsulate(request)
 			check(err)
-			if places <- struct{}{}; !s.Add(sealed, places) {
+			if places <- struct{}{}; !s.Add(encapsulated, places) {
 				<-places
 			}
 			s.Flush()
@@ -73,7 +73,7 @@ func BenchmarkRelayNeighbours(b *testing.B) {
 	for name, request := range map[string]ohttp.Request{
 		"nothing":       {},
 		"pages":         {Method: http.MethodPost, Path: records.Path, Body: records.NewCopy(1 << 30).Request()},
-		"large answers": {Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendSealedRequest(nil, lookup.Protocol1, all)},
+		"large answers": {Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendEncapsulatedRequest(nil, lookup.Protocol1, all)},
 	} {
 		b.Run(name, func(b *testing.B) {
 			var running sync.WaitGroup

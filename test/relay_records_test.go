@@ -13,7 +13,7 @@ import (
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
-// awaitNamedAnswers looks up until every public server has given a sealed answer that names records.
+// awaitNamedAnswers looks up until every public server has given an encapsulated answer that names records.
 func awaitNamedAnswers(t *testing.T, c *local.Cluster, lookUp func()) {
 	t.Helper()
 	const named = "hushdex_sealed_named_total"

@@ -167,9 +167,9 @@ func TestErrorsAreExplicitInsideTheEncapsulation(t *testing.T) {
 	var sizes capture
 	gateway, key := c.URLs(local.Front)[0]+ohttp.GatewayPath, must(ohttp.ParsePin(pinOf(t, c))).Key
 	ask := func(method, path string, queries ...lookup.Query) ohttp.Response {
-		sealed, exchange, err := key.Seal(ohttp.Request{Method: method, Path: path, Body: lookup.AppendRequest(nil, queries)})
+		encapsulated, exchange, err := key.Encapsulate(ohttp.Request{Method: method, Path: path, Body: lookup.AppendRequest(nil, queries)})
 		check(err)
-		response, err := ohttp.Post(t.Context(), http.DefaultTransport, gateway, sealed)
+		response, err := ohttp.Post(t.Context(), http.DefaultTransport, gateway, encapsulated)
 		check(err)
 		defer response.Body.Close()
 		body := must(io.ReadAll(response.Body))

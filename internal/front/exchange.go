@@ -45,8 +45,8 @@ type exchange struct {
 	overCap int
 	// choosesReplica is set if the asker has a router of its own.
 	choosesReplica bool
-	// sealed is set inside Oblivious HTTP.
-	sealed bool
+	// encapsulated is set inside Oblivious HTTP.
+	encapsulated bool
 	// terms is nil but in protocol 6, where renews is set if the reader wants a renewal.
 	terms  *records.Terms
 	renews bool
@@ -120,9 +120,9 @@ func (x *exchange) prepare() *admission.Job {
 		bits = min(bits, x.Queries[i].Bits)
 	}
 	if !x.conn.Peer() {
-		x.server.prefixes.note(bits, x.sealed, x.server.keys(), x.Arrived)
+		x.server.prefixes.note(bits, x.encapsulated, x.server.keys(), x.Arrived)
 	}
-	if x.account != nil && !x.sealed { // A sealed request was graded before it was opened.
+	if x.account != nil && !x.encapsulated { // An encapsulated request was graded before it was opened.
 		x.overCap = grade(x.account, &x.Ticket, len(x.Queries), !forward.Wide(bits, x.server.keys()))
 	}
 	x.each = int(min(x.server.keys()>>bits, serve.LargeAt/2)+1) * x.keySize()
@@ -325,7 +325,9 @@ func (x *exchange) settle(p *admission.Pass, sc *serve.Scratch, r *result) {
 }
 
 // budgeted reports whether a lookup may read only serve.LargeAt entries. All who use a relay draw on its one share.
-func (x *exchange) budgeted(id int) bool { return x.sealed && x.Queries[id].Wide(x.server.keys()) }
+func (x *exchange) budgeted(id int) bool {
+	return x.encapsulated && x.Queries[id].Wide(x.server.keys())
+}
 
 // onlySpansShards reports whether a lookup would be of the usual size if one shard held it all.
 func (x *exchange) onlySpansShards(id int) bool {

@@ -206,8 +206,8 @@ type forwarded struct {
 func (x *exchange) forward(p *admission.Pass, id int, busy bool) {
 	s, c := x.server, x.newCall(id, p.Now)
 	// A process that is short of CPU saves itself and the nodes messages. Once half its readers are waiting, few more could join them.
-	// Sealed lookups have been gathered already, by a sealedBatch.
-	c.Gathers = !x.sealed && !x.name.Assured && s.queue.Room() == 1 && 2*s.open.Load() < x.conn.Siblings()
+	// Encapsulated lookups have been gathered already, by an encapsulatedBatch.
+	c.Gathers = !x.encapsulated && !x.name.Assured && s.queue.Room() == 1 && 2*s.open.Load() < x.conn.Siblings()
 	l := x.lane(busy)
 	s.metrics.forwarded.Inc()
 	l.router.Start(&c.Call, p.Now)

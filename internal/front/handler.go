@@ -102,7 +102,7 @@ func (s *Server) handle(r *web.Request) {
 	case post && path == lookup.LookupPath:
 		s.native(r, account)
 	case post && path == ohttp.GatewayPath:
-		s.sealed(r, account)
+		s.encapsulated(r, account)
 	case post && path == records.Path:
 		s.records(r)
 	case post && path == records.ProvidersPath:
@@ -113,7 +113,7 @@ func (s *Server) handle(r *web.Request) {
 		s.stock(r, account)
 	case !r.Turn(s.costOf(path)):
 	case path == lookup.StreamPath && streamserver.Wanted(r):
-		s.sealedStream(r, account)
+		s.encapsulatedStream(r, account)
 	case r.Method == http.MethodGet && path == lookup.StreamPath:
 		s.stream(r, account)
 	default:

@@ -16,10 +16,10 @@ import (
 // An identity is how a server tells askers which index its answers are of. Addresses change hands, and another index's answer looks like any other.
 type identity struct {
 	lookup.Identity
-	lookupHeads map[headKind]*web.Head
-	sealedHead  *web.Head
-	signedHead  *web.Head
-	wrongKey    response
+	lookupHeads      map[headKind]*web.Head
+	encapsulatedHead *web.Head
+	signedHead       *web.Head
+	wrongKey         response
 }
 
 var anonymous = newIdentity(0, 0)
@@ -29,7 +29,7 @@ func newIdentity(cluster replication.ClusterID, name index.Name) *identity {
 	if cluster != 0 {
 		id.Identity = lookup.Identity{Cluster: lookup.FormatName(uint64(cluster)), Index: lookup.FormatName(uint64(name))}
 	}
-	id.sealedHead = newHead(http.StatusOK, ohttp.ResponseType, id.fields()...)
+	id.encapsulatedHead = newHead(http.StatusOK, ohttp.ResponseType, id.fields()...)
 	id.signedHead = newHead(http.StatusOK, records.ContentType, id.fields()...)
 	id.wrongKey = response{newHead(http.StatusBadRequest, ohttp.ProblemType, id.fields()...), []byte(ohttp.KeyProblem)}
 	for i := range 8 * len(codes) {

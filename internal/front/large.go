@@ -21,7 +21,7 @@ const largeRoom = 64 << 10
 
 // largeRoom is next to nothing on a relay's connection, where one reader's large lookups would otherwise keep all others' waiting.
 func (x *exchange) largeRoom() int {
-	if x.sealed {
+	if x.encapsulated {
 		return 1
 	}
 	return largeRoom

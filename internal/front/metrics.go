@@ -47,10 +47,10 @@ func newMetrics(r prometheus.Registerer, s *Server) *metrics {
 	for why := unstated + 1; why < causes; why++ {
 		m.refusals[why] = refusals.WithLabelValues(why.String())
 	}
-	sealed := factory.NewCounterVec(prometheus.CounterOpts{
+	encapsulated := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "hushdex_sealed_requests_total", Help: "Oblivious HTTP requests. One does not open if its key is retired, or it is damaged.",
 	}, []string{"result"})
-	m.opened, m.unopened, m.replayed = sealed.WithLabelValues("opened"), sealed.WithLabelValues("unopened"), sealed.WithLabelValues("replayed")
+	m.opened, m.unopened, m.replayed = encapsulated.WithLabelValues("opened"), encapsulated.WithLabelValues("unopened"), encapsulated.WithLabelValues("replayed")
 	gauge("hushdex_lookups_open", "Lookups in the requests that are under way.", s.open.Load)
 	gauge("hushdex_keys_estimate", "Distinct hashes in the whole index, as this process tells readers.", func() int64 { return int64(s.keys()) })
 	return m

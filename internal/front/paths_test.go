@@ -34,10 +34,10 @@ func byPost(n *testNode) func(lookup.Query) lookup.Answer {
 }
 
 var paths = map[string]path{
-	"HTTP1":  {false, byPost},
-	"HTTP2":  {true, byPost},
-	"stream": {false, func(n *testNode) func(lookup.Query) lookup.Answer { return n.openStream().ask }},
-	"sealed": {false, func(n *testNode) func(lookup.Query) lookup.Answer { return n.askSealed }},
+	"HTTP1":        {false, byPost},
+	"HTTP2":        {true, byPost},
+	"stream":       {false, func(n *testNode) func(lookup.Query) lookup.Answer { return n.openStream().ask }},
+	"encapsulated": {false, func(n *testNode) func(lookup.Query) lookup.Answer { return n.askEncapsulated }},
 }
 
 func onEveryPath(t *testing.T, test func(*testCluster, path)) {
@@ -48,7 +48,7 @@ func onEveryPath(t *testing.T, test func(*testCluster, path)) {
 	}
 }
 
-func (n *testNode) askSealed(q lookup.Query) lookup.Answer {
+func (n *testNode) askEncapsulated(q lookup.Query) lookup.Answer {
 	c, request := n.cluster, ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendRequest(nil, []lookup.Query{q})}
 	response, err := ohttp.RoundTrip(c.Context(), c.client.Transport, n.url+ohttp.GatewayPath, n.keyring().Offered, request)
 	if errors.Is(err, ohttp.StatusError(http.StatusTooManyRequests)) {

@@ -20,14 +20,14 @@ const (
 // prefixes has the last Unix minute in which any reader used each prefix length. Every
 // request shows its length, and nothing else is kept, so this tells nobody more of a reader.
 type prefixes struct {
-	sealed, direct [index.KeyBits + 1]atomic.Int64
+	encapsulated, direct [index.KeyBits + 1]atomic.Int64
 }
 
 // note takes a request's shortest prefix. Most direct readers follow the index's size, so theirs counts only if it is outgrown already.
-func (p *prefixes) note(bits uint8, sealed bool, keys uint64, now time.Time) {
+func (p *prefixes) note(bits uint8, encapsulated bool, keys uint64, now time.Time) {
 	last := &p.direct[bits]
-	if sealed {
-		last = &p.sealed[bits]
+	if encapsulated {
+		last = &p.encapsulated[bits]
 	} else if keys>>bits < lookup.MaxCandidates/pinHeadroom {
 		return
 	}
@@ -37,9 +37,9 @@ func (p *prefixes) note(bits uint8, sealed bool, keys uint64, now time.Time) {
 }
 
 func (p *prefixes) outgrown(keys uint64, now time.Time) (found []replication.Outgrown) {
-	for bits := range uint8(len(p.sealed)) {
+	for bits := range uint8(len(p.encapsulated)) {
 		var full float64
-		if since := now.Add(-inUseFor).Unix() / 60; p.sealed[bits].Load() >= since {
+		if since := now.Add(-inUseFor).Unix() / 60; p.encapsulated[bits].Load() >= since {
 			full = float64(keys>>bits) / ohttp.PinCapacity
 		} else if p.direct[bits].Load() >= since {
 			full = float64(keys>>bits) / lookup.MaxCandidates

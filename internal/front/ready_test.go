@@ -18,17 +18,17 @@ import (
 // wantStatuses checks the status of every request that draws readers to a server, or keeps them there.
 func (n *testNode) wantStatuses(key ohttp.KeyConfig, ready bool) {
 	c := n.cluster
-	sealed, _, _ := key.Seal(ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendRequest(nil, []lookup.Query{low})})
+	encapsulated, _, _ := key.Encapsulate(ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendRequest(nil, []lookup.Query{low})})
 	dialer := websocket.Dialer{NetDialContext: c.network.Dial}
 	ws, upgrade, err := dialer.Dial("ws"+strings.TrimPrefix(n.url, "http")+lookup.StreamPath, nil)
 	if upgrade.Body.Close(); err == nil {
 		ws.Close()
 	}
 	for what, status := range map[string]int{
-		"a stream":         upgrade.StatusCode,
-		"the layout":       c.do(http.MethodGet, n.url+lookup.LayoutPath, "", nil).StatusCode,
-		"the key":          c.do(http.MethodGet, n.url+ohttp.GatewayPath, "", nil).StatusCode,
-		"a sealed request": c.do(http.MethodPost, n.url+ohttp.GatewayPath, "", sealed).StatusCode,
+		"a stream":                upgrade.StatusCode,
+		"the layout":              c.do(http.MethodGet, n.url+lookup.LayoutPath, "", nil).StatusCode,
+		"the key":                 c.do(http.MethodGet, n.url+ohttp.GatewayPath, "", nil).StatusCode,
+		"an encapsulated request": c.do(http.MethodPost, n.url+ohttp.GatewayPath, "", encapsulated).StatusCode,
 	} {
 		if ready && status > http.StatusOK || !ready && status != http.StatusServiceUnavailable {
 			c.Errorf("ready is %v, and %s got %d", ready, what, status)
@@ -94,15 +94,15 @@ func TestAWipedFrontAnswersNothingBeforeItIsReady(t *testing.T) {
 	})
 }
 
-func TestASealedBucketAcrossShardsHasTheBudgetOfAnyOther(t *testing.T) {
+func TestAnEncapsulatedBucketAcrossShardsHasTheBudgetOfAnyOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, index.Compact)
 		c.fill(600)
-		c.nodes[0].wantAnswer(everything, c.nodes[0].askSealed(everything))
+		c.nodes[0].wantAnswer(everything, c.nodes[0].askEncapsulated(everything))
 		for i := range 2000 {
 			c.add(match(index.Key(bytes.Repeat([]byte{7}, index.KeySize)), index.ProviderNumber(i), 1))
 		}
-		if a := c.nodes[0].askSealed(everything); a.Status != lookup.TooLarge {
+		if a := c.nodes[0].askEncapsulated(everything); a.Status != lookup.TooLarge {
 			t.Errorf("past its budget it got %v", a.Status)
 		}
 	})

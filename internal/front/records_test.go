@@ -89,7 +89,7 @@ func TestAFrontCompletesAnswersFromColdRecords(t *testing.T) {
 		ask   func(lookup.Query) lookup.Answer
 		reads bool
 	}{
-		"a POST": {byPost(front), true}, "a sealed request": {front.askSealed, true}, "a stream": {front.openStream().ask, true},
+		"a POST": {byPost(front), true}, "an encapsulated request": {front.askEncapsulated, true}, "a stream": {front.openStream().ask, true},
 		"some records held": {some.ask, true}, "the owner": {byPost(owner), false},
 	} {
 		before, queries := front.diskWaits(), distinct(64, 7)

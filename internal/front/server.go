@@ -92,7 +92,7 @@ type Server struct {
 	gateways     relayedGateways
 	apps         apps
 	keyBatches   keyBatches
-	opened       sealedBatch
+	opened       encapsulatedBatch
 	padding      padding
 
 	placement atomic.Pointer[placement]

@@ -63,7 +63,7 @@ func TestALookupThatIsUnderWayWhenTheKeyIsRetiredNamesTheOldSigner(t *testing.T)
 			front.oldMap.Store(&retired)
 		}
 	}))
-	request := ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendSealedRequest(nil, lookup.Protocol5, low)}
+	request := ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendEncapsulatedRequest(nil, lookup.Protocol5, low)}
 	response, err := ohttp.RoundTrip(t.Context(), c.client.Transport, front.url+ohttp.GatewayPath, old.keyring().Offered, request)
 	if now := front.place().signer(); err != nil || response.Signer != old.signer() || now == old.signer() {
 		t.Errorf("the answer names %q, while the signer went from %q to %q: %v", response.Signer, old.signer(), now, err)

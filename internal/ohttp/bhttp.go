@@ -28,16 +28,16 @@ const clusterField, indexField = "hushdex-cluster", "hushdex-index"
 // signerField is short, since the usual padding of 2 KiB has little room to spare.
 const signerField = "signer"
 
-// ErrMalformed reports a message that was sealed properly, and is not Binary HTTP.
+// ErrMalformed reports a message that was encapsulated properly, and is not Binary HTTP.
 var ErrMalformed = errors.New("the sealed message is not valid Binary HTTP")
 
-// A Request is what the gateway reads of a sealed request. It ignores the authority and all fields.
+// A Request is what the gateway reads of an encapsulated request. It ignores the authority and all fields.
 type Request struct {
 	Method, Path string
 	Body         []byte
 }
 
-// A Response is what a sealed response holds.
+// A Response is what an encapsulated response holds.
 type Response struct {
 	Status int
 	// ContentType and RetryAfter are the fields of those names, if not empty.

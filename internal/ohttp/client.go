@@ -10,8 +10,8 @@ import (
 	"net/http"
 )
 
-// ErrNotSealed reports a 200 that holds no sealed response, as from something that is not a relay.
-var ErrNotSealed = errors.New("the response is not of type " + ResponseType)
+// ErrNotEncapsulated reports a 200 that holds no encapsulated response, as from something that is not a relay.
+var ErrNotEncapsulated = errors.New("the response is not of type " + ResponseType)
 
 // A StatusError is an HTTP status outside the encapsulation. Either the relay or the gateway may have chosen it.
 type StatusError int
@@ -20,22 +20,22 @@ func (e StatusError) Error() string {
 	return fmt.Sprintf("%d %s", int(e), http.StatusText(int(e)))
 }
 
-// maxProblemSize bounds the body of an error that is not sealed.
+// maxProblemSize bounds the body of an error that is not encapsulated.
 const maxProblemSize = 4 << 10
 
-// RoundTrip seals a request to key, posts it to a relay and opens the response.
+// RoundTrip encapsulates a request to key, posts it to a relay and opens the response.
 // It follows no redirect, and sends no field that could tell readers apart.
 func RoundTrip(ctx context.Context, transport http.RoundTripper, relay string, key KeyConfig, r Request) (Response, error) {
-	sealed, exchange, err := key.Seal(r)
+	encapsulated, exchange, err := key.Encapsulate(r)
 	if err != nil {
 		return Response{}, err
 	}
-	return exchange.RoundTrip(ctx, transport, relay, sealed)
+	return exchange.RoundTrip(ctx, transport, relay, encapsulated)
 }
 
-// RoundTrip posts the exchange's own sealed request, and opens the response.
-func (x Exchange) RoundTrip(ctx context.Context, transport http.RoundTripper, relay string, sealed []byte) (Response, error) {
-	response, err := Post(ctx, transport, relay, sealed)
+// RoundTrip posts the exchange's own encapsulated request, and opens the response.
+func (x Exchange) RoundTrip(ctx context.Context, transport http.RoundTripper, relay string, encapsulated []byte) (Response, error) {
+	response, err := Post(ctx, transport, relay, encapsulated)
 	if err != nil {
 		return Response{}, err
 	}
@@ -47,7 +47,7 @@ func (x Exchange) RoundTrip(ctx context.Context, transport http.RoundTripper, re
 		return Response{}, StatusError(response.StatusCode)
 	}
 	if !IsType(response.Header.Get("Content-Type"), ResponseType) {
-		return Response{}, ErrNotSealed
+		return Response{}, ErrNotEncapsulated
 	}
 	// A longer response is cut, and then does not open.
 	body := bytes.NewBuffer(make([]byte, 0, responseNonceSize+smallestResponse+tagSize+bytes.MinRead))
@@ -57,9 +57,9 @@ func (x Exchange) RoundTrip(ctx context.Context, transport http.RoundTripper, re
 	return x.OpenResponse(body.Bytes())
 }
 
-// Post sends a sealed request to a relay or a gateway, once at most (RFC 9458, 6.5).
-func Post(ctx context.Context, transport http.RoundTripper, url string, sealed []byte) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(sealed))
+// Post sends an encapsulated request to a relay or a gateway, once at most (RFC 9458, 6.5).
+func Post(ctx context.Context, transport http.RoundTripper, url string, encapsulated []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(encapsulated))
 	if err != nil {
 		return nil, err
 	}

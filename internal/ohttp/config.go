@@ -1,4 +1,4 @@
-// Package ohttp is Oblivious HTTP (RFC 9458) as Hushdex uses it: a reader seals
+// Package ohttp is Oblivious HTTP (RFC 9458) as Hushdex uses it: a reader encapsulates
 // a request to the index's key and sends it through a relay, so that the relay
 // sees who asks and the index sees what is asked, and neither sees both.
 //
@@ -18,7 +18,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
-// GatewayPath is where a find URL serves its key and takes sealed requests (RFC 9540).
+// GatewayPath is where a find URL serves its key and takes encapsulated requests (RFC 9540).
 const GatewayPath = "/.well-known/ohttp-gateway"
 
 // The media types of RFC 9458.

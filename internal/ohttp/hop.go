@@ -8,7 +8,7 @@ import (
 )
 
 // ErrPlainHTTP reports a hop without TLS that leaves the machine. A relay passes
-// sealed bytes on unchanged, so whoever sees them on both hops knows who asked.
+// encapsulated bytes on unchanged, so whoever sees them on both hops knows who asked.
 var ErrPlainHTTP = errors.New("plain HTTP would let an observer match sealed requests across the relay")
 
 // CheckHop returns ErrPlainHTTP for a URL of plain HTTP, unless its host is loopback. It looks

@@ -26,16 +26,16 @@ func twoKeys() *Keyring {
 
 func (k privateKey) info() []byte { return append([]byte(requestLabel), k.ID, 0, 0x20, 0, 1, 0, 1) }
 
-// standardSeal returns a request that crypto/hpke has sealed, and the secret for its response.
-func standardSeal(key privateKey, message []byte) (sealed, secret []byte) {
+// standardEncapsulate returns a request that crypto/hpke has encapsulated, and the secret for its response.
+func standardEncapsulate(key privateKey, message []byte) (encapsulated, secret []byte) {
 	enc, sender, err := hpke.NewSender(must(kem.NewPublicKey(key.Public[:])), kdf, aead, key.info())
 	return must(slices.Concat(key.header, enc, must(sender.Seal(nil, message))), err), must(sender.Export(responseLabel, responseNonceSize))
 }
 
 // standardOpen opens a request with crypto/hpke.
-func standardOpen(keys *Keyring, sealed []byte) (message, secret []byte, err error) {
+func standardOpen(keys *Keyring, encapsulated []byte) (message, secret []byte, err error) {
 	for _, key := range keys.keys {
-		if rest, found := bytes.CutPrefix(sealed, key.header); found && len(rest) >= publicSize {
+		if rest, found := bytes.CutPrefix(encapsulated, key.header); found && len(rest) >= publicSize {
 			r, err := hpke.NewRecipient(bytes.Clone(rest[:publicSize]), must(hpke.NewDHKEMPrivateKey(key.private)), kdf, aead, key.info())
 			if err != nil {
 				return nil, nil, err
@@ -62,13 +62,13 @@ func TestMACIsHMAC(t *testing.T) {
 func TestTheStandardLibraryOpensOurRequestsAndResponses(t *testing.T) {
 	keys := twoKeys()
 	for i := range 30 {
-		sealed, x, _ := keys.keys[i/5%2].Seal(someLookup) // the key changes while exchanges are left over
-		message, secret, err := standardOpen(keys, sealed)
+		encapsulated, x, _ := keys.keys[i/5%2].Encapsulate(someLookup) // the key changes while exchanges are left over
+		message, secret, err := standardOpen(keys, encapsulated)
 		if err != nil || !bytes.Equal(message, pad(someLookup.append(nil), 0, paddedRequest)) || !bytes.Equal(secret, x.secret[:]) {
 			t.Fatalf("request %d: %v", i, err)
 		}
 		response := x.AppendResponse(nil, Response{Status: 200})
-		prk := must(hkdf.Extract(sha256.New, secret, slices.Concat(sealed[headerSize:][:publicSize], response[:responseNonceSize])))
+		prk := must(hkdf.Extract(sha256.New, secret, slices.Concat(encapsulated[headerSize:][:publicSize], response[:responseNonceSize])))
 		gcm := must(cipher.NewGCM(must(aes.NewCipher(must(hkdf.Expand(sha256.New, prk, "key", keySize))))))
 		if _, err := gcm.Open(nil, must(hkdf.Expand(sha256.New, prk, "nonce", nonceSize)), response[responseNonceSize:], nil); err != nil {
 			t.Fatalf("response %d: %v", i, err)
@@ -76,7 +76,7 @@ func TestTheStandardLibraryOpensOurRequestsAndResponses(t *testing.T) {
 	}
 }
 
-// forge seals a message under the secret that a point of low order gives with every key.
+// forge encapsulates a message under the secret that a point of low order gives with every key.
 func forge(key privateKey, enc [publicSize]byte, message []byte) []byte {
 	cipher, _ := key.schedule(&enc, new(x25519.Secret))
 	return cipher.seal(slices.Concat(key.header, enc[:]), message)
@@ -89,18 +89,18 @@ func TestABatchOpensWhatTheStandardLibraryOpens(t *testing.T) {
 		var batch []*Received
 		for range rapid.IntRange(0, 2*x25519.MaxLanes).Draw(t, "requests") {
 			key, message := keys.keys[rapid.IntRange(0, 1).Draw(t, "key")], rapid.SliceOf(rapid.Byte()).Draw(t, "message")
-			sealed, _ := standardSeal(key, message)
+			encapsulated, _ := standardEncapsulate(key, message)
 			switch rapid.SampledFrom([]string{"none", "none", "none", "bit", "top bit", "cut", "low order"}).Draw(t, "damage") {
 			case "bit":
-				sealed[rapid.IntRange(0, len(sealed)-1).Draw(t, "at")] ^= 1
+				encapsulated[rapid.IntRange(0, len(encapsulated)-1).Draw(t, "at")] ^= 1
 			case "top bit":
-				sealed[headerSize+publicSize-1] ^= 0x80
+				encapsulated[headerSize+publicSize-1] ^= 0x80
 			case "cut":
-				sealed = sealed[:rapid.IntRange(0, len(sealed)-1).Draw(t, "to")]
+				encapsulated = encapsulated[:rapid.IntRange(0, len(encapsulated)-1).Draw(t, "to")]
 			case "low order":
-				sealed = forge(key, [publicSize]byte{1}, message)
+				encapsulated = forge(key, [publicSize]byte{1}, message)
 			}
-			requests, batch = append(requests, sealed), append(batch, new(keys.Receive(sealed)))
+			requests, batch = append(requests, encapsulated), append(batch, new(keys.Receive(encapsulated)))
 		}
 		ExchangeKeys(batch)
 		for i, r := range batch {
@@ -144,14 +144,14 @@ func TestASpareKeyExchangeIsUsedOnceAndSoon(t *testing.T) {
 // BenchmarkGatewayInBatches is BenchmarkGateway with full batches, and with the padding of a gateway's answers.
 func BenchmarkGatewayInBatches(b *testing.B) {
 	keys := twoKeys()
-	sealed, _, _ := keys.Offered.Seal(someLookup)
+	encapsulated, _, _ := keys.Offered.Encapsulate(someLookup)
 	batch := make([]*Received, x25519.Lanes())
 	answer, out := Response{Status: 200, Body: make([]byte, 1300)}, []byte(nil)
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
 		if i%len(batch) == 0 {
 			for j := range batch {
-				batch[j] = new(keys.Receive(sealed))
+				batch[j] = new(keys.Receive(encapsulated))
 			}
 			ExchangeKeys(batch)
 		}

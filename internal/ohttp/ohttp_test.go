@@ -32,15 +32,15 @@ func TestARequestAndItsResponseGetThrough(t *testing.T) {
 	keys := must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{}))
 	rapid.Check(t, func(t *rapid.T) {
 		asked := Request{"POST", someLookup.Path, rapid.SliceOfN(rapid.Byte(), 1, 15).Draw(t, "query")}
-		sealed, reader, err := keys.Offered.Seal(asked)
+		encapsulated, reader, err := keys.Offered.Encapsulate(asked)
 		padded := paddedRequest
 		if asked.Body[0] == 5 {
 			padded = paddedNamedRequest
 		}
-		if err != nil || len(sealed) != headerSize+publicSize+padded+tagSize {
-			t.Fatalf("sealed to %d bytes: %v", len(sealed), err)
+		if err != nil || len(encapsulated) != headerSize+publicSize+padded+tagSize {
+			t.Fatalf("sealed to %d bytes: %v", len(encapsulated), err)
 		}
-		message, gateway, err := keys.Open(sealed)
+		message, gateway, err := keys.Open(encapsulated)
 		if got := must(ParseRequest(message)); err != nil || !reflect.DeepEqual(got, asked) {
 			t.Fatalf("opened %+v: %v", got, err)
 		}
@@ -58,12 +58,12 @@ func TestARequestAndItsResponseGetThrough(t *testing.T) {
 
 func TestAnyChangedByteIsNoticed(t *testing.T) {
 	keys := must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{}))
-	sealed, reader, _ := keys.Offered.Seal(someLookup)
-	_, gateway, _ := keys.Open(sealed)
-	for i := range sealed {
-		changed := bytes.Clone(sealed)
+	encapsulated, reader, _ := keys.Offered.Encapsulate(someLookup)
+	_, gateway, _ := keys.Open(encapsulated)
+	for i := range encapsulated {
+		changed := bytes.Clone(encapsulated)
 		changed[i] ^= 1
-		for _, bad := range [][]byte{changed, sealed[:i]} {
+		for _, bad := range [][]byte{changed, encapsulated[:i]} {
 			if _, _, err := keys.Open(bad); !errors.Is(err, ErrKey) {
 				t.Fatalf("a request damaged at %d: %v", i, err)
 			}
@@ -77,15 +77,15 @@ func TestAnyChangedByteIsNoticed(t *testing.T) {
 			t.Fatalf("a response damaged at %d: %v", i, err)
 		}
 	}
-	_, other, _ := keys.Offered.Seal(someLookup)
+	_, other, _ := keys.Offered.Encapsulate(someLookup)
 	if _, err := other.OpenResponse(response); !errors.Is(err, ErrForged) {
 		t.Fatalf("another request's response: %v", err)
 	}
 }
 
-func TestNothingIsSealedToAKeyThatAnyoneCouldOpen(t *testing.T) {
+func TestNothingIsEncapsulatedToAKeyThatAnyoneCouldOpen(t *testing.T) {
 	for _, lowOrder := range [][publicSize]byte{{}, {1}, {0: 1, 31: 0x80}} {
-		if _, _, err := (KeyConfig{Public: lowOrder}).Seal(someLookup); err == nil {
+		if _, _, err := (KeyConfig{Public: lowOrder}).Encapsulate(someLookup); err == nil {
 			t.Errorf("sealed to %x", lowOrder)
 		}
 	}
@@ -101,8 +101,8 @@ func TestRotation(t *testing.T) {
 	}
 	old, next := ring(first).Offered, ring(both).Offered
 	opens := func(k *Keyring, key KeyConfig) bool {
-		sealed, _, _ := key.Seal(someLookup)
-		_, _, err := k.Open(sealed)
+		encapsulated, _, _ := key.Encapsulate(someLookup)
+		_, _, err := k.Open(encapsulated)
 		return err == nil
 	}
 	for name, c := range map[string]struct {
@@ -167,8 +167,8 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(append(Response{200, "a", "1", lookup.Identity{Cluster: "c"}, "signer", []byte("b")}.appendHead(nil), 'b'))
 	f.Add(KeyConfig{ID: 1}.Keys())
 	keys := must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{}))
-	sealed, _, _ := keys.Offered.Seal(someLookup)
-	f.Add(sealed)
+	encapsulated, _, _ := keys.Offered.Encapsulate(someLookup)
+	f.Add(encapsulated)
 	f.Add([]byte(Pin{Key: keys.Offered, PrefixBits: 22}.String()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		defer fuzzing.Bound(t, len(data))()
@@ -197,20 +197,20 @@ func FuzzDecoders(f *testing.F) {
 // BenchmarkGateway is all that the encapsulation costs a front for one lookup.
 func BenchmarkGateway(b *testing.B) {
 	keys := must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{}))
-	sealed, _, _ := keys.Offered.Seal(someLookup)
+	encapsulated, _, _ := keys.Offered.Encapsulate(someLookup)
 	answer, out := Response{Status: 200, Body: make([]byte, 8200)}, []byte(nil)
 	b.ReportAllocs()
 	for b.Loop() {
-		message, exchange, _ := keys.Open(sealed)
+		message, exchange, _ := keys.Open(encapsulated)
 		must(ParseRequest(message))
 		out = exchange.AppendResponse(out[:0], answer)
 	}
 }
 
-func BenchmarkSeal(b *testing.B) {
+func BenchmarkEncapsulate(b *testing.B) {
 	key := must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{})).Offered
 	for b.Loop() {
-		if _, _, err := key.Seal(someLookup); err != nil {
+		if _, _, err := key.Encapsulate(someLookup); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -3,18 +3,18 @@ package ohttp
 import "github.com/hushdex/hushdex/internal/proto/lookup"
 
 const (
-	// paddedRequest is the size of every request that Hushdex's clients seal, but for those of protocol 5. One lookup takes 64 bytes at most.
+	// paddedRequest is the size of every request that Hushdex's clients encapsulate, but for those of protocol 5. One lookup takes 64 bytes at most.
 	paddedRequest, paddedNamedRequest = 128, 64
-	// NamedRequestSize is that of a sealed request of protocol 5, whose answer is small.
+	// NamedRequestSize is that of an encapsulated request of protocol 5, whose answer is small.
 	NamedRequestSize = headerSize + publicSize + paddedNamedRequest + tagSize
-	// MaxRequestSize bounds a sealed request. It leaves other software room for its fields and its padding.
+	// MaxRequestSize bounds an encapsulated request. It leaves other software room for its fields and its padding.
 	MaxRequestSize = 8 << 10
 
 	// smallestResponse holds nearly every bucket of 16 candidates with its records, so that nearly all responses look alike to a relay.
 	smallestResponse = 16 << 10
 	// largestResponse holds a frame of the largest size.
 	largestResponse = 32 << 20
-	// MaxResponseSize bounds a sealed response.
+	// MaxResponseSize bounds an encapsulated response.
 	MaxResponseSize = responseNonceSize + largestResponse + tagSize
 )
 

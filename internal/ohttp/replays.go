@@ -26,11 +26,11 @@ type Replays struct {
 }
 
 // Seen remembers a request that has opened, and reports whether it had before. It is wrong about one new
-// request in 130 million, which its reader then seals anew. The ephemeral key identifies a request,
+// request in 130 million, which its reader then encapsulates anew. The ephemeral key identifies a request,
 // because HPKE binds its exact bytes: with another encoding of the same point, the request does not open.
 func (r *Replays) Seen(x Exchange) bool { return r.SeenBytes(x.enc[:]) }
 
-// SeenBytes is Seen for a relay, which takes the whole of a sealed request.
+// SeenBytes is Seen for a relay, which takes the whole of an encapsulated request.
 func (r *Replays) SeenBytes(request []byte) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()

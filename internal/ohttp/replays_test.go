@@ -13,16 +13,16 @@ import (
 
 func TestOnlyOneCopyOfARequestIsNew(t *testing.T) {
 	keys := must(NewKeyring(auth.Secrets{auth.FirstSet: {1}}, index.OHTTPKeys{}))
-	sealed, _, _ := keys.Offered.Seal(someLookup)
+	encapsulated, _, _ := keys.Offered.Encapsulate(someLookup)
 	// X25519 ignores the top bit of a public key.
-	recoded := bytes.Clone(sealed)
+	recoded := bytes.Clone(encapsulated)
 	recoded[headerSize+publicSize-1] ^= 0x80
-	anew, _, _ := keys.Offered.Seal(someLookup)
+	anew, _, _ := keys.Offered.Encapsulate(someLookup)
 	var replays Replays
 	var taken atomic.Int32
 	var copies sync.WaitGroup
 	for range 20 {
-		for _, request := range [][]byte{sealed, recoded, anew} {
+		for _, request := range [][]byte{encapsulated, recoded, anew} {
 			copies.Go(func() {
 				if _, x, err := keys.Open(request); err == nil && !replays.Seen(x) {
 					taken.Add(1)

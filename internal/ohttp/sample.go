@@ -10,7 +10,7 @@ var sampledSizes = [...]int{
 }
 
 const (
-	// answerOverhead is about what a sealed answer takes besides its bucket.
+	// answerOverhead is about what an encapsulated answer takes besides its bucket.
 	answerOverhead = 167
 	// The usual size is so many percent of the sample's 95th percentile, or more. About 99 buckets in 100 then fit with the first,
 	// and 199 in 200 with the second. A higher percentile would vary much from one sample to the next. See journal/padding.md.

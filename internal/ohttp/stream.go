@@ -9,10 +9,10 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
-// A sealed stream is a WebSocket that carries many sealed requests at once, each as it would be the body of a POST.
+// A stream is a WebSocket that carries many encapsulated requests at once, each as it would be the body of a POST.
 //
-//	request  = uint(ID) | bytes(sealed request)
-//	response = uint(ID) | uint(HTTP status) | bytes(sealed response, or nothing)
+//	request  = uint(ID) | bytes(encapsulated request)
+//	response = uint(ID) | uint(HTTP status) | bytes(encapsulated response, or nothing)
 //
 // A message holds any number of either. An empty message asks for a sign of life, and gets an empty one.
 const (
@@ -31,13 +31,13 @@ const (
 
 // A StreamRequest is one of a message's requests.
 type StreamRequest struct {
-	ID     uint64
-	Sealed []byte
+	ID           uint64
+	Encapsulated []byte
 }
 
 // Append adds r to a message.
 func (r StreamRequest) Append(message []byte) []byte {
-	return codec.AppendBytes(codec.AppendUint(message, r.ID), r.Sealed)
+	return codec.AppendBytes(codec.AppendUint(message, r.ID), r.Encapsulated)
 }
 
 var errStreamLimits = fmt.Errorf("a message may hold %d requests of %d bytes", MaxStreamRequests, MaxRequestSize)
@@ -47,7 +47,7 @@ func ParseStreamRequests(message []byte) (requests []StreamRequest, _ error) {
 	in := codec.NewReader(message)
 	for in.Len() > 0 {
 		r := StreamRequest{in.Uint64(), in.Bytes()}
-		if len(requests) == MaxStreamRequests || len(r.Sealed) > MaxRequestSize {
+		if len(requests) == MaxStreamRequests || len(r.Encapsulated) > MaxRequestSize {
 			return nil, errStreamLimits
 		}
 		requests = append(requests, r)

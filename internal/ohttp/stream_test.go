@@ -39,7 +39,7 @@ func TestThePublishedStream(t *testing.T) {
 	if err != nil || len(requests) != 2 || requests[0].ID != 300 || !bytes.Equal(requests[1].Append(requests[0].Append(nil)), v["requests"]) {
 		t.Fatal(requests, err)
 	}
-	message, exchange, err := keys.Open(requests[0].Sealed)
+	message, exchange, err := keys.Open(requests[0].Encapsulated)
 	want := Request{http.MethodPost, lookup.LookupPath, named["request"]}
 	if err != nil || !bytes.Equal(message, v["binary request"]) || !bytes.Equal(message, pad(want.append(nil), 0, paddedNamedRequest)) {
 		t.Fatalf("%x, %v", message, err)
@@ -59,13 +59,13 @@ func FuzzStream(f *testing.F) {
 	f.Add(StreamRequest{300, []byte("sealed")}.Append(nil))
 	f.Add(StreamResponse{300, 200, 6}.Append(nil))
 	f.Add(lookup.Span{Cluster: 1, First: 2, Ends: []lookup.EpochEnd{{Epoch: 3, Last: 4}}}.Append(nil))
-	f.Add(lookup.AppendSealedRequest(nil, lookup.Protocol5, lookup.Query{Bits: 22}))
+	f.Add(lookup.AppendEncapsulatedRequest(nil, lookup.Protocol5, lookup.Query{Bits: 22}))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		requests, _ := ParseStreamRequests(message)
 		if response, _ := ReadStreamResponse(bytes.NewReader(message)); len(requests) > MaxStreamRequests || uint(response.Size) > MaxResponseSize {
 			t.Error(len(requests), response)
 		}
 		_, _, _ = lookup.CutSpan(message)
-		_, _, _ = lookup.ParseSealedRequest(message)
+		_, _, _ = lookup.ParseEncapsulatedRequest(message)
 	})
 }

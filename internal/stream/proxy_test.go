@@ -76,7 +76,7 @@ func TestAStreamGoesThroughEveryKindOfProxy(t *testing.T) {
 				return near, nil
 			},
 		})
-		if _, _, err := dialer.open(t.Context(), "https://example.com/stream", new(Sealed), 1<<10); err != nil {
+		if _, _, err := dialer.open(t.Context(), "https://example.com/stream", new(Encapsulated), 1<<10); err != nil {
 			t.Errorf("%s: %v", scheme, err)
 		} else if got := <-asked; got != "user:secret@example.com:443" {
 			t.Errorf("%s: the proxy was asked for %s", scheme, got)

@@ -8,4 +8,4 @@
 
 **Fix.** Such a bucket is gathered, and held to the same 2,048 entries.
 
-**Test.** `TestASealedBucketAcrossShardsHasTheBudgetOfAnyOther`.
+**Test.** `TestAnEncapsulatedBucketAcrossShardsHasTheBudgetOfAnyOther`.

@@ -75,7 +75,7 @@ type recorder struct {
 	table    *table
 	pin      ohttp.Pin
 	protocol lookup.Protocol
-	// exchanges holds the lookups that were answered, by sealed request.
+	// exchanges holds the lookups that were answered, by encapsulated request.
 	exchanges sync.Map
 }
 
@@ -83,7 +83,7 @@ func (r *recorder) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.Method != http.MethodPost { // the relay's own probe
 		return r.Transport.RoundTrip(request)
 	}
-	sealed, err := peek(&request.Body)
+	encapsulated, err := peek(&request.Body)
 	if err != nil {
 		return nil, err
 	}
@@ -91,13 +91,13 @@ func (r *recorder) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil || response.StatusCode != http.StatusOK {
 		return response, err
 	}
-	sealedResponse, err := peek(&response.Body)
+	encapsulatedResponse, err := peek(&response.Body)
 	if err != nil {
 		return nil, err
 	}
-	x, err := r.read(request.Header, sealed, bytes.Clone(sealedResponse))
+	x, err := r.read(request.Header, encapsulated, bytes.Clone(encapsulatedResponse))
 	if err == nil {
-		r.exchanges.Store(string(sealed), x)
+		r.exchanges.Store(string(encapsulated), x)
 	} else if !errors.Is(err, errNoAnswer) {
 		return nil, err
 	}
@@ -106,8 +106,8 @@ func (r *recorder) RoundTrip(request *http.Request) (*http.Response, error) {
 
 var errNoAnswer = errors.New("it is a refusal, or an update of the records")
 
-func (r *recorder) read(header http.Header, sealed, sealedResponse []byte) (exchange, error) {
-	message, secret, err := r.Keys.Open(sealed)
+func (r *recorder) read(header http.Header, encapsulated, encapsulatedResponse []byte) (exchange, error) {
+	message, secret, err := r.Keys.Open(encapsulated)
 	if err != nil {
 		return exchange{}, err
 	}
@@ -118,17 +118,17 @@ func (r *recorder) read(header http.Header, sealed, sealedResponse []byte) (exch
 	if request.Path != lookup.LookupPath {
 		return exchange{}, errNoAnswer
 	}
-	_, q, err := lookup.ParseSealedRequest(request.Body)
+	_, q, err := lookup.ParseEncapsulatedRequest(request.Body)
 	if err != nil {
 		return exchange{}, err
 	}
 	clear(request.Body[len(request.Body)-int(q.Bits+7)/8:]) // the prefix, in message
-	response, err := secret.OpenResponse(sealedResponse)
+	response, err := secret.OpenResponse(encapsulatedResponse)
 	if err == nil && response.Status != http.StatusOK {
 		err = errNoAnswer
 	}
 	unpadded := r.unpaddedSize(response)
-	return exchange{responseSizes{len(sealedResponse), unpadded}, bucketOf(q.Key, q.Bits), fmt.Sprint(header, sealed[0], string(message))}, err
+	return exchange{responseSizes{len(encapsulatedResponse), unpadded}, bucketOf(q.Key, q.Bits), fmt.Sprint(header, encapsulated[0], string(message))}, err
 }
 
 // record plays each session through a relay, and fills in its exchanges. An app has one session, and the gateways share them.
@@ -203,12 +203,12 @@ type reader struct {
 func (r *recorder) newReader(o client.Options) (_ *reader, err error) {
 	own, toRelay := new(reader), o.Transport
 	o.Transport = roundTripper(func(request *http.Request) (*http.Response, error) {
-		sealed, err := peek(&request.Body)
+		encapsulated, err := peek(&request.Body)
 		if err != nil {
 			return nil, err
 		}
 		response, err := toRelay.RoundTrip(request)
-		if x, answered := r.exchanges.LoadAndDelete(string(sealed)); answered {
+		if x, answered := r.exchanges.LoadAndDelete(string(encapsulated)); answered {
 			own.last.Store(x.(exchange).bucket, x)
 		}
 		return response, err
@@ -277,11 +277,11 @@ func (r *recorder) measureBucket(ctx context.Context, b bucket) (sizes responseS
 		if err != nil {
 			return nil, err
 		}
-		sealed, err := peek(&response.Body)
-		sizes.padded = len(sealed)
+		encapsulated, err := peek(&response.Body)
+		sizes.padded = len(encapsulated)
 		return response, err
 	})
-	request := ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendSealedRequest(nil, r.protocol, q)}
+	request := ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendEncapsulatedRequest(nil, r.protocol, q)}
 	response, err := ohttp.RoundTrip(ctx, measuring, r.Find+ohttp.GatewayPath, r.pin.Key, request)
 	if err == nil && response.Status != http.StatusOK {
 		err = ohttp.StatusError(response.Status)

@@ -80,7 +80,7 @@ type appLookup struct {
 
 // NewApps returns apps that are not yet connected. They spread evenly over the URLs, as the
 // addresses behind one name would spread them, and move to the next when theirs is gone.
-// With a relay, each lookup is sealed on its own and all connections go there.
+// With a relay, each lookup is encapsulated on its own and all connections go there.
 func NewApps(o ReaderOptions) (*Apps, error) {
 	if len(o.AppFind) > 0 {
 		o.Find = o.AppFind
@@ -296,11 +296,11 @@ func (p *app) serve(l appLookup) {
 }
 
 func (p *app) askRelay(x *exchange, query []byte, deadline time.Time) (ohttp.Response, error) {
-	sealed, opener, err := p.key.Seal(ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: query})
+	encapsulated, opener, err := p.key.Encapsulate(ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: query})
 	if err != nil {
 		return ohttp.Response{}, err
 	}
-	outer, err := p.ask(x, sealed, deadline)
+	outer, err := p.ask(x, encapsulated, deadline)
 	if err != nil || outer.ContentType != ohttp.ResponseType {
 		return outer, err
 	}

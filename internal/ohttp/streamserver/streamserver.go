@@ -1,4 +1,4 @@
-// Package streamserver is the answering end of a stream of sealed requests, for a front and for a relay.
+// Package streamserver is the answering end of a stream of encapsulated requests, for a front and for a relay.
 package streamserver
 
 import (

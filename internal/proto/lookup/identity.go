@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// These headers have an Identity: on a layout, on a response with frames, on the opening of a stream, and inside a sealed response.
+// These headers have an Identity: on a layout, on a response with frames, on the opening of a stream, and inside an encapsulated response.
 const (
 	ClusterHeader = "Hushdex-Cluster"
 	IndexHeader   = "Hushdex-Index"

@@ -17,13 +17,13 @@ import (
 //	span     = 0x00 if nothing is named, or 0x01 | u64(cluster) | uint(first position) | list(u64(epoch) | uint(its last position))
 const Protocol5 Protocol = 5
 
-// AppendSealedRequest encodes a request of protocol 1 or 5 as it goes through a relay, with one query.
-func AppendSealedRequest(dst []byte, p Protocol, q Query) []byte {
+// AppendEncapsulatedRequest encodes a request of protocol 1 or 5 as it goes through a relay, with one query.
+func AppendEncapsulatedRequest(dst []byte, p Protocol, q Query) []byte {
 	return q.Append(append(dst, byte(p), 1))
 }
 
-// ParseSealedRequest undoes AppendSealedRequest.
-func ParseSealedRequest(request []byte) (p Protocol, q Query, _ error) {
+// ParseEncapsulatedRequest undoes AppendEncapsulatedRequest.
+func ParseEncapsulatedRequest(request []byte) (p Protocol, q Query, _ error) {
 	p = Protocol1
 	if len(request) > 0 && Protocol(request[0]) == Protocol5 {
 		p, request = Protocol5, append([]byte{byte(Protocol1)}, request[1:]...)

@@ -49,7 +49,7 @@ func TestAGatewayIsReadyWhileAnyLookupIsAnswered(t *testing.T) {
 	})
 }
 
-// One sealed answer can stop a client with a plain pin. More lookups from then on would show the index whose answer that was.
+// One encapsulated answer can stop a client with a plain pin. More lookups from then on would show the index whose answer that was.
 func TestAGatewayThatHasStoppedSaysSoOnceAndChecksAsBefore(t *testing.T) {
 	var lookups, logged atomic.Int64
 	url := start(t, Gateway{

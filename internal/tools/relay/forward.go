@@ -39,7 +39,7 @@ func (r *Relay) dispatchAvoiding(batch []*request, avoid *gateway) {
 	patience := openingWait
 	for part := range partsOf(batch) {
 		order, sound := r.gatewayOrder(avoid)
-		var s *stream.Sealed
+		var s *stream.Encapsulated
 		var g *gateway
 		if order[0] != avoid { // whose stream leads to the server that has had the request. A balancer may give a POST to another.
 			s, g = bestStream(order[:min(max(sound, 1), fewGateways)], patience)
@@ -48,7 +48,7 @@ func (r *Relay) dispatchAvoiding(batch []*request, avoid *gateway) {
 			if s != nil && !q.sending(g) {
 				continue
 			}
-			if s != nil && s.Add(q.sealed, &streamTry{q, g, s}) {
+			if s != nil && s.Add(q.encapsulated, &streamTry{q, g, s}) {
 				r.streamed.Inc()
 			} else {
 				q.conn.Go(func(server context.Context) { r.post(server, q, order) })
@@ -67,7 +67,7 @@ func partsOf(batch []*request) iter.Seq[[]*request] {
 	return func(yield func([]*request) bool) {
 		first, weight := 0, 0
 		for i, q := range batch {
-			if len(q.sealed) > ohttp.NamedRequestSize {
+			if len(q.encapsulated) > ohttp.NamedRequestSize {
 				weight += wholeWeight
 			} else {
 				weight++
@@ -83,7 +83,7 @@ func partsOf(batch []*request) iter.Seq[[]*request] {
 }
 
 // bestStream returns nil if no stream is open, or opens in time.
-func bestStream(gateways []*gateway, patience time.Duration) (best *stream.Sealed, at *gateway) {
+func bestStream(gateways []*gateway, patience time.Duration) (best *stream.Encapsulated, at *gateway) {
 	var least int64
 	var opened <-chan struct{}
 	for _, g := range gateways {
@@ -110,7 +110,7 @@ func bestStream(gateways []*gateway, patience time.Duration) (best *stream.Seale
 type streamTry struct {
 	*request
 	gateway *gateway
-	stream  *stream.Sealed
+	stream  *stream.Encapsulated
 }
 
 func (t *streamTry) Take(response ohttp.StreamResponse, body io.Reader) stream.Flusher {
@@ -119,7 +119,7 @@ func (t *streamTry) Take(response ohttp.StreamResponse, body io.Reader) stream.F
 		t.stream.Abort()
 		t.Ended()
 	case status == http.StatusOK, status == http.StatusServiceUnavailable && response.Size > 0:
-		t.takeSealed(body, int64(response.Size), status != http.StatusOK)
+		t.takeEncapsulated(body, int64(response.Size), status != http.StatusOK)
 	case status == keyProblem.status:
 		t.settle(keyProblem)
 	default:
@@ -135,7 +135,7 @@ func (t *streamTry) Ended() {
 	t.fail(lost)
 }
 
-func (q *request) takeSealed(from io.Reader, size int64, passing bool) {
+func (q *request) takeEncapsulated(from io.Reader, size int64, passing bool) {
 	body := spool{conn: q.conn}
 	defer body.close()
 	switch err := body.fill(from, size); {
@@ -145,7 +145,7 @@ func (q *request) takeSealed(from io.Reader, size int64, passing bool) {
 		q.settle(cutShort)
 	default:
 		body.handOver()
-		q.settle(outcome{status: http.StatusOK, sealed: body.body, passing: passing})
+		q.settle(outcome{status: http.StatusOK, encapsulated: body.body, passing: passing})
 	}
 }
 
@@ -171,7 +171,7 @@ func (r *Relay) post(ctx context.Context, q *request, order []*gateway) {
 				cancel()
 			}
 		}}
-		response, err := ohttp.Post(httptrace.WithClientTrace(ctx, trace), &r.index, g.url, q.sealed)
+		response, err := ohttp.Post(httptrace.WithClientTrace(ctx, trace), &r.index, g.url, q.encapsulated)
 		if err == nil {
 			defer response.Body.Close()
 			q.sending(g) // for a transport that does not tell of its connections
@@ -192,7 +192,7 @@ func (r *Relay) post(ctx context.Context, q *request, order []*gateway) {
 func (q *request) takePosted(response *http.Response) {
 	switch {
 	case response.StatusCode == http.StatusOK && ohttp.IsType(response.Header.Get("Content-Type"), ohttp.ResponseType):
-		q.takeSealed(response.Body, response.ContentLength, false)
+		q.takeEncapsulated(response.Body, response.ContentLength, false)
 	case ohttp.IsKeyProblem(response):
 		q.settle(keyProblem)
 	default:

@@ -10,7 +10,7 @@ import (
 func TestRequestsForWholeRecordsLeaveInShorterParts(t *testing.T) {
 	of := func(n, size int) (batch []*request) {
 		for range n {
-			batch = append(batch, &request{sealed: make([]byte, size)})
+			batch = append(batch, &request{encapsulated: make([]byte, size)})
 		}
 		return batch
 	}

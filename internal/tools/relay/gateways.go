@@ -30,7 +30,7 @@ const (
 type gateway struct {
 	base, url, readyURL string
 	// streams is nil if the transport allows none.
-	streams *stream.SealedPool
+	streams *stream.EncapsulatedPool
 
 	mu       sync.Mutex
 	probedAt time.Time

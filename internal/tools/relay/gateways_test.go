@@ -53,7 +53,7 @@ func relayTo(fault http.HandlerFunc) (*Relay, *twoFronts) {
 	return must(New([]string{"http://bad", "http://good"}, nameA, index, nil)), index
 }
 
-// asker returns a function that sends a sealed request, which may stay under way.
+// asker returns a function that sends an encapsulated request, which may stay under way.
 func asker(t *testing.T, r *Relay) (answeredAtOnce func() bool) {
 	network := memnet.New(t)
 	url, transport := serve(t, network, r), network.Transport()

@@ -5,11 +5,11 @@ import (
 	"net/http"
 )
 
-// An outcome is a sealed response, or else an error in the relay's own words. No cookie, redirect or text of the index's reaches the reader.
+// An outcome is an encapsulated response, or else an error in the relay's own words. No cookie, redirect or text of the index's reaches the reader.
 type outcome struct {
-	status int
-	sealed []byte
-	why    string
+	status       int
+	encapsulated []byte
+	why          string
 	// passing is set if another server of the index might do better, and unsent if the index cannot have seen the request.
 	passing, unsent bool
 }
@@ -41,7 +41,7 @@ var (
 	unavailable = outcome{status: http.StatusServiceUnavailable, why: "the index is unavailable", passing: true}
 )
 
-// refusal returns the outcome for a status of the index's that came without a sealed response, and is no problem with the key.
+// refusal returns the outcome for a status of the index's that came without an encapsulated response, and is no problem with the key.
 func refusal(status int) outcome {
 	switch status {
 	case http.StatusTooManyRequests:

@@ -24,12 +24,12 @@ type postReader struct {
 }
 
 var (
-	retriesField            = web.Field{Name: ohttp.RetriesHeader, Value: "1"}
-	sealedHead, retriedHead = newHead(http.StatusOK, ohttp.ResponseType), newHead(http.StatusOK, ohttp.ResponseType, retriesField)
+	retriesField                  = web.Field{Name: ohttp.RetriesHeader, Value: "1"}
+	encapsulatedHead, retriedHead = newHead(http.StatusOK, ohttp.ResponseType), newHead(http.StatusOK, ohttp.ResponseType, retriesField)
 )
 
 func (p postReader) answer(o outcome) int {
-	head, more := sealedHead, []web.Field(nil)
+	head, more := encapsulatedHead, []web.Field(nil)
 	if p.repeatable {
 		if o = o.forRepeatable(); !o.unsent {
 			head, more = retriedHead, []web.Field{retriesField}
@@ -37,7 +37,7 @@ func (p postReader) answer(o outcome) int {
 	}
 	switch o.status {
 	case http.StatusOK:
-		p.to.Send(head, o.sealed, true)
+		p.to.Send(head, o.encapsulated, true)
 	case keyProblem.status:
 		p.to.Send(newHead(o.status, ohttp.ProblemType, more...), []byte(ohttp.KeyProblem), true)
 	default:
@@ -56,7 +56,7 @@ type streamReader struct {
 
 func (s streamReader) answer(o outcome) int {
 	o = o.forRepeatable()
-	s.group.Add(s.stream, s.id, o.status, o.sealed)
+	s.group.Add(s.stream, s.id, o.status, o.encapsulated)
 	return o.status
 }
 
@@ -68,14 +68,14 @@ func (r *Relay) openStream(in *web.Request) {
 	}
 	conn, reader, from := in.Conn, in.Reader, in.Network()
 	header := http.Header{ohttp.BindingHeader: {ohttp.Binding(conn.NetConn(), conn.NetConn().RemoteAddr())}}
-	streamserver.Accept(in, header, func(s *streamserver.Stream, sealed []ohttp.StreamRequest, arrived time.Time) bool {
-		m := &message{relay: r, conn: conn, requests: make([]request, len(sealed))}
-		for i, q := range sealed {
-			m.requests[i] = request{from: from, conn: conn, to: streamReader{r.streams, s, q.ID}, sealed: q.Sealed, repeatable: true}
-			m.memory += requestMemory + len(q.Sealed)
+	streamserver.Accept(in, header, func(s *streamserver.Stream, encapsulated []ohttp.StreamRequest, arrived time.Time) bool {
+		m := &message{relay: r, conn: conn, requests: make([]request, len(encapsulated))}
+		for i, q := range encapsulated {
+			m.requests[i] = request{from: from, conn: conn, to: streamReader{r.streams, s, q.ID}, encapsulated: q.Encapsulated, repeatable: true}
+			m.memory += requestMemory + len(q.Encapsulated)
 		}
 		ticket := admission.Ticket{Reader: reader, Arrived: arrived, Deadline: arrived.Add(turnTimeout)}
-		m.job = admission.Job{Ticket: ticket, Task: m, Cost: time.Duration(len(sealed)) * streamCost}
+		m.job = admission.Job{Ticket: ticket, Task: m, Cost: time.Duration(len(encapsulated)) * streamCost}
 		conn.Hold(m.memory)
 		conn.Submit(&m.job)
 		return true

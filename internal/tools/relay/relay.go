@@ -1,5 +1,5 @@
 // Package relay is an Oblivious HTTP relay (RFC 9458) for one index. It sees who
-// asks and cannot read what, and passes on nothing but sealed bytes either way.
+// asks and cannot read what, and passes on nothing but encapsulated bytes either way.
 // It logs no request.
 package relay
 
@@ -80,7 +80,7 @@ func New(urls []string, expect string, transport http.RoundTripper, metrics prom
 			return nil, err
 		}
 		if dials {
-			g.streams = stream.NewSealedPool(stream.SealedConfig{Dialer: dialer, URL: g.base + lookup.StreamPath, Streams: maxStreams})
+			g.streams = stream.NewEncapsulatedPool(stream.EncapsulatedConfig{Dialer: dialer, URL: g.base + lookup.StreamPath, Streams: maxStreams})
 		}
 		r.gateways, bases = append(r.gateways, g), append(bases, g.base)
 	}
@@ -147,7 +147,7 @@ func (r *Relay) handle(in *web.Request) {
 		r.count(to.answer(wrongType))
 	default:
 		to.repeatable = in.Header("accept") == ohttp.AcceptRetries
-		r.admit(&request{from: in.Network(), conn: in.Conn, to: to, sealed: bytes.Clone(in.Body), repeatable: to.repeatable})
+		r.admit(&request{from: in.Network(), conn: in.Conn, to: to, encapsulated: bytes.Clone(in.Body), repeatable: to.repeatable})
 	}
 }
 

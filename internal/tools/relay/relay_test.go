@@ -54,7 +54,7 @@ func serve(t *testing.T, network *memnet.Network, r *Relay) (url string) {
 	return "http://" + listener.Addr().String()
 }
 
-func TestOnlySealedBytesPassEitherWay(t *testing.T) {
+func TestOnlyEncapsulatedBytesPassEitherWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		url, reader := start(t, func(w http.ResponseWriter, r *http.Request) {
 			seen := fmt.Sprint(r.URL, r.Header, string(must(io.ReadAll(r.Body))))

@@ -11,14 +11,14 @@ import (
 // maxTries bounds how often a stream's request is sent.
 const maxTries = 4
 
-// A request is one sealed request, from its reader's turn until its answer. The index must not see a reader hang up, which
+// A request is one encapsulated request, from its reader's turn until its answer. The index must not see a reader hang up, which
 // would let it learn who waits for a response that it holds back. So nothing that the reader does ends a request.
 type request struct {
-	relay  *Relay
-	from   reader
-	conn   *web.Conn
-	to     recipient
-	sealed []byte
+	relay        *Relay
+	from         reader
+	conn         *web.Conn
+	to           recipient
+	encapsulated []byte
 	// repeatable is set if the relay retries in its reader's place, as it does on every stream. See ohttp.AcceptRetries.
 	repeatable bool
 
@@ -34,7 +34,7 @@ type request struct {
 
 // admit passes a request on with the next batch, if its reader may have one more under way.
 func (r *Relay) admit(q *request) {
-	if q.repeatable && r.taken.SeenBytes(q.sealed) {
+	if q.repeatable && r.taken.SeenBytes(q.encapsulated) {
 		r.turnAway(q, taken)
 		return
 	} else if !r.gate.enter(q.from) {
@@ -107,7 +107,7 @@ func (q *request) settle(o outcome) {
 		q.repeat()
 	}
 	// Beside another try, only a proper answer ends the request.
-	waits := q.underWay > 0 && (o.passing || o.sealed == nil)
+	waits := q.underWay > 0 && (o.passing || o.encapsulated == nil)
 	q.mu.Unlock()
 	if !waits {
 		q.finish(o)

@@ -28,7 +28,7 @@ func noise(size int) []byte {
 func TestTheIndexSeesNeitherAReadersSpeedNorItsLeaving(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, size := range []int{0, chunkSize, 2*chunkSize + 1, 1 << 20} {
-			sealed := noise(size)
+			encapsulated := noise(size)
 			url, reader := start(t, func(w http.ResponseWriter, r *http.Request) {
 				if string(must(io.ReadAll(r.Body))) == "sized" {
 					w.Header().Set("Content-Length", strconv.Itoa(size))
@@ -36,7 +36,7 @@ func TestTheIndexSeesNeitherAReadersSpeedNorItsLeaving(t *testing.T) {
 				w.Header().Set("Content-Type", ohttp.ResponseType)
 				time.Sleep(100 * time.Millisecond)
 				began := time.Now()
-				if _, err := w.Write(sealed); err != nil || time.Since(began) > 0 || r.Context().Err() != nil {
+				if _, err := w.Write(encapsulated); err != nil || time.Since(began) > 0 || r.Context().Err() != nil {
 					t.Errorf("the index took %s to write %d bytes: %v, %v", time.Since(began), size, err, r.Context().Err())
 				}
 			})
@@ -45,7 +45,7 @@ func TestTheIndexSeesNeitherAReadersSpeedNorItsLeaving(t *testing.T) {
 					ctx, cancel := context.WithTimeout(t.Context(), patience)
 					if response, err := ohttp.Post(ctx, reader.Transport, url, []byte(request)); err == nil {
 						time.Sleep(5 * time.Second)
-						if got, _ := io.ReadAll(response.Body); ctx.Err() == nil && !bytes.Equal(got, sealed) {
+						if got, _ := io.ReadAll(response.Body); ctx.Err() == nil && !bytes.Equal(got, encapsulated) {
 							t.Errorf("the slow reader got %d bytes of %d: %s", len(got), size, response.Status)
 						}
 						response.Body.Close()
@@ -108,8 +108,8 @@ func TestACutResponseIsAnError(t *testing.T) {
 	})
 }
 
-func post(t *testing.T, transport http.RoundTripper, url, sealed string) (status int) {
-	response, err := ohttp.Post(t.Context(), transport, url, []byte(sealed))
+func post(t *testing.T, transport http.RoundTripper, url, encapsulated string) (status int) {
+	response, err := ohttp.Post(t.Context(), transport, url, []byte(encapsulated))
 	if err != nil {
 		t.Error(err)
 		return 0

@@ -31,7 +31,7 @@ type streaming struct {
 }
 
 // startStreaming has a front for each cluster. Their streams are of those, and all else says that it is of the first.
-func startStreaming(t *testing.T, answer func(front int, sealed string, r *http.Request) (status int, body string), clusters ...string) streaming {
+func startStreaming(t *testing.T, answer func(front int, encapsulated string, r *http.Request) (status int, body string), clusters ...string) streaming {
 	network := memnet.New(t)
 	var urls []string
 	var serving sync.WaitGroup
@@ -61,15 +61,15 @@ func (s textSink) Silent() { s <- "silent" }
 func (s textSink) Ended()  { s <- "ended" }
 
 // reader returns a function that sends a request on a stream of its own.
-func (s streaming) reader() func(sealed string) <-chan string {
-	pool := stream.NewSealedPool(stream.SealedConfig{Dialer: stream.Dialer{Dial: s.network.Dial}, URL: s.url, Streams: 1, Admit: (*stream.Sealed).Bound})
+func (s streaming) reader() func(encapsulated string) <-chan string {
+	pool := stream.NewEncapsulatedPool(stream.EncapsulatedConfig{Dialer: stream.Dialer{Dial: s.network.Dial}, URL: s.url, Streams: 1, Admit: (*stream.Encapsulated).Bound})
 	s.Cleanup(pool.Close)
 	_, _, opened := pool.Get()
 	<-opened
 	own, _, _ := pool.Get()
-	return func(sealed string) <-chan string {
+	return func(encapsulated string) <-chan string {
 		sink := make(textSink, 2)
-		if !own.Add([]byte(sealed), sink) {
+		if !own.Add([]byte(encapsulated), sink) {
 			sink.Ended()
 		}
 		own.Flush()
@@ -82,13 +82,13 @@ func TestAllReadersRequestsAreGatheredAndShuffled(t *testing.T) {
 		var mu sync.Mutex
 		var order []string
 		times := map[time.Time]bool{}
-		s := startStreaming(t, func(_ int, sealed string, r *http.Request) (int, string) {
+		s := startStreaming(t, func(_ int, encapsulated string, r *http.Request) (int, string) {
 			mu.Lock()
 			defer mu.Unlock()
-			if order, times[time.Now().Round(time.Microsecond)] = append(order, sealed[:1]), true; !streamtest.Streamed(r) {
+			if order, times[time.Now().Round(time.Microsecond)] = append(order, encapsulated[:1]), true; !streamtest.Streamed(r) {
 				t.Error("a request came as a POST")
 			}
-			return http.StatusOK, "to " + sealed[:1]
+			return http.StatusOK, "to " + encapsulated[:1]
 		}, "a")
 		first, second, places := s.reader(), s.reader(), map[string]int{}
 		const rounds = 600
@@ -120,12 +120,12 @@ func TestTheRelayRepeatsAStreamsRequestsButNoPlainPOST(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var mu sync.Mutex
 			fronts := map[string][]int{}
-			s := startStreaming(t, func(front int, sealed string, r *http.Request) (int, string) {
+			s := startStreaming(t, func(front int, encapsulated string, r *http.Request) (int, string) {
 				mu.Lock()
-				fronts[sealed] = append(fronts[sealed], front)
-				again := len(fronts[sealed]) > 1
+				fronts[encapsulated] = append(fronts[encapsulated], front)
+				again := len(fronts[encapsulated]) > 1
 				mu.Unlock()
-				if again && sealed != "hopeless" {
+				if again && encapsulated != "hopeless" {
 					return http.StatusOK, "answer"
 				}
 				return fault(r.Context())
@@ -173,8 +173,8 @@ func TestNoAnswerIsTakenFromAnotherIndexsStream(t *testing.T) {
 func TestAFloodOnAStreamIsBoundedAndFailsNobodyElse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var held atomic.Int32
-		s := startStreaming(t, func(_ int, sealed string, _ *http.Request) (int, string) {
-			if strings.HasPrefix(sealed, "held") {
+		s := startStreaming(t, func(_ int, encapsulated string, _ *http.Request) (int, string) {
+			if strings.HasPrefix(encapsulated, "held") {
 				held.Add(1)
 				time.Sleep(time.Second / 2)
 			}
@@ -195,7 +195,7 @@ func TestAFloodOnAStreamIsBoundedAndFailsNobodyElse(t *testing.T) {
 		// What a front would close its stream for must stop at the relay, since that stream is everybody's.
 		beside := flood("held")
 		for name, message := range map[string][]byte{
-			"too long":  ohttp.StreamRequest{Sealed: make([]byte, ohttp.MaxRequestSize+1)}.Append(nil),
+			"too long":  ohttp.StreamRequest{Encapsulated: make([]byte, ohttp.MaxRequestSize+1)}.Append(nil),
 			"too many":  make([]byte, 2*ohttp.MaxStreamRequests+2),
 			"cut short": {1, 9, 0},
 		} {

@@ -1,4 +1,4 @@
-// Package streamtest gives a test's stand-in for an index streams of sealed requests.
+// Package streamtest gives a test's stand-in for an index streams of encapsulated requests.
 package streamtest
 
 import (
@@ -30,7 +30,7 @@ func Web(index http.Handler, header http.Header) web.Config {
 				conn.Go(func(ctx context.Context) {
 					time.Sleep(time.Duration(i)) // which keeps their order under testing/synctest
 					w := httptest.NewRecorder()
-					if index.ServeHTTP(w, httptest.NewRequestWithContext(ctx, http.MethodPost, ohttp.GatewayPath, bytes.NewReader(q.Sealed))); w.Code == Drop {
+					if index.ServeHTTP(w, httptest.NewRequestWithContext(ctx, http.MethodPost, ohttp.GatewayPath, bytes.NewReader(q.Encapsulated))); w.Code == Drop {
 						conn.Abort()
 						return
 					}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// headerSize covers a sealed request's key ID and cipher suite.
+	// headerSize covers an encapsulated request's key ID and cipher suite.
 	headerSize = 7
 	// The sizes of AES-128-GCM. A response's own nonce is as long as the longer of the first two.
 	keySize, nonceSize, tagSize = 16, 12, 16
@@ -19,7 +19,7 @@ const (
 	responseLabel = "message/bhttp response"
 )
 
-// ErrForged reports a response that the holder of the key did not seal for this request.
+// ErrForged reports a response that the holder of the key did not encapsulate for this request.
 var ErrForged = errors.New("the sealed response does not open")
 
 var errLowOrder = errors.New("the index's key is unusable: it is a point of low order")
@@ -31,8 +31,8 @@ type Exchange struct {
 	enc [publicSize]byte
 }
 
-// Seal seals a request for the key's holder, under a new ephemeral key. All results of one protocol have the same size.
-func (c KeyConfig) Seal(r Request) (sealed []byte, x Exchange, err error) {
+// Encapsulate encrypts a request for the key's holder, under a new ephemeral key. All results of one protocol have the same size.
+func (c KeyConfig) Encapsulate(r Request) (encapsulated []byte, x Exchange, err error) {
 	message, size := r.append(make([]byte, 0, paddedRequest+1)), r.paddedSize()
 	if message = message[:len(message)-1]; len(message) > size { // an empty trailer may be left out
 		return nil, Exchange{}, fmt.Errorf("a request of %d bytes would stand out from those of %d", len(message), size)
@@ -44,11 +44,11 @@ func (c KeyConfig) Seal(r Request) (sealed []byte, x Exchange, err error) {
 		return nil, Exchange{}, errLowOrder
 	}
 	cipher, x := s.to.schedule(&ephemeral.Public, &ephemeral.Secret)
-	sealed = append(append(make([]byte, 0, headerSize+publicSize+size+tagSize), s.to.header...), x.enc[:]...)
-	return cipher.seal(sealed, pad(message, 0, size)), x, nil
+	encapsulated = append(append(make([]byte, 0, headerSize+publicSize+size+tagSize), s.to.header...), x.enc[:]...)
+	return cipher.seal(encapsulated, pad(message, 0, size)), x, nil
 }
 
-// AppendResponse pads and seals the response. Its body must not overlap dst's spare room.
+// AppendResponse pads and encapsulates the response. Its body must not overlap dst's spare room.
 func (x Exchange) AppendResponse(dst []byte, r Response) []byte {
 	return x.AppendPadded(dst, r, PaddedSize)
 }
@@ -65,13 +65,13 @@ func (x Exchange) AppendPadded(dst []byte, r Response, paddedSize func(int) int)
 	return x.cipher(responseNonce).seal(dst[:start], dst[start:])
 }
 
-// OpenResponse opens a sealed response in place.
-func (x Exchange) OpenResponse(sealed []byte) (Response, error) {
-	if len(sealed) < responseNonceSize {
+// OpenResponse opens an encapsulated response in place.
+func (x Exchange) OpenResponse(encapsulated []byte) (Response, error) {
+	if len(encapsulated) < responseNonceSize {
 		return Response{}, ErrForged
 	}
-	box := sealed[responseNonceSize:]
-	message, err := x.cipher(sealed[:responseNonceSize]).open(box[:0], box)
+	box := encapsulated[responseNonceSize:]
+	message, err := x.cipher(encapsulated[:responseNonceSize]).open(box[:0], box)
 	if err != nil {
 		return Response{}, ErrForged
 	}

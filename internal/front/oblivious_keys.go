@@ -8,7 +8,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/contain"
 )
 
-// keyBatches lets sealed requests that are in the queue together share one run of X25519, whichever connections they came on.
+// keyBatches lets encapsulated requests that are in the queue together share one run of X25519, whichever connections they came on.
 // Nothing waits for a batch to fill, and each request still needs its own turn. A batch follows only from the
 // order of arrival, and its time from its size, so it shows nothing of who asked or for what.
 type keyBatches struct {
@@ -31,11 +31,11 @@ type keyBatch struct {
 	state    batchState
 	requests []*ohttp.Received
 	// parked are the requests whose turn came while the batch was under way. Their workers go on to other batches.
-	parked []*sealedLookup
+	parked []*encapsulatedLookup
 }
 
 // add gives a request its batch.
-func (k *keyBatches) add(l *sealedLookup) {
+func (k *keyBatches) add(l *encapsulatedLookup) {
 	if l.keys != nil {
 		l.received = l.keys.Receive(l.request)
 	}
@@ -49,7 +49,7 @@ func (k *keyBatches) add(l *sealedLookup) {
 
 // turn returns the state that a request's batch was in. If it was waiting, the caller must call exchange.
 // If it was under way, the request now belongs to the goroutine that has made that call.
-func (k *keyBatches) turn(l *sealedLookup) (was batchState) {
+func (k *keyBatches) turn(l *encapsulatedLookup) (was batchState) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	b := l.batch
@@ -62,7 +62,7 @@ func (k *keyBatches) turn(l *sealedLookup) (was batchState) {
 }
 
 // exchange does a batch's key exchanges, and returns the requests that were parked meanwhile.
-func (k *keyBatches) exchange(b *keyBatch) (parked []*sealedLookup) {
+func (k *keyBatches) exchange(b *keyBatch) (parked []*encapsulatedLookup) {
 	_ = contain.Call(func() error { // after a panic, which it logs, the requests do not open
 		ohttp.ExchangeKeys(b.requests)
 		return nil

@@ -11,8 +11,8 @@ import (
 	"github.com/hushdex/hushdex/internal/web"
 )
 
-// sealedRecords is the web.Response of a sealed request for records.
-type sealedRecords sealedLookup
+// encapsulatedRecords is the web.Response of an encapsulated request for records.
+type encapsulatedRecords encapsulatedLookup
 
 const (
 	// followersWeight is that of as many readers. Their requests cost little.
@@ -32,18 +32,18 @@ func (s *Server) shareFor(request []byte, relay *admission.Reader) *admission.Re
 	return relay
 }
 
-func (l *sealedLookup) serveRecords(body []byte) {
+func (l *encapsulatedLookup) serveRecords(body []byte) {
 	s := l.server
 	if s.gateways.behind.Load() {
-		refusals[lookup.Unavailable].send((*sealedRecords)(l))
+		refusals[lookup.Unavailable].send((*encapsulatedRecords)(l))
 		return
 	}
 	s.padding.sample() // which this reader will soon need
-	s.records(&web.Request{Conn: l.conn, Reader: s.shareFor(body, l.job.Reader), Arrived: l.job.Arrived, Body: body, Response: (*sealedRecords)(l)})
+	s.records(&web.Request{Conn: l.conn, Reader: s.shareFor(body, l.job.Reader), Arrived: l.job.Arrived, Body: body, Response: (*encapsulatedRecords)(l)})
 }
 
 // Send does not pad, since the size of an update depends on no lookup.
-func (l *sealedRecords) Send(head *web.Head, body []byte, _ bool) {
+func (l *encapsulatedRecords) Send(head *web.Head, body []byte, _ bool) {
 	plain := ohttp.Response{Status: head.Code(), ContentType: web.TextType, Body: body}
 	if plain.Status == http.StatusOK {
 		plain.ContentType = records.ContentType
@@ -52,5 +52,5 @@ func (l *sealedRecords) Send(head *web.Head, body []byte, _ bool) {
 	if len(body) >= fullPage && l.job.Reader != &s.gateways.followers.Others && now.UnixNano()-s.forwarder.baseline.startedAt.Load() < int64(restartLasts) {
 		s.gateways.namesFrom.Store(max(now.Add(pagePause).UnixNano(), s.gateways.namesFrom.Load()))
 	}
-	(*sealedLookup)(l).seal(plain, func(n int) int { return n })
+	(*encapsulatedLookup)(l).encapsulate(plain, func(n int) int { return n })
 }

@@ -91,8 +91,8 @@ func (s *Server) knows(m lookup.Mark) bool {
 	return own.Knows(m)
 }
 
-// sealNamed seals a response that has a frame of protocol 2, as one of protocol 5.
-func (l *sealedLookup) sealNamed(plain ohttp.Response) {
+// encapsulateNamed ends a request with a response that has a frame of protocol 2, as one of protocol 5.
+func (l *encapsulatedLookup) encapsulateNamed(plain ohttp.Response) {
 	if l.naming.holds(l.server) {
 		plain.Body = slices.Concat(l.naming.span.Append(make([]byte, 0, 64)), plain.Body)
 	} else {
@@ -103,5 +103,5 @@ func (l *sealedLookup) sealNamed(plain ohttp.Response) {
 		l.server.gateways.named.Inc()
 		plain.Signer = l.naming.signer
 	}
-	l.sealAnswer(plain, named)
+	l.encapsulateAnswer(plain, named)
 }

@@ -16,28 +16,28 @@ func TestRequestsInTheQueueShareTheirKeyExchanges(t *testing.T) {
 		t.Skip("this processor does one exchange at a time", err)
 	}
 	var batches keyBatches
-	arrive := func() *sealedLookup {
-		sealed, _, _ := keys.Offered.Seal(ohttp.Request{})
-		l := &sealedLookup{keys: keys, request: sealed}
+	arrive := func() *encapsulatedLookup {
+		encapsulated, _, _ := keys.Offered.Encapsulate(ohttp.Request{})
+		l := &encapsulatedLookup{keys: keys, request: encapsulated}
 		batches.add(l)
 		return l
 	}
-	expect := func(l *sealedLookup, want batchState) {
+	expect := func(l *encapsulatedLookup, want batchState) {
 		t.Helper()
 		if got := batches.turn(l); got != want {
 			t.Fatalf("the batch was in state %d, and not %d", got, want)
 		}
 	}
 	early, parked, first := arrive(), arrive(), arrive()
-	batches.add(&sealedLookup{}) // while the process was not ready
+	batches.add(&encapsulatedLookup{}) // while the process was not ready
 	expect(first, batchWaiting)
 	expect(parked, batchUnderWay)
 	late := arrive()
-	if got := batches.exchange(first.batch); !slices.Equal(got, []*sealedLookup{parked}) {
+	if got := batches.exchange(first.batch); !slices.Equal(got, []*encapsulatedLookup{parked}) {
 		t.Fatalf("%d requests were handed over", len(got))
 	}
 	expect(early, batchDone)
-	for i, l := range []*sealedLookup{early, parked, first} {
+	for i, l := range []*encapsulatedLookup{early, parked, first} {
 		if _, _, err := l.received.Open(); err != nil {
 			t.Errorf("request %d: %v", i, err)
 		}

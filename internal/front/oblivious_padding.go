@@ -20,7 +20,7 @@ const (
 	sampleEvery                   = 10 * time.Second
 )
 
-// A padding finds the size that nearly all sealed answers fit. That is taken from random buckets,
+// A padding finds the size that nearly all encapsulated answers fit. That is taken from random buckets,
 // and never from readers' lookups, or a relay could shrink it by asking for small ones.
 type padding struct {
 	// wanted gets a value whenever the size is asked for.

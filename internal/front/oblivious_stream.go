@@ -11,8 +11,8 @@ import (
 	"github.com/hushdex/hushdex/internal/web"
 )
 
-// sealedStream opens a relay's stream. Each of its requests is then served as a sealed POST is.
-func (s *Server) sealedStream(r *web.Request, account *access.Account) {
+// encapsulatedStream opens a relay's stream. Each of its requests is then served as an encapsulated POST is.
+func (s *Server) encapsulatedStream(r *web.Request, account *access.Account) {
 	conn, reader := r.Conn, r.Reader
 	if s.turnsAway(conn) {
 		refusals[lookup.Unavailable].send(r.Response)
@@ -27,7 +27,7 @@ func (s *Server) sealedStream(r *web.Request, account *access.Account) {
 		}
 		keys := s.keyring()
 		for _, request := range requests {
-			s.addSealed(conn, reader, arrived, &sealedLookup{keys: keys, account: account, request: request.Sealed, reply: streamReply{stream, request.ID}})
+			s.addEncapsulated(conn, reader, arrived, &encapsulatedLookup{keys: keys, account: account, request: request.Encapsulated, reply: streamReply{stream, request.ID}})
 		}
 		return true
 	})
@@ -41,11 +41,11 @@ type streamReply struct {
 
 func (r streamReply) refuse(why response) { r.stream.Add(r.id, why.head.Code(), nil) }
 
-// sendSealed tells the relay if another front might do better, since the reader of a stream does not ask again.
-func (r streamReply) sendSealed(inner int, sealed []byte) {
+// sendEncapsulated tells the relay if another front might do better, since the reader of a stream does not ask again.
+func (r streamReply) sendEncapsulated(inner int, encapsulated []byte) {
 	if inner == http.StatusServiceUnavailable {
-		r.stream.Add(r.id, inner, sealed)
+		r.stream.Add(r.id, inner, encapsulated)
 	} else {
-		r.stream.Add(r.id, http.StatusOK, sealed)
+		r.stream.Add(r.id, http.StatusOK, encapsulated)
 	}
 }

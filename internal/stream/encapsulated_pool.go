@@ -19,8 +19,8 @@ const (
 	failedFor   = 250 * time.Millisecond
 )
 
-// SealedConfig describes a SealedPool.
-type SealedConfig struct {
+// EncapsulatedConfig describes an EncapsulatedPool.
+type EncapsulatedConfig struct {
 	Dialer
 	// URL is the WebSocket's, with the scheme http or https.
 	URL string
@@ -29,20 +29,20 @@ type SealedConfig struct {
 	// Spacing is the least time between two messages that are not full.
 	Spacing time.Duration
 	// Admit, if set, says whether a stream that has just opened may be used.
-	Admit func(*Sealed) bool
+	Admit func(*Encapsulated) bool
 	// SlowBodies lets a response take longer than abandonAfter, for as long as it keeps arriving.
 	SlowBodies bool
 }
 
-// A SealedPool keeps streams of sealed requests to one URL, and opens them as they are needed.
-type SealedPool struct {
-	SealedConfig
+// An EncapsulatedPool keeps streams of encapsulated requests to one URL, and opens them as they are needed.
+type EncapsulatedPool struct {
+	EncapsulatedConfig
 	life    context.Context
 	end     context.CancelFunc
 	running sync.WaitGroup
 
 	mu   sync.Mutex
-	open []*Sealed
+	open []*Encapsulated
 	// dialing is set from the start of a dial until the next may start. opened is closed when the dial has ended or is overdue.
 	dialing bool
 	opened  chan struct{}
@@ -50,16 +50,16 @@ type SealedPool struct {
 	declined bool
 }
 
-// NewSealedPool returns a pool without connections. It must be closed.
-func NewSealedPool(c SealedConfig) *SealedPool {
-	p := &SealedPool{SealedConfig: c}
+// NewEncapsulatedPool returns a pool without connections. It must be closed.
+func NewEncapsulatedPool(c EncapsulatedConfig) *EncapsulatedPool {
+	p := &EncapsulatedPool{EncapsulatedConfig: c}
 	p.life, p.end = context.WithCancel(context.Background())
 	return p
 }
 
 // Get returns the stream with the least load, and that load. If there is none, and one is likely to open within a second,
 // it returns a channel that is closed when it is time to ask again.
-func (p *SealedPool) Get() (best *Sealed, load int64, opened <-chan struct{}) {
+func (p *EncapsulatedPool) Get() (best *Encapsulated, load int64, opened <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, s := range p.open {
@@ -80,7 +80,7 @@ func (p *SealedPool) Get() (best *Sealed, load int64, opened <-chan struct{}) {
 }
 
 // Check has each stream show a sign of life, as if a request had been sent. It is for when some will soon be.
-func (p *SealedPool) Check() {
+func (p *EncapsulatedPool) Check() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, s := range p.open {
@@ -91,7 +91,7 @@ func (p *SealedPool) Check() {
 }
 
 // run opens a stream, and reads it until it ends.
-func (p *SealedPool) run() {
+func (p *EncapsulatedPool) run() {
 	stopWaiting := sync.OnceFunc(func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -123,7 +123,7 @@ func (p *SealedPool) run() {
 	}
 }
 
-func (p *SealedPool) sleep(d time.Duration) {
+func (p *EncapsulatedPool) sleep(d time.Duration) {
 	select {
 	case <-time.After(d):
 	case <-p.life.Done():
@@ -131,10 +131,10 @@ func (p *SealedPool) sleep(d time.Duration) {
 }
 
 // dial returns nil if it fails, and then says whether the server has no streams.
-func (p *SealedPool) dial() (_ *Sealed, declined bool) {
+func (p *EncapsulatedPool) dial() (_ *Encapsulated, declined bool) {
 	ctx, cancel := context.WithTimeout(p.life, dialTimeout)
 	defer cancel()
-	asked, s := time.Now(), &Sealed{pool: p, sinks: map[uint64]Sink{}}
+	asked, s := time.Now(), &Encapsulated{pool: p, sinks: map[uint64]Sink{}}
 	s.spacer.Gap, s.spacer.Send = p.Spacing, s.flushNow
 	o, keep, err := p.Dialer.open(ctx, p.URL, s, 32<<10, ohttp.StreamProtocol)
 	if !keep() || err != nil {
@@ -149,14 +149,14 @@ func (p *SealedPool) dial() (_ *Sealed, declined bool) {
 	return s, false
 }
 
-func (p *SealedPool) remove(s *Sealed) {
+func (p *EncapsulatedPool) remove(s *Encapsulated) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.open = slices.DeleteFunc(p.open, func(other *Sealed) bool { return other == s })
+	p.open = slices.DeleteFunc(p.open, func(other *Encapsulated) bool { return other == s })
 }
 
 // Close ends every stream and its requests.
-func (p *SealedPool) Close() {
+func (p *EncapsulatedPool) Close() {
 	p.mu.Lock()
 	p.end()
 	p.mu.Unlock()

@@ -20,7 +20,7 @@ func TestOpenedLookupsWaitForTheOthersButNotLong(t *testing.T) {
 		"until too late": {100, holdFor / 4, 5},
 		"not a lone one": {1, time.Microsecond, 1},
 	} {
-		var b sealedBatch
+		var b encapsulatedBatch
 		for range c.requests {
 			b.expect()
 		}
@@ -40,7 +40,7 @@ func TestOpenedLookupsWaitForTheOthersButNotLong(t *testing.T) {
 }
 
 func TestARefusedRequestReleasesThoseThatWaitForIt(t *testing.T) {
-	var b sealedBatch
+	var b encapsulatedBatch
 	b.expect()
 	b.expect()
 	if early, late := b.join(new(exchange), time.Now()), b.join(nil, time.Now()); len(early) != 0 || len(late) != 1 {

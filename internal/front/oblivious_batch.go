@@ -11,12 +11,12 @@ import (
 // holdFor is the longest that an opened lookup waits while others are being opened. It is the relay's own period.
 const holdFor = 4 * time.Millisecond
 
-// A sealedBatch holds a front's opened lookups back while other sealed requests wait to be opened. Each of those takes a
+// An encapsulatedBatch holds a front's opened lookups back while other encapsulated requests wait to be opened. Each of those takes a
 // turn of its own, on any worker. The lookups then start together, so that they share their messages to the nodes.
 //
 // They leave for all nodes at the same moment. If each node had a beat of its own, as for the lookups of
 // apps, the time of a response would tell the relay which node it came from.
-type sealedBatch struct {
+type encapsulatedBatch struct {
 	mu       sync.Mutex
 	unopened int
 	// The first of opened has waited since began.
@@ -25,14 +25,14 @@ type sealedBatch struct {
 }
 
 // expect notes a request, for which join must follow.
-func (b *sealedBatch) expect() {
+func (b *encapsulatedBatch) expect() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.unopened++
 }
 
 // join takes a request's lookup, or nil, and returns those that are now to be started.
-func (b *sealedBatch) join(x *exchange, now time.Time) (due []*exchange) {
+func (b *encapsulatedBatch) join(x *exchange, now time.Time) (due []*exchange) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.opened) == 0 {
@@ -47,7 +47,7 @@ func (b *sealedBatch) join(x *exchange, now time.Time) (due []*exchange) {
 	return due
 }
 
-// joinOpened ends a sealed request's turn. Its lookup may be nil.
+// joinOpened ends an encapsulated request's turn. Its lookup may be nil.
 func (s *Server) joinOpened(p *admission.Pass, x *exchange) {
 	due := s.opened.join(x, p.Now)
 	if len(due) > 0 {

@@ -26,7 +26,7 @@ const (
 	loadBytes = 4 << 10
 )
 
-// A Sink awaits the response to one sealed request. It gets Take or Ended, perhaps after Silent. No call may block.
+// A Sink awaits the response to one encapsulated request. It gets Take or Ended, perhaps after Silent. No call may block.
 type Sink interface {
 	// Take may read the body. What it returns, unless nil, is flushed after the last response of the message.
 	Take(r ohttp.StreamResponse, body io.Reader) Flusher
@@ -38,10 +38,10 @@ type Sink interface {
 // A Flusher sends what it has gathered.
 type Flusher interface{ Flush() }
 
-// Sealed is the asking end of one stream of sealed requests. It is safe for concurrent use.
-type Sealed struct {
+// Encapsulated is the asking end of one stream of encapsulated requests. It is safe for concurrent use.
+type Encapsulated struct {
 	opening
-	pool     *SealedPool
+	pool     *EncapsulatedPool
 	spacer   spacing.Spacer
 	patience int // in looks
 	heard    atomic.Bool
@@ -62,35 +62,35 @@ type Sealed struct {
 }
 
 // Header returns that of the response which opened the stream.
-func (s *Sealed) Header() http.Header { return s.header }
+func (s *Encapsulated) Header() http.Header { return s.header }
 
 // Bound reports whether the server has shown that the stream ends at it. See ohttp.BindingHeader.
-func (s *Sealed) Bound() bool {
+func (s *Encapsulated) Bound() bool {
 	own := ohttp.Binding(s.ws.NetConn(), s.socket.LocalAddr())
 	return own != "" && own == s.header.Get(ohttp.BindingHeader)
 }
 
 // Abort ends the stream and its requests.
-func (s *Sealed) Abort() { s.socket.Abort() }
+func (s *Encapsulated) Abort() { s.socket.Abort() }
 
 // Received implements socket.Owner.
-func (s *Sealed) Received(_, _ time.Time, _ bool) { s.heard.Store(true) }
+func (s *Encapsulated) Received(_, _ time.Time, _ bool) { s.heard.Store(true) }
 
 // Backlogged and Drained implement socket.Owner. ohttp.MaxStreamOpen bounds the backlog.
-func (s *Sealed) Backlogged(int) {}
-func (s *Sealed) Drained(int)    {}
+func (s *Encapsulated) Backlogged(int) {}
+func (s *Encapsulated) Drained(int)    {}
 
 // Add copies a request, which leaves with the next Flush. It returns false if the stream takes no more.
-func (s *Sealed) Add(sealed []byte, sink Sink) bool {
+func (s *Encapsulated) Add(encapsulated []byte, sink Sink) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.retired || len(s.sinks) >= ohttp.MaxStreamOpen {
 		return false
 	}
-	if s.gathered == ohttp.MaxStreamRequests || len(s.message)+ohttp.StreamOverhead+len(sealed) > ohttp.MaxStreamMessage {
+	if s.gathered == ohttp.MaxStreamRequests || len(s.message)+ohttp.StreamOverhead+len(encapsulated) > ohttp.MaxStreamMessage {
 		s.write()
 	}
-	s.message, s.sinks[s.nextID] = ohttp.StreamRequest{ID: s.nextID, Sealed: sealed}.Append(s.message), sink
+	s.message, s.sinks[s.nextID] = ohttp.StreamRequest{ID: s.nextID, Encapsulated: encapsulated}.Append(s.message), sink
 	s.nextID++
 	s.gathered++
 	s.load.Add(1)
@@ -99,7 +99,7 @@ func (s *Sealed) Add(sealed []byte, sink Sink) bool {
 }
 
 // beginWatching needs mu.
-func (s *Sealed) beginWatching() {
+func (s *Encapsulated) beginWatching() {
 	if !s.watching {
 		s.watching = true
 		s.heard.Store(false)
@@ -108,9 +108,9 @@ func (s *Sealed) beginWatching() {
 }
 
 // Flush sends the requests that were added, once the pool's Spacing has passed since the last message.
-func (s *Sealed) Flush() { s.spacer.Flush() }
+func (s *Encapsulated) Flush() { s.spacer.Flush() }
 
-func (s *Sealed) flushNow() {
+func (s *Encapsulated) flushNow() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.gathered > 0 {
@@ -119,13 +119,13 @@ func (s *Sealed) flushNow() {
 }
 
 // write needs mu.
-func (s *Sealed) write() {
+func (s *Encapsulated) write() {
 	s.send(s.message)
 	s.message, s.gathered = s.message[:0], 0
 }
 
 // send needs mu.
-func (s *Sealed) send(message []byte) {
+func (s *Encapsulated) send(message []byte) {
 	if s.ws.WriteMessage(websocket.BinaryMessage, message) != nil {
 		s.Abort()
 	}
@@ -139,7 +139,7 @@ type watch struct {
 }
 
 // watch needs mu.
-func (s *Sealed) watch(w watch) {
+func (s *Encapsulated) watch(w watch) {
 	time.AfterFunc(lookEvery, func() {
 		if silent, retires := s.look(w); retires {
 			s.pool.remove(s)
@@ -151,7 +151,7 @@ func (s *Sealed) watch(w watch) {
 }
 
 // look reports whether it has retired the stream, and then returns its sinks.
-func (s *Sealed) look(w watch) (silent []Sink, retires bool) {
+func (s *Encapsulated) look(w watch) (silent []Sink, retires bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if w.silent++; s.heard.Swap(false) {
@@ -184,7 +184,7 @@ func (s *Sealed) look(w watch) (silent []Sink, retires bool) {
 }
 
 // run passes responses on until the stream ends.
-func (s *Sealed) run() {
+func (s *Encapsulated) run() {
 	in := bufio.NewReaderSize(nil, ohttp.StreamOverhead) // bodies go past so small a buffer
 	for s.readMessage(in) {
 	}
@@ -199,7 +199,7 @@ func (s *Sealed) run() {
 	}
 }
 
-func (s *Sealed) readMessage(in *bufio.Reader) (ok bool) {
+func (s *Encapsulated) readMessage(in *bufio.Reader) (ok bool) {
 	_, message, err := s.ws.NextReader()
 	if err != nil {
 		return false

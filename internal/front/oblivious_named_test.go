@@ -17,7 +17,7 @@ import (
 )
 
 func (n *testNode) askNamed(q lookup.Query) (lookup.Span, lookup.Bucket) {
-	c, request := n.cluster, ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendSealedRequest(nil, lookup.Protocol5, q)}
+	c, request := n.cluster, ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendEncapsulatedRequest(nil, lookup.Protocol5, q)}
 	response, err := ohttp.RoundTrip(c.Context(), c.client.Transport, n.url+ohttp.GatewayPath, n.keyring().Offered, request)
 	storetest.Must(c, err)
 	span, frame, err := lookup.CutSpan(response.Body)
