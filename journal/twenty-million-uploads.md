@@ -104,3 +104,27 @@ This was one run of `bench contexts --hashes 16777216 --contexts 250000 --upload
 Uploads do not make lookups faster. The ratio of 1.07 shows the machine's noise, and that any loss is within it.
 
 To see what the heaps keep, we restarted the cluster. A node then had 22 MB, and the front 11, both less than before the uploads. In their profiles, all that can grow with uploads came to 3.3 and 2.2 MB: the bits of live contexts, tags, the new large contexts, and the files' samples. So the rest is probably bounded buffers, such as the node's second filter of 8 MiB. If so, both would be near one byte at 20 million. That was not run.
+
+## The figures that the manual gave
+
+The lab's *upload* is one advertisement and one context, with 5.2 hashes on average. This is what each live one added to a cluster of 12 nodes that took 5 million:
+
+| | Disk, in bytes | Memory, in bytes |
+|---|---|---|
+| A node | 1,090, divided by the number of groups | 2.3 of heap after the load, and about 0.7 after a restart |
+| A front | Not measurable | 1.5 of heap when it is new, and about 0.5 after a restart |
+| A gateway | None | 0.6 |
+| A catalog member | 390 | 19 of heap |
+
+Twice the groups halve a node's disk. With fewer than five groups, though, uploads take more of it than large contexts would.
+
+In a bulk load, an upload takes 500 to 800 µs of CPU in all servers together, with three members and one group. The largest load had 20 million uploads, with the limit fixed at 16, on 8 cores of a busy machine:
+
+| With 17 to 20 million uploads | |
+|---|---|
+| Uploads a second | 5,700 to 10,500 |
+| A member's table | 7.5 GB |
+| `hushdex catalog backup` | 72 s |
+| The whole cluster is ready after a stop; after a crash | 10 s; 13 s |
+
+The members' folders were on a memory disk, so a real disk may be slower.
