@@ -21,7 +21,6 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/ahead"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
-	"github.com/hushdex/hushdex/internal/ingest/chain/remote"
 	"github.com/hushdex/hushdex/internal/ingest/chain/repeats"
 	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/ingest/delay"
@@ -34,9 +33,6 @@ import (
 )
 
 const (
-	heartbeat = 250 * time.Millisecond
-	// stockLookupTakes is about the longest that IPNI's own reader takes from a node's answer to its last request here.
-	stockLookupTakes = time.Second
 	// turns is how many chains read and seal entries at once. Each may hold about 20 MiB.
 	turns = 16
 	// leftoversKept is how long after a start the chains that come back to a worker can use what it had spooled.
@@ -149,9 +145,6 @@ func (w *Worker) Ready() error {
 	return *w.joinErr.Load()
 }
 
-// Receive takes a message from another worker. The only one there is says to read the ledger's notices now.
-func (w *Worker) Receive(loop.Message) { signal(w.nudged) }
-
 func signal(c chan<- struct{}) {
 	select {
 	case c <- struct{}{}:
@@ -231,91 +224,5 @@ func (w *Worker) Run(ctx context.Context) error {
 			}
 		}
 		w.mu.Unlock()
-	}
-}
-
-// beat keeps the worker on the roster. It also makes up for any nudge that was lost.
-func (w *Worker) beat(ctx context.Context) {
-	ticker := time.NewTicker(heartbeat)
-	defer ticker.Stop()
-	notes, recall := &noteKeeper{w: w, memo: w.readMemo()}, &recaller{w: w}
-	for {
-		joining := w.joining()
-		joining.Memo, joining.Stopping, joining.DiskHangs = notes.memo, w.stopping.Load(), w.disk.hangs()
-		joining.Logged = w.roster.Load().Settings
-		joining.Settings = w.termsUnder(joining.Logged).values()
-		joining.Origins, joining.Recalled = w.ingested.origins(), w.ingested.told.Load()
-		joining.NotesFail = notes.unwritable && !joining.DiskHangs
-		joining.Ingested, joining.IngestedFor = w.ingested.shown()
-		roster, err := wire.Promise(func(done func(control.Roster, error)) { w.Catalog.Join(joining, done) })(ctx)
-		notes.keep(ctx, roster)
-		if _, origin := w.ingested.shown(); roster.Closed && origin != joining.IngestedFor {
-			continue // The catalog must have them before this worker helps it to open.
-		}
-		recall.start(ctx, roster)
-		if was := w.joinErr.Swap(&err); err == nil {
-			w.Publishers.FetchFor(indexName(roster.Origin))
-			if last := w.roster.Swap(w.roster.Load().next(roster)); last.Workers != nil && roster.Lookups >= last.Lookups && roster.SlowLookups >= last.SlowLookups {
-				w.throttle.Observe(roster.Lookups-last.Lookups, roster.SlowLookups-last.SlowLookups)
-			}
-			w.throttle.LimitSteps(limits.Work(roster.StepEntries))
-			signal(w.nudged)
-		} else if *was == nil && ctx.Err() == nil {
-			w.Log.Warn("cannot reach the catalog", "error", err)
-		}
-		select {
-		case <-ctx.Done():
-			w.leave()
-			notes.close()
-			return
-		case <-ticker.C:
-		}
-	}
-}
-
-// Drain lets IPNI's own reader finish its lookups, which end at an ingest URL. Nodes begin none once every worker is stopping.
-func (w *Worker) Drain(ctx context.Context) {
-	if w.roster.Load().Sealing.Format != index.IPNI {
-		return
-	}
-	w.stopping.Store(true)
-	select {
-	case <-ctx.Done():
-	case <-time.After(heartbeat + stockLookupTakes):
-	}
-}
-
-// leave tells the catalog not to expect this worker any more. If that fails, status names it as down.
-func (w *Worker) leave() {
-	ctx, cancel := context.WithTimeout(context.Background(), heartbeat)
-	defer cancel()
-	_, _ = wire.Promise(func(done func(control.Roster, error)) {
-		w.Catalog.Join(control.Joining{Worker: w.Self, Stopping: true}, done)
-	})(ctx)
-}
-
-// Announce puts an announce in the ledger, where no crash loses it, and tells the publisher's worker.
-func (w *Worker) Announce(ctx context.Context, a fetch.Announce) error {
-	return w.intake.Announce(ctx, wire.Announce{Publisher: a.Publisher, Ad: a.Head, Addrs: remote.Texts(a.Addrs), Open: w.terms().open})
-}
-
-// nudge has the workers of some publishers read the ledger's notices.
-func (w *Worker) nudge(publishers []peer.ID) {
-	r, told := w.roster.Load(), map[string]bool{}
-	for _, id := range publishers {
-		if len(told) == len(r.Workers) {
-			return
-		}
-		ranked := r.rank(id)
-		for _, to := range ranked {
-			if told[to.Name] || !ranked.concerns(to.Name) {
-				continue
-			}
-			if told[to.Name] = true; to.Name == w.Self.Name {
-				signal(w.nudged)
-			} else {
-				w.Mesh.Send(to.Mesh, loop.Control, []byte{loop.WorkerProtocol})
-			}
-		}
 	}
 }
