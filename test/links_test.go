@@ -1,6 +1,7 @@
 package test
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -24,11 +25,28 @@ func anchorsOf(path string) []string {
 	return anchors
 }
 
-// The journal's entries are not checked, since they stay as they were written.
-func TestTheManualsLinksLeadSomewhere(t *testing.T) {
+// sources returns the project's files whose names match a pattern.
+func sources(pattern string) (paths []string) {
+	name := regexp.MustCompile(pattern)
+	check(filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && path != ".." && (entry.Name()[0] == '.' || entry.Name() == "node_modules" || entry.Name() == "testdata"):
+			return fs.SkipDir
+		case !entry.IsDir() && name.MatchString(entry.Name()):
+			paths = append(paths, path)
+		}
+		return nil
+	}))
+	return paths
+}
+
+// A journal entry stays as it was written, so it may name a heading that has since gone.
+func TestLinksLeadSomewhere(t *testing.T) {
 	t.Parallel()
 	relativeLink := regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]+))?\)`)
-	for _, page := range slices.Concat(must(filepath.Glob("../*.md")), must(filepath.Glob("../docs/*.md"))) {
+	for _, page := range sources(`\.md$`) {
 		for _, link := range relativeLink.FindAllStringSubmatch(prose(page), -1) {
 			target, anchor := page, link[2]
 			if link[1] != "" {
@@ -36,8 +54,20 @@ func TestTheManualsLinksLeadSomewhere(t *testing.T) {
 			}
 			if _, err := os.Stat(target); err != nil {
 				t.Errorf("%s: %v", page, err)
-			} else if anchor != "" && !slices.Contains(anchorsOf(target), anchor) {
+			} else if anchor != "" && !strings.HasPrefix(page, "../journal/") && !slices.Contains(anchorsOf(target), anchor) {
 				t.Errorf("%s links to #%s, which is no heading of %s", page, anchor, target)
+			}
+		}
+	}
+}
+
+func TestThePagesThatCodeNamesExist(t *testing.T) {
+	t.Parallel()
+	page := regexp.MustCompile(`\b(docs|journal|internal)/[\w/-]+\.md\b`)
+	for _, source := range sources(`\.(go|proto|ts|py|ya?ml)$`) {
+		for _, name := range page.FindAllString(string(must(os.ReadFile(source))), -1) {
+			if _, err := os.Stat("../" + name); err != nil {
+				t.Errorf("%s: %v", source, err)
 			}
 		}
 	}
