@@ -196,7 +196,7 @@ func TestKnownIssueAReaderOfAnIndexAndItsSameIndexCopyGivesAnswersOfEach(t *test
 				got = append(got, settledOutcome(t, c))
 			}
 			if !slices.Equal(got, []string{"found", "nobody", "found"}) {
-				t.Errorf("relayed %v: got %v. If the bug is gone, take it out of the README's known issues and of docs/client.md", relayed, got)
+				t.Errorf("relayed %v: got %v. If the bug is gone, take it out of docs/known-issues.md and of docs/client.md", relayed, got)
 			}
 		})
 	}

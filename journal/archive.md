@@ -2,7 +2,7 @@
 
 ## The problem
 
-Entries had no backup, and a catalog's backup was always behind the nodes. So every restore had to guess what it had missed, and the only safe one fetched everything from the providers again: about 12 hours without lookups at the brief's size, and nothing at all from a provider that had gone or had pruned its chain.
+Entries had no backup, and a catalog's backup was always behind the nodes. So every restore had to guess what it had missed, and the only safe one fetched everything from the providers again: about 12 hours without lookups at the target size, and nothing at all from a provider that had gone or had pruned its chain.
 
 The aim is three restores with no provider up: one group, the catalog alone, and everything. This entry has the whole design. [docs/archive.md](../docs/archive.md) says what exists.
 

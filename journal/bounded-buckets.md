@@ -48,7 +48,7 @@ Entries are stored by key and generation, so a node cannot find each provider's 
 
 The memo is checked when it is used, against the node's last 64 slices. Our first plan was to have each write mark the memos that it touches. But a long reading often ends after the next write, and its memo would then never have been valid.
 
-`go test ./internal/node/scan -run - -bench Crowded`, in milliseconds, three runs of each in turn. The new build also has the round's new store. "Touched" is the paged reading and the new cut without the memo.
+`go test ./internal/node/scan -run - -bench Crowded`, in milliseconds, three runs of each in turn. The new build also has the new store. "Touched" is the paged reading and the new cut without the memo.
 
 | Bucket | Answer, before and after | Before | Touched | Remembered |
 |---|---|---|---|---|

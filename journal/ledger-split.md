@@ -63,6 +63,7 @@ The tapes found no mistake. Reading the change, before they were first played on
 
 - `recovery.Behind` compared a chain's `Waiting` with the reason that it is barred, since only the worker knows whether it is open. We thought that a step needed a new field. But it already says that, so the ledger now records the bar itself (e5ab182e).
 - **Three facts are stored only as text:** that a mark was overtaken, whose an old rejection is, and that a restore undid a rebuild. They are parsed where a row is decoded, and the rules see typed fields. The importer still parses the first two from a reply. Bits for them would not end that, since a worker also says "overtaken" in words.
-- **The live rules still read three flags of old data:** `Converted`, `Erased` and `OldRejections`. Each is one operand of a live condition, and a method for each would only hide it. The migration of rows cannot clear them either: only a provider that serves its chain again can, and that may be never. Decoders also keep their branches for earlier encodings.
+- **The live rules still read three flags of old data:** `Converted`, `Erased` and `OldRejections`. That is 33 lines in 7 packages, which also carry the flags through a restart or a swap. Each read is one operand of a live condition, so a method of `rows.Inherited` would return the flag and leave the condition where it is. A second copy of `rebuild` and `history` for old data would clear them, but would repeat most of both. The migration of rows cannot clear them either: only a provider that serves its chain again can, and that may be never. Decoders also keep their branches for earlier encodings.
+- **The code still says "published" for the visible position,** as the released metrics and JSON do. So the manual defines both words. Oblivious HTTP's messages are now "encapsulated" in the code too, and "sealed" only in released names and texts.
 - **Messages keep the old words,** such as "order", because replies were to stay as they were.
 - The ledger had nothing that served only old programs. What looks like it serves the rolling upgrade from ab2859b0.

@@ -35,5 +35,5 @@ The cost is that other programs on those cores are slowed for 5 s and not 1. At 
 ## Wrong guesses
 
 - **The refilling of the cache.** After a restart, seeding was over within 8 s of lookups at 18,000 a second, which is about the lab's warm-up.
-- **A run in which no priority helped.** Its busy loops belonged to another session. With Linux's autogroups, nice counts only among the processes of one session, so the priority does nothing against others.
+- **A run in which no priority helped.** Its busy loops belonged to another login session. With Linux's autogroups, nice counts only among the processes of one session, so the priority does nothing against others.
 - **A folder that had grown slow.** The shared disk had fallen below a sixteenth free, so the workers had deleted their key files, as they should. Repeats then reached the nodes, which took 0.86 reads a lookup and merged without rest. Check `hushdex_ingest_keys_disk_full` before trusting a run.

@@ -4,7 +4,7 @@
 
 One machine cannot show these, since its processes share cores and have no network between them.
 
-1. At the brief's size of 2 billion hashes and 250,000 lookups a second, what do the machines spend their time on, and how far is that from the least that they could need?
+1. At the target size of 2 billion hashes and 250,000 lookups a second, what do the machines spend their time on, and how far is that from the least that they could need?
 2. Which lookups are the slowest, and why?
 3. What gives way first under more load, a hot key, and faster ingestion?
 
@@ -12,7 +12,7 @@ One machine cannot show these, since its processes share cores and have no netwo
 
 ## The set-up
 
-This is d7baff1d, set up as in [the last run](machines-with-a-control.md): 2^31 hashes and 6 million uploads, 249 one-core nodes that cache a seventh, 3 members, 3 workers, 17 fronts, 32 gateways and 34 machines of apps. That is the brief's test, and a 28th of its user's index. The machines were virtual, on shared AMD EPYC hosts, and busier than last time. Their network is a tunnel that uses their own cores. Each figure is from one run.
+This is d7baff1d, set up as in [the last run](machines-with-a-control.md): 2^31 hashes and 6 million uploads, 249 one-core nodes that cache a seventh, 3 members, 3 workers, 17 fronts, 32 gateways and 34 machines of apps. That is the target test, and a 28th of the index that Hushdex is meant for. The machines were virtual, on shared AMD EPYC hosts, and busier than last time. Their network is a tunnel that uses their own cores. Each figure is from one run.
 
 The control is the bare program that sends messages of the same sizes along the same paths. It ran at a low rate beside every step, and then alone at the full rate for twice 11 s. `hushdex-lab site sum` gives the lookups' figures. Those of the load and the growth are from `/proc`, every 10 s, and from `provider list` and `status`.
 

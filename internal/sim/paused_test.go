@@ -37,7 +37,7 @@ func afterAPause(t *testing.T, w *world.World) *cluster {
 func TestKnownIssueANodePausedWithItsClockAnswersFromThePastIfItsAskerKnowsNoBetter(t *testing.T) {
 	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
 		if c := afterAPause(t, w); !c.answersFromThePast(c.nodes[0]) {
-			t.Fatal("the bug is gone: take it off the README's known issues, and have this test expect no wrong answer")
+			t.Fatal("the bug is gone: take it out of docs/known-issues.md, and have this test expect no wrong answer")
 		}
 	})
 }

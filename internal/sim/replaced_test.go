@@ -130,7 +130,7 @@ func TestKnownIssueAnArchiveRolledBackWithTheMembersVouchesForThem(t *testing.T)
 		c.stopReading()
 		c.bucket.objects = c.olderArchive
 		if w.Run(10 * time.Second); !c.answersFromThePast(c.stale[0]) {
-			t.Fatal("the bug is gone: take it off the README's known issues, and have this test expect no wrong answer")
+			t.Fatal("the bug is gone: take it out of docs/known-issues.md, and have this test expect no wrong answer")
 		}
 	})
 }

@@ -159,7 +159,7 @@ func TestKnownIssueElectionsPutOffAReplacement(t *testing.T) {
 		f.run(f.cfg.ReplaceAfter()*3/4, "b1", "c1", "a9")
 	}
 	if f.InMap("a9") {
-		t.Fatal("the bug is gone: make this an ordinary test, and take it out of the README's known issues")
+		t.Fatal("the bug is gone: make this an ordinary test, and take it out of docs/known-issues.md")
 	}
 	if f.run(f.cfg.ReplaceAfter(), "b1", "c1", "a9"); !f.InMap("a9") {
 		t.Fatal("the node is not replaced under a lasting leader either")

@@ -8,7 +8,7 @@ import (
 	"github.com/ipfs/go-cid"
 )
 
-const issueIsGone = "the bug is gone: take it out of the README's known issues"
+const issueIsGone = "the bug is gone: take it out of docs/known-issues.md"
 
 // A restored chain then counts as caught up at the cache's head, unless a worker's notes have a later one.
 func TestKnownIssueACacheThatIgnoresQueriesGoesUnnoticedIfPOSTIsRefused(t *testing.T) {

@@ -156,7 +156,7 @@ func TestKnownIssueARemovalWithoutATombstoneIsForgottenIfAllItsNodesRestart(t *t
 			return
 		}
 	}
-	t.Error("the bug is gone: make this an ordinary test, and take it out of the README's known issues")
+	t.Error("the bug is gone: make this an ordinary test, and take it out of docs/known-issues.md")
 }
 
 func TestARemovalWithoutATombstoneIsRememberedOnEitherSideOfARebuild(t *testing.T) {

@@ -390,6 +390,6 @@ func TestThirteenProvidersAreExpectedToFailABucket(t *testing.T) {
 		}
 	})
 	if _, err := ask(t, n, crowdedBucket, lookup.Held{}, scan.MaxBudget); !errors.Is(err, scan.ErrTooLarge) {
-		t.Errorf("got %v: if the bug is gone, check the answer here, and take it out of the README's known issues", err)
+		t.Errorf("got %v: if the bug is gone, check the answer here, and take it out of docs/known-issues.md", err)
 	}
 }

@@ -56,7 +56,7 @@ func TestAProviderThatWasStoppedForASharedBlockGoesOn(t *testing.T) {
 // A node reads all entries of a key at once, so their number must have some bound.
 func TestKnownIssueABlockInMillionsOfContextsStopsItsProvider(t *testing.T) {
 	if !stopped(upload(sharingByMillions(t), 3_000_000>>11, 1)) {
-		t.Error("the bug is gone: take it out of the README's known issues")
+		t.Error("the bug is gone: take it out of docs/known-issues.md")
 	}
 }
 

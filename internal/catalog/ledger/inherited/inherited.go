@@ -1,5 +1,6 @@
-// Package inherited has all of today's code that serves only what earlier releases have left in a table: old layouts of rows,
+// Package inherited has the code that serves only what earlier releases have left in a table: old layouts of rows,
 // unfinished rebuilds, provisional branches and records that need correcting. The rules reach it only through rows.Inherited.
+// They do read a few flags that only earlier releases set, such as Converted, Erased and OldRejections: see journal/ledger-split.md.
 package inherited
 
 import (

@@ -8,7 +8,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 )
 
-// Inherited is all that the rules ask about data and unfinished work from earlier releases. Package inherited implements it,
+// Inherited is what the rules ask about data and unfinished work from earlier releases. Package inherited implements it,
 // so that no rule imports that code. On a table that only this release has written, it does nothing and objects to nothing.
 type Inherited interface {
 	// OldLayout returns what decodes a chain or a provider from before the fifth encoding, or a context from before the seventh, into row.

@@ -1,4 +1,4 @@
-# The brief's test, on 249 and 909 nodes
+# Two billion hashes on 249 and 909 nodes
 
 ## The questions
 
